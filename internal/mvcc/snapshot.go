@@ -1,0 +1,117 @@
+package mvcc
+
+// KeyReader reads the state of single keys. Its methods block on the store when
+// memory does not have the answer. It is not safe for concurrent use. An error
+// from it must be returned, wrapped or not, to the scheduler.
+//
+// The first access fixes a key's lock and newest records for the reader's lifetime.
+type KeyReader interface {
+	// Prefetch loads the state of keys in as few round trips as possible.
+	Prefetch(keys [][]byte, depth PrefetchDepth) error
+	// GetLock returns the key's lock, or nil.
+	GetLock(key []byte) (*Lock, error)
+	// SeekRecord returns the newest record of any type with a commit timestamp
+	// in [minTS, maxTS], or nil. A tight minTS often saves a store read.
+	SeekRecord(key []byte, minTS, maxTS uint64) (*Record, error)
+	// GetVersion returns the newest Put or Delete committed at or before ts, or nil.
+	GetVersion(key []byte, ts uint64) (*Record, error)
+	// HasRollback reports whether the record at exactly startTS is a Rollback or
+	// has the overlapped flag. It rarely needs the store, unlike SeekRecord at
+	// an old timestamp.
+	HasRollback(key []byte, startTS uint64) (bool, error)
+	// LoadValue returns the content of a value of key. The caller must not modify it.
+	LoadValue(key []byte, value Value) ([]byte, error)
+}
+
+// PrefetchDepth selects what Prefetch loads. Each depth includes the ones before it.
+type PrefetchDepth uint8
+
+const (
+	// PrefetchLocks loads the locks.
+	PrefetchLocks PrefetchDepth = iota
+	// PrefetchRecords loads the newest record and the newest Put or Delete.
+	PrefetchRecords
+	// PrefetchValues loads the version at the read's timestamp, with its value.
+	// In a Writer that timestamp is MaxTimestamp.
+	PrefetchValues
+)
+
+// Snapshot reads one region without latches. It never shows in-memory locks:
+// it waits until a pending write that could commit at or before the read's
+// timestamp is durable, and then shows its result.
+//
+// Scan bounds are clipped to the region, and an empty end is unbounded. A scan
+// continues across store transactions; what it returns at a SQL timestamp does
+// not depend on where they divide it.
+type Snapshot interface {
+	KeyReader
+	// Scan iterates over the keys that have a lock or a record.
+	Scan(options ScanOptions) Iterator
+	// ScanLocks calls visit for each lock in key order until it returns false.
+	ScanLocks(options ScanLocksOptions, visit func(key []byte, lock *Lock) bool) error
+}
+
+// ScanOptions describes a scan of [Start, End) in either direction.
+type ScanOptions struct {
+	Start, End []byte
+	Reverse    bool
+	// Timestamp selects Row.Version.
+	Timestamp uint64
+	// ExpectedRowCount sizes the first store read; later reads grow. 0 means many.
+	ExpectedRowCount int
+	// KeyOnly skips the batched loading of large values.
+	KeyOnly bool
+}
+
+// ScanLocksOptions describes a scan of the locks in [Start, End).
+type ScanLocksOptions struct {
+	Start, End []byte
+	// StartTimestamps, unless empty, restricts the scan to these transactions
+	// and to the shared sets that contain one. The cost is then proportional to
+	// their locks and not to all locks of the region.
+	StartTimestamps []uint64
+}
+
+// Row is the state of one key in a scan. At least one of Lock and Newest is set.
+type Row struct {
+	Key  []byte
+	Lock *Lock
+	// Newest is the newest record of any type.
+	Newest *Record
+	// Version is the newest Put or Delete at or before ScanOptions.Timestamp, or nil.
+	Version *Record
+}
+
+// Iterator returns the rows of a scan. It holds no resource that needs release.
+type Iterator interface {
+	// Next returns the next row, or nil at the end. The row stays valid.
+	Next() (*Row, error)
+}
+
+// Writer buffers the writes of one command to its latched keys, and reads its
+// own writes. Using a key that is not latched fails the command. The scheduler
+// applies the buffer atomically, whatever its size.
+type Writer interface {
+	KeyReader
+	// PutLock sets the key's lock.
+	PutLock(key []byte, lock *Lock)
+	// DeleteLock removes the key's lock.
+	DeleteLock(key []byte)
+	// PutRecord stores record, replacing any record at the same commit timestamp.
+	PutRecord(key []byte, record *Record)
+	// DeleteRecord removes the record at commitTS.
+	DeleteRecord(key []byte, commitTS uint64)
+
+	// MarkPending returns max_ts and, in the same atomic step, makes reads of key
+	// above that timestamp wait for this command. An async-commit or one-phase
+	// prewrite calls it for each key before it chooses min_commit_ts.
+	MarkPending(key []byte) (maxTS uint64)
+
+	// GetSavepoint returns the current position in the buffer.
+	GetSavepoint() Savepoint
+	// RollBackTo discards the writes made after savepoint.
+	RollBackTo(savepoint Savepoint)
+}
+
+// Savepoint is a position in a Writer's buffer. 0 is the empty buffer.
+type Savepoint int

@@ -1,0 +1,123 @@
+// Package mvcc defines the locks, records and values of TiKV's data model and
+// how they are laid out in the store. docs/storage-format.md describes the layout.
+//
+// SQL timestamps are uint64, as on the wire. Keys are raw user keys unless a
+// name says otherwise.
+package mvcc
+
+import (
+	"errors"
+	"math"
+)
+
+// MaxTimestamp is the timestamp that reads the newest committed version.
+const MaxTimestamp uint64 = math.MaxUint64
+
+var (
+	// ErrCorrupt means that stored data violates the storage format.
+	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrKeyTooLarge means that a written key does not fit in a store key.
+	ErrKeyTooLarge = errors.New("key is too large for the store")
+	// ErrValueMissing means that a value's chunks are absent. A reader that holds
+	// no latch gets it when the value was removed after its record was read.
+	ErrValueMissing = errors.New("value chunks are missing")
+)
+
+// LockType is the operation that a lock commits.
+type LockType uint8
+
+// The lock types.
+const (
+	LockPut LockType = iota
+	LockDelete
+	LockLock
+	LockPessimistic
+	// LockShared is a set of locks; only Members and IsShrinkOnly apply to it.
+	LockShared
+)
+
+// Lock is the lock on one key. A Lock obtained from a reader or given to a
+// Writer is shared and immutable: copy the struct, and any slice that changes.
+type Lock struct {
+	Type                 LockType
+	UseAsyncCommit       bool
+	IsLockedWithConflict bool
+	IsShrinkOnly         bool
+
+	Primary     []byte
+	StartTS     uint64
+	TTL         uint64
+	ForUpdateTS uint64
+	TxnSize     uint64
+	MinCommitTS uint64
+	Generation  uint64
+	TxnSource   uint64
+	LastChange  LastChange
+	Secondaries [][]byte
+	RollbackTS  []uint64
+	// Value is the value of a LockPut.
+	Value Value
+	// Members are the locks of a LockShared set. They have no values or members.
+	Members []*Lock
+
+	// overflow locates the encoded lock if it exceeds one store value.
+	overflow Value
+}
+
+// LastChange is TiKV's pointer to the latest Put or Delete. It is stored for
+// MvccGetByKey to report; no lookup depends on it.
+type LastChange struct {
+	CommitTS     uint64
+	VersionCount uint64
+}
+
+// RecordType is the kind of a record.
+type RecordType uint8
+
+// The record types.
+const (
+	RecordPut RecordType = iota
+	RecordDelete
+	RecordLock
+	RecordRollback
+)
+
+// Record is a key's entry at one commit timestamp. A Rollback record has
+// CommitTS equal to StartTS. Like a Lock, a Record is immutable once shared.
+type Record struct {
+	Type                  RecordType
+	IsProtected           bool
+	HasOverlappedRollback bool
+
+	StartTS    uint64
+	CommitTS   uint64
+	TxnSource  uint64
+	LastChange LastChange
+	// Value is the value of a RecordPut.
+	Value Value
+}
+
+// IsVersion reports whether the record is a Put or a Delete.
+func (r *Record) IsVersion() bool {
+	return r.Type == RecordPut || r.Type == RecordDelete
+}
+
+// IsRollback reports whether the record shows that the transaction with
+// start timestamp r.CommitTS was rolled back.
+func (r *Record) IsRollback() bool {
+	return r.Type == RecordRollback || r.HasOverlappedRollback
+}
+
+// Keyspace separates transactional data from the raw key-value API's data.
+type Keyspace uint8
+
+const (
+	// Transactional holds the data of the transactional commands.
+	Transactional Keyspace = iota
+	// Raw holds the data of the raw commands: no locks, and for each key one
+	// Put record at RawTimestamp.
+	Raw
+)
+
+// RawTimestamp is the start and commit timestamp of every record in Raw.
+const RawTimestamp uint64 = 1

@@ -1,0 +1,43 @@
+package mvcc
+
+// Value is a handle to a user value, which KeyReader.LoadValue reads. The zero
+// Value is the empty value.
+//
+// A stored Value has one owner. It may move between the lock and the records of
+// its key within one write, without being copied. To store the same bytes a
+// second time, load them and call NewValue.
+type Value struct {
+	// data is the content, or nil while it is not loaded.
+	data   []byte
+	length int
+	// chunks identifies the chunks that hold the content. It is zero for a value
+	// that is stored inline or not stored yet.
+	chunks ChunkID
+}
+
+// ChunkID identifies the chunks of one value. Each write attempt takes new
+// identifiers, so removing one attempt's chunks never affects another's.
+type ChunkID struct {
+	Incarnation uint64
+	// Sequence is greater than 0.
+	Sequence uint64
+}
+
+// NewValue returns a Value with the content data, which must not change afterwards.
+func NewValue(data []byte) Value {
+	return Value{data: data, length: len(data)}
+}
+
+// Len returns the length of the content in bytes.
+func (v Value) Len() int {
+	return v.length
+}
+
+// Bytes returns the content and true if it is in memory.
+func (v Value) Bytes() ([]byte, bool) {
+	return v.data, len(v.data) == v.length
+}
+
+func (v Value) isChunked() bool {
+	return v.chunks.Sequence != 0
+}
