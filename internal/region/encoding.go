@@ -1,0 +1,205 @@
+package region
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// formatVersion is the first byte of every record.
+const formatVersion = 1
+
+var (
+	// ErrCorrupt means that a topology record cannot be decoded.
+	ErrCorrupt = errors.New("topology record is corrupt")
+	// ErrNewerFormat means that a newer release wrote a topology record.
+	ErrNewerFormat = errors.New("topology record has a newer format")
+)
+
+// header is the part of the topology that belongs to no region or adapter.
+type header struct {
+	// sequence counts the changes; 0 is the empty store.
+	sequence uint64
+	// lastID is the highest store, region, peer or incarnation id in use.
+	lastID             uint64
+	isSchedulingPaused bool
+}
+
+// delta is the stored form of a Change. It holds whole records, so applying it
+// to a state that already includes it does no harm.
+type delta struct {
+	// token is random, and tells a writer whether a sequence number is its own.
+	token            uint64
+	header           header
+	adapters         []*Adapter
+	regions          []*Region
+	deletedRegionIDs []uint64
+}
+
+func appendNumbers(buffer []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return buffer
+}
+
+func appendBytes(buffer, value []byte) []byte {
+	return append(appendNumbers(buffer, uint64(len(value))), value...)
+}
+
+func encodeBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+func encodeHeader(h header) []byte {
+	return appendNumbers([]byte{formatVersion}, h.sequence, h.lastID, encodeBool(h.isSchedulingPaused))
+}
+
+func encodeRegion(r *Region) []byte {
+	buffer := append(make([]byte, 0, 64+len(r.StartKey)+len(r.EndKey)), formatVersion)
+	buffer = appendNumbers(buffer, r.ID, r.Version, r.ConfVersion, r.Term, r.OwnerStoreID, r.OwnerSequence,
+		encodeBool(r.IsInFlashback), r.FlashbackStartTS, uint64(len(r.Peers)))
+	for _, peer := range r.Peers {
+		buffer = appendNumbers(buffer, peer.ID, peer.StoreID)
+	}
+	return appendBytes(appendBytes(buffer, r.StartKey), r.EndKey)
+}
+
+func encodeAdapter(a *Adapter) []byte {
+	// Adapter holds only types that always marshal.
+	text, _ := json.Marshal(a)
+	return appendBytes([]byte{formatVersion}, text)
+}
+
+func encodeDelta(d *delta) []byte {
+	buffer := appendBytes(appendNumbers([]byte{formatVersion}, d.token), encodeHeader(d.header))
+	buffer = appendNumbers(buffer, uint64(len(d.adapters)))
+	for _, adapter := range d.adapters {
+		buffer = appendBytes(buffer, encodeAdapter(adapter))
+	}
+	buffer = appendNumbers(buffer, uint64(len(d.regions)))
+	for _, region := range d.regions {
+		buffer = appendBytes(buffer, encodeRegion(region))
+	}
+	return appendNumbers(appendNumbers(buffer, uint64(len(d.deletedRegionIDs))), d.deletedRegionIDs...)
+}
+
+// decoder reads one record. After the first error every read returns zero.
+type decoder struct {
+	input []byte
+	err   error
+}
+
+func newDecoder(value []byte) decoder {
+	switch {
+	case len(value) == 0 || value[0] == 0:
+		return decoder{err: fmt.Errorf("%w: no format version", ErrCorrupt)}
+	case value[0] > formatVersion:
+		return decoder{err: fmt.Errorf("%w: version %d, this release reads version %d", ErrNewerFormat, value[0], formatVersion)}
+	}
+	return decoder{input: value[1:]}
+}
+
+func (d *decoder) recordError(err error) {
+	if d.err == nil && err != nil {
+		d.input, d.err = nil, err
+	}
+}
+
+func (d *decoder) readNumber() uint64 {
+	number, length := binary.Uvarint(d.input)
+	if length <= 0 {
+		d.recordError(fmt.Errorf("%w: truncated number", ErrCorrupt))
+		return 0
+	}
+	d.input = d.input[length:]
+	return number
+}
+
+// readCount reads the count of items that take at least one byte each.
+func (d *decoder) readCount() int {
+	count := d.readNumber()
+	if count > uint64(len(d.input)) {
+		d.recordError(fmt.Errorf("%w: count %d exceeds the %d remaining bytes", ErrCorrupt, count, len(d.input)))
+		return 0
+	}
+	return int(count)
+}
+
+// readBytes returns a slice of the input, or nil if the field is empty.
+func (d *decoder) readBytes() []byte {
+	length := d.readCount()
+	if length == 0 {
+		return nil
+	}
+	value := d.input[:length]
+	d.input = d.input[length:]
+	return value
+}
+
+func (d *decoder) finish() error {
+	if len(d.input) > 0 {
+		d.recordError(fmt.Errorf("%w: %d trailing bytes", ErrCorrupt, len(d.input)))
+	}
+	return d.err
+}
+
+func decodeHeader(value []byte) (header, error) {
+	d := newDecoder(value)
+	h := header{sequence: d.readNumber(), lastID: d.readNumber(), isSchedulingPaused: d.readNumber() != 0}
+	return h, d.finish()
+}
+
+func decodeRegion(value []byte) (*Region, error) {
+	d := newDecoder(value)
+	r := &Region{
+		ID: d.readNumber(), Version: d.readNumber(), ConfVersion: d.readNumber(), Term: d.readNumber(),
+		OwnerStoreID: d.readNumber(), OwnerSequence: d.readNumber(),
+		IsInFlashback: d.readNumber() != 0, FlashbackStartTS: d.readNumber(),
+	}
+	r.Peers = make([]Peer, d.readCount())
+	for index := range r.Peers {
+		r.Peers[index] = Peer{ID: d.readNumber(), StoreID: d.readNumber()}
+	}
+	// The keys are copied so that a region does not retain a whole read result.
+	r.StartKey, r.EndKey = bytes.Clone(d.readBytes()), bytes.Clone(d.readBytes())
+	return r, d.finish()
+}
+
+func decodeAdapter(value []byte) (*Adapter, error) {
+	d := newDecoder(value)
+	adapter := &Adapter{}
+	if err := json.Unmarshal(d.readBytes(), adapter); err != nil {
+		d.recordError(fmt.Errorf("%w: %w", ErrCorrupt, err))
+	}
+	return adapter, d.finish()
+}
+
+func decodeDelta(value []byte) (*delta, error) {
+	d := newDecoder(value)
+	result := &delta{token: d.readNumber()}
+	var err error
+	result.header, err = decodeHeader(d.readBytes())
+	d.recordError(err)
+	result.adapters = decodeRecords(&d, decodeAdapter)
+	result.regions = decodeRecords(&d, decodeRegion)
+	for range d.readCount() {
+		result.deletedRegionIDs = append(result.deletedRegionIDs, d.readNumber())
+	}
+	return result, d.finish()
+}
+
+func decodeRecords[T any](d *decoder, decode func([]byte) (T, error)) []T {
+	var records []T
+	for count := d.readCount(); count > 0 && d.err == nil; count-- {
+		record, err := decode(d.readBytes())
+		d.recordError(err)
+		records = append(records, record)
+	}
+	return records
+}
