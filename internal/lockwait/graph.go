@@ -1,0 +1,201 @@
+package lockwait
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/deadlock"
+)
+
+const (
+	// edgeLifetime removes edges whose cleanup was lost. No wait lasts longer.
+	edgeLifetime = MaxWaitDuration
+	// maxEdgeCount bounds the graph. Beyond it a new edge is checked for a cycle
+	// but not stored.
+	maxEdgeCount = 1_000_000
+)
+
+type lockID struct {
+	keyHash, holderTS uint64
+}
+
+// lockNode is shared by all edges that wait for one lock, so that a change of
+// holder redirects them in O(1).
+type lockNode struct {
+	lockID
+	key       []byte
+	edgeCount int
+}
+
+type waitEdge struct {
+	waiterTS         uint64
+	lock             *lockNode
+	resourceGroupTag []byte
+	expiry           time.Time
+}
+
+func (e *waitEdge) buildEntry() *deadlock.WaitForEntry {
+	return &deadlock.WaitForEntry{
+		Txn: e.waiterTS, WaitForTxn: e.lock.holderTS,
+		KeyHash: e.lock.keyHash, Key: e.lock.key, ResourceGroupTag: e.resourceGroupTag,
+	}
+}
+
+// waitGraph is the wait-for graph. It is acyclic: the edge that would close a
+// cycle is reported and not kept.
+type waitGraph struct {
+	mutex     sync.Mutex
+	locks     map[lockID]*lockNode
+	edges     map[uint64][]*waitEdge // by waiterTS
+	edgeCount int
+	nextSweep time.Time
+}
+
+func newWaitGraph() *waitGraph {
+	return &waitGraph{locks: make(map[lockID]*lockNode), edges: make(map[uint64][]*waitEdge)}
+}
+
+// apply updates the graph and returns one response for each victim.
+func (g *waitGraph) apply(request *deadlock.DeadlockRequest, now time.Time) []*deadlock.DeadlockResponse {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sweepExpiredEdges(now)
+	entry := &request.Entry
+	var responses []*deadlock.DeadlockResponse
+	switch {
+	case request.ReplaceLocksByKeys != nil:
+		for _, item := range request.ReplaceLocksByKeys.Items {
+			responses = append(responses, g.replaceHolder(item, now)...)
+		}
+	case request.Tp == deadlock.DeadlockRequestType_Detect:
+		responses = g.addEdge(entry, now)
+	case request.Tp == deadlock.DeadlockRequestType_CleanUpWaitFor:
+		g.removeKeyEdge(entry.Txn, entry.KeyHash)
+	case request.Tp == deadlock.DeadlockRequestType_CleanUp:
+		g.removeEdges(entry.Txn, func(*waitEdge) bool { return true })
+	}
+	return responses
+}
+
+func (g *waitGraph) addEdge(entry *deadlock.WaitForEntry, now time.Time) []*deadlock.DeadlockResponse {
+	g.removeKeyEdge(entry.Txn, entry.KeyHash)
+	if entry.Txn == entry.WaitForTxn {
+		return nil
+	}
+	path := g.findPath(entry.WaitForTxn, now, func(edge *waitEdge) bool { return edge.lock.holderTS == entry.Txn })
+	if path != nil {
+		return []*deadlock.DeadlockResponse{buildResponse(entry, path)}
+	}
+	if g.edgeCount >= maxEdgeCount {
+		droppedRequestCounter.Inc()
+		return nil
+	}
+	id := lockID{keyHash: entry.KeyHash, holderTS: entry.WaitForTxn}
+	lock := g.locks[id]
+	if lock == nil {
+		lock = &lockNode{lockID: id, key: entry.Key}
+		g.locks[id] = lock
+	}
+	lock.edgeCount++
+	g.edgeCount++
+	g.edges[entry.Txn] = append(g.edges[entry.Txn], &waitEdge{
+		waiterTS: entry.Txn, lock: lock, resourceGroupTag: entry.ResourceGroupTag, expiry: now.Add(edgeLifetime)})
+	return nil
+}
+
+// replaceHolder redirects the waiters of one lock. Each of them that the new
+// holder waits for, directly or not, closes a cycle.
+func (g *waitGraph) replaceHolder(item *deadlock.ReplaceLockByKeyItem, now time.Time) []*deadlock.DeadlockResponse {
+	lock := g.locks[lockID{keyHash: item.GetKeyHash(), holderTS: item.GetOldLockTs()}]
+	if lock == nil {
+		return nil
+	}
+	delete(g.locks, lock.lockID)
+	lock.holderTS = item.GetNewLockTs()
+	g.locks[lock.lockID] = lock
+	g.removeKeyEdge(lock.holderTS, lock.keyHash)
+
+	var responses []*deadlock.DeadlockResponse
+	for {
+		path := g.findPath(lock.holderTS, now, func(edge *waitEdge) bool { return edge.lock == lock })
+		if path == nil {
+			return responses
+		}
+		victim := path[len(path)-1]
+		responses = append(responses, buildResponse(victim.buildEntry(), path[:len(path)-1]))
+		g.removeKeyEdge(victim.waiterTS, lock.keyHash)
+	}
+}
+
+// buildResponse describes a cycle. path leads from the holder back to the
+// victim, so its last edge names the key that the victim holds.
+func buildResponse(victim *deadlock.WaitForEntry, path []*waitEdge) *deadlock.DeadlockResponse {
+	response := &deadlock.DeadlockResponse{Entry: *victim, DeadlockKeyHash: path[len(path)-1].lock.keyHash}
+	for _, edge := range path {
+		response.WaitChain = append(response.WaitChain, edge.buildEntry())
+	}
+	return response
+}
+
+// findPath returns live edges that lead from startTS to an edge that satisfies
+// isTarget, inclusive, or nil.
+func (g *waitGraph) findPath(startTS uint64, now time.Time, isTarget func(*waitEdge) bool) []*waitEdge {
+	if len(g.edges[startTS]) == 0 {
+		return nil
+	}
+	incoming := map[uint64]*waitEdge{startTS: nil}
+	for frontier := []uint64{startTS}; len(frontier) > 0; frontier = frontier[1:] {
+		for _, edge := range g.edges[frontier[0]] {
+			if !now.Before(edge.expiry) {
+				continue
+			}
+			if isTarget(edge) {
+				var path []*waitEdge
+				for ; edge != nil; edge = incoming[edge.waiterTS] {
+					path = append(path, edge)
+				}
+				slices.Reverse(path)
+				return path
+			}
+			if _, isVisited := incoming[edge.lock.holderTS]; !isVisited {
+				incoming[edge.lock.holderTS] = edge
+				frontier = append(frontier, edge.lock.holderTS)
+			}
+		}
+	}
+	return nil
+}
+
+func (g *waitGraph) removeKeyEdge(waiterTS, keyHash uint64) {
+	g.removeEdges(waiterTS, func(edge *waitEdge) bool { return edge.lock.keyHash == keyHash })
+}
+
+func (g *waitGraph) removeEdges(waiterTS uint64, isSelected func(*waitEdge) bool) {
+	remaining := slices.DeleteFunc(g.edges[waiterTS], func(edge *waitEdge) bool {
+		if !isSelected(edge) {
+			return false
+		}
+		g.edgeCount--
+		edge.lock.edgeCount--
+		if edge.lock.edgeCount == 0 && g.locks[edge.lock.lockID] == edge.lock {
+			delete(g.locks, edge.lock.lockID)
+		}
+		return true
+	})
+	if len(remaining) == 0 {
+		delete(g.edges, waiterTS)
+	} else {
+		g.edges[waiterTS] = remaining
+	}
+}
+
+func (g *waitGraph) sweepExpiredEdges(now time.Time) {
+	if now.Before(g.nextSweep) {
+		return
+	}
+	g.nextSweep = now.Add(edgeLifetime)
+	for waiterTS := range g.edges {
+		g.removeEdges(waiterTS, func(edge *waitEdge) bool { return !now.Before(edge.expiry) })
+	}
+}

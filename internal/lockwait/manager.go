@@ -1,0 +1,290 @@
+// Package lockwait holds the queues of blocked pessimistic lock requests and
+// the cluster's deadlock detector. Waiting uses memory only.
+//
+// Callers hold the key's latch around Enqueue, around OnAcquired and from
+// BeginWakeUp to the end of that wake-up. A release therefore never passes a
+// request that has seen the lock but is not yet queued.
+package lockwait
+
+import (
+	"container/heap"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dgryski/go-farm"
+	"github.com/pingcap/kvproto/pkg/deadlock"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// MaxWaitDuration is TiKV's wait-for-lock-timeout. Clients wait longer by
+	// repeating the request.
+	MaxWaitDuration = time.Second
+	// wakeUpDelay is TiKV's wake-up-delay-duration: the time that a woken
+	// normal-mode waiter has to retry before the waiters behind it are woken.
+	wakeUpDelay = 20 * time.Millisecond
+	// maxWaiterCount bounds all queues together. Enqueue fails beyond it.
+	maxWaiterCount = 100_000
+)
+
+// ErrTooManyWaiters means that the node already holds its maximum of waiters.
+var ErrTooManyWaiters = errors.New("lock wait queues are full")
+
+var (
+	waiterGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "kvbridge_lockwait_waiters", Help: "Pessimistic lock requests that are waiting."})
+	deadlockCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_lockwait_deadlocks_total", Help: "Waiters that failed because they closed a cycle."})
+	droppedRequestCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_lockwait_dropped_detector_requests_total",
+		Help: "Wait-for graph updates dropped because a queue or the graph was full."})
+)
+
+// keyQueue holds the waiters of one key. The holder is stored once, so that a
+// hand-over costs O(log n) in the number of waiters. Events are numbered by
+// Manager.sequence, and a waiter has seen those above its arrival.
+type keyQueue struct {
+	waiters waiterHeap
+	// wakingCount is the number of waiters held by unfinished wake-ups. The queue
+	// is deleted when both it and waiters are empty.
+	wakingCount int
+	edgeCount   int
+
+	holder               *kvrpcpb.LockInfo
+	holderChangeSequence uint64
+	acquiredSequence     uint64
+	acquiredTime         time.Time
+
+	lastRelease Release
+	// delaySequence is the latest wake-up of a normal-mode waiter.
+	delaySequence uint64
+	delayTimer    *time.Timer
+}
+
+// Manager holds the lock wait queues of one adapter.
+type Manager struct {
+	waiterCount atomic.Int64
+	// detectorRequests is drained by RunDetectorClient. Updates are dropped when
+	// it is full; the affected waiters time out and register again.
+	detectorRequests chan *deadlock.DeadlockRequest
+	graph            *waitGraph
+
+	mutex    sync.Mutex
+	queues   map[string]*keyQueue
+	sequence uint64
+}
+
+// NewManager returns an empty Manager. Deadlocks are detected only while
+// RunDetectorClient runs.
+func NewManager() *Manager {
+	return &Manager{
+		detectorRequests: make(chan *deadlock.DeadlockRequest, 16384),
+		graph:            newWaitGraph(),
+		queues:           make(map[string]*keyQueue),
+	}
+}
+
+// HasWaiters reports whether any key has a waiter.
+func (m *Manager) HasWaiters() bool {
+	return m.waiterCount.Load() > 0
+}
+
+// Enqueue adds waiter behind lock. The caller must then call Wait.
+func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
+	waiter.outcome = make(chan Outcome, 1)
+	waiter.lock = lock
+	waiter.keyHash = farm.Fingerprint64(waiter.Mutation.Key)
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.waiterCount.Load() >= maxWaiterCount {
+		return ErrTooManyWaiters
+	}
+	queue := m.queues[string(waiter.Mutation.Key)]
+	if queue == nil {
+		queue = &keyQueue{holder: lock}
+		m.queues[string(waiter.Mutation.Key)] = queue
+	}
+	m.setHolder(queue, lock)
+	m.sequence++
+	waiter.arrival = m.sequence
+	heap.Push(&queue.waiters, waiter)
+	m.waiterCount.Add(1)
+	waiterGauge.Inc()
+
+	// A transaction that holds no lock cannot be part of a cycle.
+	if !waiter.Request.IsFirstLock && lock.LockType != kvrpcpb.Op_SharedLock {
+		waiter.hasEdge = true
+		queue.edgeCount++
+		m.sendToDetector(&deadlock.DeadlockRequest{
+			Tp: deadlock.DeadlockRequestType_Detect, Entry: waiter.buildEntry(lock.LockVersion)})
+	}
+	return nil
+}
+
+// Wait blocks until the wait of an enqueued waiter ends.
+func (m *Manager) Wait(ctx context.Context, waiter *Waiter) Outcome {
+	timer := time.NewTimer(time.Until(waiter.Deadline))
+	defer timer.Stop()
+	interruption := Outcome{Kind: TimedOut}
+	select {
+	case outcome := <-waiter.outcome:
+		return outcome
+	case <-timer.C:
+	case <-ctx.Done():
+		interruption = Outcome{Kind: Canceled, Err: ctx.Err()}
+	}
+	m.mutex.Lock()
+	m.interrupt(waiter, interruption)
+	m.mutex.Unlock()
+	// A waiter whose grant is being committed must not be told that it timed out.
+	select {
+	case outcome := <-waiter.outcome:
+		return outcome
+	case <-ctx.Done():
+		return Outcome{Kind: Canceled, Err: ctx.Err()}
+	}
+}
+
+// interrupt ends the wait early, or defers that if a wake-up holds the waiter.
+func (m *Manager) interrupt(waiter *Waiter, outcome Outcome) {
+	if waiter.heapIndex < 0 {
+		waiter.interruption = &outcome
+		return
+	}
+	queue := m.queues[string(waiter.Mutation.Key)]
+	heap.Remove(&queue.waiters, waiter.heapIndex)
+	if outcome.Kind == TimedOut {
+		outcome.Lock = queue.buildTimeoutLock(waiter)
+	}
+	m.finish(queue, waiter, outcome)
+}
+
+// getHolder returns the latest holder that waiter knows.
+func (q *keyQueue) getHolder(waiter *Waiter) *kvrpcpb.LockInfo {
+	if q.holderChangeSequence > waiter.arrival {
+		return q.holder
+	}
+	return waiter.lock
+}
+
+func (q *keyQueue) buildTimeoutLock(waiter *Waiter) *kvrpcpb.LockInfo {
+	lock := *q.getHolder(waiter)
+	if q.acquiredSequence > waiter.arrival {
+		// client-go skips lock resolution for a lock that changed hands recently.
+		lock.DurationToLastUpdateMs = uint64(max(1, time.Since(q.acquiredTime).Milliseconds()))
+	}
+	return &lock
+}
+
+// finish delivers outcome to a waiter that is no longer in the heap.
+func (m *Manager) finish(queue *keyQueue, waiter *Waiter, outcome Outcome) {
+	if waiter.hasEdge {
+		waiter.hasEdge = false
+		queue.edgeCount--
+		m.sendToDetector(&deadlock.DeadlockRequest{
+			Tp: deadlock.DeadlockRequestType_CleanUpWaitFor,
+			Entry: deadlock.WaitForEntry{
+				Txn: waiter.Request.StartVersion, WaitForTxn: queue.holder.LockVersion, KeyHash: waiter.keyHash},
+		})
+	}
+	if len(queue.waiters) == 0 && queue.wakingCount == 0 {
+		if queue.delayTimer != nil {
+			queue.delayTimer.Stop()
+		}
+		delete(m.queues, string(waiter.Mutation.Key))
+	}
+	m.waiterCount.Add(-1)
+	waiterGauge.Dec()
+	waiter.outcome <- outcome
+}
+
+// OnAcquired records that key durably gained a new lock. It calls buildLock only
+// if the key has waiters.
+func (m *Manager) OnAcquired(key []byte, buildLock func() *kvrpcpb.LockInfo) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	queue := m.queues[string(key)]
+	if queue == nil {
+		return
+	}
+	m.setHolder(queue, buildLock())
+	m.sequence++
+	queue.acquiredSequence = m.sequence
+	queue.acquiredTime = time.Now()
+}
+
+// setHolder redirects all edges of the queue with one detector request.
+func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo) {
+	if queue.holder.LockVersion == lock.LockVersion {
+		return
+	}
+	if queue.edgeCount > 0 {
+		m.sendToDetector(&deadlock.DeadlockRequest{ReplaceLocksByKeys: &deadlock.ReplaceLocksByKeysRequest{
+			Items: []*deadlock.ReplaceLockByKeyItem{{
+				KeyHash:   farm.Fingerprint64(lock.Key),
+				OldLockTs: queue.holder.LockVersion,
+				NewLockTs: lock.LockVersion,
+			}},
+		}})
+	}
+	m.sequence++
+	queue.holder, queue.holderChangeSequence = lock, m.sequence
+}
+
+// ListWaits returns one entry for each queued waiter, in no fixed order.
+func (m *Manager) ListWaits() []*deadlock.WaitForEntry {
+	return m.listWaits(func(*Waiter) bool { return true })
+}
+
+func (m *Manager) listWaits(isSelected func(*Waiter) bool) []*deadlock.WaitForEntry {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var entries []*deadlock.WaitForEntry
+	for _, queue := range m.queues {
+		for _, waiter := range queue.waiters {
+			if isSelected(waiter) {
+				entry := waiter.buildEntry(queue.holder.LockVersion)
+				entries = append(entries, &entry)
+			}
+		}
+	}
+	return entries
+}
+
+// onDeadlock fails the waiter that closed a cycle, if it still waits for the
+// same holder.
+func (m *Manager) onDeadlock(response *deadlock.DeadlockResponse) {
+	victim := response.Entry
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	queue := m.queues[string(victim.Key)]
+	if queue == nil || queue.holder.LockVersion != victim.WaitForTxn {
+		return
+	}
+	for _, waiter := range queue.waiters {
+		if waiter.Request.StartVersion == victim.Txn {
+			deadlockCounter.Inc()
+			m.interrupt(waiter, Outcome{Kind: Deadlocked, Deadlock: &kvrpcpb.Deadlock{
+				LockTs:          victim.WaitForTxn,
+				LockKey:         victim.Key,
+				DeadlockKeyHash: response.DeadlockKeyHash,
+				WaitChain:       append(response.WaitChain, &victim),
+			}})
+			return
+		}
+	}
+}
+
+func (m *Manager) sendToDetector(request *deadlock.DeadlockRequest) {
+	select {
+	case m.detectorRequests <- request:
+	default:
+		droppedRequestCounter.Inc()
+	}
+}

@@ -1,0 +1,198 @@
+package lockwait
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dgryski/go-farm"
+	"github.com/pingcap/kvproto/pkg/deadlock"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	normalMode = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeNormal
+	fairMode   = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock
+)
+
+func buildLock(key string, holderTS uint64) *kvrpcpb.LockInfo {
+	return &kvrpcpb.LockInfo{Key: []byte(key), LockVersion: holderTS, LockType: kvrpcpb.Op_PessimisticLock}
+}
+
+func enqueueWaiter(t *testing.T, m *Manager, key string, startTS, holderTS uint64, mode kvrpcpb.PessimisticLockWakeUpMode) *Waiter {
+	waiter := &Waiter{
+		Request:  &kvrpcpb.PessimisticLockRequest{StartVersion: startTS, WakeUpMode: mode},
+		Mutation: &kvrpcpb.Mutation{Op: kvrpcpb.Op_PessimisticLock, Key: []byte(key)},
+		Deadline: time.Now().Add(30 * time.Second),
+	}
+	require.NoError(t, m.Enqueue(waiter, buildLock(key, holderTS)))
+	return waiter
+}
+
+func TestFairWaitersAreServedBySmallestStartTS(t *testing.T) {
+	m := NewManager()
+	const waiterCount = 2000
+	for index := range uint64(waiterCount) {
+		enqueueWaiter(t, m, "k", 10+index*7%waiterCount, 1, fairMode)
+	}
+	for index := range uint64(waiterCount) {
+		wakeUp := m.BeginWakeUp([]byte("k"), Release{})
+		waiter := wakeUp.GetFairWaiter()
+		require.Equal(t, 10+index, waiter.Request.StartVersion)
+		wakeUp.SetResult(&kvrpcpb.PessimisticLockKeyResult{}, nil)
+		wakeUp.Complete()
+		require.Equal(t, Executed, m.Wait(t.Context(), waiter).Kind)
+	}
+	require.False(t, m.HasWaiters())
+	require.Empty(t, m.queues)
+}
+
+func TestDelayedWakeUpStopsAtFirstFairWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager()
+		head := enqueueWaiter(t, m, "k", 10, 1, normalMode)
+		second := enqueueWaiter(t, m, "k", 11, 1, normalMode)
+		fair := enqueueWaiter(t, m, "k", 12, 1, fairMode)
+		last := enqueueWaiter(t, m, "k", 13, 1, normalMode)
+		release, startTime := Release{StartTS: 1, CommitTS: 2}, time.Now()
+		m.BeginWakeUp([]byte("k"), release).Complete()
+
+		require.Equal(t, Outcome{Kind: Released, Release: release}, m.Wait(t.Context(), head))
+		require.Zero(t, time.Since(startTime))
+		require.Equal(t, Outcome{Kind: Released, Release: release}, m.Wait(t.Context(), second))
+		require.Equal(t, wakeUpDelay, time.Since(startTime))
+		require.Equal(t, Resumed, m.Wait(t.Context(), fair).Kind)
+		require.Equal(t, Outcome{Kind: TimedOut, Lock: buildLock("k", 1)}, m.Wait(t.Context(), last))
+	})
+}
+
+func TestDelayedWakeUpSkipsLaterArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager()
+		enqueueWaiter(t, m, "k", 10, 1, normalMode)
+		earlier := enqueueWaiter(t, m, "k", 11, 1, normalMode)
+		m.BeginWakeUp([]byte("k"), Release{}).Complete()
+		later := enqueueWaiter(t, m, "k", 12, 10, normalMode)
+		require.Equal(t, Released, m.Wait(t.Context(), earlier).Kind)
+		require.Equal(t, TimedOut, m.Wait(t.Context(), later).Kind)
+	})
+}
+
+func TestTimeoutReportsLatestHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager()
+		waiter := enqueueWaiter(t, m, "k", 10, 1, fairMode)
+		time.Sleep(time.Until(waiter.Deadline) - 250*time.Millisecond)
+		m.OnAcquired([]byte("k"), func() *kvrpcpb.LockInfo { return buildLock("k", 2) })
+		expected := buildLock("k", 2)
+		expected.DurationToLastUpdateMs = 250
+		require.Equal(t, Outcome{Kind: TimedOut, Lock: expected}, m.Wait(t.Context(), waiter))
+	})
+}
+
+func TestTimeoutDuringGrantFollowsTheCommit(t *testing.T) {
+	for expected, endWakeUp := range map[OutcomeKind]func(*WakeUp){
+		Executed: (*WakeUp).Complete,
+		TimedOut: (*WakeUp).Abort,
+		Canceled: func(wakeUp *WakeUp) { wakeUp.Fail(errors.New("unknown outcome")) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := NewManager()
+			waiter := enqueueWaiter(t, m, "k", 10, 1, fairMode)
+			wakeUp := m.BeginWakeUp([]byte("k"), Release{})
+			wakeUp.SetResult(&kvrpcpb.PessimisticLockKeyResult{}, nil)
+			time.AfterFunc(time.Minute, func() { endWakeUp(wakeUp) })
+			require.Equal(t, expected, m.Wait(t.Context(), waiter).Kind)
+			require.Empty(t, m.queues)
+		})
+	}
+}
+
+func startDetectorClient(t *testing.T, m *Manager, locate func() DetectorLocation) {
+	var group sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	group.Go(func() {
+		m.RunDetectorClient(ctx, DetectorConfig{Locate: locate, Dial: func(address string) (*grpc.ClientConn, error) {
+			return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		}})
+	})
+	t.Cleanup(func() { cancel(); group.Wait() })
+}
+
+func TestDeadlockReportsChainAndHeldKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager()
+		startDetectorClient(t, m, func() DetectorLocation { return DetectorLocation{IsLocal: true} })
+		synctest.Wait()
+		first := enqueueWaiter(t, m, "b", 1, 2, normalMode)
+		second := enqueueWaiter(t, m, "c", 2, 3, normalMode)
+		victim := enqueueWaiter(t, m, "a", 3, 1, normalMode)
+		chain := []deadlock.WaitForEntry{first.buildEntry(2), second.buildEntry(3), victim.buildEntry(1)}
+		require.Equal(t, &kvrpcpb.Deadlock{
+			LockTs: 1, LockKey: []byte("a"), DeadlockKeyHash: farm.Fingerprint64([]byte("c")),
+			WaitChain: []*deadlock.WaitForEntry{&chain[0], &chain[1], &chain[2]},
+		}, m.Wait(t.Context(), victim).Deadlock)
+		require.Len(t, m.ListWaits(), 2)
+	})
+}
+
+func TestHolderChangeClosesCycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager()
+		startDetectorClient(t, m, func() DetectorLocation { return DetectorLocation{IsLocal: true} })
+		synctest.Wait()
+		enqueueWaiter(t, m, "b", 2, 3, fairMode)
+		victim := enqueueWaiter(t, m, "a", 3, 1, fairMode)
+		enqueueWaiter(t, m, "a", 4, 1, fairMode)
+		m.OnAcquired([]byte("a"), func() *kvrpcpb.LockInfo { return buildLock("a", 2) })
+		outcome := m.Wait(t.Context(), victim)
+		require.Equal(t, uint64(2), outcome.Deadlock.GetLockTs())
+		require.Equal(t, farm.Fingerprint64([]byte("b")), outcome.Deadlock.DeadlockKeyHash)
+		require.Len(t, m.ListWaits(), 2)
+	})
+}
+
+func TestGraphForgetsExpiredEdges(t *testing.T) {
+	graph, now := newWaitGraph(), time.Now()
+	forward := &deadlock.DeadlockRequest{Entry: deadlock.WaitForEntry{Txn: 1, WaitForTxn: 2, KeyHash: 1}}
+	backward := &deadlock.DeadlockRequest{Entry: deadlock.WaitForEntry{Txn: 2, WaitForTxn: 1, KeyHash: 2}}
+	require.Empty(t, graph.apply(forward, now))
+	require.Len(t, graph.apply(backward, now), 1)
+	require.Empty(t, graph.apply(backward, now.Add(edgeLifetime)))
+	require.Equal(t, 1, graph.edgeCount)
+	require.Len(t, graph.locks, 1)
+}
+
+func TestCycleIsFoundAfterDetectorMoves(t *testing.T) {
+	// The first location accepts connections and never answers, as a frozen node does.
+	frozenListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = frozenListener.Close() }()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	deadlock.RegisterDeadlockServer(server, NewManager())
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	var address atomic.Value
+	address.Store(frozenListener.Addr().String())
+	outcomes := make(chan Outcome, 2)
+	for index, key := range []string{"a", "b"} {
+		m := NewManager()
+		startDetectorClient(t, m, func() DetectorLocation { return DetectorLocation{Address: address.Load().(string)} })
+		waiter := enqueueWaiter(t, m, key, uint64(1+index), uint64(2-index), fairMode)
+		go func() { outcomes <- m.Wait(t.Context(), waiter) }()
+	}
+	time.Sleep(2 * detectorPollInterval)
+	address.Store(listener.Addr().String())
+	require.Equal(t, Deadlocked, (<-outcomes).Kind)
+}

@@ -1,0 +1,130 @@
+package lockwait
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+// WakeUp holds the waiters that one release takes from a queue, from before the
+// release is committed until its result is known. Exactly one of Complete,
+// Abort and Fail ends it.
+type WakeUp struct {
+	manager *Manager
+	queue   *keyQueue
+	release Release
+	// waiters is the head of the queue, and all shared requests directly behind
+	// a shared head.
+	waiters []*Waiter
+	// execution is the outcome for waiters[0] if the releaser ran its request.
+	execution *Outcome
+}
+
+// BeginWakeUp takes the waiters that the release of key wakes. It returns nil if
+// there are none.
+func (m *Manager) BeginWakeUp(key []byte, release Release) *WakeUp {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	queue := m.queues[string(key)]
+	if queue == nil || len(queue.waiters) == 0 {
+		return nil
+	}
+	waiters := []*Waiter{heap.Pop(&queue.waiters).(*Waiter)}
+	for waiters[0].isShared() && len(queue.waiters) > 0 && queue.waiters[0].isShared() {
+		waiters = append(waiters, heap.Pop(&queue.waiters).(*Waiter))
+	}
+	queue.wakingCount += len(waiters)
+	return &WakeUp{manager: m, queue: queue, release: release, waiters: waiters}
+}
+
+// GetFairWaiter returns the waiter whose request the releaser should run in the
+// same store commit, or nil.
+func (w *WakeUp) GetFairWaiter() *Waiter {
+	if head := w.waiters[0]; head.IsFair() {
+		return head
+	}
+	return nil
+}
+
+// SetResult records the result of the fair waiter's request. Without it the
+// waiter is resumed and runs the request itself.
+func (w *WakeUp) SetResult(result *kvrpcpb.PessimisticLockKeyResult, err error) {
+	w.execution = &Outcome{Kind: Executed, Result: result, Err: err}
+}
+
+// Complete wakes the waiters after the release became durable.
+func (w *WakeUp) Complete() {
+	m, queue := w.manager, w.queue
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	queue.lastRelease = w.release
+	hasNormalWaiter := false
+	for index, waiter := range w.waiters {
+		outcome := Outcome{Kind: Resumed}
+		if index == 0 && w.execution != nil {
+			outcome = *w.execution
+		} else if !waiter.IsFair() {
+			outcome = Outcome{Kind: Released, Release: w.release}
+			hasNormalWaiter = true
+		}
+		queue.wakingCount--
+		m.finish(queue, waiter, outcome)
+	}
+	if hasNormalWaiter && len(queue.waiters) > 0 {
+		m.scheduleDelayedWakeUp(queue)
+	}
+}
+
+// Abort returns the waiters to the queue after the release was not applied.
+func (w *WakeUp) Abort() {
+	m, queue := w.manager, w.queue
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, waiter := range w.waiters {
+		queue.wakingCount--
+		heap.Push(&queue.waiters, waiter)
+		if waiter.interruption != nil {
+			m.interrupt(waiter, *waiter.interruption)
+		}
+	}
+}
+
+// Fail ends the waits with err when the outcome of the release, and so of a
+// grant, is unknown.
+func (w *WakeUp) Fail(err error) {
+	m, queue := w.manager, w.queue
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, waiter := range w.waiters {
+		queue.wakingCount--
+		m.finish(queue, waiter, Outcome{Kind: Canceled, Err: err})
+	}
+}
+
+// scheduleDelayedWakeUp starts or restarts the timer that covers a woken
+// normal-mode waiter that never retries.
+func (m *Manager) scheduleDelayedWakeUp(queue *keyQueue) {
+	m.sequence++
+	queue.delaySequence = m.sequence
+	if queue.delayTimer == nil {
+		queue.delayTimer = time.AfterFunc(wakeUpDelay, func() { m.wakeUpDelayed(queue) })
+	} else {
+		queue.delayTimer.Reset(wakeUpDelay)
+	}
+}
+
+// wakeUpDelayed wakes waiters in queue order. It stops before one that arrived
+// after the last wake-up, and after the first fair one.
+func (m *Manager) wakeUpDelayed(queue *keyQueue) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for len(queue.waiters) > 0 && queue.waiters[0].arrival < queue.delaySequence {
+		waiter := heap.Pop(&queue.waiters).(*Waiter)
+		if waiter.IsFair() {
+			m.finish(queue, waiter, Outcome{Kind: Resumed})
+			return
+		}
+		m.finish(queue, waiter, Outcome{Kind: Released, Release: queue.lastRelease})
+	}
+}
