@@ -1,0 +1,89 @@
+// Command kvbridge runs every role of a kvbridge cluster and its tools.
+//
+// Each subcommand lives in its own file and adds itself to rootCommand in init.
+// The context of a subcommand is cancelled by the first SIGINT or SIGTERM.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by a release build with -ldflags "-X main.version=...".
+var version string
+
+var rootCommand = newRootCommand()
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// Restoring the default handlers lets a second signal end a slow shutdown.
+	context.AfterFunc(ctx, stop)
+	rootCommand.Version = getVersion()
+	if command, err := rootCommand.ExecuteContextC(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	// The root's logging set-up also runs for subcommands with a hook of their own.
+	cobra.EnableTraverseRunHooks = true
+	var logLevel, logFormat string
+	command := &cobra.Command{
+		Use:           "kvbridge",
+		Short:         "Serve TiKV's and PD's protocols from a FoundationDB-style store",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(*cobra.Command, []string) error {
+			return configureLogging(logLevel, logFormat)
+		},
+	}
+	command.PersistentFlags().StringVar(&logLevel, "log-level", "info", "minimum log level: debug, info, warn or error")
+	command.PersistentFlags().StringVar(&logFormat, "log-format", "text", "log format: text or json")
+	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+	})
+	command.AddCommand(&cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		Run:   func(*cobra.Command, []string) { fmt.Println("kvbridge version", getVersion()) },
+	})
+	return command
+}
+
+// configureLogging directs the default slog logger to standard error.
+func configureLogging(levelName, format string) error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+	case "json":
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+	default:
+		return fmt.Errorf("--log-format is %q, expected text or json", format)
+	}
+	return nil
+}
+
+// getVersion returns the release version, or else the module version that the Go toolchain recorded.
+func getVersion() string {
+	if version != "" {
+		return version
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}

@@ -1,0 +1,193 @@
+// Package transport opens every network connection of kvbridge, in plain text
+// or with mutual TLS.
+//
+// TLS is applied to the connection by Listen and Dial, so the protocols above
+// them (gRPC, HTTP, the store's own) need no credentials of their own.
+package transport
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/spf13/pflag"
+)
+
+// Security selects plain text or mutual TLS. The zero value is plain text on
+// loopback addresses only.
+//
+// The PEM files are read for each new connection, so replacing them rotates the
+// certificates without a restart.
+type Security struct {
+	CAPath   string
+	CertPath string
+	KeyPath  string
+	// AllowedCommonNames lists the client certificates that a server accepts.
+	// An empty list accepts every certificate that the CA signed.
+	AllowedCommonNames []string
+	// Insecure permits listening on a non-loopback address without TLS.
+	Insecure bool
+}
+
+// AddClientFlags registers the flags of a process that only dials.
+func (s *Security) AddClientFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&s.CAPath, "ca-path", "", "PEM file of the trusted certificate authorities; enables mutual TLS")
+	flags.StringVar(&s.CertPath, "cert-path", "", "PEM file of this process's certificate")
+	flags.StringVar(&s.KeyPath, "key-path", "", "PEM file of this process's private key")
+}
+
+// AddFlags registers the flags of a server.
+func (s *Security) AddFlags(flags *pflag.FlagSet) {
+	s.AddClientFlags(flags)
+	flags.StringSliceVar(&s.AllowedCommonNames, "cert-allowed-cn", nil, "common names of the accepted client certificates (default: all that the CA signed)")
+	flags.BoolVar(&s.Insecure, "insecure", false, "listen on a non-loopback address without TLS")
+}
+
+// FormatFlags returns the server flags that reproduce s in a child process.
+func (s Security) FormatFlags() []string {
+	var flags []string
+	if s.TLSEnabled() {
+		flags = append(flags, "--ca-path", s.CAPath, "--cert-path", s.CertPath, "--key-path", s.KeyPath)
+	}
+	if len(s.AllowedCommonNames) > 0 {
+		flags = append(flags, "--cert-allowed-cn", strings.Join(s.AllowedCommonNames, ","))
+	}
+	if s.Insecure {
+		flags = append(flags, "--insecure")
+	}
+	return flags
+}
+
+// TLSEnabled reports whether any PEM path is set.
+func (s Security) TLSEnabled() bool {
+	return s.CAPath != "" || s.CertPath != "" || s.KeyPath != ""
+}
+
+// URLScheme returns "https" with TLS and "http" without.
+func (s Security) URLScheme() string {
+	if s.TLSEnabled() {
+		return "https"
+	}
+	return "http"
+}
+
+// Validate checks that the settings are consistent and the PEM files are usable.
+func (s Security) Validate() error {
+	_, err := s.ClientTLS()
+	return err
+}
+
+// ClientTLS returns a client configuration, or nil without TLS. It presents the
+// current certificate on each handshake and trusts the CA file as it is now.
+func (s Security) ClientTLS() (*tls.Config, error) {
+	if !s.TLSEnabled() {
+		if len(s.AllowedCommonNames) > 0 {
+			return nil, errors.New("--cert-allowed-cn requires --ca-path, --cert-path and --key-path")
+		}
+		return nil, nil
+	}
+	source, err := newCredentialSource(s)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		RootCAs:    source.lastValid.Load().authorities,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &source.reload().certificate, nil
+		},
+	}, nil
+}
+
+// ServerTLS returns a server configuration that requires a client certificate,
+// or nil without TLS. A listener from Listen already applies it.
+func (s Security) ServerTLS() (*tls.Config, error) {
+	if !s.TLSEnabled() {
+		return nil, s.Validate()
+	}
+	source, err := newCredentialSource(s)
+	if err != nil {
+		return nil, err
+	}
+	newConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := source.reload()
+		return &tls.Config{
+			MinVersion:       tls.VersionTLS12,
+			NextProtos:       []string{"h2", "http/1.1"},
+			Certificates:     []tls.Certificate{current.certificate},
+			ClientAuth:       tls.RequireAndVerifyClientCert,
+			ClientCAs:        current.authorities,
+			VerifyConnection: s.verifyCommonName,
+			// A resumed session would outlive the rotation of the CA.
+			SessionTicketsDisabled: true,
+		}, nil
+	}
+	config, err := newConfig(nil)
+	config.GetConfigForClient = newConfig
+	return config, err
+}
+
+func (s Security) verifyCommonName(state tls.ConnectionState) error {
+	name := state.PeerCertificates[0].Subject.CommonName
+	if len(s.AllowedCommonNames) > 0 && !slices.Contains(s.AllowedCommonNames, name) {
+		return fmt.Errorf("client certificate common name %q is not in --cert-allowed-cn", name)
+	}
+	return nil
+}
+
+type credentials struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+}
+
+// credentialSource rereads the PEM files and remembers the last valid set,
+// because a rotation replaces the certificate and its key in two steps.
+type credentialSource struct {
+	security  Security
+	lastValid atomic.Pointer[credentials]
+}
+
+func newCredentialSource(security Security) (*credentialSource, error) {
+	loaded, err := loadCredentials(security)
+	if err != nil {
+		return nil, err
+	}
+	source := &credentialSource{security: security}
+	source.lastValid.Store(loaded)
+	return source, nil
+}
+
+func (c *credentialSource) reload() *credentials {
+	loaded, err := loadCredentials(c.security)
+	if err != nil {
+		slog.Warn("using the previous TLS certificates", "error", err)
+		return c.lastValid.Load()
+	}
+	c.lastValid.Store(loaded)
+	return loaded
+}
+
+func loadCredentials(s Security) (*credentials, error) {
+	if s.CAPath == "" || s.CertPath == "" || s.KeyPath == "" {
+		return nil, errors.New("TLS requires all of --ca-path, --cert-path and --key-path")
+	}
+	certificate, err := tls.LoadX509KeyPair(s.CertPath, s.KeyPath)
+	if err != nil {
+		return nil, fmt.Errorf("load --cert-path %s and --key-path %s: %w", s.CertPath, s.KeyPath, err)
+	}
+	encoded, err := os.ReadFile(s.CAPath)
+	if err != nil {
+		return nil, fmt.Errorf("read --ca-path: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(encoded) {
+		return nil, fmt.Errorf("--ca-path %s contains no PEM certificate", s.CAPath)
+	}
+	return &credentials{certificate: certificate, authorities: authorities}, nil
+}
