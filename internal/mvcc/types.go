@@ -114,10 +114,17 @@ type Keyspace uint8
 const (
 	// Transactional holds the data of the transactional commands.
 	Transactional Keyspace = iota
-	// Raw holds the data of the raw commands: no locks, and for each key one
-	// Put record at RawTimestamp.
+	// Raw holds the default column family of the raw commands: no locks, and for
+	// each key one Put record at RawTimestamp.
 	Raw
+	// RawLockFamily is like Raw, for the column family "lock".
+	RawLockFamily
+	// RawWriteFamily is like Raw, for the column family "write".
+	RawWriteFamily
+
+	// KeyspaceCount is the number of keyspaces.
+	KeyspaceCount
 )
 
-// RawTimestamp is the start and commit timestamp of every record in Raw.
+// RawTimestamp is the start and commit timestamp of every raw record.
 const RawTimestamp uint64 = 1

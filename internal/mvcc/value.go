@@ -1,5 +1,7 @@
 package mvcc
 
+import "unsafe"
+
 // Value is a handle to a user value, which KeyReader.LoadValue reads. The zero
 // Value is the empty value.
 //
@@ -13,6 +15,8 @@ type Value struct {
 	// chunks identifies the chunks that hold the content. It is zero for a value
 	// that is stored inline or not stored yet.
 	chunks ChunkID
+	// chunkBytes is the length of every chunk but the last.
+	chunkBytes int
 }
 
 // ChunkID identifies the chunks of one value. Each write attempt takes new
@@ -40,4 +44,36 @@ func (v Value) Bytes() ([]byte, bool) {
 
 func (v Value) isChunked() bool {
 	return v.chunks.Sequence != 0
+}
+
+// IsOmitted reports whether the value is stored inside its lock but was left
+// out of the in-memory copy by Lock.OmitValue.
+func (v Value) IsOmitted() bool {
+	return len(v.data) != v.length && !v.isChunked()
+}
+
+func (v Value) countChunks() int {
+	return (v.length + v.chunkBytes - 1) / v.chunkBytes
+}
+
+// OmitValue returns a copy of the lock that does not hold the value's content.
+func (l *Lock) OmitValue() *Lock {
+	lock := *l
+	lock.Value.data = nil
+	return &lock
+}
+
+// EstimateMemory returns the heap bytes of the lock and, of these, the bytes
+// that OmitValue frees.
+func (l *Lock) EstimateMemory() (totalBytes, valueBytes int) {
+	const sliceHeaderBytes = 24
+	totalBytes = int(unsafe.Sizeof(*l)) + len(l.Primary) + len(l.Value.data) + timestampBytes*len(l.RollbackTS)
+	for _, secondary := range l.Secondaries {
+		totalBytes += sliceHeaderBytes + len(secondary)
+	}
+	for _, member := range l.Members {
+		memberBytes, _ := member.EstimateMemory()
+		totalBytes += memberBytes
+	}
+	return totalBytes, len(l.Value.data)
 }
