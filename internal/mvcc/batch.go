@@ -20,6 +20,13 @@ type Format struct {
 	NewChunkID func() ChunkID
 }
 
+// ShortenSpan returns a span that contains the same stored keys and whose bounds
+// have a limited length.
+func (f *Format) ShortenSpan(span Span) Span {
+	maxBytes := f.Limits.KeyBytes
+	return Span{Start: span.Start[:min(len(span.Start), maxBytes)], End: span.End[:min(len(span.End), maxBytes)]}
+}
+
 // Batch turns the buffered changes of one command into store mutations.
 type Batch struct {
 	Format *Format

@@ -146,3 +146,8 @@ func (k *KeyState) seekStored(store StoreReader, minTS, maxTS uint64, versionsOn
 	}
 	return version, nil
 }
+
+// GetStoredNewest returns the newest record without the buffered writes, or nil.
+func (k *KeyState) GetStoredNewest() *Record {
+	return k.head.Newest
+}
