@@ -1,0 +1,169 @@
+package balancer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/standin/protocol"
+)
+
+const (
+	// maxMovesPerNode bounds the moves in which one node takes part. Further ones wait.
+	maxMovesPerNode = 6
+	// imbalanceRatio is the fraction of the mean by which two nodes may differ.
+	imbalanceRatio = 0.25
+)
+
+func (p *plan) accountMove(shard *shardView) {
+	source, target := p.usage[shard.Move.Source], p.usage[shard.Move.Target]
+	source.addCost(shard.cost, -1)
+	target.addCost(shard.cost, 1)
+	source.moveCount++
+	target.moveCount++
+}
+
+func (p *plan) startMove(shard *shardView, source, target protocol.NodeID) {
+	shard.Move = protocol.Move{Source: source, Target: target, Epoch: p.next.Epoch}
+	p.accountMove(shard)
+	p.next.MinWriteEpoch, p.isChanged = p.next.Epoch, true
+}
+
+func (p *plan) countHealthyReplicas(shard *shardView, ignored protocol.NodeID) int {
+	count := 0
+	for _, id := range shard.Replicas {
+		if id != ignored && p.isLive(id, p.now) && p.isComplete(id, shard.keys) {
+			count++
+		}
+	}
+	return count
+}
+
+// advanceMove drops the source once the target has the shard on disk. A healthy
+// source stays while another replica is down, unless that one is lost for good.
+func (p *plan) advanceMove(shard *shardView) {
+	move := shard.Move
+	if move.Target == 0 {
+		return
+	}
+	if p.isLost(move.Target, p.now) {
+		shard.Move, p.isChanged = protocol.Move{}, true
+		return
+	}
+	if !p.isLive(move.Target, p.now) || p.nodes[move.Target].report.DurableEpoch < move.Epoch || !p.isComplete(move.Target, shard.keys) {
+		return
+	}
+	source := slices.IndexFunc(shard.Replicas[:], func(id protocol.NodeID) bool {
+		return p.isLost(id, p.now) && p.isDomainFree(shard, id, move.Target)
+	})
+	if source < 0 {
+		hasLostReplica := slices.ContainsFunc(shard.Replicas[:], func(id protocol.NodeID) bool { return p.isLost(id, p.now) })
+		if p.countHealthyReplicas(shard, move.Source) < protocol.ReplicaCount-1 && !hasLostReplica {
+			return
+		}
+		source = slices.Index(shard.Replicas[:], move.Source)
+	}
+	shard.Replicas[source], shard.Move, p.isChanged = move.Target, protocol.Move{}, true
+}
+
+// isDomainFree reports whether no replica but source shares the domain of candidate.
+func (p *plan) isDomainFree(shard *shardView, source, candidate protocol.NodeID) bool {
+	domain := p.next.FindNode(candidate).FailureDomain
+	return !slices.ContainsFunc(shard.Replicas[:], func(id protocol.NodeID) bool {
+		return id != 0 && id != source && p.next.FindNode(id).FailureDomain == domain
+	})
+}
+
+// chooseTarget returns the least used node that can replace source, or 0.
+func (p *plan) chooseTarget(shard *shardView, source protocol.NodeID, dimension int) protocol.NodeID {
+	var best protocol.NodeID
+	for _, node := range p.next.Nodes {
+		usage := p.usage[node.ID]
+		if node.IsExcluded || !p.isLive(node.ID, p.now) || usage.moveCount >= maxMovesPerNode ||
+			shard.IsAssignedTo(node.ID) || !p.isDomainFree(shard, source, node.ID) {
+			continue
+		}
+		if best == 0 || usage.cost[dimension] < p.usage[best].cost[dimension] {
+			best = node.ID
+		}
+	}
+	return best
+}
+
+// repairShard replaces a replica that is lost, excluded or in another's failure domain.
+func (p *plan) repairShard(shard *shardView) {
+	for _, id := range shard.Replicas {
+		if shard.Move.Target == 0 && (p.isLost(id, p.now) || p.next.FindNode(id).IsExcluded || !p.isDomainFree(shard, id, id)) {
+			if target := p.chooseTarget(shard, id, costBytes); target != 0 {
+				p.startMove(shard, id, target)
+			}
+		}
+	}
+}
+
+// balanceNodes starts at most one move from each node that is above the mean.
+func (p *plan) balanceNodes() {
+	// A shard without statistics would count as free and distort the totals.
+	unreportedCount := 0
+	for _, shard := range p.shards {
+		if shard.statistics == nil {
+			unreportedCount++
+		}
+	}
+	if unreportedCount*10 > len(p.shards) {
+		return
+	}
+	for _, dimension := range [...]int{costLoad, costBytes} {
+		nodes := slices.Clone(p.next.Nodes)
+		slices.SortFunc(nodes, func(first, second protocol.StorageNode) int {
+			return cmp.Compare(p.usage[second.ID].cost[dimension], p.usage[first.ID].cost[dimension])
+		})
+		for _, node := range nodes {
+			if usage := p.usage[node.ID]; usage.moveCount < maxMovesPerNode && usage.cost[dimension] > p.getMeanCost(dimension) {
+				p.relieveNode(node.ID, dimension)
+			}
+		}
+	}
+}
+
+func (p *plan) getMeanCost(dimension int) float64 {
+	return p.totalCost[dimension] / float64(len(p.next.Nodes))
+}
+
+// getTolerance returns the difference between two nodes that is not worth a move.
+func (p *plan) getTolerance(dimension int) float64 {
+	floor := cost{costBytes: float64(p.config.ShardBytes), costLoad: p.config.ShardLoad}
+	return max(floor[dimension], imbalanceRatio*p.getMeanCost(dimension))
+}
+
+// getImbalanceChange returns the change in the sum of squared node costs, in
+// units of the tolerance, if shard moved. Requiring a decrease prevents cycles.
+func (p *plan) getImbalanceChange(shard *shardView, source, target protocol.NodeID) float64 {
+	change := 0.0
+	for dimension, value := range shard.cost {
+		difference := p.usage[source].cost[dimension] - p.usage[target].cost[dimension]
+		change += value * (value - difference) / math.Pow(p.getTolerance(dimension), 2)
+	}
+	return change
+}
+
+func (p *plan) relieveNode(source protocol.NodeID, dimension int) {
+	var bestShard *shardView
+	var bestTarget protocol.NodeID
+	bestChange := -1e-3
+	for _, shard := range p.shards {
+		if shard.Move.Target != 0 || !shard.IsAssignedTo(source) || p.countHealthyReplicas(shard, 0) < protocol.ReplicaCount {
+			continue
+		}
+		target := p.chooseTarget(shard, source, dimension)
+		if target == 0 || p.usage[source].cost[dimension]-p.usage[target].cost[dimension] < p.getTolerance(dimension) {
+			continue
+		}
+		if change := p.getImbalanceChange(shard, source, target); change < bestChange {
+			bestShard, bestTarget, bestChange = shard, target, change
+		}
+	}
+	if bestShard != nil {
+		p.startMove(bestShard, source, bestTarget)
+	}
+}

@@ -1,0 +1,64 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"github.com/parvane/kvbridge/internal/kv"
+)
+
+// CommitRequest is a decoded KindCommit request. Its slices alias the payload.
+type CommitRequest struct {
+	ClusterID      uint64
+	MapEpoch       uint64
+	ReadVersion    kv.Version
+	Priority       kv.Priority
+	ReadConflicts  []kv.Range
+	WriteConflicts []kv.Range
+	// Entry ends the payload, so that the leader proposes it without a copy.
+	Entry Entry
+}
+
+// AppendCommitHeader starts a KindCommit request. The caller appends its blocks.
+func AppendCommitHeader(buffer []byte, clusterMap *ClusterMap, commit *kv.Commit) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, clusterMap.ClusterID)
+	buffer = binary.AppendUvarint(buffer, clusterMap.Epoch)
+	buffer = append(AppendVersion(buffer, commit.ReadVersion), byte(commit.Priority))
+	for _, ranges := range [...][]kv.Range{commit.ReadConflicts, commit.WriteConflicts} {
+		buffer = binary.AppendUvarint(buffer, uint64(len(ranges)))
+		for _, keys := range ranges {
+			buffer = appendBytes(appendBytes(buffer, keys.Begin), keys.End)
+		}
+	}
+	return AppendEntryHeader(buffer, EntryCommit)
+}
+
+// Decode fills the request from payload and reuses its conflict slices.
+func (r *CommitRequest) Decode(payload []byte) error {
+	input := decoder{data: payload}
+	r.ClusterID = input.readUint64()
+	r.MapEpoch = input.readUvarint()
+	r.ReadVersion = kv.Version(input.readUint64())
+	r.Priority = kv.Priority(input.readByte())
+	r.ReadConflicts = input.readRanges(r.ReadConflicts[:0])
+	r.WriteConflicts = input.readRanges(r.WriteConflicts[:0])
+	r.Entry = input.data
+	if r.Entry.IsEmpty() || r.Entry.Type() != EntryCommit {
+		return ErrMalformed
+	}
+	for body := r.Entry.Body(); len(body) > 0; {
+		var err error
+		if _, body, err = DecodeBlock(body); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *decoder) readRanges(ranges []kv.Range) []kv.Range {
+	for count := d.readCount(); count > 0 && d.err == nil; count-- {
+		if keys := (kv.Range{Begin: d.readBytes(), End: d.readBytes()}); !keys.IsEmpty() {
+			ranges = append(ranges, keys)
+		}
+	}
+	return ranges
+}
