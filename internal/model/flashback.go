@@ -1,0 +1,131 @@
+package model
+
+import (
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+// checkConfVersion is the extra check for setting or clearing a flashback mark.
+func (e *execution) checkConfVersion() *failure {
+	if len(e.regions) > 0 && e.context.GetRegionEpoch().GetConfVer() != e.region.Meta.GetRegionEpoch().GetConfVer() {
+		return e.newEpochNotMatch()
+	}
+	return nil
+}
+
+// listChangedKeys returns the region's keys in the range whose newest Put or
+// Del is above version. The first one carries the flashback's marker lock.
+func (e *execution) listChangedKeys(start, end []byte, version uint64) []string {
+	var keys []string
+	for _, key := range e.listRegionKeys(string(start), string(end)) {
+		if change, _ := e.keys[key].records.findChange(); change.commitTS > version {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// newRestoringLock returns the write that brings key back to version.
+func (e *execution) newRestoringLock(key string, version, startTS uint64) lock {
+	l := lock{kind: kvrpcpb.Op_Del, primary: encodeKey(key), startTS: startTS, txnSize: 1}
+	if put, exists := e.keys[key].records.sliceAt(version).findValue(); exists {
+		l.kind, l.value = kvrpcpb.Op_Put, put.value
+	}
+	return l
+}
+
+func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionRequest, _ *kvrpcpb.PrepareFlashbackToVersionResponse) *failure {
+	if err := e.checkRegion(access{ignoresFlashback: true}); err != nil {
+		return err
+	}
+	if err := e.checkConfVersion(); err != nil {
+		return err
+	}
+	// The mark stays even if the rest fails.
+	e.flashbackMarks[e.region.Meta.GetId()] = request.StartTs
+	for _, key := range e.listRegionKeys("", "") {
+		e.storeKey(key, keyState{e.getStoredLocks(key), e.keys[key].records})
+	}
+	if err := e.region.checkSeek(encodeKey(string(request.StartKey))); err != nil {
+		return err
+	}
+	if err := e.rollBackRange(request); err != nil {
+		return err
+	}
+	if changed := e.listChangedKeys(request.StartKey, request.EndKey, request.Version); len(changed) > 0 {
+		if key := changed[0]; e.getPending(key).locks.isEmpty() {
+			e.putLocks(key, newExclusiveSet(e.newRestoringLock(key, request.Version, request.StartTs)))
+		}
+	}
+	// A flashback wakes no waiter.
+	e.releases = nil
+	return e.apply()
+}
+
+func (e *execution) rollBackRange(request *kvrpcpb.PrepareFlashbackToVersionRequest) *failure {
+	for _, key := range e.listRegionKeys(string(request.StartKey), string(request.EndKey)) {
+		locks := e.keys[key].locks
+		for _, l := range locks.members {
+			if l.startTS == request.StartTs {
+				if l.primary != encodeKey(key) {
+					e.result.Unspecified = "a flashback shares its start_ts with a transaction"
+				}
+			} else if err := e.rollBackLock(key, e.getPending(key).locks, l, true); err != nil {
+				e.result.Unspecified = "a command of several batches fails after partial progress"
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *execution) flashback(request *kvrpcpb.FlashbackToVersionRequest, _ *kvrpcpb.FlashbackToVersionResponse) *failure {
+	if err := e.checkRegion(access{ignoresFlashback: true}); err != nil {
+		return err
+	}
+	if request.CommitTs <= request.StartTs {
+		return newAbort("InvalidTxnTso")
+	}
+	if err := e.region.checkSeek(encodeKey(string(request.StartKey))); err != nil {
+		return err
+	}
+	if changed := e.listChangedKeys(request.StartKey, request.EndKey, request.Version); len(changed) > 0 {
+		if err := e.restoreKeys(changed, request); err != nil {
+			return err
+		}
+	}
+	if err := e.checkConfVersion(); err != nil {
+		return err
+	}
+	delete(e.flashbackMarks, e.region.Meta.GetId())
+	return nil
+}
+
+func (e *execution) restoreKeys(changed []string, request *kvrpcpb.FlashbackToVersionRequest) *failure {
+	first := e.keys[changed[0]]
+	atCommit := first.records.sliceAt(request.CommitTs)
+	if first.locks.isEmpty() && len(atCommit) > 0 && atCommit[0].commitTS == request.CommitTs && atCommit[0].startTS == request.StartTs {
+		return nil // The marker is committed last, so this is a repeat.
+	}
+	marker, isLocked := first.locks.getExclusive()
+	if !isLocked || marker.startTS != request.StartTs || !e.IsInFlashback(e.region.Meta.GetId()) {
+		return &failure{regionError: &errorpb.Error{
+			Message:              "the flashback is not prepared",
+			FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: e.region.Meta.GetId()},
+		}}
+	}
+	for index, key := range changed {
+		change, _ := e.keys[key].records.findChange()
+		switch {
+		case change.commitTS > request.CommitTs || marker.isPessimistic():
+			e.result.Unspecified = "a command of several batches fails after partial progress"
+			return newPanic("a flashback commits beneath an existing version, or commits a pessimistic lock")
+		case index == 0:
+			e.putCommit(key, marker, request.CommitTs)
+			e.putLocks(key, lockSet{})
+		case change.commitTS < request.CommitTs:
+			e.putCommit(key, e.newRestoringLock(key, request.Version, request.StartTs), request.CommitTs)
+		}
+	}
+	return e.apply()
+}

@@ -1,0 +1,106 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+func (e *execution) deleteRange(request *kvrpcpb.DeleteRangeRequest, _ *kvrpcpb.DeleteRangeResponse) *failure {
+	if err := e.checkAPIVersion(); err != nil {
+		return err
+	}
+	if err := e.checkRegion(access{}); err != nil {
+		return err
+	}
+	start, end := string(request.StartKey), string(request.EndKey)
+	if err := e.region.checkDeletion(encodeKey(start), encodeKey(end)); err != nil || request.NotifyOnly {
+		return err
+	}
+	e.destroyKeys(start, end)
+	return nil
+}
+
+// unsafeDestroyRange stands for the request's delivery to every store.
+func (e *execution) unsafeDestroyRange(request *kvrpcpb.UnsafeDestroyRangeRequest, _ *kvrpcpb.UnsafeDestroyRangeResponse) *failure {
+	if len(request.StartKey) == 0 || len(request.EndKey) == 0 {
+		return newPanic("UnsafeDestroyRange has an empty bound")
+	}
+	if string(request.StartKey) > string(request.EndKey) {
+		e.result.Unspecified = "UnsafeDestroyRange has an inverted range"
+	}
+	e.destroyKeys(string(request.StartKey), string(request.EndKey))
+	return nil
+}
+
+// destroyKeys removes stored locks and records, and wakes no waiter.
+func (e *execution) destroyKeys(start, end string) {
+	for _, key := range e.listKeys(start, end) {
+		remaining := keyState{}
+		if e.getStoredLocks(key).isEmpty() {
+			remaining.locks = e.keys[key].locks
+		}
+		e.storeKey(key, remaining)
+	}
+}
+
+func (e *execution) mvccGetByKey(request *kvrpcpb.MvccGetByKeyRequest, response *kvrpcpb.MvccGetByKeyResponse) *failure {
+	if err := e.checkRegion(access{}); err != nil {
+		return err
+	}
+	state, err := e.load(string(request.Key))
+	response.Info = state.toMvccInfo()
+	return err
+}
+
+func (e *execution) mvccGetByStartTS(request *kvrpcpb.MvccGetByStartTsRequest, response *kvrpcpb.MvccGetByStartTsResponse) *failure {
+	if err := e.checkRegion(access{}); err != nil {
+		return err
+	}
+	response.Info = &kvrpcpb.MvccInfo{}
+	for _, key := range e.listRegionKeys("", "") {
+		if slices.ContainsFunc(e.keys[key].records, func(r record) bool { return r.startTS == request.StartTs }) {
+			response.Key, response.Info = []byte(key), e.keys[key].toMvccInfo()
+			break
+		}
+	}
+	return nil
+}
+
+// ListLockViews returns each lock that MvccGetByKey may show for key: TiKV
+// picks any member of a shared set, and the model picks the oldest.
+func (m *Model) ListLockViews(key []byte) []*kvrpcpb.MvccLock {
+	var views []*kvrpcpb.MvccLock
+	for _, member := range m.keys[string(key)].locks.members {
+		views = append(views, keyState{locks: newExclusiveSet(member)}.toMvccInfo().Lock)
+	}
+	return views
+}
+
+func (s keyState) toMvccInfo() *kvrpcpb.MvccInfo {
+	info := &kvrpcpb.MvccInfo{}
+	// storeValue returns a short value, and lists a long one under its start_ts.
+	storeValue := func(startTS uint64, value string) []byte {
+		if len(value) <= maxShortValueBytes {
+			return []byte(value)
+		}
+		if !slices.ContainsFunc(info.Values, func(v *kvrpcpb.MvccValue) bool { return v.StartTs == startTS }) {
+			info.Values = append(info.Values, &kvrpcpb.MvccValue{StartTs: startTS, Value: []byte(value)})
+		}
+		return nil
+	}
+	if !s.locks.isEmpty() {
+		l := s.locks.members[0]
+		info.Lock = &kvrpcpb.MvccLock{Type: l.kind, StartTs: l.startTS, Primary: []byte(l.primary), ShortValue: storeValue(l.startTS, l.value)}
+	}
+	for _, r := range s.records {
+		write := &kvrpcpb.MvccWrite{Type: r.kind, StartTs: r.startTS, CommitTs: r.commitTS, ShortValue: storeValue(r.startTS, r.value)}
+		if r.isProtected {
+			write.ShortValue = []byte("p")
+		}
+		info.Writes = append(info.Writes, write)
+	}
+	slices.SortFunc(info.Values, func(a, b *kvrpcpb.MvccValue) int { return cmp.Compare(b.StartTs, a.StartTs) })
+	return info
+}

@@ -1,0 +1,197 @@
+package model
+
+import (
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+const (
+	skipPessimisticCheck = kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK
+	doPessimisticCheck   = kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK
+	doConstraintCheck    = kvrpcpb.PrewriteRequest_DO_CONSTRAINT_CHECK
+)
+
+func (m mutation) requiresAbsence() bool {
+	return m.Op == kvrpcpb.Op_Insert || m.Op == kvrpcpb.Op_CheckNotExists
+}
+
+// prewriteKey returns the key's lower bound for the commit timestamp, which is
+// 0 if the key has or gets a plain lock. isTooLate says that the bound would
+// have exceeded max_commit_ts.
+func (p *prewriter) prewriteKey(m mutation) (minCommitTS uint64, isTooLate bool, err *failure) {
+	if m.Op == kvrpcpb.Op_CheckNotExists && p.isPessimistic() {
+		return 0, false, newAbort("CheckNotExists in a pessimistic prewrite")
+	}
+	if m.requiresAbsence() {
+		if err := p.updateMaxTS(p.template.startTS, false); err != nil {
+			return 0, false, err
+		}
+	}
+	state, err := p.load(string(m.Key))
+	if err == nil {
+		err = p.checkOwnership(m, state.locks)
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	own, hasOwn := state.locks.findMember(p.template.startTS)
+	isRepeated := hasOwn && !own.isPessimistic()
+	switch {
+	case isRepeated && p.template.generation > 0 && own.generation >= p.template.generation:
+		return 0, false, nil
+	case isRepeated && own.generation > 0 && own.kind == kvrpcpb.Op_Put && m.requiresAbsence():
+		return 0, false, newAlreadyExist(string(m.Key))
+	case isRepeated && p.template.generation == 0 && own.usesAsyncCommit:
+		return own.minCommitTS, false, nil
+	case isRepeated && p.template.generation == 0:
+		return 0, false, nil
+	}
+	if err := p.checkRecords(m, state.records, hasOwn, isRepeated); err != nil {
+		return 0, false, err
+	}
+	if m.Op == kvrpcpb.Op_CheckNotExists {
+		return max(p.template.minCommitTS, p.template.startTS+1), false, nil
+	}
+	return p.writeLock(m, state.locks)
+}
+
+// checkOwnership returns nil if the key is free or the transaction may use its lock.
+func (p *prewriter) checkOwnership(m mutation, locks lockSet) *failure {
+	key, isSharedOp := string(m.Key), m.Op == kvrpcpb.Op_SharedLock
+	own, hasOwn := locks.findMember(p.template.startTS)
+	switch {
+	case isSharedOp && !hasOwn && (locks.isShared || (locks.isEmpty() && m.action == doPessimisticCheck)):
+		return newAbort(pessimisticLockNotFound + " LockMissingAmendFail")
+	case locks.isEmpty():
+		return nil
+	case locks.isShared && hasOwn && !isSharedOp:
+		return newAbort("a shared lock needs the op SharedLock")
+	case locks.isShared != isSharedOp:
+		return newLocked(locks.toInfo(key))
+	case !hasOwn && m.action == doPessimisticCheck:
+		return newAbort(pessimisticLockNotFound + " LockTsMismatch")
+	case !hasOwn:
+		info := locks.toInfo(key)
+		if p.isPessimistic() {
+			// The transaction holds the row's lock, so this one is a leftover.
+			info.LockTtl = 0
+		}
+		return newLocked(info)
+	case own.isPessimistic() && !p.isPessimistic():
+		return newAbort("LockTypeNotMatch")
+	case own.isPessimistic() && m.expectedForUpdateTS != nil && *m.expectedForUpdateTS != own.forUpdateTS:
+		return newAbort(pessimisticLockNotFound + " LockForUpdateTsMismatch")
+	}
+	return nil
+}
+
+// checkRecords replaces a lost pessimistic lock if that is safe, and runs the
+// constraint check and the assertion where they apply.
+func (p *prewriter) checkRecords(m mutation, records history, hasOwnLock, isRepeatedFlush bool) *failure {
+	isAmended := !hasOwnLock && m.action == doPessimisticCheck
+	if isAmended && len(records) > 0 && records[0].commitTS >= p.template.startTS {
+		return newAbort(pessimisticLockNotFound + " LockMissingAmendFail")
+	}
+	checksConstraints := !p.skipsConstraintCheck
+	if p.isPessimistic() {
+		checksConstraints = m.action == doConstraintCheck || (m.action == skipPessimisticCheck && p.isRetry)
+	}
+	remaining, constraintErr := p.checkConstraints(m, records)
+	if checksConstraints && constraintErr != nil {
+		return constraintErr
+	}
+	if checksConstraints {
+		records = remaining
+	}
+	hasLoadedRecord := checksConstraints || isAmended
+	if isRepeatedFlush || p.assertionLevel == kvrpcpb.AssertionLevel_Off ||
+		(p.assertionLevel != kvrpcpb.AssertionLevel_Strict && !hasLoadedRecord) {
+		return nil
+	}
+	// A Del is reported only if it is the record that was already loaded.
+	existing, exists := records.findValue()
+	if hasLoadedRecord && len(records) > 0 && records[0].kind == kvrpcpb.Op_Del {
+		existing = records[0]
+	}
+	if m.Assertion == kvrpcpb.Assertion_None || (m.Assertion == kvrpcpb.Assertion_Exist) == exists {
+		return nil
+	}
+	if constraintErr != nil {
+		return constraintErr
+	}
+	return &failure{keyError: &kvrpcpb.KeyError{AssertionFailed: &kvrpcpb.AssertionFailed{
+		StartTs: p.template.startTS, Key: m.Key, Assertion: m.Assertion,
+		ExistingStartTs: existing.startTS, ExistingCommitTs: existing.commitTS,
+	}}}
+}
+
+// checkConstraints returns the records from the one that it stopped at.
+func (p *prewriter) checkConstraints(m mutation, records history) (history, *failure) {
+	key, startTS := string(m.Key), p.template.startTS
+	for ; len(records) > 0; records = records[1:] {
+		newest := records[0]
+		isNewer := newest.commitTS > startTS
+		switch {
+		case newest.rollsBack(startTS):
+			return nil, newConflict(kvrpcpb.WriteConflict_SelfRolledBack, startTS, key, p.template.primary, newest)
+		case isNewer && !p.isPessimistic():
+			return nil, newConflict(kvrpcpb.WriteConflict_Optimistic, startTS, key, p.template.primary, newest)
+		case isNewer && m.action == doConstraintCheck:
+			return nil, newConflict(kvrpcpb.WriteConflict_LazyUniquenessCheck, startTS, key, p.template.primary, newest)
+		case p.isPessimistic() && newest.commitTS > p.template.forUpdateTS:
+			if newest.kind == kvrpcpb.Op_Rollback {
+				continue
+			}
+			return nil, newAbort(pessimisticLockNotFound + " NonLockKeyConflict")
+		}
+		break
+	}
+	if _, exists := records.findValue(); exists && m.requiresAbsence() {
+		return nil, newAlreadyExist(key)
+	}
+	return records, nil
+}
+
+func (p *prewriter) buildLock(m mutation, locks lockSet) (l lock, hadPessimisticLock bool) {
+	l = p.template
+	switch m.Op {
+	case kvrpcpb.Op_Put, kvrpcpb.Op_Insert:
+		l.kind, l.value = kvrpcpb.Op_Put, string(m.Value)
+	case kvrpcpb.Op_Del:
+		l.kind = kvrpcpb.Op_Del
+	default:
+		l.kind = kvrpcpb.Op_Lock
+	}
+	own, hasOwn := locks.findMember(l.startTS)
+	if hadPessimisticLock = hasOwn && own.isPessimistic(); hadPessimisticLock {
+		l.ttl, l.minCommitTS, l.forUpdateTS = max(l.ttl, own.ttl), max(l.minCommitTS, own.minCommitTS), max(l.forUpdateTS, own.forUpdateTS)
+	}
+	return l, hadPessimisticLock
+}
+
+func (p *prewriter) writeLock(m mutation, locks lockSet) (minCommitTS uint64, isTooLate bool, err *failure) {
+	key := string(m.Key)
+	l, hadPessimisticLock := p.buildLock(m, locks)
+	p.entryBytes += len(l.value)
+	if p.computesCommitTS() {
+		minCommitTS = max(l.minCommitTS, max(p.maxTimestamps[p.call.StoreID], l.startTS, p.template.forUpdateTS)+1)
+		if isTooLate = p.maxCommitTS != 0 && minCommitTS > p.maxCommitTS; isTooLate {
+			minCommitTS = 0
+		} else {
+			l.minCommitTS, l.usesAsyncCommit = minCommitTS, p.usesAsyncCommit
+		}
+	}
+	if l.usesAsyncCommit && key == l.primary {
+		l.secondaries = p.secondaries
+	}
+	switch {
+	case locks.isShared && (l.generation > 0 || minCommitTS != 0):
+		return 0, false, newAbort("a shared lock needs a plain two-phase prewrite")
+	case locks.isShared:
+		p.putLocks(key, locks.replaceMember(l))
+	case p.usesOnePhase && !isTooLate:
+		p.onePhaseLocks = append(p.onePhaseLocks, onePhaseLock{key, l, hadPessimisticLock})
+	default:
+		p.putPrewriteLock(key, l, m.action != doPessimisticCheck || locks.isEmpty())
+	}
+	return minCommitTS, isTooLate, nil
+}
