@@ -1,9 +1,9 @@
 // Package lockwait holds the queues of blocked pessimistic lock requests and
 // the cluster's deadlock detector. Waiting uses memory only.
 //
-// Callers hold the key's latch around Enqueue, around OnAcquired and from
-// BeginWakeUp to the end of that wake-up. A release therefore never passes a
-// request that has seen the lock but is not yet queued.
+// Callers hold the key's latch around Enqueue, BeginAcquisition and BeginWakeUp.
+// A release therefore never passes a request that has seen the lock but is not
+// yet queued. Waiters learn of a change only after it is durable.
 package lockwait
 
 import (
@@ -56,6 +56,7 @@ type keyQueue struct {
 	edgeCount   int
 
 	holder               *kvrpcpb.LockInfo
+	holderSeenSequence   uint64
 	holderChangeSequence uint64
 	acquiredSequence     uint64
 	acquiredTime         time.Time
@@ -94,7 +95,7 @@ func (m *Manager) HasWaiters() bool {
 	return m.waiterCount.Load() > 0
 }
 
-// Enqueue adds waiter behind lock. The caller must then call Wait.
+// Enqueue adds waiter behind lock. The caller must then call Wait or Cancel.
 func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
 	waiter.outcome = make(chan Outcome, 1)
 	waiter.lock = lock
@@ -110,8 +111,8 @@ func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
 		queue = &keyQueue{holder: lock}
 		m.queues[string(waiter.Mutation.Key)] = queue
 	}
-	m.setHolder(queue, lock)
 	m.sequence++
+	m.setHolder(queue, lock, m.sequence)
 	waiter.arrival = m.sequence
 	heap.Push(&queue.waiters, waiter)
 	m.waiterCount.Add(1)
@@ -149,6 +150,13 @@ func (m *Manager) Wait(ctx context.Context, waiter *Waiter) Outcome {
 	case <-ctx.Done():
 		return Outcome{Kind: Canceled, Err: ctx.Err()}
 	}
+}
+
+// Cancel removes an enqueued waiter for which Wait will not be called.
+func (m *Manager) Cancel(waiter *Waiter) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.interrupt(waiter, Outcome{Kind: Canceled, Err: context.Canceled})
 }
 
 // interrupt ends the wait early, or defers that if a wake-up holds the waiter.
@@ -204,23 +212,44 @@ func (m *Manager) finish(queue *keyQueue, waiter *Waiter, outcome Outcome) {
 	waiter.outcome <- outcome
 }
 
-// OnAcquired records that key durably gained a new lock. It calls buildLock only
-// if the key has waiters.
-func (m *Manager) OnAcquired(key []byte, buildLock func() *kvrpcpb.LockInfo) {
+// Acquisition is a new lock on a key with waiters, whose write is in progress.
+type Acquisition struct {
+	manager  *Manager
+	queue    *keyQueue
+	lock     *kvrpcpb.LockInfo
+	sequence uint64
+}
+
+// BeginAcquisition returns nil if key has no waiters, and otherwise calls buildLock.
+func (m *Manager) BeginAcquisition(key []byte, buildLock func() *kvrpcpb.LockInfo) *Acquisition {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	queue := m.queues[string(key)]
 	if queue == nil {
-		return
+		return nil
 	}
-	m.setHolder(queue, buildLock())
 	m.sequence++
-	queue.acquiredSequence = m.sequence
-	queue.acquiredTime = time.Now()
+	return &Acquisition{manager: m, queue: queue, lock: buildLock(), sequence: m.sequence}
 }
 
-// setHolder redirects all edges of the queue with one detector request.
-func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo) {
+// Complete makes the durable lock the holder that the key's waiters wait for.
+func (a *Acquisition) Complete() {
+	m, queue := a.manager, a.queue
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setHolder(queue, a.lock, a.sequence)
+	if a.sequence > queue.acquiredSequence {
+		queue.acquiredSequence, queue.acquiredTime = a.sequence, time.Now()
+	}
+}
+
+// setHolder records the lock seen at sequence, unless a later one is known, and
+// redirects all edges of the queue with one detector request.
+func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence uint64) {
+	if sequence < queue.holderSeenSequence {
+		return
+	}
+	queue.holderSeenSequence = sequence
 	if queue.holder.LockVersion == lock.LockVersion {
 		return
 	}
@@ -233,8 +262,7 @@ func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo) {
 			}},
 		}})
 	}
-	m.sequence++
-	queue.holder, queue.holderChangeSequence = lock, m.sequence
+	queue.holder, queue.holderChangeSequence = lock, sequence
 }
 
 // ListWaits returns one entry for each queued waiter, in no fixed order.

@@ -91,7 +91,7 @@ func TestTimeoutReportsLatestHolder(t *testing.T) {
 		m := NewManager()
 		waiter := enqueueWaiter(t, m, "k", 10, 1, fairMode)
 		time.Sleep(time.Until(waiter.Deadline) - 250*time.Millisecond)
-		m.OnAcquired([]byte("k"), func() *kvrpcpb.LockInfo { return buildLock("k", 2) })
+		m.BeginAcquisition([]byte("k"), func() *kvrpcpb.LockInfo { return buildLock("k", 2) }).Complete()
 		expected := buildLock("k", 2)
 		expected.DurationToLastUpdateMs = 250
 		require.Equal(t, Outcome{Kind: TimedOut, Lock: expected}, m.Wait(t.Context(), waiter))
@@ -152,7 +152,7 @@ func TestHolderChangeClosesCycle(t *testing.T) {
 		enqueueWaiter(t, m, "b", 2, 3, fairMode)
 		victim := enqueueWaiter(t, m, "a", 3, 1, fairMode)
 		enqueueWaiter(t, m, "a", 4, 1, fairMode)
-		m.OnAcquired([]byte("a"), func() *kvrpcpb.LockInfo { return buildLock("a", 2) })
+		m.BeginAcquisition([]byte("a"), func() *kvrpcpb.LockInfo { return buildLock("a", 2) }).Complete()
 		outcome := m.Wait(t.Context(), victim)
 		require.Equal(t, uint64(2), outcome.Deadlock.GetLockTs())
 		require.Equal(t, farm.Fingerprint64([]byte("b")), outcome.Deadlock.DeadlockKeyHash)

@@ -14,6 +14,8 @@ type WakeUp struct {
 	manager *Manager
 	queue   *keyQueue
 	release Release
+	// sequence separates the waiters that arrived before the release from later ones.
+	sequence uint64
 	// waiters is the head of the queue, and all shared requests directly behind
 	// a shared head.
 	waiters []*Waiter
@@ -35,7 +37,8 @@ func (m *Manager) BeginWakeUp(key []byte, release Release) *WakeUp {
 		waiters = append(waiters, heap.Pop(&queue.waiters).(*Waiter))
 	}
 	queue.wakingCount += len(waiters)
-	return &WakeUp{manager: m, queue: queue, release: release, waiters: waiters}
+	m.sequence++
+	return &WakeUp{manager: m, queue: queue, release: release, sequence: m.sequence, waiters: waiters}
 }
 
 // GetFairWaiter returns the waiter whose request the releaser should run in the
@@ -72,6 +75,7 @@ func (w *WakeUp) Complete() {
 		m.finish(queue, waiter, outcome)
 	}
 	if hasNormalWaiter && len(queue.waiters) > 0 {
+		queue.delaySequence = max(queue.delaySequence, w.sequence)
 		m.scheduleDelayedWakeUp(queue)
 	}
 }
@@ -105,8 +109,6 @@ func (w *WakeUp) Fail(err error) {
 // scheduleDelayedWakeUp starts or restarts the timer that covers a woken
 // normal-mode waiter that never retries.
 func (m *Manager) scheduleDelayedWakeUp(queue *keyQueue) {
-	m.sequence++
-	queue.delaySequence = m.sequence
 	if queue.delayTimer == nil {
 		queue.delayTimer = time.AfterFunc(wakeUpDelay, func() { m.wakeUpDelayed(queue) })
 	} else {

@@ -1,0 +1,271 @@
+package txn
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/util/codec"
+)
+
+// This file defines the wire form of every error. The texts of retryable and
+// abort errors keep TiKV's variant names and nesting, because the SQL layer may
+// match them. They contain keys, so Error never returns them.
+
+// KeyError is an answer about the state of a key or the validity of a request.
+// The command that returns it wrote nothing.
+type KeyError struct {
+	Wire kvrpcpb.KeyError
+	// kind names the error for logs and for the responses that carry only a string.
+	kind string
+	// commitTS is set for kindCommitted.
+	commitTS uint64
+}
+
+func (e *KeyError) Error() string { return e.kind }
+
+// RegionError tells the client that the command was not applied and how to retry.
+type RegionError struct {
+	Wire *errorpb.Error
+}
+
+func (e *RegionError) Error() string { return "region error: " + e.Wire.GetMessage() }
+
+// SplitError returns err in the one of its three results that carries it. The
+// last is an error that has no wire form and must fail the transport.
+func SplitError(err error) (*errorpb.Error, *kvrpcpb.KeyError, error) {
+	if err == nil {
+		return nil, nil, nil
+	}
+	if keyError, ok := errors.AsType[*KeyError](err); ok {
+		return nil, &keyError.Wire, nil
+	}
+	if regionError, ok := errors.AsType[*RegionError](err); ok {
+		return regionError.Wire, nil, nil
+	}
+	return nil, nil, err
+}
+
+// The kinds that rules tell apart and that have no wire field of their own.
+const (
+	kindCommitted               = "Committed"
+	kindPessimisticLockNotFound = "PessimisticLockNotFound"
+)
+
+// The reasons of PessimisticLockNotFound.
+const (
+	reasonLockTSMismatch          = "LockTsMismatch"
+	reasonLockMissingAmendFail    = "LockMissingAmendFail"
+	reasonLockForUpdateTSMismatch = "LockForUpdateTsMismatch"
+	reasonNonLockKeyConflict      = "NonLockKeyConflict"
+)
+
+// NewLockedError reports the lock that blocks a request.
+func NewLockedError(lock *kvrpcpb.LockInfo) *KeyError {
+	return &KeyError{kind: "KeyIsLocked", Wire: kvrpcpb.KeyError{Locked: lock}}
+}
+
+// NewConflictError reports a write conflict.
+func NewConflictError(conflict *kvrpcpb.WriteConflict) *KeyError {
+	text := formatMvccError("WriteConflict { start_ts: TimeStamp(%d), conflict_start_ts: TimeStamp(%d), "+
+		"conflict_commit_ts: TimeStamp(%d), key: %s, primary: %s, reason: %s }",
+		conflict.StartTs, conflict.ConflictTs, conflict.ConflictCommitTs,
+		formatBytes(conflict.Key), formatBytes(conflict.Primary), conflict.Reason)
+	return &KeyError{kind: "WriteConflict", Wire: kvrpcpb.KeyError{Conflict: conflict, Retryable: text}}
+}
+
+// NewDeadlockError reports that a lock request closed a cycle.
+func NewDeadlockError(deadlock *kvrpcpb.Deadlock) *KeyError {
+	return &KeyError{kind: "Deadlock", Wire: kvrpcpb.KeyError{Deadlock: deadlock}}
+}
+
+func newAlreadyExistError(key []byte) *KeyError {
+	return &KeyError{kind: "AlreadyExist", Wire: kvrpcpb.KeyError{AlreadyExist: &kvrpcpb.AlreadyExist{Key: key}}}
+}
+
+func newAssertionError(failure *kvrpcpb.AssertionFailed) *KeyError {
+	return &KeyError{kind: "AssertionFailed", Wire: kvrpcpb.KeyError{AssertionFailed: failure}}
+}
+
+func newCommitTSExpiredError(expired *kvrpcpb.CommitTsExpired) *KeyError {
+	return &KeyError{kind: "CommitTsExpired", Wire: kvrpcpb.KeyError{CommitTsExpired: expired}}
+}
+
+func newTxnNotFoundError(key []byte, startTS uint64) *KeyError {
+	return &KeyError{kind: "TxnNotFound",
+		Wire: kvrpcpb.KeyError{TxnNotFound: &kvrpcpb.TxnNotFound{StartTs: startTS, PrimaryKey: key}}}
+}
+
+func newPrimaryMismatchError(lock *kvrpcpb.LockInfo) *KeyError {
+	return &KeyError{kind: "PrimaryMismatch",
+		Wire: kvrpcpb.KeyError{PrimaryMismatch: &kvrpcpb.PrimaryMismatch{LockInfo: lock}}}
+}
+
+func newTxnLockNotFoundError(key []byte, startTS, commitTS uint64) *KeyError {
+	return &KeyError{kind: "TxnLockNotFound", Wire: kvrpcpb.KeyError{Retryable: formatMvccError(
+		"TxnLockNotFound { start_ts: TimeStamp(%d), commit_ts: TimeStamp(%d), key: %s }",
+		startTS, commitTS, formatBytes(key))}}
+}
+
+func newAbortError(kind, text string) *KeyError {
+	return &KeyError{kind: kind, Wire: kvrpcpb.KeyError{Abort: text}}
+}
+
+// newKeyAbortError builds the aborts whose text starts with start_ts and key.
+func newKeyAbortError(kind string, key []byte, startTS uint64, otherFields string) *KeyError {
+	return newAbortError(kind,
+		formatMvccError("%s { start_ts: TimeStamp(%d), key: %s%s }", kind, startTS, formatBytes(key), otherFields))
+}
+
+func newPessimisticLockNotFoundError(key []byte, startTS uint64, reason string) *KeyError {
+	return newKeyAbortError(kindPessimisticLockNotFound, key, startTS, ", reason: "+reason)
+}
+
+func newLockTypeNotMatchError(key []byte, startTS uint64, isPessimistic bool) *KeyError {
+	return newKeyAbortError("LockTypeNotMatch", key, startTS, ", pessimistic: "+strconv.FormatBool(isPessimistic))
+}
+
+func newCommittedError(key []byte, startTS, commitTS uint64) *KeyError {
+	err := newAbortError(kindCommitted, formatMvccError(
+		"Committed { start_ts: TimeStamp(%d), commit_ts: TimeStamp(%d), key: %s }", startTS, commitTS, formatBytes(key)))
+	err.commitTS = commitTS
+	return err
+}
+
+func newInvalidTxnTSOError(startTS, commitTS uint64) *KeyError {
+	return newAbortError(
+		fmt.Sprintf("Invalid transaction tso with start_ts:%d, commit_ts:%d", startTS, commitTS),
+		fmt.Sprintf("Error(Txn(Error(InvalidTxnTso { start_ts: TimeStamp(%d), commit_ts: TimeStamp(%d) })))", startTS, commitTS))
+}
+
+// NewKeyTooLargeError refuses a key of size bytes.
+func NewKeyTooLargeError(size, limit int) *KeyError {
+	return newAbortError(fmt.Sprintf("max key size exceeded, size: %d, limit: %d", size, limit),
+		fmt.Sprintf("Error(KeyTooLarge { size: %d, limit: %d })", size, limit))
+}
+
+// NewInvalidRequestError refuses a request that is malformed or that would
+// violate an invariant. The message must not contain a key.
+func NewInvalidRequestError(format string, arguments ...any) *KeyError {
+	message := fmt.Sprintf(format, arguments...)
+	return newAbortError(message, fmt.Sprintf("Error(Txn(Error(Other(%q))))", message))
+}
+
+// NewInvalidColumnFamilyError refuses a raw command on an unknown column family.
+func NewInvalidColumnFamilyError(name string) *KeyError {
+	return newAbortError("invalid cf name: "+name, fmt.Sprintf("Error(InvalidCf(%q))", name))
+}
+
+// NewTTLNotEnabledError refuses a raw command that needs expiry times.
+func NewTTLNotEnabledError() *KeyError {
+	return newAbortError("ttl is not enabled, but get put request with ttl", "Error(TtlNotEnabled)")
+}
+
+// CheckAPIVersion refuses every API version except V1.
+func CheckAPIVersion(context *kvrpcpb.Context, command string) error {
+	version := context.GetApiVersion()
+	if version == kvrpcpb.APIVersion_V1 {
+		return nil
+	}
+	name := strings.Replace(version.String(), "TTL", "ttl", 1)
+	return newAbortError(
+		fmt.Sprintf("Api version in request does not match with TiKV storage, cmd: %s, storage: V1, request: %s", command, name),
+		fmt.Sprintf("Error(ApiVersionNotMatched { cmd: %s, storage_api_version: V1, req_api_version: %s })", command, name))
+}
+
+// newKeyOutsideRegionError is the answer to a point lookup outside the region.
+// Only seeks and writes give the KeyNotInRegion region error.
+func (r *Region) newKeyOutsideRegionError() *KeyError {
+	message := fmt.Sprintf("key is not in region %d", r.Record.ID)
+	return newAbortError(message, formatMvccError("Kv(Error(Other(\"NotInRange: %s\")))", message))
+}
+
+func (r *Region) newInvalidRangeError(start, end []byte) *KeyError {
+	formatBound := func(key []byte) string { return "Some(" + formatBytes(key) + ")" }
+	return newAbortError("request range exceeds the bounds of the region", fmt.Sprintf(
+		"Error(Txn(Error(InvalidReqRange { start: %s, end: %s, lower_bound: %s, upper_bound: %s })))",
+		formatBound(EncodeKey(start)), formatBound(EncodeKey(end)), formatBound(r.Record.StartKey), formatBound(r.Record.EndKey)))
+}
+
+// NewKeyNotInRegionError reports wireKey, which is in the form of the region's
+// wire bounds.
+func (r *Region) NewKeyNotInRegionError(wireKey []byte) *RegionError {
+	return &RegionError{Wire: &errorpb.Error{
+		Message: fmt.Sprintf("key is not in region %d", r.Record.ID),
+		KeyNotInRegion: &errorpb.KeyNotInRegion{
+			Key: wireKey, RegionId: r.Record.ID, StartKey: r.Record.StartKey, EndKey: r.Record.EndKey},
+	}}
+}
+
+func newEntryTooLargeError(regionID uint64, size int) *RegionError {
+	return &RegionError{Wire: &errorpb.Error{
+		Message:           fmt.Sprintf("raft entry is too large, region %d, entry size %d", regionID, size),
+		RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: regionID, EntrySize: uint64(size)},
+	}}
+}
+
+// NewFlashbackNotPreparedError refuses a flashback that was not prepared.
+func NewFlashbackNotPreparedError(regionID uint64) *RegionError {
+	return &RegionError{Wire: &errorpb.Error{FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: regionID}}}
+}
+
+// NewBusyError makes client-go sleep for at least a second, outside its retry budget.
+func NewBusyError() *RegionError {
+	return &RegionError{Wire: &errorpb.Error{ServerIsBusy: &errorpb.ServerIsBusy{Reason: "scheduler is busy"}}}
+}
+
+// NewDeadlineError reports that max_execution_duration_ms passed. client-go
+// matches both strings.
+func NewDeadlineError() *RegionError {
+	return &RegionError{Wire: &errorpb.Error{
+		Message: "Deadline is exceeded", ServerIsBusy: &errorpb.ServerIsBusy{Reason: "deadline is exceeded"}}}
+}
+
+// NewUnavailableError makes client-go retry after 2 to 500 ms without dropping
+// its routing or marking the adapter as slow.
+func NewUnavailableError(regionID uint64, reason string) *RegionError {
+	return &RegionError{Wire: &errorpb.Error{
+		Message: reason, ReadIndexNotReady: &errorpb.ReadIndexNotReady{RegionId: regionID, Reason: reason}}}
+}
+
+// NewMessageError returns a region error that has only a message.
+func NewMessageError(format string, arguments ...any) *RegionError {
+	return &RegionError{Wire: &errorpb.Error{Message: fmt.Sprintf(format, arguments...)}}
+}
+
+// ConvertToAbort returns the form that a region error takes in a field that
+// holds only key errors.
+func ConvertToAbort(regionError *errorpb.Error) *kvrpcpb.KeyError {
+	return &kvrpcpb.KeyError{Abort: formatMvccError("Kv(Error(Request(%s)))", regionError)}
+}
+
+func formatMvccError(format string, arguments ...any) string {
+	return "Error(Txn(Error(Mvcc(Error(" + fmt.Sprintf(format, arguments...) + ")))))"
+}
+
+// formatBytes writes data as a list of decimal numbers.
+func formatBytes(data []byte) string {
+	text := append(make([]byte, 0, 2+5*len(data)), '[')
+	for index, value := range data {
+		if index > 0 {
+			text = append(text, ", "...)
+		}
+		text = strconv.AppendUint(text, uint64(value), 10)
+	}
+	return string(append(text, ']'))
+}
+
+// EncodeKey returns the memcomparable form of a request key. Unlike a region
+// bound, the empty key has a non-empty form.
+func EncodeKey(key []byte) []byte {
+	return codec.EncodeBytes(nil, key)
+}
+
+// encodeKeyAt returns TiKV's storage key of the record of key at ts.
+func encodeKeyAt(key []byte, ts uint64) []byte {
+	return binary.BigEndian.AppendUint64(EncodeKey(key), ^ts)
+}

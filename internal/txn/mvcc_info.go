@@ -1,0 +1,101 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/mvcc"
+)
+
+// protectedRollbackValue is the short value that marks a protected Rollback in TiKV.
+const protectedRollbackValue = "p"
+
+var recordOperations = [...]kvrpcpb.Op{
+	mvcc.RecordPut:      kvrpcpb.Op_Put,
+	mvcc.RecordDelete:   kvrpcpb.Op_Del,
+	mvcc.RecordLock:     kvrpcpb.Op_Lock,
+	mvcc.RecordRollback: kvrpcpb.Op_Rollback,
+}
+
+// GetMvccInfo lists the lock, records and long values of key, newest first.
+func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
+	if !r.Region.Contains(key) {
+		return nil, r.Region.newKeyOutsideRegionError()
+	}
+	info := &kvrpcpb.MvccInfo{}
+	lock, err := r.snapshot.GetLock(key)
+	if err != nil {
+		return nil, err
+	}
+	if members := listMembers(lock); len(members) > 0 {
+		lock = members[0]
+		info.Lock = &kvrpcpb.MvccLock{Type: lockOperations[lock.Type], StartTs: lock.StartTS, Primary: lock.Primary}
+		if info.Lock.ShortValue, err = r.describeValue(info, key, lock.StartTS, lock.Value); err != nil {
+			return nil, err
+		}
+	}
+	err = r.visitRecords(key, 0, func(record *mvcc.Record) (err error) {
+		write := &kvrpcpb.MvccWrite{Type: recordOperations[record.Type], StartTs: record.StartTS, CommitTs: record.CommitTS}
+		info.Writes = append(info.Writes, write)
+		if record.IsProtected {
+			write.ShortValue = []byte(protectedRollbackValue)
+		} else {
+			write.ShortValue, err = r.describeValue(info, key, record.StartTS, record.Value)
+		}
+		return err
+	})
+	// TiKV stores long values by start timestamp.
+	slices.SortStableFunc(info.Values, func(a, b *kvrpcpb.MvccValue) int { return cmp.Compare(b.StartTs, a.StartTs) })
+	info.Values = slices.CompactFunc(info.Values, func(a, b *kvrpcpb.MvccValue) bool { return a.StartTs == b.StartTs })
+	return info, err
+}
+
+// describeValue returns a short value, and adds a long one to info.
+func (r *Reader) describeValue(info *kvrpcpb.MvccInfo, key []byte, startTS uint64, value mvcc.Value) ([]byte, error) {
+	data, err := r.snapshot.LoadValue(key, value)
+	if len(data) <= maxShortValueBytes {
+		return data, err
+	}
+	info.Values = append(info.Values, &kvrpcpb.MvccValue{StartTs: startTS, Value: data})
+	return nil, nil
+}
+
+// visitRecords calls visit for the records of key from the newest down to minTS.
+func (r *Reader) visitRecords(key []byte, minTS uint64, visit func(*mvcc.Record) error) error {
+	for maxTS := mvcc.MaxTimestamp; ; {
+		record, err := r.snapshot.SeekRecord(key, minTS, maxTS)
+		if record == nil || err != nil {
+			return err
+		}
+		if err := visit(record); err != nil || record.CommitTS == minTS {
+			return err
+		}
+		maxTS = record.CommitTS - 1
+	}
+}
+
+// FindKeyByStartTS returns the first key of the region that has a record of the
+// transaction startTS.
+func FindKeyByStartTS(r *Reader, startTS uint64) (key []byte, found bool, err error) {
+	rows := scanRows(r.snapshot, ScanOptions{KeyOnly: true}, mvcc.MaxTimestamp)
+	for {
+		row, err := rows.Next()
+		if row == nil || err != nil {
+			return nil, false, err
+		}
+		if row.Newest == nil {
+			continue
+		}
+		if found = row.Newest.StartTS == startTS; !found && row.Newest.CommitTS > startTS {
+			err = r.visitRecords(row.Key, startTS, func(record *mvcc.Record) error {
+				found = found || record.StartTS == startTS
+				return nil
+			})
+		}
+		if found || err != nil {
+			return row.Key, found, err
+		}
+	}
+}

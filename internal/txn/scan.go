@@ -1,0 +1,141 @@
+package txn
+
+import (
+	"bytes"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/mvcc"
+)
+
+// ScanOptions describes a scan of [Start, End) in either direction. An empty End
+// is the end of the region.
+type ScanOptions struct {
+	Start, End []byte
+	Reverse    bool
+	KeyOnly    bool
+	// ExpectedRowCount sizes the first store read. 0 means many.
+	ExpectedRowCount int
+}
+
+// Scanner returns the visible rows of a range.
+type Scanner struct {
+	reader  *Reader
+	options ScanOptions
+	rows    mvcc.Iterator
+}
+
+// Scan starts a scan. A bound outside the region is an error.
+func (r *Reader) Scan(options ScanOptions) (*Scanner, error) {
+	if bytes.Compare(options.Start, r.Region.Start) < 0 || r.Region.IsPastEnd(options.End) {
+		return nil, r.Region.newInvalidRangeError(options.Start, options.End)
+	}
+	return &Scanner{reader: r, options: options, rows: scanRows(r.snapshot, options, r.ts)}, nil
+}
+
+// emptyIterator has no rows.
+type emptyIterator struct{}
+
+func (emptyIterator) Next() (*mvcc.Row, error) { return nil, nil }
+
+func isEmptyRange(start, end []byte) bool {
+	return len(end) > 0 && bytes.Compare(start, end) >= 0
+}
+
+func scanRows(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) mvcc.Iterator {
+	if isEmptyRange(options.Start, options.End) {
+		return emptyIterator{}
+	}
+	return snapshot.Scan(mvcc.ScanOptions{
+		Start: options.Start, End: options.End, Reverse: options.Reverse, Timestamp: ts,
+		ExpectedRowCount: options.ExpectedRowCount, KeyOnly: options.KeyOnly,
+	})
+}
+
+// Next returns the next row, or false at the end. After an error that reports a
+// lock, the scan can continue behind that key.
+func (s *Scanner) Next() (Pair, bool, error) {
+	for {
+		row, err := s.rows.Next()
+		if row == nil || err != nil {
+			return Pair{}, false, err
+		}
+		if pair, found, err := s.readRow(row); found || err != nil {
+			return pair, found, err
+		}
+	}
+}
+
+func (s *Scanner) readRow(row *mvcc.Row) (Pair, bool, error) {
+	r := s.reader
+	if r.isBlockedBy(row.Key, row.Lock) {
+		return r.readLock(row.Key, row.Lock, false, s.options.KeyOnly)
+	}
+	if row.Newest != nil && row.Newest.CommitTS > r.ts && r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS {
+		return Pair{}, false, s.reportNewerRecord(row)
+	}
+	return r.readVersion(row.Key, row.Version, s.options.KeyOnly)
+}
+
+// reportNewerRecord names the first newer record in scan order, which is the
+// oldest one for a reverse scan.
+func (s *Scanner) reportNewerRecord(row *mvcc.Row) error {
+	r, record := s.reader, row.Newest
+	for s.options.Reverse && record.CommitTS > r.ts+1 {
+		older, err := r.snapshot.SeekRecord(row.Key, r.ts+1, record.CommitTS-1)
+		if err != nil {
+			return err
+		} else if older == nil {
+			break
+		}
+		record = older
+	}
+	return r.newNewerRecordError(row.Key, record)
+}
+
+// Scan returns the rows and blocking locks of a range, up to the request's limit.
+// It never stops early, because clients take a short result as the region's end.
+func Scan(r *Reader, request *kvrpcpb.ScanRequest) ([]*kvrpcpb.KvPair, error) {
+	limit, step := int(request.Limit), max(1, int(request.SampleStep))
+	options := ScanOptions{Start: request.StartKey, End: request.EndKey, KeyOnly: request.KeyOnly, ExpectedRowCount: limit}
+	if request.Reverse {
+		options.Reverse, options.Start, options.End = true, request.EndKey, request.StartKey
+		if len(options.Start) == 0 {
+			options.Start = r.Region.Start
+		}
+	}
+	scanner, err := r.Scan(options)
+	if err != nil || limit == 0 {
+		return nil, err
+	}
+	// A reverse scan from the empty key starts below every key, not at infinity.
+	if err := r.Region.checkSeek(request.StartKey); err != nil || (request.Reverse && len(request.StartKey) == 0) {
+		return nil, err
+	}
+	pairs := newPairList(limit)
+	for rowCount := 0; len(pairs.pairs) < limit; {
+		pair, found, err := scanner.Next()
+		if _, keyError, _ := SplitError(err); keyError.GetLocked() != nil {
+			pairs.addKeyError(keyError)
+			continue
+		} else if !found {
+			return pairs.pairs, err
+		}
+		if rowCount%step == 0 {
+			pairs.add(Pair{Key: pair.Key, Value: pair.Value})
+		}
+		rowCount++
+	}
+	return pairs.pairs, nil
+}
+
+// HasRecords reports whether any key in [start, end) has a record.
+func HasRecords(snapshot mvcc.Snapshot, start, end []byte) (bool, error) {
+	rows := scanRows(snapshot, ScanOptions{Start: start, End: end, KeyOnly: true, ExpectedRowCount: 1}, mvcc.MaxTimestamp)
+	for {
+		row, err := rows.Next()
+		if row == nil || row.Newest != nil {
+			return row != nil, err
+		}
+	}
+}
