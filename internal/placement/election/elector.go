@@ -1,0 +1,317 @@
+// Package election elects the placement leader and allocates its timestamps.
+//
+// One store record holds both the lease and the timestamp bound, so one write
+// renews both. The leader rewrites it every renewInterval. A follower takes it
+// over, read-conflicting on it, once it has seen it unchanged for takeoverDelay.
+// No two clocks are ever compared: each member measures only durations.
+package election
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/placement/record"
+)
+
+const (
+	renewInterval = 200 * time.Millisecond
+	pollInterval  = 50 * time.Millisecond
+	// leaseDuration runs from before the renewal was sent.
+	leaseDuration = 1250 * time.Millisecond
+	// takeoverDelay exceeds leaseDuration by the margin for clock rate differences.
+	takeoverDelay = 1500 * time.Millisecond
+	// maxPollCredit is the most that one poll counts towards takeoverDelay. Time
+	// in which the store did not answer is thus not held against the leader.
+	maxPollCredit = 200 * time.Millisecond
+	// deferralDelay is how long a member yields to a better candidate.
+	deferralDelay = 300 * time.Millisecond
+	// boundLead is how far the persisted bound runs ahead. A successor starts
+	// above the bound; with boundLead below takeoverDelay, that instant has passed
+	// already, so a failover never jumps the timestamp and expires no live lock.
+	boundLead = time.Second
+	// storeTimeout bounds one read or write of the lease.
+	storeTimeout = time.Second
+)
+
+const leaseCell = record.Cell[lease]("lease")
+
+var errLeaseChanged = errors.New("lease record was changed by another member")
+
+// lease is the stored record. Times are Unix milliseconds.
+type lease struct {
+	// Sequence grows at each write.
+	Sequence uint64 `json:"sequence"`
+	// Holder identifies the leader's process; 0 means released.
+	Holder uint64 `json:"holder"`
+	// Name is the holder's name or, once released, the preferred successor's.
+	Name string `json:"name"`
+	// Physical is the leader's physical time at the write.
+	Physical int64 `json:"physical"`
+	// Bound is at least the physical part of every timestamp ever returned.
+	Bound int64 `json:"bound"`
+}
+
+// Config configures an Elector.
+type Config struct {
+	DB     kv.DB
+	Name   string
+	Clock  Clock
+	Logger *slog.Logger
+	// OnElected is called at the start of each term. It must not block.
+	OnElected func(*Term)
+}
+
+// leaderView is the leader as of this member's last store access.
+type leaderView struct {
+	name string
+	// changeTime is when the record was last seen to change.
+	changeTime time.Duration
+}
+
+// Elector is one member's part in the election.
+type Elector struct {
+	config   Config
+	holderID uint64
+	term     atomic.Pointer[Term]
+	view     atomic.Pointer[leaderView]
+
+	// mutex serializes steps and resignations, and guards the fields below.
+	mutex    sync.Mutex
+	observed lease
+	// pollTime is the monotonic time of the last successful poll, if hasPolled.
+	pollTime  time.Duration
+	hasPolled bool
+	// unchangedDuration is at most the time since observed was first seen.
+	unchangedDuration time.Duration
+	// leaderTimeline follows the last leader that this member saw alive; nil if none.
+	leaderTimeline *timeline
+}
+
+// NewElector returns an elector that takes part once Run is called.
+func NewElector(config Config) *Elector {
+	elector := &Elector{config: config, holderID: rand.Uint64() | 1}
+	elector.view.Store(&leaderView{})
+	return elector
+}
+
+// GetTerm returns the current term, or nil if this member is not the leader.
+func (e *Elector) GetTerm() *Term {
+	return e.term.Load()
+}
+
+// GetLeaderName returns the name of the leader, or "" unless this member has
+// seen the lease renewed within leaseDuration.
+func (e *Elector) GetLeaderName() string {
+	view := e.view.Load()
+	if e.config.Clock.GetMonotonicTime()-view.changeTime >= leaseDuration {
+		return ""
+	}
+	return view.name
+}
+
+// Run takes part in the election until ctx ends or the lease record is invalid.
+// A current term stays open, for Resign or Abandon to end.
+func (e *Elector) Run(ctx context.Context) error {
+	wasFailing := false
+	for {
+		err := e.step(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, record.ErrInvalidFormat):
+			return err
+		case err != nil:
+			leaseErrorCounter.Inc()
+			if !wasFailing {
+				e.config.Logger.Warn("cannot access the placement lease", "error", err)
+			}
+		}
+		wasFailing = err != nil
+		select {
+		case <-ctx.Done():
+		case <-time.After(e.getStepInterval(err)):
+		}
+	}
+}
+
+func (e *Elector) getStepInterval(stepErr error) time.Duration {
+	if stepErr == nil && e.GetTerm() != nil {
+		return renewInterval
+	}
+	return pollInterval
+}
+
+// step renews the lease, or polls it and takes it over when that is due.
+func (e *Elector) step(ctx context.Context) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if term := e.GetTerm(); term != nil {
+		return e.renewLease(ctx, term)
+	}
+	if err := e.pollLease(ctx); err != nil {
+		return err
+	}
+	if e.unchangedDuration < e.getTakeoverDelay() {
+		return nil
+	}
+	return e.acquireLease(ctx)
+}
+
+func (e *Elector) pollLease(ctx context.Context) error {
+	current, err := leaseCell.Load(ctx, e.config.DB)
+	if err != nil {
+		return err
+	}
+	now := e.config.Clock.GetMonotonicTime()
+	if current == e.observed {
+		e.unchangedDuration += min(now-e.pollTime, maxPollCredit)
+	} else {
+		if e.hasPolled && now-e.pollTime < leaseDuration {
+			// The record was written just now, so it gives the current physical time.
+			e.leaderTimeline = &timeline{anchorTime: now, anchorPhysical: time.Duration(current.Physical) * time.Millisecond}
+		}
+		e.observeLease(current, now)
+	}
+	e.pollTime, e.hasPolled = now, true
+	return nil
+}
+
+func (e *Elector) observeLease(current lease, now time.Duration) {
+	e.observed, e.unchangedDuration = current, 0
+	view := &leaderView{changeTime: now}
+	if current.Holder != 0 {
+		view.name = current.Name
+	}
+	e.view.Store(view)
+}
+
+// getTakeoverDelay returns how long the observed record must stay unchanged.
+func (e *Elector) getTakeoverDelay() time.Duration {
+	var delay time.Duration
+	switch {
+	case e.observed.Sequence == 0:
+		return 0
+	case e.observed.Holder == e.holderID:
+		// An acquisition with an unknown result was applied, or a release was not.
+		return 0
+	case e.observed.Holder != 0:
+		delay = takeoverDelay
+	case e.observed.Name == e.config.Name:
+		return 0
+	case e.observed.Name != "":
+		delay = deferralDelay
+	}
+	if e.leaderTimeline == nil {
+		// This member would have to trust its wall clock; another may not.
+		delay += deferralDelay
+	}
+	return delay
+}
+
+func (e *Elector) acquireLease(ctx context.Context) error {
+	now := e.config.Clock.GetMonotonicTime()
+	physical := time.Duration(e.config.Clock.GetWallTime().UnixNano())
+	if e.leaderTimeline != nil {
+		physical = e.leaderTimeline.getPhysical(now)
+	}
+	physical = max(physical, time.Duration(e.observed.Bound+1)*time.Millisecond)
+	term := newTerm(e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
+	err := e.writeGrant(ctx, term, func(current lease) bool { return current == e.observed })
+	if errors.Is(err, errLeaseChanged) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	e.config.Logger.Info("became the placement leader")
+	leaderGauge.Set(1)
+	termCounter.Inc()
+	e.term.Store(term)
+	e.config.OnElected(term)
+	return nil
+}
+
+func (e *Elector) renewLease(ctx context.Context, term *Term) error {
+	err := e.writeGrant(ctx, term, func(current lease) bool { return current.Holder == e.holderID })
+	if errors.Is(err, errLeaseChanged) {
+		e.config.Logger.Warn("lost the placement lease to another member")
+		e.endTerm(term)
+		return nil
+	}
+	return err
+}
+
+// writeGrant persists the term's next grant if isExpected accepts the stored
+// record, and only then lets the term use it.
+func (e *Elector) writeGrant(ctx context.Context, term *Term, isExpected func(lease) bool) error {
+	var next grant
+	written, err := leaseCell.Update(ctx, e.config.DB, func(current *lease) error {
+		if !isExpected(*current) {
+			return errLeaseChanged
+		}
+		next = term.prepareGrant()
+		*current = lease{
+			Sequence: current.Sequence + 1, Holder: e.holderID, Name: e.config.Name,
+			Physical: next.physical, Bound: next.bound,
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	term.applyGrant(next)
+	e.observeLease(written, next.startTime)
+	return nil
+}
+
+// endTerm returns the physical part of the term's last timestamp.
+func (e *Elector) endTerm(term *Term) int64 {
+	termTimeline, lastPhysical := term.end()
+	e.leaderTimeline = &termTimeline
+	e.term.Store(nil)
+	e.view.Store(&leaderView{})
+	leaderGauge.Set(0)
+	return lastPhysical
+}
+
+// Resign ends the current term, if any, and releases the lease so that another
+// member, preferably successorName, takes over at once.
+func (e *Elector) Resign(ctx context.Context, successorName string) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	term := e.GetTerm()
+	if term == nil {
+		return nil
+	}
+	lastPhysical := e.endTerm(term)
+	physical := e.leaderTimeline.getPhysical(e.config.Clock.GetMonotonicTime()).Milliseconds()
+	_, err := leaseCell.Update(ctx, e.config.DB, func(current *lease) error {
+		if current.Holder != e.holderID {
+			return errLeaseChanged
+		}
+		// Lowering the bound to what was used spares the successor a jump.
+		*current = lease{Sequence: current.Sequence + 1, Name: successorName, Physical: physical, Bound: lastPhysical}
+		return nil
+	})
+	if errors.Is(err, errLeaseChanged) {
+		return nil
+	}
+	return err
+}
+
+// Abandon ends the current term, if any, and leaves the lease to expire.
+func (e *Elector) Abandon() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if term := e.GetTerm(); term != nil {
+		e.endTerm(term)
+	}
+}

@@ -1,0 +1,236 @@
+package etcdmember
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	etcddatadir "go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"github.com/parvane/kvbridge/internal/datadir"
+)
+
+const (
+	directoryFormat   = 1
+	manifestFileName = "placement.json"
+	replicaPattern   = "etcd-*"
+)
+
+// manifest identifies a data directory and its usable etcd replica.
+type manifest struct {
+	ClusterID uint64 `json:"cluster_id"`
+	Name      string `json:"name"`
+	// Replica is the subdirectory that last caught up with Generation; "" if none.
+	Replica    string `json:"replica"`
+	Generation uint64 `json:"generation"`
+}
+
+// disk is a locked data directory. It holds the manifest's replica and, while
+// the member catches up, the one that will replace it.
+type disk struct {
+	directory string
+	logger    *zap.Logger
+	lock      *datadir.Directory
+	manifest  manifest
+}
+
+func openDisk(directory string, clusterID uint64, name string, logger *zap.Logger) (*disk, error) {
+	lock, err := datadir.Open(directory, "placement", directoryFormat)
+	if err != nil {
+		return nil, err
+	}
+	opened := &disk{directory: directory, logger: logger, lock: lock}
+	if err := opened.loadManifest(manifest{ClusterID: clusterID, Name: name}); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", directory, err), lock.Close())
+	}
+	return opened, nil
+}
+
+func (d *disk) loadManifest(expected manifest) error {
+	encoded, err := os.ReadFile(filepath.Join(d.directory, manifestFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.saveManifest(expected)
+	}
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(encoded, &d.manifest); err != nil {
+		return fmt.Errorf("%s is corrupt: %w", manifestFileName, err)
+	}
+	switch {
+	case d.manifest.ClusterID != expected.ClusterID:
+		return fmt.Errorf("belongs to cluster %d, but the store holds cluster %d", d.manifest.ClusterID, expected.ClusterID)
+	case d.manifest.Name != expected.Name:
+		return fmt.Errorf("belongs to member %q, not %q", d.manifest.Name, expected.Name)
+	}
+	return nil
+}
+
+func (d *disk) saveManifest(next manifest) error {
+	encoded, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	if err := datadir.WriteFileAtomically(filepath.Join(d.directory, manifestFileName), encoded); err != nil {
+		return err
+	}
+	d.manifest = next
+	return nil
+}
+
+// getReplicaDirectory returns the path of the manifest's replica, or "".
+func (d *disk) getReplicaDirectory() string {
+	if d.manifest.Replica == "" {
+		return ""
+	}
+	return filepath.Join(d.directory, d.manifest.Replica)
+}
+
+// createReplicaDirectory returns an empty directory beside the manifest's replica.
+func (d *disk) createReplicaDirectory() (string, error) {
+	if err := d.removeOtherReplicas(); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(d.directory, replicaPattern)
+}
+
+// adoptReplica makes a replica that has caught up the manifest's, and only then
+// removes the previous one.
+func (d *disk) adoptReplica(replicaDirectory string, generation uint64) error {
+	next := d.manifest
+	next.Replica, next.Generation = filepath.Base(replicaDirectory), generation
+	if err := d.saveManifest(next); err != nil {
+		return err
+	}
+	return d.removeOtherReplicas()
+}
+
+func (d *disk) removeOtherReplicas() error {
+	names, err := fs.Glob(os.DirFS(d.directory), replicaPattern)
+	for _, name := range names {
+		if name != d.manifest.Replica {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(d.directory, name)))
+		}
+	}
+	return err
+}
+
+// createLearnerLog gives an empty replica the identity that a peer assigned.
+// etcd's own join procedure does the same, but first waits for every member.
+func (d *disk) createLearnerLog(replicaDirectory string, etcdClusterID, memberID uint64) error {
+	metadata := pbutil.MustMarshal(&etcdserverpb.Metadata{NodeID: memberID, ClusterID: etcdClusterID})
+	if err := os.Mkdir(etcddatadir.ToMemberDir(replicaDirectory), fileutil.PrivateDirMode); err != nil {
+		return err
+	}
+	log, err := wal.Create(d.logger, etcddatadir.ToWALDir(replicaDirectory), metadata)
+	if err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+// replicaLog is the open write-ahead log of the manifest's replica.
+type replicaLog struct {
+	*wal.WAL
+	memberID  uint64
+	hardState raftpb.HardState
+	position  logPosition
+}
+
+func (d *disk) openLog() (*replicaLog, error) {
+	log, err := d.readLog()
+	// A crash can leave the last record torn; it was never acknowledged.
+	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(d.logger, etcddatadir.ToWALDir(d.getReplicaDirectory())) {
+		log, err = d.readLog()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("etcd log in %s is unreadable; empty the data directory to copy it from the other members: %w",
+			d.getReplicaDirectory(), err)
+	}
+	return log, nil
+}
+
+func (d *disk) readLog() (*replicaLog, error) {
+	walDirectory := etcddatadir.ToWALDir(d.getReplicaDirectory())
+	snapshotRecords, err := wal.ValidSnapshotEntries(d.logger, walDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var start walpb.Snapshot
+	snapshot, err := snap.New(d.logger, etcddatadir.ToSnapDir(d.getReplicaDirectory())).LoadNewestAvailable(snapshotRecords)
+	if err == nil {
+		start.Term, start.Index = snapshot.Metadata.Term, snapshot.Metadata.Index
+	} else if !errors.Is(err, snap.ErrNoSnapshot) {
+		return nil, err
+	}
+	log, err := wal.Open(d.logger, walDirectory, start)
+	if err != nil {
+		return nil, err
+	}
+	var metadata etcdserverpb.Metadata
+	encodedMetadata, hardState, entries, err := log.ReadAll()
+	if err == nil {
+		err = metadata.Unmarshal(encodedMetadata)
+	}
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	position := logPosition{Generation: d.manifest.Generation, Term: start.Term, Index: start.Index}
+	if len(entries) > 0 {
+		position.Term, position.Index = entries[len(entries)-1].Term, entries[len(entries)-1].Index
+	}
+	return &replicaLog{WAL: log, memberID: metadata.NodeID, hardState: hardState, position: position}, nil
+}
+
+// readPosition returns the end of the manifest's replica. etcd must be stopped.
+func (d *disk) readPosition() (logPosition, error) {
+	if d.manifest.Replica == "" {
+		return logPosition{}, nil
+	}
+	log, err := d.openLog()
+	if err != nil {
+		return logPosition{}, err
+	}
+	return log.position, log.Close()
+}
+
+// prepareSeedLog readies the manifest's replica for etcd's ForceNewCluster.
+//
+// That option drops the entries above the local commit index, which may have
+// been acknowledged by a leader whose disk is gone; so all are marked committed,
+// as a newly elected leader would commit them. It also leaves a learner a
+// learner, so a promotion is appended, which a voter ignores.
+func (d *disk) prepareSeedLog() error {
+	log, err := d.openLog()
+	if err != nil {
+		return err
+	}
+	promotion, err := json.Marshal(membership.ConfigChangeContext{
+		Member: membership.Member{ID: types.ID(log.memberID)}, IsPromote: true,
+	})
+	if err != nil {
+		return errors.Join(err, log.Close())
+	}
+	entry := raftpb.Entry{
+		Type:  raftpb.EntryConfChange,
+		Term:  max(log.hardState.Term, log.position.Term),
+		Index: log.position.Index + 1,
+		Data:  pbutil.MustMarshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode, NodeID: log.memberID, Context: promotion}),
+	}
+	hardState := raftpb.HardState{Term: entry.Term, Vote: log.hardState.Vote, Commit: entry.Index}
+	return errors.Join(log.Save(hardState, []raftpb.Entry{entry}), log.Close())
+}

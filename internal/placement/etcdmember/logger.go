@@ -1,0 +1,76 @@
+package etcdmember
+
+import (
+	"context"
+	"log/slog"
+
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// routineErrors are errors that etcd logs during every rejoin or seeding.
+var routineErrors = map[string]bool{
+	"failed to update storage version":                true,
+	"Validation on configuration change failed":       true,
+	"rejecting promote learner: learner is not ready": true,
+}
+
+// newEtcdLogger returns a logger that passes etcd's messages to logger. Those
+// below the error level, which every rejoin produces by the dozen, become debug
+// messages.
+func newEtcdLogger(logger *slog.Logger) *zap.Logger {
+	return zap.New(slogCore{logger.With("component", "etcd")})
+}
+
+// slogCore is a zapcore.Core that writes to a slog.Logger.
+type slogCore struct {
+	logger *slog.Logger
+}
+
+func convertLevel(level zapcore.Level) slog.Level {
+	if level >= zapcore.ErrorLevel {
+		return slog.LevelError
+	}
+	return slog.LevelDebug
+}
+
+func convertFields(fields []zapcore.Field) []any {
+	encoder := zapcore.NewMapObjectEncoder()
+	for _, field := range fields {
+		field.AddTo(encoder)
+	}
+	attributes := make([]any, 0, len(encoder.Fields))
+	for key, value := range encoder.Fields {
+		attributes = append(attributes, slog.Any(key, value))
+	}
+	return attributes
+}
+
+// Enabled implements zapcore.Core. etcd's debug level logs keys, so it is off.
+func (c slogCore) Enabled(level zapcore.Level) bool {
+	return level > zapcore.DebugLevel && c.logger.Enabled(context.Background(), convertLevel(level))
+}
+
+// With implements zapcore.Core.
+func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
+	return slogCore{c.logger.With(convertFields(fields)...)}
+}
+
+// Check implements zapcore.Core.
+func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if c.Enabled(entry.Level) && !routineErrors[entry.Message] {
+		return checked.AddCore(entry, c)
+	}
+	return checked
+}
+
+// Write implements zapcore.Core.
+func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	c.logger.Log(context.Background(), convertLevel(entry.Level), entry.Message, convertFields(fields)...)
+	return nil
+}
+
+// Sync implements zapcore.Core.
+func (slogCore) Sync() error {
+	return nil
+}

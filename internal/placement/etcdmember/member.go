@@ -1,0 +1,335 @@
+// Package etcdmember runs a placement node's embedded etcd member so that an
+// empty or an old disk can never lose an acknowledged write.
+//
+// A node cannot tell that its own disk is old, so it never resumes an earlier
+// Raft identity, whose votes and acknowledgements it may have forgotten:
+//
+//   - While the other members have a quorum, it has its old ID removed, joins as
+//     a learner under a new ID, and is promoted once it has caught up.
+//   - Otherwise all members stop etcd and publish their log positions in the
+//     store. The one with the newest log seeds the next generation of the
+//     cluster, and the others join it as above. The first start is this case.
+//
+// A generation answers clients only once a majority of the members vote in it.
+// Every acknowledged write is thus on two of three disks, and the newest of the
+// three logs holds it even if one disk is lost.
+package etcdmember
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/placement/record"
+)
+
+const (
+	retryInterval = 25 * time.Millisecond
+	// monitorInterval is how often a serving member reads the roster.
+	monitorInterval   = 500 * time.Millisecond
+	membershipTimeout = time.Second
+	requestTimeout    = 5 * time.Second
+	// quorumTimeout is how long a member lacks a quorum before it stops etcd to
+	// let the cluster be seeded again. It spans more than two elections.
+	quorumTimeout = 4 * time.Second
+	// waitLogInterval is how often a member that cannot join says why.
+	waitLogInterval = 5 * time.Second
+)
+
+var errQuorumLost = errors.New("etcd has no quorum while a member is stopped")
+
+// Config configures a Member.
+type Config struct {
+	DB        kv.DB
+	ClusterID uint64
+	Name      string
+	// MemberNames lists all members. It is fixed at the cluster's first start.
+	MemberNames        []string
+	DataDirectory      string
+	ClientURL, PeerURL string
+	// PeerTLS secures connections to other members' peer ports; empty for none.
+	PeerTLS transport.TLSInfo
+	Logger  *slog.Logger
+	// SnapshotEntryCount is the number of log entries between snapshots; 0
+	// selects etcd's default.
+	SnapshotEntryCount uint64
+}
+
+// Member supervises the embedded etcd server, which it replaces at each rejoin.
+type Member struct {
+	config             Config
+	incarnation        uint64
+	snapshotEntryCount uint64
+	etcdLogger         *zap.Logger
+	peerClient         *http.Client
+	// disk is used by one goroutine at a time: Open, then Run, then Close.
+	disk           *disk
+	roster         atomic.Pointer[roster]
+	admissionMutex sync.Mutex
+	// server is the running etcd; servingServer is the same once it may answer.
+	server, servingServer atomic.Pointer[server]
+}
+
+// Open locks the data directory and registers the member in the store.
+func Open(ctx context.Context, config Config) (*Member, error) {
+	peerTransport, err := transport.NewTransport(config.PeerTLS, membershipTimeout)
+	if err != nil {
+		return nil, err
+	}
+	member := &Member{
+		config:             config,
+		incarnation:        rand.Uint64() | 1,
+		snapshotEntryCount: cmp.Or(config.SnapshotEntryCount, etcdserver.DefaultSnapshotCount),
+		etcdLogger:         newEtcdLogger(config.Logger),
+		peerClient:         &http.Client{Transport: peerTransport},
+	}
+	if member.disk, err = openDisk(config.DataDirectory, config.ClusterID, config.Name, member.etcdLogger); err != nil {
+		return nil, err
+	}
+	position, err := member.disk.readPosition()
+	if err == nil {
+		err = member.register(ctx, position)
+	}
+	if err != nil {
+		return nil, errors.Join(err, member.disk.lock.Close())
+	}
+	return member, nil
+}
+
+// Run keeps etcd in the cluster until ctx ends or an error needs an operator.
+// It leaves etcd running, for Close or Abort to stop.
+func (m *Member) Run(ctx context.Context) error {
+	for {
+		err := m.startNextServer(ctx)
+		if err == nil {
+			err = m.superviseServer(ctx, m.server.Load())
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, errQuorumLost) {
+			return err
+		}
+		m.config.Logger.Warn("stopping etcd so that the newest log can seed the cluster", "reason", err)
+		if err := m.stopAndPublish(ctx, false); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+}
+
+// Close stops etcd and publishes its final position, so that the others can
+// restart without this member. Run must have returned.
+func (m *Member) Close(ctx context.Context) error {
+	if err := m.stopAndPublish(ctx, true); err != nil {
+		m.config.Logger.Warn("cannot publish etcd's log position; the member counts as crashed", "error", err)
+	}
+	return m.release()
+}
+
+// Abort stops etcd and tells no one, as in a crash. Run must have returned.
+func (m *Member) Abort() error {
+	m.stopServer(false)
+	return m.release()
+}
+
+func (m *Member) release() error {
+	m.peerClient.CloseIdleConnections()
+	return m.disk.lock.Close()
+}
+
+// IsServing reports whether etcd has caught up and answers clients.
+func (m *Member) IsServing() bool {
+	return m.servingServer.Load() != nil
+}
+
+// GetLeaderName returns the name of etcd's own leader, or "" if it is unknown.
+func (m *Member) GetLeaderName() string {
+	if current := m.servingServer.Load(); current != nil {
+		if leader := current.etcd.Cluster().Member(current.etcd.Leader()); leader != nil {
+			return leader.Name
+		}
+	}
+	return ""
+}
+
+func (m *Member) stopServer(isGraceful bool) {
+	m.servingServer.Store(nil)
+	if current := m.server.Load(); current != nil {
+		current.stop(isGraceful)
+		m.server.Store(nil)
+	}
+}
+
+func (m *Member) stopAndPublish(ctx context.Context, isGraceful bool) error {
+	m.stopServer(isGraceful)
+	position, err := m.disk.readPosition()
+	if err != nil {
+		return err
+	}
+	return m.markStopped(ctx, position)
+}
+
+// startNextServer waits until it can seed the cluster or join it.
+func (m *Member) startNextServer(ctx context.Context) error {
+	logTime := time.Now()
+	for {
+		start, err := m.planStart(ctx)
+		if err == nil {
+			started, err := start()
+			m.server.Store(started)
+			return err
+		}
+		if isPermanent(err) {
+			return err
+		}
+		if time.Since(logTime) > waitLogInterval {
+			logTime = time.Now()
+			m.config.Logger.Warn("etcd waits for a quorum of the other members, or for all of them to start", "error", err)
+		}
+		if err := sleep(ctx, retryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// planStart makes one attempt to be recorded as running. It returns the function
+// that then starts etcd.
+func (m *Member) planStart(ctx context.Context) (func() (*server, error), error) {
+	current, err := m.loadRoster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if current.canSeed(m.config.Name) {
+		generation, err := m.markSeeding(ctx)
+		return func() (*server, error) { return m.startSeed(generation) }, err
+	}
+	etcdClusterID, memberID, err := m.replaceIdentity(ctx, current.Generation)
+	if err != nil {
+		return nil, err
+	}
+	start := func() (*server, error) { return m.startLearner(current.Generation, etcdClusterID, memberID) }
+	return start, m.markJoining(ctx, current.Generation)
+}
+
+func (m *Member) startSeed(generation uint64) (*server, error) {
+	m.config.Logger.Info("seeding the etcd cluster", "generation", generation)
+	if directory := m.disk.getReplicaDirectory(); directory != "" {
+		if err := m.disk.prepareSeedLog(); err != nil {
+			return nil, err
+		}
+		return m.startServer(directory, generation, true)
+	}
+	if generation > 1 {
+		m.config.Logger.Warn("no member has a copy of etcd's data; etcd starts empty")
+	}
+	directory, err := m.disk.createReplicaDirectory()
+	if err != nil {
+		return nil, err
+	}
+	return m.startServer(directory, generation, false)
+}
+
+func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*server, error) {
+	m.config.Logger.Info("joining the etcd cluster as a learner", "generation", generation)
+	directory, err := m.disk.createReplicaDirectory()
+	if err != nil {
+		return nil, err
+	}
+	if err := m.disk.createLearnerLog(directory, etcdClusterID, memberID); err != nil {
+		return nil, err
+	}
+	return m.startServer(directory, generation, false)
+}
+
+// superviseServer brings the server into service and returns once it must stop.
+func (m *Member) superviseServer(ctx context.Context, current *server) error {
+	quorumTime := time.Now()
+	for {
+		members, err := m.loadRoster(ctx)
+		if isPermanent(err) {
+			return err
+		}
+		hasQuorum := current.etcd.Leader() != 0 && current.checkQuorum(ctx, membershipTimeout) == nil
+		if hasQuorum {
+			quorumTime = time.Now()
+			if err := m.advanceServer(ctx, current); err != nil {
+				return err
+			}
+		} else if err == nil && members.hasStoppedMember() && time.Since(quorumTime) > quorumTimeout {
+			// A stopped member never resumes its ID, so the quorum may be gone for good.
+			return errQuorumLost
+		}
+		interval := retryInterval
+		if m.IsServing() {
+			interval = monitorInterval
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-current.etcd.StoppingNotify():
+			return fmt.Errorf("etcd member %s has stopped by itself", current.etcd.MemberID())
+		case <-time.After(interval):
+		}
+	}
+}
+
+// advanceServer takes a server that has just passed a quorum check towards
+// service. A step that fails is repeated by the next call.
+func (m *Member) advanceServer(ctx context.Context, current *server) error {
+	if !current.isCaughtUp() {
+		if err := m.disk.adoptReplica(current.directory, current.generation); err != nil {
+			return err
+		}
+		close(current.caughtUp)
+	}
+	self := current.etcd.Cluster().Member(current.etcd.MemberID())
+	var err error
+	switch {
+	case self == nil || m.IsServing():
+	case self.IsLearner:
+		_, err = m.requestAdmission(ctx, admissionRequest{Generation: current.generation, PromoteID: uint64(self.ID)})
+	case !slices.Equal(self.PeerURLs, []string{m.config.PeerURL}):
+		self.PeerURLs = []string{m.config.PeerURL}
+		updateCtx, cancel := context.WithTimeout(ctx, membershipTimeout)
+		defer cancel()
+		_, err = current.etcd.UpdateMember(updateCtx, *self)
+	case 2*countVoters(current.etcd.Cluster().Members()) > len(m.config.MemberNames):
+		m.config.Logger.Info("etcd has caught up and answers clients")
+		m.servingServer.Store(current)
+	}
+	if err != nil {
+		m.config.Logger.Debug("etcd membership change failed", "error", err)
+	}
+	return nil
+}
+
+func countVoters(members []*membership.Member) int {
+	return len(slices.DeleteFunc(members, func(member *membership.Member) bool { return member.IsLearner }))
+}
+
+func isPermanent(err error) bool {
+	return errors.Is(err, errSuperseded) || errors.Is(err, record.ErrInvalidFormat)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

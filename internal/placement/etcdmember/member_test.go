@@ -1,0 +1,235 @@
+package etcdmember
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/kv/memkv"
+)
+
+const testTimeout = time.Minute
+
+var memberNames = []string{"a", "b", "c"}
+
+type testNode struct {
+	*Member
+	peerServer *httptest.Server
+	cancel     context.CancelFunc
+	result     chan error
+}
+
+// testCluster gives each start of a member a new peer address.
+type testCluster struct {
+	t         *testing.T
+	db        kv.DB
+	directory string
+	nodes     [3]*testNode
+	keyCount  int
+}
+
+func startCluster(t *testing.T) *testCluster {
+	t.Parallel()
+	c := &testCluster{t: t, db: memkv.New(), directory: t.TempDir()}
+	t.Cleanup(func() { c.kill(0, 1, 2) })
+	c.start(0, 1, 2)
+	c.checkKeys()
+	return c
+}
+
+func (c *testCluster) newConfig(index int) Config {
+	return Config{
+		DB: c.db, ClusterID: 1, Name: memberNames[index], MemberNames: memberNames,
+		DataDirectory: filepath.Join(c.directory, memberNames[index]), SnapshotEntryCount: 20,
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", memberNames[index]),
+	}
+}
+
+func (c *testCluster) start(indexes ...int) {
+	for _, index := range indexes {
+		node := &testNode{peerServer: httptest.NewUnstartedServer(nil), result: make(chan error, 1)}
+		config := c.newConfig(index)
+		config.PeerURL = "http://" + node.peerServer.Listener.Addr().String()
+		config.ClientURL = config.PeerURL
+		var err error
+		node.Member, err = Open(context.Background(), config)
+		require.NoError(c.t, err)
+		node.peerServer.Config.Handler = node.Member
+		node.peerServer.Start()
+		ctx, cancel := context.WithCancel(context.Background())
+		node.cancel = cancel
+		go func() { node.result <- node.Run(ctx) }()
+		c.nodes[index] = node
+	}
+}
+
+func (c *testCluster) shutDown(index int, stop func(*Member) error) {
+	if node := c.nodes[index]; node != nil {
+		c.nodes[index] = nil
+		node.cancel()
+		require.NoError(c.t, <-node.result)
+		require.NoError(c.t, stop(node.Member))
+		require.NoError(c.t, node.peerServer.Config.Close())
+	}
+}
+
+func (c *testCluster) kill(indexes ...int) {
+	for _, index := range indexes {
+		c.shutDown(index, (*Member).Abort)
+	}
+}
+
+func (c *testCluster) stop(indexes ...int) {
+	for _, index := range indexes {
+		c.shutDown(index, func(member *Member) error { return member.Close(context.Background()) })
+	}
+}
+
+// copyDisk copies a member's data directory and returns a function that restores it.
+func (c *testCluster) copyDisk(index int) (restore func()) {
+	backup, directory := c.t.TempDir(), c.newConfig(index).DataDirectory
+	require.NoError(c.t, os.CopyFS(backup, os.DirFS(directory)))
+	return func() {
+		c.eraseDisk(index)
+		require.NoError(c.t, os.CopyFS(directory, os.DirFS(backup)))
+	}
+}
+
+func (c *testCluster) eraseDisk(index int) {
+	require.NoError(c.t, os.RemoveAll(c.newConfig(index).DataDirectory))
+}
+
+// retry repeats an operation through a member until it succeeds.
+func (c *testCluster) retry(index int, operation clientv3.Op) (response clientv3.OpResponse) {
+	require.Eventually(c.t, func() bool {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		client, err := c.nodes[index].GetClient(ctx)
+		if err == nil {
+			response, err = client.Do(ctx, operation)
+		}
+		return err == nil
+	}, testTimeout, time.Millisecond)
+	return response
+}
+
+func (c *testCluster) writeKeys(index, count int) {
+	for range count {
+		c.retry(index, clientv3.OpPut(fmt.Sprint("key", c.keyCount), "value"))
+		c.keyCount++
+	}
+}
+
+// checkKeys requires every acknowledged key in the first answer of each member that is up.
+func (c *testCluster) checkKeys() {
+	for index, node := range c.nodes {
+		if node != nil {
+			response := c.retry(index, clientv3.OpGet("key", clientv3.WithPrefix()))
+			require.EqualValues(c.t, c.keyCount, response.Get().Count, "member %d", index)
+		}
+	}
+}
+
+func TestMemberRejoinsRunningCluster(t *testing.T) {
+	c := startCluster(t)
+	c.writeKeys(0, 3)
+	restore := c.copyDisk(1)
+	for _, damage := range []func(){func() {}, restore, func() { c.eraseDisk(1) }} {
+		c.writeKeys(1, 15)
+		c.kill(1)
+		damage()
+		c.start(1)
+		// A read from the member's own copy shows that it caught up before it answered.
+		local := c.retry(1, clientv3.OpGet("key", clientv3.WithPrefix(), clientv3.WithSerializable()))
+		require.EqualValues(t, c.keyCount, local.Get().Count)
+		require.Equal(t, 3, countVoters(c.nodes[1].server.Load().etcd.Cluster().Members()))
+	}
+}
+
+// Members 0 and 1 acknowledge writes that member 2 lacks. With its old disk,
+// plain Raft would let member 1 elect a leader with member 2 and lose them.
+func TestOldDiskDoesNotFormQuorumWithLaggingMember(t *testing.T) {
+	c := startCluster(t)
+	c.writeKeys(0, 3)
+	restore := c.copyDisk(1)
+	c.kill(2)
+	c.writeKeys(0, 30)
+	c.kill(0, 1)
+	restore()
+	c.start(1, 2)
+	require.Never(t, func() bool { return c.nodes[1].IsServing() || c.nodes[2].IsServing() }, 3*time.Second, 10*time.Millisecond)
+	c.start(0)
+	c.checkKeys()
+}
+
+func TestSurvivorReseedsAfterTwoCrashes(t *testing.T) {
+	c := startCluster(t)
+	c.kill(2)
+	c.writeKeys(0, 5)
+	c.kill(1)
+	c.eraseDisk(1)
+	c.start(1, 2)
+	c.checkKeys()
+}
+
+func TestMajorityRestartsAfterCleanStop(t *testing.T) {
+	c := startCluster(t)
+	c.stop(0)
+	c.writeKeys(1, 5)
+	c.stop(1, 2)
+	c.start(1, 2)
+	c.checkKeys()
+}
+
+func TestKeysSurviveCrashesOfAllMembersWithOneBadDisk(t *testing.T) {
+	c := startCluster(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	restore := c.copyDisk(0)
+	for round := range 4 {
+		c.writeKeys(random.IntN(3), 1+random.IntN(25))
+		c.kill(random.Perm(3)...)
+		if round == 3 {
+			restore()
+		} else {
+			c.eraseDisk(round)
+		}
+		// Crash again in the middle of the recovery.
+		c.start(random.Perm(3)...)
+		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+		c.kill(random.Perm(3)...)
+		c.start(random.Perm(3)...)
+		c.checkKeys()
+	}
+}
+
+func TestOpenRefusesMismatchedConfiguration(t *testing.T) {
+	c := startCluster(t)
+	_, err := Open(context.Background(), c.newConfig(0))
+	require.ErrorContains(t, err, "in use")
+	c.kill(0)
+	for message, modify := range map[string]func(*Config){
+		"belongs to cluster 1":          func(config *Config) { config.ClusterID = 2 },
+		`belongs to member "a"`:         func(config *Config) { config.Name = "b" },
+		"but the store records [a b c]": func(config *Config) { config.MemberNames = []string{"a"} },
+	} {
+		config := c.newConfig(0)
+		modify(&config)
+		_, err := Open(context.Background(), config)
+		require.ErrorContains(t, err, message)
+	}
+	logs, err := filepath.Glob(filepath.Join(c.newConfig(0).DataDirectory, "etcd-*/member/wal/*.wal"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(logs[0], []byte("\x08\x00\x00\x00\x00\x00\x00\x00corrupt!"), 0o600))
+	_, err = Open(context.Background(), c.newConfig(0))
+	require.ErrorContains(t, err, "is unreadable")
+}

@@ -1,0 +1,193 @@
+package etcdmember
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/placement/record"
+)
+
+const rosterCell = record.Cell[roster]("members")
+
+var (
+	errSuperseded        = errors.New("another process has started with this member's name")
+	errGenerationChanged = errors.New("etcd cluster was seeded again")
+	errNotSeed           = errors.New("member must not seed the etcd cluster")
+)
+
+// logPosition orders copies of etcd's log. The zero value means no copy.
+type logPosition struct {
+	Generation uint64 `json:"generation"`
+	Term       uint64 `json:"term"`
+	Index      uint64 `json:"index"`
+}
+
+func (p logPosition) compare(other logPosition) int {
+	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// roster is the store's record of the placement members.
+type roster struct {
+	// Generation counts how often the etcd cluster was seeded.
+	Generation uint64                 `json:"generation"`
+	Entries    map[string]rosterEntry `json:"entries"`
+}
+
+// rosterEntry describes one member. It is zero until the member first starts.
+type rosterEntry struct {
+	ClientURL string `json:"client_url"`
+	PeerURL   string `json:"peer_url"`
+	// Incarnation identifies the last process that started with this name.
+	Incarnation uint64 `json:"incarnation"`
+	// IsRunning is set before the member starts etcd and cleared after etcd has
+	// stopped, so a crashed member counts as running until it returns.
+	IsRunning bool `json:"is_running"`
+	// Position is that of the member's disk while IsRunning is false.
+	Position logPosition `json:"position"`
+}
+
+func (r *roster) listNames() []string {
+	return slices.Sorted(maps.Keys(r.Entries))
+}
+
+// canSeed reports whether no member runs etcd and none has a newer log than name.
+func (r *roster) canSeed(name string) bool {
+	for _, entry := range r.Entries {
+		if entry.IsRunning || entry.Position.compare(r.Entries[name].Position) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *roster) hasStoppedMember() bool {
+	for _, entry := range r.Entries {
+		if !entry.IsRunning {
+			return true
+		}
+	}
+	return false
+}
+
+// register records this process as the member's current incarnation.
+func (m *Member) register(ctx context.Context, position logPosition) error {
+	names := slices.Sorted(slices.Values(m.config.MemberNames))
+	current, err := rosterCell.Update(ctx, m.config.DB, func(r *roster) error {
+		if r.Entries == nil {
+			r.Entries = make(map[string]rosterEntry)
+			for _, name := range names {
+				r.Entries[name] = rosterEntry{}
+			}
+		}
+		if !slices.Equal(r.listNames(), names) {
+			return fmt.Errorf("initial cluster names the members %v, but the store records %v", names, r.listNames())
+		}
+		r.Entries[m.config.Name] = rosterEntry{
+			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, Incarnation: m.incarnation, Position: position,
+		}
+		return nil
+	})
+	if err == nil {
+		m.roster.Store(&current)
+	}
+	return err
+}
+
+// updateEntry changes this member's entry in one transaction.
+func (m *Member) updateEntry(ctx context.Context, modify func(*roster, *rosterEntry) error) (roster, error) {
+	return rosterCell.Update(ctx, m.config.DB, func(r *roster) error {
+		entry := r.Entries[m.config.Name]
+		if entry.Incarnation != m.incarnation {
+			return errSuperseded
+		}
+		if err := modify(r, &entry); err != nil {
+			return err
+		}
+		r.Entries[m.config.Name] = entry
+		return nil
+	})
+}
+
+// markStopped publishes the position of the disk. etcd must not be running.
+func (m *Member) markStopped(ctx context.Context, position logPosition) error {
+	_, err := m.updateEntry(ctx, func(_ *roster, entry *rosterEntry) error {
+		entry.IsRunning, entry.Position = false, position
+		return nil
+	})
+	return err
+}
+
+// markSeeding starts the next generation with this member as its seed.
+func (m *Member) markSeeding(ctx context.Context) (generation uint64, err error) {
+	current, err := m.updateEntry(ctx, func(r *roster, entry *rosterEntry) error {
+		if entry.IsRunning {
+			return nil // An earlier attempt with an unknown result was applied.
+		}
+		if !r.canSeed(m.config.Name) {
+			return errNotSeed
+		}
+		r.Generation++
+		entry.IsRunning = true
+		return nil
+	})
+	return current.Generation, err
+}
+
+// markJoining records that this member starts etcd in the given generation.
+func (m *Member) markJoining(ctx context.Context, generation uint64) error {
+	_, err := m.updateEntry(ctx, func(r *roster, entry *rosterEntry) error {
+		if r.Generation != generation {
+			return errGenerationChanged
+		}
+		entry.IsRunning = true
+		return nil
+	})
+	return err
+}
+
+// loadRoster reads the roster and updates the copy that ListPeers uses.
+func (m *Member) loadRoster(ctx context.Context) (*roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	current, err := rosterCell.Load(ctx, m.config.DB)
+	if err != nil {
+		return nil, err
+	}
+	m.roster.Store(&current)
+	if current.Entries[m.config.Name].Incarnation != m.incarnation {
+		return nil, errSuperseded
+	}
+	return &current, nil
+}
+
+// Peer is a placement member and its addresses.
+type Peer struct {
+	Name, ClientURL, PeerURL string
+}
+
+// ListPeers returns the members that have ever started, this one included, in
+// name order.
+func (m *Member) ListPeers(ctx context.Context) []Peer {
+	peers := m.roster.Load().listPeers()
+	if len(peers) < len(m.config.MemberNames) {
+		// Clients keep the list for a minute, so an incomplete one must be current.
+		if current, err := m.loadRoster(ctx); err == nil {
+			return current.listPeers()
+		}
+	}
+	return peers
+}
+
+func (r *roster) listPeers() []Peer {
+	var peers []Peer
+	for _, name := range r.listNames() {
+		if entry := r.Entries[name]; entry.Incarnation != 0 {
+			peers = append(peers, Peer{Name: name, ClientURL: entry.ClientURL, PeerURL: entry.PeerURL})
+		}
+	}
+	return peers
+}

@@ -1,0 +1,170 @@
+package etcdmember
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+)
+
+const (
+	// MaxRequestBytes is the size limit of an etcd request.
+	MaxRequestBytes = 4 << 20
+
+	tickMilliseconds = 50
+	// soleMemberTickMilliseconds speeds up a start that waits for no peer.
+	soleMemberTickMilliseconds = 10
+	electionTickCount          = 14
+	quotaBytes                 = 8 << 30
+	pipeBufferBytes            = 256 << 10
+)
+
+// server is one run of etcd under one member ID.
+type server struct {
+	etcd        *etcdserver.EtcdServer
+	directory   string
+	generation  uint64
+	peerHandler http.Handler
+	// grpcServer is etcd's own, reached through an in-memory connection.
+	grpcServer *grpc.Server
+	connection *grpc.ClientConn
+	client     *clientv3.Client
+	// caughtUp is closed once the replica is the manifest's.
+	caughtUp chan struct{}
+}
+
+// newServerConfig returns the settings for a replica in directory. A directory
+// without a log starts a cluster of this member alone.
+func (m *Member) newServerConfig(directory string, generation uint64) (config.ServerConfig, error) {
+	clientURLs, clientErr := types.NewURLs([]string{m.config.ClientURL})
+	peerURLs, peerErr := types.NewURLs([]string{m.config.PeerURL})
+	tick := uint(tickMilliseconds)
+	if len(m.config.MemberNames) == 1 {
+		tick = soleMemberTickMilliseconds
+	}
+	return config.ServerConfig{
+		Name:                m.config.Name,
+		DataDir:             directory,
+		ClientURLs:          clientURLs,
+		PeerURLs:            peerURLs,
+		PeerTLSInfo:         m.config.PeerTLS,
+		NewCluster:          true,
+		InitialPeerURLsMap:  types.URLsMap{m.config.Name: peerURLs},
+		InitialClusterToken: fmt.Sprintf("kvbridge-%d-%d", m.config.ClusterID, generation),
+		MaxLearners:         len(m.config.MemberNames),
+
+		TickMs:        tick,
+		ElectionTicks: electionTickCount,
+		PreVote:       true,
+
+		SnapshotCount:           m.snapshotEntryCount,
+		SnapshotCatchUpEntries:  m.snapshotEntryCount / 2,
+		MaxSnapFiles:            5,
+		MaxWALFiles:             5,
+		AutoCompactionMode:      v3compactor.ModePeriodic,
+		AutoCompactionRetention: time.Hour,
+		QuotaBackendBytes:       quotaBytes,
+		MaxTxnOps:               128,
+		MaxRequestBytes:         MaxRequestBytes,
+		MaxConcurrentStreams:    math.MaxUint32,
+
+		Logger:                      m.etcdLogger,
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: requestTimeout,
+		V2Deprecation:               config.V2DeprDefault,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(m.config.Name, m.etcdLogger),
+	}, errors.Join(clientErr, peerErr)
+}
+
+// startServer starts etcd on directory. isForced drops all other members.
+func (m *Member) startServer(directory string, generation uint64, isForced bool) (*server, error) {
+	serverConfig, err := m.newServerConfig(directory, generation)
+	if err != nil {
+		return nil, err
+	}
+	serverConfig.ForceNewCluster = isForced
+	listener := bufconn.Listen(pipeBufferBytes)
+	connection, err := grpc.NewClient("passthrough:///etcd",
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	if err != nil {
+		return nil, err
+	}
+	etcd, err := etcdserver.NewServer(serverConfig)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), connection.Close())
+	}
+	etcd.Start()
+	started := &server{
+		etcd:        etcd,
+		directory:   directory,
+		generation:  generation,
+		peerHandler: etcdhttp.NewPeerHandler(m.etcdLogger, etcd),
+		grpcServer:  v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true)),
+		connection:  connection,
+		client:      v3client.New(etcd),
+		caughtUp:    make(chan struct{}),
+	}
+	go func() { _ = started.grpcServer.Serve(listener) }() // It fails only by being stopped.
+	return started, nil
+}
+
+// stop ends the run. isGraceful first moves etcd's leadership to another member.
+func (s *server) stop(isGraceful bool) {
+	if isGraceful {
+		ctx, cancel := context.WithTimeout(context.Background(), membershipTimeout)
+		s.transferLeadership(ctx)
+		cancel()
+	}
+	_ = s.client.Close() // It returns its own context's cancellation.
+	s.grpcServer.Stop()
+	_ = s.connection.Close()
+	s.etcd.HardStop()
+}
+
+// transferLeadership is best effort: without it the others hold an election.
+func (s *server) transferLeadership(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = s.etcd.TryTransferLeadershipOnShutdown()
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+func (s *server) isCaughtUp() bool {
+	select {
+	case <-s.caughtUp:
+		return true
+	default:
+		return false
+	}
+}
+
+// checkQuorum returns nil once the replica has applied all that was committed
+// before the call.
+func (s *server) checkQuorum(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.etcd.LinearizableReadNotify(ctx)
+}
