@@ -117,6 +117,8 @@ type OperationResult struct {
 	Sequence uint64
 	// RegionIDs holds the parts of a split, from left to right.
 	RegionIDs []uint64 `json:",omitempty"`
+	// LeftLoadFraction is the share of requests left of a split by LoadFraction.
+	LeftLoadFraction float64 `json:",omitempty"`
 }
 
 const controlServiceName = "kvbridge.region.v1.Control"

@@ -1,0 +1,194 @@
+package routing
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/region"
+)
+
+const (
+	detectionInterval = 50 * time.Millisecond
+	// majorityDelayFactor lengthens the wait when most adapters are silent,
+	// which suggests a fault between them and the store.
+	majorityDelayFactor = 3
+)
+
+// failureDetector revokes the fence of adapters whose heartbeats have stopped.
+type failureDetector struct {
+	router       *Router
+	observations map[uint64]observation
+	lastRoundEnd time.Time
+}
+
+// observation is a heartbeat value and the time for which it has been unchanged.
+//
+// silence never exceeds the time since the value was first read, which is what
+// makes a revocation safe. It is less where the store was unavailable, so that
+// an outage deposes nobody.
+type observation struct {
+	adapter   *region.Adapter
+	heartbeat []byte
+	silence   time.Duration
+}
+
+// isSuspect reports whether several heartbeats in a row are missing.
+func (o observation) isSuspect() bool { return o.silence >= o.adapter.LeaseDuration/3 }
+
+// addSilence accounts for a round that found the heartbeat unchanged, elapsed
+// after the previous successful round.
+func (o *observation) addSilence(elapsed time.Duration) {
+	if lease := o.adapter.LeaseDuration; elapsed >= max(lease*3/4, 4*detectionInterval) {
+		// After an outage the adapter gets an extra lease duration to reconnect.
+		o.silence = -lease
+	} else {
+		o.silence += min(elapsed, lease/4)
+	}
+}
+
+func newFailureDetector(router *Router) *failureDetector {
+	return &failureDetector{router: router}
+}
+
+func (d *failureDetector) runRound(ctx context.Context) error {
+	if err := d.observeHeartbeats(ctx); err != nil {
+		return err
+	}
+	var healthy []*region.Adapter
+	suspectCount := 0
+	for _, observed := range d.observations {
+		if observed.isSuspect() {
+			suspectCount++
+		} else if observed.adapter.AcceptsRegions() {
+			healthy = append(healthy, observed.adapter)
+		}
+	}
+	if len(healthy) == 0 {
+		// Nobody could take the regions, so a revocation would only add delay.
+		return nil
+	}
+	delayFactor := time.Duration(1)
+	if 2*suspectCount > len(d.observations) {
+		delayFactor = majorityDelayFactor
+	}
+	var errs []error
+	for _, adapter := range d.router.Topology().ListAdapters() {
+		if observed, found := d.observations[adapter.StoreID]; found && observed.silence >= delayFactor*observed.adapter.RevocationDelay() {
+			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, &observed, healthy))
+		} else if !adapter.HoldsFence() && d.router.Topology().GetCounts(adapter.StoreID).Owned > 0 {
+			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, nil, healthy))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// observeHeartbeats reads all heartbeats. While an adapter is suspect it also
+// commits, because a store can serve reads while it accepts no heartbeat.
+func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
+	db := d.router.config.DB
+	// The topology is taken first, so each of its incarnations has written a heartbeat.
+	topology := d.router.Topology()
+	heartbeats, version, err := region.ReadHeartbeats(ctx, db)
+	if err != nil {
+		return err
+	}
+	for storeID, observed := range d.observations {
+		if observed.isSuspect() && bytes.Equal(heartbeats[storeID], observed.heartbeat) {
+			if err := region.ProbeCommit(ctx, db, version); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	now := time.Now()
+	observations := make(map[uint64]observation, len(heartbeats))
+	for storeID, heartbeat := range heartbeats {
+		adapter := topology.GetAdapter(storeID)
+		if !adapter.HoldsFence() || !bytes.HasPrefix(heartbeat, region.FenceValue(adapter.Incarnation)) {
+			continue
+		}
+		observed := d.observations[storeID]
+		if observed.adapter = adapter; bytes.Equal(observed.heartbeat, heartbeat) {
+			observed.addSilence(now.Sub(d.lastRoundEnd))
+		} else {
+			observed.heartbeat, observed.silence = heartbeat, 0
+			d.router.stats.updateStore(storeID, func(store *storeStatistics) { store.heartbeatTime = now })
+		}
+		observations[storeID] = observed
+	}
+	d.observations, d.lastRoundEnd = observations, now
+	return nil
+}
+
+// failOver reassigns the regions of storeID to the healthy adapters, busiest
+// first. If silent is not nil, the first change also revokes its fence. One
+// change moves about two thousand regions.
+func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observation, healthy []*region.Adapter) error {
+	orphans := r.Topology().ListOwnedRegions(storeID, nil, nil)
+	loads := r.stats.getLoads(storeID).regions
+	slices.SortStableFunc(orphans, func(a, b *region.Region) int { return cmp.Compare(loads[b.ID].Cost(), loads[a.ID].Cost()) })
+	destinations := r.planSuccessors(orphans, healthy)
+	for silent != nil || len(orphans) > 0 {
+		var handledCount int
+		_, err := r.catalog.Update(ctx, func(change *region.Change) error {
+			if silent != nil && change.Base().IsFenceHeld(storeID, silent.adapter.Incarnation) {
+				change.Revoke(storeID, silent.heartbeat)
+			}
+			if change.GetAdapter(storeID).HoldsFence() {
+				// A new incarnation has registered and serves the remaining regions.
+				return region.ErrHeartbeatChanged
+			}
+			for handledCount = 0; handledCount < len(orphans) && !change.IsFull(); handledCount++ {
+				id := orphans[handledCount].ID
+				record := change.GetRegion(id)
+				if record != nil && record.OwnerStoreID == storeID && change.GetAdapter(destinations[id]).AcceptsRegions() {
+					change.Transfer(id, destinations[id])
+				}
+			}
+			return nil
+		})
+		if errors.Is(err, region.ErrHeartbeatChanged) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if silent != nil {
+			revocations.Inc()
+			r.config.Logger.Warn("adapter failed over", "store_id", storeID, "address", silent.adapter.Address, "region_count", len(orphans))
+		}
+		scheduledRegions.WithLabelValues("failover").Add(float64(handledCount))
+		silent, orphans = nil, orphans[handledCount:]
+	}
+	r.stats.updateStore(storeID, func(store *storeStatistics) { store.loads = storeLoads{} })
+	for _, adapter := range healthy {
+		r.stats.restartLoads(adapter.StoreID)
+	}
+	return nil
+}
+
+// planSuccessors returns a destination among candidates for each region. It
+// evens out a cost made half of load and half of region count.
+func (r *Router) planSuccessors(regions []*region.Region, candidates []*region.Adapter) map[uint64]uint64 {
+	topology := r.Topology()
+	costs, totalCost := map[uint64]float64{}, 1.0
+	for _, adapter := range candidates {
+		costs[adapter.StoreID] = r.stats.getLoads(adapter.StoreID).total.Cost()
+		totalCost += costs[adapter.StoreID]
+	}
+	baseCost := totalCost / float64(topology.RegionCount())
+	for storeID := range costs {
+		costs[storeID] += baseCost * float64(topology.GetCounts(storeID).Owned)
+	}
+	destinations := make(map[uint64]uint64, len(regions))
+	for _, record := range regions {
+		if successor := region.ChooseSuccessor(record, costs); successor != 0 {
+			destinations[record.ID] = successor
+			costs[successor] += baseCost + r.stats.getLoads(record.OwnerStoreID).regions[record.ID].Cost()
+		}
+	}
+	return destinations
+}
