@@ -1,0 +1,148 @@
+package ownership
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/scheduler"
+)
+
+// timestampTimeout bounds one request for a timestamp.
+const timestampTimeout = 3 * time.Second
+
+// incarnation is the state that lives as long as one fence. Nothing in it is
+// carried to the next incarnation, because others may have written meanwhile.
+type incarnation struct {
+	manager *Manager
+	storeID uint64
+	lease   *lease
+	engine  *scheduler.Engine
+	synced  atomic.Pointer[syncPoint]
+
+	// transitionLock admits one transition at a time.
+	transitionLock *semaphore.Weighted
+	// mutex guards transition and the writes to openRegions.
+	mutex      sync.Mutex
+	transition *transition
+	// openRegions maps a region id to its *Region. It holds only owned regions
+	// that have been used and are not in transition.
+	openRegions sync.Map
+}
+
+// syncPoint states that max_ts is above every read that earlier owners served
+// for the regions acquired up to sequence.
+type syncPoint struct {
+	sequence   uint64
+	superseded chan struct{}
+}
+
+func newIncarnation(ctx context.Context, manager *Manager, adapter *region.Adapter, fencedVersion kv.Version) *incarnation {
+	lease := newLease(ctx, &manager.config, adapter, fencedVersion)
+	i := &incarnation{
+		manager: manager, storeID: adapter.StoreID, lease: lease,
+		engine:         scheduler.NewEngine(manager.config.DB, lease, manager.config.Engine),
+		transitionLock: semaphore.NewWeighted(1),
+	}
+	i.synced.Store(&syncPoint{superseded: make(chan struct{})})
+	return i
+}
+
+// run returns once the incarnation has ended and its engine is closed.
+func (i *incarnation) run() {
+	var goroutines sync.WaitGroup
+	goroutines.Go(i.lease.runHeartbeats)
+	goroutines.Go(i.runMaxTSSync)
+	goroutines.Wait()
+	i.engine.Close()
+	i.openRegions.Clear()
+}
+
+func (i *incarnation) holdsFence(topology *region.Topology) bool {
+	return topology.IsFenceHeld(i.storeID, i.lease.Incarnation())
+}
+
+// runMaxTSSync raises max_ts after every topology change. The timestamp is
+// requested after the change was seen, and so after the previous owners of its
+// regions stopped serving reads.
+func (i *incarnation) runMaxTSSync() {
+	ctx := i.lease.lifetime
+	for ctx.Err() == nil {
+		topology := i.manager.Topology()
+		if !i.holdsFence(topology) {
+			i.lease.OnFenced()
+			return
+		}
+		requestContext, cancel := context.WithTimeout(ctx, timestampTimeout)
+		timestamp, err := i.manager.config.GetTimestamp(requestContext)
+		cancel()
+		if err != nil {
+			_ = region.Sleep(ctx, retryDelay)
+			continue
+		}
+		i.engine.RaiseMaxTS(timestamp)
+		close(i.synced.Swap(&syncPoint{sequence: topology.Sequence(), superseded: make(chan struct{})}).superseded)
+		select {
+		case <-topology.Superseded():
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (i *incarnation) getOpenRegion(id uint64) *Region {
+	value, _ := i.openRegions.Load(id)
+	opened, _ := value.(*Region)
+	return opened
+}
+
+// openRegion returns the owned region id, and opens it if necessary. Otherwise
+// it returns the region error to give up with and, if the obstacle is
+// temporary, a channel that is closed when another call may succeed.
+func (i *incarnation) openRegion(id uint64) (*Region, <-chan struct{}, *regionError) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	// A transition ends under the mutex after its topology was published, so
+	// this topology is current for every region that is not in transition.
+	topology := i.manager.Topology()
+	record := topology.GetRegion(id)
+	synced := i.synced.Load()
+	switch {
+	case record == nil:
+		return nil, nil, newRegionNotFoundError(id)
+	case record.OwnerStoreID != i.storeID:
+		return nil, nil, newNotLeaderError(id, record.Leader())
+	case !i.holdsFence(topology) || i.lease.Context().Err() != nil:
+		return nil, nil, newNotLeaderError(id, nil)
+	case i.transition.blocks(record):
+		return nil, i.transition.done, newNotLeaderError(id, nil)
+	case record.OwnerSequence > synced.sequence:
+		return nil, synced.superseded, newMaxTimestampNotSyncedError(id)
+	}
+	if opened := i.getOpenRegion(id); opened != nil {
+		return opened, nil, nil
+	}
+	opened, err := i.installRegion(record, nil)
+	if err != nil {
+		return nil, nil, newMessageError("%v", err)
+	}
+	return opened, nil, nil
+}
+
+// installRegion opens a range for record. The caller holds the mutex.
+func (i *incarnation) installRegion(record *region.Region, predecessor *scheduler.Range) (*Region, error) {
+	bounds, err := mvcc.NewBounds(record.StartKey, record.EndKey)
+	if err != nil {
+		return nil, err
+	}
+	peer, _ := record.FindPeer(i.storeID)
+	opened := &Region{ID: record.ID, Record: record, Range: i.engine.OpenRange(bounds, predecessor), peerID: peer.ID}
+	opened.Start, opened.End = bounds.Get(mvcc.Transactional)
+	i.openRegions.Store(record.ID, opened)
+	return opened, nil
+}

@@ -1,0 +1,134 @@
+package ownership
+
+import (
+	"context"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/region"
+)
+
+const (
+	// estimateInterval bounds the rate of size estimates.
+	estimateInterval = 10 * time.Millisecond
+	estimateTimeout  = 5 * time.Second
+	// A region is estimated again after writes of 1/sizeCheckDivisor of its
+	// size, and at least minSizeCheckBytes.
+	sizeCheckDivisor  = 16
+	minSizeCheckBytes = 64 << 10
+)
+
+// sizeTable holds a size estimate for each owned region. The monitor's mutex guards it.
+type sizeTable struct {
+	entries map[uint64]sizeEntry
+	// stale holds the regions to estimate, and unreported the estimates that
+	// the placement leader lacks.
+	stale, unreported map[uint64]struct{}
+}
+
+type sizeEntry struct {
+	// size.Version is 0 before the first estimate.
+	size                 region.Size
+	writtenSinceEstimate int64
+}
+
+func newSizeTable() sizeTable {
+	return sizeTable{entries: map[uint64]sizeEntry{}, stale: map[uint64]struct{}{}, unreported: map[uint64]struct{}{}}
+}
+
+func (t *sizeTable) addWrittenBytes(id uint64, byteCount int64) {
+	if entry, isOwned := t.entries[id]; isOwned && byteCount > 0 {
+		entry.writtenSinceEstimate += byteCount
+		t.entries[id] = entry
+		if entry.writtenSinceEstimate >= max(entry.size.Bytes/sizeCheckDivisor, minSizeCheckBytes) {
+			t.stale[id] = struct{}{}
+		}
+	}
+}
+
+// markOneStale picks a random region, so that one that shrinks through garbage
+// collection is noticed at a cost that does not depend on the region count.
+func (t *sizeTable) markOneStale() {
+	for id := range t.entries {
+		t.stale[id] = struct{}{}
+		return
+	}
+}
+
+func (t *sizeTable) markAllUnreported() {
+	for id, entry := range t.entries {
+		if entry.size.Version != 0 {
+			t.unreported[id] = struct{}{}
+		}
+	}
+}
+
+func (t *sizeTable) takeUnreported(limit int) map[uint64]region.Size {
+	sizes := map[uint64]region.Size{}
+	for id := range t.unreported {
+		if len(sizes) == limit {
+			break
+		}
+		sizes[id] = t.entries[id].size
+		delete(t.unreported, id)
+	}
+	return sizes
+}
+
+// onRegionsChanged is the catalog's observer.
+func (m *monitor) onRegionsChanged(topology *region.Topology, regionIDs []uint64) {
+	adapter := topology.FindAdapter(m.manager.config.Address)
+	m.update(func() {
+		for _, id := range regionIDs {
+			record := topology.GetRegion(id)
+			if record == nil || adapter == nil || record.OwnerStoreID != adapter.StoreID {
+				delete(m.sizes.entries, id)
+				delete(m.sizes.stale, id)
+				delete(m.sizes.unreported, id)
+			} else if entry := m.sizes.entries[id]; entry.size.Version != record.Version {
+				m.sizes.entries[id], m.sizes.stale[id] = entry, struct{}{}
+			}
+		}
+	})
+}
+
+func (m *monitor) runSizeEstimates(ctx context.Context) {
+	for region.Sleep(ctx, estimateInterval) == nil {
+		var record *region.Region
+		err := m.waitUntil(ctx, func() bool {
+			for id := range m.sizes.stale {
+				delete(m.sizes.stale, id)
+				if record = m.manager.Topology().GetRegion(id); record != nil {
+					return true
+				}
+			}
+			return false
+		})
+		if err == nil {
+			m.estimateSize(ctx, record)
+		}
+	}
+}
+
+func (m *monitor) estimateSize(ctx context.Context, record *region.Region) {
+	ctx, cancel := context.WithTimeout(ctx, estimateTimeout)
+	defer cancel()
+	bounds, err := mvcc.NewBounds(record.StartKey, record.EndKey)
+	if err != nil {
+		return
+	}
+	byteCount, err := mvcc.EstimateSize(ctx, m.manager.config.DB, bounds)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous, isOwned := m.sizes.entries[record.ID]
+	switch size := (region.Size{Version: record.Version, Bytes: byteCount}); {
+	case !isOwned:
+	case err != nil:
+		m.sizes.stale[record.ID] = struct{}{}
+	default:
+		m.sizes.entries[record.ID] = sizeEntry{size: size}
+		if size != previous.size {
+			m.sizes.unreported[record.ID] = struct{}{}
+		}
+	}
+}
