@@ -191,3 +191,23 @@ type Commit struct {
 func (c *Commit) IsReadOnly() bool {
 	return len(c.Mutations) == 0 && len(c.WriteConflicts) == 0
 }
+
+// Clone returns a deep copy of the commit, for use after DB.Commit has returned.
+func (c *Commit) Clone() *Commit {
+	clone := *c
+	clone.ReadConflicts = cloneRanges(c.ReadConflicts)
+	clone.WriteConflicts = cloneRanges(c.WriteConflicts)
+	clone.Mutations = make([]Mutation, len(c.Mutations))
+	for index, mutation := range c.Mutations {
+		clone.Mutations[index] = Mutation{Type: mutation.Type, Key: bytes.Clone(mutation.Key), Value: bytes.Clone(mutation.Value)}
+	}
+	return &clone
+}
+
+func cloneRanges(ranges []Range) []Range {
+	clones := make([]Range, len(ranges))
+	for index, keys := range ranges {
+		clones[index] = cloneRange(keys)
+	}
+	return clones
+}

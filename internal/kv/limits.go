@@ -112,3 +112,12 @@ func validateKey(key []byte) error {
 	}
 	return nil
 }
+
+// WithKeyPrefix returns the limits for a caller whose keys get prefixBytes more
+// bytes before they reach a store with the limits l.
+func (l Limits) WithKeyPrefix(prefixBytes int) Limits {
+	l.KeyBytes -= prefixBytes
+	// The shortest conflict range grows by the largest factor.
+	l.TransactionBytes = l.TransactionBytes * conflictOverheadBytes / (conflictOverheadBytes + 2*prefixBytes)
+	return l
+}
