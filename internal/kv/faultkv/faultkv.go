@@ -17,7 +17,7 @@ import (
 type DB struct {
 	inner kv.DB
 	// lifetime ends at Close. It bounds commits that outlive their caller.
-	lifetime context.Context //nolint:containedctx // see above
+	lifetime context.Context
 	cancel   context.CancelFunc
 
 	mutex       sync.Mutex

@@ -70,7 +70,7 @@ func Run(t *testing.T, config Config) {
 // tester holds the state of one case.
 type tester struct {
 	require.TestingT
-	ctx            context.Context //nolint:containedctx // a tester lives for one case
+	ctx            context.Context
 	db             kv.DB
 	advanceVersion func(kv.Version)
 }

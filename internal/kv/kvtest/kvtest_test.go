@@ -107,7 +107,8 @@ func TestSuiteDetectsInjectedBugs(t *testing.T) {
 	}{
 		{"no conflict check", testStrictSerializability, editCommits(func(commit *kv.Commit) { commit.ReadConflicts = nil })},
 		{"stale read version", testStrictSerializability, func(db *buggyDB) {
-			db.getReadVersion = func(correct kv.Version) kv.Version { return correct - 1 }
+			var callCount atomic.Int64
+			db.getReadVersion = func(correct kv.Version) kv.Version { return correct - kv.Version(callCount.Add(1)%2*3) }
 		}},
 		{"lost commit", testStrictSerializability,
 			replaceEveryTenthCommit(func(_ context.Context, _ kv.DB, commit *kv.Commit) (kv.Version, error) {
