@@ -65,7 +65,13 @@ func buildCast(call *Expression) (kernel, error) {
 		intKind: (*cast).convertToInt, realKind: (*cast).convertToReal, decimalKind: (*cast).convertToDecimal,
 		stringKind: (*cast).convertToString, timeKind: (*cast).convertToTime, durationKind: (*cast).convertToDuration,
 	}[c.target.Kind]
-	return func(result *value, arguments []*value) error { return convert(c, result, arguments[0]) }, err
+	return func(result *value, arguments []*value) error {
+		previousCapacity := cap(c.text)
+		if err := convert(c, result, arguments[0]); err != nil || cap(c.text) == previousCapacity {
+			return err
+		}
+		return c.context.ReserveMemory(cap(c.text) - previousCapacity)
+	}, err
 }
 
 // clampsNegative reports whether negative values become zero without a warning.

@@ -73,7 +73,7 @@ func (c *cast) fitText() error {
 		}
 	}
 	if padding := limit - len(c.text); padding > 0 && c.target.Code == sqltype.TypeString && c.target.IsBinaryString() {
-		if limit > cap(c.text) {
+		if limit > cap(c.text) { // The request chooses limit, so reserve it before the allocation.
 			if err := c.context.ReserveMemory(limit); err != nil {
 				return err
 			}

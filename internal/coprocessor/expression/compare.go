@@ -63,6 +63,7 @@ func buildComparison(call *Expression, operandKind kind, results [3]int64) (kern
 
 // inList matches a value against constants by hash and against other operands in turn.
 type inList struct {
+	context         *sqltype.Context
 	ordering        sqltype.Ordering
 	constants       map[string]struct{}
 	hasNullConstant bool
@@ -76,7 +77,7 @@ func buildIn(call *Expression, operandKind kind) (kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	list := &inList{ordering: ordering, constants: map[string]struct{}{}}
+	list := &inList{context: call.context, ordering: ordering, constants: map[string]struct{}{}}
 	var variables []*Expression
 	for index, argument := range call.arguments {
 		isUnsigned := operandKind == intKind && argument.declaredType.IsUnsigned()
@@ -108,7 +109,13 @@ func (l *inList) evaluate(result *value, arguments []*value) error {
 		result.IsNull = true
 		return nil
 	}
+	previousCapacity := cap(l.key)
 	_, isFound := l.constants[string(l.buildKey(tested, l.isUnsigned[0]))]
+	if cap(l.key) > previousCapacity {
+		if err := l.context.ReserveMemory(cap(l.key) - previousCapacity); err != nil {
+			return err
+		}
+	}
 	hasNull := l.hasNullConstant
 	for index := 1; index < len(arguments) && !isFound; index++ {
 		switch operand := arguments[index]; {
