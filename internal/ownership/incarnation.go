@@ -111,7 +111,7 @@ func (i *incarnation) openRegion(id uint64) (*Region, <-chan struct{}, *regionEr
 	// this topology is current for every region that is not in transition.
 	topology := i.manager.Topology()
 	record := topology.GetRegion(id)
-	synced := i.synced.Load()
+	synced, renewed := i.synced.Load(), i.lease.getRenewalSignal()
 	switch {
 	case record == nil:
 		return nil, nil, newRegionNotFoundError(id)
@@ -119,6 +119,8 @@ func (i *incarnation) openRegion(id uint64) (*Region, <-chan struct{}, *regionEr
 		return nil, nil, newNotLeaderError(id, record.Leader())
 	case !i.holdsFence(topology) || i.lease.Context().Err() != nil:
 		return nil, nil, newNotLeaderError(id, nil)
+	case !i.lease.IsValid():
+		return nil, renewed, newNotLeaderError(id, nil)
 	case i.transition.blocks(record):
 		return nil, i.transition.done, newNotLeaderError(id, nil)
 	case record.OwnerSequence > synced.sequence:

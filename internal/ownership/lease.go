@@ -34,11 +34,15 @@ type lease struct {
 	// expiry is a time of readClock. expiry and active are written under mutex.
 	expiry atomic.Int64
 	active atomic.Pointer[activePeriod]
+	// wasFoundExpired lets Lookup notice an expiry without reading the clock.
+	wasFoundExpired atomic.Bool
 
 	mutex sync.Mutex
 	// fencedVersion is a store version at which the fence was held. Heartbeats
 	// use it as their read version, so they need no storage node.
 	fencedVersion kv.Version
+	// renewed is closed and replaced at each renewal, and when an active period ends.
+	renewed chan struct{}
 }
 
 // activePeriod lasts until the lease has been expired for one lease duration.
@@ -49,7 +53,7 @@ type activePeriod struct {
 
 func newLease(ctx context.Context, config *Config, adapter *region.Adapter, fencedVersion kv.Version) *lease {
 	l := &lease{
-		db: config.DB, adapter: adapter, readClock: config.readClock, fencedVersion: fencedVersion,
+		db: config.DB, adapter: adapter, readClock: config.readClock, fencedVersion: fencedVersion, renewed: make(chan struct{}),
 		fence: kv.Pair{Key: region.FenceKey(adapter.StoreID), Value: region.FenceValue(adapter.Incarnation)},
 	}
 	l.lifetime, l.endLifetime = context.WithCancel(ctx)
@@ -66,7 +70,30 @@ func (l *lease) Fence() kv.Pair { return l.fence }
 
 // IsValid implements scheduler.Lease.
 func (l *lease) IsValid() bool {
-	return int64(l.readClock()) < l.expiry.Load() && l.lifetime.Err() == nil
+	if int64(l.readClock()) < l.expiry.Load() && l.lifetime.Err() == nil {
+		return true
+	}
+	l.wasFoundExpired.Store(true)
+	return false
+}
+
+// isProbablyValid is a hint that costs no system call.
+func (l *lease) isProbablyValid() bool {
+	return !l.wasFoundExpired.Load() && l.Context().Err() == nil
+}
+
+// getRenewalSignal returns a channel that is closed when waiting for the lease
+// should end: it was renewed, or its context was cancelled.
+func (l *lease) getRenewalSignal() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.renewed
+}
+
+// signalRenewal wakes the waiters. The caller holds the mutex.
+func (l *lease) signalRenewal() {
+	close(l.renewed)
+	l.renewed = make(chan struct{})
 }
 
 // Context implements scheduler.Lease.
@@ -95,9 +122,10 @@ func (l *lease) runHeartbeats() {
 		})
 		select {
 		case <-l.lifetime.Done():
-			return
 		case <-ticker.C:
-			l.endActivePeriodIfLapsed()
+		}
+		if l.endActivePeriodIfLapsed(); l.lifetime.Err() != nil {
+			return
 		}
 	}
 }
@@ -105,8 +133,9 @@ func (l *lease) runHeartbeats() {
 func (l *lease) endActivePeriodIfLapsed() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.readClock() > time.Duration(l.expiry.Load())+l.adapter.LeaseDuration {
+	if l.lifetime.Err() != nil || l.readClock() > time.Duration(l.expiry.Load())+l.adapter.LeaseDuration {
 		l.active.Load().cancel()
+		l.signalRenewal()
 	}
 }
 
@@ -156,8 +185,10 @@ func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersio
 	defer l.mutex.Unlock()
 	l.fencedVersion = max(l.fencedVersion, version)
 	l.expiry.Store(max(l.expiry.Load(), int64(sendTime+l.adapter.LeaseDuration)))
-	if l.Context().Err() != nil && l.IsValid() {
+	l.wasFoundExpired.Store(false)
+	if l.IsValid() && l.Context().Err() != nil {
 		l.startActivePeriod()
 	}
+	l.signalRenewal()
 	return nil
 }

@@ -75,7 +75,7 @@ type LookupOptions struct {
 func (m *Manager) Lookup(ctx context.Context, request *kvrpcpb.Context, options LookupOptions) (*Region, *errorpb.Error) {
 	current := m.current.Load()
 	found := current.getOpenRegion(request.GetRegionId())
-	if found == nil || !isCurrentRequest(found, current.storeID, request) || current.lease.Context().Err() != nil {
+	if found == nil || !isCurrentRequest(found, current.storeID, request) || !current.lease.isProbablyValid() {
 		var err *regionError
 		if found, err = m.lookUpSlowly(ctx, request, options); err != nil {
 			return nil, err.report()
