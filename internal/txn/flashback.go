@@ -78,17 +78,23 @@ func LockFlashbackMarker(b *Batch, request *kvrpcpb.PrepareFlashbackToVersionReq
 	b.updateLock(marker, lock)
 }
 
-// CheckFlashbackTimestamps refuses a commit timestamp that is not after the start.
-func CheckFlashbackTimestamps(request *kvrpcpb.FlashbackToVersionRequest) error {
+// FindPendingFlashbackMarker returns the marker of a prepared flashback, or false
+// if there is nothing left to do.
+func FindPendingFlashbackMarker(r *Reader, request *kvrpcpb.FlashbackToVersionRequest) (marker []byte, isPending bool, err error) {
 	if request.CommitTs <= request.StartTs {
-		return newInvalidTxnTSOError(request.StartTs, request.CommitTs)
+		return nil, false, newInvalidTxnTSOError(request.StartTs, request.CommitTs)
 	}
-	return nil
+	marker, found, err := FindFlashbackMarker(r, request.StartKey, request.EndKey, request.Version)
+	if err != nil || !found {
+		return nil, false, err
+	}
+	isCommitted, err := r.isFlashbackCommitted(request, marker)
+	return marker, !isCommitted, err
 }
 
-// IsFlashbackCommitted reports whether the marker is committed. It fails if the
+// isFlashbackCommitted reports whether the marker is committed. It fails if the
 // marker is neither committed nor locked by this flashback.
-func IsFlashbackCommitted(r *Reader, request *kvrpcpb.FlashbackToVersionRequest, marker []byte) (bool, error) {
+func (r *Reader) isFlashbackCommitted(request *kvrpcpb.FlashbackToVersionRequest, marker []byte) (bool, error) {
 	lock, err := r.snapshot.GetLock(marker)
 	if err != nil || (lock != nil && !isShared(lock) && lock.StartTS == request.StartTs) {
 		return false, err
