@@ -73,9 +73,13 @@ func (a *admission) release(class commandClass, size int64) {
 }
 
 func computeCommandBytes(keys [][]byte, valueBytes int) int64 {
-	size := commandOverheadBytes + valueBytes
+	return int64(commandOverheadBytes + keyOverheadBytes*len(keys) + computeWriteBytes(keys, valueBytes))
+}
+
+func computeWriteBytes(keys [][]byte, valueBytes int) int {
+	size := valueBytes
 	for _, key := range keys {
-		size += keyOverheadBytes + len(key)
+		size += len(key)
 	}
-	return int64(size)
+	return size
 }

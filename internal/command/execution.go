@@ -61,7 +61,8 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()
 	}
-	lookup := ownership.LookupOptions{IsFlashback: command.isFlashback}
+	lookup := ownership.LookupOptions{
+		Key: command.keys[0], WriteBytes: computeWriteBytes(command.keys, command.valueBytes), IsFlashback: command.isFlashback}
 	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
 		e := executionPool.Get().(*execution)
 		e.service, e.ctx, e.owned, e.region = s, ctx, region, viewRegion(region, mvcc.Transactional)

@@ -168,15 +168,14 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 		return err
 	}
 	command.MaxEntryBytes = s.config.MaxEntryBytes
-	size := computeCommandBytes(command.Keys, 0)
-	for _, value := range command.Values {
-		size += int64(len(value))
-	}
+	valueBytes := computeWriteBytes(command.Values, 0)
+	size := computeCommandBytes(command.Keys, valueBytes)
 	if err := s.admission.acquire(classWrite, size); err != nil {
 		return err
 	}
 	defer s.admission.release(classWrite, size)
-	return s.runInRegion(ctx, command.Context, ownership.LookupOptions{}, func(owned *ownership.Region) error {
+	lookup := ownership.LookupOptions{WriteBytes: computeWriteBytes(command.Keys, valueBytes)}
+	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
 		options := scheduler.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}
 		return owned.Range.Write(ctx, options, func(writer mvcc.Writer) error {

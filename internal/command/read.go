@@ -31,15 +31,18 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 	return s.runInRegion(ctx, command.context, command.lookup, func(region *ownership.Region) error {
 		return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
 			reader := txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
-			return rule(&reader)
+			err := rule(&reader)
+			region.RecordRead(reader.ReadBytes)
+			return err
 		})
 	})
 }
 
 // readAt is read for the commands that read at a timestamp under the lock rules.
-// keys is nil for a scan.
+// keys are the keys of a point read.
 func (s *Service) readAt(
-	ctx context.Context, name string, request *kvrpcpb.Context, ts uint64, keys [][]byte, rule func(*txn.Reader) error,
+	ctx context.Context, name string, request *kvrpcpb.Context, ts uint64,
+	firstKey []byte, keys [][]byte, rule func(*txn.Reader) error,
 ) error {
 	if err := txn.CheckAPIVersion(request, name); err != nil {
 		return err
@@ -53,21 +56,28 @@ func (s *Service) readAt(
 	// keys consistent with each other.
 	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
 	return s.read(ctx, readCommand{
-		context: request, keys: keys, lookup: ownership.LookupOptions{ReadTS: ts},
+		context: request, keys: keys, lookup: ownership.LookupOptions{Key: firstKey, ReadTS: ts},
 		options: scheduler.ReadOptions{Timestamp: ts, KeepMaxTS: request.GetStaleRead(), Atomic: ignoresLocks && len(keys) != 1},
 	}, rule)
+}
+
+func getFirstKey(keys [][]byte) []byte {
+	if len(keys) == 0 {
+		return nil
+	}
+	return keys[0]
 }
 
 // ReadSnapshot runs read on the request's region at ts, with the checks of KvScan.
 // It can run read more than once, so read must reset its outputs. txn.SplitError
 // gives the wire form of the error.
 func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error {
-	return s.readAt(ctx, "scan", request, ts, nil, read)
+	return s.readAt(ctx, "scan", request, ts, nil, nil, read)
 }
 
 // KvGet reads one key.
 func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (response *kvrpcpb.GetResponse, err error) {
-	err = s.readAt(ctx, "get", request.Context, request.Version, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
+	err = s.readAt(ctx, "get", request.Context, request.Version, request.Key, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
 		response, err = txn.Get(reader, request)
 		return err
 	})
@@ -81,7 +91,7 @@ func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (respo
 // KvBatchGet reads several keys.
 func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
 	response := &kvrpcpb.BatchGetResponse{}
-	err := s.readAt(ctx, "batch_get", request.Context, request.Version, request.Keys, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.BatchGet(reader, request)
 		return err
 	})
@@ -93,7 +103,7 @@ func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetReque
 // KvBufferBatchGet reads the values that a pipelined transaction has flushed.
 func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
 	response := &kvrpcpb.BufferBatchGetResponse{}
-	err := s.readAt(ctx, "buffer_batch_get", request.Context, request.Version, request.Keys, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, "buffer_batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
 		return err
 	})
@@ -107,7 +117,7 @@ func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferB
 // KvScan reads a range.
 func (s *Service) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
 	response := &kvrpcpb.ScanResponse{}
-	err := s.ReadSnapshot(ctx, request.Context, request.Version, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, "scan", request.Context, request.Version, request.StartKey, nil, func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.Scan(reader, request)
 		return err
 	})

@@ -22,6 +22,8 @@ type Reader struct {
 	snapshot mvcc.Snapshot
 	ts       uint64
 	context  *kvrpcpb.Context
+	// ReadBytes is the size of the rows returned so far.
+	ReadBytes int
 }
 
 // NewReader returns a Reader of snapshot at ts.
@@ -111,6 +113,7 @@ func (r *Reader) readVersion(key []byte, version *mvcc.Record, isKeyOnly bool) (
 	if !isKeyOnly {
 		pair.Value, err = r.snapshot.LoadValue(key, version.Value)
 	}
+	r.ReadBytes += len(key) + len(pair.Value)
 	return pair, err == nil, err
 }
 
