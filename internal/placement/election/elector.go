@@ -23,9 +23,9 @@ const (
 	renewInterval = 200 * time.Millisecond
 	pollInterval  = 50 * time.Millisecond
 	// leaseDuration runs from before the renewal was sent.
-	leaseDuration = 1250 * time.Millisecond
+	leaseDuration = time.Second
 	// takeoverDelay exceeds leaseDuration by the margin for clock rate differences.
-	takeoverDelay = 1500 * time.Millisecond
+	takeoverDelay = 1250 * time.Millisecond
 	// maxPollCredit is the most that one poll counts towards takeoverDelay. Time
 	// in which the store did not answer is thus not held against the leader.
 	maxPollCredit = 200 * time.Millisecond
@@ -80,6 +80,8 @@ type Elector struct {
 	holderID uint64
 	term     atomic.Pointer[Term]
 	view     atomic.Pointer[leaderView]
+	// isRetired keeps a member that is shutting down from being elected.
+	isRetired atomic.Bool
 
 	// mutex serializes steps and resignations, and guards the fields below.
 	mutex    sync.Mutex
@@ -159,7 +161,7 @@ func (e *Elector) step(ctx context.Context) error {
 	if err := e.pollLease(ctx); err != nil {
 		return err
 	}
-	if e.unchangedDuration < e.getTakeoverDelay() {
+	if e.isRetired.Load() || e.unchangedDuration < e.getTakeoverDelay() {
 		return nil
 	}
 	return e.acquireLease(ctx)
@@ -280,6 +282,13 @@ func (e *Elector) endTerm(term *Term) int64 {
 	e.view.Store(&leaderView{})
 	leaderGauge.Set(0)
 	return lastPhysical
+}
+
+// Retire resigns for good. The member keeps following the election, so that it
+// can direct clients to its successor.
+func (e *Elector) Retire(ctx context.Context) error {
+	e.isRetired.Store(true)
+	return e.Resign(ctx, "")
 }
 
 // Resign ends the current term, if any, and releases the lease so that another

@@ -218,7 +218,7 @@ func TestLeaderKeepsTermAcrossStoreOutage(t *testing.T) {
 	require.Empty(t, s.members[0].elector.GetLeaderName())
 
 	s.members[1].isCutOff, s.members[2].isCutOff = false, false
-	s.advance(time.Second)
+	s.advance(700 * time.Millisecond)
 	s.members[0].isCutOff = false
 	s.advance(5 * time.Second)
 	require.Same(t, term, s.members[0].elector.GetTerm())

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	directoryFormat   = 1
+	directoryFormat  = 1
 	manifestFileName = "placement.json"
 	replicaPattern   = "etcd-*"
 )

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parvane/kvbridge/internal/placement"
+	"github.com/parvane/kvbridge/internal/statusserver"
+	"github.com/parvane/kvbridge/internal/storeconn"
+	"github.com/parvane/kvbridge/internal/transport"
+)
+
+type placementOptions struct {
+	name, dataDirectory             string
+	listen, advertise               string
+	peerListen, statusListenAddress string
+	initialCluster                  []string
+	security                        transport.Security
+	store                           storeconn.Config
+}
+
+func init() {
+	var options placementOptions
+	command := &cobra.Command{
+		Use:   "placement",
+		Short: "Run a placement member: PD's protocols and embedded etcd",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return runPlacement(command.Context(), options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.name, "name", "placement", "this member's name in --initial-cluster")
+	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory of this member's copy of etcd (required)")
+	flags.StringVar(&options.listen, "listen", "127.0.0.1:2379", "HOST:PORT for PD and etcd clients")
+	flags.StringVar(&options.advertise, "advertise", "", "HOST:PORT that clients dial (default: --listen)")
+	flags.StringVar(&options.peerListen, "peer-listen", "127.0.0.1:2380", "HOST:PORT for the other members")
+	flags.StringSliceVar(&options.initialCluster, "initial-cluster", nil,
+		"NAME=HOST:PORT of every member's peer port (default: this member alone)")
+	flags.StringVar(&options.statusListenAddress, "status-listen", "", "HOST:PORT for metrics, profiles and /ready (default: none)")
+	options.security.AddFlags(flags)
+	options.store.AddFlags(flags)
+	rootCommand.AddCommand(command)
+}
+
+// parseInitialCluster returns the peer addresses by member name.
+func parseInitialCluster(entries []string) (map[string]string, error) {
+	addresses := make(map[string]string)
+	for _, entry := range entries {
+		name, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
+		if name == "" || address == "" {
+			return nil, fmt.Errorf("--initial-cluster entry %q is not NAME=HOST:PORT", entry)
+		}
+		if _, exists := addresses[name]; exists {
+			return nil, fmt.Errorf("--initial-cluster names %q twice", name)
+		}
+		addresses[name] = address
+	}
+	return addresses, nil
+}
+
+func runPlacement(ctx context.Context, options placementOptions) (err error) {
+	if options.dataDirectory == "" {
+		return errors.New("--data-dir is required")
+	}
+	peerAddresses, err := parseInitialCluster(options.initialCluster)
+	if err != nil {
+		return err
+	}
+	config := placement.Config{
+		Name:                 options.name,
+		MemberNames:          slices.Sorted(maps.Keys(peerAddresses)),
+		DataDirectory:        options.dataDirectory,
+		AdvertiseAddress:     options.advertise,
+		PeerAdvertiseAddress: peerAddresses[options.name],
+		Security:             options.security,
+	}
+	status, err := statusserver.Start(options.statusListenAddress, options.security)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, status.Close()) }()
+	if config.Listener, err = options.security.Listen(options.listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if config.PeerListener, err = options.security.Listen(options.peerListen); err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	if config.DB, err = options.store.Open(ctx, options.security); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, config.DB.Close()) }()
+	node, err := placement.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	status.SetReadyCheck(node.CheckReady)
+	slog.Info("placement member is listening", "name", options.name, "address", node.Address())
+	select {
+	case <-ctx.Done():
+	case <-node.Done():
+	}
+	return node.Close()
+}

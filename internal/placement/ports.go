@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/soheilhy/cmux"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
+	"github.com/parvane/kvbridge/internal/placement/etcdmember"
+	"github.com/parvane/kvbridge/internal/placement/pdgrpc"
+	"github.com/parvane/kvbridge/internal/placement/pdhttp"
+	"github.com/parvane/kvbridge/internal/transport"
+)
+
+const (
+	// headerTimeout bounds the TLS handshake and the first bytes of a request.
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// maxMessageBytes leaves room for gRPC's envelope, so that etcd reports its
+	// own limit in its own words.
+	maxMessageBytes = etcdmember.MaxRequestBytes + 512<<10
+)
+
+// ports serves the client port, split by protocol, and the peer port.
+type ports struct {
+	listener     net.Listener
+	peerListener net.Listener
+	splitter     cmux.CMux
+	grpcServer   *grpc.Server
+	httpServer   *http.Server
+	peerServer   *http.Server
+}
+
+func servePorts(config Config, member *coordinator.Coordinator) *ports {
+	served := &ports{
+		listener:     config.Listener,
+		peerListener: config.PeerListener,
+		splitter:     cmux.New(config.Listener),
+		grpcServer: grpc.NewServer(append(transport.GRPCServerOptions(),
+			grpc.MaxRecvMsgSize(maxMessageBytes), grpc.UnknownServiceHandler(member.Etcd.ForwardStream))...),
+		httpServer: newHTTPServer(pdhttp.NewHandler(member, config.Security), config.Logger),
+		peerServer: newHTTPServer(member.Etcd, config.Logger),
+	}
+	pdgrpc.Register(served.grpcServer, member)
+	grpc_health_v1.RegisterHealthServer(served.grpcServer, health.NewServer())
+	served.splitter.SetReadTimeout(headerTimeout)
+	grpcListener, httpListener := served.splitter.Match(cmux.HTTP2()), served.splitter.Match(cmux.Any())
+	// Each Serve retries temporary errors, so it returns only once it is closed.
+	go func() { _ = served.grpcServer.Serve(grpcListener) }()
+	go func() { _ = served.httpServer.Serve(httpListener) }()
+	go func() { _ = served.splitter.Serve() }()
+	go func() { _ = served.peerServer.Serve(config.PeerListener) }()
+	return served
+}
+
+func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// closeClientPort ignores errors, since the servers close the shared listener too.
+func (p *ports) closeClientPort() {
+	_ = p.listener.Close()
+	p.splitter.Close()
+	_ = p.httpServer.Close()
+	p.grpcServer.Stop()
+}
+
+func (p *ports) closePeerPort() {
+	_ = p.peerServer.Close()
+	_ = p.peerListener.Close()
+}

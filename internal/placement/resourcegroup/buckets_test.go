@@ -1,0 +1,33 @@
+package resourcegroup
+
+import (
+	"testing"
+	"time"
+
+	rmpb "github.com/pingcap/kvproto/pkg/resource_manager"
+	"github.com/stretchr/testify/require"
+)
+
+func TestGreedyClientsShareFillRate(t *testing.T) {
+	const fillRate, clientCount, seconds = 1000, 4, 600
+	group := newDefaultGroup()
+	group.RUSettings.RU.Settings = &rmpb.TokenLimitSettings{FillRate: fillRate, BurstLimit: fillRate}
+	var buckets Buckets
+	var granted [clientCount]float64
+	// Each client asks again one second before its period ends, as PD's client does.
+	for second := range int64(seconds) {
+		clientID := uint64(second % clientCount)
+		request := Request{ClientID: clientID, Tokens: 1e6, Period: defaultPeriod}
+		granted[clientID] += buckets.Grant(group, request, time.Unix(second, 0)).GrantedTokens.Tokens
+	}
+	for _, tokens := range granted {
+		require.InEpsilon(t, fillRate*seconds/clientCount, tokens, 0.05)
+	}
+}
+
+func TestUnlimitedGroupIsNeverThrottled(t *testing.T) {
+	var buckets Buckets
+	granted := buckets.Grant(newDefaultGroup(), Request{Tokens: 1e15}, time.Now())
+	require.InDelta(t, 1e15, granted.GrantedTokens.Tokens, 0)
+	require.Zero(t, granted.TrickleTimeMs)
+}
