@@ -102,6 +102,8 @@ func (m *Model) SetCurrentTS(ts uint64) { m.currentTS = ts }
 type Variation struct {
 	// MissesStatusCache makes a prewrite find no entry for its transaction.
 	MissesStatusCache bool
+	// SharesStatusCache makes a prewrite find an entry that any store has made.
+	SharesStatusCache bool
 	// HasInMemoryLocks keeps exclusive pessimistic locks out of the stored locks
 	// that a region-wide ResolveLock, a range deletion and a flashback work on.
 	HasInMemoryLocks bool

@@ -145,6 +145,11 @@ func (p *prewriter) preparePessimistic(mutations []mutation, constraints []*kvrp
 		mutations[constraint.Index].expectedForUpdateTS = &constraint.ExpectedForUpdateTs
 	}
 	isCachedAsCommitted := p.cachedStatuses[storeTransaction{p.call.StoreID, p.template.startTS}]
+	if p.call.Variation.SharesStatusCache {
+		for id, isCommitted := range p.cachedStatuses {
+			isCachedAsCommitted = isCachedAsCommitted || (isCommitted && id.startTS == p.template.startTS)
+		}
+	}
 	p.isRetry = p.context.IsRetryRequest || (isCachedAsCommitted && !p.call.Variation.MissesStatusCache)
 	return nil
 }
