@@ -1,0 +1,320 @@
+package trace
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gogo/protobuf/proto"
+	"github.com/pingcap/kvproto/pkg/deadlock"
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/model"
+)
+
+const maxCandidateCount = 64
+
+// attempt is one delivery of a command, with the routing that held at the time.
+type attempt struct {
+	call    model.Call
+	regions []model.Region
+}
+
+// applyTo returns a copy of state after the attempt.
+func (a attempt) applyTo(state *model.Model, variation model.Variation) prediction {
+	state = state.Clone()
+	state.SetRegions(a.regions)
+	a.call.Variation = variation
+	return prediction{state, state.Apply(a.call)}
+}
+
+type prediction struct {
+	state *model.Model
+	model.Result
+}
+
+// command is a step that is being sent until the cluster gives a final answer.
+type command struct {
+	index   int
+	request proto.Message
+	current attempt
+	// lost holds the attempts whose outcome is unknown.
+	lost []attempt
+	// expected is the prediction of the first candidate, without any variation.
+	expected prediction
+}
+
+func (r *run) runCommand(ctx context.Context, index int) error {
+	step := r.section[index]
+	c := &command{index: index, request: r.mapRequest(step)}
+	backoff := newBackoff(r.options.RetryTimeout)
+	for {
+		c.current = attempt{newCall(c.request, findRegion(r.regions, r.mapRouteKey(step)), step.Routing), r.regions}
+		if step.IsBackground {
+			c.current.call.WaiterID = index + 1
+		}
+		c.expected = c.current.applyTo(r.candidates[0], model.Variation{})
+		if len(c.lost) == 0 && r.mustSkip(step, c.expected.Result) {
+			r.Stats.SkippedCount++
+			return nil
+		}
+		isFinal, err := r.sendAttempt(ctx, c)
+		if isFinal || !backoff.wait(ctx) {
+			return err
+		}
+		if err := r.refreshRegions(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) mustSkip(step Step, expected model.Result) bool {
+	lowest, _ := findTimestampRange(step)
+	return expected.Unspecified != "" || (expected.PanicReason != "" && !r.options.SendsInvalid) ||
+		(lowest != 0 && lowest+r.offset <= r.safePoint)
+}
+
+// sendAttempt reports whether its error, or lack of one, is final.
+func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err error) {
+	step, startTime := r.section[c.index], time.Now()
+	response, err := r.send(ctx, c)
+	if err == nil && response == nil {
+		r.candidates, r.Stats.CommandCount = r.enqueueInCandidates(c), r.Stats.CommandCount+1
+		return true, nil
+	}
+	if _, highest := findTimestampRange(step); highest != 0 && (!r.options.IsExact || err != nil || getRegionError(response) != nil) {
+		r.sentTS = max(r.sentTS, highest+r.offset)
+	}
+	if c.expected.PanicReason != "" && (err != nil || hasError(response)) {
+		// kvbridge answers with an error of its choice. max_ts may have been raised.
+		_, highest := findTimestampRange(step)
+		r.sentTS, r.Stats.CommandCount = max(r.sentTS, highest+r.offset), r.Stats.CommandCount+1
+		return true, nil
+	}
+	if err != nil {
+		c.lost, r.Stats.UnknownCount = append(c.lost, c.current), r.Stats.UnknownCount+1
+		if len(r.waiters) > 0 || step.IsBackground {
+			return true, errAbandoned
+		}
+		return false, err
+	}
+	return r.checkResponse(ctx, c, response, startTime)
+}
+
+// send returns no response and no error for a request that has been queued.
+func (r *run) send(ctx context.Context, c *command) (proto.Message, error) {
+	call := c.current.call
+	transport := cmp.Or(r.section[c.index].Transport, r.options.Transport)
+	if c.expected.Response == nil {
+		return r.startWaiter(ctx, c, transport)
+	}
+	if _, isStoreWide := call.Request.(*kvrpcpb.UnsafeDestroyRangeRequest); isStoreWide {
+		return r.broadcast(ctx, call.Request)
+	}
+	response, err := r.cluster.Send(ctx, call.StoreID, call.Request, transport)
+	if info, isWaitInfo := response.(*kvrpcpb.GetLockWaitInfoResponse); isWaitInfo && err == nil {
+		info.Entries = slices.DeleteFunc(info.Entries, func(entry *deadlock.WaitForEntry) bool { return !bytes.HasPrefix(entry.Key, r.prefix) })
+	}
+	return response, err
+}
+
+func (r *run) checkResponse(ctx context.Context, c *command, response proto.Message, startTime time.Time) (isFinal bool, err error) {
+	endTime := time.Now()
+	matches, err := r.findMatches(ctx, c, response)
+	regionError := getRegionError(response)
+	if len(matches) == 0 && err == nil && regionError == nil && getRegionError(c.expected.Response) != nil {
+		// The request was misaddressed on purpose, but the routing may have changed.
+		if err = r.refreshRegions(ctx); err == nil {
+			c.current.regions = r.regions
+			matches, err = r.findMatches(ctx, c, response)
+		}
+	}
+	switch {
+	case err != nil:
+		return true, err
+	case len(matches) > 0:
+		return true, r.acceptMatches(ctx, matches, response)
+	case r.isStaleReadRefusal(c, regionError):
+		r.Stats.VariationCount++
+		return true, nil
+	case isRetryable(regionError):
+		r.Stats.RetryCount++
+		return false, r.newMismatch(c.index, c.expected.Response, response)
+	}
+	if lockRequest, isLock := c.request.(*kvrpcpb.PessimisticLockRequest); isLock && lockRequest.WaitTimeout >= 0 {
+		// A request that wrongly waits must not be excused by the time it took.
+		endTime = startTime
+	}
+	if r.isWaiterNearTimeout(endTime) {
+		return true, errAbandoned
+	}
+	return true, r.newMismatch(c.index, c.expected.Response, response)
+}
+
+// isStaleReadRefusal accepts DataIsNotReady for a stale read above the safe ts.
+func (r *run) isStaleReadRefusal(c *command, regionError *errorpb.Error) bool {
+	read, hasVersion := c.request.(interface{ GetVersion() uint64 })
+	refusal := regionError.GetDataIsNotReady()
+	return hasVersion && refusal != nil && getContext(c.request).GetStaleRead() && refusal.SafeTs < read.GetVersion()
+}
+
+// isRetryable reports whether a region error can come from a fault or from
+// routing that changed unasked. It means that the command was not applied.
+func isRetryable(regionError *errorpb.Error) bool {
+	return regionError != nil && regionError.KeyNotInRegion == nil && regionError.RaftEntryTooLarge == nil &&
+		regionError.FlashbackInProgress == nil && regionError.FlashbackNotPrepared == nil && regionError.DataIsNotReady == nil
+}
+
+func (r *run) acceptMatches(ctx context.Context, matches []prediction, response proto.Message) error {
+	r.Stats.CommandCount++
+	isAmbiguous := len(matches) > 1
+	r.candidates = r.candidates[:0]
+	for _, match := range matches {
+		r.candidates = append(r.candidates, match.state)
+	}
+	if len(matches) > maxCandidateCount || (isAmbiguous && len(r.waiters) > 0) ||
+		slices.ContainsFunc(matches, func(match prediction) bool { return match.Unspecified != "" }) {
+		return errAbandoned
+	}
+	if split, isSplit := response.(*kvrpcpb.SplitRegionResponse); isSplit {
+		return r.awaitSplit(ctx, split)
+	}
+	return r.collectReplies(ctx, matches[0].Replies, r.isWaiterNearTimeout(time.Now()))
+}
+
+// findMatches returns each distinct state that explains the response.
+func (r *run) findMatches(ctx context.Context, c *command, response proto.Message) ([]prediction, error) {
+	matches := r.predictMatches(c, response, 0)
+	raisedTS, canBeHidden := findImpliedMaxTS(c.request, response)
+	if raisedTS != 0 && (len(matches) == 0 || canBeHidden) {
+		// Other clients and the store itself raise max_ts, but never past PD.
+		limit := r.sentTS
+		if raisedTS > limit && !r.options.IsExact {
+			now, err := r.getTimestamp(ctx)
+			if err != nil {
+				return nil, err
+			}
+			limit = now
+		}
+		if raisedTS <= limit {
+			matches = appendDistinct(matches, r.predictMatches(c, response, raisedTS)...)
+		}
+	}
+	if len(matches) > 0 && len(c.lost) == 0 && (c.expected.Response == nil || r.compare(c.request, c.expected, response) != nil) {
+		r.Stats.VariationCount++
+	}
+	return matches, nil
+}
+
+// findImpliedMaxTS returns the max_ts that would explain a prewrite's response.
+// A fallback does not show at which key it happened (canBeHidden).
+func findImpliedMaxTS(request, response proto.Message) (ts uint64, canBeHidden bool) {
+	prewrite, isPrewrite := request.(*kvrpcpb.PrewriteRequest)
+	if !isPrewrite || (!prewrite.UseAsyncCommit && !prewrite.TryOnePc) || getRegionError(response) != nil {
+		return 0, false
+	}
+	result := response.(*kvrpcpb.PrewriteResponse)
+	if observed := max(result.MinCommitTs, result.OnePcCommitTs); observed != 0 {
+		return observed - 1, false
+	}
+	return prewrite.MaxCommitTs, true
+}
+
+func (r *run) predictMatches(c *command, response proto.Message, raisedTS uint64) []prediction {
+	variations := r.listVariations(c.request)
+	var states, matches []prediction
+	for _, candidate := range r.candidates {
+		if raisedTS != 0 {
+			candidate = candidate.Clone()
+			for _, a := range append(slices.Clip(c.lost), c.current) {
+				candidate.RaiseMaxTS(a.call.StoreID, raisedTS)
+			}
+		}
+		states = append(states, prediction{state: candidate})
+	}
+	for _, lost := range c.lost {
+		for _, before := range states {
+			for _, variation := range variations {
+				states = appendDistinct(states, lost.applyTo(before.state, variation))
+			}
+		}
+	}
+	for _, before := range states {
+		for _, variation := range variations {
+			after := c.current.applyTo(before.state, variation)
+			after.Unspecified = cmp.Or(before.Unspecified, after.Unspecified)
+			if after.Response != nil && r.compare(c.request, after, response) == nil {
+				matches = appendDistinct(matches, after)
+			}
+		}
+	}
+	return matches
+}
+
+func (r *run) listVariations(request proto.Message) []model.Variation {
+	if r.options.IsExact {
+		return []model.Variation{{}}
+	}
+	switch request.(type) {
+	case *kvrpcpb.PrewriteRequest:
+		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}}
+	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
+		return []model.Variation{{}, {HasInMemoryLocks: true}}
+	}
+	return []model.Variation{{}}
+}
+
+// appendDistinct keeps the earlier of two states with equal data, which has the
+// lower max_ts.
+func appendDistinct(predictions []prediction, additions ...prediction) []prediction {
+	for _, addition := range additions {
+		if !slices.ContainsFunc(predictions, func(p prediction) bool { return p.state.HasEqualData(addition.state) }) {
+			predictions = append(predictions, addition)
+		}
+	}
+	return predictions
+}
+
+// compare is Compare with the variations that depend on the model's state.
+func (r *run) compare(request proto.Message, expected prediction, actual proto.Message) *Difference {
+	expectedResponse := expected.Response
+	if r.safePoint != 0 {
+		expectedResponse, actual = cloneMessage(expectedResponse), cloneMessage(actual)
+		dropGarbage(expectedResponse, r.safePoint)
+		dropGarbage(actual, r.safePoint)
+	}
+	type mvccResponse interface{ GetInfo() *kvrpcpb.MvccInfo }
+	if shown, isMvcc := actual.(mvccResponse); isMvcc && shown.GetInfo().GetLock() != nil {
+		keyed, hasKey := request.(interface{ GetKey() []byte })
+		if !hasKey {
+			keyed = actual.(*kvrpcpb.MvccGetByStartTsResponse)
+		}
+		for _, view := range expected.state.ListLockViews(keyed.GetKey()) {
+			expectedResponse = cloneMessage(expectedResponse)
+			if info := expectedResponse.(mvccResponse).GetInfo(); info != nil && view.StartTs == shown.GetInfo().Lock.StartTs {
+				info.Lock = view
+			}
+		}
+	}
+	return Compare(expectedResponse, actual)
+}
+
+func (r *run) newMismatch(index int, expected, actual proto.Message) *Mismatch {
+	mismatch := &Mismatch{Step: r.section[index], Index: index, Section: r.section, Expected: "the request waits"}
+	relativeActual := r.unmapResponse(actual)
+	mismatch.Actual = encodeMessage(relativeActual)
+	if expected != nil {
+		relativeExpected := r.unmapResponse(expected)
+		mismatch.Expected = encodeMessage(relativeExpected)
+		mismatch.Difference = cmp.Or(Compare(relativeExpected, relativeActual), Compare(expected, actual))
+	}
+	mismatch.Difference = cmp.Or(mismatch.Difference, &Difference{"response", mismatch.Expected, mismatch.Actual})
+	if len(r.candidates) > 1 {
+		mismatch.Expected += fmt.Sprintf(" (or the response in one of %d other possible states)", len(r.candidates)-1)
+	}
+	return mismatch
+}
