@@ -1,18 +1,27 @@
 package etcdmember
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/kv/memkv"
@@ -36,6 +45,22 @@ type testCluster struct {
 	directory string
 	nodes     [3]*testNode
 	keyCount  int
+	// blocksPromotions keeps joining members learners.
+	blocksPromotions atomic.Bool
+}
+
+func (c *testCluster) newPeerHandler(member *Member) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == admissionPath && c.blocksPromotions.Load() {
+			body, _ := io.ReadAll(request.Body)
+			if bytes.Contains(body, []byte("promote_id")) {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		member.ServeHTTP(writer, request)
+	}
 }
 
 func startCluster(t *testing.T) *testCluster {
@@ -64,7 +89,7 @@ func (c *testCluster) start(indexes ...int) {
 		var err error
 		node.Member, err = Open(context.Background(), config)
 		require.NoError(c.t, err)
-		node.peerServer.Config.Handler = node.Member
+		node.peerServer.Config.Handler = c.newPeerHandler(node.Member)
 		node.peerServer.Start()
 		ctx, cancel := context.WithCancel(context.Background())
 		node.cancel = cancel
@@ -210,6 +235,47 @@ func TestKeysSurviveCrashesOfAllMembersWithOneBadDisk(t *testing.T) {
 		c.start(random.Perm(3)...)
 		c.checkKeys()
 	}
+}
+
+// A follower logs an entry before it learns that the entry was committed.
+func TestSeedKeepsEntriesAboveItsCommitIndex(t *testing.T) {
+	c := startCluster(t)
+	c.kill(0, 1, 2)
+	followerDisk, err := openDisk(c.newConfig(1).DataDirectory, 1, memberNames[1], zap.NewNop())
+	require.NoError(t, err)
+	log, err := followerDisk.openLog()
+	require.NoError(t, err)
+	put := &etcdserverpb.InternalRaftRequest{
+		Header: &etcdserverpb.RequestHeader{ID: 1}, Put: &etcdserverpb.PutRequest{Key: []byte("key0")},
+	}
+	entry := raftpb.Entry{Term: log.hardState.Term, Index: log.position.Index + 1, Data: pbutil.MustMarshal(put)}
+	require.NoError(t, errors.Join(log.Save(log.hardState, []raftpb.Entry{entry}), log.Close(), followerDisk.lock.Close()))
+	c.keyCount++
+	c.eraseDisk(0)
+	c.eraseDisk(2)
+	c.start(1, 0, 2)
+	c.checkKeys()
+}
+
+func TestLearnerCanSeed(t *testing.T) {
+	c := startCluster(t)
+	c.writeKeys(0, 3)
+	c.blocksPromotions.Store(true)
+	c.kill(1)
+	c.start(1)
+	require.Eventually(t, func() bool {
+		learner := c.nodes[1].server.Load()
+		return learner != nil && learner.isCaughtUp()
+	}, testTimeout, time.Millisecond)
+	require.False(t, c.nodes[1].IsServing())
+	c.kill(0, 1, 2)
+	c.eraseDisk(0)
+	c.eraseDisk(2)
+	c.start(1, 0, 2)
+	// The seed alone must not acknowledge writes.
+	require.Never(t, c.nodes[1].IsServing, 2*time.Second, time.Millisecond)
+	c.blocksPromotions.Store(false)
+	c.checkKeys()
 }
 
 func TestOpenRefusesMismatchedConfiguration(t *testing.T) {

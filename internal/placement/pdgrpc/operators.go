@@ -25,7 +25,7 @@ func (s *pdService) ScatterRegion(ctx context.Context, request *pdpb.ScatterRegi
 		percentage, failedIDs := scatterRegions(ctx, router, request.RegionsId)
 		return &pdpb.ScatterRegionResponse{Header: header, FinishedPercentage: percentage, FailedRegionsId: failedIDs}, nil
 	}
-	regionID := request.RegionId //nolint:staticcheck // The pinned client still sends the deprecated field.
+	regionID := request.RegionId
 	err = router.ScatterRegions(ctx, []uint64{regionID})
 	if errors.Is(err, routing.ErrRegionNotFound) {
 		header = s.newErrorHeader(pdpb.ErrorType_REGION_NOT_FOUND, fmt.Sprintf("region %d not found", regionID))
