@@ -206,7 +206,12 @@ func (s *Service) RawBatchPut(ctx context.Context, request *kvrpcpb.RawBatchPutR
 		hasTTL:   slices.ContainsFunc(request.Ttls, func(ttl uint64) bool { return ttl != 0 }),
 		RawWrite: txn.RawWrite{Context: request.Context, ColumnFamily: request.Cf},
 	}
-	for _, pair := range request.Pairs {
+	pairs := request.Pairs
+	if len(request.Ttls) > 1 {
+		// TiKV drops the pairs that have no entry in a list of TTLs.
+		pairs = pairs[:min(len(pairs), len(request.Ttls))]
+	}
+	for _, pair := range pairs {
 		command.Keys, command.Values = append(command.Keys, pair.GetKey()), append(command.Values, pair.GetValue())
 	}
 	regionError, text, err := splitErrorText(s.writeRaw(ctx, command))

@@ -295,18 +295,23 @@ func (m *Manager) onDeadlock(response *deadlock.DeadlockResponse) {
 	if queue == nil || queue.holder.LockVersion != victim.WaitForTxn {
 		return
 	}
+	// Of several requests of one transaction, the latest is the one that is in use.
+	var latest *Waiter
 	for _, waiter := range queue.waiters {
-		if waiter.Request.StartVersion == victim.Txn {
-			deadlockCounter.Inc()
-			m.interrupt(waiter, Outcome{Kind: Deadlocked, Deadlock: &kvrpcpb.Deadlock{
-				LockTs:          victim.WaitForTxn,
-				LockKey:         victim.Key,
-				DeadlockKeyHash: response.DeadlockKeyHash,
-				WaitChain:       append(response.WaitChain, &victim),
-			}})
-			return
+		if waiter.Request.StartVersion == victim.Txn && (latest == nil || waiter.arrival > latest.arrival) {
+			latest = waiter
 		}
 	}
+	if latest == nil {
+		return
+	}
+	deadlockCounter.Inc()
+	m.interrupt(latest, Outcome{Kind: Deadlocked, Deadlock: &kvrpcpb.Deadlock{
+		LockTs:          victim.WaitForTxn,
+		LockKey:         victim.Key,
+		DeadlockKeyHash: response.DeadlockKeyHash,
+		WaitChain:       append(response.WaitChain, &victim),
+	}})
 }
 
 func (m *Manager) sendToDetector(request *deadlock.DeadlockRequest) {

@@ -68,12 +68,14 @@ type Batch struct {
 	// appliedLockCount is the number of locks already passed to writer.
 	appliedLockCount int
 	records          []recordChange
+	// committed holds the start timestamps of the transactions found committed.
+	committed []uint64
 }
 
 // Reset prepares b for a command on the latched keys. It keeps b's buffers.
 func (b *Batch) Reset(writer mvcc.Writer, host Host, region *Region, keys [][]byte) {
 	b.discardWrites()
-	*b = Batch{writer: writer, host: host, region: region, keys: keys, locks: b.locks, records: b.records}
+	*b = Batch{writer: writer, host: host, region: region, keys: keys, locks: b.locks, records: b.records, committed: b.committed[:0]}
 }
 
 // Apply passes the writes to the writer, unless a read failed, ruleErr is set or
@@ -96,6 +98,9 @@ func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int
 		}
 	}
 	b.applyLocks()
+	for _, startTS := range b.committed {
+		b.host.OnCommitted(startTS)
+	}
 	return nil
 }
 

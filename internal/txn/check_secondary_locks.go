@@ -14,7 +14,8 @@ func CheckSecondaryLocks(b *Batch, request *kvrpcpb.CheckSecondaryLocksRequest) 
 	for _, key := range request.Keys {
 		lock := b.getLock(key)
 		if lock == nil || isShared(lock) || lock.StartTS != request.StartVersion || lock.Type == mvcc.LockPessimistic {
-			return &kvrpcpb.CheckSecondaryLocksResponse{CommitTs: b.decideSecondary(key, lock, request.StartVersion)}, nil
+			commitTS, err := b.decideSecondary(key, lock, request.StartVersion)
+			return &kvrpcpb.CheckSecondaryLocksResponse{CommitTs: commitTS}, err
 		}
 		response.Locks = append(response.Locks, BuildLockInfo(key, lock))
 	}
@@ -23,12 +24,16 @@ func CheckSecondaryLocks(b *Batch, request *kvrpcpb.CheckSecondaryLocksRequest) 
 
 // decideSecondary returns the commit timestamp on key, or else makes sure that
 // the transaction can never prewrite it.
-func (b *Batch) decideSecondary(key []byte, lock *mvcc.Lock, startTS uint64) (commitTS uint64) {
+func (b *Batch) decideSecondary(key []byte, lock *mvcc.Lock, startTS uint64) (commitTS uint64, err error) {
+	state := b.findTxnState(key, startTS)
 	if lock != nil && !isShared(lock) && lock.StartTS == startTS {
+		if state.isDecided() && !lock.IsLockedWithConflict {
+			// TiKV panics here. client-go would take a key error for a rollback.
+			return 0, NewMessageError("transaction %d has both a pessimistic lock and a record on one key", startTS)
+		}
 		b.releaseLock(key, lock, startTS, 0)
 		lock = nil
 	}
-	state := b.findTxnState(key, startTS)
 	if state.isCommitted {
 		b.noteCommitted(startTS)
 	} else if !state.isRolledBack {
@@ -36,5 +41,5 @@ func (b *Batch) decideSecondary(key []byte, lock *mvcc.Lock, startTS uint64) (co
 		b.putRollback(key, startTS, state, true)
 		b.collapseRollback(key, startTS)
 	}
-	return state.commitTS
+	return state.commitTS, nil
 }

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/mvcc"
@@ -24,12 +26,12 @@ func (b *Batch) commitKeys(keys [][]byte, startTS, commitTS uint64) error {
 	return nil
 }
 
-// noteCommitted runs before the write is durable. That is safe because a note
-// only adds checks to later prewrites, and necessary because one of them can be
-// next in line for the latch.
+// noteCommitted takes effect in Apply, before the write is durable. That is safe
+// because a note only adds checks to later prewrites, and necessary because one
+// of them can be next in line for the latch.
 func (b *Batch) noteCommitted(startTS uint64) {
-	if b.err == nil {
-		b.host.OnCommitted(startTS)
+	if !slices.Contains(b.committed, startTS) {
+		b.committed = append(b.committed, startTS)
 	}
 }
 

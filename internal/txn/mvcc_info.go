@@ -36,20 +36,23 @@ func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
 			return nil, err
 		}
 	}
-	err = r.visitRecords(key, 0, func(record *mvcc.Record) (err error) {
+	var records []*mvcc.Record
+	if err := r.visitRecords(key, 0, func(record *mvcc.Record) bool { records = append(records, record); return true }); err != nil {
+		return nil, err
+	}
+	for _, record := range records {
 		write := &kvrpcpb.MvccWrite{Type: recordOperations[record.Type], StartTs: record.StartTS, CommitTs: record.CommitTS}
 		info.Writes = append(info.Writes, write)
 		if record.IsProtected {
 			write.ShortValue = []byte(protectedRollbackValue)
-		} else {
-			write.ShortValue, err = r.describeValue(info, key, record.StartTS, record.Value)
+		} else if write.ShortValue, err = r.describeValue(info, key, record.StartTS, record.Value); err != nil {
+			return nil, err
 		}
-		return err
-	})
+	}
 	// TiKV stores long values by start timestamp.
 	slices.SortStableFunc(info.Values, func(a, b *kvrpcpb.MvccValue) int { return cmp.Compare(b.StartTs, a.StartTs) })
 	info.Values = slices.CompactFunc(info.Values, func(a, b *kvrpcpb.MvccValue) bool { return a.StartTs == b.StartTs })
-	return info, err
+	return info, nil
 }
 
 // describeValue returns a short value, and adds a long one to info.
@@ -62,15 +65,16 @@ func (r *Reader) describeValue(info *kvrpcpb.MvccInfo, key []byte, startTS uint6
 	return nil, nil
 }
 
-// visitRecords calls visit for the records of key from the newest down to minTS.
-func (r *Reader) visitRecords(key []byte, minTS uint64, visit func(*mvcc.Record) error) error {
+// visitRecords calls visit for the records of key from the newest down to minTS,
+// until it returns false.
+func (r *Reader) visitRecords(key []byte, minTS uint64, visit func(*mvcc.Record) bool) error {
 	for maxTS := mvcc.MaxTimestamp; ; {
 		record, err := r.snapshot.SeekRecord(key, minTS, maxTS)
 		if record == nil || err != nil {
 			return err
 		}
-		if err := visit(record); err != nil || record.CommitTS == minTS {
-			return err
+		if !visit(record) || record.CommitTS == minTS {
+			return nil
 		}
 		maxTS = record.CommitTS - 1
 	}
@@ -89,9 +93,9 @@ func FindKeyByStartTS(r *Reader, startTS uint64) (key []byte, found bool, err er
 			continue
 		}
 		if found = row.Newest.StartTS == startTS; !found && row.Newest.CommitTS > startTS {
-			err = r.visitRecords(row.Key, startTS, func(record *mvcc.Record) error {
-				found = found || record.StartTS == startTS
-				return nil
+			err = r.visitRecords(row.Key, startTS, func(record *mvcc.Record) bool {
+				found = record.StartTS == startTS
+				return !found
 			})
 		}
 		if found || err != nil {

@@ -57,6 +57,10 @@ func (b *Batch) rollBackLock(key []byte, lock *mvcc.Lock, startTS uint64, mode r
 		return newCommittedError(key, startTS, state.commitTS)
 	}
 	if !state.isRolledBack {
+		if isShared(lock) && bytes.Equal(key, findOwnLock(lock, startTS).Primary) {
+			// TiKV panics here.
+			return NewInvalidRequestError("transaction %d holds a shared lock on its primary key", startTS)
+		}
 		// The record on the primary key decides the transaction, and a flush can
 		// arrive arbitrarily late, so neither may be collapsed.
 		isProtected := !isShared(lock) && (bytes.Equal(key, lock.Primary) || lock.Generation > 0)

@@ -72,25 +72,33 @@ func (s *Scanner) readRow(row *mvcc.Row) (Pair, bool, error) {
 		return r.readLock(row.Key, row.Lock, false, s.options.KeyOnly)
 	}
 	if row.Newest != nil && row.Newest.CommitTS > r.ts && r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS {
-		return Pair{}, false, s.reportNewerRecord(row)
+		if err := s.checkNewerRecords(row); err != nil {
+			return Pair{}, false, err
+		}
 	}
 	return r.readVersion(row.Key, row.Version, s.options.KeyOnly)
 }
 
-// reportNewerRecord names the first newer record in scan order, which is the
-// oldest one for a reverse scan.
-func (s *Scanner) reportNewerRecord(row *mvcc.Row) error {
-	r, record := s.reader, row.Newest
-	for s.options.Reverse && record.CommitTS > r.ts+1 {
-		older, err := r.snapshot.SeekRecord(row.Key, r.ts+1, record.CommitTS-1)
-		if err != nil {
+// checkNewerRecords reports the first record above the read's timestamp in scan
+// order. TiKV's reverse scan walks a key's records from the oldest, and stops
+// looking after reverseSeekBound of them.
+func (s *Scanner) checkNewerRecords(row *mvcc.Row) error {
+	const reverseSeekBound = 16
+	r, newer, olderCount := s.reader, row.Newest, 0
+	if s.options.Reverse {
+		err := r.visitRecords(row.Key, 0, func(record *mvcc.Record) bool {
+			if record.CommitTS > r.ts {
+				newer = record
+			} else {
+				olderCount++
+			}
+			return olderCount < reverseSeekBound
+		})
+		if err != nil || olderCount == reverseSeekBound {
 			return err
-		} else if older == nil {
-			break
 		}
-		record = older
 	}
-	return r.newNewerRecordError(row.Key, record)
+	return r.newNewerRecordError(row.Key, newer)
 }
 
 // Scan returns the rows and blocking locks of a range, up to the request's limit.
