@@ -13,6 +13,12 @@ import (
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 )
 
+// Defaults of Config.
+const (
+	DefaultShardBytes  = 128 << 20
+	DefaultRepairDelay = time.Minute
+)
+
 // Config holds the balancer's thresholds. Zero fields select defaults.
 type Config struct {
 	// ShardBytes is the size above which a shard splits. It is raised in a large
@@ -49,9 +55,9 @@ type nodeState struct {
 
 // New returns a balancer that has heard from no node.
 func New(config Config, now time.Time) *Balancer {
-	config.ShardBytes = cmp.Or(config.ShardBytes, 128<<20)
+	config.ShardBytes = cmp.Or(config.ShardBytes, DefaultShardBytes)
 	config.ShardLoad = cmp.Or(config.ShardLoad, 4000)
-	config.RepairDelay = cmp.Or(config.RepairDelay, time.Minute)
+	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	return &Balancer{config: config, startTime: now, nodes: map[protocol.NodeID]*nodeState{}}
 }
 

@@ -34,6 +34,9 @@ const (
 	maxPeerQueueBytes = 64 << 20
 )
 
+// DefaultRetainedBytes is the default of Config.RetainedBytes.
+const DefaultRetainedBytes = 4 << 30
+
 // Config describes one log node. Zero fields select defaults.
 type Config struct {
 	DataDirectory string
@@ -59,7 +62,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.VersionWindow = cmp.Or(c.VersionWindow, kv.DefaultLimits().VersionWindow)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
-	c.RetainedBytes = cmp.Or(c.RetainedBytes, 4<<30)
+	c.RetainedBytes = cmp.Or(c.RetainedBytes, DefaultRetainedBytes)
 	c.CheckpointInterval = cmp.Or(c.CheckpointInterval, 2*time.Second)
 	return c
 }

@@ -136,7 +136,7 @@ func (n *Node) receiveReport(report protocol.Report) (protocol.ReportResponse, e
 	if leader == nil || n.applied.Map.ClusterID == 0 {
 		return protocol.ReportResponse{}, protocol.ErrNotLeader
 	}
-	response := protocol.ReportResponse{ClusterID: n.applied.Map.ClusterID}
+	response := protocol.ReportResponse{ClusterID: n.applied.Map.ClusterID, Version: n.applied.Version}
 	if report.ClusterID != 0 && report.ClusterID != response.ClusterID {
 		return response, nil
 	}

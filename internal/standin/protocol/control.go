@@ -103,8 +103,9 @@ type ShardStatistics struct {
 // ReportResponse tells a storage node its identity. Node is zero until the
 // registration is committed.
 type ReportResponse struct {
-	ClusterID uint64 `json:"cluster_id"`
-	Node      NodeID `json:"node"`
+	ClusterID uint64     `json:"cluster_id"`
+	Node      NodeID     `json:"node"`
+	Version   kv.Version `json:"version"`
 }
 
 // ExcludeRequest starts or cancels moving all shards off a storage node.

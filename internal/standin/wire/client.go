@@ -50,6 +50,7 @@ func (f Frame) IsPing() bool { return f.Kind == kindPing }
 func (c *Conn) closeWhenIdle(timeout time.Duration, sendsPings bool) {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
+	var lastReceived uint64
 	for idle := time.Duration(0); idle < timeout; {
 		select {
 		case <-ticker.C:
@@ -57,8 +58,8 @@ func (c *Conn) closeWhenIdle(timeout time.Duration, sendsPings bool) {
 			return
 		}
 		idle += pingInterval
-		if c.hasReceived.Swap(false) {
-			idle = 0
+		if received := c.ReceivedBytes(); received != lastReceived {
+			idle, lastReceived = 0, received
 		}
 		if sendsPings {
 			c.Send(kindPing, 0)

@@ -50,10 +50,9 @@ type Frame struct {
 type Conn struct {
 	socket net.Conn
 	// rawSocket is nil under TLS, where only the writer goroutine writes.
-	rawSocket syscall.RawConn
-	reader    *bufio.Reader
-	// hasReceived is set by every successful read of the socket.
-	hasReceived atomic.Bool
+	rawSocket     syscall.RawConn
+	reader        *bufio.Reader
+	receivedBytes atomic.Uint64
 
 	mutex         sync.Mutex
 	queue, spare  []byte
@@ -71,9 +70,7 @@ type socketReader struct{ conn *Conn }
 
 func (r socketReader) Read(buffer []byte) (int, error) {
 	count, err := r.conn.socket.Read(buffer)
-	if count > 0 {
-		r.conn.hasReceived.Store(true)
-	}
+	r.conn.receivedBytes.Add(uint64(count))
 	return count, err
 }
 
@@ -85,7 +82,7 @@ func newConn(socket net.Conn) *Conn {
 		closed:      make(chan struct{}),
 	}
 	conn.reader = bufio.NewReaderSize(socketReader{conn}, readBufferBytes)
-	if tcp, ok := socket.(*net.TCPConn); ok {
+	if tcp, ok := socket.(syscall.Conn); ok {
 		conn.rawSocket, _ = tcp.SyscallConn() // It fails only for a nil connection.
 	}
 	go conn.runWriter()
@@ -111,6 +108,9 @@ func readFrame(reader *bufio.Reader) (Frame, error) {
 	_, err = io.ReadFull(reader, frame.Payload)
 	return frame, err
 }
+
+// ReceivedBytes returns the count of bytes read from the socket.
+func (c *Conn) ReceivedBytes() uint64 { return c.receivedBytes.Load() }
 
 // HasBufferedFrame reports whether ReadFrame would return without blocking.
 // Only the reading goroutine may call it.

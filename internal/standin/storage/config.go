@@ -1,0 +1,63 @@
+// Package storage is the read side of the stand-in store. A node follows the
+// committed log for its shards, keeps the version window in memory and keeps one
+// older version of each key in Pebble.
+package storage
+
+import (
+	"cmp"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/standin/wire"
+)
+
+// DefaultCacheBytes is the default size of the block cache.
+const DefaultCacheBytes = 1 << 30
+
+// Config describes one storage node. Zero fields select defaults.
+type Config struct {
+	DataDirectory string
+	// FS is the file system of DataDirectory; nil is the disk.
+	FS       vfs.FS
+	Listener net.Listener
+	Dial     wire.DialFunc
+	// Address is where other processes reach Listener.
+	Address      string
+	LogAddresses []string
+	// FailureDomain defaults to the host of Address, or to all of a loopback Address.
+	FailureDomain string
+
+	CacheBytes    int64
+	MemTableBytes uint64
+	VersionWindow kv.Version
+	// WindowBytes bounds the version window's memory. At the bound the window
+	// gets shorter, and the node stops reading the log until Pebble has caught up.
+	WindowBytes int64
+	// FlushInterval is the longest time between Pebble flushes, and so bounds the
+	// log that is replayed after a crash.
+	FlushInterval time.Duration
+	// SampleBytes is the mean distance between the keys sampled for size estimates.
+	SampleBytes int
+}
+
+func (c Config) withDefaults() Config {
+	c.FailureDomain = cmp.Or(c.FailureDomain, getDefaultFailureDomain(c.Address))
+	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
+	c.MemTableBytes = cmp.Or(c.MemTableBytes, 128<<20)
+	c.VersionWindow = cmp.Or(c.VersionWindow, kv.DefaultLimits().VersionWindow)
+	c.WindowBytes = cmp.Or(c.WindowBytes, 2<<30)
+	c.FlushInterval = cmp.Or(c.FlushInterval, 20*time.Second)
+	c.SampleBytes = cmp.Or(c.SampleBytes, 32<<10)
+	return c
+}
+
+func getDefaultFailureDomain(address string) string {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil || host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return host
+}

@@ -1,0 +1,251 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/standin/protocol"
+	"github.com/parvane/kvbridge/internal/standin/wire"
+)
+
+const (
+	// maxExpiryBacklog bounds the generations that are due but not yet in Pebble.
+	// At the bound the node stops reading the log, and its lag throttles commits.
+	maxExpiryBacklog = 4
+	// maxPointDeleteCount is the size up to which a ClearRange becomes point
+	// deletes, since range tombstones slow every Pebble iterator.
+	maxPointDeleteCount = 128
+	flushCheckInterval  = 250 * time.Millisecond
+)
+
+func (n *Node) getSealedGenerations() []*generation {
+	generations := *n.generations.Load()
+	return generations[:len(generations)-1]
+}
+
+func (n *Node) getSealedBytes() (byteCount int64) {
+	for _, sealed := range n.getSealedGenerations() {
+		byteCount += sealed.byteCount
+	}
+	return byteCount
+}
+
+// getExpiryBacklog counts the generations that have left the version window.
+func (n *Node) getExpiryBacklog() (count int) {
+	for _, sealed := range n.getSealedGenerations() {
+		if sealed.end.Version <= kv.Version(n.appliedVersion.Load())-n.config.VersionWindow {
+			count++
+		}
+	}
+	return count
+}
+
+// raiseOldestVersion requires diskMutex, or that no task runs yet.
+func (n *Node) raiseOldestVersion(version kv.Version) {
+	n.oldestVersion.Store(max(n.oldestVersion.Load(), int64(version)))
+}
+
+// runExpiry moves generations that have left the window into Pebble.
+func (n *Node) runExpiry() error {
+	for n.ctx.Err() == nil {
+		isExpired, err := n.expireGeneration()
+		if err != nil {
+			return err
+		}
+		windowBytes.Set(float64(n.getSealedBytes()))
+		if notify(n.expirySignal); !isExpired {
+			select {
+			case <-n.sealSignal:
+			case <-n.ctx.Done():
+			}
+		}
+	}
+	return n.ctx.Err()
+}
+
+func (n *Node) expireGeneration() (isExpired bool, err error) {
+	n.diskMutex.Lock()
+	defer n.diskMutex.Unlock()
+	if n.getExpiryBacklog() == 0 && n.getSealedBytes() <= n.config.WindowBytes*3/4 {
+		return false, nil
+	}
+	oldest, previous := n.getSealedGenerations()[0], n.getDiskState()
+	n.raiseOldestVersion(oldest.end.Version)
+	if err := n.writeToDisk(previous.advance(oldest.end), func(writer *diskWriter) error {
+		return errors.Join(writer.clearRanges(previous.Assigned.subtract(oldest.end.Assigned)), writer.addGeneration(oldest))
+	}); err != nil {
+		return false, err
+	}
+	if !previous.Assigned.isEqual(oldest.end.Assigned) || previous.MapEpoch == 0 {
+		n.needsFlush.Store(true)
+	}
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	generations := slices.Clone((*n.generations.Load())[1:])
+	n.generations.Store(&generations)
+	return true, nil
+}
+
+func (n *Node) getDiskState() *diskState {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return n.disk
+}
+
+// writeToDisk applies what fill adds, together with state, as one batch. It
+// requires diskMutex.
+func (n *Node) writeToDisk(state *diskState, fill func(*diskWriter) error) error {
+	iterator, err := n.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	writer := &diskWriter{batch: n.sampler.newBatch(n.db), iterator: iterator, sampler: &n.sampler}
+	err = errors.Join(fill(writer), iterator.Close(), writer.batch.Set([]byte(stateKey), protocol.EncodeJSON(state), nil))
+	if err == nil {
+		err = writer.batch.Commit(pebble.NoSync)
+	}
+	n.sampler.lastBatchBytes = writer.batch.Len()
+	if err := errors.Join(err, writer.batch.Close()); err != nil {
+		return err
+	}
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	n.disk = state
+	n.publishReadable()
+	notify(n.fetchSignal)
+	return nil
+}
+
+// diskWriter builds one batch. Its iterator sees Pebble as it was before the batch.
+type diskWriter struct {
+	batch    *pebble.Batch
+	iterator *pebble.Iterator
+	sampler  *sizeSampler
+	// nextStoredKey is the first key in Pebble at or above the last key probed.
+	nextStoredKey []byte
+}
+
+func (w *diskWriter) set(key, value []byte) error {
+	if err := w.sampler.update(w.batch, key, len(key)+len(value)); err != nil {
+		return err
+	}
+	return w.batch.Set(key, value, nil)
+}
+
+func (w *diskWriter) delete(key []byte) error {
+	if err := w.sampler.update(w.batch, key, 0); err != nil {
+		return err
+	}
+	return w.batch.Delete(key, nil)
+}
+
+// clearRange deletes the keys that were stored before this batch.
+func (w *diskWriter) clearRange(keys kv.Range) error {
+	count := 0
+	for isValid := w.iterator.SeekGE(keys.Begin); isValid && bytes.Compare(w.iterator.Key(), keys.End) < 0; isValid = w.iterator.Next() {
+		if count++; count > maxPointDeleteCount {
+			keys.Begin = bytes.Clone(w.iterator.Key())
+			return errors.Join(w.batch.DeleteRange(keys.Begin, keys.End, nil), w.sampler.removeRange(w.batch, w.iterator, keys))
+		}
+		if err := w.delete(w.iterator.Key()); err != nil {
+			return err
+		}
+	}
+	return w.iterator.Error()
+}
+
+func (w *diskWriter) clearRanges(ranges rangeSet) (err error) {
+	for _, keys := range ranges {
+		err = errors.Join(err, w.clearRange(keys.Range))
+	}
+	return err
+}
+
+// isStored reports whether Pebble holds key. Keys must be probed in ascending
+// order: one seek then answers for a whole run of absent keys.
+func (w *diskWriter) isStored(key []byte) (bool, error) {
+	if w.nextStoredKey == nil || bytes.Compare(w.nextStoredKey, key) < 0 {
+		next := protocol.KeySpaceEnd
+		if w.iterator.SeekGE(key) {
+			next = w.iterator.Key()
+		} else if err := w.iterator.Error(); err != nil {
+			return false, err
+		}
+		w.nextStoredKey = append(w.nextStoredKey[:0], next...)
+	}
+	return bytes.Equal(w.nextStoredKey, key), nil
+}
+
+// addGeneration writes the final state of each assigned key, in key order.
+func (w *diskWriter) addGeneration(source *generation) error {
+	for _, fragment := range source.clears.fragments {
+		if err := w.clearRange(fragment.Range); err != nil {
+			return err
+		}
+	}
+	assigned, skippedCount := source.end.Assigned, 0
+	for _, node := range source.keys.leaves {
+		for _, firstID := range node.recordIDs[:node.count] {
+			key := source.getKey(firstID)
+			for len(assigned) > 0 && bytes.Compare(assigned[0].End, key) <= 0 {
+				assigned = assigned[1:]
+			}
+			if len(assigned) == 0 || bytes.Compare(key, assigned[0].Begin) < 0 {
+				continue
+			}
+			isWritten, err := w.addKey(source, key, firstID)
+			if err != nil {
+				return err
+			} else if !isWritten {
+				skippedCount++
+			}
+		}
+	}
+	shortLivedKeyCount.Add(float64(skippedCount))
+	expiredKeyCount.Add(float64(source.keys.keyCount))
+	return nil
+}
+
+func (w *diskWriter) addKey(source *generation, key []byte, firstID uint32) (isWritten bool, err error) {
+	if value, _ := source.resolve(key, source.records[firstID].newestID, math.MaxInt64); value != nil {
+		return true, w.set(key, value)
+	}
+	// A key that was set and then cleared is probably short-lived and needs no
+	// tombstone. One that was only cleared is probably stored, so a probe would not pay.
+	if source.getValue(firstID) != nil {
+		if isStored, err := w.isStored(key); !isStored {
+			return false, err
+		}
+	}
+	return true, w.delete(key)
+}
+
+// runFlusher flushes Pebble when it has not done so by itself for FlushInterval,
+// or when the log leader waits for it.
+func (n *Node) runFlusher() error {
+	lastTime, lastCount := time.Now(), int64(0)
+	for wire.Sleep(n.ctx, min(flushCheckInterval, n.config.FlushInterval)) == nil {
+		if count := n.flushCount.Load(); count != lastCount {
+			lastTime, lastCount = time.Now(), count
+		}
+		if !n.needsFlush.Swap(false) && time.Since(lastTime) < n.config.FlushInterval {
+			continue
+		}
+		flushed, err := n.db.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+		case <-n.ctx.Done():
+		}
+		lastTime = time.Now()
+	}
+	return n.ctx.Err()
+}

@@ -1,0 +1,281 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/standin/protocol"
+	"github.com/parvane/kvbridge/internal/standin/wire"
+)
+
+const (
+	// The log has an entry at least every 100 ms. A stream without one for
+	// maxStreamStallChecks checks is replaced by one from another log node.
+	streamCheckInterval  = 50 * time.Millisecond
+	maxStreamStallChecks = 8
+	// preferredRetryInterval separates attempts to return to the preferred log node.
+	preferredRetryInterval = 5 * time.Second
+
+	// generationCount is the number of generations in a full window.
+	generationCount = 5
+	// These bound a generation. At either bound the next one starts.
+	maxGenerationBytes     = 96 << 20
+	maxGenerationMarkCount = 8192
+	// mutationsPerLock bounds how long a commit blocks readers.
+	mutationsPerLock = 128
+)
+
+// getPreferredLogAddress spreads storage nodes over the followers in a large cluster.
+func (n *Node) getPreferredLogAddress() string {
+	view := n.tracker.GetView()
+	if view.Leader == nil || view.Map == nil {
+		return ""
+	}
+	leaderIndex := slices.IndexFunc(view.Members[:], func(member protocol.Member) bool { return member.Address == view.Leader.Address })
+	if leaderIndex < 0 || view.Map.IsStreamedFromLeader() {
+		return view.Leader.Address
+	}
+	return view.Members[(leaderIndex+1+int(n.identity.Node%2))%protocol.MemberCount].Address
+}
+
+// followLog applies the committed log until the node stops. Every log node has
+// the same committed entries, so the choice of one affects only the lag.
+func (n *Node) followLog() error {
+	for failureCount, lastPreferred := 0, ""; ; failureCount++ {
+		preferred := n.getPreferredLogAddress()
+		if preferred != lastPreferred {
+			failureCount, lastPreferred = 0, preferred
+		}
+		address := preferred
+		if failureCount > 0 {
+			members := n.tracker.GetView().Members
+			index := slices.IndexFunc(members[:], func(member protocol.Member) bool { return member.Address == preferred })
+			address = members[(index+failureCount)%protocol.MemberCount].Address
+		}
+		startTime := time.Now()
+		if err := n.followStream(address, preferred); err != nil {
+			return err
+		}
+		if time.Since(startTime) >= preferredRetryInterval && address != preferred {
+			failureCount = -1
+		}
+		if err := wire.Sleep(n.ctx, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// followStream returns nil when the connection ends, and otherwise a fatal error.
+func (n *Node) followStream(address, preferred string) error {
+	if address == "" {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	// progress is odd while a frame is being applied.
+	var progress atomic.Uint64
+	var stream atomic.Pointer[wire.Conn]
+	go func() {
+		n.watchStream(ctx, address, preferred, &progress, &stream)
+		cancel()
+	}()
+	conn, err := wire.Dial(ctx, n.config.Dial, address)
+	if err != nil {
+		return nil //nolint:nilerr // The caller tries another log node.
+	}
+	stream.Store(conn)
+	context.AfterFunc(ctx, conn.Close)
+	defer n.publishApplied()
+	conn.Send(protocol.KindSubscribe, 0, protocol.EncodeJSON(protocol.SubscribeRequest{
+		ClusterID: n.identity.ClusterID, Node: n.identity.Node, Index: n.applied.Index,
+	}))
+	for frame, err := conn.ReadFrame(); err == nil; frame, err = conn.ReadFrame() {
+		if !frame.IsPing() {
+			progress.Add(1)
+			if err := n.applyFrame(frame); err != nil {
+				return fmt.Errorf("cannot apply log entry %d: %w", frame.ID, err)
+			}
+			progress.Add(1)
+		}
+		if !conn.HasBufferedFrame() {
+			n.publishApplied()
+		}
+	}
+	return nil
+}
+
+// watchStream returns when the stream stalls or a better log node should be tried.
+func (n *Node) watchStream(ctx context.Context, address, preferred string, progress *atomic.Uint64, stream *atomic.Pointer[wire.Conn]) {
+	startTime := time.Now()
+	var lastProgress uint64
+	for stallCount := 0; stallCount < maxStreamStallChecks && wire.Sleep(ctx, streamCheckInterval) == nil; {
+		current := progress.Load()
+		if conn := stream.Load(); conn != nil {
+			// A large entry on a slow link is progress too.
+			current += conn.ReceivedBytes() >> 16 << 1
+		}
+		if stallCount++; current != lastProgress || current%2 == 1 {
+			stallCount, lastProgress = 0, current
+		}
+		if n.getPreferredLogAddress() != preferred || address != preferred && time.Since(startTime) > preferredRetryInterval {
+			return
+		}
+	}
+}
+
+func (n *Node) applyFrame(frame wire.Frame) error {
+	if frame.ID <= n.applied.Index {
+		return fmt.Errorf("it does not follow entry %d", n.applied.Index)
+	}
+	if frame.Kind == protocol.KindCheckpoint {
+		return n.restartFromCheckpoint(frame.Payload)
+	}
+	entry := protocol.Entry(frame.Payload)
+	if frame.Kind != protocol.KindEntry || entry.IsEmpty() || entry.Version() <= n.applied.Version {
+		return protocol.ErrMalformed
+	}
+	if err := n.rotateGeneration(entry.Version()); err != nil {
+		return err
+	}
+	previous := n.applied
+	n.applied.Index, n.applied.Version = frame.ID, entry.Version()
+	var err error
+	switch entry.Type() {
+	case protocol.EntryCommit:
+		err = n.applyCommit(entry)
+	case protocol.EntryMap:
+		err = n.applyMap(entry)
+	}
+	if err != nil {
+		n.applied = previous
+	}
+	return err
+}
+
+func (n *Node) applyCommit(entry protocol.Entry) error {
+	for body := entry.Body(); len(body) > 0; {
+		block, rest, err := protocol.DecodeBlock(body)
+		if err == nil {
+			err = n.applyBlock(block, entry.Version())
+		}
+		if err != nil {
+			return err
+		}
+		body = rest
+	}
+	return nil
+}
+
+// applyBlock decompresses the block into the generation and indexes it there.
+func (n *Node) applyBlock(block protocol.Block, version kv.Version) error {
+	length, err := block.GetDecodedLength()
+	if err != nil {
+		return err
+	}
+	records := n.active.allocate(length)
+	if err := block.Decompress(records); err != nil {
+		return err
+	}
+	for len(records) > 0 && err == nil {
+		count := 0
+		n.active.mutex.Lock()
+		for ; len(records) > 0 && count < mutationsPerLock; count++ {
+			var mutation kv.Mutation
+			if mutation, records, err = protocol.DecodeMutation(records); err != nil {
+				break
+			}
+			// A client with an older map also sends keys that have moved away.
+			// They are never read, and expiry skips them.
+			n.active.add(mutation, len(records), version)
+			n.load.observeWrite(mutation)
+		}
+		n.active.mutex.Unlock()
+		mutationCount.Add(float64(count))
+	}
+	return err
+}
+
+func (n *Node) applyMap(entry protocol.Entry) error {
+	clusterMap, err := protocol.DecodeClusterMap(entry.Body())
+	if err != nil {
+		return err
+	}
+	if !n.applied.HasShards {
+		// The first shard is empty, so it needs no copy. The disk lock keeps this
+		// change of Held apart from a batch in progress.
+		n.diskMutex.Lock()
+		defer n.diskMutex.Unlock()
+	}
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	next := n.applied.assign(clusterMap, n.identity.Node, n.disk.Version)
+	if !n.applied.HasShards {
+		n.disk = &diskState{logState: n.disk.logState, Held: next.Assigned}
+	}
+	n.applied, n.assigned = next, next.Assigned
+	n.publishReadable()
+	return nil
+}
+
+// restartFromCheckpoint discards the node's data, because the log entries that
+// would update it were truncated. The fetcher then copies the shards again.
+func (n *Node) restartFromCheckpoint(payload []byte) error {
+	checkpoint, err := protocol.DecodeCheckpoint(payload)
+	if err != nil {
+		return err
+	}
+	if len(n.applied.Assigned) > 0 {
+		slog.Warn("storage node is behind the retained log and copies its shards again",
+			"applied_index", n.applied.Index, "first_index", checkpoint.Index+1)
+	}
+	n.diskMutex.Lock()
+	defer n.diskMutex.Unlock()
+	n.raiseOldestVersion(checkpoint.Version + 1)
+	state := logState{Index: checkpoint.Index, Version: checkpoint.Version}.assign(checkpoint.Map, n.identity.Node, 0)
+	// The old data stays until a copy replaces it, except in ranges that are no longer assigned.
+	keySpace := rangeSet{{Range: kv.Range{Begin: []byte{}, End: protocol.KeySpaceEnd}}}
+	if err := n.writeToDisk(&diskState{logState: state}, func(writer *diskWriter) error {
+		return writer.clearRanges(keySpace.subtract(state.Assigned))
+	}); err != nil {
+		return err
+	}
+	n.restartWindow()
+	return nil
+}
+
+// publishApplied makes the applied entries readable.
+func (n *Node) publishApplied() {
+	n.appliedVersion.Store(int64(n.applied.Version))
+	n.resumeReads()
+}
+
+// rotateGeneration starts a new generation if the active one is complete, and
+// blocks while the window is above its memory bound.
+func (n *Node) rotateGeneration(nextVersion kv.Version) error {
+	sealed := n.active
+	if nextVersion-sealed.startVersion < n.config.VersionWindow/generationCount &&
+		sealed.byteCount < min(maxGenerationBytes, n.config.WindowBytes/4) && sealed.clears.markCount < maxGenerationMarkCount {
+		return nil
+	}
+	n.publishApplied()
+	sealed.end = n.applied
+	n.active = newGeneration(n.applied.Version, sealed)
+	n.stateMutex.Lock()
+	generations := append(slices.Clone(*n.generations.Load()), n.active)
+	n.generations.Store(&generations)
+	n.stateMutex.Unlock()
+	notify(n.sealSignal)
+	for n.getSealedBytes() > n.config.WindowBytes || n.getExpiryBacklog() > maxExpiryBacklog {
+		select {
+		case <-n.expirySignal:
+		case <-n.ctx.Done():
+			return n.ctx.Err()
+		}
+	}
+	return nil
+}

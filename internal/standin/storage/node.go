@@ -1,0 +1,207 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/discovery"
+	"github.com/parvane/kvbridge/internal/standin/wire"
+)
+
+// Node is one running storage process.
+//
+// Lock order: diskMutex, then stateMutex.
+type Node struct {
+	config     Config
+	directory  *datadir.Directory
+	db         *pebble.DB
+	tracker    *discovery.Tracker
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	tasks      sync.WaitGroup
+	done       chan struct{}
+	closeError error
+
+	// identity is constant once registered is closed.
+	identity   identity
+	registered chan struct{}
+
+	// applied and active belong to the goroutine that follows the log.
+	applied logState
+	active  *generation
+	// appliedVersion is stored after generations and readable reflect it.
+	appliedVersion atomic.Int64
+	// oldestVersion is raised before Pebble receives anything newer.
+	oldestVersion atomic.Int64
+	// generations is ordered from oldest to newest. The last one is active.
+	generations atomic.Pointer[[]*generation]
+	readable    atomic.Pointer[rangeSet]
+
+	// diskMutex serializes writes to Pebble, and guards sampler.
+	diskMutex sync.Mutex
+	sampler   sizeSampler
+	// needsFlush is set when the log leader waits for a change to become durable.
+	needsFlush atomic.Bool
+	flushCount atomic.Int64
+
+	// stateMutex guards disk, assigned and the writes to generations and readable.
+	stateMutex sync.Mutex
+	disk       *diskState
+	assigned   rangeSet
+
+	sealSignal, expirySignal, fetchSignal chan struct{}
+
+	reads      readScheduler
+	load       loadSampler
+	statistics atomic.Pointer[shardStatistics]
+}
+
+// errStopped is the cause of a requested shutdown.
+var errStopped = errors.New("storage node was stopped")
+
+// Start loads the data directory and serves config.Listener, which it closes
+// when the node stops.
+func Start(config Config) (*Node, error) {
+	node := &Node{
+		config: config.withDefaults(), done: make(chan struct{}), registered: make(chan struct{}),
+		sealSignal: make(chan struct{}, 1), expirySignal: make(chan struct{}, 1), fetchSignal: make(chan struct{}, 1),
+	}
+	node.ctx, node.cancel = context.WithCancelCause(context.Background())
+	if err := node.open(); err != nil {
+		node.cancel(err)
+		return nil, errors.Join(err, node.closeResources(), config.Listener.Close())
+	}
+	node.tasks.Go(node.runReporter)
+	node.tasks.Go(func() {
+		select {
+		case <-node.registered:
+			node.startTasks()
+		case <-node.ctx.Done():
+		}
+		wire.Serve(node.ctx, config.Listener, node.newSession)
+	})
+	go node.closeAfterStop()
+	return node, nil
+}
+
+func (n *Node) startTasks() {
+	for _, task := range []func() error{n.followLog, n.runExpiry, n.runFlusher, n.runFetcher, n.runStatistics, n.runReadTimeouts} {
+		n.tasks.Go(func() { n.fail(task()) })
+	}
+}
+
+func (n *Node) open() (err error) {
+	if n.tracker, err = discovery.Start(n.config.Dial, n.config.LogAddresses); err != nil {
+		return err
+	}
+	if n.directory, err = datadir.Open(n.config.FS, n.config.DataDirectory, "storage"); err != nil {
+		return err
+	}
+	isRegistered, err := n.directory.ReadFile(identityFileName, &n.identity)
+	if err != nil {
+		return err
+	}
+	if n.db, err = openPebble(n.directory, n.config, n.fail, func() { n.flushCount.Add(1) }); err != nil {
+		return err
+	}
+	if n.disk, err = readDurableState(n.db); err != nil {
+		return err
+	}
+	if isRegistered {
+		close(n.registered)
+	} else if n.disk.Index != 0 {
+		return errors.Join(datadir.ErrCorrupt, errors.New(n.directory.GetPath(identityFileName)+" is missing"))
+	}
+	n.restartWindow()
+	return n.sampler.load(n.db, n.config.SampleBytes)
+}
+
+// restartWindow continues from the disk state with an empty window.
+func (n *Node) restartWindow() {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	n.applied, n.assigned = n.disk.logState, n.disk.Assigned
+	n.active = newGeneration(n.applied.Version, nil)
+	n.raiseOldestVersion(n.applied.Version)
+	n.publishReadable()
+	n.generations.Store(&[]*generation{n.active})
+	n.appliedVersion.Store(int64(n.applied.Version))
+}
+
+// publishReadable requires stateMutex.
+func (n *Node) publishReadable() {
+	readable := getReadable(n.disk.Held, n.assigned)
+	n.readable.Store(&readable)
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (n *Node) closeAfterStop() {
+	<-n.ctx.Done()
+	if !errors.Is(context.Cause(n.ctx), errStopped) {
+		// A task can be blocked on Pebble, which retries a failed flush forever.
+		close(n.done)
+		n.tasks.Wait()
+		_ = n.closeResources()
+		return
+	}
+	n.tasks.Wait()
+	n.closeError = n.closeResources()
+	close(n.done)
+}
+
+func (n *Node) closeResources() (err error) {
+	if n.tracker != nil {
+		n.tracker.Close()
+	}
+	if n.db != nil {
+		err = n.db.Close()
+	}
+	if n.directory != nil {
+		err = errors.Join(err, n.directory.Close())
+	}
+	return err
+}
+
+// fail stops the node. It does not block.
+func (n *Node) fail(err error) {
+	if n.ctx.Err() == nil {
+		slog.Error("storage node stops", "address", n.config.Address, "error", err)
+	}
+	n.cancel(err)
+}
+
+// Done is closed once the node has stopped, on request or after an error.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Close stops the node and returns the error that stopped it earlier, if any.
+// What Pebble has not flushed is replayed from the log at the next start.
+func (n *Node) Close() error {
+	n.cancel(errStopped)
+	<-n.done
+	if cause := context.Cause(n.ctx); !errors.Is(cause, errStopped) {
+		return cause
+	}
+	return n.closeError
+}
+
+// IsReady reports whether the node has applied the current cluster map and holds
+// the data of all its shards.
+func (n *Node) IsReady() bool {
+	clusterMap := n.tracker.GetView().Map
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return clusterMap != nil && len(clusterMap.Shards) > 0 && n.reads.isCurrent.Load() &&
+		len(n.assigned.subtract(*n.readable.Load())) == 0
+}

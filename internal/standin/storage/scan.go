@@ -1,0 +1,251 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/standin/protocol"
+)
+
+// cursor visits the keys that have a visible record in one generation.
+type cursor struct {
+	generation *generation
+	position   indexPosition
+	// keyCount is that of the index when position was computed.
+	keyCount int
+	// hasClears is constant for a version that the generation has reached.
+	hasClears bool
+	isValid   bool
+	// value is nil if the generation leaves key absent.
+	key, value []byte
+}
+
+// scanner merges the generations and Pebble for one range read.
+type scanner struct {
+	query   *kv.Query
+	version kv.Version
+	// step is 1 for a forward scan and -1 for a reverse one.
+	step int
+	// cursors is ordered from the newest generation to the oldest.
+	cursors  []cursor
+	iterator *pebble.Iterator
+}
+
+func (s *scanner) startCursor(source *generation) {
+	source.mutex.RLock()
+	defer source.mutex.RUnlock()
+	started := cursor{generation: source, keyCount: source.keys.keyCount}
+	if index := source.clears.findFrom(s.query.Begin); index < len(source.clears.fragments) {
+		started.hasClears = bytes.Compare(source.clears.fragments[index].Begin, s.query.End) < 0
+	}
+	if started.keyCount > 0 {
+		if s.query.Reverse {
+			started.position = source.keys.search(s.query.End)
+			started.position.slot--
+		} else {
+			started.position = source.keys.search(s.query.Begin)
+		}
+		s.settleCursor(&started)
+	}
+	if started.isValid || started.hasClears {
+		s.cursors = append(s.cursors, started)
+	}
+}
+
+// settleCursor moves to the first visible key from the cursor's position on.
+func (s *scanner) settleCursor(c *cursor) {
+	source := c.generation
+	for ; ; c.position.slot += s.step {
+		var firstID uint32
+		if firstID, c.isValid = source.keys.resolve(&c.position); !c.isValid {
+			return
+		}
+		c.key = source.getKey(firstID)
+		if s.query.Reverse {
+			c.isValid = bytes.Compare(c.key, s.query.Begin) >= 0
+		} else {
+			c.isValid = bytes.Compare(c.key, s.query.End) < 0
+		}
+		if !c.isValid {
+			return
+		}
+		if recordID := source.findVisible(firstID, s.version); recordID != noRecord {
+			c.value, _ = source.resolve(c.key, recordID, s.version)
+			return
+		}
+	}
+}
+
+func (s *scanner) advanceCursor(c *cursor) {
+	source := c.generation
+	source.mutex.RLock()
+	if c.keyCount != source.keys.keyCount {
+		c.position, c.keyCount = source.keys.search(c.key), source.keys.keyCount
+	}
+	c.position.slot += s.step
+	s.settleCursor(c)
+	source.mutex.RUnlock()
+}
+
+// findClear returns a cleared range around key from the first count cursors.
+func (s *scanner) findClear(key []byte, count int) (cleared kv.Range, isCleared bool) {
+	for index := range s.cursors[:count] {
+		if c := &s.cursors[index]; c.hasClears {
+			c.generation.mutex.RLock()
+			mark, cleared := c.generation.clears.find(key, s.version)
+			c.generation.mutex.RUnlock()
+			if mark != nil {
+				return cleared, true
+			}
+		}
+	}
+	return kv.Range{}, false
+}
+
+// findNextCursor returns the newest cursor on the window's next key, or -1.
+func (s *scanner) findNextCursor() int {
+	best := -1
+	for index := range s.cursors {
+		if c := &s.cursors[index]; c.isValid && (best < 0 || bytes.Compare(c.key, s.cursors[best].key)*s.step < 0) {
+			best = index
+		}
+	}
+	return best
+}
+
+func (s *scanner) advanceIterator() {
+	if s.query.Reverse {
+		s.iterator.Prev()
+	} else {
+		s.iterator.Next()
+	}
+}
+
+// takeFromWindow returns the pair of cursor best and moves all cursors past its key.
+func (s *scanner) takeFromWindow(best int) (key, value []byte) {
+	key, value = s.cursors[best].key, s.cursors[best].value
+	if _, isCleared := s.findClear(key, best); isCleared {
+		value = nil
+	}
+	for index := best; index < len(s.cursors); index++ {
+		if c := &s.cursors[index]; c.isValid && bytes.Equal(c.key, key) {
+			s.advanceCursor(c)
+		}
+	}
+	return key, value
+}
+
+// run appends one result to reply.
+func (s *scanner) run(reply []byte) ([]byte, error) {
+	byteLimit := protocol.DefaultResultBytes
+	if s.query.ByteLimit > 0 {
+		byteLimit = min(s.query.ByteLimit, protocol.MaxResultBytes)
+	}
+	if s.query.Reverse {
+		s.iterator.Last()
+	} else {
+		s.iterator.First()
+	}
+	pairCount, byteCount := 0, 0
+	appendPair := func(key, value []byte) (isFull bool) {
+		reply = protocol.AppendPair(reply, key, value)
+		pairCount, byteCount = pairCount+1, byteCount+len(key)+len(value)
+		return pairCount == s.query.Limit || byteCount >= byteLimit
+	}
+	for best := s.findNextCursor(); best >= 0 || s.iterator.Valid(); {
+		// order is negative if Pebble's key comes first.
+		order := 1
+		if best < 0 {
+			order = -1
+		} else if s.iterator.Valid() {
+			order = bytes.Compare(s.iterator.Key(), s.cursors[best].key) * s.step
+		}
+		if order >= 0 {
+			if key, value := s.takeFromWindow(best); value != nil && appendPair(key, value) {
+				return protocol.AppendResultEnd(reply, true), s.iterator.Error()
+			}
+			if best = s.findNextCursor(); order > 0 {
+				continue
+			}
+		} else if cleared, isCleared := s.findClear(s.iterator.Key(), len(s.cursors)); isCleared {
+			s.skipRange(cleared)
+			continue
+		} else if value, err := s.iterator.ValueAndErr(); err != nil || appendPair(s.iterator.Key(), value) {
+			return protocol.AppendResultEnd(reply, true), err
+		}
+		s.advanceIterator()
+	}
+	return protocol.AppendResultEnd(reply, false), s.iterator.Error()
+}
+
+func (s *scanner) skipRange(keys kv.Range) {
+	if s.query.Reverse {
+		s.iterator.SeekLT(keys.Begin)
+	} else {
+		s.iterator.SeekGE(keys.End)
+	}
+}
+
+// snapshotReader reads at one version. It is reused by one goroutine at a time.
+//
+// generations is loaded before Pebble is read, so together they have no gap. The
+// caller checks afterwards that Pebble has not moved past the version.
+type snapshotReader struct {
+	db          *pebble.DB
+	generations []*generation
+	version     kv.Version
+	scanner     scanner
+}
+
+// appendResult appends the answer to query to reply.
+func (r *snapshotReader) appendResult(reply []byte, query *kv.Query) ([]byte, error) {
+	if query.End != nil {
+		return r.appendRange(reply, query)
+	}
+	hash := hashKey(query.Begin)
+	for index := len(r.generations) - 1; index >= 0; index-- {
+		if value, isDecided := r.generations[index].get(query.Begin, hash, r.version); isDecided {
+			if value != nil {
+				reply = protocol.AppendPair(reply, query.Begin, value)
+			}
+			return protocol.AppendResultEnd(reply, false), nil
+		}
+	}
+	value, closer, err := r.db.Get(query.Begin)
+	if err == nil {
+		reply, err = protocol.AppendPair(reply, query.Begin, value), closer.Close()
+	} else if errors.Is(err, pebble.ErrNotFound) {
+		err = nil
+	}
+	return protocol.AppendResultEnd(reply, false), err
+}
+
+func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) (_ []byte, err error) {
+	s := &r.scanner
+	s.query, s.version, s.step, s.cursors = query, r.version, 1, s.cursors[:0]
+	if query.Reverse {
+		s.step = -1
+	}
+	for index := len(r.generations) - 1; index >= 0; index-- {
+		s.startCursor(r.generations[index])
+	}
+	if s.iterator != nil {
+		s.iterator.SetBounds(query.Begin, query.End)
+	} else if s.iterator, err = r.db.NewIter(&pebble.IterOptions{LowerBound: query.Begin, UpperBound: query.End}); err != nil {
+		return nil, err
+	}
+	return s.run(reply)
+}
+
+// release drops the reader's references to Pebble and the window.
+func (r *snapshotReader) release() (err error) {
+	if r.scanner.iterator != nil {
+		err = r.scanner.iterator.Close()
+	}
+	clear(r.scanner.cursors[:cap(r.scanner.cursors)])
+	r.generations, r.scanner.iterator = nil, nil
+	return err
+}
