@@ -6,10 +6,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 
@@ -21,13 +23,18 @@ var version string
 
 var rootCommand = newRootCommand()
 
+// errReported makes the process fail without a message, so that the command's own last line stays last.
+var errReported = errors.New("the run had errors or violations")
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Restoring the default handlers lets a second signal end a slow shutdown.
 	context.AfterFunc(ctx, stop)
 	rootCommand.Version = getVersion()
 	if command, err := rootCommand.ExecuteContextC(ctx); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+		if err != errReported { //nolint:errorlint // a wrapper adds text that must be printed
+			fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+		}
 		os.Exit(1)
 	}
 }
@@ -36,17 +43,22 @@ func newRootCommand() *cobra.Command {
 	// The root's logging set-up also runs for subcommands with a hook of their own.
 	cobra.EnableTraverseRunHooks = true
 	var logLevel, logFormat string
+	var maxProcs uint16
 	command := &cobra.Command{
 		Use:           "kvbridge",
 		Short:         "Serve TiKV's and PD's protocols from a FoundationDB-style store",
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(*cobra.Command, []string) error {
+			if maxProcs > 0 {
+				runtime.GOMAXPROCS(int(maxProcs))
+			}
 			return configureLogging(logLevel, logFormat)
 		},
 	}
 	command.PersistentFlags().StringVar(&logLevel, "log-level", "info", "minimum log level: debug, info, warn or error")
 	command.PersistentFlags().StringVar(&logFormat, "log-format", "text", "log format: text or json")
+	command.PersistentFlags().Uint16Var(&maxProcs, "max-procs", 0, "GOMAXPROCS of this process (default: the Go runtime's choice)")
 	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})

@@ -118,8 +118,9 @@ func (s Security) ServerTLS() (*tls.Config, error) {
 	newConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		current := source.reload()
 		return &tls.Config{
-			MinVersion:       tls.VersionTLS12,
-			NextProtos:       []string{"h2", "http/1.1"},
+			MinVersion: tls.VersionTLS12,
+			// HTTP clients get HTTP/1.1, and gRPC clients offer only h2, so one port can tell them apart.
+			NextProtos:       []string{"http/1.1", "h2"},
 			Certificates:     []tls.Certificate{current.certificate},
 			ClientAuth:       tls.RequireAndVerifyClientCert,
 			ClientCAs:        current.authorities,

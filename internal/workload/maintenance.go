@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikv"
+
+	"github.com/parvane/kvbridge/internal/workload/dataset"
+	"github.com/parvane/kvbridge/internal/workload/measure"
+)
+
+const operatorTimeout = 10 * time.Second
+
+// startMaintenance starts the configured periodic operations, which last until ctx ends.
+func (r *runner) startMaintenance(ctx context.Context, tasks *sync.WaitGroup) {
+	for stream, operation := range []struct {
+		name     string
+		interval time.Duration
+		run      func(context.Context, *rand.Rand) error
+	}{
+		{"gc_rounds", r.config.GCInterval, r.advanceSafePoint},
+		{"splits", r.config.SplitInterval, r.splitRegion},
+		{"leader_moves", r.config.MoveInterval, r.moveLeader},
+	} {
+		if operation.interval > 0 {
+			random := rand.New(rand.NewPCG(r.config.Seed, ^uint64(3*r.config.FirstFrontend+stream)))
+			tasks.Go(func() {
+				r.repeatOperation(ctx, operation.name, operation.interval, func() error { return operation.run(ctx, random) })
+			})
+		}
+	}
+}
+
+// repeatOperation counts successes and failures. A failure is expected during a
+// fault, but a run in which the operation never succeeded did not test it.
+func (r *runner) repeatOperation(ctx context.Context, name string, interval time.Duration, operation func() error) {
+	recorder := r.instances[0].environment.Recorder
+	var successCount, failureCount float64
+	var lastError error
+	for next := time.Now().Add(interval); measure.Sleep(ctx, time.Until(next)) == nil; {
+		next = time.Now().Add(interval)
+		if err := operation(); err == nil {
+			successCount++
+		} else if ctx.Err() == nil {
+			failureCount, lastError = failureCount+1, err
+			slog.Warn("periodic operation failed", "operation", name, "error", err.Error())
+		}
+	}
+	recorder.SetFigure(name, successCount)
+	recorder.SetFigure(name+"_failed", failureCount)
+	if successCount == 0 && lastError != nil {
+		recorder.RecordFailure(fmt.Errorf("all %s failed: %w", name, lastError))
+	}
+}
+
+// advanceSafePoint does one round of TiDB's GC worker: it honours the service
+// safe points, announces the safe point to the SQL nodes, resolves the older
+// locks, and then lets the storage layer collect.
+func (r *runner) advanceSafePoint(ctx context.Context, _ *rand.Rand) error {
+	f := r.pool[0]
+	now, err := f.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	safePoint := min(oracle.GoTimeToTS(oracle.GetTimeFromTS(now).Add(-r.config.GCLifeTime)), r.pool.GetMinStartTS()-1)
+	minimum, err := f.Store.GetPDClient().UpdateServiceGCSafePoint(ctx, "gc_worker", math.MaxInt64, safePoint)
+	if err != nil {
+		return err
+	}
+	safePoint = min(safePoint, minimum)
+	if err := f.Store.GetSafePointKV().Put(tikv.GcSavedSafePoint, strconv.FormatUint(safePoint, 10)); err != nil {
+		return err
+	}
+	_, err = f.Store.GC(ctx, safePoint)
+	return err
+}
+
+// drawKey returns a key in the data of one of the workloads.
+func (r *runner) drawKey(random *rand.Rand) []byte {
+	return dataset.DrawKey(r.instances[random.IntN(len(r.instances))].GetStreams(), random.Uint64(), random.Uint64())
+}
+
+// splitRegion goes through one front end, so the region caches of the others become stale.
+func (r *runner) splitRegion(ctx context.Context, random *rand.Rand) error {
+	// The suffix makes the key a new boundary even in a table of few rows.
+	key := strconv.AppendUint(bytes.Clone(r.drawKey(random)), random.Uint64(), 36)
+	_, err := r.pool[0].Store.SplitRegions(ctx, [][]byte{key}, false, nil)
+	return err
+}
+
+// moveLeader asks PD's HTTP API to transfer a region to another of its peers.
+func (r *runner) moveLeader(ctx context.Context, random *rand.Rand) error {
+	client := r.pool[0].Store.GetPDClient()
+	region, err := client.GetRegion(ctx, r.drawKey(random))
+	if err != nil {
+		return err
+	}
+	if region == nil || region.Meta == nil {
+		return errors.New("PD returned no region")
+	}
+	var targets []uint64
+	for _, peer := range region.Meta.GetPeers() {
+		if peer.GetStoreId() != region.Leader.GetStoreId() {
+			targets = append(targets, peer.GetStoreId())
+		}
+	}
+	if len(targets) == 0 {
+		return fmt.Errorf("region %d has no peer besides its leader", region.Meta.GetId())
+	}
+	return r.postOperator(ctx, client.GetLeaderURL(), map[string]any{
+		"name": "transfer-leader", "region_id": region.Meta.GetId(), "to_store_id": targets[random.IntN(len(targets))],
+	})
+}
+
+func (r *runner) postOperator(ctx context.Context, leaderURL string, operator map[string]any) error {
+	body, err := json.Marshal(operator)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, leaderURL+"/pd/api/v1/operators", bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Close = true
+	response, err := r.config.Security.NewHTTPClient(operatorTimeout).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status is enough without it
+		return fmt.Errorf("operator %s: %s: %s", body, response.Status, bytes.TrimSpace(message))
+	}
+	return nil
+}
