@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Config selects the engine's mechanisms and bounds. No setting changes an
 // answer, except KeepPessimisticLocksInMemory after a change of owner.
@@ -61,6 +64,42 @@ func DirectMappingConfig() Config {
 		MaxCommandsPerCommit: 1,
 		InlineValueBytes:     4 << 10,
 		OwnershipCheck:       CheckEachCommand,
+		StoreTimeout:         10 * time.Second,
+	}
+}
+
+// maxSlotCount is the number of commit slots that a marker key can name.
+const maxSlotCount = 1 << 16
+
+// Validate returns an error that names the first invalid setting.
+func (c Config) Validate() error {
+	switch {
+	case c.CommitsInFlight < 1 || c.BulkCommitsInFlight < 1 || c.CommitsInFlight+c.BulkCommitsInFlight > maxSlotCount:
+		return fmt.Errorf("commits in flight (%d, and %d for bulk work) must each be at least 1 and together at most %d",
+			c.CommitsInFlight, c.BulkCommitsInFlight, maxSlotCount)
+	case c.MaxCommandsPerCommit < 1:
+		return fmt.Errorf("commands per commit (%d) must be at least 1", c.MaxCommandsPerCommit)
+	case c.CacheBytes < 0 || c.LockTableBytes < 0 || c.InlineValueBytes < 0:
+		return fmt.Errorf("sizes of the cache (%d), the lock table (%d) and inline values (%d) must not be negative",
+			c.CacheBytes, c.LockTableBytes, c.InlineValueBytes)
+	case c.OwnershipCheck != CheckLease && c.OwnershipCheck != CheckShared && c.OwnershipCheck != CheckEachCommand:
+		return fmt.Errorf("ownership check %q is not %q, %q or %q", c.OwnershipCheck, CheckLease, CheckShared, CheckEachCommand)
+	case c.StoreTimeout <= 0:
+		return fmt.Errorf("store timeout %v must be positive", c.StoreTimeout)
+	}
+	return nil
+}
+
+// FastConfig returns the settings with group commit, leased reads and caches.
+func FastConfig() Config {
+	return Config{
+		CommitsInFlight:      3,
+		BulkCommitsInFlight:  2,
+		MaxCommandsPerCommit: 4096,
+		CacheBytes:           1 << 30,
+		LockTableBytes:       512 << 20,
+		InlineValueBytes:     4 << 10,
+		OwnershipCheck:       CheckLease,
 		StoreTimeout:         10 * time.Second,
 	}
 }

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/command"
+	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/scheduler"
+	"github.com/parvane/kvbridge/internal/statusserver"
+	"github.com/parvane/kvbridge/internal/storeconn"
+)
+
+const (
+	mebibyte = 1 << 20
+	// handOverTimeout bounds the hand-over of regions at SIGTERM.
+	handOverTimeout = 10 * time.Second
+)
+
+type adapterOptions struct {
+	config                              adapter.Config
+	listen, statusListen, failureDomain string
+	cacheMiB, lockTableMiB, maxEntryMiB int
+	store                               storeconn.Config
+}
+
+func init() {
+	options := adapterOptions{config: adapter.Config{Engine: scheduler.DefaultConfig()}}
+	adapterCommand := &cobra.Command{
+		Use:   "adapter",
+		Short: "Run an adapter: TiKV's protocol on the store",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return runAdapter(command.Context(), options) },
+	}
+	flags, config, engine := adapterCommand.Flags(), &options.config, &options.config.Engine
+	flags.StringVar(&options.listen, "listen", "127.0.0.1:20160", "HOST:PORT for clients and other nodes")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "HOST:PORT that clients dial (default: --listen)")
+	flags.StringVar(&options.statusListen, "status-listen", "", "HOST:PORT for metrics, profiles and /ready (default: none)")
+	flags.StringSliceVar(&config.PlacementAddresses, "pd", nil, "HOST:PORT of the placement members (required)")
+	flags.StringVar(&options.failureDomain, "failure-domain", "", "the adapter's zone label")
+	flags.DurationVar(&config.LeaseDuration, "lease", ownership.DefaultLeaseDuration, "lease duration, roughly the time to a failover")
+	flags.IntVar(&options.maxEntryMiB, "max-entry-mib", command.DefaultMaxEntryBytes/mebibyte,
+		"limit on the writes of one command, as TiKV's raft-entry-max-size (at most 128)")
+	flags.IntVar(&options.cacheMiB, "cache-mib", engine.CacheBytes/mebibyte, "size of the record cache; 0 turns it off")
+	flags.IntVar(&options.lockTableMiB, "lock-table-mib", engine.LockTableBytes/mebibyte,
+		"limit on the locks held in memory; past it they are read from the store")
+	flags.IntVar(&engine.CommitsInFlight, "commits-in-flight", engine.CommitsInFlight, "foreground store commits that may overlap")
+	flags.IntVar(&engine.BulkCommitsInFlight, "bulk-commits-in-flight", engine.BulkCommitsInFlight, "bulk store commits that may overlap")
+	flags.IntVar(&engine.MaxCommandsPerCommit, "commands-per-commit", engine.MaxCommandsPerCommit, "limit on the commands in one store commit")
+	flags.IntVar(&engine.InlineValueBytes, "inline-value-bytes", engine.InlineValueBytes, "longest value stored inside its lock or record")
+	flags.StringVar((*string)(&engine.OwnershipCheck), "ownership-check", string(engine.OwnershipCheck),
+		"how a read proves ownership: lease, shared or each-command")
+	flags.BoolVar(&engine.KeepPessimisticLocksInMemory, "in-memory-pessimistic-locks", false,
+		"grant pessimistic locks without a store commit; a change of owner then loses them")
+	config.Security.AddFlags(flags)
+	options.store.AddFlags(flags)
+	rootCommand.AddCommand(adapterCommand)
+}
+
+func runAdapter(ctx context.Context, options adapterOptions) (err error) {
+	config := options.config
+	if len(config.PlacementAddresses) == 0 {
+		return errors.New("--pd is required")
+	}
+	config.MaxEntryBytes = options.maxEntryMiB * mebibyte
+	config.Engine.CacheBytes, config.Engine.LockTableBytes = options.cacheMiB*mebibyte, options.lockTableMiB*mebibyte
+	if err := config.Engine.Validate(); err != nil {
+		return err
+	}
+	if options.failureDomain != "" {
+		config.Labels = map[string]string{"zone": options.failureDomain}
+	}
+	status, err := statusserver.Start(options.statusListen, config.Security)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, status.Close()) }()
+	if config.Listener, err = config.Security.Listen(options.listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = config.Listener.Addr().String()
+	}
+	if config.StatusAddress, err = getAdvertisedStatusAddress(config.AdvertiseAddress, status.Address()); err != nil {
+		return err
+	}
+	if config.DB, err = options.store.Open(ctx, config.Security); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, config.DB.Close()) }()
+	node, err := adapter.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	node.RegisterStatusHandlers(status)
+	slog.Info("adapter is listening", "address", node.Address())
+	err = node.Wait(ctx)
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
+	defer cancel()
+	if shutdownErr := node.Shutdown(shutdownContext); shutdownErr != nil {
+		slog.Warn("regions were not handed over and will fail over", "error", shutdownErr)
+	}
+	return err
+}
+
+// getAdvertisedStatusAddress returns the status port on the advertised host.
+func getAdvertisedStatusAddress(advertiseAddress, statusAddress string) (string, error) {
+	host, _, err := net.SplitHostPort(advertiseAddress)
+	if err != nil {
+		return "", fmt.Errorf("--advertise: %w", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return "", fmt.Errorf("clients cannot dial %s; set --advertise to this machine's HOST:PORT", advertiseAddress)
+	}
+	if statusAddress == "" {
+		return "", nil
+	}
+	_, port, err := net.SplitHostPort(statusAddress)
+	return net.JoinHostPort(host, port), err
+}

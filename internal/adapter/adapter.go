@@ -1,0 +1,186 @@
+// Package adapter assembles one adapter node: region ownership, the commands,
+// the gRPC server and the background maintenance.
+package adapter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+	pd "github.com/tikv/pd/client"
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/command"
+	"github.com/parvane/kvbridge/internal/coprocessor"
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/scheduler"
+	"github.com/parvane/kvbridge/internal/server"
+	"github.com/parvane/kvbridge/internal/transport"
+)
+
+const (
+	// DefaultMaintenanceInterval is the default of Config.MaintenanceInterval.
+	DefaultMaintenanceInterval = time.Second
+	// redirectPeriod is how long a stopping adapter keeps telling clients the new
+	// owners, which is quicker for them than a closed connection.
+	redirectPeriod = 300 * time.Millisecond
+)
+
+// Config configures a Node.
+type Config struct {
+	DB kv.DB
+	// Listener accepts the clients' connections. The node closes it.
+	Listener net.Listener
+	// AdvertiseAddress is what clients dial; it defaults to the listener's address.
+	AdvertiseAddress   string
+	StatusAddress      string
+	Labels             map[string]string
+	PlacementAddresses []string
+	Security           transport.Security
+	Engine             scheduler.Config
+	// MaxEntryBytes limits the writes of one command; 0 selects TiKV's default.
+	MaxEntryBytes int
+	// LeaseDuration is roughly the time from a failure to the failover; 0 selects the default.
+	LeaseDuration time.Duration
+	// MaintenanceInterval is the period of the safe timestamp's advance and of
+	// the poll for a new garbage collection safe point.
+	MaintenanceInterval time.Duration
+}
+
+// Node is a running adapter.
+type Node struct {
+	config    Config
+	placement pd.Client
+	regions   *ownership.Manager
+	commands  *command.Service
+	server    *server.Server
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// stopped is closed when the server has ended, with serveErr.
+	stopped   chan struct{}
+	serveErr  error
+	closeOnce sync.Once
+}
+
+// Start registers the adapter and begins to serve. ctx bounds only the start.
+func Start(ctx context.Context, config Config) (_ *Node, err error) {
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.Listener.Addr().String())
+	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, DefaultMaintenanceInterval)
+	n := &Node{config: config, stopped: make(chan struct{})}
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	n.cancel = cancel
+	defer context.AfterFunc(ctx, cancel)()
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	if err := config.Engine.Validate(); err != nil {
+		return nil, err
+	}
+
+	security := config.Security
+	n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses,
+		pd.SecurityOption{CAPath: security.CAPath, CertPath: security.CertPath, KeyPath: security.KeyPath})
+	if err != nil {
+		n.placement = nil
+		return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
+	}
+	n.regions, err = ownership.Start(ctx, ownership.Config{
+		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
+		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration,
+	})
+	if err != nil {
+		return nil, err
+	}
+	dial := func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address) }
+	n.commands, err = command.NewService(command.Config{
+		Regions: n.regions, GetTimestamp: n.getTimestamp, Dial: dial, MaxEntryBytes: config.MaxEntryBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.server = server.New(server.Config{
+		ClusterID: n.placement.GetClusterID(ctx), Regions: n.regions, Commands: n.commands,
+		Coprocessor: coprocessor.NewService(coprocessor.Config{Reader: n.commands}), Dial: dial,
+	})
+	n.goroutines.Go(func() {
+		defer close(n.stopped)
+		n.serveErr = n.server.Serve(config.Listener)
+	})
+	n.startMaintenance(lifetime)
+	return n, nil
+}
+
+func (n *Node) getTimestamp(ctx context.Context) (uint64, error) {
+	physical, logical, err := n.placement.GetTS(ctx)
+	return oracle.ComposeTS(physical, logical), err
+}
+
+// Address returns the advertised address.
+func (n *Node) Address() string {
+	return n.config.AdvertiseAddress
+}
+
+// Regions returns the node's region manager.
+func (n *Node) Regions() *ownership.Manager {
+	return n.regions
+}
+
+// CheckReady returns nil while the node can serve its regions.
+func (n *Node) CheckReady() error {
+	if !n.regions.IsReady() {
+		return errors.New("adapter has no lease from the store or no timestamp from placement")
+	}
+	return nil
+}
+
+// Wait blocks until ctx ends, or returns the error that ended the server.
+func (n *Node) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-n.stopped:
+		return n.serveErr
+	}
+}
+
+// Shutdown hands the regions to other adapters and closes the node.
+func (n *Node) Shutdown(ctx context.Context) error {
+	defer n.Close()
+	if err := n.regions.Shutdown(ctx); err != nil {
+		return err
+	}
+	slog.Info("adapter has handed its regions over", "address", n.Address())
+	time.Sleep(redirectPeriod)
+	return nil
+}
+
+// Close stops the node at once, as a crash does.
+func (n *Node) Close() {
+	n.closeOnce.Do(func() {
+		n.cancel()
+		if n.server != nil {
+			n.server.Close()
+		}
+		_ = n.config.Listener.Close() // The server has usually closed it.
+		if n.commands != nil {
+			n.commands.Close()
+		}
+		if n.regions != nil {
+			n.regions.Close()
+		}
+		n.goroutines.Wait()
+		if n.placement != nil {
+			n.placement.Close()
+		}
+	})
+}

@@ -1,0 +1,155 @@
+package adapter
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/scheduler"
+)
+
+const (
+	// regionsPerInterval stretches the safe timestamp's period on an adapter with
+	// more open regions, so that its cost stays constant.
+	regionsPerInterval = 2000
+	safeTSConcurrency  = 8
+	// garbageConcurrency is how many regions are collected at a time.
+	garbageConcurrency = 2
+	// abandonedIntervalCount is the period of the search for abandoned chunks, in intervals.
+	abandonedIntervalCount = 5
+)
+
+var (
+	collectedSafePoint = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "kvbridge_adapter_collected_safe_point",
+		Help: "The latest safe point at which all of the adapter's regions were collected.",
+	})
+	lockTableBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "kvbridge_adapter_lock_table_bytes",
+		Help: "Estimated memory of the locks that the adapter holds.",
+	})
+)
+
+func (n *Node) startMaintenance(ctx context.Context) {
+	interval := n.config.MaintenanceInterval
+	collector := &garbageCollector{node: n}
+	n.repeat(ctx, "advance the safe timestamp", interval, n.advanceSafeTS)
+	n.repeat(ctx, "collect garbage", interval, collector.collect)
+	n.repeat(ctx, "collect abandoned chunks", abandonedIntervalCount*interval, n.collectAbandoned)
+}
+
+// repeat runs task until ctx ends. A failed run is simply repeated.
+func (n *Node) repeat(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
+	n.goroutines.Go(func() {
+		for region.Sleep(ctx, interval) == nil {
+			if !n.regions.IsReady() {
+				continue
+			}
+			err := task(ctx)
+			if err != nil && ctx.Err() == nil && !errors.Is(err, scheduler.ErrRangeClosed) && !errors.Is(err, scheduler.ErrNotOwner) {
+				slog.Warn("maintenance task failed", "task", name, "error", err)
+			}
+		}
+	})
+}
+
+// runConcurrently runs task on all items, whatever fails, and returns the first error.
+func runConcurrently[Item any](items []Item, concurrency int, task func(Item) error) error {
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, item := range items {
+		group.Go(func() error { return task(item) })
+	}
+	return group.Wait()
+}
+
+func (n *Node) advanceSafeTS(ctx context.Context) error {
+	if engine := n.regions.Engine(); engine != nil {
+		lockTableBytes.Set(float64(engine.GetLockTableBytes()))
+	}
+	now, err := n.getTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	regions := n.regions.ListOpenRegions()
+	err = runConcurrently(regions, safeTSConcurrency, func(open *ownership.Region) error {
+		return errors.Join(open.Range.RestoreLockTable(ctx), open.Range.AdvanceSafeTS(ctx, now))
+	})
+	return errors.Join(err, region.Sleep(ctx, n.config.MaintenanceInterval*time.Duration(len(regions)/regionsPerInterval)))
+}
+
+// collectAbandoned runs on one adapter only, the owner of the first region.
+func (n *Node) collectAbandoned(ctx context.Context) error {
+	engine := n.regions.Engine()
+	if owner, _ := n.regions.GetOwnerByKey(nil); !owner.IsLocal || engine == nil {
+		return nil
+	}
+	return engine.CollectAbandoned(ctx, n.regions.IsIncarnationRevoked)
+}
+
+// garbageCollector collects each owned region once for each safe point.
+type garbageCollector struct {
+	node      *Node
+	safePoint uint64
+	// checkedTopology is the topology sequence at which no region was left.
+	checkedTopology uint64
+
+	mutex     sync.Mutex
+	collected map[regionEpoch]bool
+}
+
+type regionEpoch struct {
+	id, version uint64
+}
+
+func (c *garbageCollector) collect(ctx context.Context) error {
+	// An update to 0 changes nothing and returns the safe point in force.
+	safePoint, err := c.node.placement.UpdateGCSafePoint(ctx, 0)
+	if err != nil || safePoint == 0 {
+		return err
+	}
+	regions := c.node.regions
+	topology := regions.Topology().Sequence()
+	if safePoint != c.safePoint {
+		c.safePoint, c.collected = safePoint, map[regionEpoch]bool{}
+	} else if topology == c.checkedTopology {
+		return nil
+	}
+	c.checkedTopology = 0
+	if err := runConcurrently(regions.ListOwnedRegions(nil, nil), garbageConcurrency, func(record *region.Region) error {
+		return c.collectRegion(ctx, record)
+	}); err != nil {
+		return err
+	}
+	c.checkedTopology = topology
+	collectedSafePoint.Set(float64(safePoint))
+	return nil
+}
+
+func (c *garbageCollector) collectRegion(ctx context.Context, record *region.Region) error {
+	c.mutex.Lock()
+	isCollected := c.collected[regionEpoch{record.ID, record.Version}]
+	c.mutex.Unlock()
+	if isCollected || record.IsInFlashback {
+		return nil
+	}
+	open, regionError := c.node.regions.OpenRegion(ctx, record.ID)
+	if regionError != nil {
+		return scheduler.ErrNotOwner
+	}
+	if err := open.Range.CollectGarbage(ctx, c.safePoint); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.collected[regionEpoch{record.ID, open.Record.Version}] = true
+	return nil
+}

@@ -1,0 +1,139 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// maxResponsesPerMessage is TiKV's limit.
+	maxResponsesPerMessage = 128
+	// A stream reads no further request while it has this many unanswered
+	// commands or this many bytes of unsent responses.
+	maxUnansweredCommands = 8192
+	maxUnsentBytes        = 32 << 20
+
+	healthFeedbackInterval = time.Second
+)
+
+// batchStream is one BatchCommands stream. Its commands run concurrently, and
+// the one that finds no send in progress sends all waiting responses.
+type batchStream struct {
+	service *service
+	stream  tikvpb.Tikv_BatchCommandsServer
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+
+	mutex sync.Mutex
+	// progress is signalled when responses have been sent.
+	progress         sync.Cond
+	unansweredCount  int
+	unsentBytes      int
+	waiting, sending tikvpb.BatchCommandsResponse
+	isSending        bool
+	isFeedbackDue    bool
+	lastFeedback     time.Time
+}
+
+// BatchCommands implements tikvpb.TikvServer.
+func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
+	b := &batchStream{service: s, stream: stream}
+	b.progress.L = &b.mutex
+	b.ctx, b.cancel = context.WithCancelCause(stream.Context())
+	go func() { b.cancel(b.receive()) }()
+	<-b.ctx.Done()
+	if err := context.Cause(b.ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// receive starts the stream's commands. At the end of the requests it waits for
+// their responses and returns io.EOF.
+func (b *batchStream) receive() error {
+	var message tikvpb.BatchCommandsRequest
+	for {
+		message = tikvpb.BatchCommandsRequest{Requests: message.Requests[:0], RequestIds: message.RequestIds[:0]}
+		if err := b.stream.RecvMsg(&message); err != nil {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			for errors.Is(err, io.EOF) && b.unansweredCount > 0 {
+				b.progress.Wait()
+			}
+			return err
+		}
+		// As in TiKV, a request without an id is dropped.
+		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {
+			b.reserve()
+			b.service.workers.start(batchCall{stream: b, id: message.RequestIds[index], request: request})
+		}
+		clear(message.Requests)
+	}
+}
+
+func (b *batchStream) reserve() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.unansweredCount >= maxUnansweredCommands || b.unsentBytes >= maxUnsentBytes {
+		b.progress.Wait()
+	}
+	b.unansweredCount++
+}
+
+func (c *batchCall) execute() {
+	response := c.dispatch()
+	if c.err != nil && status.Code(c.err) == codes.InvalidArgument {
+		// TiKV ends the stream for a wrong cluster id.
+		c.stream.cancel(c.err)
+	}
+	c.stream.reply(c.id, response)
+}
+
+func (b *batchStream) reply(id uint64, response *tikvpb.BatchCommandsResponse_Response) {
+	size := response.Size()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waiting.RequestIds = append(b.waiting.RequestIds, id)
+	b.waiting.Responses = append(b.waiting.Responses, response)
+	b.unsentBytes += size
+	b.isFeedbackDue = b.isFeedbackDue || response.GetGetHealthFeedback() != nil
+	if b.isSending {
+		return
+	}
+	b.isSending = true
+	for len(b.waiting.Responses) > 0 {
+		b.waiting, b.sending = b.sending, b.waiting
+		sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
+		b.isFeedbackDue = false
+		b.mutex.Unlock()
+		b.send(isFeedbackDue)
+		b.mutex.Lock()
+		b.unansweredCount -= len(b.sending.Responses)
+		b.unsentBytes -= sentBytes
+		clear(b.sending.Responses)
+		b.sending.Responses, b.sending.RequestIds = b.sending.Responses[:0], b.sending.RequestIds[:0]
+		b.progress.Signal()
+	}
+	b.isSending = false
+}
+
+// send writes b.sending to the stream, or drops it if the stream has ended.
+func (b *batchStream) send(isFeedbackDue bool) {
+	for start := 0; start < len(b.sending.Responses) && b.ctx.Err() == nil; start += maxResponsesPerMessage {
+		end := min(start+maxResponsesPerMessage, len(b.sending.Responses))
+		message := tikvpb.BatchCommandsResponse{Responses: b.sending.Responses[start:end], RequestIds: b.sending.RequestIds[start:end]}
+		if isFeedbackDue || time.Since(b.lastFeedback) >= healthFeedbackInterval {
+			message.HealthFeedback, b.lastFeedback, isFeedbackDue = b.service.makeHealthFeedback(), time.Now(), false
+		}
+		if err := b.stream.Send(&message); err != nil {
+			b.cancel(err)
+		}
+	}
+}

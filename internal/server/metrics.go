@@ -1,0 +1,22 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	commandSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "kvbridge_server_command_seconds",
+		Help:    "Duration of a command inside the adapter, lock waits included.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 18),
+	}, []string{"command"})
+	transportFailures = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_server_transport_failures_total",
+		Help: "Commands that got no answer because of an unknown outcome or an internal error.",
+	})
+	forwardedReads = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_server_forwarded_reads_total",
+		Help: "Replica reads and stale reads sent on to their region's owner.",
+	})
+)
