@@ -97,7 +97,7 @@ func TestRulesMatchModel(t *testing.T) {
 					mismatch, isMismatch := errors.AsType[*trace.Mismatch](replay(candidate))
 					return isMismatch && mismatch.Step.Op == original.Step.Op
 				})
-				t.Fatalf("mismatch at %v\n%s", replay(steps), steps)
+				t.Fatalf("mismatch at %v\nafter shrinking: %v\n%s", original, replay(steps), steps)
 			}
 			require.NoError(t, err)
 		})

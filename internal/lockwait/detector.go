@@ -112,8 +112,14 @@ func (m *Manager) sendRequests(ctx context.Context, send func(*deadlock.Deadlock
 	for range len(m.detectorRequests) {
 		<-m.detectorRequests
 	}
-	for _, entry := range m.listWaits(func(waiter *Waiter) bool { return waiter.hasEdge }) {
-		if err := send(&deadlock.DeadlockRequest{Tp: deadlock.DeadlockRequestType_Detect, Entry: *entry}); err != nil {
+	var current []*deadlock.DeadlockRequest
+	m.visitWaiters(func(waiter *Waiter, holderTS uint64) {
+		if waiter.hasEdge {
+			current = append(current, waiter.buildDetectRequest(holderTS))
+		}
+	})
+	for _, request := range current {
+		if err := send(request); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,9 @@ const (
 
 type lockID struct {
 	keyHash, holderTS uint64
+	// followsHolder is set for fair waiters. As in TiKV, the edge of a normal-mode
+	// waiter keeps pointing at the holder that it first met.
+	followsHolder bool
 }
 
 // lockNode is shared by all edges that wait for one lock, so that a change of
@@ -56,7 +59,8 @@ func newWaitGraph() *waitGraph {
 	return &waitGraph{locks: make(map[lockID]*lockNode), edges: make(map[uint64][]*waitEdge)}
 }
 
-// apply updates the graph and returns one response for each victim.
+// apply updates the graph and returns one response for each victim. A Detect
+// request with an empty list of replacements adds an edge that follows later ones.
 func (g *waitGraph) apply(request *deadlock.DeadlockRequest, now time.Time) []*deadlock.DeadlockResponse {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -64,12 +68,12 @@ func (g *waitGraph) apply(request *deadlock.DeadlockRequest, now time.Time) []*d
 	entry := &request.Entry
 	var responses []*deadlock.DeadlockResponse
 	switch {
-	case request.ReplaceLocksByKeys != nil:
+	case len(request.ReplaceLocksByKeys.GetItems()) > 0:
 		for _, item := range request.ReplaceLocksByKeys.Items {
 			responses = append(responses, g.replaceHolder(item, now)...)
 		}
 	case request.Tp == deadlock.DeadlockRequestType_Detect:
-		responses = g.addEdge(entry, now)
+		responses = g.addEdge(entry, request.ReplaceLocksByKeys != nil, now)
 	case request.Tp == deadlock.DeadlockRequestType_CleanUpWaitFor:
 		g.removeKeyEdge(entry.Txn, entry.KeyHash)
 	case request.Tp == deadlock.DeadlockRequestType_CleanUp:
@@ -78,7 +82,7 @@ func (g *waitGraph) apply(request *deadlock.DeadlockRequest, now time.Time) []*d
 	return responses
 }
 
-func (g *waitGraph) addEdge(entry *deadlock.WaitForEntry, now time.Time) []*deadlock.DeadlockResponse {
+func (g *waitGraph) addEdge(entry *deadlock.WaitForEntry, followsHolder bool, now time.Time) []*deadlock.DeadlockResponse {
 	g.removeKeyEdge(entry.Txn, entry.KeyHash)
 	if entry.Txn == entry.WaitForTxn {
 		return nil
@@ -91,7 +95,7 @@ func (g *waitGraph) addEdge(entry *deadlock.WaitForEntry, now time.Time) []*dead
 		droppedRequestCounter.Inc()
 		return nil
 	}
-	id := lockID{keyHash: entry.KeyHash, holderTS: entry.WaitForTxn}
+	id := lockID{keyHash: entry.KeyHash, holderTS: entry.WaitForTxn, followsHolder: followsHolder}
 	lock := g.locks[id]
 	if lock == nil {
 		lock = &lockNode{lockID: id, key: entry.Key}
@@ -104,10 +108,10 @@ func (g *waitGraph) addEdge(entry *deadlock.WaitForEntry, now time.Time) []*dead
 	return nil
 }
 
-// replaceHolder redirects the waiters of one lock. Each of them that the new
+// replaceHolder redirects the fair waiters of one lock. Each of them that the new
 // holder waits for, directly or not, closes a cycle.
 func (g *waitGraph) replaceHolder(item *deadlock.ReplaceLockByKeyItem, now time.Time) []*deadlock.DeadlockResponse {
-	lock := g.locks[lockID{keyHash: item.GetKeyHash(), holderTS: item.GetOldLockTs()}]
+	lock := g.locks[lockID{keyHash: item.GetKeyHash(), holderTS: item.GetOldLockTs(), followsHolder: true}]
 	if lock == nil {
 		return nil
 	}

@@ -122,8 +122,7 @@ func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
 	if !waiter.Request.IsFirstLock && lock.LockType != kvrpcpb.Op_SharedLock {
 		waiter.hasEdge = true
 		queue.edgeCount++
-		m.sendToDetector(&deadlock.DeadlockRequest{
-			Tp: deadlock.DeadlockRequestType_Detect, Entry: waiter.buildEntry(lock.LockVersion)})
+		m.sendToDetector(waiter.buildDetectRequest(lock.LockVersion))
 	}
 	return nil
 }
@@ -244,7 +243,7 @@ func (a *Acquisition) Complete() {
 }
 
 // setHolder records the lock seen at sequence, unless a later one is known, and
-// redirects all edges of the queue with one detector request.
+// redirects the edges of all fair waiters with one detector request.
 func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence uint64) {
 	if sequence < queue.holderSeenSequence {
 		return
@@ -266,23 +265,22 @@ func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence ui
 }
 
 // ListWaits returns one entry for each queued waiter, in no fixed order.
-func (m *Manager) ListWaits() []*deadlock.WaitForEntry {
-	return m.listWaits(func(*Waiter) bool { return true })
+func (m *Manager) ListWaits() (entries []*deadlock.WaitForEntry) {
+	m.visitWaiters(func(waiter *Waiter, holderTS uint64) {
+		entry := waiter.buildEntry(holderTS)
+		entries = append(entries, &entry)
+	})
+	return entries
 }
 
-func (m *Manager) listWaits(isSelected func(*Waiter) bool) []*deadlock.WaitForEntry {
+func (m *Manager) visitWaiters(visit func(waiter *Waiter, holderTS uint64)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var entries []*deadlock.WaitForEntry
 	for _, queue := range m.queues {
 		for _, waiter := range queue.waiters {
-			if isSelected(waiter) {
-				entry := waiter.buildEntry(queue.holder.LockVersion)
-				entries = append(entries, &entry)
-			}
+			visit(waiter, queue.holder.LockVersion)
 		}
 	}
-	return entries
 }
 
 // onDeadlock fails the waiter that closed a cycle, if it still waits for the

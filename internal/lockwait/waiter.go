@@ -87,6 +87,14 @@ func (w *Waiter) buildEntry(holderTS uint64) deadlock.WaitForEntry {
 	}
 }
 
+func (w *Waiter) buildDetectRequest(holderTS uint64) *deadlock.DeadlockRequest {
+	request := &deadlock.DeadlockRequest{Tp: deadlock.DeadlockRequestType_Detect, Entry: w.buildEntry(holderTS)}
+	if w.IsFair() {
+		request.ReplaceLocksByKeys = &deadlock.ReplaceLocksByKeysRequest{}
+	}
+	return request
+}
+
 // waiterHeap implements heap.Interface with the smallest start_ts first.
 type waiterHeap []*Waiter
 
