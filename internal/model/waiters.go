@@ -93,7 +93,11 @@ func (e *execution) addEdge(w *waiter) *failure {
 		return nil
 	}
 	chain := e.findWaitChain(w.holder.LockVersion, w.request.StartVersion)
-	if chain == nil {
+	// The detector only refreshes an edge that it already has.
+	isKnownEdge := slices.ContainsFunc(e.waiters, func(other waiter) bool {
+		return other.request.StartVersion == w.request.StartVersion && other.edgeTS == w.holder.LockVersion
+	})
+	if chain == nil || isKnownEdge {
 		w.edgeTS = w.holder.LockVersion
 		return nil
 	}
