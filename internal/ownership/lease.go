@@ -53,7 +53,7 @@ type activePeriod struct {
 
 func newLease(ctx context.Context, config *Config, adapter *region.Adapter, fencedVersion kv.Version) *lease {
 	l := &lease{
-		db: config.DB, adapter: adapter, readClock: config.readClock, fencedVersion: fencedVersion, renewed: make(chan struct{}),
+		db: config.DB, adapter: adapter, readClock: config.ReadClock, fencedVersion: fencedVersion, renewed: make(chan struct{}),
 		fence: kv.Pair{Key: region.FenceKey(adapter.StoreID), Value: region.FenceValue(adapter.Incarnation)},
 	}
 	l.lifetime, l.endLifetime = context.WithCancel(ctx)

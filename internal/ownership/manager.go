@@ -58,9 +58,9 @@ type Config struct {
 	ReportInterval time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
-
-	// readClock is replaced by tests.
-	readClock func() time.Duration
+	// ReadClock is the monotonic clock of the lease. It defaults to
+	// bootclock.Now, which counts the time for which the machine is suspended.
+	ReadClock func() time.Duration
 }
 
 // Manager holds the regions of one adapter process.
@@ -84,8 +84,8 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, DefaultLeaseDuration)
 	config.ReportInterval = cmp.Or(config.ReportInterval, defaultReportInterval)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if config.readClock == nil {
-		config.readClock = bootclock.Now
+	if config.ReadClock == nil {
+		config.ReadClock = bootclock.Now
 	}
 	if config.LeaseDuration < minLeaseDuration {
 		return nil, fmt.Errorf("lease duration %v is below the minimum of %v", config.LeaseDuration, minLeaseDuration)

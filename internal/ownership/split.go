@@ -35,7 +35,7 @@ const (
 // of an is_raw_kv request are encoded too, and an empty key is dropped.
 func (m *Manager) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
 	keys := slices.SortedFunc(slices.Values(request.SplitKeys), bytes.Compare)
-	if key := request.SplitKey; len(key) > 0 { //nolint:staticcheck // TiKV still honors the deprecated field.
+	if key := request.SplitKey; len(key) > 0 {
 		keys = [][]byte{key}
 	}
 	id := request.GetContext().GetRegionId()
@@ -55,7 +55,7 @@ func (m *Manager) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionR
 		response.Regions[index] = part.Meta()
 	}
 	if len(parts) == 2 {
-		response.Left, response.Right = parts[0].Meta(), parts[1].Meta() //nolint:staticcheck // TiKV still sets them.
+		response.Left, response.Right = parts[0].Meta(), parts[1].Meta()
 	}
 	return response, nil
 }

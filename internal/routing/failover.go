@@ -23,6 +23,8 @@ type failureDetector struct {
 	router       *Router
 	observations map[uint64]observation
 	lastRoundEnd time.Time
+	// isMajoritySilent is set while most adapters are suspect.
+	isMajoritySilent bool
 }
 
 // observation is a heartbeat value and the time for which it has been unchanged.
@@ -58,12 +60,10 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 	if err := d.observeHeartbeats(ctx); err != nil {
 		return err
 	}
+	d.updateMajoritySilence()
 	var healthy []*region.Adapter
-	suspectCount := 0
 	for _, observed := range d.observations {
-		if observed.isSuspect() {
-			suspectCount++
-		} else if observed.adapter.AcceptsRegions() {
+		if !observed.isSuspect() && observed.adapter.AcceptsRegions() {
 			healthy = append(healthy, observed.adapter)
 		}
 	}
@@ -71,19 +71,37 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 		// Nobody could take the regions, so a revocation would only add delay.
 		return nil
 	}
-	delayFactor := time.Duration(1)
-	if 2*suspectCount > len(d.observations) {
+	delayFactor := 1
+	if d.isMajoritySilent {
 		delayFactor = majorityDelayFactor
 	}
 	var errs []error
 	for _, adapter := range d.router.Topology().ListAdapters() {
-		if observed, found := d.observations[adapter.StoreID]; found && observed.silence >= delayFactor*observed.adapter.RevocationDelay() {
+		if observed, found := d.observations[adapter.StoreID]; found && observed.silence >= time.Duration(delayFactor)*observed.adapter.RevocationDelay() {
 			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, &observed, healthy))
 		} else if !adapter.HoldsFence() && d.router.Topology().GetCounts(adapter.StoreID).Owned > 0 {
 			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, nil, healthy))
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// updateMajoritySilence gives the last adapters time to follow when a fault
+// that silenced most of them ends.
+func (d *failureDetector) updateMajoritySilence() {
+	suspectCount := 0
+	for _, observed := range d.observations {
+		if observed.isSuspect() {
+			suspectCount++
+		}
+	}
+	wasMajoritySilent := d.isMajoritySilent
+	if d.isMajoritySilent = 2*suspectCount > len(d.observations); wasMajoritySilent && !d.isMajoritySilent {
+		for storeID, observed := range d.observations {
+			observed.silence = min(observed.silence, observed.adapter.LeaseDuration/3)
+			d.observations[storeID] = observed
+		}
+	}
 }
 
 // observeHeartbeats reads all heartbeats. While an adapter is suspect it also
