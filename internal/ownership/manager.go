@@ -151,7 +151,7 @@ func (m *Manager) waitForPredecessor(ctx context.Context) (*region.Adapter, []by
 	if !predecessor.HoldsFence() {
 		return nil, nil, nil
 	}
-	heartbeats, _, err := region.ReadHeartbeats(ctx, m.config.DB)
+	heartbeats, err := region.ReadHeartbeats(ctx, m.config.DB)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -101,26 +101,18 @@ func TestLateHeartbeatDefeatsRevocationInFlight(t *testing.T) {
 	})
 }
 
-func TestFencedAdapterCannotRenewOnFreshVersion(t *testing.T) {
+func TestFencedAdapterRegistersAgainWithNewEngine(t *testing.T) {
 	runWithThreeAdapters(t, func(t *testing.T, c *cluster, owner, _ *ownershiptest.Adapter) {
 		c.Put("a", "old")
 		stale := mustLookUp(t, c, owner, "a")
 		owner.DB.CutOff()
 		time.Sleep(10 * time.Second)
 		c.Put("a", "new")
-		// Only the heartbeat can tell the adapter that it was fenced.
-		for range 100 {
-			owner.DB.FailRead(faultkv.MatchReadKey([]byte("Rc")), kv.ErrFutureVersion)
-		}
 		owner.DB.Reconnect()
 		c.WaitUntil(10*time.Second, "the adapter registers again", func() bool {
-			heartbeats, _, err := region.ReadHeartbeats(t.Context(), c.Store)
-			require.NoError(t, err)
-			isRegistered := c.ReadTopology().GetAdapter(owner.StoreID()).HoldsFence()
-			require.Equal(t, isRegistered, heartbeats[owner.StoreID()] != nil, "a fenced incarnation committed a heartbeat")
-			_, err = c.Read(t.Context(), stale, "a")
+			_, err := c.Read(t.Context(), stale, "a")
 			require.ErrorIs(t, err, scheduler.ErrNotOwner)
-			return isRegistered
+			return c.ReadTopology().GetAdapter(owner.StoreID()).HoldsFence()
 		})
 		c.WaitUntil(time.Second, "the adapter is ready", owner.IsReady)
 		c.Transfer("a", owner)

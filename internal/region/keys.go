@@ -14,7 +14,6 @@ const (
 	changePrefix    = "Rc" // + sequence number + chunk index: Change
 	fencePrefix     = "Rf" // + store id: incarnation, absent once revoked
 	heartbeatPrefix = "Rb" // + store id: incarnation + heartbeat number
-	probeKey        = "Rp" // written to test that the store accepts commits
 )
 
 func makeKey(prefix string, numbers ...uint64) []byte {

@@ -225,24 +225,15 @@ func readRecords[T any](ctx context.Context, db kv.DB, prefix string, decode fun
 }
 
 // ReadHeartbeats returns, by store id, the last heartbeat of every adapter that
-// holds a fence, and the fresh version that it read them at.
-func ReadHeartbeats(ctx context.Context, db kv.DB) (heartbeats map[uint64][]byte, version kv.Version, err error) {
+// holds a fence.
+func ReadHeartbeats(ctx context.Context, db kv.DB) (heartbeats map[uint64][]byte, err error) {
 	err = retryTransient(ctx, func() error {
-		var pairs []kv.Pair
-		pairs, version, err = readLatest(ctx, db, makePrefixRange(heartbeatPrefix), 0)
+		pairs, _, err := readLatest(ctx, db, makePrefixRange(heartbeatPrefix), 0)
 		heartbeats = make(map[uint64][]byte, len(pairs))
 		for _, pair := range pairs {
 			heartbeats[parseKeyNumber(pair.Key)] = pair.Value
 		}
 		return err
 	})
-	return heartbeats, version, err
-}
-
-// ProbeCommit commits an empty write, to learn whether heartbeats can commit.
-func ProbeCommit(ctx context.Context, db kv.DB, readVersion kv.Version) error {
-	_, err := commitWithTimeout(ctx, db, &kv.Commit{
-		ReadVersion: readVersion, WriteConflicts: []kv.Range{kv.KeyRange([]byte(probeKey))}, Priority: kv.PriorityImmediate,
-	})
-	return err
+	return heartbeats, err
 }

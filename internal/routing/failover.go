@@ -68,7 +68,7 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 		}
 	}
 	if len(healthy) == 0 {
-		// Nobody could take the regions, so a revocation would only add delay.
+		// The store may be accepting no commit, and nobody could take the regions.
 		return nil
 	}
 	delayFactor := 1
@@ -104,23 +104,12 @@ func (d *failureDetector) updateMajoritySilence() {
 	}
 }
 
-// observeHeartbeats reads all heartbeats. While an adapter is suspect it also
-// commits, because a store can serve reads while it accepts no heartbeat.
 func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
-	db := d.router.config.DB
 	// The topology is taken first, so each of its incarnations has written a heartbeat.
 	topology := d.router.Topology()
-	heartbeats, version, err := region.ReadHeartbeats(ctx, db)
+	heartbeats, err := region.ReadHeartbeats(ctx, d.router.config.DB)
 	if err != nil {
 		return err
-	}
-	for storeID, observed := range d.observations {
-		if observed.isSuspect() && bytes.Equal(heartbeats[storeID], observed.heartbeat) {
-			if err := region.ProbeCommit(ctx, db, version); err != nil {
-				return err
-			}
-			break
-		}
 	}
 	now := time.Now()
 	observations := make(map[uint64]observation, len(heartbeats))

@@ -74,11 +74,8 @@ func TestStoreOutageDeposesNobody(t *testing.T) {
 		"the owner reconnects a second late": func(_ *testing.T, c *cluster, duration time.Duration) {
 			for _, db := range listConnections(c) {
 				db.CutOff()
-				if db == c.GetOwner("a").DB && duration >= time.Second {
-					time.AfterFunc(duration+1200*time.Millisecond, db.Reconnect)
-				} else {
-					time.AfterFunc(duration, db.Reconnect)
-				}
+				delays := map[*faultkv.DB]time.Duration{c.RouterDB: 300 * time.Millisecond, c.GetOwner("a").DB: 1200 * time.Millisecond}
+				time.AfterFunc(duration+delays[db], db.Reconnect)
 			}
 		},
 		"commits stall but reads work": func(_ *testing.T, c *cluster, duration time.Duration) {
