@@ -21,7 +21,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the differential test")
-	seedCount = flag.Uint64("seed-count", 256, "number of traces in the differential test")
+	seedCount = flag.Uint64("seed-count", 700, "number of traces in the differential test")
 )
 
 // directCluster implements trace.Cluster on one Service, without a network.

@@ -1,0 +1,126 @@
+package clientgo_test
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/kv"
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+	"golang.org/x/sync/errgroup"
+)
+
+func (f *fixture) beginPessimistic() *transaction.KVTxn {
+	txn := f.beginTransaction()
+	txn.SetPessimistic(true)
+	return txn
+}
+
+// lockKey repeats the statement after a write conflict, as the SQL layer does.
+func (f *fixture) lockKey(txn *transaction.KVTxn, key string, isShared bool) (value []byte, err error) {
+	for {
+		forUpdateTS, err := f.client.GetTimestamp(f.ctx)
+		if err != nil {
+			return nil, err
+		}
+		lock := kv.NewLockCtx(forUpdateTS, timeout.Milliseconds(), time.Now())
+		if lock.InShareMode = isShared; !isShared {
+			lock.InitReturnValues(1)
+		}
+		if err := txn.LockKeys(f.ctx, lock, []byte(key)); !tikverr.IsErrWriteConflict(err) {
+			return lock.Values[key].Value, err
+		}
+	}
+}
+
+// requireDeadlockDetection makes one transaction for each key wait for the next key.
+func (f *fixture) requireDeadlockDetection(keys ...string) {
+	var transactions []*transaction.KVTxn
+	for _, key := range keys {
+		txn := f.beginPessimistic()
+		_, err := f.lockKey(txn, key, false)
+		require.NoError(f.t, err)
+		transactions = append(transactions, txn)
+	}
+	results := make(chan error, len(keys))
+	for index, txn := range transactions {
+		go func() {
+			_, err := f.lockKey(txn, keys[(index+1)%len(keys)], false)
+			results <- errors.Join(err, txn.Rollback())
+		}()
+	}
+	victimCount := 0
+	for range keys {
+		err := <-results
+		if deadlock, isDeadlock := errors.AsType[*tikverr.ErrDeadlock](err); isDeadlock {
+			require.Len(f.t, deadlock.WaitChain, len(keys))
+			victimCount++
+		} else {
+			require.NoError(f.t, err)
+		}
+	}
+	require.Equal(f.t, 1, victimCount)
+}
+
+func TestDeadlockAcrossAdaptersSurvivesDetectorFailure(t *testing.T) {
+	f := newFixture(t)
+	f.requireDeadlockDetection("a1", "b1", "c1")
+	f.KillAdapter(f.FindOwner(nil))
+	f.requireDeadlockDetection("b2", "c2")
+	f.requireDeadlockDetection("a3", "b3", "c3")
+}
+
+func TestSharedLocksBlockOnlyExclusiveLocks(t *testing.T) {
+	f := newFixture(t)
+	sharers := []*transaction.KVTxn{f.beginPessimistic(), f.beginPessimistic()}
+	for index, txn := range sharers {
+		_, err := f.lockKey(txn, "a"+strconv.Itoa(index), false)
+		require.NoError(t, err)
+		_, err = f.lockKey(txn, "b", true)
+		require.NoError(t, err)
+	}
+	writer := f.beginPessimistic()
+	require.ErrorIs(t, writer.LockKeysWithWaitTime(f.ctx, kv.LockNoWait, []byte("b")), tikverr.ErrLockAcquireFailAndNoWaitSet)
+	require.NoError(t, sharers[0].Commit(f.ctx))
+	require.NoError(t, sharers[1].Rollback())
+	_, err := f.lockKey(writer, "b", false)
+	require.NoError(t, err)
+	require.NoError(t, writer.Rollback())
+}
+
+// incrementCounter runs one statement that reads and writes the key "b".
+func (f *fixture) incrementCounter(txn *transaction.KVTxn, isFair bool) error {
+	txn.SetEnable1PC(true)
+	if isFair {
+		txn.StartAggressiveLocking()
+	}
+	value, err := f.lockKey(txn, "b", false)
+	if err != nil {
+		return err
+	}
+	if isFair {
+		txn.DoneAggressiveLocking(f.ctx)
+	}
+	count, err := strconv.Atoi(string(value))
+	if err != nil {
+		return err
+	}
+	return errors.Join(txn.Set([]byte("b"), []byte(strconv.Itoa(count+1))), txn.Commit(f.ctx))
+}
+
+func TestHotRowLosesNoUpdateWhileItsRegionMoves(t *testing.T) {
+	f := newFixture(t)
+	f.putKeys("0", []byte("b"))
+	const transactionCount = 200
+	var group errgroup.Group
+	for index := range transactionCount {
+		txn := f.beginPessimistic()
+		group.Go(func() error { return f.incrementCounter(txn, index%4 != 0) })
+	}
+	f.moveRegion("b", 0)
+	require.NoError(t, group.Wait())
+	require.Equal(t, map[string]int{strconv.Itoa(transactionCount): 1}, f.countLatestValues())
+}
