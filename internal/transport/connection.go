@@ -7,8 +7,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 const (
@@ -34,7 +32,7 @@ func (s Security) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener := netutil.LimitListener(socket, MaxConnections)
+	listener := newBoundedListener(socket, MaxConnections)
 	if config != nil {
 		listener = tls.NewListener(listener, config)
 	}
