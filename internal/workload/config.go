@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,7 @@ type Config struct {
 	StartAt       int64
 	RangeReads    string
 	RegionCount   int
+	Stress        StressConfig
 
 	GCInterval    time.Duration
 	GCLifeTime    time.Duration
@@ -81,7 +83,7 @@ func NewConfig() Config {
 	return Config{
 		Workloads: []string{"freight"}, Phase: PhaseAll, RangeReads: RangeReadsScan,
 		Duration: 30 * time.Second, WarmUp: 3 * time.Second, FrontendCount: 4,
-		Seed: uint64(rand.Uint32()), GCLifeTime: 10 * time.Minute, Progress: io.Discard,
+		Seed: uint64(rand.Uint32()), GCLifeTime: 10 * time.Minute, Progress: io.Discard, Stress: newStressConfig(),
 	}
 }
 
@@ -106,12 +108,13 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.GCLifeTime, "gc-life-time", c.GCLifeTime, "age of the GC safe point")
 	flags.DurationVar(&c.SplitInterval, "split-interval", 0, "split a region of the workloads' data this often (default: never)")
 	flags.DurationVar(&c.MoveInterval, "move-interval", 0, "move the leader of a region of the workloads' data this often (default: never)")
+	c.Stress.addFlags(flags)
 	c.Security.AddClientFlags(flags)
 }
 
 // Validate checks every setting that does not depend on the cluster.
 func (c *Config) Validate() error {
-	for _, err := range []error{
+	err := cmp.Or(
 		c.validateWorkloads(),
 		checkChoice("phase", c.Phase, PhaseAll, PhaseLoad, PhaseRun, PhaseCheck),
 		checkChoice("range-reads", c.RangeReads, RangeReadsScan, RangeReadsCoprocessor),
@@ -126,11 +129,11 @@ func (c *Config) Validate() error {
 		checkRange("gc-life-time", c.GCLifeTime, time.Second, maxDuration),
 		checkRange("split-interval", c.SplitInterval, 0, maxDuration),
 		checkRange("move-interval", c.MoveInterval, 0, maxDuration),
+		c.Stress.validate(),
 		c.Security.Validate(),
-	} {
-		if err != nil {
-			return err
-		}
+	)
+	if err != nil {
+		return err
 	}
 	for _, address := range c.PDAddresses {
 		if _, _, err := net.SplitHostPort(strings.TrimPrefix(address, c.Security.URLScheme()+"://")); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/workload/dataset"
 	"github.com/parvane/kvbridge/internal/workload/freight"
+	"github.com/parvane/kvbridge/internal/workload/stress"
 )
 
 // workload is the life cycle that the runner drives, in the order of the methods.
@@ -38,6 +39,49 @@ var definitions = []definition{
 		name: "freight", summary: "the shipment and billing mix",
 		defaultRowCount: 100_000, minRowCount: freight.MinRowCount,
 		create: func(_ *Config, e *dataset.Environment, d *dataset.Dataset) workload { return freight.New(e, d) },
+	},
+	{
+		name: "wide-rows", summary: "reads of 27 KB rows, and one update in four",
+		defaultRowCount: 10_000, minRowCount: 1,
+		create: func(_ *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return stress.NewWideRows(e, d)
+		},
+	},
+	{
+		name: "hot-row", summary: "single-row updates by --waiters transactions on one row",
+		create: func(c *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return stress.NewHotRow(e, d, c.Stress.getHotRow())
+		},
+	},
+	{
+		name: "hot-account", summary: "freight's bill by --waiters transactions on one account", temporaryRowCount: 10_000,
+		create: func(c *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return stress.NewHotAccount(e, d, c.Stress.getHotRow())
+		},
+	},
+	{
+		name: "large-transaction", summary: "once: one transaction that inserts --transaction-mb", isOneTime: true,
+		create: func(c *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return stress.NewLargeTransaction(e, d, c.Stress.getLargeTransaction())
+		},
+	},
+	{
+		name: "long-locks", summary: "once: pessimistic locks held for --hold, then committed", isOneTime: true,
+		create: func(c *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return stress.NewLongLocks(e, d, c.Stress.HoldTime)
+		},
+	},
+	{
+		name: "lock-storm", summary: "once: --readers resolve the locks of --crashed-transactions", isOneTime: true,
+		create: func(c *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return stress.NewLockStorm(e, d, c.Stress.getLockStorm())
+		},
+	},
+	{
+		name: "long-scan", summary: "once: scans over --deleted-rows, and one that outlasts a store transaction", isOneTime: true,
+		create: func(c *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return stress.NewLongScan(e, d, c.Stress.DeletedRowCount)
+		},
 	},
 }
 

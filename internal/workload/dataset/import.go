@@ -35,6 +35,8 @@ type Stream struct {
 	EntrySize int
 	// Encode returns entry position (0 to Count-1). It may use buffer for the value.
 	Encode func(position int64, buffer []byte) (key, value []byte)
+	// IsWrittenLater excludes the entries from the import. They still supply split keys.
+	IsWrittenLater bool
 }
 
 // NewRowStream returns the stream of rows 1 to count.
@@ -64,12 +66,11 @@ func (s *Stream) getChunkLength() int64 {
 	return int64(min(max(1, chunkBytes/s.EntrySize), maxChunkKeyCount))
 }
 
-func getTotalSize(streams []Stream) (keyCount, byteCount int64) {
+func getTotalSize(streams []Stream) (byteCount int64) {
 	for _, stream := range streams {
-		keyCount += stream.Count
 		byteCount += stream.Count * int64(stream.EntrySize)
 	}
-	return keyCount, byteCount
+	return byteCount
 }
 
 // segment is the positions [first, end) of a stream.
@@ -81,11 +82,14 @@ type segment struct {
 // planSegments depends only on the streams, so that all processes and all
 // attempts agree on the chunks.
 func planSegments(streams []Stream) (segments []segment, splitKeys [][]byte) {
-	_, byteCount := getTotalSize(streams)
+	byteCount := getTotalSize(streams)
 	chunksPerSegment := max(2, min(byteCount/minSegmentCount, maxSegmentBytes)/chunkBytes)
 	for i := range streams {
 		stream := &streams[i]
 		splitKeys = append(splitKeys, stream.Range.Start)
+		if stream.IsWrittenLater {
+			continue
+		}
 		length := chunksPerSegment * stream.getChunkLength()
 		for first := int64(0); first < stream.Count; first += length {
 			segments = append(segments, segment{stream, first, min(first+length, stream.Count)})
@@ -115,7 +119,11 @@ func (d *Dataset) Import(ctx context.Context, e *Environment, streams []Stream) 
 
 	// TiDB's tidb_txn_commit_batch_size: a chunk sent as one request commits in one phase.
 	defer kv.TxnCommitBatchSize.Store(kv.TxnCommitBatchSize.Swap(4 * chunkBytes))
-	keyCount, byteCount := getTotalSize(streams)
+	var keyCount, byteCount int64
+	for _, s := range segments {
+		keyCount += s.end - s.first
+		byteCount += (s.end - s.first) * int64(s.stream.EntrySize)
+	}
 	var doneCount atomic.Int64
 	defer e.showProgress("load", &doneCount, keyCount)()
 	group, groupContext := errgroup.WithContext(ctx)
@@ -126,11 +134,11 @@ func (d *Dataset) Import(ctx context.Context, e *Environment, streams []Stream) 
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("load: %w", err)
 	}
-	e.Printf("loaded %d keys (%d MB) in %.1f s", keyCount, byteCount/1e6, time.Since(start).Seconds())
 	d.IsLoaded = true
 	if d.Name == "" {
 		return nil
 	}
+	e.Printf("loaded %d keys (%d MB) in %.1f s", keyCount, byteCount/1e6, time.Since(start).Seconds())
 	return Transact(ctx, e.Pool[0], func(t *frontend.Transaction) error { return putRecord(t, d.getCatalogKey(), d) })
 }
 

@@ -60,7 +60,7 @@ func splitAt(ctx context.Context, f *frontend.Frontend, keys [][]byte, scatter b
 // SplitEvenly divides the streams into at least regionCount regions of about equal size.
 func SplitEvenly(ctx context.Context, e *Environment, streams []Stream, regionCount int) error {
 	start := time.Now()
-	_, byteCount := getTotalSize(streams)
+	byteCount := getTotalSize(streams)
 	var keys [][]byte
 	for _, stream := range streams {
 		share := float64(stream.Count) * float64(stream.EntrySize) / float64(byteCount)

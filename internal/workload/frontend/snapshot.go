@@ -74,34 +74,32 @@ func (s *Snapshot) GetRows(ctx context.Context, tbl *table.Table, entries []tabl
 // ScanRows appends to rows up to limit rows, in order, from handle firstRowID on.
 func (s *Snapshot) ScanRows(ctx context.Context, rows []table.Row, tbl *table.Table, firstRowID int64, limit int) ([]table.Row, error) {
 	keys := table.KeyRange{Start: tbl.EncodeKey(firstRowID), End: tbl.GetRange().End}
-	s.SetScanBatchSize(limit)
-	cursor, err := s.Iter(keys.Start, keys.End)
-	if err != nil {
-		return nil, err
+	if s.frontend.UseCoprocessor {
+		return s.runQuery(ctx, rows, table.NewTablePlan(tbl), keys, limit)
 	}
-	return s.collectRows(rows, cursor, limit, tbl.DecodePair)
+	return s.ScanRange(rows, keys, false, limit, tbl.DecodePair)
 }
 
 // ScanIndexDescending appends to entries the last limit entries, last first, whose first column equals value.
 func (s *Snapshot) ScanIndexDescending(ctx context.Context, entries []table.Row, index *table.Index, value int64, limit int) ([]table.Row, error) {
 	keys := index.GetPrefixRange(value)
+	if s.frontend.UseCoprocessor {
+		return s.runQuery(ctx, entries, table.NewIndexPlan(index), keys, limit)
+	}
+	return s.ScanRange(entries, keys, true, limit, index.DecodeEntry)
+}
+
+// ScanRange appends to rows the first, or with isReverse the last, limit entries of keys, by Scan requests.
+func (s *Snapshot) ScanRange(rows []table.Row, keys table.KeyRange, isReverse bool, limit int, decode func(key, value []byte) (table.Row, error)) ([]table.Row, error) {
 	s.SetScanBatchSize(limit)
-	cursor, err := s.IterReverse(keys.End, keys.Start)
+	iterate, from, to := s.Iter, keys.Start, keys.End
+	if isReverse {
+		iterate, from, to = s.IterReverse, keys.End, keys.Start
+	}
+	cursor, err := iterate(from, to)
 	if err != nil {
 		return nil, err
 	}
-	return s.collectRows(entries, cursor, limit, index.DecodeEntry)
-}
-
-// iterator is client-go's iterator, whose type is internal.
-type iterator interface {
-	Valid() bool
-	Key() []byte
-	Value() []byte
-	Next() error
-}
-
-func (s *Snapshot) collectRows(rows []table.Row, cursor iterator, limit int, decode func(key, value []byte) (table.Row, error)) ([]table.Row, error) {
 	for cursor.Valid() {
 		row, err := decode(cursor.Key(), cursor.Value())
 		if err != nil {

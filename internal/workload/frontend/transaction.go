@@ -189,11 +189,6 @@ func (t *Transaction) LockRow(ctx context.Context, tbl *table.Table, rowID int64
 	return decodeExistingRow(tbl, rowID, value, t.StartTS())
 }
 
-// LockAll is a statement that locks keys without reading them.
-func (t *Transaction) LockAll(ctx context.Context, keys [][]byte) error {
-	return t.runStatement(ctx, func(lockContext *kv.LockCtx) error { return t.LockKeys(ctx, lockContext, keys...) })
-}
-
 // UpdateRow buffers a new version of an existing row.
 func (t *Transaction) UpdateRow(tbl *table.Table, row *table.Row) error {
 	t.buffer = tbl.EncodeRow(t.buffer[:0], row)
@@ -210,37 +205,52 @@ func (t *Transaction) ReplaceIndexEntry(index *table.Index, before, after *table
 	return t.GetMemBuffer().SetWithFlags(key, value, kv.SetAssertNotExist)
 }
 
-// InsertRow is a statement that inserts a row and its index entries. The row
-// key and the unique index keys must not exist: a pessimistic transaction checks
-// that by locking them, an optimistic one at prewrite.
+// InsertRow is InsertRows with one row.
 func (t *Transaction) InsertRow(ctx context.Context, tbl *table.Table, row *table.Row, indexes ...*table.Index) error {
-	buffer := t.GetMemBuffer()
-	uniqueKeys := [][]byte{tbl.EncodeKey(row.ID)}
-	t.buffer = tbl.EncodeRow(t.buffer[:0], row)
-	if err := buffer.SetWithFlags(uniqueKeys[0], t.buffer, kv.SetAssertNotExist); err != nil {
-		return err
-	}
-	for _, index := range indexes {
-		key, value := index.EncodeEntry(row)
-		if err := buffer.SetWithFlags(key, value, kv.SetAssertNotExist); err != nil {
+	return t.InsertRows(ctx, tbl, []table.Row{*row}, indexes...)
+}
+
+// InsertRows is a statement that inserts rows and their index entries. The row
+// keys and the unique index keys must not exist: a pessimistic transaction checks
+// that by locking them, the others when they send them.
+func (t *Transaction) InsertRows(ctx context.Context, tbl *table.Table, rows []table.Row, indexes ...*table.Index) error {
+	var uniqueKeys [][]byte
+	for i := range rows {
+		t.buffer = tbl.EncodeRow(t.buffer[:0], &rows[i])
+		if err := t.insertKey(tbl.EncodeKey(rows[i].ID), t.buffer, &uniqueKeys); err != nil {
 			return err
 		}
-		if index.Unique {
-			uniqueKeys = append(uniqueKeys, key)
+		for _, index := range indexes {
+			key, value := index.EncodeEntry(&rows[i])
+			var err error
+			if index.Unique {
+				err = t.insertKey(key, value, &uniqueKeys)
+			} else {
+				err = t.GetMemBuffer().SetWithFlags(key, value, kv.SetAssertNotExist)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
-	// A failed lock request clears these flags, so each attempt sets them.
-	presumeAbsent := func() {
-		for _, key := range uniqueKeys {
-			buffer.UpdateFlags(key, kv.SetPresumeKeyNotExists, kv.SetNewlyInserted)
-		}
-	}
-	if !t.IsPessimistic() {
-		presumeAbsent()
+	switch t.mode {
+	case Optimistic:
 		return nil
+	case Pipelined:
+		_, err := t.GetMemBuffer().Flush(false)
+		return err
 	}
 	return t.runStatement(ctx, func(lockContext *kv.LockCtx) error {
-		presumeAbsent()
+		// A failed lock request clears this flag, so each attempt sets it.
+		for _, key := range uniqueKeys {
+			t.GetMemBuffer().UpdateFlags(key, kv.SetPresumeKeyNotExists)
+		}
 		return t.LockKeys(ctx, lockContext, uniqueKeys...)
 	})
+}
+
+// insertKey buffers a key that must not exist, and appends it to uniqueKeys.
+func (t *Transaction) insertKey(key, value []byte, uniqueKeys *[][]byte) error {
+	*uniqueKeys = append(*uniqueKeys, key)
+	return t.GetMemBuffer().SetWithFlags(key, value, kv.SetAssertNotExist, kv.SetPresumeKeyNotExists, kv.SetNewlyInserted)
 }
