@@ -6,11 +6,6 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 )
 
-// StoreReader reads the store at a version no older than any it used before.
-type StoreReader interface {
-	ReadStore(queries []kv.Query) ([]kv.Result, error)
-}
-
 // chunkReadBytes bounds the chunk bytes that one store read asks for.
 const chunkReadBytes = 2 << 20
 

@@ -30,36 +30,25 @@ func (d *decoder) readValue() Value {
 	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes)}
 }
 
-func appendOrigin(buffer []byte, txnSource uint64, lastChange LastChange) []byte {
-	buffer = binary.AppendUvarint(buffer, txnSource)
-	buffer = binary.AppendUvarint(buffer, lastChange.CommitTS)
-	return binary.AppendUvarint(buffer, lastChange.VersionCount)
-}
-
-func (d *decoder) readOrigin() (txnSource uint64, lastChange LastChange) {
-	return d.readUvarint(), LastChange{CommitTS: d.readUvarint(), VersionCount: d.readUvarint()}
-}
-
 // Bits of a record's first byte.
 const (
 	recordTypeMask    = 0x03
 	recordIsProtected = 0x04
 	recordHasOverlap  = 0x08
-	recordHasOrigin   = 0x10
+	recordHasSource   = 0x10
 	recordUnusedBits  = 0xe0
 
 	// maxRecordOverheadBytes bounds an encoded record without its inline content.
-	maxRecordOverheadBytes = 96
+	maxRecordOverheadBytes = 64
 )
 
 func appendRecord(buffer []byte, record *Record) []byte {
-	hasOrigin := record.TxnSource != 0 || record.LastChange != LastChange{}
 	buffer = append(buffer, byte(record.Type)|getFlag(record.IsProtected, recordIsProtected)|
-		getFlag(record.HasOverlappedRollback, recordHasOverlap)|getFlag(hasOrigin, recordHasOrigin))
+		getFlag(record.HasOverlappedRollback, recordHasOverlap)|getFlag(record.TxnSource != 0, recordHasSource))
 	buffer = binary.BigEndian.AppendUint64(buffer, record.CommitTS)
 	buffer = binary.AppendUvarint(buffer, record.CommitTS-record.StartTS)
-	if hasOrigin {
-		buffer = appendOrigin(buffer, record.TxnSource, record.LastChange)
+	if record.TxnSource != 0 {
+		buffer = binary.AppendUvarint(buffer, record.TxnSource)
 	}
 	if record.Type == RecordPut {
 		buffer = appendValue(buffer, record.Value)
@@ -79,8 +68,8 @@ func (d *decoder) readRecord(record *Record) {
 		CommitTS:              d.readFixed(),
 	}
 	record.StartTS = record.CommitTS - d.readUvarint()
-	if flags&recordHasOrigin != 0 {
-		record.TxnSource, record.LastChange = d.readOrigin()
+	if flags&recordHasSource != 0 {
+		record.TxnSource = d.readUvarint()
 	}
 	if record.Type == RecordPut {
 		record.Value = d.readValue()
@@ -109,8 +98,7 @@ const (
 )
 
 func appendLock(buffer []byte, lock *Lock) []byte {
-	hasRareFields := lock.Generation != 0 || lock.TxnSource != 0 || lock.LastChange != LastChange{} ||
-		len(lock.RollbackTS) > 0
+	hasRareFields := lock.Generation != 0 || lock.TxnSource != 0 || len(lock.RollbackTS) > 0
 	buffer = append(buffer, byte(lock.Type)|getFlag(lock.UseAsyncCommit, lockUsesAsync)|
 		getFlag(lock.IsLockedWithConflict, lockHasConflict)|getFlag(lock.IsShrinkOnly, lockIsShrinkOnly)|
 		getFlag(hasRareFields, lockHasRareFields))
@@ -124,7 +112,7 @@ func appendLock(buffer []byte, lock *Lock) []byte {
 		buffer = appendPrefixed(buffer, secondary)
 	}
 	if hasRareFields {
-		buffer = appendOrigin(binary.AppendUvarint(buffer, lock.Generation), lock.TxnSource, lock.LastChange)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, lock.Generation), lock.TxnSource)
 		buffer = binary.AppendUvarint(buffer, uint64(len(lock.RollbackTS)))
 		for _, ts := range lock.RollbackTS {
 			buffer = binary.AppendUvarint(buffer, ts)
@@ -161,7 +149,7 @@ func (d *decoder) readLock(maxType LockType) *Lock {
 	}
 	if flags&lockHasRareFields != 0 {
 		lock.Generation = d.readUvarint()
-		lock.TxnSource, lock.LastChange = d.readOrigin()
+		lock.TxnSource = d.readUvarint()
 		for range d.readCount() {
 			lock.RollbackTS = append(lock.RollbackTS, d.readUvarint())
 		}

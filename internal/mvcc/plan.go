@@ -120,6 +120,14 @@ func (i intent) makeFinalStep() Step {
 	return Step{{Type: kv.Clear, Key: i.makeKey()}, clearChunks(i.keyspace, i.key, i.steps)}
 }
 
+func (i intent) loadSteps(store StoreReader) ([]Step, error) {
+	data, err := LoadValue(store, i.keyspace, i.key, i.steps)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSteps(data)
+}
+
 func decodeIntent(pair kv.Pair) (intent, error) {
 	const headerBytes = 1 + chunkIDBytes + 1
 	if len(pair.Key) < headerBytes || Keyspace(pair.Key[headerBytes-1]) >= KeyspaceCount {
@@ -169,11 +177,7 @@ func ReplayIntents(store StoreReader, bounds Bounds, commit func(Step) error) er
 		if err != nil || !bounds.Contains(intent.keyspace, intent.key) {
 			return true, err
 		}
-		data, err := LoadValue(store, intent.keyspace, intent.key, intent.steps)
-		if err != nil {
-			return false, err
-		}
-		steps, err := decodeSteps(data)
+		steps, err := intent.loadSteps(store)
 		if err != nil {
 			return false, err
 		}

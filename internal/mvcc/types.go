@@ -52,7 +52,6 @@ type Lock struct {
 	MinCommitTS uint64
 	Generation  uint64
 	TxnSource   uint64
-	LastChange  LastChange
 	Secondaries [][]byte
 	RollbackTS  []uint64
 	// Value is the value of a LockPut.
@@ -62,13 +61,6 @@ type Lock struct {
 
 	// overflow locates the encoded lock if it exceeds one store value.
 	overflow Value
-}
-
-// LastChange is TiKV's pointer to the latest Put or Delete. It is stored for
-// MvccGetByKey to report; no lookup depends on it.
-type LastChange struct {
-	CommitTS     uint64
-	VersionCount uint64
 }
 
 // RecordType is the kind of a record.
@@ -89,10 +81,9 @@ type Record struct {
 	IsProtected           bool
 	HasOverlappedRollback bool
 
-	StartTS    uint64
-	CommitTS   uint64
-	TxnSource  uint64
-	LastChange LastChange
+	StartTS   uint64
+	CommitTS  uint64
+	TxnSource uint64
 	// Value is the value of a RecordPut.
 	Value Value
 }

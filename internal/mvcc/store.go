@@ -1,6 +1,27 @@
 package mvcc
 
-import "github.com/parvane/kvbridge/internal/kv"
+import (
+	"context"
+
+	"github.com/parvane/kvbridge/internal/kv"
+)
+
+// StoreReader reads the store at a version no older than any it used before.
+type StoreReader interface {
+	ReadStore(queries []kv.Query) ([]kv.Result, error)
+}
+
+// versionReader reads the store at one version.
+type versionReader struct {
+	ctx     context.Context
+	db      kv.DB
+	version kv.Version
+}
+
+// ReadStore implements StoreReader.
+func (r versionReader) ReadStore(queries []kv.Query) ([]kv.Result, error) {
+	return r.db.Read(r.ctx, r.version, queries)
+}
 
 // ScanPageBytes bounds one range read of a scan.
 const ScanPageBytes = 1 << 20

@@ -1,0 +1,123 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/kv/memkv"
+	"github.com/parvane/kvbridge/internal/mvcc"
+)
+
+// countReads counts the store reads of data, leaving out those of the fence.
+func (o *owner) countReads() *int {
+	count := new(int)
+	o.faults.FailRead(func(queries []kv.Query) bool {
+		if queries[0].Begin[0] != 'R' {
+			*count++
+		}
+		return false
+	}, nil)
+	return count
+}
+
+func TestWriteOfCachedKeyCostsOneCommitAndNoRead(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	readCount := o.countReads()
+	require.Equal(t, "absent", o.getAt("key", 5))
+	require.Equal(t, 1, *readCount)
+
+	require.NoError(t, o.put("key", 10, "first"))
+	require.NoError(t, o.put("key", 20, "second"))
+	require.Equal(t, "second", o.getAt("key", 20))
+	require.Equal(t, 1, *readCount)
+	require.Equal(t, 2, o.faults.GetStats().CommitCount)
+}
+
+func TestScanCostDoesNotDependOnVersionCount(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	keys := makeKeys(10)
+	for commitTS := uint64(1); commitTS <= 300; commitTS++ {
+		require.NoError(t, o.putAll(keys, commitTS, "value"))
+	}
+	readCount := o.countReads()
+	for ts, expectedReadCount := range map[uint64]int{300: 1, 7: 2} {
+		*readCount = 0
+		scanned, err := o.scanKeys(mvcc.ScanOptions{Timestamp: ts}, func() {})
+		require.NoError(t, err)
+		require.Len(t, scanned, len(keys))
+		require.Equal(t, expectedReadCount, *readCount, "timestamp %d", ts)
+	}
+}
+
+func TestWaitingWritesShareOneCommitAndPassBulkWork(t *testing.T) {
+	config := newTestConfig()
+	config.CommitsInFlight = 1
+	o := startOwner(t, memkv.New(), config)
+	hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
+	var results []<-chan error
+	for index, key := range makeKeys(20) {
+		results = append(results, startAsync(func() error { return o.put(string(key), 10, "value") }))
+		if index == 0 {
+			receive(t, hold.Reached())
+		}
+	}
+	lane := o.engine.foreground
+	require.Eventually(t, func() bool {
+		lane.mutex.Lock()
+		defer lane.mutex.Unlock()
+		return len(lane.queue) == len(results)-1
+	}, testTimeout, time.Millisecond)
+	bulkHold := o.faults.HoldCommit(func(commit *kv.Commit) bool { return commit.Priority == kv.PriorityBatch }, faultkv.BeforeStore)
+	bulk := startAsync(func() error { return o.put("large", 10, string(make([]byte, 2*maxForegroundBytes))) })
+	receive(t, bulkHold.Reached())
+
+	hold.Release()
+	for _, result := range results {
+		require.NoError(t, receive(t, result))
+	}
+	require.Equal(t, 3, o.faults.GetStats().CommitCount, "the first write, the group and the held bulk write")
+	bulkHold.Release()
+	require.NoError(t, receive(t, bulk))
+}
+
+func TestGarbageCollectionReadsOnlyGarbage(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	keys := makeKeys(5000)
+	require.NoError(t, o.putAll(keys, 10, "value"))
+	require.NoError(t, o.putAll(keys[:3], 20, "value"))
+	readCount := o.countReads()
+	require.NoError(t, o.CollectGarbage(t.Context(), 30))
+	require.Equal(t, 2, *readCount)
+	require.Equal(t, len(keys), o.checkStore().RecordCount)
+}
+
+func TestInMemoryPessimisticLockCostsNoCommitAndIsLostAtFailover(t *testing.T) {
+	config := newTestConfig()
+	config.KeepPessimisticLocksInMemory = true
+	o := startOwner(t, memkv.New(), config)
+	require.NoError(t, o.write("key", func(w mvcc.Writer, key []byte) { w.PutLock(key, &mvcc.Lock{Type: mvcc.LockPessimistic}) }))
+	require.Zero(t, o.faults.GetStats().CommitCount)
+	for _, expected := range [][]string{{"key"}, nil} {
+		locked, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10}, func() {})
+		require.NoError(t, err)
+		require.Equal(t, expected, locked)
+		o = o.failOver()
+	}
+}
+
+func TestSafeTSStopsAtPrewrittenLock(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	for key, lock := range map[string]*mvcc.Lock{"a": {Type: mvcc.LockPessimistic, StartTS: 5}, "b": {Type: mvcc.LockPut, StartTS: 50}} {
+		require.NoError(t, o.write(key, func(w mvcc.Writer, key []byte) { w.PutLock(key, lock) }))
+	}
+	require.NoError(t, o.AdvanceSafeTS(t.Context(), 100))
+	require.EqualValues(t, 50, o.GetSafeTS())
+	require.NoError(t, o.write("b", mvcc.Writer.DeleteLock))
+	require.NoError(t, o.AdvanceSafeTS(t.Context(), 200))
+	require.EqualValues(t, 200, o.GetSafeTS())
+	require.EqualValues(t, 200, o.engine.GetMaxTS())
+}
