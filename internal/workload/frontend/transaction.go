@@ -241,6 +241,8 @@ func (t *Transaction) InsertRows(ctx context.Context, tbl *table.Table, rows []t
 		return err
 	}
 	return t.runStatement(ctx, func(lockContext *kv.LockCtx) error {
+		// Without this result, client-go's own check of the assertions takes the keys to exist.
+		lockContext.InitCheckExistence(len(uniqueKeys))
 		// A failed lock request clears this flag, so each attempt sets it.
 		for _, key := range uniqueKeys {
 			t.GetMemBuffer().UpdateFlags(key, kv.SetPresumeKeyNotExists)
