@@ -86,7 +86,9 @@ func (a *aggregation) findGroup() (*group, error) {
 	case len(a.groups) == 0:
 		return a.openGroup()
 	case a.groupBy.compare(a.groupBy.current, a.groups[0].key) != 0:
-		return a.groups[0], a.replaceGroup()
+		if err := a.replaceGroup(); err != nil {
+			return nil, err
+		}
 	}
 	return a.groups[0], nil
 }

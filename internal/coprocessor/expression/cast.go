@@ -43,11 +43,13 @@ func buildCast(call *Expression) (kernel, error) {
 		context: call.context, source: &argument.declaredType, target: &call.Type, sourceKind: argument.Type.Kind,
 		isBinaryLiteral: argument.isConstant() && argument.declaredType.IsBinaryString(),
 	}
-	var options tipb.InUnionMetadata
-	if err := options.Unmarshal(call.metadata); err != nil {
-		return nil, fmt.Errorf("cast metadata: %w", err)
+	if len(call.metadata) > 0 {
+		var options tipb.InUnionMetadata
+		if err := options.Unmarshal(call.metadata); err != nil {
+			return nil, fmt.Errorf("cast metadata: %w", err)
+		}
+		c.isInUnion = options.InUnion
 	}
-	c.isInUnion = options.InUnion
 	if c.sourceKind == sqltype.KindEnum {
 		c.sourceKind = stringKind
 		if c.target.Kind == intKind || c.target.Kind == realKind || c.target.Kind == decimalKind {
