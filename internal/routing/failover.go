@@ -68,7 +68,7 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 		}
 	}
 	if len(healthy) == 0 {
-		// The store may be accepting no commit, and nobody could take the regions.
+		// Nobody could take the regions, so a revocation would only add delay.
 		return nil
 	}
 	delayFactor := 1
@@ -86,8 +86,9 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// updateMajoritySilence gives the last adapters time to follow when a fault
-// that silenced most of them ends.
+// updateMajoritySilence stops counting while all adapters are silent, as when the
+// store serves reads but accepts no commit. When a fault that silenced most
+// adapters ends, it gives the last ones time to follow.
 func (d *failureDetector) updateMajoritySilence() {
 	suspectCount := 0
 	for _, observed := range d.observations {
@@ -96,7 +97,8 @@ func (d *failureDetector) updateMajoritySilence() {
 		}
 	}
 	wasMajoritySilent := d.isMajoritySilent
-	if d.isMajoritySilent = 2*suspectCount > len(d.observations); wasMajoritySilent && !d.isMajoritySilent {
+	d.isMajoritySilent = 2*suspectCount > len(d.observations)
+	if suspectCount == len(d.observations) || wasMajoritySilent && !d.isMajoritySilent {
 		for storeID, observed := range d.observations {
 			observed.silence = min(observed.silence, observed.adapter.LeaseDuration/3)
 			d.observations[storeID] = observed

@@ -79,11 +79,8 @@ func TestStoreOutageDeposesNobody(t *testing.T) {
 			}
 		},
 		"commits stall but reads work": func(_ *testing.T, c *cluster, duration time.Duration) {
-			for _, db := range listConnections(c) {
-				stall := duration
-				if db == c.GetOwner("a").DB {
-					stall += 300 * time.Millisecond
-				}
+			for index, db := range listConnections(c) {
+				stall := duration + time.Duration(index)*300*time.Millisecond
 				for range 200 {
 					time.AfterFunc(stall, db.HoldCommit(nil, faultkv.BeforeStore).Release)
 				}
