@@ -1,0 +1,69 @@
+# shellcheck shell=bash
+# Functions shared by the benchmarks: a local cluster in a temporary directory.
+#
+#   KVBRIDGE        binary of the load generator (default: built from this checkout)
+#   SERVER          binary of the cluster (default: KVBRIDGE)
+#   ROWS            initial rows of freight (default 5000000)
+#   BASE_PORT       first port of the cluster (default 12000)
+#   FRONTENDS       SQL front ends (default 4)
+#   ADAPTER_FLAGS   extra flags of each adapter
+#   CLUSTER_FLAGS   extra flags of `kvbridge cluster`, such as --fdb-cluster-file
+
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+if [ -z "${KVBRIDGE:-}" ]; then
+  KVBRIDGE=$repository/bin/kvbridge
+  go -C "$repository" build -o "$KVBRIDGE" ./cmd/kvbridge
+fi
+work_directory=$(mktemp -d)
+cluster_directory=$work_directory/cluster
+cluster_pid=
+trap 'stop_cluster; rm -rf "$work_directory"' EXIT
+
+# start_cluster starts the cluster, or reopens its data, and waits until it serves.
+start_cluster() {
+  rm -f "$cluster_directory/cluster.json"
+  # shellcheck disable=SC2086 # CLUSTER_FLAGS is a list of words.
+  "${SERVER:-$KVBRIDGE}" cluster --data-dir "$cluster_directory" --base-port "${BASE_PORT:-12000}" \
+    --adapter-flags "${ADAPTER_FLAGS:-}" ${CLUSTER_FLAGS:-} >"$work_directory/cluster.log" 2>&1 &
+  cluster_pid=$!
+  until [ -f "$cluster_directory/cluster.json" ]; do
+    kill -0 "$cluster_pid" 2>/dev/null || { cat "$work_directory/cluster.log" >&2; return 1; }
+    sleep 0.1
+  done
+}
+
+stop_cluster() {
+  if [ -n "$cluster_pid" ]; then
+    kill "$cluster_pid" 2>/dev/null || true
+    wait "$cluster_pid" || true
+    cluster_pid=
+  fi
+}
+
+# run_load passes its arguments to `kvbridge load`, keeps the report in
+# $work_directory/report and prints its last line.
+run_load() {
+  local status=0
+  "$KVBRIDGE" load --cluster-dir "$cluster_directory" --frontends "${FRONTENDS:-4}" "$@" \
+    >"$work_directory/report" 2>"$work_directory/progress" || status=$?
+  if [ "$status" -ne 0 ]; then
+    tail -n 5 "$work_directory/progress" >&2
+    grep -m 5 -E 'violation:|error:' "$work_directory/report" >&2 || true
+  fi
+  tail -n 1 "$work_directory/report"
+  return "$status"
+}
+
+load_rows() {
+  run_load --phase load --rows "${ROWS:-5000000}" >/dev/null
+}
+
+# get_field NAME LINE prints the value of NAME=VALUE in a result line.
+get_field() {
+  tr ' ' '\n' <<<"$2" | sed -n "s/^$1=//p"
+}
+
+# is_true EXPRESSION evaluates a numeric comparison.
+is_true() {
+  awk "BEGIN { exit !($1) }"
+}
