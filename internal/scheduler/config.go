@@ -52,7 +52,16 @@ const (
 
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
-	return DirectMappingConfig()
+	return Config{
+		CommitsInFlight:      3,
+		BulkCommitsInFlight:  2,
+		MaxCommandsPerCommit: 4096,
+		CacheBytes:           1 << 30,
+		LockTableBytes:       512 << 20,
+		InlineValueBytes:     4 << 10,
+		OwnershipCheck:       CheckLease,
+		StoreTimeout:         10 * time.Second,
+	}
 }
 
 // DirectMappingConfig returns the settings with which each command is one store
@@ -88,18 +97,4 @@ func (c Config) Validate() error {
 		return fmt.Errorf("store timeout %v must be positive", c.StoreTimeout)
 	}
 	return nil
-}
-
-// FastConfig returns the settings with group commit, leased reads and caches.
-func FastConfig() Config {
-	return Config{
-		CommitsInFlight:      3,
-		BulkCommitsInFlight:  2,
-		MaxCommandsPerCommit: 4096,
-		CacheBytes:           1 << 30,
-		LockTableBytes:       512 << 20,
-		InlineValueBytes:     4 << 10,
-		OwnershipCheck:       CheckLease,
-		StoreTimeout:         10 * time.Second,
-	}
 }

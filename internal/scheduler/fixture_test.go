@@ -51,7 +51,7 @@ type owner struct {
 }
 
 func newTestConfig() Config {
-	config := FastConfig()
+	config := DefaultConfig()
 	config.CacheBytes = 1
 	return config
 }

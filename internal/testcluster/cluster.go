@@ -119,7 +119,7 @@ func (c *Cluster) RestartAdapter(index int) {
 	c.t.Helper()
 	config := adapter.Config{
 		DB: c.DB, PlacementAddresses: c.PlacementAddresses(), Security: c.options.Placement.Security,
-		Engine: scheduler.FastConfig(), MaintenanceInterval: 100 * time.Millisecond,
+		Engine: scheduler.DefaultConfig(), MaintenanceInterval: 100 * time.Millisecond,
 	}
 	config.Engine.CacheBytes = min(config.Engine.CacheBytes, testCacheBytes)
 	var err error
