@@ -168,8 +168,8 @@ func TestResignationHandsOverWithoutJump(t *testing.T) {
 // Without the bound, the restarted member would start from its wall clock.
 func TestRestartWithEarlierWallClockStaysAboveBound(t *testing.T) {
 	s := newSimulation(t, 1)
-	for ok := true; ok; {
-		_, ok = s.tryAllocate(0, MaxCount) // Each call takes a whole millisecond.
+	for range 2000 {
+		s.tryAllocate(0, MaxCount) // Each call takes a whole millisecond.
 	}
 	stored, err := leaseCell.Load(context.Background(), s.db)
 	require.NoError(t, err)
