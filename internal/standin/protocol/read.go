@@ -56,9 +56,9 @@ func (r *ReadRequest) Decode(payload []byte) error {
 	r.Queries = r.Queries[:0]
 	for len(input.data) > 0 {
 		flags := input.readByte()
-		query := kv.Query{Begin: input.readBytes(), Reverse: flags&queryIsReverse != 0}
+		query := kv.Query{Begin: input.readBytes()}
 		if flags&queryIsRange != 0 {
-			query.End = input.readBytes()
+			query.End, query.Reverse = input.readBytes(), flags&queryIsReverse != 0
 			query.Limit = int(min(input.readUvarint(), math.MaxInt32))
 			query.ByteLimit = int(min(input.readUvarint(), math.MaxInt32))
 		}

@@ -101,12 +101,12 @@ func (n *Node) getDiskState() *diskState {
 // writeToDisk applies what fill adds, together with state, as one batch. It
 // requires diskMutex.
 func (n *Node) writeToDisk(state *diskState, fill func(*diskWriter) error) error {
-	iterator, err := n.db.NewIter(nil)
-	if err != nil {
+	writer := &diskWriter{db: n.db, sampler: &n.sampler}
+	if err := writer.iterator.open(n.db, dataSpace, kv.PrefixRange(nil)); err != nil {
 		return err
 	}
-	writer := &diskWriter{batch: n.sampler.newBatch(n.db), iterator: iterator, sampler: &n.sampler}
-	err = errors.Join(fill(writer), iterator.Close(), writer.batch.Set([]byte(stateKey), protocol.EncodeJSON(state), nil))
+	writer.batch = n.sampler.newBatch(n.db)
+	err := errors.Join(fill(writer), writer.iterator.release(), writer.batch.Set([]byte{byte(stateSpace)}, protocol.EncodeJSON(state), nil))
 	if err == nil {
 		err = writer.batch.Commit(pebble.NoSync)
 	}
@@ -124,9 +124,11 @@ func (n *Node) writeToDisk(state *diskState, fill func(*diskWriter) error) error
 
 // diskWriter builds one batch. Its iterator sees Pebble as it was before the batch.
 type diskWriter struct {
-	batch    *pebble.Batch
-	iterator *pebble.Iterator
-	sampler  *sizeSampler
+	db        *pebble.DB
+	batch     *pebble.Batch
+	iterator  spaceIterator
+	keyBuffer []byte
+	sampler   *sizeSampler
 	// nextStoredKey is the first key in Pebble at or above the last key probed.
 	nextStoredKey []byte
 }
@@ -135,25 +137,26 @@ func (w *diskWriter) set(key, value []byte) error {
 	if err := w.sampler.update(w.batch, key, len(key)+len(value)); err != nil {
 		return err
 	}
-	return w.batch.Set(key, value, nil)
+	return w.batch.Set(dataSpace.encodeKey(&w.keyBuffer, key), value, nil)
 }
 
 func (w *diskWriter) delete(key []byte) error {
 	if err := w.sampler.update(w.batch, key, 0); err != nil {
 		return err
 	}
-	return w.batch.Delete(key, nil)
+	return w.batch.Delete(dataSpace.encodeKey(&w.keyBuffer, key), nil)
 }
 
 // clearRange deletes the keys that were stored before this batch.
 func (w *diskWriter) clearRange(keys kv.Range) error {
 	count := 0
-	for isValid := w.iterator.SeekGE(keys.Begin); isValid && bytes.Compare(w.iterator.Key(), keys.End) < 0; isValid = w.iterator.Next() {
+	for isValid := w.iterator.seekForward(keys.Begin); isValid && bytes.Compare(w.iterator.getKey(), keys.End) < 0; isValid = w.iterator.Next() {
 		if count++; count > maxPointDeleteCount {
-			keys.Begin = bytes.Clone(w.iterator.Key())
-			return errors.Join(w.batch.DeleteRange(keys.Begin, keys.End, nil), w.sampler.removeRange(w.batch, w.iterator, keys))
+			keys.Begin = w.iterator.getKey()
+			return errors.Join(w.batch.DeleteRange(w.iterator.Key(), dataSpace.encodeKey(&w.keyBuffer, keys.End), nil),
+				w.sampler.removeRange(w.db, w.batch, keys))
 		}
-		if err := w.delete(w.iterator.Key()); err != nil {
+		if err := w.delete(w.iterator.getKey()); err != nil {
 			return err
 		}
 	}
@@ -172,8 +175,8 @@ func (w *diskWriter) clearRanges(ranges rangeSet) (err error) {
 func (w *diskWriter) isStored(key []byte) (bool, error) {
 	if w.nextStoredKey == nil || bytes.Compare(w.nextStoredKey, key) < 0 {
 		next := protocol.KeySpaceEnd
-		if w.iterator.SeekGE(key) {
-			next = w.iterator.Key()
+		if w.iterator.seekForward(key) {
+			next = w.iterator.getKey()
 		} else if err := w.iterator.Error(); err != nil {
 			return false, err
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -62,17 +63,25 @@ type Node struct {
 	statistics atomic.Pointer[shardStatistics]
 }
 
+// failureStopTimeout bounds the cleanup after an error.
+const failureStopTimeout = 3 * time.Second
+
 // errStopped is the cause of a requested shutdown.
 var errStopped = errors.New("storage node was stopped")
 
-// Start loads the data directory and serves config.Listener, which it closes
-// when the node stops.
-func Start(config Config) (*Node, error) {
+func newNode(config Config) *Node {
 	node := &Node{
 		config: config.withDefaults(), done: make(chan struct{}), registered: make(chan struct{}),
 		sealSignal: make(chan struct{}, 1), expirySignal: make(chan struct{}, 1), fetchSignal: make(chan struct{}, 1),
 	}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
+	return node
+}
+
+// Start loads the data directory and serves config.Listener, which it closes
+// when the node stops.
+func Start(config Config) (*Node, error) {
+	node := newNode(config)
 	if err := node.open(); err != nil {
 		node.cancel(err)
 		return nil, errors.Join(err, node.closeResources(), config.Listener.Close())
@@ -149,16 +158,14 @@ func notify(signal chan struct{}) {
 
 func (n *Node) closeAfterStop() {
 	<-n.ctx.Done()
+	closeDone := sync.OnceFunc(func() { close(n.done) })
+	defer closeDone()
 	if !errors.Is(context.Cause(n.ctx), errStopped) {
 		// A task can be blocked on Pebble, which retries a failed flush forever.
-		close(n.done)
-		n.tasks.Wait()
-		_ = n.closeResources()
-		return
+		defer time.AfterFunc(failureStopTimeout, closeDone).Stop()
 	}
 	n.tasks.Wait()
 	n.closeError = n.closeResources()
-	close(n.done)
 }
 
 func (n *Node) closeResources() (err error) {

@@ -14,7 +14,7 @@ import (
 // maxSplitPointCount bounds the split points of one shard. Later ones are omitted.
 const maxSplitPointCount = 4096
 
-// sizeSampler keeps a sample of the stored keys under samplePrefix. A pair of s
+// sizeSampler keeps a sample of the stored keys in sampleSpace. A pair of s
 // bytes is sampled with probability s/unitBytes and then stands for
 // max(s, unitBytes) bytes, so sums over the sample are unbiased.
 type sizeSampler struct {
@@ -34,46 +34,38 @@ func (s *sizeSampler) newBatch(db *pebble.DB) *pebble.Batch {
 	return db.NewBatchWithSize(s.lastBatchBytes * 9 / 8)
 }
 
-func getSampleKey(buffer, key []byte) []byte { return append(append(buffer, samplePrefix...), key...) }
-
 // update records that key now takes byteCount bytes, which is 0 if it is deleted.
 func (s *sizeSampler) update(batch *pebble.Batch, key []byte, byteCount int) error {
 	hash := hashKey(key)
 	if int(uint32(hash)%uint32(s.unitBytes)) < byteCount {
 		s.hashes[hash] = struct{}{}
-		s.keyBuffer = getSampleKey(s.keyBuffer[:0], key)
-		return batch.Set(s.keyBuffer, binary.AppendUvarint(nil, uint64(max(byteCount, s.unitBytes))), nil)
+		return batch.Set(sampleSpace.encodeKey(&s.keyBuffer, key), binary.AppendUvarint(nil, uint64(max(byteCount, s.unitBytes))), nil)
 	}
 	if _, isSampled := s.hashes[hash]; !isSampled {
 		return nil
 	}
 	delete(s.hashes, hash)
-	s.keyBuffer = getSampleKey(s.keyBuffer[:0], key)
-	return batch.Delete(s.keyBuffer, nil)
+	return batch.Delete(sampleSpace.encodeKey(&s.keyBuffer, key), nil)
 }
 
-func (s *sizeSampler) removeRange(batch *pebble.Batch, iterator *pebble.Iterator, keys kv.Range) error {
-	end := getSampleKey(nil, keys.End)
-	for isValid := iterator.SeekGE(getSampleKey(nil, keys.Begin)); isValid && bytes.Compare(iterator.Key(), end) < 0; isValid = iterator.Next() {
-		delete(s.hashes, hashKey(iterator.Key()[len(samplePrefix):]))
-		if err := batch.Delete(iterator.Key(), nil); err != nil {
-			return err
-		}
-	}
-	return iterator.Error()
+func (s *sizeSampler) removeRange(db *pebble.DB, batch *pebble.Batch, keys kv.Range) error {
+	var begin, end []byte
+	return errors.Join(
+		visitSamples(db, keys, func(key []byte, _ int64) { delete(s.hashes, hashKey(key)) }),
+		batch.DeleteRange(sampleSpace.encodeKey(&begin, keys.Begin), sampleSpace.encodeKey(&end, keys.End), nil))
 }
 
 // visitSamples calls visit in key order. The key is valid only during the call.
 func visitSamples(db *pebble.DB, keys kv.Range, visit func(key []byte, byteCount int64)) error {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: getSampleKey(nil, keys.Begin), UpperBound: getSampleKey(nil, keys.End)})
-	if err != nil {
+	var iterator spaceIterator
+	if err := iterator.open(db, sampleSpace, keys); err != nil {
 		return err
 	}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		byteCount, _ := binary.Uvarint(iterator.Value())
-		visit(iterator.Key()[len(samplePrefix):], int64(byteCount))
+		visit(iterator.getKey(), int64(byteCount))
 	}
-	return errors.Join(iterator.Error(), iterator.Close())
+	return iterator.release()
 }
 
 // sampleRange answers from Pebble, so it lags by the version window.

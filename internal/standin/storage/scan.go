@@ -31,7 +31,7 @@ type scanner struct {
 	step int
 	// cursors is ordered from the newest generation to the oldest.
 	cursors  []cursor
-	iterator *pebble.Iterator
+	iterator spaceIterator
 }
 
 func (s *scanner) startCursor(source *generation) {
@@ -161,7 +161,7 @@ func (s *scanner) run(reply []byte) ([]byte, error) {
 		if best < 0 {
 			order = -1
 		} else if s.iterator.Valid() {
-			order = bytes.Compare(s.iterator.Key(), s.cursors[best].key) * s.step
+			order = bytes.Compare(s.iterator.getKey(), s.cursors[best].key) * s.step
 		}
 		if order >= 0 {
 			if key, value := s.takeFromWindow(best); value != nil && appendPair(key, value) {
@@ -170,10 +170,10 @@ func (s *scanner) run(reply []byte) ([]byte, error) {
 			if best = s.findNextCursor(); order > 0 {
 				continue
 			}
-		} else if cleared, isCleared := s.findClear(s.iterator.Key(), len(s.cursors)); isCleared {
+		} else if cleared, isCleared := s.findClear(s.iterator.getKey(), len(s.cursors)); isCleared {
 			s.skipRange(cleared)
 			continue
-		} else if value, err := s.iterator.ValueAndErr(); err != nil || appendPair(s.iterator.Key(), value) {
+		} else if value, err := s.iterator.ValueAndErr(); err != nil || appendPair(s.iterator.getKey(), value) {
 			return protocol.AppendResultEnd(reply, true), err
 		}
 		s.advanceIterator()
@@ -183,9 +183,9 @@ func (s *scanner) run(reply []byte) ([]byte, error) {
 
 func (s *scanner) skipRange(keys kv.Range) {
 	if s.query.Reverse {
-		s.iterator.SeekLT(keys.Begin)
+		s.iterator.seekBackward(keys.Begin)
 	} else {
-		s.iterator.SeekGE(keys.End)
+		s.iterator.seekForward(keys.End)
 	}
 }
 
@@ -198,6 +198,7 @@ type snapshotReader struct {
 	generations []*generation
 	version     kv.Version
 	scanner     scanner
+	keyBuffer   []byte
 }
 
 // appendResult appends the answer to query to reply.
@@ -214,7 +215,7 @@ func (r *snapshotReader) appendResult(reply []byte, query *kv.Query) ([]byte, er
 			return protocol.AppendResultEnd(reply, false), nil
 		}
 	}
-	value, closer, err := r.db.Get(query.Begin)
+	value, closer, err := r.db.Get(dataSpace.encodeKey(&r.keyBuffer, query.Begin))
 	if err == nil {
 		reply, err = protocol.AppendPair(reply, query.Begin, value), closer.Close()
 	} else if errors.Is(err, pebble.ErrNotFound) {
@@ -223,7 +224,7 @@ func (r *snapshotReader) appendResult(reply []byte, query *kv.Query) ([]byte, er
 	return protocol.AppendResultEnd(reply, false), err
 }
 
-func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) (_ []byte, err error) {
+func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) ([]byte, error) {
 	s := &r.scanner
 	s.query, s.version, s.step, s.cursors = query, r.version, 1, s.cursors[:0]
 	if query.Reverse {
@@ -232,20 +233,15 @@ func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) (_ []byte, e
 	for index := len(r.generations) - 1; index >= 0; index-- {
 		s.startCursor(r.generations[index])
 	}
-	if s.iterator != nil {
-		s.iterator.SetBounds(query.Begin, query.End)
-	} else if s.iterator, err = r.db.NewIter(&pebble.IterOptions{LowerBound: query.Begin, UpperBound: query.End}); err != nil {
+	if err := s.iterator.open(r.db, dataSpace, kv.Range{Begin: query.Begin, End: query.End}); err != nil {
 		return nil, err
 	}
 	return s.run(reply)
 }
 
 // release drops the reader's references to Pebble and the window.
-func (r *snapshotReader) release() (err error) {
-	if r.scanner.iterator != nil {
-		err = r.scanner.iterator.Close()
-	}
+func (r *snapshotReader) release() error {
 	clear(r.scanner.cursors[:cap(r.scanner.cursors)])
-	r.generations, r.scanner.iterator = nil, nil
-	return err
+	r.generations = nil
+	return r.scanner.iterator.release()
 }

@@ -220,7 +220,7 @@ func (n *Node) executeRead(context *readContext) wire.Kind {
 	if request.ClusterID != n.identity.ClusterID {
 		return protocol.StatusStaleMap
 	}
-	if request.Version < kv.Version(n.appliedVersion.Load())-n.config.VersionWindow {
+	if int64(request.Version) < max(n.appliedVersion.Load()-int64(n.config.VersionWindow), n.oldestVersion.Load()) {
 		return protocol.StatusTooOld
 	}
 	for index := range request.Queries {

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,12 +10,6 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/datadir"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-)
-
-// User keys are stored unchanged. They lie below "\xff", and these keys above it.
-const (
-	stateKey     = "\xffm"
-	samplePrefix = "\xffs"
 )
 
 const identityFileName = "IDENTITY"
@@ -95,13 +88,13 @@ func (s logState) assign(clusterMap *protocol.ClusterMap, node protocol.NodeID, 
 
 // readDurableState returns the state that a crash would leave.
 func readDurableState(db *pebble.DB) (state *diskState, err error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true, LowerBound: []byte(stateKey), UpperBound: []byte(samplePrefix)})
+	iterator, err := db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true, LowerBound: []byte{byte(stateSpace)}, UpperBound: []byte{byte(stateSpace) + 1}})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	state = &diskState{}
-	if iterator.First() && bytes.Equal(iterator.Key(), []byte(stateKey)) {
+	if iterator.First() {
 		if err := json.Unmarshal(iterator.Value(), state); err != nil {
 			return nil, fmt.Errorf("%w: storage state: %w", datadir.ErrCorrupt, err)
 		}
