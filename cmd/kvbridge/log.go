@@ -34,7 +34,7 @@ func (n resigningLogNode) Close() error {
 func init() {
 	var options storeNodeOptions
 	var peers []string
-	var retainedMiB, shardMiB uint32
+	var retainedMiB, shardMiB, stagingMiB uint32
 	var repairDelay time.Duration
 	command := &cobra.Command{
 		Use:   "log",
@@ -51,7 +51,7 @@ func init() {
 			return options.run(command, func(listener net.Listener, address string) (storeNode, error) {
 				node, err := log.Start(log.Config{
 					DataDirectory: options.dataDirectory, Listener: listener, Dial: options.security.Dial,
-					Address: address, Peers: peers, RetainedBytes: int64(retainedMiB) << 20,
+					Address: address, Peers: peers, RetainedBytes: int64(retainedMiB) << 20, StagingBytesPerSecond: int64(stagingMiB) << 20,
 					Balancer: balancer.Config{ShardBytes: int64(shardMiB) << 20, RepairDelay: repairDelay},
 				})
 				return resigningLogNode{node}, err
@@ -63,6 +63,8 @@ func init() {
 	flags.StringSliceVar(&peers, "peers", nil, "advertised addresses of all three log nodes, in the same order on each (required)")
 	flags.Uint32Var(&retainedMiB, "retained-mib", log.DefaultRetainedBytes>>20, "log size above which a lagging storage replica is rebuilt instead of awaited")
 	flags.Uint32Var(&shardMiB, "shard-mib", balancer.DefaultShardBytes>>20, "size above which a shard splits")
+	flags.Uint32Var(&stagingMiB, "staging-mib-per-second", log.DefaultStagingBytesPerSecond>>20,
+		"commit traffic above which large blocks bypass the log, given five or more storage nodes")
 	flags.DurationVar(&repairDelay, "repair-delay", balancer.DefaultRepairDelay, "silence after which a storage node's shards are rebuilt on other nodes")
 	command.AddCommand(newStoreAdminCommand("replace OLD_ADDRESS NEW_ADDRESS", "Replace a log node that is gone for good", 2, replaceLogMember))
 	rootCommand.AddCommand(command)

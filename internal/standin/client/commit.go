@@ -19,7 +19,8 @@ const bulkCommitBytes = 256 << 10
 type commitEncoder struct {
 	teams      []protocol.Team
 	mutations  [][]byte
-	compressed []byte
+	compressed [][]byte
+	blocks     []protocol.Block
 	payload    []byte
 }
 
@@ -42,9 +43,12 @@ func (db *DB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error)
 		if err != nil {
 			return 0, err
 		}
-		if view.Map != encodedMap {
+		if encodedMap == nil || encodedMap.Epoch < view.Map.MinWriteEpoch {
 			encodedMap = view.Map
-			encoder.encode(view.Map, commit)
+			db.encodeCommit(ctx, encoder, view, commit)
+		}
+		if err := ctx.Err(); err != nil {
+			return 0, err
 		}
 		version, err := db.sendCommit(ctx, view.Leader.Lanes[db.chooseLane(commit.Priority, len(encoder.payload))], encoder.payload)
 		switch {
@@ -95,8 +99,19 @@ func (db *DB) decodeVersionReply(reply wire.Frame) (kv.Version, error) {
 	return version, err
 }
 
-// encode builds the request with one block for each team that the commit touches.
-func (e *commitEncoder) encode(clusterMap *protocol.ClusterMap, commit *kv.Commit) {
+func (db *DB) encodeCommit(ctx context.Context, encoder *commitEncoder, view *discovery.View, commit *kv.Commit) {
+	encoder.buildBlocks(view.Map, commit)
+	if view.PrefersStaging && commit.Priority != kv.PriorityImmediate {
+		db.stageBlocks(ctx, db.getRoutes(view.Map), commit.ReadVersion, encoder.blocks, &encoder.payload)
+	}
+	encoder.payload = protocol.AppendCommitHeader(encoder.payload[:0], view.Map, commit)
+	for _, block := range encoder.blocks {
+		encoder.payload = protocol.AppendBlock(encoder.payload, block)
+	}
+}
+
+// buildBlocks makes one block for each team that the commit touches.
+func (e *commitEncoder) buildBlocks(clusterMap *protocol.ClusterMap, commit *kv.Commit) {
 	e.teams = e.teams[:0]
 	var shardKeys kv.Range
 	var buffer *[]byte
@@ -112,9 +127,9 @@ func (e *commitEncoder) encode(clusterMap *protocol.ClusterMap, commit *kv.Commi
 		}
 		*buffer = protocol.AppendMutation(*buffer, mutation)
 	}
-	e.payload = protocol.AppendCommitHeader(e.payload[:0], clusterMap, commit)
+	e.blocks = e.blocks[:0]
 	for index, team := range e.teams {
-		e.payload = protocol.AppendBlock(e.payload, protocol.CompressBlock(team, e.mutations[index], &e.compressed))
+		e.blocks = append(e.blocks, protocol.CompressBlock(team, e.mutations[index], &e.compressed[index]))
 	}
 }
 
@@ -140,7 +155,7 @@ func (e *commitEncoder) getBuffer(team protocol.Team) *[]byte {
 	}
 	index := len(e.teams)
 	if e.teams = append(e.teams, team); index == len(e.mutations) {
-		e.mutations = append(e.mutations, nil)
+		e.mutations, e.compressed = append(e.mutations, nil), append(e.compressed, nil)
 	}
 	e.mutations[index] = e.mutations[index][:0]
 	return &e.mutations[index]

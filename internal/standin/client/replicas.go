@@ -22,15 +22,23 @@ const (
 type storageNode struct {
 	// endpoint carries short reads, and bulkEndpoint those with large replies.
 	endpoint, bulkEndpoint *wire.Endpoint
+	stagingEndpoint        *wire.Endpoint
 	// isSuspect is set from a failure until a probe finds the node up to date.
 	isSuspect atomic.Bool
 	isRemoved atomic.Bool
+}
+
+func newStorageNode(dial wire.DialFunc, address string) *storageNode {
+	return &storageNode{
+		endpoint: wire.NewEndpoint(dial, address), bulkEndpoint: wire.NewEndpoint(dial, address), stagingEndpoint: wire.NewEndpoint(dial, address),
+	}
 }
 
 func (n *storageNode) close() {
 	n.isRemoved.Store(true)
 	n.endpoint.Close()
 	n.bulkEndpoint.Close()
+	n.stagingEndpoint.Close()
 }
 
 // shardRoute lists a shard's replicas.
@@ -45,8 +53,9 @@ type shardRoute struct {
 type routes struct {
 	clusterMap *protocol.ClusterMap
 	// nodes is keyed by address.
-	nodes  map[string]*storageNode
-	shards []shardRoute
+	nodes     map[string]*storageNode
+	nodesByID map[protocol.NodeID]*storageNode
+	shards    []shardRoute
 }
 
 // getRoutes returns routes that are at least as new as clusterMap.
@@ -73,13 +82,14 @@ func (db *DB) getRoutes(clusterMap *protocol.ClusterMap) *routes {
 func (db *DB) buildRoutes(clusterMap *protocol.ClusterMap, existing map[string]*storageNode) *routes {
 	built := &routes{clusterMap: clusterMap, nodes: map[string]*storageNode{}, shards: make([]shardRoute, len(clusterMap.Shards))}
 	nodesByID := map[protocol.NodeID]*storageNode{}
+	built.nodesByID = nodesByID
 	for _, registered := range clusterMap.Nodes {
 		address := registered.Address
 		if built.nodes[address] == nil {
 			built.nodes[address] = existing[address]
 		}
 		if built.nodes[address] == nil {
-			built.nodes[address] = &storageNode{endpoint: wire.NewEndpoint(db.config.Dial, address), bulkEndpoint: wire.NewEndpoint(db.config.Dial, address)}
+			built.nodes[address] = newStorageNode(db.config.Dial, address)
 		}
 		if nodesByID[registered.ID] = built.nodes[address]; db.ctx.Err() != nil {
 			built.nodes[address].close()

@@ -52,8 +52,10 @@ type View struct {
 	Leader  *Leader
 	Map     *protocol.ClusterMap
 	Members protocol.Members
-	term    uint64
-	changed chan struct{}
+	// PrefersStaging is the leader's request to keep large blocks off the log.
+	PrefersStaging bool
+	term           uint64
+	changed        chan struct{}
 }
 
 // Changed is closed when a newer View exists.
@@ -231,7 +233,7 @@ func (t *Tracker) applyAnswer(received answer) (err error) {
 		if previous.Leader == nil || response.Term > previous.term && previous.Leader.Address != received.address {
 			next.Leader = t.newLeader(received.address)
 		}
-		next.term = response.Term
+		next.term, next.PrefersStaging = response.Term, response.PrefersStaging
 		if len(response.Map) > 0 {
 			var clusterMap *protocol.ClusterMap
 			if clusterMap, err = protocol.DecodeClusterMap(response.Map); err == nil && (next.Map == nil || clusterMap.Epoch > next.Map.Epoch) {

@@ -34,8 +34,11 @@ const (
 	maxPeerQueueBytes = 64 << 20
 )
 
-// DefaultRetainedBytes is the default of Config.RetainedBytes.
-const DefaultRetainedBytes = 4 << 30
+// Defaults of Config.
+const (
+	DefaultRetainedBytes         = 4 << 30
+	DefaultStagingBytesPerSecond = 32 << 20
+)
 
 // Config describes one log node. Zero fields select defaults.
 type Config struct {
@@ -54,6 +57,9 @@ type Config struct {
 	// RetainedBytes is the log size above which the log stops waiting for a
 	// shard's slowest replica. At twice this size, commits are delayed.
 	RetainedBytes int64
+	// StagingBytesPerSecond is the commit traffic above which clients of a large
+	// cluster send large blocks directly to storage nodes; see journal/log-bandwidth.md.
+	StagingBytesPerSecond int64
 	// CheckpointInterval is the granularity of truncation.
 	CheckpointInterval time.Duration
 	Balancer           balancer.Config
@@ -64,6 +70,7 @@ func (c Config) withDefaults() Config {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
 	c.RetainedBytes = cmp.Or(c.RetainedBytes, DefaultRetainedBytes)
 	c.CheckpointInterval = cmp.Or(c.CheckpointInterval, 2*time.Second)
+	c.StagingBytesPerSecond = cmp.Or(c.StagingBytesPerSecond, DefaultStagingBytesPerSecond)
 	return c
 }
 

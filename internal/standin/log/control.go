@@ -34,6 +34,7 @@ const (
 	maxDefaultLag = 3 * kv.VersionsPerSecond / 2
 
 	planInterval  = 200 * time.Millisecond
+	rateInterval  = 500 * time.Millisecond
 	memberTimeout = time.Second
 )
 
@@ -80,9 +81,24 @@ func (n *Node) tickLeader(now time.Time) {
 	default:
 		leader.storagePressure = pressureNone
 	}
+	leader.updateStaging(now, n.config.StagingBytesPerSecond)
 	if now.Sub(leader.lastTickTime) >= idleAdvanceInterval-tickInterval/2 {
 		leader.proposeTick(now)
 	}
+}
+
+// updateStaging turns staging on at the threshold and off at half of it. Staging
+// costs a round trip and a sync, and gains nothing while every node holds nearly every shard.
+func (l *leaderState) updateStaging(now time.Time, thresholdBytesPerSecond int64) {
+	elapsed := now.Sub(l.lastRateTime)
+	if elapsed < rateInterval {
+		return
+	}
+	if l.prefersStaging {
+		thresholdBytesPerSecond /= 2
+	}
+	l.prefersStaging = !l.clusterMap.IsStreamedFromLeader() && float64(l.offeredBytes) > float64(thresholdBytesPerSecond)*elapsed.Seconds()
+	l.offeredBytes, l.lastRateTime = 0, now
 }
 
 // transferLeadership hands over to the most advanced live follower, if there is one.
@@ -120,6 +136,7 @@ func (n *Node) describe(request protocol.DiscoverRequest) (protocol.DiscoverResp
 	response := protocol.DiscoverResponse{
 		Members: n.identity.Members, MemberIndex: n.memberIndex, Term: n.store.hardState.Term, IsLeader: n.getServingLeader() != nil,
 	}
+	response.PrefersStaging = response.IsLeader && n.leader.prefersStaging
 	if response.IsLeader && n.applied.Map.Epoch > request.MapEpoch {
 		if n.encodedMap == nil {
 			n.encodedMap = protocol.EncodeJSON(n.applied.Map)
@@ -181,7 +198,7 @@ func (n *Node) getStatus(struct{}) (protocol.Status, error) {
 	status := protocol.Status{
 		ClusterID: n.applied.Map.ClusterID, Leader: n.config.Address, Term: leader.term, Version: n.applied.Version,
 		FirstIndex: n.store.checkpoint.Index + 1, CommitIndex: n.applied.Index, LogBytes: n.store.retainedBytes,
-		Throttled: n.getPressure().String(), MapEpoch: n.applied.Map.Epoch,
+		Throttled: n.getPressure().String(), MapEpoch: n.applied.Map.Epoch, IsStaging: leader.prefersStaging,
 	}
 	for index, member := range n.identity.Members {
 		status.Members = append(status.Members, protocol.MemberStatus{

@@ -55,14 +55,18 @@ type leaderState struct {
 
 	lastTickTime, lastPlanTime time.Time
 	truncationIndex            uint64
-	storagePressure            pressure
+	// offeredBytes counts committed bytes, staged or not, since lastRateTime.
+	offeredBytes    int64
+	lastRateTime    time.Time
+	prefersStaging  bool
+	storagePressure pressure
 }
 
 func (n *Node) startLeading() {
 	now := time.Now()
 	recoveryVersion := n.applied.Version + recoveryVersionJump
 	n.leader = &leaderState{
-		term: n.applied.Term, startTime: now, recoveryVersion: recoveryVersion, lastVersion: recoveryVersion,
+		term: n.applied.Term, startTime: now, lastRateTime: now, recoveryVersion: recoveryVersion, lastVersion: recoveryVersion,
 		conflicts:  newConflictHistory(n.config.VersionWindow, recoveryVersion),
 		clusterMap: n.applied.Map,
 		balancer:   balancer.New(n.config.Balancer, now),
@@ -179,6 +183,7 @@ func (n *Node) startCommit(destination caller, request *protocol.CommitRequest) 
 	leader.propose(request.Entry, version)
 	leader.commits = append(leader.commits, pendingCommit{destination, version, len(request.Entry)})
 	leader.uncommittedBytes += len(request.Entry)
+	leader.offeredBytes += int64(len(request.Entry) + request.StagedBytes)
 	return protocol.StatusOK
 }
 

@@ -16,6 +16,8 @@ type CommitRequest struct {
 	WriteConflicts []kv.Range
 	// Entry ends the payload, so that the leader proposes it without a copy.
 	Entry Entry
+	// StagedBytes is the size of the blocks to which Entry refers.
+	StagedBytes int
 }
 
 // AppendCommitHeader starts a KindCommit request. The caller appends its blocks.
@@ -45,11 +47,26 @@ func (r *CommitRequest) Decode(payload []byte) error {
 	if r.Entry.IsEmpty() || r.Entry.Type() != EntryCommit {
 		return ErrMalformed
 	}
+	return r.validateBlocks()
+}
+
+func (r *CommitRequest) validateBlocks() error {
+	r.StagedBytes = 0
 	for body := r.Entry.Body(); len(body) > 0; {
-		var err error
-		if _, body, err = DecodeBlock(body); err != nil {
+		block, rest, err := DecodeBlock(body)
+		if err != nil {
 			return err
 		}
+		byteCount := 0
+		if block.Encoding == EncodingReference {
+			_, byteCount, err = block.DecodeReference()
+		} else {
+			_, err = block.GetDecodedLength()
+		}
+		if err != nil {
+			return err
+		}
+		body, r.StagedBytes = rest, r.StagedBytes+byteCount
 	}
 	return nil
 }

@@ -61,6 +61,8 @@ type DiscoverResponse struct {
 	MemberIndex int     `json:"member_index"`
 	Term        uint64  `json:"term"`
 	IsLeader    bool    `json:"is_leader"`
+	// PrefersStaging asks clients to keep large blocks off the log.
+	PrefersStaging bool `json:"prefers_staging,omitempty"`
 	// Map is an encoded ClusterMap. Only the leader sets it.
 	Map json.RawMessage `json:"map,omitempty"`
 }
@@ -157,6 +159,7 @@ type Status struct {
 	LogBytes    int64  `json:"log_bytes"`
 	// Throttled is "none", "batch" or "default": the highest priority being delayed.
 	Throttled        string `json:"throttled"`
+	IsStaging        bool   `json:"is_staging"`
 	MapEpoch         uint64 `json:"map_epoch"`
 	ShardCount       int    `json:"shard_count"`
 	MovingShardCount int    `json:"moving_shard_count"`

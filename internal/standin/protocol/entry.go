@@ -68,6 +68,8 @@ const (
 	EncodingPlain Encoding = iota
 	// EncodingS2 is EncodingPlain compressed as one S2 block.
 	EncodingS2
+	// EncodingReference names a block that every node of the team has synced.
+	EncodingReference
 )
 
 const (

@@ -32,6 +32,7 @@ const (
 	KindRead wire.Kind = iota + 32
 	KindSample
 	KindProbe
+	KindStage
 )
 
 // Frames of a subscription. Their ID is a log index.

@@ -90,6 +90,18 @@ func FuzzReadRequest(f *testing.F) {
 	})
 }
 
+func FuzzStageRequest(f *testing.F) {
+	f.Add((&StageRequest{ClusterID: 1, ID: PayloadID{2}, Block: Block{Data: []byte("data")}}).Append(nil))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if request, err := DecodeStageRequest(payload); err == nil {
+			id, byteCount, err := request.GetReference().DecodeReference()
+			require.NoError(t, err)
+			require.Equal(t, request.ID, id)
+			require.Len(t, request.Block.Data, byteCount)
+		}
+	})
+}
+
 func FuzzResult(f *testing.F) {
 	f.Add(AppendResultEnd(AppendPair(nil, []byte("key"), nil), true))
 	f.Fuzz(func(t *testing.T, payload []byte) {

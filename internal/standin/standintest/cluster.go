@@ -30,6 +30,8 @@ type Options struct {
 	// Log and Storage are templates. The cluster fills in addresses and disks.
 	Log     log.Config
 	Storage storage.Config
+	// LinkBytesPerSecond, if set, limits each direction of each connection.
+	LinkBytesPerSecond int
 	// WrapFS, if set, intercepts the file operations of the process at address.
 	WrapFS func(address string, disk vfs.FS) vfs.FS
 }
@@ -73,6 +75,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	options.Storage.CacheBytes = cmp.Or(options.Storage.CacheBytes, 8<<20)
 	options.Storage.MemTableBytes = cmp.Or(options.Storage.MemTableBytes, 4<<20)
 	cluster := &Cluster{Network: newNetwork(), t: t, options: options}
+	cluster.Network.linkBytesPerSecond = options.LinkBytesPerSecond
 	for index := range protocol.MemberCount {
 		cluster.Logs = append(cluster.Logs, cluster.NewLog(fmt.Sprintf("log%d", index)))
 	}

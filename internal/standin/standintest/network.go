@@ -18,6 +18,8 @@ type Network struct {
 	// ports maps a name to the address of its open listener.
 	ports    map[string]string
 	isolated map[string]bool
+	// linkBytesPerSecond limits each direction of new connections; 0 is unlimited.
+	linkBytesPerSecond int
 }
 
 func newNetwork() *Network {
@@ -76,7 +78,7 @@ func (n *Network) NewDialer(source string) wire.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return &link{Conn: socket, isBlocked: func() bool { return n.isBlocked(source, target) }}, nil
+		return &link{Conn: socket, bytesPerSecond: n.linkBytesPerSecond, isBlocked: func() bool { return n.isBlocked(source, target) }}, nil
 	}
 }
 
@@ -85,6 +87,22 @@ type link struct {
 	net.Conn
 	isBlocked func() bool
 	isClosed  atomic.Bool
+
+	bytesPerSecond int
+	// These are the times at which the link has carried what it was given.
+	readEndTime, writeEndTime time.Time
+}
+
+func (l *link) waitForBandwidth(endTime *time.Time, byteCount int) {
+	if l.bytesPerSecond == 0 {
+		return
+	}
+	// The allowance compensates for oversleeping.
+	if earliest := time.Now().Add(-2 * time.Millisecond); endTime.Before(earliest) {
+		*endTime = earliest
+	}
+	*endTime = endTime.Add(time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond))
+	time.Sleep(time.Until(*endTime))
 }
 
 func (l *link) waitUntilUnblocked() error {
@@ -100,6 +118,7 @@ func (l *link) waitUntilUnblocked() error {
 // Read implements net.Conn.
 func (l *link) Read(buffer []byte) (int, error) {
 	count, err := l.Conn.Read(buffer)
+	l.waitForBandwidth(&l.readEndTime, count)
 	if blockError := l.waitUntilUnblocked(); blockError != nil {
 		return 0, blockError
 	}
@@ -111,6 +130,7 @@ func (l *link) Write(buffer []byte) (int, error) {
 	if err := l.waitUntilUnblocked(); err != nil {
 		return 0, err
 	}
+	l.waitForBandwidth(&l.writeEndTime, len(buffer))
 	return l.Conn.Write(buffer)
 }
 

@@ -2,6 +2,7 @@ package standintest_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -50,6 +51,8 @@ type fixture struct {
 	commitCount atomic.Int64
 	isStopping  atomic.Bool
 	writers     *errgroup.Group
+	// addsWideRow makes each transaction also overwrite one incompressible row.
+	addsWideRow bool
 	hasFailed   atomic.Bool
 }
 
@@ -104,6 +107,9 @@ func (f *fixture) runTransaction(writer int, random *rand.Rand) error {
 	for range 4 {
 		values[string(newRange(1).Begin)] = strings.Repeat(fmt.Sprint(random.Uint64()), random.IntN(30))
 	}
+	if f.addsWideRow {
+		values[string(formatKey(writer, 30*random.IntN(10)))] = string(newRandomValue(random, 9000))
+	}
 	version, err := kv.Transact(f.ctx, f.db, kv.TransactOptions{RetryUnknown: true}, func(tx *kv.Transaction) error {
 		tx.ClearRange(cleared)
 		for key, value := range values {
@@ -126,6 +132,13 @@ func (f *fixture) runTransaction(writer int, random *rand.Rand) error {
 		return err
 	}
 	return comparePairs(f.expected[writer], keys, pairs)
+}
+
+func newRandomValue(random *rand.Rand, byteCount int) (value []byte) {
+	for len(value) < byteCount {
+		value = binary.LittleEndian.AppendUint64(value, random.Uint64())
+	}
+	return value
 }
 
 func comparePairs(model map[string]string, keys kv.Range, pairs []kv.Pair) error {

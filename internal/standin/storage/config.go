@@ -40,7 +40,8 @@ type Config struct {
 	// log that is replayed after a crash.
 	FlushInterval time.Duration
 	// SampleBytes is the mean distance between the keys sampled for size estimates.
-	SampleBytes int
+	SampleBytes         int
+	StagingSegmentBytes int
 }
 
 func (c Config) withDefaults() Config {
@@ -51,6 +52,7 @@ func (c Config) withDefaults() Config {
 	c.WindowBytes = cmp.Or(c.WindowBytes, 2<<30)
 	c.FlushInterval = cmp.Or(c.FlushInterval, 20*time.Second)
 	c.SampleBytes = cmp.Or(c.SampleBytes, 32<<10)
+	c.StagingSegmentBytes = cmp.Or(c.StagingSegmentBytes, 32<<20)
 	return c
 }
 

@@ -160,7 +160,9 @@ func (n *Node) applyFrame(frame wire.Frame) error {
 func (n *Node) applyCommit(entry protocol.Entry) error {
 	for body := entry.Body(); len(body) > 0; {
 		block, rest, err := protocol.DecodeBlock(body)
-		if err == nil {
+		if err == nil && block.Encoding == protocol.EncodingReference {
+			err = n.applyReference(block, entry.Version())
+		} else if err == nil {
 			err = n.applyBlock(block, entry.Version())
 		}
 		if err != nil {

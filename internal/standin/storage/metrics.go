@@ -12,14 +12,16 @@ var (
 	expiredKeyCount    = newCounter("expired_keys_total", "Distinct keys of the generations that left the version window.")
 	shortLivedKeyCount = newCounter("short_lived_keys_total", "Expired keys that needed no write to Pebble.")
 	fetchedBytes       = newCounter("fetched_bytes_total", "Bytes copied from other replicas.")
+	stagedBytes        = newCounter("staged_bytes_total", "Bytes that clients sent directly instead of through the log.")
 
-	windowBytes         = newGauge("window_bytes", "Memory of the version window's complete generations.")
-	lagSeconds          = newGauge("lag_seconds", "Distance between the log's version and the applied version.")
-	diskBytes           = newGauge("disk_bytes", "Disk space used by Pebble.")
-	writeAmplification  = newGauge("write_amplification", "Bytes that Pebble has written for each byte flushed.")
-	readAmplification   = newGauge("read_amplification", "Sorted runs that a read may consult.")
-	compactionDebtBytes = newGauge("compaction_debt_bytes", "Estimated bytes that Pebble still has to compact.")
-	cacheHitRatio       = newGauge("cache_hit_ratio", "Fraction of block reads served by the block cache since the start.")
+	stagingRetainedBytes = newGauge("staging_retained_bytes", "Staged bytes that a replay may still need.")
+	windowBytes          = newGauge("window_bytes", "Memory of the version window's complete generations.")
+	lagSeconds           = newGauge("lag_seconds", "Distance between the log's version and the applied version.")
+	diskBytes            = newGauge("disk_bytes", "Disk space used by Pebble.")
+	writeAmplification   = newGauge("write_amplification", "Bytes that Pebble has written for each byte flushed.")
+	readAmplification    = newGauge("read_amplification", "Sorted runs that a read may consult.")
+	compactionDebtBytes  = newGauge("compaction_debt_bytes", "Estimated bytes that Pebble still has to compact.")
+	cacheHitRatio        = newGauge("cache_hit_ratio", "Fraction of block reads served by the block cache since the start.")
 )
 
 func newCounter(name, help string) prometheus.Counter {

@@ -58,6 +58,7 @@ type Node struct {
 
 	sealSignal, expirySignal, fetchSignal chan struct{}
 
+	staging    stagingArea
 	reads      readScheduler
 	load       loadSampler
 	statistics atomic.Pointer[shardStatistics]
@@ -100,7 +101,7 @@ func Start(config Config) (*Node, error) {
 }
 
 func (n *Node) startTasks() {
-	for _, task := range []func() error{n.followLog, n.runExpiry, n.runFlusher, n.runFetcher, n.runStatistics, n.runReadTimeouts} {
+	for _, task := range []func() error{n.followLog, n.runExpiry, n.runFlusher, n.runFetcher, n.runStatistics, n.runReadTimeouts, n.runStaging} {
 		n.tasks.Go(func() { n.fail(task()) })
 	}
 }
@@ -128,7 +129,7 @@ func (n *Node) open() (err error) {
 		return errors.Join(datadir.ErrCorrupt, errors.New(n.directory.GetPath(identityFileName)+" is missing"))
 	}
 	n.restartWindow()
-	return n.sampler.load(n.db, n.config.SampleBytes)
+	return errors.Join(n.openStaging(), n.sampler.load(n.db, n.config.SampleBytes))
 }
 
 // restartWindow continues from the disk state with an empty window.
@@ -174,6 +175,9 @@ func (n *Node) closeResources() (err error) {
 	}
 	if n.db != nil {
 		err = n.db.Close()
+	}
+	if n.staging.file != nil {
+		err = errors.Join(err, n.staging.file.Close())
 	}
 	if n.directory != nil {
 		err = errors.Join(err, n.directory.Close())

@@ -28,6 +28,7 @@ func (n *Node) runReporter() {
 				n.fail(err)
 				return
 			}
+			n.staging.durableVersion.Store(int64(durable.Version))
 			lastFlushCount = max(lastFlushCount+1, 2*count)
 		}
 		var response protocol.ReportResponse

@@ -78,6 +78,8 @@ func (s *session) HandleFrame(frame wire.Frame) error {
 		return s.handleRead(frame)
 	case protocol.KindSample:
 		return protocol.ServeJSON(s.conn, frame, s.node.sampleRange)
+	case protocol.KindStage:
+		return s.node.handleStage(s.conn, frame)
 	case protocol.KindProbe:
 		s.conn.Enqueue(protocol.StatusOK, frame.ID, protocol.AppendVersion(nil, kv.Version(s.node.appliedVersion.Load())))
 		return nil
