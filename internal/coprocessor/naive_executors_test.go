@@ -145,7 +145,8 @@ func (g *planGenerator) generateAggregation() (*tipb.Executor, naiveExecutor) {
 		}
 		if function == tipb.ExprType_Count {
 			kind = integerValues
-		} else if function == tipb.ExprType_Avg {
+		}
+		if function == tipb.ExprType_Avg {
 			g.schema = append(g.schema, integerValues)
 		}
 		g.schema = append(g.schema, kind)

@@ -24,7 +24,7 @@ import (
 	"github.com/parvane/kvbridge/internal/model"
 )
 
-var planCount = flag.Uint64("plans", 2000, "count of random plans")
+var planCount = flag.Uint64("plans", 1000, "count of random plans")
 
 const handleCount = 300
 

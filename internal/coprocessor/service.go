@@ -216,9 +216,18 @@ func buildErrorResponse(err error) (*coprocessor.Response, error) {
 	regionError, keyError, err := txn.SplitError(err)
 	response := &coprocessor.Response{RegionError: regionError, Locked: keyError.GetLocked()}
 	if keyError != nil && keyError.Locked == nil {
-		response.OtherError = cmp.Or(keyError.Abort, keyError.Retryable, keyError.String())
+		response.OtherError = describeKeyError(keyError)
 	}
 	return response, err
+}
+
+// describeKeyError gives the text of an error that has no field in a coprocessor reply.
+func describeKeyError(keyError *kvrpcpb.KeyError) string {
+	if conflict := keyError.Conflict; conflict != nil {
+		return fmt.Sprintf("write conflict, start_ts:%d, conflict_start_ts:%d, conflict_commit_ts:%d, key:%X, primary:%X, reason: %s",
+			conflict.StartTs, conflict.ConflictTs, conflict.ConflictCommitTs, conflict.Key, conflict.Primary, conflict.Reason)
+	}
+	return cmp.Or(keyError.Abort, keyError.String())
 }
 
 func attachExecutionDetails(response *coprocessor.Response, source *scan.Source, elapsed time.Duration) {
