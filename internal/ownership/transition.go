@@ -187,12 +187,7 @@ func (i *incarnation) handOverAll() error {
 	})
 	for err == nil {
 		topology := i.manager.Topology()
-		costs := map[uint64]float64{}
-		for _, adapter := range topology.ListAdapters() {
-			if adapter.AcceptsRegions() {
-				costs[adapter.StoreID] = 0
-			}
-		}
+		costs := region.NewSuccessorCosts(topology.ListAdapters())
 		owned := topology.ListOwnedRegions(i.storeID, nil, nil)
 		if len(owned) == 0 || len(costs) == 0 {
 			break

@@ -33,8 +33,20 @@ type Adapter struct {
 	// LeaseDuration is how long the incarnation serves reads after it sent a
 	// heartbeat that committed.
 	LeaseDuration time.Duration `json:"lease_duration"`
-	// StartUnixSeconds is for status reports only.
+	// StartUnixSeconds is wall time, for status reports and IsWarmingUp only.
 	StartUnixSeconds int64 `json:"start_unix_seconds"`
+	// IsRestart is set unless this is the store id's first incarnation.
+	IsRestart bool `json:"is_restart,omitempty"`
+}
+
+// warmUpDuration covers client-go's longest reconnect backoff and one health check.
+const warmUpDuration = 5 * time.Second
+
+// IsWarmingUp reports whether clients may still take the restarted adapter for
+// dead, and so back off when they are redirected to it. It is a scheduling hint.
+func (a *Adapter) IsWarmingUp() bool {
+	age := time.Since(time.Unix(a.StartUnixSeconds, 0))
+	return a.IsRestart && age.Abs() < warmUpDuration
 }
 
 // HoldsFence reports whether the current incarnation may write. A nil adapter

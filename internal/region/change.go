@@ -97,7 +97,7 @@ func (c *Change) SetSchedulingPaused(isPaused bool) { c.header.isSchedulingPause
 func (c *Change) Register(template Adapter) *Adapter {
 	adapter := &template
 	if previous := c.base.FindAdapter(adapter.Address); previous != nil {
-		adapter.StoreID, adapter.IsDraining = previous.StoreID, previous.IsDraining
+		adapter.StoreID, adapter.IsDraining, adapter.IsRestart = previous.StoreID, previous.IsDraining, true
 	} else {
 		adapter.StoreID = c.AllocateID()
 	}

@@ -51,6 +51,23 @@ func (c *Change) choosePeerToRemove(region *Region) uint64 {
 	return chosen
 }
 
+// NewSuccessorCosts returns the initial candidates of ChooseSuccessor: the
+// adapters that accept regions, without those warming up unless all are.
+func NewSuccessorCosts(adapters []*Adapter) map[uint64]float64 {
+	settled, accepting := map[uint64]float64{}, map[uint64]float64{}
+	for _, adapter := range adapters {
+		if adapter.AcceptsRegions() {
+			if accepting[adapter.StoreID] = 0; !adapter.IsWarmingUp() {
+				settled[adapter.StoreID] = 0
+			}
+		}
+	}
+	if len(settled) == 0 {
+		return accepting
+	}
+	return settled
+}
+
 // ChooseSuccessor returns the adapter among candidates that should take the
 // region from its owner, or 0 if there is none. It prefers the region's peers,
 // which clients find without asking placement, and then the lowest cost.

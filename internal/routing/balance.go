@@ -35,12 +35,16 @@ type loadMove struct {
 	cost                float64
 }
 
+func (r *Router) listBalancedAdapters(topology *region.Topology) []*region.Adapter {
+	return slices.DeleteFunc(r.listCandidates(topology), (*region.Adapter).IsWarmingUp)
+}
+
 // balanceLoads moves busy regions from the busiest adapters to the least busy.
 // It splits a region only when no set of whole regions fits, because every
 // additional region costs a transaction more requests.
 func (r *Router) balanceLoads(ctx context.Context) error {
 	var loads []adapterLoad
-	for _, adapter := range r.listCandidates(r.Topology()) {
+	for _, adapter := range r.listBalancedAdapters(r.Topology()) {
 		measured := r.stats.getLoads(adapter.StoreID)
 		if measured.reportCount < minReportCount {
 			return nil
@@ -153,7 +157,7 @@ func (r *Router) splitByLoad(ctx context.Context, regionIDs []uint64, costs map[
 // that it never undoes balanceLoads.
 func (r *Router) balanceCounts(ctx context.Context) error {
 	topology := r.Topology()
-	candidates := r.listCandidates(topology)
+	candidates := r.listBalancedAdapters(topology)
 	counts, totalCount := map[uint64]int{}, 0
 	for _, adapter := range candidates {
 		counts[adapter.StoreID] = topology.GetCounts(adapter.StoreID).Owned

@@ -183,10 +183,10 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observati
 // evens out a cost made half of load and half of region count.
 func (r *Router) planSuccessors(regions []*region.Region, candidates []*region.Adapter) map[uint64]uint64 {
 	topology := r.Topology()
-	costs, totalCost := map[uint64]float64{}, 1.0
-	for _, adapter := range candidates {
-		costs[adapter.StoreID] = r.stats.getLoads(adapter.StoreID).total.Cost()
-		totalCost += costs[adapter.StoreID]
+	costs, totalCost := region.NewSuccessorCosts(candidates), 1.0
+	for storeID := range costs {
+		costs[storeID] = r.stats.getLoads(storeID).total.Cost()
+		totalCost += costs[storeID]
 	}
 	baseCost := totalCost / float64(topology.RegionCount())
 	for storeID := range costs {

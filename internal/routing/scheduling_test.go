@@ -86,6 +86,21 @@ func TestHotKeyIsIsolatedAndThenLeftAlone(t *testing.T) {
 	})
 }
 
+func TestRestartedAdapterGetsRegionsOnlyAfterClientsCanReconnect(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		c.SplitEvenly(30)
+		adapters := c.ListAdapters()
+		require.NoError(t, adapters[1].Shutdown(t.Context()))
+		restarted, err := c.StartAdapter(adapters[1].Address)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, adapters[0].Shutdown(t.Context()))
+		time.Sleep(time.Second)
+		require.Zero(t, countOwned(c, restarted))
+		c.WaitUntil(5*time.Second, "regions return", func() bool { return countOwned(c, restarted) >= 14 })
+	})
+}
+
 func TestLargeRegionSplitsBySize(t *testing.T) {
 	const splitBytes = 200_000
 	options := ownershiptest.Options{AdapterCount: 1, IsSchedulingEnabled: true, Routing: routing.Config{SplitBytes: splitBytes}}
