@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,27 +16,6 @@ import (
 
 	"github.com/parvane/kvbridge/internal/model"
 )
-
-const maxCandidateCount = 64
-
-// attempt is one delivery of a command, with the routing that held at the time.
-type attempt struct {
-	call    model.Call
-	regions []model.Region
-}
-
-// applyTo returns a copy of state after the attempt.
-func (a attempt) applyTo(state *model.Model, variation model.Variation) prediction {
-	state = state.Clone()
-	state.SetRegions(a.regions)
-	a.call.Variation = variation
-	return prediction{state, state.Apply(a.call)}
-}
-
-type prediction struct {
-	state *model.Model
-	model.Result
-}
 
 // command is a step that is being sent until the cluster gives a final answer.
 type command struct {
@@ -149,7 +129,7 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 		// A request that wrongly waits must not be excused by the time it took.
 		endTime = startTime
 	}
-	if r.isWaiterNearTimeout(endTime) {
+	if r.isWaiterNearTimeout(endTime) || r.hasRoutingChangedSince(ctx, slices.Collect(maps.Values(r.waiters))...) {
 		return true, errAbandoned
 	}
 	return true, r.newMismatch(c.index, c.expected.Response, response)
@@ -184,123 +164,6 @@ func (r *run) acceptMatches(ctx context.Context, matches []prediction, response 
 		return r.awaitSplit(ctx, split)
 	}
 	return r.collectReplies(ctx, matches[0].Replies, r.isWaiterNearTimeout(time.Now()))
-}
-
-// findMatches returns each distinct state that explains the response.
-func (r *run) findMatches(ctx context.Context, c *command, response proto.Message) ([]prediction, error) {
-	matches := r.predictMatches(c, response, 0)
-	raisedTS, canBeHidden := findImpliedMaxTS(c.request, response)
-	if raisedTS != 0 && (len(matches) == 0 || canBeHidden) {
-		// Other clients and the store itself raise max_ts, but never past PD.
-		limit := r.sentTS
-		if raisedTS > limit && !r.options.IsExact {
-			now, err := r.getTimestamp(ctx)
-			if err != nil {
-				return nil, err
-			}
-			limit = now
-		}
-		if raisedTS <= limit {
-			matches = appendDistinct(matches, r.predictMatches(c, response, raisedTS)...)
-		}
-	}
-	if len(matches) > 0 && len(c.lost) == 0 && (c.expected.Response == nil || r.compare(c.request, c.expected, response) != nil) {
-		r.Stats.VariationCount++
-	}
-	return matches, nil
-}
-
-// findImpliedMaxTS returns the max_ts that would explain a prewrite's response.
-// A fallback does not show at which key it happened (canBeHidden).
-func findImpliedMaxTS(request, response proto.Message) (ts uint64, canBeHidden bool) {
-	prewrite, isPrewrite := request.(*kvrpcpb.PrewriteRequest)
-	if !isPrewrite || (!prewrite.UseAsyncCommit && !prewrite.TryOnePc) || getRegionError(response) != nil {
-		return 0, false
-	}
-	result := response.(*kvrpcpb.PrewriteResponse)
-	if observed := max(result.MinCommitTs, result.OnePcCommitTs); observed != 0 {
-		return observed - 1, false
-	}
-	return prewrite.MaxCommitTs, true
-}
-
-func (r *run) predictMatches(c *command, response proto.Message, raisedTS uint64) []prediction {
-	variations := r.listVariations(c.request)
-	var states, matches []prediction
-	for _, candidate := range r.candidates {
-		if raisedTS != 0 {
-			candidate = candidate.Clone()
-			for _, a := range append(slices.Clip(c.lost), c.current) {
-				candidate.RaiseMaxTS(a.call.StoreID, raisedTS)
-			}
-		}
-		states = append(states, prediction{state: candidate})
-	}
-	for _, lost := range c.lost {
-		for _, before := range states {
-			for _, variation := range variations {
-				states = appendDistinct(states, lost.applyTo(before.state, variation))
-			}
-		}
-	}
-	for _, before := range states {
-		for _, variation := range variations {
-			after := c.current.applyTo(before.state, variation)
-			after.Unspecified = cmp.Or(before.Unspecified, after.Unspecified)
-			if after.Response != nil && r.compare(c.request, after, response) == nil {
-				matches = appendDistinct(matches, after)
-			}
-		}
-	}
-	return matches
-}
-
-func (r *run) listVariations(request proto.Message) []model.Variation {
-	if r.options.IsExact {
-		return []model.Variation{{}}
-	}
-	switch request.(type) {
-	case *kvrpcpb.PrewriteRequest:
-		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}}
-	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
-		return []model.Variation{{}, {HasInMemoryLocks: true}}
-	}
-	return []model.Variation{{}}
-}
-
-// appendDistinct keeps the earlier of two states with equal data, which has the
-// lower max_ts.
-func appendDistinct(predictions []prediction, additions ...prediction) []prediction {
-	for _, addition := range additions {
-		if !slices.ContainsFunc(predictions, func(p prediction) bool { return p.state.HasEqualData(addition.state) }) {
-			predictions = append(predictions, addition)
-		}
-	}
-	return predictions
-}
-
-// compare is Compare with the variations that depend on the model's state.
-func (r *run) compare(request proto.Message, expected prediction, actual proto.Message) *Difference {
-	expectedResponse := expected.Response
-	if r.safePoint != 0 {
-		expectedResponse, actual = cloneMessage(expectedResponse), cloneMessage(actual)
-		dropGarbage(expectedResponse, r.safePoint)
-		dropGarbage(actual, r.safePoint)
-	}
-	type mvccResponse interface{ GetInfo() *kvrpcpb.MvccInfo }
-	if shown, isMvcc := actual.(mvccResponse); isMvcc && shown.GetInfo().GetLock() != nil {
-		keyed, hasKey := request.(interface{ GetKey() []byte })
-		if !hasKey {
-			keyed = actual.(*kvrpcpb.MvccGetByStartTsResponse)
-		}
-		for _, view := range expected.state.ListLockViews(keyed.GetKey()) {
-			expectedResponse = cloneMessage(expectedResponse)
-			if info := expectedResponse.(mvccResponse).GetInfo(); info != nil && view.StartTs == shown.GetInfo().Lock.StartTs {
-				info.Lock = view
-			}
-		}
-	}
-	return Compare(expectedResponse, actual)
 }
 
 func (r *run) newMismatch(index int, expected, actual proto.Message) *Mismatch {

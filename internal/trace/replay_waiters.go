@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ const (
 type backgroundRequest struct {
 	startTime time.Time
 	timeout   time.Duration
+	regions   []model.Region
 	// response and err are set when done is closed.
 	done     chan struct{}
 	response proto.Message
@@ -37,7 +39,7 @@ type backgroundRequest struct {
 func (r *run) startWaiter(ctx context.Context, c *command, transport Transport) (proto.Message, error) {
 	call := c.current.call
 	request := call.Request.(*kvrpcpb.PessimisticLockRequest)
-	w := &backgroundRequest{startTime: time.Now(), timeout: maxLockWait, done: make(chan struct{})}
+	w := &backgroundRequest{startTime: time.Now(), timeout: maxLockWait, regions: r.regions, done: make(chan struct{})}
 	if request.WaitTimeout > 0 && request.WaitTimeout < maxLockWait.Milliseconds() {
 		w.timeout = time.Duration(request.WaitTimeout) * time.Millisecond
 	}
@@ -87,6 +89,15 @@ func (r *run) isWaiterNearTimeout(now time.Time) bool {
 	return false
 }
 
+// hasRoutingChangedSince reports whether a region has changed unasked during
+// one of the waits. A release at a new leader wakes no waiter at the old one.
+func (r *run) hasRoutingChangedSince(ctx context.Context, waiters ...*backgroundRequest) bool {
+	if len(waiters) == 0 || r.refreshRegions(ctx) != nil {
+		return false
+	}
+	return slices.ContainsFunc(waiters, func(w *backgroundRequest) bool { return !reflect.DeepEqual(w.regions, r.regions) })
+}
+
 // collectReplies compares the responses of the waiters that the model answered.
 // With mayRace, a difference can be a timeout that won against the wake-up.
 func (r *run) collectReplies(ctx context.Context, replies []model.Reply, mayRace bool) error {
@@ -101,7 +112,7 @@ func (r *run) collectReplies(ctx context.Context, replies []model.Reply, mayRace
 		}
 		switch {
 		case w.err == nil && Compare(reply.Response, w.response) == nil:
-		case w.err != nil || mayRace || isRetryable(getRegionError(w.response)):
+		case w.err != nil || mayRace || isRetryable(getRegionError(w.response)) || r.hasRoutingChangedSince(ctx, w):
 			return errAbandoned
 		default:
 			return r.newMismatch(index, reply.Response, w.response)

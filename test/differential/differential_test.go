@@ -1,0 +1,250 @@
+// Package differential replays traces on the reference model and on adapters
+// in every configuration that must give the same answers.
+package differential
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pingcaplog "github.com/pingcap/log"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/kv/memkv"
+	"github.com/parvane/kvbridge/internal/scheduler"
+	"github.com/parvane/kvbridge/internal/testcluster"
+	"github.com/parvane/kvbridge/internal/trace"
+	"github.com/parvane/kvbridge/internal/transport"
+)
+
+var (
+	commandCount = flag.Int("commands", 200_000, "number of generated commands to compare, over all variants")
+	firstSeed    = flag.Uint64("first-seed", 1, "lowest generator seed")
+)
+
+const (
+	// maxCommandsPerCluster keeps the number of leftover regions small, and
+	// gives parallel tests even shares.
+	maxCommandsPerCluster = 20_000
+	// seedsPerCluster exceeds the number of sections that one cluster runs.
+	seedsPerCluster = 100
+	shrinkTimeout   = 20 * time.Second
+)
+
+func TestMain(m *testing.M) {
+	slog.SetLogLoggerLevel(slog.LevelError)
+	pingcaplog.SetLevel(zapcore.FatalLevel)
+	os.Exit(m.Run())
+}
+
+// variant is one configuration of the cluster.
+type variant struct {
+	name string
+	// percent is the variant's share of the generated commands.
+	percent         int
+	openStore       func(t *testing.T) kv.DB
+	configureEngine func(*scheduler.Config)
+	hasStoreFaults  bool
+	// isShared runs several replayers at once while regions merge and move.
+	isShared bool
+	// restartsAdapters kills or stops an adapter every second.
+	restartsAdapters bool
+}
+
+func (v variant) isExact() bool { return !v.hasStoreFaults && !v.isShared && !v.restartsAdapters }
+
+func openSmallStore(*testing.T) kv.DB {
+	return memkv.NewWithOptions(memkv.Options{Limits: kv.Limits{ValueBytes: 300, TransactionBytes: 60_000}})
+}
+
+func useTinyCaches(config *scheduler.Config) {
+	config.CacheBytes, config.LockTableBytes, config.InlineValueBytes = 0, 2000, 8
+}
+
+var variants = []variant{
+	{name: "default", percent: 30},
+	{name: "direct_mapping", percent: 10, configureEngine: func(config *scheduler.Config) { *config = scheduler.DirectMappingConfig() }},
+	{name: "tiny_caches", percent: 15, configureEngine: useTinyCaches},
+	{name: "small_limits", percent: 15, openStore: openSmallStore},
+	{name: "store_faults", percent: 10, hasStoreFaults: true},
+	{name: "store_faults_small_limits", percent: 5, hasStoreFaults: true, openStore: openSmallStore, configureEngine: useTinyCaches},
+	{name: "shared", percent: 10, isShared: true},
+	{name: "restarts", percent: 5, isShared: true, restartsAdapters: true},
+}
+
+func (v variant) startCluster(t *testing.T, seed uint64) (*testcluster.Cluster, *trace.RemoteCluster) {
+	var options testcluster.Options
+	if v.openStore != nil {
+		options.DB = v.openStore(t)
+	}
+	if v.isShared {
+		options.Placement.Routing.MergeDelay = 100 * time.Millisecond
+	}
+	var faultyStores []*faultkv.DB
+	options.ConfigureAdapter = func(_ int, config *adapter.Config) {
+		if v.configureEngine != nil {
+			v.configureEngine(&config.Engine)
+		}
+		if v.hasStoreFaults {
+			faultyStores = append(faultyStores, faultkv.Wrap(config.DB))
+			config.DB = faultyStores[len(faultyStores)-1]
+		}
+	}
+	cluster := testcluster.Start(t, options)
+	for index, store := range faultyStores {
+		store.SetFaults(faultkv.NewErrorFaults(seed + uint64(index)))
+	}
+	remote, err := trace.Connect(t.Context(), cluster.PlacementAddresses(), transport.Security{})
+	require.NoError(t, err)
+	t.Cleanup(remote.Close)
+	return cluster, remote
+}
+
+func (v variant) newReplayer(remote *trace.RemoteCluster) *trace.Replayer {
+	return trace.NewReplayer(remote, trace.Options{IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: true})
+}
+
+// replay returns an error that holds the shrunk trace of a mismatch.
+func replay(ctx context.Context, replayer *trace.Replayer, section trace.Trace) error {
+	err := replayer.Replay(ctx, section)
+	if mismatch, isMismatch := errors.AsType[*trace.Mismatch](err); isMismatch && mismatch.Section != nil {
+		ctx, cancel := context.WithTimeout(ctx, shrinkTimeout)
+		defer cancel()
+		shrunk, shrunkMismatch := replayer.ShrinkMismatch(ctx, mismatch)
+		err = fmt.Errorf("%w\nshrunk to %d steps: %w\n%.6000s", err, len(shrunk), shrunkMismatch, shrunk)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", section[0].Note, err)
+	}
+	return nil
+}
+
+// compareGenerated compares at least quota commands on one new cluster.
+func (v variant) compareGenerated(t *testing.T, seed uint64, quota int) trace.Stats {
+	cluster, remote := v.startCluster(t, seed)
+	options := trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: true}
+	replayers := []*trace.Replayer{v.newReplayer(remote)}
+	if v.isShared {
+		replayers = append(replayers, v.newReplayer(remote), v.newReplayer(remote), v.newReplayer(remote))
+	}
+	var sectionCount atomic.Uint64
+	var group sync.WaitGroup
+	for _, replayer := range replayers {
+		group.Go(func() {
+			for replayer.Stats.CommandCount*len(replayers) < quota && !t.Failed() {
+				if err := replay(t.Context(), replayer, trace.Generate(seed+sectionCount.Add(1)-1, options)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	isDone := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(isDone)
+	}()
+	defer func() { <-isDone }()
+	if v.restartsAdapters {
+		restartAdaptersUntil(cluster, isDone)
+	}
+	<-isDone
+	var stats trace.Stats
+	for _, replayer := range replayers {
+		stats.Add(replayer.Stats)
+	}
+	return stats
+}
+
+func restartAdaptersUntil(cluster *testcluster.Cluster, isDone <-chan struct{}) {
+	for round := 0; ; round++ {
+		select {
+		case <-isDone:
+			return
+		case <-time.After(time.Second):
+		}
+		if round%2 == 0 {
+			cluster.KillAdapter(round % 3)
+		} else {
+			cluster.StopAdapter(round % 3)
+		}
+		cluster.RestartAdapter(round % 3)
+	}
+}
+
+func runGenerated(t *testing.T, variants []variant) {
+	var mutex sync.Mutex
+	var total trace.Stats
+	seed := *firstSeed
+	for _, v := range variants {
+		var stats trace.Stats
+		for remaining := *commandCount * v.percent / 100; remaining > 0; remaining -= maxCommandsPerCluster {
+			clusterSeed := seed
+			seed += seedsPerCluster
+			t.Run(fmt.Sprintf("%s/seed=%d", v.name, clusterSeed), func(t *testing.T) {
+				t.Parallel()
+				clusterStats := v.compareGenerated(t, clusterSeed, min(remaining, maxCommandsPerCluster))
+				mutex.Lock()
+				defer mutex.Unlock()
+				stats.Add(clusterStats)
+				total.Add(clusterStats)
+			})
+		}
+		t.Cleanup(func() { t.Logf("%s: %v", v.name, stats) })
+	}
+	t.Cleanup(func() {
+		t.Logf("seeds %d to %d: %v", *firstSeed, seed-1, total)
+		// Sections that are cut short must stay the exception.
+		require.LessOrEqual(t, total.AbandonedCount, 5+total.CommandCount/3000)
+	})
+}
+
+func TestGeneratedTraces(t *testing.T) {
+	t.Parallel()
+	runGenerated(t, variants)
+}
+
+func runScenarios(t *testing.T, v variant) {
+	paths, err := filepath.Glob("../../internal/model/testdata/*.jsonl")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	_, remote := v.startCluster(t, *firstSeed)
+	replayer := v.newReplayer(remote)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		steps, err := trace.Parse(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+		for _, section := range steps.SplitSections() {
+			if err := replay(t.Context(), replayer, section); err != nil {
+				t.Errorf("%s: %v", filepath.Base(path), err)
+			}
+		}
+	}
+	t.Log(replayer.Stats)
+	require.Zero(t, replayer.Stats.SkippedCount)
+}
+
+// TestScenarios runs the scenarios of TiKV's tests and bug reports.
+func TestScenarios(t *testing.T) {
+	t.Parallel()
+	for _, v := range variants {
+		if v.isExact() {
+			t.Run(v.name, func(t *testing.T) {
+				t.Parallel()
+				runScenarios(t, v)
+			})
+		}
+	}
+}
