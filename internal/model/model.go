@@ -107,6 +107,10 @@ type Variation struct {
 	// HasInMemoryLocks keeps exclusive pessimistic locks out of the stored locks
 	// that a region-wide ResolveLock, a range deletion and a flashback work on.
 	HasInMemoryLocks bool
+	// RaiseMinCommitTS, if set, returns the min_commit_ts to which concurrent
+	// readers push a key of an async-commit or 1PC prewrite, by raising max_ts
+	// just before its turn.
+	RaiseMinCommitTS func(key string) uint64
 }
 
 // Call is a request with the circumstances of its delivery.

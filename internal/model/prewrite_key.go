@@ -174,6 +174,10 @@ func (p *prewriter) writeLock(m mutation, locks lockSet) (minCommitTS uint64, is
 	p.entryBytes += len(l.value)
 	if p.computesCommitTS() {
 		minCommitTS = max(l.minCommitTS, max(p.maxTimestamps[p.call.StoreID], l.startTS, p.template.forUpdateTS)+1)
+		if raise := p.call.Variation.RaiseMinCommitTS; raise != nil && raise(key) > minCommitTS {
+			minCommitTS = raise(key)
+			p.RaiseMaxTS(p.call.StoreID, minCommitTS-1)
+		}
 		if isTooLate = p.maxCommitTS != 0 && minCommitTS > p.maxCommitTS; isTooLate {
 			minCommitTS = 0
 		} else {

@@ -125,6 +125,14 @@ func (c *fakeCluster) deliver(storeID uint64, request proto.Message) (proto.Mess
 		c.changeRequest(request)
 	}
 	call := model.Call{Request: request, StoreID: storeID, Variation: c.variation}
+	if c.hasFault() {
+		// max_ts rises between two keys of the request.
+		raisedKey, raisedTS := "", c.now+1
+		if mutations, isPrewrite := request.(*kvrpcpb.PrewriteRequest); isPrewrite && len(mutations.Mutations) > 0 {
+			raisedKey = string(mutations.Mutations[len(mutations.Mutations)-1].Key)
+		}
+		call.Variation.RaiseMinCommitTS = func(key string) uint64 { return map[string]uint64{raisedKey: raisedTS}[key] }
+	}
 	if lockRequest, isLock := request.(*kvrpcpb.PessimisticLockRequest); isLock && lockRequest.WaitTimeout == 0 {
 		c.waiters = append(c.waiters, make(chan proto.Message, 1))
 		call.WaiterID = len(c.waiters)

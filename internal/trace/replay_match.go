@@ -34,31 +34,20 @@ type prediction struct {
 
 // findMatches returns each distinct state that explains the response.
 func (r *run) findMatches(ctx context.Context, c *command, response proto.Message) ([]prediction, error) {
-	matches := r.predictMatches(c, response, 0)
-	var impliedTimestamps []uint64
+	matches := r.predictMatches(c, response, nil)
 	var locks *kvrpcpb.ScanLockResponse
-	prewrite, _ := c.request.(*kvrpcpb.PrewriteRequest)
-	if result, isPrewrite := response.(*kvrpcpb.PrewriteResponse); isPrewrite && result.RegionError == nil && (prewrite.UseAsyncCommit || prewrite.TryOnePc) {
-		observedTS := max(result.MinCommitTs, result.OnePcCommitTs)
-		switch {
-		case observedTS != 0 && len(matches) == 0:
-			impliedTimestamps = []uint64{observedTS - 1}
-		case observedTS == 0 && (len(result.Errors) == 0 || len(matches) == 0):
-			// A fallback hides which keys got a timestamp before it, and which one.
-			if locks = r.probeLocks(ctx, c); locks == nil {
-				return nil, errAbandoned
-			}
-			impliedTimestamps = listFallbackTimestamps(prewrite, locks)
+	if mayHaveRaisedMaxTS(c.request, response, len(matches) > 0) {
+		if locks = r.probeLocks(ctx, c); locks == nil {
+			return nil, errAbandoned
 		}
-	}
-	for _, ts := range impliedTimestamps {
-		if isPossible, err := r.isPossibleMaxTS(ctx, ts); err != nil {
+		raises, err := r.listRaises(ctx, c.request.(*kvrpcpb.PrewriteRequest), response.(*kvrpcpb.PrewriteResponse), locks)
+		if err != nil {
 			return nil, err
-		} else if isPossible {
-			matches = appendDistinct(matches, r.predictMatches(c, response, ts)...)
 		}
-	}
-	if len(matches) > 1 && locks == nil {
+		for _, raise := range raises {
+			matches = appendDistinct(matches, r.predictMatches(c, response, raise)...)
+		}
+	} else if len(matches) > 1 {
 		locks = r.probeLocks(ctx, c)
 	}
 	if len(matches) > 0 && len(c.lost) == 0 && (c.expected.Response == nil || r.compare(c.request, c.expected, response) != nil) {
@@ -67,27 +56,50 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 	return filterByLocks(matches, c, locks), nil
 }
 
-// isPossibleMaxTS reports whether a store's max_ts can be ts. Other clients and
-// the store itself raise it, but never past PD.
-func (r *run) isPossibleMaxTS(ctx context.Context, ts uint64) (bool, error) {
-	if ts <= r.sentTS || r.options.IsExact {
-		return ts <= r.sentTS, nil
+// mayHaveRaisedMaxTS reports whether a prewrite may have met a higher max_ts
+// than the model's. A fallback can hide that: the response has no timestamp,
+// but the keys before the fallback got one.
+func mayHaveRaisedMaxTS(request, response proto.Message, isExplained bool) bool {
+	result, isPrewrite := response.(*kvrpcpb.PrewriteResponse)
+	if !isPrewrite || result.RegionError != nil {
+		return false
 	}
-	now, err := r.getTimestamp(ctx)
-	return ts <= now, err
+	prewrite := request.(*kvrpcpb.PrewriteRequest)
+	isFallback := result.MinCommitTs == 0 && result.OnePcCommitTs == 0 && len(result.Errors) == 0
+	return (prewrite.UseAsyncCommit || prewrite.TryOnePc) && (isFallback || !isExplained)
 }
 
-// listFallbackTimestamps returns the values of max_ts that could have caused a
-// fallback or the locks that it left.
-func listFallbackTimestamps(request *kvrpcpb.PrewriteRequest, locks *kvrpcpb.ScanLockResponse) []uint64 {
-	timestamps := []uint64{request.MaxCommitTs}
+// listRaises returns the per-key values of min_commit_ts that could explain a
+// prewrite's response and locks. Other clients and the store itself raise
+// max_ts at any time, even between two keys, but never past PD's timestamp.
+func (r *run) listRaises(ctx context.Context, request *kvrpcpb.PrewriteRequest, response *kvrpcpb.PrewriteResponse, locks *kvrpcpb.ScanLockResponse) ([]func(string) uint64, error) {
+	limit := r.sentTS
+	if !r.options.IsExact {
+		now, err := r.getTimestamp(ctx)
+		if err != nil {
+			return nil, err
+		}
+		limit = max(limit, now)
+	}
+	// A lock at or below the request's own bounds shows no computed timestamp.
+	shown, floor := map[string]uint64{}, max(request.MinCommitTs, request.StartVersion)
 	for _, info := range locks.Locks {
-		if info.LockVersion == request.StartVersion && info.MinCommitTs != 0 {
-			timestamps = append(timestamps, info.MinCommitTs-1)
+		if info.LockVersion == request.StartVersion && (info.UseAsyncCommit || (!request.UseAsyncCommit && info.MinCommitTs > floor)) {
+			shown[string(info.Key)] = info.MinCommitTs
 		}
 	}
-	slices.Sort(timestamps)
-	return slices.DeleteFunc(slices.Compact(timestamps), func(ts uint64) bool { return ts == 0 })
+	var raises []func(string) uint64
+	for _, otherwise := range []uint64{0, max(response.MinCommitTs, response.OnePcCommitTs), request.MaxCommitTs + 1} {
+		for _, known := range []map[string]uint64{shown, nil} {
+			raises = append(raises, func(key string) uint64 {
+				if ts := cmp.Or(known[key], otherwise); ts <= limit+1 {
+					return ts
+				}
+				return 0
+			})
+		}
+	}
+	return raises, nil
 }
 
 // newLockProbe returns a request for all locks of the command's region. It
@@ -125,16 +137,13 @@ func filterByLocks(matches []prediction, c *command, locks *kvrpcpb.ScanLockResp
 	return remaining
 }
 
-func (r *run) predictMatches(c *command, response proto.Message, raisedTS uint64) []prediction {
+func (r *run) predictMatches(c *command, response proto.Message, raise func(string) uint64) []prediction {
 	variations := r.listVariations(c.request)
+	for index := range variations {
+		variations[index].RaiseMinCommitTS = raise
+	}
 	var states, matches []prediction
 	for _, candidate := range r.candidates {
-		if raisedTS != 0 {
-			candidate = candidate.Clone()
-			for _, a := range append(slices.Clip(c.lost), c.current) {
-				candidate.RaiseMaxTS(a.call.StoreID, raisedTS)
-			}
-		}
 		states = append(states, prediction{state: candidate})
 	}
 	for _, lost := range c.lost {

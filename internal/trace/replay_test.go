@@ -2,6 +2,7 @@ package trace
 
 import (
 	"errors"
+	"flag"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/parvane/kvbridge/internal/model"
 )
+
+var faultSeedCount = flag.Uint64("fault-seeds", 60, "number of traces to replay on a correct cluster with faults")
 
 var allFeatures = GeneratorOptions{HasLockWaits: true, HasSafePoints: true, HasInvalidRequests: true}
 
@@ -38,7 +41,7 @@ func TestReplayAcceptsFaultsAndVariations(t *testing.T) {
 	t.Parallel()
 	cluster := newFakeCluster()
 	cluster.faultPercent, cluster.variation = 2, model.Variation{MissesStatusCache: true}
-	stats := replaySeeds(t, cluster, Options{}, GeneratorOptions{HasSafePoints: true}, 60)
+	stats := replaySeeds(t, cluster, Options{}, GeneratorOptions{HasSafePoints: true}, *faultSeedCount)
 	require.Positive(t, stats.UnknownCount)
 	require.Positive(t, stats.RetryCount)
 	require.Positive(t, stats.VariationCount)

@@ -91,6 +91,9 @@ func (v variant) startCluster(t *testing.T, seed uint64) (*testcluster.Cluster, 
 	}
 	if v.isShared {
 		options.Placement.Routing.MergeDelay = 100 * time.Millisecond
+	} else {
+		// Only the trace moves regions, so that a seed reproduces its failure.
+		options.Placement.Routing.ScheduleInterval = time.Hour
 	}
 	var faultyStores []*faultkv.DB
 	options.ConfigureAdapter = func(_ int, config *adapter.Config) {
