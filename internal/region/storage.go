@@ -196,7 +196,11 @@ func readSnapshot(ctx context.Context, db kv.DB) (*delta, kv.Version, error) {
 			delete(regions, id)
 		}
 	}
-	snapshot.adapters, snapshot.regions = slices.Collect(maps.Values(adapters)), slices.Collect(maps.Values(regions))
+	snapshot.adapters = slices.Collect(maps.Values(adapters))
+	// The trees are built faster in id order than in a map's random order.
+	for _, id := range slices.Sorted(maps.Keys(regions)) {
+		snapshot.regions = append(snapshot.regions, regions[id])
+	}
 	return snapshot, version, nil
 }
 
