@@ -8,9 +8,14 @@ import (
 	"time"
 )
 
-// maxMessageCount bounds the kept error messages and violation messages of one
-// workload. Past the bound they are only counted.
-const maxMessageCount = 20
+// maxMessageCount bounds the kept error messages and violation messages of each
+// kind of transaction, and of the checks. Past the bound they are only counted.
+const maxMessageCount = 12
+
+type messageSource struct {
+	kindName    string
+	isViolation bool
+}
 
 // ViolationError is a wrong answer, as opposed to a transaction that failed.
 type ViolationError struct{ message string }
@@ -36,9 +41,10 @@ type Kind struct {
 
 // Recorder collects the results of one workload. It is safe for concurrent use.
 type Recorder struct {
-	mutex  sync.Mutex
-	window *Window
-	report WorkloadReport
+	mutex         sync.Mutex
+	window        *Window
+	report        WorkloadReport
+	messageCounts map[messageSource]int
 	// currentSecond and currentLatency hold timeline entry len(report.Timeline).
 	currentSecond  Second
 	currentLatency *Histogram
@@ -48,6 +54,7 @@ type Recorder struct {
 func NewRecorder(name string) *Recorder {
 	return &Recorder{
 		report:         WorkloadReport{Name: name, Kinds: map[string]*KindReport{}, Figures: map[string]float64{}},
+		messageCounts:  map[messageSource]int{},
 		currentLatency: newCoarseHistogram(),
 	}
 }
@@ -72,7 +79,7 @@ func (r *Recorder) RecordTransaction(kind Kind, intendedStart time.Time, err err
 		r.currentSecond.Commits++
 	} else {
 		r.currentSecond.Failures++
-		r.addFailure(fmt.Errorf("%s: %w", kind.Name, err))
+		r.addFailure(kind.Name, fmt.Errorf("%s: %w", kind.Name, err))
 	}
 	if now.Before(r.window.MeasurementStart) {
 		return
@@ -100,16 +107,17 @@ func (r *Recorder) RecordFailure(err error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.addFailure(err)
+	r.addFailure("", err)
 }
 
-func (r *Recorder) addFailure(err error) {
+func (r *Recorder) addFailure(kindName string, err error) {
+	source := messageSource{kindName, IsViolation(err)}
 	count, messages, title := &r.report.Errors, &r.report.ErrorMessages, "error"
-	if IsViolation(err) {
+	if source.isViolation {
 		count, messages, title = &r.report.Violations, &r.report.ViolationMessages, "violation"
 	}
 	*count++
-	if len(*messages) < maxMessageCount {
+	if r.messageCounts[source]++; r.messageCounts[source] <= maxMessageCount {
 		*messages = append(*messages, err.Error())
 		slog.Error(title, "workload", r.report.Name, "detail", err.Error())
 	}

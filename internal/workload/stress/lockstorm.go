@@ -142,8 +142,7 @@ func (l *LockStorm) crashTransaction(ctx context.Context, index int, point crash
 		return err
 	}
 	committer.SetCommitTS(commitTS)
-	committer.SetMutations(committer.MutationsOfKeys([][]byte{committer.GetPrimaryKey()}))
-	return committer.CommitMutations(ctx)
+	return committer.CommitMutations(ctx) // commits only the primary key
 }
 
 // Run gives all transactions the same expiry, starts the readers, and ends when no lock remains.
