@@ -20,8 +20,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of the differential test")
-	seedCount = flag.Uint64("seed-count", 700, "number of traces in the differential test")
+	firstSeed  = flag.Uint64("first-seed", 0, "first seed of the differential test")
+	shrinkTime = flag.Duration("shrink-time", 10*time.Second, "time limit for shrinking a failing trace")
+	seedCount  = flag.Uint64("seed-count", 700, "number of traces in the differential test")
 )
 
 // directCluster implements trace.Cluster on one Service, without a network.
@@ -91,7 +92,7 @@ func TestRulesMatchModel(t *testing.T) {
 			}
 			err := replay(steps)
 			if original, isMismatch := errors.AsType[*trace.Mismatch](err); isMismatch {
-				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), *shrinkTime)
 				defer cancel()
 				steps = trace.Shrink(ctx, steps[:original.Index+1], func(candidate trace.Trace) bool {
 					mismatch, isMismatch := errors.AsType[*trace.Mismatch](replay(candidate))

@@ -49,22 +49,31 @@ var ruleBugs = []ruleBug{
 // overlay and expects the differential test to report a mismatch. That takes
 // minutes, so without KVBRIDGE_MUTATION_TEST=1 it only checks that each bug applies.
 func TestDifferentialRunCatchesRuleBugs(t *testing.T) {
+	isEnabled := os.Getenv("KVBRIDGE_MUTATION_TEST") != ""
+	if isEnabled {
+		output, err := runDifferentialTest(t, "")
+		require.NoError(t, err, "the run without a bug failed: %s", output)
+	}
 	for _, bug := range ruleBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			source, err := os.ReadFile(bug.file)
 			require.NoError(t, err)
 			require.Equal(t, 1, strings.Count(string(source), bug.original))
-			if os.Getenv("KVBRIDGE_MUTATION_TEST") == "" {
+			if !isEnabled {
 				return
 			}
 			t.Parallel()
 			overlayPath := writeOverlay(t, bug.file, strings.Replace(string(source), bug.original, bug.replacement, 1))
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath,
-				"-vet=off", "-count=1", "-failfast", "-run", "TestRulesMatchModel", "../command").CombinedOutput()
+			output, err := runDifferentialTest(t, overlayPath)
 			require.Error(t, err, "the differential test passed")
 			require.Contains(t, string(output), "mismatch at")
 		})
 	}
+}
+
+func runDifferentialTest(t *testing.T, overlayPath string) ([]byte, error) {
+	return exec.CommandContext(t.Context(), "go", "test", "-overlay="+overlayPath, "-vet=off", "-count=1", "-failfast",
+		"../command", "-run", "TestRulesMatchModel", "-shrink-time", "0s").CombinedOutput()
 }
 
 func writeOverlay(t *testing.T, file, content string) (overlayPath string) {
