@@ -126,7 +126,7 @@ func TestClusterReportsEveryHealthSignal(t *testing.T) {
 		document, _ = db.readKeyWithTimeout(healthKey, healthTimeout)
 		return document != nil
 	}, time.Minute, healthPollInterval)
-	for _, field := range []string{"limiting_storage_queue", "worst_log_queue", "limiting_storage_durability_lag", "tps_limit"} {
+	for _, field := range []string{"limiting_storage_queue", "worst_log_queue", "tps_limit"} {
 		require.Contains(t, string(document), `"`+field+`"`)
 	}
 	_, err := decodeHealth(document)

@@ -4,7 +4,10 @@ package fdb
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	binding "github.com/apple/foundationdb/bindings/go/src/fdb"
 
@@ -19,6 +22,9 @@ const (
 	commitOverheadBytes = 16 << 10
 	// noCommitVersion is the version of a commit that the library did not send.
 	noCommitVersion = -1
+	// probeTimeout keeps an unavailable shard from stopping the commits to others.
+	probeTimeout    = 5 * time.Second
+	probeRetryDelay = 10 * time.Millisecond
 )
 
 // placeholderRange is a write conflict range that makes the library send a commit.
@@ -68,6 +74,7 @@ func (db *DB) sendCommit(ctx context.Context, commit *kv.Commit) (kv.Version, er
 	}
 	// The library copies the arguments, so the goroutine does not use commit.
 	fillErr := fillTransaction(transaction, commit)
+	samples, priority := sampleWrites(commit.Mutations, rand.IntN(sampleIntervalBytes)), commit.Priority
 	results := make(chan commitResult, 1)
 	go func() {
 		defer budget.Release(weight)
@@ -79,6 +86,12 @@ func (db *DB) sendCommit(ctx context.Context, commit *kv.Commit) (kv.Version, er
 		if result.err == nil {
 			result.version, result.err = transaction.GetCommittedVersion()
 		}
+		if result.err == nil && result.version != noCommitVersion {
+			for _, sample := range samples {
+				db.throttle.addUnreadableBytes(priority, sample.weightBytes)
+				go db.probeStorage(sample, kv.Version(result.version), priority)
+			}
+		}
 		results <- result
 	}()
 	select {
@@ -89,6 +102,20 @@ func (db *DB) sendCommit(ctx context.Context, commit *kv.Commit) (kv.Version, er
 			return 0, convertCommitError(getErrorCode(result.err), result.err)
 		}
 		return kv.Version(result.version), nil
+	}
+}
+
+// probeStorage returns sample's bytes to the window once the storage servers of
+// its key have reached version.
+func (db *DB) probeStorage(sample writeSample, version kv.Version, priority kv.Priority) {
+	defer db.throttle.addUnreadableBytes(priority, -sample.weightBytes)
+	ctx, cancel := context.WithTimeout(db.lifetime, probeTimeout)
+	defer cancel()
+	for {
+		if _, _, err := kv.ReadKey(ctx, db, version, sample.key); !errors.Is(err, kv.ErrFutureVersion) {
+			return
+		}
+		time.Sleep(probeRetryDelay)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,9 +17,12 @@ import (
 )
 
 // FoundationDB throttles only requests for a read version, so a client that
-// commits at its last commit version must limit itself. The limit is a byte rate
-// that falls exponentially as the store's queues grow. It therefore settles at
-// the rate that storage drains, for any count of clients and without coordination.
+// commits at its last commit version must limit itself. There are two limits:
+//
+//   - A byte rate that falls exponentially as the store's queues grow. It settles
+//     at the rate that storage writes to disk, for any count of clients.
+//   - A window of bytes that are committed but not yet readable. The queues do not
+//     show these, because a storage server counts only what it has taken from the log.
 const (
 	// A client's rate in bytes per second at a pressure just above 0 and just below 1.
 	maxThrottledRate = 128e6
@@ -29,14 +33,19 @@ const (
 	maxAdmissionDelay = 2 * time.Second
 	// rateCheckInterval is how soon a delayed commit notices a new rate.
 	rateCheckInterval = 20 * time.Millisecond
+
+	// The windows of unreadable bytes, and how soon a delayed commit notices room.
+	defaultWindowBytes  = 4 << 20
+	batchWindowBytes    = 2 << 20
+	windowCheckInterval = time.Millisecond
 )
 
-// health is the ratekeeper's summary of the cluster. The "limiting" values
-// ignore one failure domain that lags, as the ratekeeper does.
+// health is the ratekeeper's summary of the cluster. The "limiting" queue
+// ignores one failure domain that lags, as the ratekeeper does. The durability
+// lag is not used: it is counted in versions, which jump at a recovery.
 type health struct {
-	StorageQueueBytes     float64 `json:"limiting_storage_queue"`
-	LogQueueBytes         float64 `json:"worst_log_queue"`
-	DurabilityLagVersions float64 `json:"limiting_storage_durability_lag"`
+	StorageQueueBytes float64 `json:"limiting_storage_queue"`
+	LogQueueBytes     float64 `json:"worst_log_queue"`
 	// TransactionRate is the limit on read versions. It also falls when a disk is nearly full.
 	TransactionRate float64 `json:"tps_limit"`
 }
@@ -61,21 +70,17 @@ func (b band) getPressure(value float64) float64 {
 // thresholds end where the ratekeeper's defaults start to delay read versions
 // of the same priority.
 type thresholds struct {
-	storageQueue, logQueue, durabilityLag band
+	storageQueue, logQueue band
 }
 
 var (
-	defaultThresholds = thresholds{storageQueue: band{400e6, 900e6}, logQueue: band{1000e6, 2000e6}, durabilityLag: band{150e6, 350e6}}
-	batchThresholds   = thresholds{storageQueue: band{200e6, 650e6}, logQueue: band{500e6, 1100e6}, durabilityLag: band{60e6, 150e6}}
+	defaultThresholds = thresholds{storageQueue: band{400e6, 900e6}, logQueue: band{1000e6, 2000e6}}
+	batchThresholds   = thresholds{storageQueue: band{200e6, 650e6}, logQueue: band{500e6, 1100e6}}
 )
 
 // getRate returns the byte rate that state allows, from 0 to infinity.
 func (t thresholds) getRate(state health) float64 {
-	pressure := max(
-		t.storageQueue.getPressure(state.StorageQueueBytes),
-		t.logQueue.getPressure(state.LogQueueBytes),
-		t.durabilityLag.getPressure(state.DurabilityLagVersions),
-	)
+	pressure := max(t.storageQueue.getPressure(state.StorageQueueBytes), t.logQueue.getPressure(state.LogQueueBytes))
 	switch {
 	case pressure >= 1 || state.TransactionRate < 1:
 		return 0
@@ -90,6 +95,8 @@ var (
 		Name: "kvbridge_fdb_storage_queue_bytes", Help: "FoundationDB's limiting storage queue."})
 	logQueueGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "kvbridge_fdb_log_queue_bytes", Help: "FoundationDB's longest log queue."})
+	unreadableGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "kvbridge_fdb_unreadable_bytes", Help: "Estimate of this process's committed bytes that storage has not applied."})
 	rateLimitGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "kvbridge_fdb_commit_rate_limit_bytes", Help: "Commit bytes per second that this process allows itself."},
 		[]string{"priority"})
@@ -97,11 +104,11 @@ var (
 
 // throttle delays commits according to the last reported health.
 type throttle struct {
-	defaultLimiter, batchLimiter *rateLimiter
+	defaultLimiter, batchLimiter *limiter
 }
 
 func newThrottle() throttle {
-	return throttle{defaultLimiter: newRateLimiter(), batchLimiter: newRateLimiter()}
+	return throttle{defaultLimiter: newLimiter(defaultWindowBytes), batchLimiter: newLimiter(batchWindowBytes)}
 }
 
 func (t throttle) setHealth(state health) {
@@ -117,20 +124,32 @@ func (t throttle) setHealth(state health) {
 // admitCommit waits until a commit of size bytes may be sent. It fails with
 // kv.ErrThrottled after maxAdmissionDelay or when ctx ends.
 func (t throttle) admitCommit(ctx context.Context, priority kv.Priority, size int) error {
-	switch priority {
-	case kv.PriorityImmediate:
+	if priority == kv.PriorityImmediate {
 		return nil
-	case kv.PriorityBatch:
-		return t.batchLimiter.waitForBytes(ctx, size)
 	}
-	return t.defaultLimiter.waitForBytes(ctx, size)
+	return t.getLimiter(priority).waitForBytes(ctx, size)
 }
 
-// rateLimiter is a token bucket that may go into debt, so that it admits a
-// commit of any size and a new rate also applies to the commits that wait.
-type rateLimiter struct {
+// addUnreadableBytes changes the use of priority's window by delta.
+func (t throttle) addUnreadableBytes(priority kv.Priority, delta int64) {
+	t.getLimiter(priority).unreadableBytes.Add(delta)
+	unreadableGauge.Add(float64(delta))
+}
+
+func (t throttle) getLimiter(priority kv.Priority) *limiter {
+	if priority == kv.PriorityBatch {
+		return t.batchLimiter
+	}
+	return t.defaultLimiter
+}
+
+// limiter enforces both limits for one priority. Its token bucket and its window
+// may go into debt, so that it admits a commit of any size.
+type limiter struct {
 	// turn is held by the first waiter. The others queue on it in order.
-	turn chan struct{}
+	turn            chan struct{}
+	windowBytes     int64
+	unreadableBytes atomic.Int64
 
 	mutex        sync.Mutex
 	rate         float64
@@ -138,11 +157,11 @@ type rateLimiter struct {
 	refillTime   time.Time
 }
 
-func newRateLimiter() *rateLimiter {
-	return &rateLimiter{turn: make(chan struct{}, 1), rate: math.Inf(1)}
+func newLimiter(windowBytes int64) *limiter {
+	return &limiter{turn: make(chan struct{}, 1), windowBytes: windowBytes, rate: math.Inf(1)}
 }
 
-func (l *rateLimiter) setRate(rate float64) {
+func (l *limiter) setRate(rate float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.refillBalance()
@@ -150,7 +169,7 @@ func (l *rateLimiter) setRate(rate float64) {
 }
 
 // refillBalance requires the mutex.
-func (l *rateLimiter) refillBalance() {
+func (l *limiter) refillBalance() {
 	now := time.Now()
 	if math.IsInf(l.rate, 1) {
 		l.balanceBytes = 0
@@ -161,11 +180,13 @@ func (l *rateLimiter) refillBalance() {
 }
 
 // takeBytes charges size and returns 0, or returns the time until the next attempt.
-func (l *rateLimiter) takeBytes(size int) time.Duration {
+func (l *limiter) takeBytes(size int) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.refillBalance()
 	switch {
+	case l.unreadableBytes.Load() >= l.windowBytes:
+		return windowCheckInterval
 	case l.rate == 0:
 		return rateCheckInterval
 	case l.balanceBytes < 0:
@@ -175,7 +196,7 @@ func (l *rateLimiter) takeBytes(size int) time.Duration {
 	return 0
 }
 
-func (l *rateLimiter) waitForBytes(ctx context.Context, size int) error {
+func (l *limiter) waitForBytes(ctx context.Context, size int) error {
 	if len(l.turn) == 0 && l.takeBytes(size) == 0 {
 		return nil
 	}
@@ -197,7 +218,7 @@ func (l *rateLimiter) waitForBytes(ctx context.Context, size int) error {
 	return nil
 }
 
-var errQueuesTooLong = errors.New("FoundationDB's queues are too long or a disk is nearly full")
+var errQueuesTooLong = errors.New("FoundationDB's storage is behind, its queues are too long or a disk is nearly full")
 
 // newNotSentError describes a commit that waited and was never sent.
 func newNotSentError(cause error) error {
