@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/tikv/client-go/v2/metrics"
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/cluster"
@@ -79,6 +80,7 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	}
 	defer status.Close()
 	status.SetReady()
+	metrics.RegisterMetrics() // client-go's request, backoff and commit-mode counters
 	clientLogLevel := zapcore.DPanicLevel // client-go logs the faults that it recovers from as errors
 	if slog.Default().Enabled(ctx, slog.LevelDebug) {
 		clientLogLevel = zapcore.InfoLevel

@@ -13,10 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/log"
 	"github.com/tikv/client-go/v2/config"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -47,12 +49,13 @@ type Frontend struct {
 // Pool is the front ends of one process.
 type Pool []*Frontend
 
-// ConfigureClients sets client-go's process-wide TLS settings, and sends its log
+// ConfigureClients sets client-go's process-wide TLS settings and request origin, and sends its log
 // to standard error, from logLevel up.
 func ConfigureClients(security transport.Security, logLevel zapcore.Level) {
 	config.UpdateGlobal(func(global *config.Config) {
 		global.Security = config.NewSecurity(security.CAPath, security.CertPath, security.KeyPath, nil)
 	})
+	tikvrpc.SetDefaultRequestOrigin(kvrpcpb.RequestOrigin_RequestOriginTiDB)
 	level := zap.NewAtomicLevelAt(logLevel)
 	core := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, level)
 	sampled := zapcore.NewSamplerWithOptions(core, time.Second, 3, 0)
