@@ -131,8 +131,7 @@ func (m *Manager) waitForRegion(ctx context.Context, id uint64, check func(*regi
 		case !isRefreshed && !m.isAuthoritative(record, err):
 			// The client can know of a hand-over before this adapter does. A
 			// stale hint would send it back and forth.
-			m.refreshBriefly(ctx)
-			isRefreshed = true
+			isRefreshed = m.refreshUnlessSuperseded(ctx, topology)
 			continue
 		case err.NotLeader != nil && !topology.GetAdapter(record.OwnerStoreID).HoldsFence():
 			// The successor is being chosen.
@@ -143,6 +142,8 @@ func (m *Manager) waitForRegion(ctx context.Context, id uint64, check func(*regi
 		}
 		select {
 		case <-retrySignal:
+			// A topology published during the wait is recent enough for a hint.
+			isRefreshed = isRefreshed || m.Topology().Sequence() != topology.Sequence()
 		case <-ctx.Done():
 			return nil, err
 		}
@@ -154,11 +155,21 @@ func (m *Manager) isAuthoritative(record *region.Region, err *regionError) bool 
 	return record != nil && record.OwnerStoreID == m.StoreID() && !err.dependsOnPeers && m.current.Load().lease.IsValid()
 }
 
-func (m *Manager) refreshBriefly(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, lookupRefreshTimeout)
+// refreshUnlessSuperseded returns false if it stopped early because another
+// refresh replaced known, which may already answer the request. After a failure
+// it returns true, since any topology gives a retryable answer.
+func (m *Manager) refreshUnlessSuperseded(ctx context.Context, known *region.Topology) bool {
+	refreshContext, cancel := context.WithTimeout(ctx, lookupRefreshTimeout)
 	defer cancel()
-	// After a failure the known topology gives a retryable answer.
-	_, _ = m.catalog.Refresh(ctx)
+	go func() {
+		select {
+		case <-known.Superseded():
+			cancel()
+		case <-refreshContext.Done():
+		}
+	}()
+	_, err := m.catalog.Refresh(refreshContext)
+	return err == nil || ctx.Err() != nil || m.Topology().Sequence() == known.Sequence()
 }
 
 func checkOwner(topology *region.Topology, id, storeID uint64) *regionError {

@@ -144,8 +144,8 @@ func (c *Catalog) replaceTopology(next *Topology, version kv.Version, regionIDs 
 }
 
 // Update commits the change that build makes to the current topology, exactly
-// once, and returns a topology that includes it. It calls build again whenever
-// another change commits first, and returns build's error unchanged.
+// once, and returns a topology that includes it. It may call build several
+// times, also on an outdated topology, and returns build's last error unchanged.
 //
 // An error means that the change was not applied and never will be, unless it
 // wraps kv.ErrUnknownResult. Such a change can still be applied later only if
@@ -155,6 +155,15 @@ func (c *Catalog) Update(ctx context.Context, build func(*Change) error) (*Topol
 		return nil, err
 	}
 	defer c.updateLock.Release(1)
+	// The known topology is usually current, and the commit verifies that. Any
+	// result other than a commit needs a fresh one to be believed.
+	if change := newChange(c.Topology(), c.db.Limits()); change.base.Sequence() > 0 && build(change) == nil && !change.isEmpty() {
+		if err := c.commitChange(ctx, change); err == nil {
+			return c.Topology(), nil
+		} else if errors.Is(err, kv.ErrUnknownResult) {
+			return nil, err
+		}
+	}
 	for attempt := 0; ; attempt++ {
 		base, err := c.Refresh(ctx)
 		if err != nil {

@@ -36,7 +36,8 @@ type Options struct {
 	// IsSchedulingEnabled leaves automatic scheduling on.
 	IsSchedulingEnabled bool
 	Limits              kv.Limits
-	LeaseDuration       time.Duration
+	// StoreLatency delays the reply of each read version, read and commit of an adapter.
+	StoreLatency time.Duration
 }
 
 // Cluster is a set of adapters with a router.
@@ -158,13 +159,17 @@ func (c *Cluster) AddAdapter() *Adapter {
 // StartAdapter starts an adapter at address.
 func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 	adapter := &Adapter{Address: address, DB: faultkv.Wrap(c.Store)}
+	db := kv.DB(adapter.DB)
+	if c.options.StoreLatency > 0 {
+		db = delayedDB{DB: db, latency: c.options.StoreLatency}
+	}
 	engine := scheduler.DefaultConfig()
 	engine.OwnershipCheck, engine.CacheBytes, engine.LockTableBytes = scheduler.CheckLease, 1<<20, 1<<20
 	startTime := time.Now()
 	var err error
 	adapter.Manager, err = ownership.Start(c.t.Context(), ownership.Config{
-		DB: adapter.DB, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engine,
-		GetTimestamp: c.getTimestampForAdapter, LeaseDuration: c.options.LeaseDuration, Logger: slog.New(slog.DiscardHandler),
+		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engine,
+		GetTimestamp: c.getTimestampForAdapter, Logger: slog.New(slog.DiscardHandler),
 		ReadClock: func() time.Duration { return time.Since(startTime) + time.Duration(adapter.ClockOffset.Load()) },
 	})
 	if err != nil {

@@ -1,0 +1,39 @@
+package routing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/ownership/ownershiptest"
+)
+
+// In simulated time, with one millisecond for each store call and nothing else,
+// the pause of a region counts its serial store calls.
+func TestTransferBlocksRegionForFewStoreCalls(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 2, StoreLatency: time.Millisecond}, func(t *testing.T, c *cluster) {
+		c.Put("a", "1")
+		// The transfer falls between two periodic refreshes of the adapters.
+		time.Sleep(1500 * time.Millisecond)
+		route, source, destination := c.GetRoute("a"), c.ListAdapters()[0], c.ListAdapters()[1]
+		transfer := make(chan error, 1)
+		go func() { transfer <- c.Router().TransferLeader(t.Context(), route.Region.Id, destination.StoreID()) }()
+		var startTime time.Time
+		for ; ; time.Sleep(10 * time.Microsecond) {
+			startTime = time.Now()
+			if _, regionErr := source.Lookup(t.Context(), ownershiptest.NewContext(route, source), ownership.LookupOptions{}); regionErr != nil {
+				break
+			}
+		}
+		found, regionErr := destination.Lookup(t.Context(), ownershiptest.NewContext(route, destination), ownership.LookupOptions{})
+		require.Nil(t, regionErr)
+		handOverCalls := time.Since(startTime).Round(time.Millisecond).Milliseconds()
+		require.NoError(t, found.Range.Load(t.Context()))
+		t.Logf("%d store calls to hand over, %v with the load of the range", handOverCalls, time.Since(startTime).Round(time.Millisecond).Milliseconds())
+		// The source's commit, then the destination's read version and read.
+		require.LessOrEqual(t, handOverCalls, int64(3))
+		require.NoError(t, <-transfer)
+	})
+}
