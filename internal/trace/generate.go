@@ -131,6 +131,10 @@ func (g *generator) emitNext() {
 	switch roll := g.IntN(100); {
 	case g.waitPercent > 0 && g.chance(25):
 		g.emitContention()
+	case g.waitStepCount > 0 && g.chance(10):
+		g.emit(Step{Op: "get_lock_wait_info", Request: &kvrpcpb.GetLockWaitInfoRequest{}, Route: g.pickKey()})
+	case roll < 1 && len(g.sim.ListWaiters()) == 0:
+		g.emitMotif()
 	case roll < 52:
 		g.emitTransactionStep()
 	case roll < 66:
@@ -180,6 +184,11 @@ func (g *generator) send(request proto.Message) model.Result {
 	switch roll := g.IntN(1000); {
 	case roll < 15:
 		step.Routing = pick(g, routings...)
+		if step.Routing == RoutingFollower && g.chance(40) && getContext(request).GetIsolationLevel() != kvrpcpb.IsolationLevel_RCCheckTS {
+			ensureContext(request).ReplicaRead = true
+		}
+	case getContext(request).GetReplicaRead() || getContext(request).GetStaleRead():
+		step.Routing = pickIf(g, 50, RoutingFollower)
 	case roll < 30 && g.changesRegions:
 		step.Route = g.pickKey()
 	case roll < 33:

@@ -28,6 +28,9 @@ func (g *generator) newRead() proto.Message {
 	if g.chance(10) {
 		ts = pick(g, model.MaxTimestamp, model.MaxTimestamp, model.MaxTimestamp, 0)
 	}
+	if context.StaleRead && g.chance(5) {
+		ts = firstAbsoluteTS
+	}
 	if g.floor != 0 && ts == 0 {
 		ts = model.MaxTimestamp
 	}
@@ -61,8 +64,6 @@ func (g *generator) pickScanRange(isReverse bool) (start, end []byte) {
 // newInspection returns a request that shows state which reads do not.
 func (g *generator) newInspection() proto.Message {
 	switch roll := g.IntN(100); {
-	case roll < 10 && g.waitPercent > 0:
-		return &kvrpcpb.GetLockWaitInfoRequest{}
 	case roll < 50:
 		return &kvrpcpb.MvccGetByKeyRequest{Key: g.pickKey()}
 	case roll < 60:
@@ -88,6 +89,11 @@ func (g *generator) emitAdministration() {
 		g.emit(step)
 	case roll < 40 && g.changesRegions && g.flashback == nil:
 		g.emit(Step{Op: OpTransferLeader, Route: g.pickKey()})
+	case roll < 48 && len(g.sim.GetRegions()) > 1:
+		// Bounds at and beyond the region's.
+		step := NewStep(&kvrpcpb.DeleteRangeRequest{StartKey: g.pickKey(), EndKey: g.pickKey(), NotifyOnly: g.chance(50)})
+		step.Route = pickIf(g, 40, g.pickKey())
+		g.emit(step)
 	case roll < 55 && g.hasMaintenance:
 		g.send(&kvrpcpb.DeleteRangeRequest{StartKey: start, EndKey: pick(g, end, g.pickBound()), NotifyOnly: g.chance(20)})
 	case roll < 62 && g.hasMaintenance:
@@ -100,7 +106,10 @@ func (g *generator) emitAdministration() {
 }
 
 func (g *generator) beginFlashback(start, end []byte) {
-	version, startTS := g.pickTS(10), g.nextTS()
+	if g.chance(50) {
+		start, end = nil, nil
+	}
+	version, startTS := max(g.floor+1, g.pickTS(10)-pickIf(g, 50, g.now%(1<<logicalBits)/2)), g.nextTS()
 	finish := NewStep(&kvrpcpb.FlashbackToVersionRequest{StartKey: start, EndKey: end, Version: version, StartTs: startTS})
 	prepare := NewStep(&kvrpcpb.PrepareFlashbackToVersionRequest{StartKey: start, EndKey: end, Version: version, StartTs: startTS})
 	prepare.Route = pickIf(g, 8, g.pickKey())
@@ -117,12 +126,19 @@ func (g *generator) finishFlashback() {
 	}
 	step := *g.flashback
 	request := cloneMessage(step.Request).(*kvrpcpb.FlashbackToVersionRequest)
-	request.CommitTs = g.nextTS()
+	request.StartTs, request.CommitTs = request.StartTs-pickIf[uint64](g, 5, 1), g.nextTS()
 	if g.chance(6) {
 		request.CommitTs = request.StartTs
 	}
 	step.Request, step.Routing = request, pickIf(g, 10, pick(g, routings...))
 	g.emit(step)
+	// Repeat it, at times as another flashback that nobody has prepared.
+	for range pick(g, 0, 1, 2) {
+		request = cloneMessage(request)
+		request.StartTs, request.CommitTs = request.StartTs-pickIf[uint64](g, 25, 1), max(request.CommitTs, pickIf(g, 25, g.nextTS()))
+		step.Request = request
+		g.emit(step)
+	}
 	// Clear any mark that is left with a flashback that changes nothing.
 	for _, region := range g.sim.GetRegions() {
 		if g.sim.IsInFlashback(region.Meta.Id) {
@@ -152,8 +168,11 @@ func (g *generator) emitRawCommand() {
 	if g.changesRegions && g.chance(2) {
 		g.emit(pick(g, NewStep(&kvrpcpb.SplitRegionRequest{SplitKeys: [][]byte{g.pickKey()}}), Step{Op: OpTransferLeader, Route: g.pickKey()}))
 	}
-	// On TiKV, the families lock and write hold transactions.
 	family := pickIf(g, 15, pick(g, "default", "default", "default", "unknown"))
+	if g.options.HasInvalidRequests && g.chance(20) {
+		// TiKV accepts these too, and crashes when it later parses them as transactions.
+		family = pick(g, "lock", "write")
+	}
 	if g.chance(50) {
 		g.send(g.newRawWrite(family))
 	} else {
@@ -163,7 +182,7 @@ func (g *generator) emitRawCommand() {
 
 func (g *generator) newRawWrite(family string) proto.Message {
 	key, ttl, forCAS := g.pickKey(), pickIf[uint64](g, 3, 10), g.chance(20)
-	if g.chance(1) && !forCAS {
+	if g.chance(2) && !forCAS {
 		key = slices.Repeat([]byte("z"), 8193)
 	}
 	switch g.IntN(10) {

@@ -205,7 +205,7 @@ func (r *run) chooseOffset(ctx context.Context) error {
 		startMS -= min(spanMS, startMS-1)
 	}
 	r.offset = (startMS-lowest>>logicalBits)<<logicalBits + nextLogicalSlot.Add(1)%logicalSlotCount*logicalSlotSize
-	r.highestTS = highest + r.offset + 1<<logicalBits
+	r.sentTS, r.highestTS = startMS<<logicalBits, highest+r.offset+1<<logicalBits
 	for now>>logicalBits+leadMS <= r.highestTS>>logicalBits && err == nil {
 		if err = sleep(ctx, 5*time.Millisecond); err == nil {
 			now, err = r.getTimestamp(ctx)

@@ -66,13 +66,15 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 		r.candidates, r.Stats.CommandCount = r.enqueueInCandidates(c), r.Stats.CommandCount+1
 		return true, nil
 	}
-	if _, highest := findTimestampRange(step); highest != 0 && (!r.options.IsExact || err != nil || getRegionError(response) != nil) {
+	// The model does not raise max_ts for these requests, but a cluster may.
+	mayRaiseMaxTS := err != nil || getRegionError(response) != nil || c.expected.PanicReason != "" ||
+		(step.Routing == RoutingFollower && getContext(c.request).GetStaleRead())
+	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
 		r.sentTS = max(r.sentTS, highest+r.offset)
 	}
 	if c.expected.PanicReason != "" && (err != nil || hasError(response)) {
-		// kvbridge answers with an error of its choice. max_ts may have been raised.
-		_, highest := findTimestampRange(step)
-		r.sentTS, r.Stats.CommandCount = max(r.sentTS, highest+r.offset), r.Stats.CommandCount+1
+		// kvbridge answers with an error of its choice.
+		r.Stats.CommandCount++
 		return true, nil
 	}
 	if err != nil {

@@ -126,7 +126,7 @@ func replay(ctx context.Context, replayer *trace.Replayer, section trace.Trace) 
 		ctx, cancel := context.WithTimeout(ctx, shrinkTimeout)
 		defer cancel()
 		shrunk, shrunkMismatch := replayer.ShrinkMismatch(ctx, mismatch)
-		err = fmt.Errorf("%w\nshrunk to %d steps: %w\n%.6000s", err, len(shrunk), shrunkMismatch, shrunk)
+		err = fmt.Errorf("%w\nshrunk to %d steps: %w\n%.3000s", err, len(shrunk), shrunkMismatch, shrunk)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", section[0].Note, err)
