@@ -108,11 +108,12 @@ func (e *execution) restoreKeys(changed []string, request *kvrpcpb.FlashbackToVe
 		return nil // The marker is committed last, so this is a repeat.
 	}
 	marker, isLocked := first.locks.getExclusive()
-	if !isLocked || marker.startTS != request.StartTs || !e.IsInFlashback(e.region.Meta.GetId()) {
-		return &failure{regionError: &errorpb.Error{
-			Message:              "the flashback is not prepared",
-			FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: e.region.Meta.GetId()},
-		}}
+	notPrepared := &failure{regionError: &errorpb.Error{
+		Message:              "the flashback is not prepared",
+		FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: e.region.Meta.GetId()},
+	}}
+	if !isLocked || marker.startTS != request.StartTs {
+		return notPrepared
 	}
 	for index, key := range changed {
 		change, _ := e.keys[key].records.findChange()
@@ -126,6 +127,10 @@ func (e *execution) restoreKeys(changed []string, request *kvrpcpb.FlashbackToVe
 		case change.commitTS < request.CommitTs:
 			e.putCommit(key, e.newRestoringLock(key, request.Version, request.StartTs), request.CommitTs)
 		}
+	}
+	// Only the write itself is checked against the region's mark.
+	if !e.IsInFlashback(e.region.Meta.GetId()) {
+		return notPrepared
 	}
 	return e.apply()
 }

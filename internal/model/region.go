@@ -205,7 +205,7 @@ func (e *execution) splitRegion(request *kvrpcpb.SplitRegionRequest, response *k
 		response.Regions = append(response.Regions, part.Meta)
 	}
 	if len(parts) == 2 {
-		response.Left, response.Right = parts[0].Meta, parts[1].Meta //nolint:staticcheck // TiKV still sets them.
+		response.Left, response.Right = parts[0].Meta, parts[1].Meta
 	}
 	return nil
 }
@@ -216,7 +216,7 @@ func (e *execution) checkSplit(request *kvrpcpb.SplitRegionRequest) ([]string, *
 		return nil, err
 	}
 	splitKeys := toStrings(request.SplitKeys)
-	if single := request.SplitKey; len(single) > 0 { //nolint:staticcheck // TiKV still reads it.
+	if single := request.SplitKey; len(single) > 0 {
 		splitKeys = []string{string(single)}
 	}
 	err := e.checkLeaderAndVersion(false)

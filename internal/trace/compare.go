@@ -172,8 +172,6 @@ func normalizeMvccInfo(info *kvrpcpb.MvccInfo) {
 
 // normalizeSplit drops the IDs and peers of the new regions, provided that each
 // has an ID of its own and at least one peer.
-//
-//nolint:staticcheck // TiKV still sets left and right.
 func normalizeSplit(response *kvrpcpb.SplitRegionResponse) {
 	if len(response.Regions) == 0 {
 		return

@@ -82,7 +82,7 @@ func (g *generator) emitAdministration() {
 	case roll < 20 && g.changesRegions && len(g.sim.GetRegions()) < 4:
 		request := &kvrpcpb.SplitRegionRequest{SplitKeys: pickIf(g, 92, g.pickKeys(g.keys))}
 		request.SplitKeys = request.SplitKeys[:min(len(request.SplitKeys), 3)]
-		request.SplitKey = pickIf(g, 15, g.pickKey()) //nolint:staticcheck // TiKV still reads it.
+		request.SplitKey = pickIf(g, 15, g.pickKey())
 		step := NewStep(request)
 		step.Routing = pickIf(g, 20, pick(g, RoutingStaleEpoch, RoutingFollower, RoutingUnknownRegion, RoutingWrongConfVersion))
 		step.Route = pickIf(g, 10, g.pickKey())

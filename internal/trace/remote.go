@@ -69,7 +69,7 @@ func (c *RemoteCluster) GetTimestamp(ctx context.Context) (uint64, error) {
 
 // ScanRegions implements Cluster.
 func (c *RemoteCluster) ScanRegions(ctx context.Context, start, end []byte) ([]model.Region, error) {
-	found, err := c.pd.ScanRegions(ctx, start, end, 0) //nolint:staticcheck // Every PD version serves it.
+	found, err := c.pd.ScanRegions(ctx, start, end, 0)
 	var regions []model.Region
 	for _, region := range found {
 		regions = append(regions, model.Region{Meta: region.Meta, Leader: region.Leader})
