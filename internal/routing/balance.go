@@ -186,7 +186,8 @@ func (r *Router) balanceCounts(ctx context.Context) error {
 		if len(surpluses) == 0 || len(destinations) == maxCountMovesPerRound {
 			break
 		}
-		if _, isBusy := loads[owner].regions[record.ID]; isBusy || surpluses[owner] == 0 {
+		// The first region stays, because its owner holds the deadlock detector's state.
+		if _, isBusy := loads[owner].regions[record.ID]; isBusy || surpluses[owner] == 0 || len(record.StartKey) == 0 {
 			continue
 		}
 		// Neighbors go to different adapters, so that a later burst on a key range spreads.
