@@ -156,7 +156,9 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			t.context.CommittedLocks = nil
 		}
 		err = s.readSnapshot(ctx, t.context, t.query.startTS, func(snapshot scan.Snapshot) (err error) {
-			source.Snapshot = snapshot
+			readAhead := &scan.ReadAhead{Snapshot: snapshot}
+			defer readAhead.Wait()
+			source.Snapshot = readAhead
 			responses, err = evaluateGuarded(t, source)
 			return err
 		})
