@@ -80,7 +80,7 @@ func openEntryStore(directory *datadir.Directory, segmentBytes int) (*entryStore
 		hardState:  raftpb.HardState{Term: 1},
 		checkpoint: protocol.Checkpoint{Index: 1, Term: 1, Map: &protocol.ClusterMap{}},
 	}
-	file, err := wal.Open(directory, segmentBytes, loaded.visitRecord)
+	file, err := wal.Open(directory, wal.Options{SegmentBytes: segmentBytes, PreparesSegments: true}, loaded.visitRecord)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/parvane/kvbridge/internal/kv"
 )
@@ -66,8 +66,8 @@ type Encoding uint8
 const (
 	// EncodingPlain is a sequence of AppendMutation records.
 	EncodingPlain Encoding = iota
-	// EncodingS2 is EncodingPlain compressed as one S2 block.
-	EncodingS2
+	// EncodingMinLZ is EncodingPlain compressed as one MinLZ block.
+	EncodingMinLZ
 	// EncodingReference names a block that every node of the team has synced.
 	EncodingReference
 )
@@ -91,9 +91,10 @@ type Block struct {
 // block's data aliases mutations or *scratch.
 func CompressBlock(team Team, mutations []byte, scratch *[]byte) Block {
 	if len(mutations) >= minCompressedBytes {
-		*scratch = s2.Encode((*scratch)[:cap(*scratch)], mutations)
-		if len(*scratch) < len(mutations) {
-			return Block{Team: team, Encoding: EncodingS2, Data: *scratch}
+		// MinLZ refuses more than 8 MiB, which then stays uncompressed.
+		if compressed, err := minlz.Encode((*scratch)[:cap(*scratch)], mutations, minlz.LevelFastest); err == nil && len(compressed) < len(mutations) {
+			*scratch = compressed
+			return Block{Team: team, Encoding: EncodingMinLZ, Data: compressed}
 		}
 	}
 	return Block{Team: team, Encoding: EncodingPlain, Data: mutations}
@@ -140,8 +141,8 @@ func (b Block) GetDecodedLength() (int, error) {
 	switch b.Encoding {
 	case EncodingPlain:
 		return len(b.Data), nil
-	case EncodingS2:
-		if length, err := s2.DecodedLen(b.Data); err == nil && length <= maxBlockBytes {
+	case EncodingMinLZ:
+		if length, err := minlz.DecodedLen(b.Data); err == nil && length <= maxBlockBytes {
 			return length, nil
 		}
 	}
@@ -152,7 +153,7 @@ func (b Block) GetDecodedLength() (int, error) {
 func (b Block) Decompress(buffer []byte) error {
 	if b.Encoding == EncodingPlain {
 		copy(buffer, b.Data)
-	} else if _, err := s2.Decode(buffer, b.Data); err != nil {
+	} else if decoded, err := minlz.Decode(buffer, b.Data); err != nil || len(decoded) != len(buffer) {
 		return ErrMalformed
 	}
 	return nil

@@ -246,8 +246,6 @@ func (f *fixture) verifyReplica(clusterMap *protocol.ClusterMap, address string,
 
 func (f *fixture) crash(process *standintest.Process) { require.NoError(f.t, process.Crash()) }
 
-func (f *fixture) getLeader() *standintest.Process { return f.Logs[f.FindLeader(f.ctx, f.db)] }
-
 // getRoles returns the log's leader and its two followers.
 func (f *fixture) getRoles() (leader, first, second *standintest.Process) {
 	for _, process := range f.Logs {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -33,15 +34,15 @@ func (pebbleLogger) Fatalf(format string, args ...any) {
 // until Pebble has flushed. onError receives background failures.
 func openPebble(directory *datadir.Directory, config Config, onError func(error), onFlush func()) (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS:                          directory.FS,
+		FS:                          bufferedFS{directory.FS},
 		Logger:                      pebbleLogger{},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.CacheBytes + 2*int64(config.MemTableBytes), // Pebble charges memtables to the cache.
 		MemTableSize:                config.MemTableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       24,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       32,
 		LBaseMaxBytes:               4 * int64(config.MemTableBytes),
 		MaxOpenFiles:                16384,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
@@ -55,9 +56,16 @@ func openPebble(directory *datadir.Directory, config Config, onError func(error)
 	}
 	// Compactions that reads trigger cost more disk bandwidth than they save.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// Compactions do not rewrite these values; see journal/storage-engine.md.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 16, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.3,
+		}
+	}
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].BlockSize = 8 << 10
 		options.Levels[level].IndexBlockSize = 256 << 10
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

@@ -61,7 +61,7 @@ type stagingArea struct {
 func (n *Node) openStaging() (err error) {
 	area := &n.staging
 	area.signal, area.positions, area.segments = make(chan struct{}, 1), map[protocol.PayloadID]wal.Position{}, map[uint64]*stagingSegment{}
-	area.file, err = wal.Open(n.directory, n.config.StagingSegmentBytes, func(position wal.Position, payload []byte) error {
+	area.file, err = wal.Open(n.directory, wal.Options{SegmentBytes: n.config.StagingSegmentBytes}, func(position wal.Position, payload []byte) error {
 		request, err := protocol.DecodeStageRequest(payload)
 		area.addPosition(request.ID, request.ReadVersion, position)
 		return err

@@ -28,7 +28,7 @@ type offlineNode struct {
 }
 
 func newOfflineNode(t testing.TB, config Config) offlineNode {
-	config.DataDirectory, config.LogAddresses = "/data", []string{"unused"}
+	config.LogAddresses = []string{"unused"}
 	config.Dial = refuseDial
 	node := newNode(config)
 	require.NoError(t, node.open())
@@ -44,7 +44,7 @@ func newOfflineNode(t testing.TB, config Config) offlineNode {
 }
 
 func newSmallConfig() Config {
-	return Config{FS: vfs.NewMem(), VersionWindow: testWindow, CacheBytes: 1 << 20, MemTableBytes: 1 << 20, SampleBytes: 64}
+	return Config{DataDirectory: "/data", FS: vfs.NewMem(), VersionWindow: testWindow, CacheBytes: 1 << 20, MemTableBytes: 1 << 20, SampleBytes: 64}
 }
 
 func (n offlineNode) applyEntry(entry protocol.Entry) kv.Version {

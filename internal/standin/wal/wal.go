@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,17 +26,27 @@ const (
 // ErrRemoved means that a record's segment was removed.
 var ErrRemoved = errors.New("log segment was removed")
 
+// Options configures a Log.
+type Options struct {
+	SegmentBytes int
+	// PreparesSegments writes zeros ahead of time when there is no segment to recycle.
+	PreparesSegments bool
+}
+
 // Log is a segmented file. One goroutine writes; any number may call Read.
 type Log struct {
-	directory    *datadir.Directory
-	segmentBytes int
+	directory *datadir.Directory
+	options   Options
 
-	current      vfs.File
-	sequence     uint64
-	offset       int
-	group        []byte
-	spareNames   []string
-	firstSegment uint64
+	current          vfs.File
+	sequence         uint64
+	offset           int
+	group            []byte
+	spareNames       []string
+	firstSegment     uint64
+	segmentStartTime time.Time
+	// prepared is non-nil while a spare is being prepared.
+	prepared chan error
 
 	readMutex sync.RWMutex
 	readers   map[uint64]vfs.File
@@ -48,13 +59,15 @@ func formatName(sequence uint64, suffix string) string {
 // Open passes every durable record to visit, in order, and starts a new segment.
 // The payload is valid only during the call. Damage anywhere but in the last
 // group is reported as datadir.ErrCorrupt.
-func Open(directory *datadir.Directory, segmentBytes int, visit func(Position, []byte) error) (*Log, error) {
-	log := &Log{directory: directory, segmentBytes: segmentBytes, readers: map[uint64]vfs.File{}}
+func Open(directory *datadir.Directory, options Options, visit func(Position, []byte) error) (*Log, error) {
+	log := &Log{directory: directory, options: options, readers: map[uint64]vfs.File{}}
 	sequences, err := log.listSegments()
 	for index := 0; err == nil && index < len(sequences); index++ {
 		err = log.replaySegment(sequences[index], index == len(sequences)-1, visit)
 	}
 	if err == nil {
+		log.startPreparing()
+		log.collectPrepared(true)
 		err = log.StartSegment()
 	}
 	if err != nil {
@@ -135,7 +148,7 @@ func (l *Log) openReader() error {
 }
 
 // IsSegmentFull reports whether the caller should call StartSegment.
-func (l *Log) IsSegmentFull() bool { return l.offset >= l.segmentBytes }
+func (l *Log) IsSegmentFull() bool { return l.offset >= l.options.SegmentBytes }
 
 // StartSegment continues in a new segment. No unsynced record may be pending.
 // It overwrites a spare segment if there is one, because syncing blocks that are
@@ -148,6 +161,7 @@ func (l *Log) StartSegment() error {
 		}
 	}
 	path := l.directory.GetPath(formatName(l.sequence+1, segmentSuffix))
+	l.collectPrepared(false)
 	if count := len(l.spareNames); count > 0 {
 		if err := l.directory.FS.Rename(l.directory.GetPath(l.spareNames[count-1]), path); err != nil {
 			return err
@@ -158,6 +172,10 @@ func (l *Log) StartSegment() error {
 	if err != nil {
 		return err
 	}
+	if time.Since(l.segmentStartTime) > minSegmentLifetime {
+		l.startPreparing()
+	}
+	l.segmentStartTime = time.Now()
 	previousEnd := l.offset
 	l.current, l.sequence, l.offset = file, l.sequence+1, 0
 	l.Append(binary.AppendUvarint(nil, uint64(previousEnd)))
@@ -251,6 +269,7 @@ func (l *Log) retireSegment(sequence uint64) error {
 
 // Close closes the files without syncing.
 func (l *Log) Close() error {
+	l.collectPrepared(true)
 	l.readMutex.Lock()
 	defer l.readMutex.Unlock()
 	var err error

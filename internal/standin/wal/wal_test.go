@@ -16,7 +16,7 @@ const testSegmentBytes = 4 * pageBytes
 func openLog(t testing.TB, disk vfs.FS) (log *Log, payloads [][]byte, err error) {
 	directory, err := datadir.Open(disk, "/data", "log")
 	require.NoError(t, err)
-	log, err = Open(directory, testSegmentBytes, func(_ Position, payload []byte) error {
+	log, err = Open(directory, Options{SegmentBytes: testSegmentBytes, PreparesSegments: true}, func(_ Position, payload []byte) error {
 		payloads = append(payloads, bytes.Clone(payload))
 		return nil
 	})
