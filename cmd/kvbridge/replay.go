@@ -30,7 +30,9 @@ type replayFlags struct {
 	shrinks      bool
 }
 
-func init() {
+func init() { rootCommand.AddCommand(newReplayCommand()) }
+
+func newReplayCommand() *cobra.Command {
 	var flags replayFlags
 	command := &cobra.Command{
 		Use:   "replay {TRACE | --generate N} [--pd ADDRS]",
@@ -53,7 +55,7 @@ func init() {
 	set.BoolVar(&flags.options.AllowsSafePoint, "allow-gc", false, "allow safe_point steps, which discard the version history of the whole cluster")
 	set.BoolVar(&flags.options.SendsInvalid, "send-invalid", false, "also send the requests that crash TiKV; never use it on TiKV")
 	flags.security.AddClientFlags(set)
-	rootCommand.AddCommand(command)
+	return command
 }
 
 func runReplay(command *cobra.Command, flags replayFlags, arguments []string) error {
@@ -152,6 +154,8 @@ func printReplaySummary(output io.Writer, counts string, err error) error {
 	mismatchCount := 0
 	if _, isMismatch := errors.AsType[*trace.Mismatch](err); isMismatch {
 		mismatchCount = 1
+	} else if err != nil {
+		return err
 	}
 	_, _ = fmt.Fprintf(output, "%s mismatches=%d\n", counts, mismatchCount)
 	return err

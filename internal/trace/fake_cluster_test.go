@@ -81,6 +81,9 @@ func (c *fakeCluster) SetSafePoint(_ context.Context, ts uint64) error {
 }
 
 func (c *fakeCluster) Send(ctx context.Context, storeID uint64, request proto.Message, _ Transport) (proto.Message, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	response, waiter, err := c.deliver(storeID, cloneMessage(request))
 	for waiter != nil {
 		select {

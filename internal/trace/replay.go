@@ -98,7 +98,7 @@ var errAbandoned = errors.New("the section's outcome is no longer determined")
 // response of the cluster with the model's. A difference is a *Mismatch.
 func (r *Replayer) Replay(ctx context.Context, trace Trace) error {
 	if index := slices.IndexFunc(trace, func(s Step) bool { return s.Op == OpSafePoint }); index >= 0 && !r.options.AllowsSafePoint {
-		return fmt.Errorf("line %d: safe_point discards the history of the whole cluster and is not allowed", trace[index].Line)
+		return fmt.Errorf("line %d: safe_point discards the history of the whole cluster and needs --allow-gc", trace[index].Line)
 	}
 	if err := Simulate(trace, nil); err != nil {
 		return fmt.Errorf("the model does not meet an expectation: %w", err)
@@ -141,9 +141,9 @@ func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error)
 	if err := run.chooseOffset(ctx); err != nil {
 		return fmt.Errorf("choose timestamps: %w", err)
 	}
-	defer func() { err = cmp.Or(err, run.deleteData(ctx)) }()
+	defer func() { err = cmp.Or(err, run.cleanUp(ctx)) }()
 	for index, step := range section {
-		if err := run.runStep(ctx, index); err != nil {
+		if err := cmp.Or(run.runStep(ctx, index), ctx.Err()); err != nil {
 			if _, isMismatch := errors.AsType[*Mismatch](err); !isMismatch {
 				err = fmt.Errorf("line %d, step %d (%s): %w", step.Line, index+1, step.Op, err)
 			}
@@ -151,6 +151,20 @@ func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error)
 		}
 	}
 	return run.expireWaiters(ctx)
+}
+
+// cleanUp also runs after an interruption. It first lets the waiters end, since
+// one could still be granted a lock.
+func (r *run) cleanUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.options.RetryTimeout+maxLockWait)
+	defer cancel()
+	for _, w := range r.waiters {
+		select {
+		case <-w.done:
+		case <-ctx.Done():
+		}
+	}
+	return r.deleteData(ctx)
 }
 
 func (r *run) runStep(ctx context.Context, index int) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -38,7 +39,10 @@ func (r *run) runCommand(ctx context.Context, index int) error {
 			c.current.call.WaiterID = index + 1
 		}
 		c.expected = c.current.applyTo(r.candidates[0], model.Variation{})
-		if len(c.lost) == 0 && r.mustSkip(step, c.expected.Result) {
+		if reason := r.findSkipReason(step, c.expected.Result); reason != "" && len(c.lost) == 0 {
+			if step.Line != 0 {
+				slog.Warn("command not sent", "line", step.Line, "op", step.Op, "reason", reason)
+			}
 			r.Stats.SkippedCount++
 			return nil
 		}
@@ -52,10 +56,17 @@ func (r *run) runCommand(ctx context.Context, index int) error {
 	}
 }
 
-func (r *run) mustSkip(step Step, expected model.Result) bool {
-	lowest, _ := findTimestampRange(step)
-	return expected.Unspecified != "" || (expected.PanicReason != "" && !r.options.SendsInvalid) ||
-		(lowest != 0 && lowest+r.offset <= r.safePoint)
+// findSkipReason returns why a command must not be sent, or "".
+func (r *run) findSkipReason(step Step, expected model.Result) string {
+	switch lowest, _ := findTimestampRange(step); {
+	case expected.Unspecified != "":
+		return "TiKV's answer is unspecified: " + expected.Unspecified
+	case expected.PanicReason != "" && !r.options.SendsInvalid:
+		return "it would crash TiKV: " + expected.PanicReason
+	case lowest != 0 && lowest+r.offset <= r.safePoint:
+		return "a timestamp is at or below the safe point"
+	}
+	return ""
 }
 
 // sendAttempt reports whether its error, or lack of one, is final.

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"strings"
@@ -146,6 +147,16 @@ func TestReplayProtectsCluster(t *testing.T) {
 	require.ErrorContains(t, replayer.Replay(t.Context(), Trace{{Op: OpSafePoint, TS: 5, Line: 7}}), "line 7: safe_point")
 	require.NoError(t, replayer.Replay(t.Context(), Trace{NewStep(&kvrpcpb.CommitRequest{StartVersion: 1, CommitVersion: 2})}))
 	require.Equal(t, Stats{SkippedCount: 1}, replayer.Stats)
+}
+
+func TestInterruptedReplayLeavesNoLocks(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	cluster := newFakeCluster()
+	cluster.changeResponse = changeMessage(func(*kvrpcpb.PrewriteResponse) { cancel() })
+	prewrite := NewStep(&kvrpcpb.PrewriteRequest{StartVersion: 1, Mutations: []*kvrpcpb.Mutation{{Key: []byte("a")}}})
+	require.ErrorIs(t, NewReplayer(cluster, Options{}).Replay(ctx, Trace{prewrite}), context.Canceled)
+	require.Empty(t, cluster.state.ListLocks())
 }
 
 func TestReplayGivesUpAfterRetryTimeout(t *testing.T) {
