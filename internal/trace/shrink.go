@@ -5,9 +5,12 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/gogo/protobuf/proto"
 )
+
+const shrinkRetryTimeout = 500 * time.Millisecond
 
 // Shrink returns a smaller trace for which isFailing still holds: it removes
 // steps, then list elements and fields of the requests. When ctx ends it
@@ -89,8 +92,10 @@ func removePart(message reflect.Value, position *int) bool {
 // ShrinkMismatch shrinks the section of a mismatch from Replay, keeping the op
 // and the field that differ. It returns the shrunk trace and its mismatch.
 func (r *Replayer) ShrinkMismatch(ctx context.Context, mismatch *Mismatch) (Trace, *Mismatch) {
-	stats := r.Stats
-	defer func() { r.Stats = stats }()
+	stats, options := r.Stats, r.options
+	defer func() { r.Stats, r.options = stats, options }()
+	// A wrong retryable error shows only once the retries have ended.
+	r.options.RetryTimeout = min(options.RetryTimeout, shrinkRetryTimeout)
 	isFailing := func(candidate Trace) bool {
 		found, isMismatch := errors.AsType[*Mismatch](r.Replay(context.WithoutCancel(ctx), candidate))
 		if !isMismatch || found.Step.Op != mismatch.Step.Op || found.Difference.Path != mismatch.Difference.Path {
