@@ -102,7 +102,9 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	m.goroutines.Go(func() { m.runIncarnations(ctx) })
 	m.goroutines.Go(func() { m.runRefreshes(ctx) })
 	m.goroutines.Go(func() { m.monitor.runReports(ctx) })
-	m.goroutines.Go(func() { m.monitor.runSizeEstimates(ctx) })
+	m.goroutines.Go(func() { m.monitor.runWrittenEstimates(ctx) })
+	m.goroutines.Go(func() { m.monitor.runStaleEstimates(ctx) })
+	m.goroutines.Go(func() { m.monitor.runSizeRechecks(ctx) })
 	return m, nil
 }
 

@@ -173,7 +173,6 @@ func (m *monitor) measureLoads(seconds float64) {
 		for _, entry := range loads {
 			m.sizes.addWrittenBytes(entry.region.ID, int64(entry.load.WrittenBytes*seconds))
 		}
-		m.sizes.markOneStale()
 		m.busiest, m.totalLoad, m.isReportDue = slices.Clone(loads[:min(len(loads), maxReportedRegions)]), total, true
 	})
 }

@@ -9,9 +9,13 @@ import (
 )
 
 const (
-	// estimateInterval bounds the rate of size estimates.
+	// estimateInterval bounds the rate of size estimates: that of each adapter
+	// for written regions, and that of the whole cluster for the others.
 	estimateInterval = 10 * time.Millisecond
 	estimateTimeout  = 5 * time.Second
+	// recheckInterval is the period at which one random region is estimated
+	// again, so that one that shrinks through garbage collection is noticed.
+	recheckInterval = 5 * time.Second
 	// A region is estimated again after writes of 1/sizeCheckDivisor of its
 	// size, and at least minSizeCheckBytes.
 	sizeCheckDivisor  = 16
@@ -21,10 +25,14 @@ const (
 // sizeTable holds a size estimate for each owned region. The monitor's mutex guards it.
 type sizeTable struct {
 	entries map[uint64]sizeEntry
-	// stale holds the regions to estimate, and unreported the estimates that
-	// the placement leader lacks.
-	stale, unreported map[uint64]struct{}
+	// written and stale hold the regions to estimate: those that grew, and
+	// those that were acquired, split or merged.
+	written, stale idSet
+	// unreported holds the estimates that the placement leader lacks.
+	unreported idSet
 }
+
+type idSet = map[uint64]struct{}
 
 type sizeEntry struct {
 	// size.Version is 0 before the first estimate.
@@ -33,7 +41,7 @@ type sizeEntry struct {
 }
 
 func newSizeTable() sizeTable {
-	return sizeTable{entries: map[uint64]sizeEntry{}, stale: map[uint64]struct{}{}, unreported: map[uint64]struct{}{}}
+	return sizeTable{entries: map[uint64]sizeEntry{}, written: idSet{}, stale: idSet{}, unreported: idSet{}}
 }
 
 func (t *sizeTable) addWrittenBytes(id uint64, byteCount int64) {
@@ -41,13 +49,11 @@ func (t *sizeTable) addWrittenBytes(id uint64, byteCount int64) {
 		entry.writtenSinceEstimate += byteCount
 		t.entries[id] = entry
 		if entry.writtenSinceEstimate >= max(entry.size.Bytes/sizeCheckDivisor, minSizeCheckBytes) {
-			t.stale[id] = struct{}{}
+			t.written[id] = struct{}{}
 		}
 	}
 }
 
-// markOneStale picks a random region, so that one that shrinks through garbage
-// collection is noticed at a cost that does not depend on the region count.
 func (t *sizeTable) markOneStale() {
 	for id := range t.entries {
 		t.stale[id] = struct{}{}
@@ -83,6 +89,7 @@ func (m *monitor) onRegionsChanged(topology *region.Topology, regionIDs []uint64
 			record := topology.GetRegion(id)
 			if record == nil || adapter == nil || record.OwnerStoreID != adapter.StoreID {
 				delete(m.sizes.entries, id)
+				delete(m.sizes.written, id)
 				delete(m.sizes.stale, id)
 				delete(m.sizes.unreported, id)
 			} else if entry := m.sizes.entries[id]; entry.size.Version != record.Version {
@@ -92,12 +99,27 @@ func (m *monitor) onRegionsChanged(topology *region.Topology, regionIDs []uint64
 	})
 }
 
-func (m *monitor) runSizeEstimates(ctx context.Context) {
-	for region.Sleep(ctx, estimateInterval) == nil {
+func (m *monitor) runSizeRechecks(ctx context.Context) {
+	for region.Sleep(ctx, recheckInterval) == nil {
+		m.update(m.sizes.markOneStale)
+	}
+}
+
+func (m *monitor) runWrittenEstimates(ctx context.Context) {
+	m.runEstimates(ctx, m.sizes.written, func() int { return 1 })
+}
+
+func (m *monitor) runStaleEstimates(ctx context.Context) {
+	m.runEstimates(ctx, m.sizes.stale, func() int { return m.manager.Topology().AdapterCount() })
+}
+
+// runEstimates takes one region from queue every getIntervalCount estimate intervals.
+func (m *monitor) runEstimates(ctx context.Context, queue idSet, getIntervalCount func() int) {
+	for region.Sleep(ctx, time.Duration(getIntervalCount())*estimateInterval) == nil {
 		var record *region.Region
 		err := m.waitUntil(ctx, func() bool {
-			for id := range m.sizes.stale {
-				delete(m.sizes.stale, id)
+			for id := range queue {
+				delete(queue, id)
 				if record = m.manager.Topology().GetRegion(id); record != nil {
 					return true
 				}

@@ -114,6 +114,9 @@ func (t *Topology) Superseded() <-chan struct{} { return t.superseded }
 // RegionCount returns the number of regions.
 func (t *Topology) RegionCount() int { return t.byID.Len() }
 
+// AdapterCount returns the number of adapters, in any state.
+func (t *Topology) AdapterCount() int { return len(t.adapters) }
+
 // GetCounts returns the region counts of the adapter storeID.
 func (t *Topology) GetCounts(storeID uint64) Counts { return t.counts[storeID] }
 

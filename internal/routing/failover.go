@@ -36,6 +36,8 @@ type observation struct {
 	adapter   *region.Adapter
 	heartbeat []byte
 	silence   time.Duration
+	// hasSeenOutage is set once the adapter was given time to reconnect.
+	hasSeenOutage bool
 }
 
 // isSuspect reports whether several heartbeats in a row are missing.
@@ -44,9 +46,10 @@ func (o observation) isSuspect() bool { return o.silence >= o.adapter.LeaseDurat
 // addSilence accounts for a round that found the heartbeat unchanged, elapsed
 // after the previous successful round.
 func (o *observation) addSilence(elapsed time.Duration) {
-	if lease := o.adapter.LeaseDuration; elapsed >= max(lease*3/4, 4*detectionInterval) {
-		// After an outage the adapter gets an extra lease duration to reconnect.
-		o.silence = -lease
+	if lease := o.adapter.LeaseDuration; elapsed >= max(lease*3/4, 4*detectionInterval) && !o.hasSeenOutage {
+		// After an outage the adapter gets an extra lease duration to reconnect,
+		// but only once, or a slow store would prevent every failover.
+		o.silence, o.hasSeenOutage = -lease, true
 	} else {
 		o.silence += min(elapsed, lease/4)
 	}
@@ -124,7 +127,7 @@ func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
 		if observed.adapter = adapter; bytes.Equal(observed.heartbeat, heartbeat) {
 			observed.addSilence(now.Sub(d.lastRoundEnd))
 		} else {
-			observed.heartbeat, observed.silence = heartbeat, 0
+			observed = observation{adapter: adapter, heartbeat: heartbeat}
 			d.router.stats.updateStore(storeID, func(store *storeStatistics) { store.heartbeatTime = now })
 		}
 		observations[storeID] = observed

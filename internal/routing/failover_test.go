@@ -104,6 +104,20 @@ func TestStoreOutageDeposesNobody(t *testing.T) {
 	}
 }
 
+func TestSlowStoreDelaysFailoverButDoesNotPreventIt(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		failed := c.ListAdapters()[0]
+		failed.Kill()
+		for seconds := 0; countOwned(c, failed) > 0; seconds++ {
+			require.Less(t, seconds, 15, "the regions never fail over")
+			c.RouterDB.CutOff()
+			time.Sleep(time.Second)
+			c.RouterDB.Reconnect()
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
 func TestBriefSilenceOfMostAdaptersDeposesNobody(t *testing.T) {
 	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
 		sequence := c.ReadTopology().Sequence()

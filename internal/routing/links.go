@@ -17,8 +17,9 @@ const (
 	// callTimeout bounds a poll or a notification.
 	callTimeout = 3 * time.Second
 	// operationTimeout bounds the wait for an operation, which can complete later.
-	operationTimeout = 30 * time.Second
-	reconnectDelay   = 100 * time.Millisecond
+	operationTimeout     = 30 * time.Second
+	notificationInterval = 10 * time.Millisecond
+	reconnectDelay       = 100 * time.Millisecond
 )
 
 // link is the connection to one incarnation of an adapter.
@@ -111,7 +112,7 @@ func (l *link) runPolls() {
 	}
 }
 
-// runNotifications tells the adapter of every change, with one call in flight.
+// runNotifications tells the adapter of the changes, with one call in flight.
 func (l *link) runNotifications() {
 	for l.lifetime.Err() == nil {
 		topology := l.router.Topology()
@@ -122,9 +123,25 @@ func (l *link) runNotifications() {
 			_ = region.Sleep(l.lifetime, reconnectDelay)
 			continue
 		}
+		l.waitForNextNotification(topology)
+	}
+}
+
+// waitForNextNotification returns at once after a change of the adapter's own
+// regions. Other changes are collected for a time that grows with the cluster,
+// so that the rate of such notifications is bounded for the whole cluster.
+func (l *link) waitForNextNotification(notified *region.Topology) {
+	var delayEnd <-chan time.Time
+	for topology := notified; topology.GetCounts(l.adapter.StoreID) == notified.GetCounts(l.adapter.StoreID); {
 		select {
 		case <-topology.Superseded():
+			if topology = l.router.Topology(); delayEnd == nil {
+				delayEnd = time.After(time.Duration(max(topology.AdapterCount()-region.PeerCount, 1)) * notificationInterval)
+			}
+		case <-delayEnd:
+			return
 		case <-l.lifetime.Done():
+			return
 		}
 	}
 }
