@@ -138,7 +138,7 @@ func (c *checker) readIncompleteCommands(page Span) error {
 	if err != nil {
 		return err
 	}
-	return ScanStore(c.store, kv.PrefixRange([]byte{intentTable}), func(pair kv.Pair) (bool, error) {
+	return ScanStore(c.store, IntentRange(), func(pair kv.Pair) (bool, error) {
 		intent, err := decodeIntent(pair)
 		if err == nil && intent.keyspace == c.keyspace {
 			err = c.addIntent(intent)

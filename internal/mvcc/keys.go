@@ -83,6 +83,11 @@ func HeadRange(keyspace Keyspace, span Span) kv.Range {
 	return makePlainRange(headTables[keyspace], span)
 }
 
+// IntentRange returns the store keys of all intents.
+func IntentRange() kv.Range {
+	return kv.PrefixRange([]byte{intentTable})
+}
+
 // DataRanges returns all store keys that hold data of the keys in span.
 func DataRanges(keyspace Keyspace, span Span) []kv.Range {
 	ranges := []kv.Range{HeadRange(keyspace, span), makeEncodedRange(chunkTables[keyspace], span)}

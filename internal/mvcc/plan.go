@@ -172,7 +172,7 @@ func decodeSteps(data []byte) ([]Step, error) {
 // ReplayIntents passes to commit the remaining steps of each interrupted
 // command in bounds. Nothing else may have written those keys since.
 func ReplayIntents(store StoreReader, bounds Bounds, commit func(Step) error) error {
-	return ScanStore(store, kv.PrefixRange([]byte{intentTable}), func(pair kv.Pair) (bool, error) {
+	return ScanStore(store, IntentRange(), func(pair kv.Pair) (bool, error) {
 		intent, err := decodeIntent(pair)
 		if err != nil || !bounds.Contains(intent.keyspace, intent.key) {
 			return true, err

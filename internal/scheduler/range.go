@@ -126,7 +126,32 @@ func (r *Range) readState(table *lockTable) error {
 		return err
 	}
 	store := &storeAccess{engine: e, request: e.lifetime}
-	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
+	locks := mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional))
+	addLock := func(pair kv.Pair) (bool, error) {
+		// The table outlives the store's reply, which may be one large buffer.
+		key := bytes.Clone(mvcc.UserKey(pair.Key))
+		lock, err := mvcc.DecodeLock(store, key, bytes.Clone(pair.Value))
+		if err == nil {
+			table.setLock(key, lock)
+		}
+		return !table.isSpilled, err
+	}
+	// Commands wait for this, so the usual case takes one round trip.
+	intents := mvcc.IntentRange()
+	results, err := store.ReadStore([]kv.Query{
+		{Begin: intents.Begin, End: intents.End, Limit: 1}, {Begin: locks.Begin, End: locks.End, ByteLimit: mvcc.ScanPageBytes}})
+	if err != nil {
+		return err
+	}
+	if len(results[0].Pairs) == 0 && !results[1].More {
+		for _, pair := range results[1].Pairs {
+			if shouldContinue, err := addLock(pair); !shouldContinue || err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err = mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
 		if _, err := e.foreground.commitStep(step); err != nil {
 			// The waiting commands have not run, whatever became of the step.
 			return ErrNotOwner
@@ -136,15 +161,7 @@ func (r *Range) readState(table *lockTable) error {
 	if err != nil || table.isSpilled {
 		return err
 	}
-	return mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(pair kv.Pair) (bool, error) {
-		// The table outlives the store's reply, which may be one large buffer.
-		key := bytes.Clone(mvcc.UserKey(pair.Key))
-		lock, err := mvcc.DecodeLock(store, key, bytes.Clone(pair.Value))
-		if err == nil {
-			table.setLock(key, lock)
-		}
-		return !table.isSpilled, err
-	})
+	return mvcc.ScanStore(store, locks, addLock)
 }
 
 // Close refuses new commands and waits until every write is settled. After an

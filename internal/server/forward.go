@@ -156,6 +156,11 @@ func (s *service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) 
 	return serveRead(ctx, s, request, s.Service.RawScan, tikvpb.TikvClient.RawScan)
 }
 
+// RawChecksum implements tikvpb.TikvServer.
+func (s *service) RawChecksum(ctx context.Context, request *kvrpcpb.RawChecksumRequest) (*kvrpcpb.RawChecksumResponse, error) {
+	return serveRead(ctx, s, request, s.Service.RawChecksum, tikvpb.TikvClient.RawChecksum)
+}
+
 // RawBatchScan implements tikvpb.TikvServer.
 func (s *service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchScanRequest) (*kvrpcpb.RawBatchScanResponse, error) {
 	return serveRead(ctx, s, request, s.Service.RawBatchScan, tikvpb.TikvClient.RawBatchScan)
