@@ -1,0 +1,27 @@
+# The topology is a log
+
+## Problem
+
+Adapters and placement need every region's owner and epoch in memory. With 100,000 regions nobody can poll the records, and a new placement leader must not answer with an older epoch than its predecessor did.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Region heartbeats to placement, as PD has | Not built. An idle region costs a message, and a new leader knows nothing until they arrive. |
+| Independent transactions on region records, plus a change counter | Not built. The counter serializes them anyway, and each kind of change needs its own way to settle an unknown result. |
+| One ordered log; a change is computed from the mirror and commits only as the next entry | Chosen. |
+
+The log gives three things from one mechanism. Validation is a function of an in-memory snapshot. An unknown result is settled by repeating the same commit until the sequence number is taken, then comparing a random token. A snapshot can be read at many versions and made consistent by replaying the log, so it is not bound by the 5 s window.
+
+The cost is that changes are serial across the cluster. Batching hides it: 100,000 regions are split in 1.3 s in memory and in 7.9 s through client-go on the stand-in.
+
+## A full mirror in every adapter
+
+An adapter could keep only the regions that list it. It keeps all, because range deletion and the deadlock detector need the owner of any key, and because one `Topology` type then serves both sides. That is about 30 MB a node at 100,000 regions, and every node applies every change. With 100 adapters in one process, spreading 100,000 regions from one owner took 57 s against 2.5 s with three adapters: linear in the adapters, but on one machine all of it is paid by the same cores. An index by peer is the next step if clusters grow past that.
+
+## What went wrong
+
+- **Snapshot load.** Building the B-trees in a Go map's random order took 0.68 to 0.88 s for 100,000 regions. In id order it takes 0.24 s. Ids follow key order after a bulk split, so an aged cluster gains less.
+- **Bounds for one node are not bounds for the cluster.** Each adapter estimated up to 100 region sizes a second and was notified of each change at once. Both looked small. With 100 adapter processes, splitting into 100,000 regions took 131 s. After giving the whole cluster 100 background estimates a second, and collecting the changes that do not alter an adapter's own counts, it took 28 s. The two changes were measured only together, on a machine shared with other load.
+- **The pause of a move is a count of serial store calls.** It was 9. Trying the known topology before refreshing it made it 7: one commit, two calls for the new owner to read the log, four to load the range. The slowest read across a move fell from 48 ms to 26 ms at the median (one run each, at load averages of 76 and 57, so partly noise). A test counts the first three calls in simulated time. Sending the change itself to the new owner would save two more, but safety would then depend on an RPC.
