@@ -67,6 +67,9 @@ func Run(ctx context.Context, config Config) error {
 	if r.dag, err = buildDAG().Marshal(); err != nil {
 		return err
 	}
+	if err = r.scatterRegions(ctx); err != nil {
+		return fmt.Errorf("scatter regions: %w", err)
+	}
 	return r.compareMethods(ctx, computeExpectedTotals(config.RowCount))
 }
 
@@ -100,9 +103,28 @@ func (r *runner) compareMethods(ctx context.Context, expected totals) error {
 
 func getMedian(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
+func (r *runner) loadRegions(ctx context.Context) ([]*tikv.Region, error) {
+	backoffer := tikv.NewBackofferWithVars(ctx, backoffMilliseconds, nil)
+	return r.client.GetRegionCache().LoadRegionsInKeyRange(backoffer, r.keys.Start, r.keys.End)
+}
+
+// scatterRegions spreads the table over the adapters. After a restart, the
+// balancer evens out region counts but can leave one table on few adapters.
+func (r *runner) scatterRegions(ctx context.Context) error {
+	regions, err := r.loadRegions(ctx)
+	if err != nil {
+		return err
+	}
+	regionIDs := make([]uint64, len(regions))
+	for index, region := range regions {
+		regionIDs[index] = region.GetID()
+	}
+	_, err = r.client.GetPDClient().ScatterRegions(ctx, regionIDs)
+	return err
+}
+
 func (r *runner) splitByRegion(ctx context.Context) (parts []mvcc.Span, err error) {
-	cache, backoffer := r.client.GetRegionCache(), tikv.NewBackofferWithVars(ctx, backoffMilliseconds, nil)
-	regions, err := cache.LoadRegionsInKeyRange(backoffer, r.keys.Start, r.keys.End)
+	regions, err := r.loadRegions(ctx)
 	for _, region := range regions {
 		parts = append(parts, r.keys.Intersect(mvcc.Span{Start: region.StartKey(), End: region.EndKey()}))
 	}
