@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/parvane/kvbridge/internal/faults"
+	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/workload"
+	"github.com/parvane/kvbridge/internal/workload/frontend"
+)
+
+func init() {
+	config := faults.Config{Load: workload.NewConfig(), Progress: os.Stderr}
+	load := &config.Load
+	load.GCLifeTime = time.Minute
+	command := &cobra.Command{
+		Use:   "fault-suite --data-dir DIR",
+		Short: "Start a local cluster and inject faults under checked load",
+		Long: `Start a local cluster and inject faults under checked load.
+
+One fault runs at a time, beside the workloads, the history checker, and a split
+and a leader move every second. 'kvbridge check' runs every five minutes and at the
+end. DIR keeps the nodes' data and logs, and report.json. The exit status is non-zero
+after a violation, a failed transaction, or a fault from which the cluster did not recover.
+
+Faults:
+  ` + strings.Join(faults.ListFaultNames(), "\n  "),
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runFaultSuite(command.Context(), config) },
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the cluster and the results (required)")
+	flags.StringVar(&config.FDBClusterFile, "fdb-cluster-file", "", "use this FoundationDB cluster in place of the stand-in store")
+	flags.StringSliceVar(&config.Faults, "faults", nil, "faults by name, action or target, such as kill,log-leader,freeze/adapter; or none (default: all)")
+	flags.StringArrayVar(&config.ExternalFaults, "external-fault", nil, "NAME=COMMAND: a further fault; the shell runs COMMAND with the argument prepare, begin, then heal")
+	flags.BoolVar(&config.UsesPartitions, "partitions", true, "give each node a private network namespace and include partitions; needs Linux, ip and nsenter")
+	flags.DurationVar(&config.Duration, "fault-duration", 0, "repeat the faults for this long (default: run each once)")
+	flags.DurationVar(&config.HoldTime, "fault-hold", 0, "length of each fault (default: drawn from 1s to 8s)")
+	load.AddFlags(flags)
+	for name, value := range map[string]string{"rate": "1000", "split-interval": "1s", "move-interval": "1s", "gc-interval": "20s"} {
+		flag := flags.Lookup(name)
+		flag.DefValue = value
+		flag.Usage, _, _ = strings.Cut(flag.Usage, " (default")
+		cobra.CheckErr(flag.Value.Set(value))
+	}
+	for _, name := range []string{"pd", "duration", "phase", "first-frontend", "start-at", "ca-path", "cert-path", "key-path"} {
+		_ = flags.MarkHidden(name) // the suite sets these itself
+	}
+	rootCommand.AddCommand(command)
+}
+
+func runFaultSuite(ctx context.Context, config faults.Config) (err error) {
+	if config.DataDirectory == "" {
+		return errors.New("--data-dir is required")
+	}
+	if err := config.Load.Validate(); err != nil {
+		return err
+	}
+	if config.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if config.UsesPartitions && !faults.IsInPrivateNetwork() {
+		if config.FDBClusterFile != "" {
+			return fmt.Errorf("pass --partitions=false, or run FoundationDB on %s and this command in one private network namespace", faults.ExternalStoreIP)
+		}
+		return rerunInPrivateNetwork(ctx, config.Binary)
+	}
+	frontend.ConfigureClients(transport.Security{}, zapcore.DPanicLevel)
+	go reduceCollectionRate(ctx)
+	report, err := faults.Run(ctx, config)
+	if report == nil {
+		return err
+	}
+	fmt.Print(report.Format())
+	encoded, encodeErr := json.MarshalIndent(report, "", "  ")
+	if err = errors.Join(err, encodeErr, os.WriteFile(filepath.Join(config.DataDirectory, "report.json"), encoded, 0o600)); err == nil && !report.HasPassed() {
+		return errReported
+	}
+	return err
+}
+
+func rerunInPrivateNetwork(ctx context.Context, binary string) error {
+	child := exec.CommandContext(ctx, binary, os.Args[1:]...)
+	child.Stdout, child.Stderr, child.SysProcAttr = os.Stdout, os.Stderr, faults.NewPrivateNetworkAttributes()
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+	if child.SysProcAttr == nil {
+		return errors.New("this system has no network namespaces: pass --partitions=false")
+	}
+	if err := child.Start(); err != nil {
+		return fmt.Errorf("create a network namespace (--partitions=false needs none): %w", err)
+	}
+	if child.Wait() != nil {
+		return errReported
+	}
+	return nil
+}

@@ -1,0 +1,270 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/kv"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+)
+
+const (
+	maxStatementCount = 4
+	// lockWaitMilliseconds is short, since a transaction that gives up is as useful as one that waits.
+	lockWaitMilliseconds = 300
+	longLockTTL          = 3000
+)
+
+// session runs random transactions on the keys of a round.
+type session struct {
+	checker *Checker
+	round   *round
+	store   *tikv.KVStore
+	random  *rand.Rand
+
+	txn    *transaction.KVTxn
+	record *transactionRecord
+}
+
+func choose[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func (s *session) runTransaction() {
+	record := &transactionRecord{mode: choose(s.random, optimistic, optimistic, optimistic, pessimistic, pessimistic, fair, fair, fair, pipelined)}
+	// A lock with a short TTL expires while its owner is still committing.
+	record.lockTTL, record.remainingWriteCount = choose[uint64](s.random, 1, 20, longLockTTL, longLockTTL), -1
+	if s.random.IntN(12) == 0 {
+		record.lockTTL, record.remainingWriteCount = choose[uint64](s.random, 1, 20, 100), s.random.IntN(3)
+	}
+	if s.begin(record) != nil {
+		return
+	}
+	usesAsyncCommit, usesOnePhase := s.random.IntN(3) > 0, s.random.IntN(2) == 0
+	s.txn.SetEnableAsyncCommit(usesAsyncCommit && record.mode != pipelined)
+	s.txn.SetEnable1PC(usesOnePhase && record.mode != pipelined)
+	isReadOnly := s.random.IntN(4) == 0
+	var err error
+	for count := 1 + s.random.IntN(maxStatementCount); count > 0 && err == nil; count-- {
+		if isReadOnly || s.random.IntN(3) == 0 {
+			err = s.runReadStatement()
+		} else {
+			err = s.runWriteStatement()
+		}
+	}
+	if err == nil && isReadOnly {
+		// A commit that is still running must not appear below the snapshot.
+		err = s.readSnapshot(s.round.keys)
+	}
+	s.finish(err)
+}
+
+func (s *session) begin(record *transactionRecord) (err error) {
+	if record.startTS, err = s.checker.getTimestamp(context.Background(), s.store); err != nil {
+		return err
+	}
+	options := []tikv.TxnOption{tikv.WithStartTS(record.startTS)}
+	if record.mode == pipelined {
+		options = append(options, tikv.WithPipelinedMemDB())
+	}
+	if s.txn, err = s.store.Begin(options...); err != nil {
+		return err
+	}
+	if record.mode == pessimistic || record.mode == fair {
+		s.txn.SetPessimistic(true)
+	}
+	record.outcome, record.writes, record.lockTimestamps = aborted, map[string]string{}, map[string]uint64{}
+	s.record = record
+	s.round.update(func() { s.round.transactions[record.startTS] = record })
+	return nil
+}
+
+// finish commits, unless a statement failed with statementError, and records the outcome.
+func (s *session) finish(statementError error) {
+	record := s.record
+	if statementError != nil {
+		record.errorText = statementError.Error()
+		_ = s.txn.Rollback() // the locks that remain expire
+		return
+	}
+	err := s.txn.Commit(context.Background())
+	hasCrashed := false
+	s.round.update(func() { hasCrashed = record.hasCrashed })
+	if err != nil {
+		record.errorText = err.Error()
+		if hasCrashed || tikverr.IsErrorUndetermined(err) {
+			record.outcome = undetermined
+		}
+		return
+	}
+	probe := transaction.TxnProbe{KVTxn: s.txn}
+	record.outcome, record.commitTS, record.protocol = committed, probe.GetCommitTS(), "2pc"
+	if committer := probe.GetCommitter(); !committer.IsNil() && committer.IsOnePC() {
+		record.protocol = "1pc"
+	} else if !committer.IsNil() && committer.IsAsyncCommit() {
+		record.protocol = "async"
+	}
+	s.checker.timestamps.observeCommit(record.commitTS)
+}
+
+func (s *session) drawKeys(maxCount int) (keys []string) {
+	for _, index := range s.random.Perm(roundKeyCount)[:1+s.random.IntN(maxCount)] {
+		keys = append(keys, s.round.keys[index])
+	}
+	return keys
+}
+
+func toBytes(keys []string) (encoded [][]byte) {
+	for _, key := range keys {
+		encoded = append(encoded, []byte(key))
+	}
+	return encoded
+}
+
+func (s *session) recordRead(key string, value []byte, timestamp uint64) {
+	s.record.reads = append(s.record.reads, read{key, string(abbreviate(value)), timestamp})
+}
+
+func (s *session) runReadStatement() error {
+	if s.random.IntN(3) == 0 {
+		return s.scanSnapshot(s.random.IntN(2) == 0)
+	}
+	return s.readSnapshot(s.drawKeys(3))
+}
+
+// readSnapshot uses a new snapshot, so client-go's cache cannot hide a read that does not repeat.
+func (s *session) readSnapshot(keys []string) error {
+	if s.record.mode == pipelined && len(s.record.writes) > 0 {
+		return nil // the read would meet the transaction's own flushed locks
+	}
+	snapshot := s.store.GetSnapshot(s.record.startTS)
+	if len(keys) == 1 {
+		value, err := snapshot.Get(context.Background(), []byte(keys[0]))
+		if err != nil && !tikverr.IsErrNotFound(err) {
+			return err
+		}
+		s.recordRead(keys[0], value.Value, s.record.startTS)
+		return nil
+	}
+	values, err := snapshot.BatchGet(context.Background(), toBytes(keys))
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		s.recordRead(key, values[key].Value, s.record.startTS)
+	}
+	return nil
+}
+
+func (s *session) scanSnapshot(isReverse bool) error {
+	if s.record.mode == pipelined && len(s.record.writes) > 0 {
+		return nil
+	}
+	snapshot, start, end := s.store.GetSnapshot(s.record.startTS), []byte(s.round.prefix), getLimit(s.round.prefix)
+	open := snapshot.Iter
+	if isReverse {
+		open, start, end = snapshot.IterReverse, end, start
+	}
+	values := map[string][]byte{}
+	iterator, err := open(start, end)
+	for ; err == nil && iterator.Valid(); err = iterator.Next() {
+		values[string(iterator.Key())] = iterator.Value()
+	}
+	if err != nil {
+		return err
+	}
+	for _, key := range s.round.keys {
+		s.recordRead(key, values[key], s.record.startTS)
+	}
+	return nil
+}
+
+func (s *session) runWriteStatement() error {
+	keys := s.drawKeys(choose(s.random, 1, 1, 3))
+	if s.txn.IsPessimistic() {
+		if err := s.lockKeys(keys); err != nil || s.random.IntN(8) == 0 {
+			return err
+		}
+	}
+	for _, key := range keys {
+		if err := s.writeKey(key); err != nil {
+			return err
+		}
+	}
+	if s.record.mode != pipelined {
+		return nil
+	}
+	if _, err := s.txn.GetMemBuffer().Flush(true); err != nil {
+		return err
+	}
+	return s.txn.GetMemBuffer().FlushWait()
+}
+
+func (s *session) writeKey(key string) error {
+	if s.random.IntN(10) == 0 {
+		s.record.writes[key] = ""
+		return s.txn.Delete([]byte(key))
+	}
+	value := fmt.Appendf(nil, "%d.%04x", s.record.startTS, s.random.Uint32()>>16)
+	// The lengths straddle the limits of inline values and of one store value.
+	length := choose(s.random, 0, 0, 0, 300, 2000)
+	if s.random.IntN(60) == 0 {
+		length = choose(s.random, 20_000, 250_000)
+	}
+	for len(value) < length {
+		value = fmt.Appendf(value, "%016x", s.random.Uint64())
+	}
+	s.record.writes[key] = string(abbreviate(value))
+	return s.txn.Set([]byte(key), value)
+}
+
+// lockKeys is SELECT FOR UPDATE. As in TiDB, a conflict reruns the statement at a new timestamp.
+func (s *session) lockKeys(keys []string) error {
+	const maxAttemptCount = 3
+	ctx := context.Background()
+	if s.record.mode == fair {
+		s.txn.StartAggressiveLocking()
+	}
+	var err error
+	for attempt := 1; ; attempt++ {
+		var hasConflict bool
+		if hasConflict, err = s.tryLockKeys(ctx, keys); !hasConflict || attempt == maxAttemptCount {
+			break
+		}
+		if s.txn.IsInAggressiveLockingMode() {
+			s.txn.RetryAggressiveLocking(ctx)
+		}
+	}
+	if s.txn.IsInAggressiveLockingMode() {
+		if err == nil {
+			s.txn.DoneAggressiveLocking(ctx)
+		} else {
+			s.txn.CancelAggressiveLocking(ctx)
+		}
+	}
+	return err
+}
+
+func (s *session) tryLockKeys(ctx context.Context, keys []string) (hasConflict bool, err error) {
+	forUpdateTS, err := s.checker.getTimestamp(ctx, s.store)
+	if err != nil {
+		return false, err
+	}
+	lockContext := kv.NewLockCtx(forUpdateTS, lockWaitMilliseconds, time.Now())
+	lockContext.InitReturnValues(len(keys))
+	if err := s.txn.LockKeys(ctx, lockContext, toBytes(keys)...); err != nil {
+		return tikverr.IsErrWriteConflict(err), err
+	}
+	if lockContext.MaxLockedWithConflictTS != 0 {
+		return true, fmt.Errorf("locked with a conflict at %d", lockContext.MaxLockedWithConflictTS)
+	}
+	for _, key := range keys {
+		if _, isHeld := s.record.lockTimestamps[key]; !isHeld {
+			s.record.lockTimestamps[key] = forUpdateTS
+			s.record.lockedValues = append(s.record.lockedValues, read{key, string(abbreviate(lockContext.Values[key].Value)), forUpdateTS})
+		}
+	}
+	return false, nil
+}
