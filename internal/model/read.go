@@ -20,15 +20,13 @@ func (e *execution) beginRead(ts uint64) *failure {
 	if err := e.checkMaxTS(ts, false); err != nil && !e.context.StaleRead {
 		return err
 	}
-	if err := e.checkRegion(access{isRead: true, readTS: ts}); err != nil {
-		return err
+	err := e.checkRegion(access{isRead: true, readTS: ts})
+	// The model has no safe ts. It answers as a peer whose safe ts has reached ts.
+	if e.context.StaleRead && e.region.Leader.GetStoreId() != e.call.StoreID && e.currentTS != 0 && ts > e.currentTS {
+		e.result.Unspecified = "no follower's safe ts can reach a timestamp in the future"
 	}
-	if e.context.StaleRead {
-		// The model has no safe ts. It answers as a peer whose safe ts has reached ts.
-		if e.region.Leader.GetStoreId() != e.call.StoreID && e.currentTS != 0 && ts > e.currentTS {
-			e.result.Unspecified = "no follower's safe ts can reach a timestamp in the future"
-		}
-		return nil
+	if err != nil || e.context.StaleRead {
+		return err
 	}
 	return e.updateMaxTS(ts, false)
 }
