@@ -68,23 +68,23 @@ func (p *plan) advanceMove(shard *shardView) {
 
 // isDomainFree reports whether no replica but source shares the domain of candidate.
 func (p *plan) isDomainFree(shard *shardView, source, candidate protocol.NodeID) bool {
-	domain := p.next.FindNode(candidate).FailureDomain
+	domain := p.usage[candidate].FailureDomain
 	return !slices.ContainsFunc(shard.Replicas[:], func(id protocol.NodeID) bool {
-		return id != 0 && id != source && p.next.FindNode(id).FailureDomain == domain
+		return id != 0 && id != source && p.usage[id].FailureDomain == domain
 	})
+}
+
+func (p *plan) canReceive(node *nodeUsage) bool {
+	return !node.IsExcluded && node.moveCount < maxMovesPerNode && p.isLive(node.ID, p.now)
 }
 
 // chooseTarget returns the least used node that can replace source, or 0.
 func (p *plan) chooseTarget(shard *shardView, source protocol.NodeID, dimension int) protocol.NodeID {
-	var best protocol.NodeID
+	best, bestCost := protocol.NodeID(0), math.Inf(1)
 	for _, node := range p.next.Nodes {
 		usage := p.usage[node.ID]
-		if node.IsExcluded || !p.isLive(node.ID, p.now) || usage.moveCount >= maxMovesPerNode ||
-			shard.IsAssignedTo(node.ID) || !p.isDomainFree(shard, source, node.ID) {
-			continue
-		}
-		if best == 0 || usage.cost[dimension] < p.usage[best].cost[dimension] {
-			best = node.ID
+		if usage.cost[dimension] < bestCost && p.canReceive(usage) && !shard.IsAssignedTo(node.ID) && p.isDomainFree(shard, source, node.ID) {
+			best, bestCost = node.ID, usage.cost[dimension]
 		}
 	}
 	return best
@@ -93,7 +93,7 @@ func (p *plan) chooseTarget(shard *shardView, source protocol.NodeID, dimension 
 // repairShard replaces a replica that is lost, excluded or in another's failure domain.
 func (p *plan) repairShard(shard *shardView) {
 	for _, id := range shard.Replicas {
-		if shard.Move.Target == 0 && (p.isLost(id, p.now) || p.next.FindNode(id).IsExcluded || !p.isDomainFree(shard, id, id)) {
+		if shard.Move.Target == 0 && (p.isLost(id, p.now) || p.usage[id].IsExcluded || !p.isDomainFree(shard, id, id)) {
 			if target := p.chooseTarget(shard, id, costBytes); target != 0 {
 				p.startMove(shard, id, target)
 			}
@@ -148,6 +148,11 @@ func (p *plan) getImbalanceChange(shard *shardView, source, target protocol.Node
 }
 
 func (p *plan) relieveNode(source protocol.NodeID, dimension int) {
+	if !slices.ContainsFunc(p.next.Nodes, func(node protocol.StorageNode) bool {
+		return p.usage[source].cost[dimension]-p.usage[node.ID].cost[dimension] >= p.getTolerance(dimension) && p.canReceive(p.usage[node.ID])
+	}) {
+		return
+	}
 	var bestShard *shardView
 	var bestTarget protocol.NodeID
 	bestChange := -1e-3

@@ -35,6 +35,7 @@ type shardView struct {
 
 // nodeUsage counts a moving replica at its target.
 type nodeUsage struct {
+	protocol.StorageNode
 	cost       cost
 	shardCount int
 	moveCount  int
@@ -54,7 +55,7 @@ type plan struct {
 func (b *Balancer) newPlan(clusterMap *protocol.ClusterMap, now time.Time) *plan {
 	p := &plan{Balancer: b, now: now, next: clusterMap.Clone(), usage: map[protocol.NodeID]*nodeUsage{}}
 	for _, node := range clusterMap.Nodes {
-		p.usage[node.ID] = &nodeUsage{}
+		p.usage[node.ID] = &nodeUsage{StorageNode: node}
 	}
 	for index, shard := range clusterMap.Shards {
 		view := b.newShardView(shard, clusterMap.GetShardRange(index), now)

@@ -46,7 +46,7 @@ type shardRoute struct {
 	replicas [protocol.ReplicaCount]*storageNode
 	// preferredIndex is the replica tried first. All clients derive the same one,
 	// so that each replica caches a third of its data.
-	preferredIndex atomic.Uint32
+	preferredIndex int
 }
 
 // routes is a cluster map resolved to connections.
@@ -99,14 +99,14 @@ func (db *DB) buildRoutes(clusterMap *protocol.ClusterMap, existing map[string]*
 		for replica, id := range shard.Replicas {
 			built.shards[index].replicas[replica] = nodesByID[id]
 		}
-		built.shards[index].preferredIndex.Store(crc32.ChecksumIEEE(shard.Begin) % protocol.ReplicaCount)
+		built.shards[index].preferredIndex = int(crc32.ChecksumIEEE(shard.Begin) % protocol.ReplicaCount)
 	}
 	return built
 }
 
 // chooseReplica skips skipCount replicas, and then suspect ones unless all are.
 func (r *shardRoute) chooseReplica(skipCount int) *storageNode {
-	first := int(r.preferredIndex.Load()) + skipCount
+	first := r.preferredIndex + skipCount
 	for offset := range protocol.ReplicaCount {
 		if node := r.replicas[(first+offset)%protocol.ReplicaCount]; !node.isSuspect.Load() {
 			return node

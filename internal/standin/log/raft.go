@@ -65,7 +65,7 @@ func (n *Node) processReady() {
 			switch message := &ready.Messages[index]; {
 			case message.To == raft.LocalApplyThread:
 				n.applyEntries(message.Entries)
-				n.step(&message.Responses[0])
+				n.acknowledgeApply(message)
 			case message.To != raft.LocalAppendThread && !n.isCommitNotification(message):
 				n.sendMessage(message)
 			}
@@ -75,6 +75,21 @@ func (n *Node) processReady() {
 			n.answerReadVersions(ready.ReadStates)
 		}
 	}
+}
+
+// acknowledgeApply lets Raft hand out more committed entries. During a long
+// replay it does so from another goroutine, so that heartbeats get the mutex.
+func (n *Node) acknowledgeApply(message *raftpb.Message) {
+	response := &message.Responses[0]
+	if n.raft.BasicStatus().Commit <= response.Entries[len(response.Entries)-1].Index {
+		n.step(response)
+		return
+	}
+	n.tasks.Go(func() {
+		n.mutex.Lock()
+		defer n.unlockAndFlush()
+		n.step(response)
+	})
 }
 
 // isCommitNotification reports whether message only tells a follower the commit

@@ -29,6 +29,8 @@ type subscriber struct {
 	node protocol.NodeID
 	// index is the last entry that was sent or skipped.
 	index uint64
+	// firstIndex is always sent, because the storage node compares it with its last entry.
+	firstIndex uint64
 }
 
 func (n *Node) subscribe(conn *wire.Conn, payload []byte) error {
@@ -41,7 +43,7 @@ func (n *Node) subscribe(conn *wire.Conn, payload []byte) error {
 	if n.identity.ClusterID != 0 && request.ClusterID != n.identity.ClusterID {
 		return fmt.Errorf("subscriber belongs to cluster %x, this node to cluster %x", request.ClusterID, n.identity.ClusterID)
 	}
-	n.startCatchUp(&subscriber{conn: conn, node: request.Node, index: request.Index})
+	n.startCatchUp(&subscriber{conn: conn, node: request.Node, index: request.Index, firstIndex: request.Index + 1})
 	return nil
 }
 
@@ -86,7 +88,7 @@ func (s *subscriber) enqueueEntries(entries []raftpb.Entry, parts [][]byte) [][]
 			continue
 		}
 		parts = protocol.AppendEntryParts(parts[:0], entry, s.node)
-		if len(parts) > 1 || entry.Type() != protocol.EntryCommit || position == len(entries)-1 {
+		if len(parts) > 1 || entry.Type() != protocol.EntryCommit || position == len(entries)-1 || committed.Index == s.firstIndex {
 			s.conn.Enqueue(protocol.KindEntry, committed.Index, parts...)
 		}
 	}

@@ -94,6 +94,29 @@ func TestPowerLossIsDetectedWhenSyncIsSkipped(t *testing.T) {
 	require.ErrorContains(t, f.compareStore(), "differs from the acknowledged commits")
 }
 
+func TestStorageStopsWhenAllLogDisksAreOld(t *testing.T) {
+	f := newFixture(t, standintest.Options{})
+	f.startWriters()
+	var disks []*vfs.MemFS
+	for _, process := range f.Logs {
+		disks = append(disks, process.CopyDisk())
+	}
+	f.waitForCommits()
+	f.stopWriters()
+	require.NoError(t, f.compareStore())
+	for index, process := range f.Logs {
+		f.crash(process)
+		process.Disk = disks[index]
+	}
+	for _, process := range f.Logs {
+		process.Start()
+	}
+	for _, process := range f.Storage {
+		<-process.Server.Done()
+		require.ErrorContains(t, process.Crash(), "cannot apply log entry")
+	}
+}
+
 // The leader and one follower hold the newest commits. That follower then loses
 // them, and the leader is cut off. The two stale nodes must not elect each other.
 func TestOldDiskDoesNotOutvoteAcknowledgedCommits(t *testing.T) {

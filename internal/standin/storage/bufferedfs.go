@@ -15,12 +15,27 @@ var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, t
 
 // bufferedFS writes table and blob files in large pieces. Pebble by itself makes
 // one system call for every 4 KiB.
-type bufferedFS struct{ vfs.FS }
+type bufferedFS struct {
+	vfs.FS
+	// onError receives a failed write, after which the node must stop.
+	onError func(error)
+}
 
 // bufferedFile is a file that is only appended to, synced and closed.
 type bufferedFile struct {
 	vfs.File
-	buffer *bufio.Writer
+	buffer  *bufio.Writer
+	onError func(error)
+}
+
+// haltOnError reports err and then never returns. Pebble v2.1.7 dereferences nil
+// when finishing a blob file fails, and otherwise retries without end.
+func (f *bufferedFile) haltOnError(err error) error {
+	if err != nil {
+		f.onError(err)
+		select {}
+	}
+	return nil
 }
 
 // Create implements vfs.FS.
@@ -31,27 +46,33 @@ func (f bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	buffer := tableBuffers.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedFile{file, buffer}, nil
+	return &bufferedFile{file, buffer, f.onError}, nil
 }
 
 // Unwrap implements vfs.FS.
 func (f bufferedFS) Unwrap() vfs.FS { return f.FS }
 
 // Write implements vfs.File.
-func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *bufferedFile) Write(data []byte) (int, error) {
+	count, err := f.buffer.Write(data)
+	return count, f.haltOnError(err)
+}
 
 // Sync implements vfs.File.
-func (f *bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) Sync() error {
+	return f.haltOnError(errors.Join(f.buffer.Flush(), f.File.Sync()))
+}
 
 // SyncData implements vfs.File.
-func (f *bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *bufferedFile) SyncData() error {
+	return f.haltOnError(errors.Join(f.buffer.Flush(), f.File.SyncData()))
+}
 
 // SyncTo implements vfs.File.
 func (f *bufferedFile) SyncTo(length int64) (bool, error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
+	flushError := f.buffer.Flush()
+	isFullSync, err := f.File.SyncTo(length)
+	return isFullSync, f.haltOnError(errors.Join(flushError, err))
 }
 
 // Close implements vfs.File.
@@ -59,5 +80,5 @@ func (f *bufferedFile) Close() error {
 	err := errors.Join(f.buffer.Flush(), f.File.Close())
 	tableBuffers.Put(f.buffer)
 	f.buffer = nil
-	return err
+	return f.haltOnError(err)
 }

@@ -33,8 +33,9 @@ func (pebbleLogger) Fatalf(format string, args ...any) {
 // openPebble opens a database without a write-ahead log: the commit log is kept
 // until Pebble has flushed. onError receives background failures.
 func openPebble(directory *datadir.Directory, config Config, onError func(error), onFlush func()) (*pebble.DB, error) {
+	onWriteError := func(err error) { onError(fmt.Errorf("cannot write to %s: %w", directory.Path, err)) }
 	options := &pebble.Options{
-		FS:                          bufferedFS{directory.FS},
+		FS:                          bufferedFS{directory.FS, onWriteError},
 		Logger:                      pebbleLogger{},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -48,7 +49,7 @@ func openPebble(directory *datadir.Directory, config Config, onError func(error)
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			FlushEnd:        func(pebble.FlushInfo) { onFlush() },
-			BackgroundError: func(err error) { onError(fmt.Errorf("cannot write to %s: %w", directory.Path, err)) },
+			BackgroundError: onWriteError,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				onError(fmt.Errorf("%w: %s fails its checksum", datadir.ErrCorrupt, info.Path))
 			},

@@ -106,7 +106,7 @@ func (n *Node) writeToDisk(state *diskState, fill func(*diskWriter) error) error
 		return err
 	}
 	writer.batch = n.sampler.newBatch(n.db)
-	err := errors.Join(fill(writer), writer.iterator.release(), writer.batch.Set([]byte{byte(stateSpace)}, protocol.EncodeJSON(state), nil))
+	err := errors.Join(fill(writer), writer.iterator.release(), writer.probe.release(), writer.batch.Set([]byte{byte(stateSpace)}, protocol.EncodeJSON(state), nil))
 	if err == nil {
 		err = writer.batch.Commit(pebble.NoSync)
 	}
@@ -122,15 +122,14 @@ func (n *Node) writeToDisk(state *diskState, fill func(*diskWriter) error) error
 	return nil
 }
 
-// diskWriter builds one batch. Its iterator sees Pebble as it was before the batch.
+// diskWriter builds one batch. Its iterators see Pebble as it was before the batch.
 type diskWriter struct {
 	db        *pebble.DB
 	batch     *pebble.Batch
 	iterator  spaceIterator
 	keyBuffer []byte
 	sampler   *sizeSampler
-	// nextStoredKey is the first key in Pebble at or above the last key probed.
-	nextStoredKey []byte
+	probe     keyProbe
 }
 
 func (w *diskWriter) set(key, value []byte) error {
@@ -170,21 +169,6 @@ func (w *diskWriter) clearRanges(ranges rangeSet) (err error) {
 	return err
 }
 
-// isStored reports whether Pebble holds key. Keys must be probed in ascending
-// order: one seek then answers for a whole run of absent keys.
-func (w *diskWriter) isStored(key []byte) (bool, error) {
-	if w.nextStoredKey == nil || bytes.Compare(w.nextStoredKey, key) < 0 {
-		next := protocol.KeySpaceEnd
-		if w.iterator.seekForward(key) {
-			next = w.iterator.getKey()
-		} else if err := w.iterator.Error(); err != nil {
-			return false, err
-		}
-		w.nextStoredKey = append(w.nextStoredKey[:0], next...)
-	}
-	return bytes.Equal(w.nextStoredKey, key), nil
-}
-
 // addGeneration writes the final state of each assigned key, in key order.
 func (w *diskWriter) addGeneration(source *generation) error {
 	for _, fragment := range source.clears.fragments {
@@ -222,7 +206,7 @@ func (w *diskWriter) addKey(source *generation, key []byte, firstID uint32) (isW
 	// A key that was set and then cleared is probably short-lived and needs no
 	// tombstone. One that was only cleared is probably stored, so a probe would not pay.
 	if source.getValue(firstID) != nil {
-		if isStored, err := w.isStored(key); !isStored {
+		if isStored, err := w.probe.seek(w.db, key); !isStored {
 			return false, err
 		}
 	}

@@ -91,8 +91,9 @@ func (n *Node) followStream(address, preferred string) error {
 	stream.Store(conn)
 	context.AfterFunc(ctx, conn.Close)
 	defer n.publishApplied()
+	// The stream repeats the last applied entry for checkLastEntry.
 	conn.Send(protocol.KindSubscribe, 0, protocol.EncodeJSON(protocol.SubscribeRequest{
-		ClusterID: n.identity.ClusterID, Node: n.identity.Node, Index: n.applied.Index,
+		ClusterID: n.identity.ClusterID, Node: n.identity.Node, Index: max(n.applied.Index, 1) - 1,
 	}))
 	for frame, err := conn.ReadFrame(); err == nil; frame, err = conn.ReadFrame() {
 		if !frame.IsPing() {
@@ -130,7 +131,7 @@ func (n *Node) watchStream(ctx context.Context, address, preferred string, progr
 
 func (n *Node) applyFrame(frame wire.Frame) error {
 	if frame.ID <= n.applied.Index {
-		return fmt.Errorf("it does not follow entry %d", n.applied.Index)
+		return n.checkLastEntry(frame)
 	}
 	if frame.Kind == protocol.KindCheckpoint {
 		return n.restartFromCheckpoint(frame.Payload)
@@ -155,6 +156,26 @@ func (n *Node) applyFrame(frame wire.Frame) error {
 		n.applied = previous
 	}
 	return err
+}
+
+// checkLastEntry stops a node whose log has lost committed entries, which takes
+// the loss of more than one log disk. Continuing would let replicas diverge.
+func (n *Node) checkLastEntry(frame wire.Frame) error {
+	var version kv.Version
+	if frame.Kind == protocol.KindCheckpoint {
+		checkpoint, err := protocol.DecodeCheckpoint(frame.Payload)
+		if err != nil {
+			return err
+		}
+		version = checkpoint.Version
+	} else if entry := protocol.Entry(frame.Payload); !entry.IsEmpty() {
+		version = entry.Version()
+	}
+	if frame.ID != n.applied.Index || version != n.applied.Version {
+		return fmt.Errorf("the log has lost committed entries: it has version %d there, but this node applied version %d at entry %d",
+			version, n.applied.Version, n.applied.Index)
+	}
+	return nil
 }
 
 func (n *Node) applyCommit(entry protocol.Entry) error {

@@ -183,13 +183,11 @@ func (g *generation) resolve(key []byte, recordID uint32, version kv.Version) (v
 }
 
 // get returns the value of key at version, which is nil if the key is absent.
+// The caller holds the read lock unless a newer generation exists.
 func (g *generation) get(key []byte, hash uint64, version kv.Version) (value []byte, isDecided bool) {
-	g.mutex.RLock()
 	recordID := uint32(noRecord)
 	if slot := *g.findSlot(key, hash); slot != 0 {
 		recordID = g.findVisible(uint32(slot)-1, version)
 	}
-	value, isDecided = g.resolve(key, recordID, version)
-	g.mutex.RUnlock()
-	return value, isDecided
+	return g.resolve(key, recordID, version)
 }

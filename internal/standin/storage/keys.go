@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"bytes"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/standin/protocol"
 )
 
 // keySpace is the first byte of a Pebble key. It also keeps the empty key, which
@@ -56,4 +59,39 @@ func (i *spaceIterator) release() (err error) {
 		err, i.Iterator = i.Close(), nil
 	}
 	return err
+}
+
+// keyProbe looks up user keys with one iterator. It remembers the gap that the
+// last seek crossed, so a run of absent keys costs one seek.
+type keyProbe struct {
+	iterator spaceIterator
+	// gap holds no stored key.
+	gap kv.Range
+}
+
+func (p *keyProbe) isKnownAbsent(key []byte) bool { return p.gap.Contains(key) }
+
+// seek reports whether key is stored, and if so leaves the iterator on it.
+func (p *keyProbe) seek(db *pebble.DB, key []byte) (isStored bool, err error) {
+	if p.isKnownAbsent(key) {
+		return false, nil
+	}
+	if p.iterator.Iterator == nil {
+		if err := p.iterator.open(db, dataSpace, kv.PrefixRange(nil)); err != nil {
+			return false, err
+		}
+	}
+	next := protocol.KeySpaceEnd
+	if p.iterator.seekForward(key) {
+		next = p.iterator.getKey()
+	} else if err := p.iterator.Error(); err != nil {
+		return false, err
+	}
+	p.gap = kv.Range{Begin: append(p.gap.Begin[:0], key...), End: append(p.gap.End[:0], next...)}
+	return bytes.Equal(key, next), nil
+}
+
+func (p *keyProbe) release() error {
+	p.gap.End = p.gap.End[:0]
+	return p.iterator.release()
 }

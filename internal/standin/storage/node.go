@@ -65,7 +65,7 @@ type Node struct {
 }
 
 // failureStopTimeout bounds the cleanup after an error.
-const failureStopTimeout = 3 * time.Second
+const failureStopTimeout = 2 * time.Second
 
 // errStopped is the cause of a requested shutdown.
 var errStopped = errors.New("storage node was stopped")
@@ -162,7 +162,7 @@ func (n *Node) closeAfterStop() {
 	closeDone := sync.OnceFunc(func() { close(n.done) })
 	defer closeDone()
 	if !errors.Is(context.Cause(n.ctx), errStopped) {
-		// A task can be blocked on Pebble, which retries a failed flush forever.
+		// A task can be blocked on a Pebble flush that never completes.
 		defer time.AfterFunc(failureStopTimeout, closeDone).Stop()
 	}
 	n.tasks.Wait()

@@ -2,9 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
@@ -187,61 +184,4 @@ func (s *scanner) skipRange(keys kv.Range) {
 	} else {
 		s.iterator.seekForward(keys.End)
 	}
-}
-
-// snapshotReader reads at one version. It is reused by one goroutine at a time.
-//
-// generations is loaded before Pebble is read, so together they have no gap. The
-// caller checks afterwards that Pebble has not moved past the version.
-type snapshotReader struct {
-	db          *pebble.DB
-	generations []*generation
-	version     kv.Version
-	scanner     scanner
-	keyBuffer   []byte
-}
-
-// appendResult appends the answer to query to reply.
-func (r *snapshotReader) appendResult(reply []byte, query *kv.Query) ([]byte, error) {
-	if query.End != nil {
-		return r.appendRange(reply, query)
-	}
-	hash := hashKey(query.Begin)
-	for index := len(r.generations) - 1; index >= 0; index-- {
-		if value, isDecided := r.generations[index].get(query.Begin, hash, r.version); isDecided {
-			if value != nil {
-				reply = protocol.AppendPair(reply, query.Begin, value)
-			}
-			return protocol.AppendResultEnd(reply, false), nil
-		}
-	}
-	value, closer, err := r.db.Get(dataSpace.encodeKey(&r.keyBuffer, query.Begin))
-	if err == nil {
-		reply, err = protocol.AppendPair(reply, query.Begin, value), closer.Close()
-	} else if errors.Is(err, pebble.ErrNotFound) {
-		err = nil
-	}
-	return protocol.AppendResultEnd(reply, false), err
-}
-
-func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) ([]byte, error) {
-	s := &r.scanner
-	s.query, s.version, s.step, s.cursors = query, r.version, 1, s.cursors[:0]
-	if query.Reverse {
-		s.step = -1
-	}
-	for index := len(r.generations) - 1; index >= 0; index-- {
-		s.startCursor(r.generations[index])
-	}
-	if err := s.iterator.open(r.db, dataSpace, kv.Range{Begin: query.Begin, End: query.End}); err != nil {
-		return nil, err
-	}
-	return s.run(reply)
-}
-
-// release drops the reader's references to Pebble and the window.
-func (r *snapshotReader) release() error {
-	clear(r.scanner.cursors[:cap(r.scanner.cursors)])
-	r.generations = nil
-	return r.scanner.iterator.release()
 }

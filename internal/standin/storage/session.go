@@ -248,7 +248,7 @@ func (n *Node) executeQueries(context *readContext) (err error) {
 	startTime, count := time.Now(), 0
 	for ; err == nil && count < len(queries) && len(context.reply) < protocol.MaxResultBytes; count++ {
 		previousLength := len(context.reply)
-		context.reply, err = reader.appendResult(context.reply, &queries[count])
+		context.reply, err = reader.appendResult(context.reply, queries[count:])
 		n.load.observe(&context.meter, queries[count].Begin, len(context.reply)-previousLength, false)
 	}
 	// Large results take long without waiting for the disk, and one outlier must not decide.

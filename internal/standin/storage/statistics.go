@@ -28,6 +28,21 @@ const (
 
 type shardStatistics []protocol.ShardStatistics
 
+type measuredSize struct {
+	protocol.ShardStatistics
+	measureTime time.Time
+}
+
+// sizeCache holds the last size of each shard, by its first key.
+type sizeCache map[string]measuredSize
+
+// isCurrentFor reports whether writes can have changed the size by at most a tenth.
+func (s *measuredSize) isCurrentFor(shard *protocol.ShardStatistics, maxAge time.Duration) bool {
+	age := time.Since(s.measureTime)
+	return age < maxAge && bytes.Equal(s.Keys.End, shard.Keys.End) &&
+		max(s.WriteLoad, shard.WriteLoad)*operationBytes*age.Seconds() < float64(s.Bytes)/10
+}
+
 type loadSample struct {
 	key     []byte
 	weight  int
@@ -71,6 +86,7 @@ func (s *loadSampler) takeSamples() []loadSample {
 // runStatistics measures the node's shards for the balancer.
 func (n *Node) runStatistics() error {
 	var intervals [][]loadSample
+	sizes := sizeCache{}
 	startTimes := []time.Time{time.Now()}
 	baseInterval := min(statisticsInterval, n.config.FlushInterval)
 	for pause := baseInterval; wire.Sleep(n.ctx, pause) == nil; {
@@ -83,7 +99,7 @@ func (n *Node) runStatistics() error {
 		if clusterMap == nil || len(clusterMap.Shards) == 0 {
 			continue
 		}
-		statistics, err := n.measureShards(clusterMap, slices.Concat(intervals...), now.Sub(startTimes[0]))
+		statistics, err := n.measureShards(clusterMap, &sizes, slices.Concat(intervals...), now.Sub(startTimes[0]))
 		if err != nil {
 			return err
 		}
@@ -94,22 +110,30 @@ func (n *Node) runStatistics() error {
 	return n.ctx.Err()
 }
 
-func (n *Node) measureShards(clusterMap *protocol.ClusterMap, samples []loadSample, duration time.Duration) (shardStatistics, error) {
+func (n *Node) measureShards(clusterMap *protocol.ClusterMap, sizes *sizeCache, samples []loadSample, duration time.Duration) (shardStatistics, error) {
 	samplesByShard := map[int][]loadSample{}
 	for _, sample := range samples {
 		index := clusterMap.FindShard(sample.key)
 		samplesByShard[index] = append(samplesByShard[index], sample)
 	}
 	var statistics shardStatistics
+	previous := *sizes
+	*sizes = sizeCache{}
 	for index := range clusterMap.Shards {
 		shard := protocol.ShardStatistics{Keys: clusterMap.GetShardRange(index)}
 		if !n.readable.Load().covers(&kv.Query{Begin: shard.Keys.Begin, End: shard.Keys.End}, kv.Version(n.appliedVersion.Load())) {
 			continue
 		}
-		if err := n.measureSize(&shard); err != nil {
-			return nil, err
-		}
 		measureLoad(&shard, samplesByShard[index], duration)
+		size := previous[string(shard.Keys.Begin)]
+		if size.isCurrentFor(&shard, n.config.FlushInterval) {
+			shard.Bytes, shard.SizeMedian = size.Bytes, size.SizeMedian
+		} else if err := n.measureSize(&shard); err != nil {
+			return nil, err
+		} else {
+			size = measuredSize{shard, time.Now()}
+		}
+		(*sizes)[string(shard.Keys.Begin)] = size
 		statistics = append(statistics, shard)
 	}
 	return statistics, nil

@@ -168,6 +168,29 @@ func TestSnapshotsMatchModel(t *testing.T) {
 	}
 }
 
+func TestDenseRunOfPointReads(t *testing.T) {
+	node := newOfflineNode(t, newSmallConfig())
+	random, model := rand.New(rand.NewPCG(1, 2)), map[string][]byte{}
+	context := &readContext{}
+	for index := range 200 {
+		context.request.Queries = append(context.request.Queries, kv.Query{Begin: []byte{'k', byte(index)}})
+	}
+	context.request.Queries = append(context.request.Queries, context.request.Queries[:50]...)
+	for step := range 200 {
+		mutation := kv.Mutation{Key: []byte{'k', byte(random.IntN(200))}, Value: []byte{byte(step)}}
+		model[string(mutation.Key)] = mutation.Value
+		context.request.ClusterID, context.request.Version = 1, node.commit(mutation)
+		require.Equal(t, protocol.StatusOK, node.executeRead(context))
+		reply := context.reply
+		for _, query := range context.request.Queries {
+			result, rest, err := protocol.DecodeResult(reply, nil)
+			require.NoError(t, err)
+			require.Equal(t, readModel(model, query), result.Pairs)
+			reply = rest
+		}
+	}
+}
+
 func TestShortLivedKeysNeverReachPebble(t *testing.T) {
 	node := newOfflineNode(t, newSmallConfig())
 	node.commit(kv.Mutation{Key: []byte("stored"), Value: []byte("1")})

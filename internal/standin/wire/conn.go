@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"sync"
@@ -25,9 +26,14 @@ const (
 	// maxInlineWriteBytes bounds what Flush writes on the caller's goroutine.
 	maxInlineWriteBytes = 256 << 10
 	readBufferBytes     = 128 << 10
-	// headerBytes holds the payload length (4), the kind (1) and the ID (8).
-	headerBytes = 13
+	// headerBytes holds the payload length (4), the kind (1), the ID (8) and a
+	// checksum (4) of those and the payload. TCP's own checksum is too weak for
+	// bytes that are stored unopened.
+	headerBytes    = 17
+	checksumOffset = 13
 )
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // ErrClosed means that the connection was closed or failed.
 var ErrClosed = errors.New("connection is closed")
@@ -104,9 +110,29 @@ func readFrame(reader *bufio.Reader) (Frame, error) {
 		return Frame{}, fmt.Errorf("frame payload of %d bytes exceeds the limit of %d", length, MaxPayloadBytes)
 	}
 	frame := Frame{Kind: Kind(header[4]), ID: binary.LittleEndian.Uint64(header[5:]), Payload: make([]byte, length)}
+	expected, checksum := binary.LittleEndian.Uint32(header[checksumOffset:]), crc32.Checksum(header[:checksumOffset], castagnoli)
 	_, _ = reader.Discard(headerBytes) // Peek has buffered these bytes.
-	_, err = io.ReadFull(reader, frame.Payload)
-	return frame, err
+	if _, err := io.ReadFull(reader, frame.Payload); err != nil {
+		return Frame{}, err
+	}
+	if crc32.Update(checksum, castagnoli, frame.Payload) != expected {
+		return Frame{}, errors.New("frame fails its checksum")
+	}
+	return frame, nil
+}
+
+// appendFrame appends a frame whose payload is parts, which have length bytes in all.
+func appendFrame(buffer []byte, kind Kind, id uint64, length int, parts [][]byte) []byte {
+	start := len(buffer)
+	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(length)), byte(kind))
+	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(buffer, id), 0)
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	encoded := buffer[start:]
+	checksum := crc32.Update(crc32.Checksum(encoded[:checksumOffset], castagnoli), castagnoli, encoded[headerBytes:])
+	binary.LittleEndian.PutUint32(encoded[checksumOffset:], checksum)
+	return buffer
 }
 
 // ReceivedBytes returns the count of bytes read from the socket.
@@ -136,12 +162,7 @@ func (c *Conn) Enqueue(kind Kind, id uint64, parts ...[]byte) bool {
 		c.Close()
 		return false
 	}
-	c.queue = binary.LittleEndian.AppendUint32(c.queue, uint32(length))
-	c.queue = append(c.queue, byte(kind))
-	c.queue = binary.LittleEndian.AppendUint64(c.queue, id)
-	for _, part := range parts {
-		c.queue = append(c.queue, part...)
-	}
+	c.queue = appendFrame(c.queue, kind, id, length, parts)
 	c.mutex.Unlock()
 	return true
 }

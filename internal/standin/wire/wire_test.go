@@ -61,9 +61,9 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	require.NoError(t, callers.Wait())
 }
 
-func TestServerClosesConnectionOnForeignProtocolOrOversizedFrame(t *testing.T) {
+func TestServerClosesConnectionOnForeignOversizedOrDamagedFrame(t *testing.T) {
 	address, _ := startEchoServer(t)
-	for _, input := range []string{"GET / HTTP/1.1\r\n\r\n", preamble + "\xff\xff\xff\xff\x01........"} {
+	for _, input := range []string{"GET / HTTP/1.1\r\n\r\n", preamble + "\xff\xff\xff\xff\x01............", preamble + "\x01\x00\x00\x00\x01............x"} {
 		socket, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		_, err = io.WriteString(socket, input)
@@ -88,7 +88,7 @@ func TestCallOnClosedConnectionIsNotSent(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add([]byte("\x02\x00\x00\x00\x01........ab"))
+	f.Add(appendFrame(nil, 1, 2, 2, [][]byte{[]byte("ab")}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(input))); err == nil {
 			require.Equal(t, input[headerBytes:headerBytes+len(frame.Payload)], frame.Payload)
