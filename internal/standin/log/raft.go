@@ -182,6 +182,14 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	if n.raft == nil || isVoteRequest(message) && (logPosition{message.LogTerm, message.Index}).isBefore(n.votingFloor) {
 		return
 	}
+	if message.Type == raftpb.MsgHeartbeat {
+		// Raft trusts a heartbeat's commit index, but a delayed one can rest on
+		// acknowledgements that this node has forgotten. An entry of the leader's
+		// term proves that the logs match up to it.
+		if term, err := n.store.Term(message.Commit); err != nil || term != message.Term {
+			message.Commit = 0
+		}
+	}
 	n.peers[message.From-1].lastMessageTime = time.Now()
 	n.hasHeartbeatResponse = n.hasHeartbeatResponse || message.Type == raftpb.MsgHeartbeatResp
 	n.step(message)

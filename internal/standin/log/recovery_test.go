@@ -96,6 +96,14 @@ func TestRecoveredNodeVotesOnlyForNewestLog(t *testing.T) {
 	node.requireVoteResponse(2, 8, false)
 }
 
+func TestRecoveredNodeIgnoresCommitIndexOfDelayedHeartbeat(t *testing.T) {
+	node := startRecoveredNode(t)
+	node.mutex.Lock()
+	defer node.unlockAndFlush()
+	node.receiveMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat, From: 2, To: 1, Term: 7, Commit: 50})
+	require.EqualValues(t, 1, node.raft.BasicStatus().Commit)
+}
+
 func TestRecoveredNodeDoesNotCampaignBeforeItHasNewestLog(t *testing.T) {
 	node := startRecoveredNode(t)
 	node.mutex.Lock()
