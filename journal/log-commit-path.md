@@ -1,0 +1,32 @@
+# The stand-in's commit path
+
+**Problem.** A hot row needs a commit in about 1 ms, and the log's CPU counts against 0.5 ms a transaction. A profile of the leader under `freight` showed 55% in system calls and 7% in Raft, so the cost is rounds of messages and syncs, not bytes or logic.
+
+All figures are from a 32-core machine that other jobs kept at a load average of 35 to 100. Variants ran alternately.
+
+**From the start, not measured alone.** There is no event loop: the goroutine that reads a message steps Raft under a mutex and writes the result with a non-blocking system call. Appends that only carry the commit index are dropped while no storage node follows a follower.
+
+## How to sync
+
+Three writers, each 16 KiB and one sync at a time; the range of three runs.
+
+| Method | p50 | CPU a sync |
+|---|---|---|
+| Append | 803-821 µs | 223-262 µs |
+| Append, `O_DIRECT` | 646-772 µs | 220-230 µs |
+| Overwrite | 440-471 µs | 132-134 µs |
+| Overwrite, `O_DIRECT` | 417-434 µs | 117-121 µs |
+| Overwrite, `O_DIRECT` and `O_DSYNC` | 383-442 µs | 102-110 µs |
+
+The guess was that direct I/O would matter. What matters is avoiding the file system's journal. Segments were already recycled, but a lightly loaded log takes minutes to reach its first recycled segment, and a hot row is a light load. The log now writes zeros ahead. Direct I/O would add about a tenth, and would send catch-up reads to the disk, so it is not used.
+
+`BenchmarkCommit`, 4 KB commits, CPU of all six nodes and the client:
+
+| Writers | Appending: p50 | CPU | Prepared segments: p50 | CPU |
+|---|---|---|---|---|
+| 1 | 1239, 1312, 1451 µs | 1520, 1633, 1896 µs | 851, 902, 1067 µs | 1151, 1256, 1436 µs |
+| 12 | 2065, 2113, 2294 µs | 385, 400, 468 µs | 1198, 1512, 1799 µs | 286, 367, 382 µs |
+
+## Rejected: one Raft round for each sync
+
+An entry that arrives during a sync waits for it anyway, so holding it on the leader looked free and should have saved messages (`experiments/log-hold-proposals.patch`). With 12 writers it saved 3, 12 and 7% of the CPU, and raised p50 by 24, 15 and 8%. The followers' syncs are not in phase with the leader's, so a held entry often misses one.
