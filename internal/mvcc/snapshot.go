@@ -61,6 +61,9 @@ type ScanOptions struct {
 	ExpectedRowCount int
 	// KeyOnly skips the batched loading of large values.
 	KeyOnly bool
+	// ReusesRows lets Next overwrite the previous Row and its records, which
+	// saves about 300 bytes of allocation per row. Key and value bytes stay valid.
+	ReusesRows bool
 }
 
 // ScanLocksOptions describes a scan of the locks in [Start, End).
@@ -84,7 +87,8 @@ type Row struct {
 
 // Iterator returns the rows of a scan. It holds no resource that needs release.
 type Iterator interface {
-	// Next returns the next row, or nil at the end. The row stays valid.
+	// Next returns the next row, or nil at the end. The row stays valid
+	// unless ScanOptions.ReusesRows is set.
 	Next() (*Row, error)
 }
 

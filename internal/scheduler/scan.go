@@ -28,6 +28,14 @@ type iterator struct {
 	isFinished bool
 	pageRows   int
 	rows       []mvcc.Row
+
+	// With ScanOptions.ReusesRows, a page without locks stays open while its
+	// heads are decoded one at a time into state and row, which allocates nothing.
+	isPageOpen bool
+	openPage   page
+	openHeads  []kv.Pair
+	state      mvcc.KeyState
+	row        mvcc.Row
 }
 
 // page is the input of one step of a scan.
@@ -92,6 +100,16 @@ func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (lock
 // Next implements mvcc.Iterator.
 func (it *iterator) Next() (*mvcc.Row, error) {
 	for len(it.rows) == 0 {
+		if it.isPageOpen {
+			if it.decodeOpenHead() {
+				return &it.row, nil
+			}
+			it.isPageOpen = false
+			if err := it.completePage(&it.openPage, it.openHeads); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		if it.isFinished || it.rest.IsEmpty() {
 			return nil, nil
 		}
@@ -102,6 +120,25 @@ func (it *iterator) Next() (*mvcc.Row, error) {
 	row := &it.rows[0]
 	it.rows = it.rows[1:]
 	return row, nil
+}
+
+// decodeOpenHead consumes the open page's next head if it gives the row without
+// a further store read. Otherwise completePage takes that head and the rest, and
+// batches their reads.
+func (it *iterator) decodeOpenHead() bool {
+	if len(it.openHeads) == 0 || it.state.SetHead(it.openHeads[0].Value) != nil {
+		return false
+	}
+	newest := it.state.GetStoredNewest()
+	if newest == nil || !newest.IsVersion() || newest.CommitTS > it.options.Timestamp {
+		return false
+	}
+	if _, isInline := newest.Value.Bytes(); !isInline && !it.options.KeyOnly {
+		return false
+	}
+	it.row = mvcc.Row{Key: mvcc.UserKey(it.openHeads[0].Key), Newest: newest, Version: newest}
+	it.openHeads = it.openHeads[1:]
+	return true
 }
 
 // limitPage ends the page at key, which is included or left to the next page.
@@ -187,11 +224,23 @@ func (it *iterator) loadPage() error {
 	if err != nil {
 		return err
 	}
-	states, err := it.mergePage(&p, heads)
+	for len(heads) > 0 && !p.span.Contains(mvcc.UserKey(heads[len(heads)-1].Key)) {
+		heads = heads[:len(heads)-1]
+	}
+	if it.options.ReusesRows && len(p.locks) == 0 && !s.bypassesMemory {
+		it.isPageOpen, it.openPage, it.openHeads = true, p, heads
+		return nil
+	}
+	return it.completePage(&p, heads)
+}
+
+// completePage builds the rows of the page's remaining heads and moves past the page.
+func (it *iterator) completePage(p *page, heads []kv.Pair) error {
+	states, err := it.mergePage(p, heads)
 	if err != nil {
 		return err
 	}
-	if err := it.buildRows(&p, states); err != nil {
+	if err := it.buildRows(p, states); err != nil {
 		return err
 	}
 	if it.isFinished = p.isLast; it.options.Reverse {
@@ -248,9 +297,6 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 // mergePage joins the heads and the locks that lie in the page, in scan order.
 func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error) {
 	locks := p.locks
-	for len(heads) > 0 && !p.span.Contains(mvcc.UserKey(heads[len(heads)-1].Key)) {
-		heads = heads[:len(heads)-1]
-	}
 	for len(locks) > 0 && !p.span.Contains(locks[len(locks)-1].key) {
 		locks = locks[:len(locks)-1]
 	}

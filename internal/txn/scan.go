@@ -16,6 +16,8 @@ type ScanOptions struct {
 	KeyOnly    bool
 	// ExpectedRowCount sizes the first store read. 0 means many.
 	ExpectedRowCount int
+	// reusesRows is set by a Scanner, which keeps no row.
+	reusesRows bool
 }
 
 // Scanner returns the visible rows of a range.
@@ -30,6 +32,7 @@ func (r *Reader) Scan(options ScanOptions) (*Scanner, error) {
 	if bytes.Compare(options.Start, r.Region.Start) < 0 || r.Region.IsPastEnd(options.End) {
 		return nil, r.Region.newInvalidRangeError(options.Start, options.End)
 	}
+	options.reusesRows = true
 	return &Scanner{reader: r, options: options, rows: scanRows(r.snapshot, options, r.ts)}, nil
 }
 
@@ -48,7 +51,7 @@ func scanRows(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) mvcc.Itera
 	}
 	return snapshot.Scan(mvcc.ScanOptions{
 		Start: options.Start, End: options.End, Reverse: options.Reverse, Timestamp: ts,
-		ExpectedRowCount: options.ExpectedRowCount, KeyOnly: options.KeyOnly,
+		ExpectedRowCount: options.ExpectedRowCount, KeyOnly: options.KeyOnly, ReusesRows: options.reusesRows,
 	})
 }
 

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/kv"
 )
@@ -86,6 +87,13 @@ func AppendResultEnd(buffer []byte, hasMore bool) []byte {
 // DecodeResult appends the pairs of the first result in payload to pairs, and
 // returns the bytes after that result.
 func DecodeResult(payload []byte, pairs []kv.Pair) (result kv.Result, rest []byte, err error) {
+	// Counting first costs less than growing pairs through a page of small rows.
+	pairCount := 0
+	for input := (decoder{data: payload}); input.readByte() == resultPair && input.err == nil; pairCount++ {
+		input.readBytes()
+		input.readBytes()
+	}
+	pairs = slices.Grow(pairs, pairCount)
 	input := decoder{data: payload}
 	for {
 		marker := input.readByte()
