@@ -17,6 +17,8 @@ fi
 work_directory=$(mktemp -d)
 cluster_directory=$work_directory/cluster
 cluster_pid=
+# The generator shares the cores with the cluster; with all of them it wastes time on scheduling.
+load_procs=$((($(nproc) + 1) / 2))
 trap 'stop_cluster; rm -rf "$work_directory"' EXIT
 
 # start_cluster starts the cluster, or reopens its data, and waits until it serves.
@@ -44,7 +46,7 @@ stop_cluster() {
 # $work_directory/report and prints its last line.
 run_load() {
   local status=0
-  "$KVBRIDGE" load --cluster-dir "$cluster_directory" --frontends "${FRONTENDS:-4}" "$@" \
+  "$KVBRIDGE" load --cluster-dir "$cluster_directory" --frontends "${FRONTENDS:-4}" --max-procs "$load_procs" "$@" \
     >"$work_directory/report" 2>"$work_directory/progress" || status=$?
   if [ "$status" -ne 0 ]; then
     tail -n 5 "$work_directory/progress" >&2

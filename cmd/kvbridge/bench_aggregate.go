@@ -88,6 +88,5 @@ func (o *aggregateBenchmarkOptions) runBenchmark(ctx context.Context) (err error
 		return err
 	}
 	// A default-sized heap would make garbage collection, not the store, limit the raw scan.
-	go reduceCollectionRate(ctx)
 	return errors.Join(benchmark.Run(ctx, o.config), o.config.Store.Close())
 }

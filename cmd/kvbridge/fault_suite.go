@@ -79,7 +79,6 @@ func runFaultSuite(ctx context.Context, config faults.Config) (err error) {
 		return rerunInPrivateNetwork(ctx, config.Binary)
 	}
 	frontend.ConfigureClients(transport.Security{}, zapcore.DPanicLevel)
-	go reduceCollectionRate(ctx)
 	report, err := faults.Run(ctx, config)
 	if report == nil {
 		return err

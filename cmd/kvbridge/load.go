@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime/debug"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/tikv/client-go/v2/metrics"
@@ -86,7 +84,6 @@ func runLoad(ctx context.Context, options loadOptions) error {
 		clientLogLevel = zapcore.InfoLevel
 	}
 	frontend.ConfigureClients(config.Security, clientLogLevel)
-	go reduceCollectionRate(ctx)
 
 	config.Progress = os.Stderr
 	report, err := workload.Run(ctx, config)
@@ -94,19 +91,6 @@ func runLoad(ctx context.Context, options loadOptions) error {
 		return err
 	}
 	return printReport(report, options.reportPath)
-}
-
-// reduceCollectionRate lets the heap grow by about 1 GiB between garbage
-// collections, unless GOGC is set. The generator's live heap is small, so the
-// default would collect many times a second.
-func reduceCollectionRate(ctx context.Context) {
-	const headroom = 1 << 30
-	for os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(int(max(100, 100*headroom/max(measure.GetLiveHeapSize(), headroom/20))))
-		if measure.Sleep(ctx, 200*time.Millisecond) != nil {
-			return
-		}
-	}
 }
 
 func flattenUsage(usage cluster.Usage) map[string]float64 {

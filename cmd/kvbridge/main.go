@@ -49,7 +49,8 @@ func newRootCommand() *cobra.Command {
 		Short:         "Serve TiKV's and PD's protocols from a FoundationDB-style store",
 		SilenceErrors: true,
 		SilenceUsage:  true,
-		PersistentPreRunE: func(*cobra.Command, []string) error {
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			go keepHeapHeadroom(command.Context(), heapHeadroom[command.Name()])
 			if maxProcs > 0 {
 				runtime.GOMAXPROCS(int(maxProcs))
 			}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/workload/measure"
+)
+
+// heapHeadroom is, for each command that allocates quickly and keeps little, how
+// far its heap may grow between garbage collections. Go's default would collect
+// many times a second. See journal/adapter-cpu.md.
+var heapHeadroom = map[string]uint64{
+	"adapter":         256 * mebibyte,
+	"storage":         256 * mebibyte,
+	"log":             128 * mebibyte,
+	"placement":       64 * mebibyte,
+	"load":            1024 * mebibyte,
+	"demo":            256 * mebibyte,
+	"bench-aggregate": 1024 * mebibyte,
+	"fault-suite":     1024 * mebibyte,
+}
+
+// keepHeapHeadroom adjusts the collection target to the live heap until ctx
+// ends. Setting GOGC turns it off, and GOMEMLIMIT still applies.
+func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
+	// maxGCPercent keeps a heap that grows suddenly from overshooting between two adjustments.
+	const defaultGCPercent, maxGCPercent = 100, 2000
+	for headroomBytes > 0 && os.Getenv("GOGC") == "" {
+		percent := 100 * headroomBytes / max(measure.GetLiveHeapSize(), 1)
+		debug.SetGCPercent(int(min(max(percent, defaultGCPercent), maxGCPercent)))
+		if measure.Sleep(ctx, 200*time.Millisecond) != nil {
+			return
+		}
+	}
+}
