@@ -17,6 +17,8 @@ const (
 	// lockWaitMilliseconds is short, since a transaction that gives up is as useful as one that waits.
 	lockWaitMilliseconds = 300
 	longLockTTL          = 3000
+	// maxThinkTime lets other transactions, splits and moves fall inside a transaction.
+	maxThinkTime = 60 * time.Millisecond
 )
 
 // session runs random transactions on the keys of a round.
@@ -45,6 +47,8 @@ func (s *session) runTransaction() {
 	usesAsyncCommit, usesOnePhase := s.random.IntN(3) > 0, s.random.IntN(2) == 0
 	s.txn.SetEnableAsyncCommit(usesAsyncCommit && record.mode != pipelined)
 	s.txn.SetEnable1PC(usesOnePhase && record.mode != pipelined)
+	// Without a fresh timestamp before the prewrite, only max_ts keeps the commit above earlier reads.
+	s.txn.SetCausalConsistency(s.random.IntN(2) == 0)
 	isReadOnly := s.random.IntN(4) == 0
 	var err error
 	for count := 1 + s.random.IntN(maxStatementCount); count > 0 && err == nil; count-- {
@@ -53,6 +57,9 @@ func (s *session) runTransaction() {
 		} else {
 			err = s.runWriteStatement()
 		}
+	}
+	if s.random.IntN(4) == 0 {
+		time.Sleep(time.Duration(s.random.Int64N(int64(maxThinkTime))))
 	}
 	if err == nil && isReadOnly {
 		// A commit that is still running must not appear below the snapshot.

@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// bug replaces the only occurrence of original in a file below internal/.
+type bug struct {
+	name, file, original, replacement string
+	// scenario must then fail, and print a match of expected.
+	scenario, expected string
+}
+
+const anyViolation = `violation of [a-z ]+: .*`
+
+var bugs = []bug{
+	{
+		"no fence", "scheduler/commit.go",
+		"[]kv.Range{fence, marker}", "[]kv.Range{fence, marker}[1:]",
+		"TestCommitArrivesAfterDeposition", anyViolation,
+	},
+	{
+		"no max_ts sync", "ownership/incarnation.go",
+		"i.engine.RaiseMaxTS(timestamp)", "_ = timestamp",
+		"TestFrequentMoves", anyViolation,
+	},
+	{
+		"acknowledgement before fsync", "standin/wal/wal.go",
+		"\t\terr = l.current.SyncData()", "\t\tif l.offset>>18 != (l.offset+len(l.group))>>18 || l.offset < 1<<16 { err = l.current.SyncData() }",
+		"TestPowerLossOfStoreAndAdapters", anyViolation,
+	},
+	{
+		"unknown commit reported as a region error", "command/service.go",
+		"case errors.Is(err, scheduler.ErrUnknownOutcome):\n\t\treturn err",
+		"case errors.Is(err, scheduler.ErrUnknownOutcome):\n\t\treturn txn.NewUnavailableError(regionID, \"unknown\")",
+		"TestCommitReplyIsLostUntilDeposition", anyViolation,
+	},
+	{
+		// Each stream counts on from a timestamp for 20 ms. It stays in order, so only a comparison between clients shows it.
+		"timestamp goes back between clients", "placement/pdgrpc/timestamps.go",
+		"\tvar request pdpb.TsoRequest\n\tfor {",
+		"\tvar request pdpb.TsoRequest\n\tvar prefetched election.Timestamp\n\tfor {\n\t\tconvertTimestamp := func(fresh election.Timestamp) *pdpb.Timestamp {\n" +
+			"if fresh.Physical > prefetched.Physical+20 { prefetched = fresh } else { prefetched.Logical += int64(request.Count) }\n" +
+			"return convertTimestamp(prefetched) }",
+		"TestRandomStoreErrors", `violation of timestamp order: .*`,
+	},
+	{
+		// The PD client compares its own timestamps and panics, possibly before the checker sees them.
+		"timestamp goes back at a failover", "placement/election/elector.go",
+		"physical = max(physical, time.Duration(e.observed.Bound+1)*time.Millisecond)", "physical -= 10 * time.Second",
+		"TestPlacementFailover", `violation of timestamp order: .*|timestamp fallback`,
+	},
+}
+
+// TestCheckerCatchesBugs compiles each bug into the system with an overlay, and expects
+// the history checker to report a violation. That takes minutes, so without
+// KVBRIDGE_MUTATION_TEST=1 it only checks that each bug applies.
+func TestCheckerCatchesBugs(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			path, err := filepath.Abs(filepath.Join("../../internal", b.file))
+			require.NoError(t, err)
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), b.original))
+			if os.Getenv("KVBRIDGE_MUTATION_TEST") == "" {
+				return
+			}
+			t.Parallel()
+			overlayPath := writeOverlay(t, path, strings.Replace(string(source), b.original, b.replacement, 1))
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay="+overlayPath, "-vet=off", "-count=1", ".",
+				"-run", "^"+b.scenario+"$", "-repeats", "20").CombinedOutput()
+			require.Error(t, err, "%s passed", b.scenario)
+			finding := regexp.MustCompile(b.expected).Find(output)
+			require.NotNil(t, finding, "%s", output[max(0, len(output)-5000):])
+			t.Logf("%.300s", finding)
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, originalPath, content string) (overlayPath string) {
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: mutatedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
