@@ -214,7 +214,7 @@ func (c *readCall) sendBatch(ctx context.Context, index int) bool {
 		return false
 	}
 	batch.connection, batch.requestID = connection, requestID
-	connection.FlushAsync()
+	connection.FlushCoalesced()
 	return true
 }
 

@@ -85,6 +85,7 @@ type pendingCall struct {
 // Client multiplexes requests on one connection.
 type Client struct {
 	*Conn
+	coalescer coalescer
 
 	callMutex sync.Mutex
 	lastID    uint64
@@ -94,6 +95,7 @@ type Client struct {
 
 func newClient(conn *Conn) *Client {
 	client := &Client{Conn: conn, calls: map[uint64]pendingCall{}}
+	client.coalescer.meanInterval = 8 * busyRequestInterval
 	go client.dispatchReplies()
 	return client
 }
