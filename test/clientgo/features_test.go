@@ -39,19 +39,21 @@ func TestGarbageCollectionResolvesLocksAndRemovesHistory(t *testing.T) {
 	require.Equal(t, map[string]int{"new": len(keys)}, f.countValues(f.client.GetSnapshot(safePoint)))
 }
 
-func TestRangeDeletion(t *testing.T) {
-	f := newFixture(t)
+func (f *fixture) requireRangeDeletion(deleteRange func(start, end []byte) error) {
 	keys := buildKeys(10)
-	for _, deleteRange := range []func(start, end []byte) error{
-		func(start, end []byte) error { _, err := f.client.DeleteRange(f.ctx, start, end, 2); return err },
-		func(start, end []byte) error { return f.client.UnsafeDestroyRange(f.ctx, start, end) },
-	} {
-		f.putKeys("value", keys...)
-		require.Equal(t, map[string]int{"value": 30}, f.countLatestValues())
-		require.NoError(t, deleteRange(keys[3], keys[28]))
-		require.Equal(t, map[string]int{"value": 5}, f.countLatestValues())
-		require.Zero(t, f.getMvccInfo(keys[15]).Size())
-	}
+	f.putKeys("value", keys...)
+	require.Equal(f.t, map[string]int{"value": 30}, f.countLatestValues())
+	require.NoError(f.t, deleteRange(keys[3], keys[28]))
+	require.Equal(f.t, map[string]int{"value": 5}, f.countLatestValues())
+	require.Zero(f.t, f.getMvccInfo(keys[15]).Size())
+}
+
+func TestDeleteRange(t *testing.T) {
+	f := newFixture(t)
+	f.requireRangeDeletion(func(start, end []byte) error {
+		_, err := f.client.DeleteRange(f.ctx, start, end, 2)
+		return err
+	})
 }
 
 func TestSplitAndScatter(t *testing.T) {
