@@ -1,0 +1,41 @@
+# Coprocessor execution
+
+## Problem
+
+Two loads pull in different directions. `freight` sends thousands of requests a second for 10 to 100 rows, so set-up must be cheap. A filtered aggregate over 10 million rows must reach half of the store's raw scan rate, so the cost per row must be low.
+
+## Row at a time, not vectors
+
+TiKV evaluates column vectors. That was not built here: vectors need per-request buffers, which small requests pay for, and the store delivers rows anyway. The pipeline pushes one row through operators that own their result slots. Decoders only locate columns, and cache the positions while consecutive rows have the same column ids.
+
+Measured with `go test ./internal/coprocessor/executor -bench .` at a load average near 80: 286 to 350 ns a row for the filtered aggregate, with no allocation per row, and 25 to 27 µs for a 10-row request. In the first profile of a running adapter, decoding and evaluation took 28% of the CPU, the read path 47% and the runtime most of the rest. Vectors could therefore gain a fifth at best, so they were not tried.
+
+Paging still ends where TiKV's batches of 32, 64, 128… rows end, because the driver counts rows in the same steps.
+
+## The raw-scan ratio
+
+All figures are from `kvbridge bench-aggregate` on a shared 32-core machine with load averages from 30 to 85. Rates moved by a factor of three with that load, so adapter CPU per row is the steadier figure.
+
+| Step | Adapter CPU per row | Ratio, 15 regions at once | Ratio, one region at a time |
+|---|---|---|---|
+| First version, just after the import | not recorded | 0.78, 0.63 | 0.46 |
+| The same after a restart | not recorded | 0.42, 0.37 | 0.31, 0.36 |
+| Read-ahead on a second goroutine | 1.5 to 1.6 µs | 0.46, 0.42, 0.33, 0.40 | 0.39, 0.49, 0.41 |
+| Heads decoded in place; store results sized once | 1.07 to 1.2 µs | 0.57, 0.45, 0.53, 0.55 | 0.45, 0.60 |
+| The same with `GOGC=400` | 0.82 µs | 0.63 | 0.58 |
+
+The first result looked like a pass and was not one. The raw scan ran at 5.8 million rows a second just after the import, and at 14 million later on a quieter machine, while the aggregate stayed at 4.6 million.
+
+Read-ahead helps only when few regions are read, which is the usual case with large regions. It overlaps the executor with the store's latency and the decoding of records.
+
+The real cost was garbage: about 350 bytes a row of key states and rows that the scan iterator built for each page, and a pair slice that grew by doubling. Collection and write barriers took a quarter of the CPU. A page without locks is now decoded one head at a time into one reused row, and falls back to the batched path at the first head that needs another store read.
+
+A wrong guess: that uneven ownership came only from the restart. The benchmark now scatters its regions first, but the load balancer moves dozens of them during each run, because a scan in key order makes a different set of regions hot every second. The busiest adapter served about half of the rows. The benchmark leaves the balancer on.
+
+## freight
+
+Alternating the two variants gave 3,981/2,008, 2,429/2,362 and 1,621/1,538 transactions a second (scan/coprocessor) while the load average rose from 24 to 67, which says more about the machine than about the code. Running both at once on two data sets exposes them to the same noise: 1,400/1,302, 812/852, 876/838 and 1,270/1,338.
+
+## Nesting
+
+The generated protobuf decoders recurse without a limit, and Go cannot recover from a stack overflow. A check that treats every length-delimited field as a message would refuse long string constants that happen to parse. The check therefore walks the wire form with a schema taken from the generated structs' tags.
