@@ -14,7 +14,7 @@ Paging still ends where TiKV's batches of 32, 64, 128… rows end, because the d
 
 ## The raw-scan ratio
 
-All figures are from `kvbridge bench-aggregate` on a shared 32-core machine with load averages from 30 to 85. Rates moved by a factor of three with that load, so adapter CPU per row is the steadier figure.
+All figures are from `kvbridge bench-aggregate` on a shared 32-core machine with load averages from 30 to 110. Rates moved by a factor of three with that load, so adapter CPU per row is the steadier figure.
 
 | Step | Adapter CPU per row | Ratio, 15 regions at once | Ratio, one region at a time |
 |---|---|---|---|
@@ -23,6 +23,7 @@ All figures are from `kvbridge bench-aggregate` on a shared 32-core machine with
 | Read-ahead on a second goroutine | 1.5 to 1.6 µs | 0.46, 0.42, 0.33, 0.40 | 0.39, 0.49, 0.41 |
 | Heads decoded in place; store results sized once | 1.07 to 1.2 µs | 0.57, 0.45, 0.53, 0.55 | 0.45, 0.60 |
 | The same with `GOGC=400` | 0.82 µs | 0.63 | 0.58 |
+| The same with the adapter's heap headroom instead of `GOGC` | 0.79 µs | 0.66, 0.62, 0.65 | 0.56 |
 
 The first result looked like a pass and was not one. The raw scan ran at 5.8 million rows a second just after the import, and at 14 million later on a quieter machine, while the aggregate stayed at 4.6 million.
 
@@ -30,11 +31,15 @@ Read-ahead helps only when few regions are read, which is the usual case with la
 
 The real cost was garbage: about 350 bytes a row of key states and rows that the scan iterator built for each page, and a pair slice that grew by doubling. Collection and write barriers took a quarter of the CPU. A page without locks is now decoded one head at a time into one reused row, and falls back to the batched path at the first head that needs another store read.
 
-A wrong guess: that uneven ownership came only from the restart. The benchmark now scatters its regions first, but the load balancer moves dozens of them during each run, because a scan in key order makes a different set of regions hot every second. The busiest adapter served about half of the rows. The benchmark leaves the balancer on.
+A wrong guess: that uneven ownership came only from the restart. The benchmark now scatters its regions first, but the load balancer moves dozens of them during each run, because a scan in key order makes a different set of regions hot every second. The busiest adapter served about half of the rows. The benchmark leaves the balancer on. In the last measurement, two of the three adapters served 95% of the rows.
 
 ## freight
 
 Alternating the two variants gave 3,981/2,008, 2,429/2,362 and 1,621/1,538 transactions a second (scan/coprocessor) while the load average rose from 24 to 67, which says more about the machine than about the code. Running both at once on two data sets exposes them to the same noise: 1,400/1,302, 812/852, 876/838 and 1,270/1,338.
+
+## Checking the checker
+
+The comparison with the naive evaluator found one real defect, a panic when a Limit followed a stream aggregation. It also caught each of four injected ones: a page range that omitted its last key, a wrong NULL result of `IN`, a stale cache of column positions, and a TopN that replaced equal rows.
 
 ## Nesting
 
