@@ -1,0 +1,37 @@
+# The stand-in's storage engine
+
+**Problem.** Under `freight` a transaction makes 9.6 mutations of 2.3 KB in all and 2.3 store queries. Three replicas apply every mutation, and on one machine they share a disk that writes 276 MB/s. The first profile of a storage node showed 39% in Pebble compactions, 17% in reads, 8% in the version window and 7% in moving it to Pebble.
+
+**The window** was built for this from the start, and not measured against a plain B-tree. It is a list of one-second generations. Each has byte chunks, a hash table and a two-level ordered index, none with pointers, so the collector does not scan a million mutations and expiry frees a generation at once. A key that is set and cleared within a generation needs no tombstone unless Pebble has it, and since keys expire in order, one seek answers that for all locks.
+
+## Pebble's options
+
+`BenchmarkFreightShape` replays one replica's share of that traffic on 5 million rows, for 1.2 million transactions. The variants of a batch ran at the same time, once each, on a machine with a load average of 50 to 70. Compare only within a batch; CPU differences under 10% are within the noise. Disk bytes depend on where the run ends in the compaction cycle.
+
+| Batch | Variant | CPU a transaction | Disk bytes |
+|---|---|---|---|
+| 1 | 4 KiB blocks, level 0 compacted at 4 | 101 µs | 2958 |
+| 1 | with 512 KiB writes (the base of all below) | 95 µs | 2864 |
+| 1 | 16 KiB blocks | 87 µs | 2894 |
+| 1 | values from 900 B in blob files | 91 µs | 1939 |
+| 1 | values from 150 B in blob files | 91 µs | 1431 |
+| 1 | level 0 compacted at 12 | 81 µs | 1324 |
+| 2 | level 0 at 8, 16 KiB blocks | 65 µs | 2181 |
+| 2 | level 0 at 8, blobs from 150 B | 79 µs | 1636 |
+| 2 | that, with 16 KiB blocks | 73 µs | 1335 |
+| 2 | that, with 4 KiB blocks and huge pages | 75 µs | 1348 |
+| 2 | that, with 4 KiB blocks and no cgo | 83 µs | 1666 |
+
+**Chosen:** large writes, level 0 at 8, 8 KiB blocks and blob files from 512 B. Shipments and documents are two thirds of the bytes and leave compaction, while scans of short rows need no second lookup. The block size is a compromise with point reads of data that is larger than the cache. Level 0 at 12 mostly postpones its compaction past the end of the run.
+
+**What went wrong.**
+
+- The guess was that blob files would save CPU. They save only disk writes.
+- With blob files on, the full-disk test crashed: Pebble v2.1.7 dereferences nil when finishing a blob file fails. The file wrapper now reports the error and stops the node before Pebble sees it.
+- Pebble's race build panics on a seek to the empty key, which the contract allows. Keys now have a one-byte prefix.
+- With a window shortened by its memory bound, a read below it was answered as misrouted and retried, instead of failing as too old.
+
+## Smaller steps, not measured alone
+
+- The existence checks of a bulk insert were 39% of a storage node's CPU during the initial load. A run of adjacent keys now shares one seek, and complete generations are read without a lock.
+- Measuring every shard's size each second took 2.7%. A size is now kept until writes can have changed it by a tenth.
