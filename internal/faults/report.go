@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -89,10 +90,11 @@ func (r *Report) addSegment(load *measure.Report, results []Result, rate float64
 // measureRecovery reads the seconds from the one in which the fault began, at offset.
 // Load was offered during the first offeredCount of them.
 func (r *Result) measureRecovery(timeline []measure.Second, offeredCount int, offset, rate float64) {
-	const recoveredShare = 0.9
+	// Arrivals are random, so below 1,600 a second a share of 90% is within four standard deviations.
+	threshold := min(0.9*rate, rate-4*math.Sqrt(rate))
 	for i, second := range timeline {
 		r.MaxLatencySeconds = max(r.MaxLatencySeconds, second.MaxMilliseconds/1000)
-		if i < offeredCount && float64(second.Commits) < recoveredShare*rate {
+		if i < offeredCount && float64(second.Commits) < threshold {
 			r.RecoverySeconds = float64(i+1) - offset
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -199,7 +200,8 @@ func (s *suite) runSegment(ctx context.Context, duration time.Duration) error {
 	}
 	s.report.addSegment(report, results, load.Rate)
 	s.printf("%s", strings.TrimSpace(report.Format()))
-	return cmp.Or(context.Cause(ctx), s.checkStore(ctx))
+	path := filepath.Join(s.config.DataDirectory, "load-"+report.Start.Format("150405")+".json")
+	return cmp.Or(context.Cause(ctx), report.WriteFile(path), s.checkStore(ctx))
 }
 
 func (s *suite) connect(ctx context.Context) (*tikv.KVStore, error) {

@@ -52,6 +52,9 @@ func startScenario(t *testing.T, options testcluster.Options, laneCount int, dis
 	options.ConfigureAdapter = func(index int, config *adapter.Config) {
 		s.stores[index] = faultkv.Wrap(config.DB)
 		config.DB = s.stores[index]
+		// The collection of a revoked adapter's commit markers also makes its late commits
+		// conflict. Without it, the fence alone must stop them.
+		config.MaintenanceInterval = time.Hour
 	}
 	s.Cluster = testcluster.Start(t, options)
 	config := history.NewConfig()
