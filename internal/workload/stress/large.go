@@ -14,7 +14,12 @@ import (
 
 const (
 	// statementBytes is the size of one INSERT statement of the large transaction.
-	statementBytes = 8 << 20
+	// It is below TiKV's default limit of 8 MiB for one command.
+	statementBytes = 7 << 20
+	// maxUnflushedRowSize is the largest row that a pipelined transaction may leave
+	// to client-go's own flushes. It fills a Flush request with 16 KiB of keys,
+	// regardless of the size of their values, so larger rows would exceed the command limit.
+	maxUnflushedRowSize = 8000
 	// secondaryTimeout bounds the wait for client-go's background commit of the
 	// secondary keys. It may give up during a fault, and readers then finish the commit.
 	secondaryTimeout = time.Minute
@@ -93,6 +98,11 @@ func (l *LargeTransaction) insertRows(ctx context.Context, t *frontend.Transacti
 				return err
 			}
 			rows = rows[:0]
+			if l.mode == frontend.Pipelined && l.rowSize > maxUnflushedRowSize {
+				if _, err := t.GetMemBuffer().Flush(true); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil
