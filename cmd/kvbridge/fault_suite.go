@@ -49,6 +49,7 @@ Faults:
 	flags.BoolVar(&config.UsesPartitions, "partitions", true, "give each node a private network namespace and include partitions; needs Linux, ip and nsenter")
 	flags.DurationVar(&config.Duration, "fault-duration", 0, "repeat the faults for this long (default: run each once)")
 	flags.DurationVar(&config.HoldTime, "fault-hold", 0, "length of each fault (default: drawn from 1s to 8s)")
+	flags.DurationVar(&config.GapTime, "fault-gap", 4*time.Second, "time from a return to health until the next fault; long faults need more, for the clients' backlog")
 	load.AddFlags(flags)
 	for name, value := range map[string]string{"rate": "1000", "split-interval": "1s", "move-interval": "1s", "gc-interval": "20s"} {
 		flag := flags.Lookup(name)

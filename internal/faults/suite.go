@@ -35,8 +35,6 @@ const (
 	// minHoldTime and maxHoldTime bound the drawn length of a fault. The range starts
 	// below every lease and ends above the store's version window.
 	minHoldTime, maxHoldTime = time.Second, 8 * time.Second
-	// settleTime is the undisturbed time between a return to health and the next fault.
-	settleTime = 4 * time.Second
 )
 
 // Config describes a run of the suite.
@@ -52,6 +50,8 @@ type Config struct {
 	Duration time.Duration
 	// HoldTime, if positive, replaces the drawn length of each fault.
 	HoldTime time.Duration
+	// GapTime is the undisturbed time between a return to health and the next fault.
+	GapTime time.Duration
 	// Load supplies the workloads, the rate and the seed.
 	Load workload.Config
 	// Progress receives a line for each fault and each check.
@@ -164,7 +164,7 @@ func (s *suite) runSegments(ctx context.Context) error {
 			if len(s.queue) == 0 {
 				return nil
 			}
-			duration = time.Duration(len(s.queue)+1) * (cmp.Or(s.config.HoldTime, (minHoldTime+maxHoldTime)/2) + settleTime + time.Second)
+			duration = time.Duration(len(s.queue)+1) * (cmp.Or(s.config.HoldTime, (minHoldTime+maxHoldTime)/2) + s.config.GapTime + time.Second)
 		} else if remaining <= 0 {
 			return nil
 		}
@@ -214,11 +214,11 @@ func (s *suite) connect(ctx context.Context) (*tikv.KVStore, error) {
 
 // injectFaults runs queued faults, one at a time, while the next can end before deadline.
 func (s *suite) injectFaults(ctx context.Context, deadline time.Time) (results []Result, err error) {
-	for measure.Sleep(ctx, settleTime) == nil {
+	for measure.Sleep(ctx, s.config.GapTime) == nil {
 		if len(s.queue) == 0 && s.config.Duration > 0 {
 			s.refillQueue()
 		}
-		if len(s.queue) == 0 || len(results) > 0 && time.Until(deadline) < cmp.Or(s.config.HoldTime, maxHoldTime)+settleTime {
+		if len(s.queue) == 0 || len(results) > 0 && time.Until(deadline) < cmp.Or(s.config.HoldTime, maxHoldTime)+s.config.GapTime {
 			break
 		}
 		f := s.queue[0]

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bufio"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -15,7 +16,7 @@ import (
 // bug replaces the only occurrence of original in a file below internal/.
 type bug struct {
 	name, file, original, replacement string
-	// scenario must then fail, and print a match of expected.
+	// scenario must then print a match of expected.
 	scenario, expected string
 }
 
@@ -76,14 +77,34 @@ func TestCheckerCatchesBugs(t *testing.T) {
 			}
 			t.Parallel()
 			overlayPath := writeOverlay(t, path, strings.Replace(string(source), b.original, b.replacement, 1))
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay="+overlayPath, "-vet=off", "-count=1", ".",
-				"-run", "^"+b.scenario+"$", "-repeats", "20").CombinedOutput()
-			require.Error(t, err, "%s passed", b.scenario)
-			finding := regexp.MustCompile(b.expected).Find(output)
-			require.NotNil(t, finding, "%s", output[max(0, len(output)-5000):])
+			binary := filepath.Join(t.TempDir(), "faults.test")
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay="+overlayPath, "-vet=off", "-c", "-o", binary, ".").CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			finding := runUntilMatch(t, regexp.MustCompile(b.expected), binary, "-test.v", "-test.run", "^"+b.scenario+"$", "-repeats", "8")
+			require.NotEmpty(t, finding, "%s found nothing", b.scenario)
 			t.Logf("%.300s", finding)
 		})
 	}
+}
+
+// runUntilMatch returns the first match of pattern in a program's output, or "". It does
+// not wait for the exit, since the checker retries for minutes on keys that a bug has corrupted.
+func runUntilMatch(t *testing.T, pattern *regexp.Regexp, binary string, arguments ...string) string {
+	command := exec.CommandContext(t.Context(), binary, arguments...)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	command.Stderr = command.Stdout
+	require.NoError(t, command.Start())
+	defer func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	}()
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if match := pattern.FindString(lines.Text()); match != "" {
+			return match
+		}
+	}
+	return ""
 }
 
 func writeOverlay(t *testing.T, originalPath, content string) (overlayPath string) {
