@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	subnetPrefix = "10.77.0."
+	// subnetPrefix is reserved for tests by RFC 2544. It exists only inside the private namespace.
+	subnetPrefix = "198.18.0."
 	// clientIP is the address of the suite's own process, which runs the clients.
 	clientIP = subnetPrefix + "1"
 	// ExternalStoreIP is where a FoundationDB cluster in the suite's namespace must listen.

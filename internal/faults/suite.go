@@ -239,7 +239,8 @@ func (s *suite) injectFault(ctx context.Context, f fault) (Result, error) {
 	s.report.InjectedCount++
 	holdTime := cmp.Or(s.config.HoldTime, minHoldTime+time.Duration(random.Int64N(int64(maxHoldTime-minHoldTime))))
 	result := Result{Fault: f.name, HoldSeconds: holdTime.Seconds(), AllowsFailures: f.allowsFailures}
-	node, err := s.selectNode(ctx, f, random.IntN(adapterCount*2))
+	// Targets rotate, so three faults in a row reach the owner of every region.
+	node, err := s.selectNode(ctx, f, int(s.config.Load.Seed%adapterCount)+s.report.InjectedCount)
 	if err != nil {
 		return result, err
 	}
