@@ -36,7 +36,8 @@ func TestGarbageCollectionFollowsSafePoint(t *testing.T) {
 		}
 		require.NoError(t, txn.Commit(ctx))
 		if round == 3 {
-			safePoint = txn.CommitTS()
+			safePoint, err = client.GetTimestamp(ctx)
+			require.NoError(t, err)
 		}
 	}
 	_, err := client.GetPDClient().UpdateGCSafePoint(ctx, safePoint)
