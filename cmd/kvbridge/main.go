@@ -16,6 +16,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/parvane/kvbridge/internal/configfile"
 )
 
 // version is set by a release build with -ldflags "-X main.version=...".
@@ -42,7 +44,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	// The root's logging set-up also runs for subcommands with a hook of their own.
 	cobra.EnableTraverseRunHooks = true
-	var logLevel, logFormat string
+	var configPath, logLevel, logFormat string
 	var maxProcs uint16
 	command := &cobra.Command{
 		Use:           "kvbridge",
@@ -50,6 +52,11 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if configPath != "" {
+				if err := configfile.Apply(configPath, command.Flags()); err != nil {
+					return err
+				}
+			}
 			go keepHeapHeadroom(command.Context(), heapHeadroom[command.Name()])
 			if maxProcs > 0 {
 				runtime.GOMAXPROCS(int(maxProcs))
@@ -57,6 +64,7 @@ func newRootCommand() *cobra.Command {
 			return configureLogging(logLevel, logFormat)
 		},
 	}
+	command.PersistentFlags().StringVar(&configPath, configfile.FlagName, "", "TOML file whose settings are named as this command's flags; flags take precedence")
 	command.PersistentFlags().StringVar(&logLevel, "log-level", "info", "minimum log level: debug, info, warn or error")
 	command.PersistentFlags().StringVar(&logFormat, "log-format", "text", "log format: text or json")
 	command.PersistentFlags().Uint16Var(&maxProcs, "max-procs", 0, "GOMAXPROCS of this process (default: the Go runtime's choice)")
