@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/parvane/kvbridge/internal/cluster"
+	"github.com/parvane/kvbridge/internal/storeconn"
 )
 
 func init() {
@@ -50,6 +51,7 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.config.AdapterCount, "adapters", 0, "number of adapters (default 3 for a new cluster)")
 	flags.IntVar(&o.config.StorageCount, "storage-nodes", 0, "number of storage nodes (default 3 for a new cluster)")
 	flags.StringVar(&o.config.FDBClusterFile, "fdb-cluster-file", "", "use this FoundationDB cluster in place of log and storage nodes")
+	flags.StringVar(&o.config.KeyPrefix, "key-prefix", "", fmt.Sprintf("prefix of all keys in the store (default %q for a new cluster)", storeconn.DefaultKeyPrefix))
 	o.roleFlags = map[string]*[]string{}
 	for _, role := range []string{cluster.RoleLog, cluster.RoleStorage, cluster.RolePlacement, cluster.RoleAdapter} {
 		o.roleFlags[role] = flags.StringArray(role+"-flags", nil, "space-separated extra flags of each "+role+" node")

@@ -30,8 +30,8 @@ const (
 // startOrder lists the groups of roles. Each group needs the groups before it.
 var startOrder = [][]string{{RoleLog, RoleStorage}, {RolePlacement}, {RoleAdapter}}
 
-// Config describes a cluster. A zero BasePort, AdapterCount, StorageCount or
-// FDBClusterFile means the data directory's previous value, or else the default.
+// Config describes a cluster. A zero BasePort, AdapterCount, StorageCount,
+// FDBClusterFile or KeyPrefix means the data directory's previous value, or else the default.
 type Config struct {
 	DataDirectory string
 	// Binary is the kvbridge executable. The default is this process's.
@@ -40,6 +40,7 @@ type Config struct {
 	AdapterCount   int
 	StorageCount   int
 	FDBClusterFile string
+	KeyPrefix      string
 	Security       transport.Security
 	// ExtraFlags holds, by role, flags to append to each node's command line.
 	ExtraFlags map[string][]string

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/parvane/kvbridge/internal/datadir"
+	"github.com/parvane/kvbridge/internal/storeconn"
 )
 
 // The roles of a node.
@@ -57,6 +58,7 @@ type layout struct {
 	AdapterCount   int    `json:"adapters"`
 	StorageCount   int    `json:"storage_nodes"`
 	FDBClusterFile string `json:"fdb_cluster_file,omitempty"`
+	KeyPrefix      string `json:"key_prefix,omitempty"`
 }
 
 // resolveLayout completes config from the stored layout and the defaults, and
@@ -75,10 +77,12 @@ func resolveLayout(config Config) (layout, error) {
 		AdapterCount:   cmp.Or(config.AdapterCount, stored.AdapterCount, replicaCount),
 		StorageCount:   cmp.Or(config.StorageCount, stored.StorageCount, replicaCount),
 		FDBClusterFile: cmp.Or(config.FDBClusterFile, stored.FDBClusterFile),
+		KeyPrefix:      cmp.Or(config.KeyPrefix, stored.KeyPrefix, storeconn.DefaultKeyPrefix),
 	}
 	if l.BasePort == AnyBasePort && stored.BasePort != 0 {
 		l.BasePort = stored.BasePort
 	}
+	storedKeyPrefix := cmp.Or(stored.KeyPrefix, storeconn.DefaultKeyPrefix)
 	switch maxAdapters, maxStorage := roleSettings[RoleAdapter].maxCount, roleSettings[RoleStorage].maxCount; {
 	case l.BasePort != AnyBasePort && (l.BasePort < 1 || l.BasePort > math.MaxUint16-portBlockSize+1):
 		return l, fmt.Errorf("--base-port is %d, expected 1 to %d", l.BasePort, math.MaxUint16-portBlockSize+1)
@@ -90,6 +94,8 @@ func resolveLayout(config Config) (layout, error) {
 		return l, nil
 	case l.BasePort != stored.BasePort:
 		return l, fmt.Errorf("--base-port is %d, but the nodes in %s are registered with base port %d", l.BasePort, config.DataDirectory, stored.BasePort)
+	case l.KeyPrefix != storedKeyPrefix:
+		return l, fmt.Errorf("--key-prefix is %q, but the cluster in %s has its data under %q", l.KeyPrefix, config.DataDirectory, storedKeyPrefix)
 	case l.StorageCount < stored.StorageCount:
 		return l, fmt.Errorf("--storage-nodes is %d, but %s holds the data of %d storage nodes", l.StorageCount, config.DataDirectory, stored.StorageCount)
 	case l.FDBClusterFile != "" && stored.FDBClusterFile == "":
@@ -183,10 +189,7 @@ func (l layout) getMaxProcs(role string) int {
 // planNodes returns the nodes of a role, not yet started.
 func (l layout) planNodes(config Config, role string) []*Node {
 	logAddresses := strings.Join(l.getAddresses(RoleLog), ",")
-	storeFlags := []string{"--log-addresses", logAddresses}
-	if l.FDBClusterFile != "" {
-		storeFlags = []string{"--fdb-cluster-file", l.FDBClusterFile}
-	}
+	storeFlags := storeconn.Config{LogAddresses: l.getAddresses(RoleLog), FDBClusterFile: l.FDBClusterFile, KeyPrefix: l.KeyPrefix}.FormatFlags()
 	var members []string
 	for i := range replicaCount {
 		members = append(members, getNodeName(RolePlacement, i)+"="+l.getAddress(peerPortOffset+i))
@@ -208,7 +211,7 @@ func (l layout) planNodes(config Config, role string) []*Node {
 		case RoleLog:
 			n.Argv = append(n.Argv, "--peers", logAddresses)
 		case RoleStorage:
-			n.Argv = append(n.Argv, storeFlags...)
+			n.Argv = append(n.Argv, "--log-addresses", logAddresses)
 		case RolePlacement:
 			n.Argv = append(append(n.Argv, storeFlags...),
 				"--name", name, "--peer-listen", l.getAddress(peerPortOffset+i), "--initial-cluster", strings.Join(members, ","))
