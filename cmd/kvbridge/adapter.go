@@ -99,6 +99,7 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	node.RegisterReportHandlers(status, options.store.LogAddresses)
 	node.RegisterStatusHandlers(status)
 	slog.Info("adapter is listening", "address", node.Address())
 	err = node.Wait(ctx)

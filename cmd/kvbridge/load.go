@@ -78,7 +78,7 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	}
 	defer status.Close()
 	status.SetReady()
-	metrics.RegisterMetrics() // client-go's request, backoff and commit-mode counters
+	metrics.RegisterMetrics()             // client-go's request, backoff and commit-mode counters
 	clientLogLevel := zapcore.DPanicLevel // client-go logs the faults that it recovers from as errors
 	if slog.Default().Enabled(ctx, slog.LevelDebug) {
 		clientLogLevel = zapcore.InfoLevel

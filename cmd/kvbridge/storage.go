@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"net"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +55,5 @@ func printStoreStatus(ctx context.Context, db *client.DB, _ []string) error {
 	if err != nil {
 		return err
 	}
-	encoder := json.NewEncoder(os.Stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(status)
+	return printJSON(status)
 }

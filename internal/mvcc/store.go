@@ -18,6 +18,11 @@ type versionReader struct {
 	version kv.Version
 }
 
+// NewVersionReader returns a StoreReader that reads db at version.
+func NewVersionReader(ctx context.Context, db kv.DB, version kv.Version) StoreReader {
+	return versionReader{ctx, db, version}
+}
+
 // ReadStore implements StoreReader.
 func (r versionReader) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 	return r.db.Read(r.ctx, r.version, queries)
