@@ -73,7 +73,7 @@ func (i *incarnation) holdsFence(topology *region.Topology) bool {
 // regions stopped serving reads.
 func (i *incarnation) runMaxTSSync() {
 	ctx := i.lease.lifetime
-	for ctx.Err() == nil {
+	for waitStart := time.Now(); ctx.Err() == nil; {
 		topology := i.manager.Topology()
 		if !i.holdsFence(topology) {
 			i.lease.OnFenced()
@@ -83,6 +83,10 @@ func (i *incarnation) runMaxTSSync() {
 		timestamp, err := i.manager.config.GetTimestamp(requestContext)
 		cancel()
 		if err != nil {
+			if time.Since(waitStart) >= timestampTimeout {
+				i.handOverUnsynced()
+				waitStart = time.Now()
+			}
 			_ = region.Sleep(ctx, retryDelay)
 			continue
 		}
@@ -92,6 +96,25 @@ func (i *incarnation) runMaxTSSync() {
 		case <-topology.Superseded():
 		case <-ctx.Done():
 		}
+		waitStart = time.Now()
+	}
+}
+
+// handOverUnsynced transfers the regions that wait for a timestamp. An adapter
+// that reaches the store but not placement keeps its fence, so nobody else can.
+func (i *incarnation) handOverUnsynced() {
+	topology := i.manager.Topology()
+	costs := region.NewSuccessorCosts(topology.ListAdapters())
+	delete(costs, i.storeID)
+	destinations := map[uint64]uint64{}
+	for _, record := range topology.ListOwnedRegions(i.storeID, nil, nil) {
+		if record.OwnerSequence > i.synced.Load().sequence && len(costs) > 0 {
+			destinations[record.ID] = region.ChooseSuccessor(record, costs)
+			costs[destinations[record.ID]]++
+		}
+	}
+	if err := i.transferRegions(i.lease.lifetime, destinations); err != nil && i.lease.lifetime.Err() == nil {
+		i.manager.config.Logger.Warn("regions that wait for a timestamp were not handed over", "error", err)
 	}
 }
 

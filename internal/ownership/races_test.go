@@ -167,6 +167,19 @@ func TestNewOwnerWaitsForTimestampTakenAfterHandOver(t *testing.T) {
 	})
 }
 
+func TestOwnerWithoutTimestampsHandsOverOnlyItsNewRegions(t *testing.T) {
+	runWithThreeAdapters(t, func(t *testing.T, c *cluster, _, other *ownershiptest.Adapter) {
+		c.Split("m")
+		c.Transfer("x", other)
+		mustLookUp(t, c, other, "x")
+		other.IsCutOffFromPlacement.Store(true)
+		c.Transfer("a", other)
+		c.WaitUntil(4*time.Second, "the region has another owner", func() bool { return c.GetOwner("a") != other })
+		mustLookUp(t, c, c.GetOwner("a"), "a")
+		mustLookUp(t, c, other, "x")
+	})
+}
+
 func TestPausedReadFailsAfterRegionChangedHands(t *testing.T) {
 	for _, isFailover := range []bool{false, true} {
 		t.Run(fmt.Sprintf("failover=%v", isFailover), func(t *testing.T) {

@@ -67,6 +67,9 @@ func (r *Router) TransferLeader(ctx context.Context, regionID, storeID uint64) e
 		if _, err := findAdapter(topology, storeID); err != nil {
 			return err
 		}
+		if r.stats.copyStore(storeID).isUnreachable {
+			return fmt.Errorf("%w: placement cannot reach store %d", ErrInvalidOperation, storeID)
+		}
 		return r.transferRegions(ctx, "manual", map[uint64]uint64{regionID: storeID})
 	})
 }

@@ -66,6 +66,8 @@ type Adapter struct {
 	DB *faultkv.DB
 	// ClockOffset is added to the lease clock, as a suspension of the machine would.
 	ClockOffset atomic.Int64
+	// IsCutOffFromPlacement makes the adapter's requests for a timestamp time out.
+	IsCutOffFromPlacement atomic.Bool
 
 	server   *grpc.Server
 	listener *pipeListener
@@ -169,7 +171,14 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 	var err error
 	adapter.Manager, err = ownership.Start(c.t.Context(), ownership.Config{
 		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engine,
-		GetTimestamp: c.getTimestampForAdapter, Logger: slog.New(slog.DiscardHandler),
+		GetTimestamp: func(ctx context.Context) (uint64, error) {
+			if adapter.IsCutOffFromPlacement.Load() {
+				<-ctx.Done()
+				return 0, ctx.Err()
+			}
+			return c.getTimestampForAdapter(ctx)
+		},
+		Logger:    slog.New(slog.DiscardHandler),
 		ReadClock: func() time.Duration { return time.Since(startTime) + time.Duration(adapter.ClockOffset.Load()) },
 	})
 	if err != nil {
