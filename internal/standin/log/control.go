@@ -111,6 +111,7 @@ func (n *Node) transferLeadership() bool {
 		}
 	}
 	if successor != raft.None {
+		n.pacer.isUrgent = true // Raft accepts no proposal during a transfer.
 		n.processReady()
 		n.raft.TransferLeader(successor)
 	}
