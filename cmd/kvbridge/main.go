@@ -15,9 +15,12 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	pingcaplog "github.com/pingcap/log"
 	"github.com/spf13/cobra"
+	"go.uber.org/zap"
 
 	"github.com/parvane/kvbridge/internal/configfile"
+	"github.com/parvane/kvbridge/internal/zapslog"
 )
 
 // version is set by a release build with -ldflags "-X main.version=...".
@@ -95,6 +98,9 @@ func configureLogging(levelName, format string) error {
 	default:
 		return fmt.Errorf("--log-format is %q, expected text or json", format)
 	}
+	// PD's client and client-go would write their own format to standard output.
+	clientLogger := zapslog.NewLogger(slog.Default().With("component", "client"))
+	pingcaplog.ReplaceGlobals(clientLogger, &pingcaplog.ZapProperties{Core: clientLogger.Core(), Syncer: os.Stderr, Level: zap.NewAtomicLevel()})
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tikv/client-go/v2/oracle"
 	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/command"
@@ -88,8 +89,9 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 
 	security := config.Security
-	n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses,
-		pd.SecurityOption{CAPath: security.CAPath, CertPath: security.CertPath, KeyPath: security.KeyPath})
+	// The client's own TLS would read the CA file only once, so its dialer does the handshake.
+	n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses, pd.SecurityOption{},
+		opt.WithGRPCDialOptions(security.GRPCDialer()))
 	if err != nil {
 		n.placement = nil
 		return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)

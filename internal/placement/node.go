@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
@@ -144,7 +143,7 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 		DataDirectory: config.DataDirectory,
 		ClientURL:     security.URLScheme() + "://" + config.AdvertiseAddress,
 		PeerURL:       security.URLScheme() + "://" + config.PeerAdvertiseAddress,
-		PeerTLS:       etcdtransport.TLSInfo{TrustedCAFile: security.CAPath, CertFile: security.CertPath, KeyFile: security.KeyPath},
+		Security:      security,
 		Logger:        config.Logger,
 	})
 	if err != nil {

@@ -3,12 +3,16 @@ package transport
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 )
 
 const (
@@ -17,6 +21,9 @@ const (
 	MaxMessageSize = 256 << 20
 	// MaxConcurrentStreams bounds the RPCs of one connection; further ones wait in the client.
 	MaxConcurrentStreams = 8192
+
+	// MaxServerStreams bounds the RPCs of one server; a further one fails with ResourceExhausted.
+	MaxServerStreams = 32768
 
 	streamWindowSize     = 8 << 20
 	connectionWindowSize = 32 << 20
@@ -31,6 +38,8 @@ const (
 func GRPCServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ConnectionTimeout(connectTimeout),
+		grpc.Creds(newReceiveBudget(MaxReceivingBytes)),
+		grpc.InTapHandle(limitStreams(MaxServerStreams)),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(MaxConcurrentStreams),
 		grpc.InitialWindowSize(streamWindowSize),
@@ -41,14 +50,33 @@ func GRPCServerOptions() []grpc.ServerOption {
 	}
 }
 
+// limitStreams refuses an RPC, before its request is read, while maxStreams are open.
+func limitStreams(maxStreams int64) tap.ServerInHandle {
+	var streamCount atomic.Int64
+	return func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		if streamCount.Add(1) > maxStreams {
+			streamCount.Add(-1)
+			limitHits.WithLabelValues("streams").Inc()
+			return nil, status.Errorf(codes.ResourceExhausted, "server has reached its limit of %d RPCs in flight", maxStreams)
+		}
+		context.AfterFunc(ctx, func() { streamCount.Add(-1) })
+		return ctx, nil
+	}
+}
+
+// GRPCDialer returns the option that performs the TLS handshake below a
+// plain-text gRPC client, with the PEM files as they are at that time.
+func (s Security) GRPCDialer() grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return s.dialWithProtocols(ctx, address, []string{"h2"})
+	})
+}
+
 // GRPCDialOptions returns the options that reach a server on a listener from Listen.
 func (s Security) GRPCDialOptions() []grpc.DialOption {
 	return []grpc.DialOption{
-		// The dialer performs the TLS handshake, with the PEM files as they are at that time.
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return s.dialWithProtocols(ctx, address, []string{"h2"})
-		}),
+		s.GRPCDialer(),
 		grpc.WithInitialWindowSize(streamWindowSize),
 		grpc.WithInitialConnWindowSize(connectionWindowSize),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),

@@ -190,5 +190,6 @@ func loadCredentials(s Security) (*credentials, error) {
 	if !authorities.AppendCertsFromPEM(encoded) {
 		return nil, fmt.Errorf("--ca-path %s contains no PEM certificate", s.CAPath)
 	}
+	certificateExpiry.Set(float64(certificate.Leaf.NotAfter.Unix()))
 	return &credentials{certificate: certificate, authorities: authorities}, nil
 }

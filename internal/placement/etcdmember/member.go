@@ -28,13 +28,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/zapslog"
 )
 
 const (
@@ -52,6 +53,13 @@ const (
 
 var errQuorumLost = errors.New("etcd has no quorum while a member is stopped")
 
+// routineErrors are errors that etcd logs during every rejoin or seeding.
+var routineErrors = []string{
+	"failed to update storage version",
+	"Validation on configuration change failed",
+	"rejecting promote learner: learner is not ready",
+}
+
 // Config configures a Member.
 type Config struct {
 	DB        kv.DB
@@ -61,9 +69,9 @@ type Config struct {
 	MemberNames        []string
 	DataDirectory      string
 	ClientURL, PeerURL string
-	// PeerTLS secures connections to other members' peer ports; empty for none.
-	PeerTLS transport.TLSInfo
-	Logger  *slog.Logger
+	// Security applies to the connections to other members' peer ports.
+	Security transport.Security
+	Logger   *slog.Logger
 	// SnapshotEntryCount is the number of log entries between snapshots; 0
 	// selects etcd's default.
 	SnapshotEntryCount uint64
@@ -86,7 +94,7 @@ type Member struct {
 
 // Open locks the data directory and registers the member in the store.
 func Open(ctx context.Context, config Config) (*Member, error) {
-	peerTransport, err := transport.NewTransport(config.PeerTLS, membershipTimeout)
+	err := config.Security.Validate()
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +102,8 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 		config:             config,
 		incarnation:        rand.Uint64() | 1,
 		snapshotEntryCount: cmp.Or(config.SnapshotEntryCount, etcdserver.DefaultSnapshotCount),
-		etcdLogger:         newEtcdLogger(config.Logger),
-		peerClient:         &http.Client{Transport: peerTransport},
+		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), routineErrors...),
+		peerClient:         config.Security.NewHTTPClient(requestTimeout),
 	}
 	if member.disk, err = openDisk(config.DataDirectory, config.ClusterID, config.Name, member.etcdLogger); err != nil {
 		return nil, err
@@ -121,11 +129,12 @@ func (m *Member) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if !errors.Is(err, errQuorumLost) {
+		isRotation := errors.Is(err, errAuthoritiesChanged)
+		if !isRotation && !errors.Is(err, errQuorumLost) {
 			return err
 		}
-		m.config.Logger.Warn("stopping etcd so that the newest log can seed the cluster", "reason", err)
-		if err := m.stopAndPublish(ctx, false); err != nil && ctx.Err() == nil {
+		m.config.Logger.Warn("stopping etcd to rejoin or seed the cluster", "reason", err)
+		if err := m.stopAndPublish(ctx, isRotation); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
@@ -272,6 +281,9 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 		} else if err == nil && members.hasStoppedMember() && time.Since(quorumTime) > quorumTimeout {
 			// A stopped member never resumes its ID, so the quorum may be gone for good.
 			return errQuorumLost
+		}
+		if err == nil && m.shouldReloadAuthorities(ctx, current, members) {
+			return errAuthoritiesChanged
 		}
 		interval := retryInterval
 		if m.IsServing() {

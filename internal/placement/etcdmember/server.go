@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/config"
@@ -47,6 +48,10 @@ type server struct {
 	client     *clientv3.Client
 	// caughtUp is closed once the replica is the manifest's.
 	caughtUp chan struct{}
+	// authorities is the CA file as of this run's start, and authoritiesChangeTime
+	// is when the supervisor first saw another.
+	authorities           []byte
+	authoritiesChangeTime time.Time
 }
 
 // newServerConfig returns the settings for a replica in directory. A directory
@@ -54,6 +59,7 @@ type server struct {
 func (m *Member) newServerConfig(directory string, generation uint64) (config.ServerConfig, error) {
 	clientURLs, clientErr := types.NewURLs([]string{m.config.ClientURL})
 	peerURLs, peerErr := types.NewURLs([]string{m.config.PeerURL})
+	security := m.config.Security
 	tick := uint(tickMilliseconds)
 	if len(m.config.MemberNames) == 1 {
 		tick = soleMemberTickMilliseconds
@@ -63,7 +69,7 @@ func (m *Member) newServerConfig(directory string, generation uint64) (config.Se
 		DataDir:             directory,
 		ClientURLs:          clientURLs,
 		PeerURLs:            peerURLs,
-		PeerTLSInfo:         m.config.PeerTLS,
+		PeerTLSInfo:         transport.TLSInfo{TrustedCAFile: security.CAPath, CertFile: security.CertPath, KeyFile: security.KeyPath},
 		NewCluster:          true,
 		InitialPeerURLsMap:  types.URLsMap{m.config.Name: peerURLs},
 		InitialClusterToken: fmt.Sprintf("kvbridge-%d-%d", m.config.ClusterID, generation),
@@ -107,6 +113,7 @@ func (m *Member) startServer(directory string, generation uint64, isForced bool)
 	if err != nil {
 		return nil, err
 	}
+	authorities := m.readAuthorities()
 	etcd, err := etcdserver.NewServer(serverConfig)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), connection.Close())
@@ -121,6 +128,7 @@ func (m *Member) startServer(directory string, generation uint64, isForced bool)
 		connection:  connection,
 		client:      v3client.New(etcd),
 		caughtUp:    make(chan struct{}),
+		authorities: authorities,
 	}
 	go func() { _ = started.grpcServer.Serve(listener) }() // It fails only by being stopped.
 	return started, nil

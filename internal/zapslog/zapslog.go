@@ -1,30 +1,25 @@
-package etcdmember
+// Package zapslog directs the logs of libraries that use zap to log/slog.
+package zapslog
 
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 )
 
-// routineErrors are errors that etcd logs during every rejoin or seeding.
-var routineErrors = map[string]bool{
-	"failed to update storage version":                true,
-	"Validation on configuration change failed":       true,
-	"rejecting promote learner: learner is not ready": true,
-}
-
-// newEtcdLogger returns a logger that passes etcd's messages to logger. Those
-// below the error level, which every rejoin produces by the dozen, become debug
-// messages.
-func newEtcdLogger(logger *slog.Logger) *zap.Logger {
-	return zap.New(slogCore{logger.With("component", "etcd")})
+// NewLogger returns a logger that passes a library's messages to logger. Those
+// below the error level become debug messages, and routineMessages are dropped.
+func NewLogger(logger *slog.Logger, routineMessages ...string) *zap.Logger {
+	return zap.New(slogCore{logger, routineMessages})
 }
 
 // slogCore is a zapcore.Core that writes to a slog.Logger.
 type slogCore struct {
-	logger *slog.Logger
+	logger          *slog.Logger
+	routineMessages []string
 }
 
 func convertLevel(level zapcore.Level) slog.Level {
@@ -53,12 +48,12 @@ func (c slogCore) Enabled(level zapcore.Level) bool {
 
 // With implements zapcore.Core.
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
-	return slogCore{c.logger.With(convertFields(fields)...)}
+	return slogCore{c.logger.With(convertFields(fields)...), c.routineMessages}
 }
 
 // Check implements zapcore.Core.
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if c.Enabled(entry.Level) && !routineErrors[entry.Message] {
+	if c.Enabled(entry.Level) && !slices.Contains(c.routineMessages, entry.Message) {
 		return checked.AddCore(entry, c)
 	}
 	return checked

@@ -1,0 +1,65 @@
+package etcdmember
+
+import (
+	"bytes"
+	"context"
+	"crypto/x509"
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+)
+
+// rotationStagger separates the rejoins of members whose CA files change
+// together, so that the others keep a quorum.
+const rotationStagger = 3 * time.Second
+
+var errAuthoritiesChanged = errors.New("the CA file has changed")
+
+// readAuthorities returns the CA file, or nil without TLS or while the file is unusable.
+func (m *Member) readAuthorities() []byte {
+	content, err := os.ReadFile(m.config.Security.CAPath)
+	if err != nil || !x509.NewCertPool().AppendCertsFromPEM(content) {
+		return nil
+	}
+	return content
+}
+
+// shouldReloadAuthorities reports whether to start etcd again now. etcd's peer
+// transport rereads its certificate for each connection, but the CA file only
+// at a start. A rejoin needs both other members, so it waits until they answer.
+func (m *Member) shouldReloadAuthorities(ctx context.Context, current *server, members *roster) bool {
+	if !m.config.Security.TLSEnabled() {
+		return false
+	}
+	if content := m.readAuthorities(); content == nil || bytes.Equal(content, current.authorities) {
+		current.authoritiesChangeTime = time.Time{}
+		return false
+	}
+	if current.authoritiesChangeTime.IsZero() {
+		current.authoritiesChangeTime = time.Now()
+	}
+	delay := rotationStagger * time.Duration(slices.Index(members.listNames(), m.config.Name))
+	if time.Since(current.authoritiesChangeTime) < delay || m.config.Security.Validate() != nil {
+		return false
+	}
+	for name, entry := range members.Entries {
+		if name != m.config.Name && !m.isPeerReachable(ctx, entry.PeerURL) {
+			return false
+		}
+	}
+	return true
+}
+
+// isPeerReachable reports whether a member's process answers, with or without a running etcd.
+func (m *Member) isPeerReachable(ctx context.Context, peerURL string) bool {
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL+"/version", nil)
+	if err != nil {
+		return false
+	}
+	response, err := m.peerClient.Do(request)
+	return err == nil && response.Body.Close() == nil
+}

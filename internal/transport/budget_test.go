@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+type eventRecorder struct{ events []string }
+
+func (r *eventRecorder) onMessageStart(streamID uint32, length int64) error {
+	r.events = append(r.events, fmt.Sprintf("start %d %d", streamID, length))
+	return nil
+}
+
+func (r *eventRecorder) onMessageEnd(streamID uint32) {
+	r.events = append(r.events, fmt.Sprintf("end %d", streamID))
+}
+
+func encodeMessage(length int) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(length)), make([]byte, length)...)
+}
+
+func encodeSampleFrames(t testing.TB) []byte {
+	var encoded bytes.Buffer
+	framer, message := http2.NewFramer(&encoded, nil), encodeMessage(100)
+	for _, err := range []error{
+		framer.WriteSettings(),
+		framer.WriteData(1, false, slices.Concat(encodeMessage(7), encodeMessage(0), message[:2])),
+		framer.WriteData(3, false, encodeMessage(50)[:20]),
+		framer.WritePing(false, [8]byte{}),
+		framer.WriteDataPadded(1, false, message[2:30], make([]byte, 9)),
+		framer.WriteWindowUpdate(1, 1),
+		framer.WriteRSTStream(3, http2.ErrCodeCancel),
+		framer.WriteData(1, false, slices.Concat(message[30:], encodeMessage(9)[:6])),
+		framer.WriteData(1, true, nil),
+	} {
+		require.NoError(t, err)
+	}
+	return encoded.Bytes()
+}
+
+func scanInChunks(t *testing.T, frames []byte, chunkLength int) (*frameScanner, []string) {
+	var recorder eventRecorder
+	scanner := newFrameScanner(&recorder)
+	for chunk := range slices.Chunk(append([]byte(http2.ClientPreface), frames...), chunkLength) {
+		require.NoError(t, scanner.scan(chunk))
+	}
+	return scanner, recorder.events
+}
+
+func TestScannerReportsMessagesThatSpanFrames(t *testing.T) {
+	for chunkLength := 1; chunkLength < 400; chunkLength++ {
+		scanner, events := scanInChunks(t, encodeSampleFrames(t), chunkLength)
+		require.Equal(t, []string{"start 3 50", "start 1 100", "end 3", "end 1", "start 1 9", "end 1"}, events)
+		require.Empty(t, scanner.messages)
+	}
+}
+
+func FuzzScanFrames(f *testing.F) {
+	f.Add(encodeSampleFrames(f), uint8(3))
+	f.Fuzz(func(t *testing.T, frames []byte, chunkLength uint8) {
+		_, expected := scanInChunks(t, frames, 1<<30)
+		_, actual := scanInChunks(t, frames, int(chunkLength)+1)
+		require.Equal(t, expected, actual)
+	})
+}
+
+// budgetClient sends frames to a connection that is read until it fails.
+type budgetClient struct {
+	*http2.Framer
+	readError chan error
+}
+
+func connectToBudget(t *testing.T, budget *receiveBudget) budgetClient {
+	clientSide, serverSide := net.Pipe()
+	connection, _, err := budget.ServerHandshake(serverSide)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	client := budgetClient{http2.NewFramer(clientSide, nil), make(chan error, 1)}
+	go func() {
+		_, err := io.Copy(io.Discard, connection)
+		client.readError <- err
+	}()
+	_, err = io.WriteString(clientSide, http2.ClientPreface)
+	require.NoError(t, err)
+	return client
+}
+
+func TestBudgetDelaysOtherConnectionsAndClosesOneThatCannotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, message := newReceiveBudget(100), encodeMessage(60)
+		first, second := connectToBudget(t, budget), connectToBudget(t, budget)
+		require.NoError(t, first.WriteData(1, false, message[:10]))
+		synctest.Wait()
+		require.NoError(t, second.WriteData(1, false, message[:10]))
+		written := make(chan error, 1)
+		go func() { written <- second.WriteData(1, false, message[10:]) }()
+		synctest.Wait()
+		require.Empty(t, written)
+
+		require.NoError(t, first.WriteData(3, false, message[:10]))
+		require.ErrorIs(t, <-first.readError, errReceiveBudget)
+		require.NoError(t, <-written)
+
+		require.NoError(t, second.WriteData(3, false, message[:10]))
+		start := time.Now()
+		require.Error(t, <-second.readError)
+		require.Equal(t, messageTimeout, time.Since(start))
+		require.True(t, budget.bytes.TryAcquire(100))
+	})
+}
+
+func TestStreamLimitCountsOpenStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admit := limitStreams(1)
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := admit(ctx, nil)
+		require.NoError(t, err)
+		_, err = admit(t.Context(), nil)
+		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		cancel()
+		synctest.Wait()
+		_, err = admit(t.Context(), nil)
+		require.NoError(t, err)
+	})
+}
