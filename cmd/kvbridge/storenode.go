@@ -10,6 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parvane/kvbridge/internal/datadir"
+	files "github.com/parvane/kvbridge/internal/standin/datadir"
 	"github.com/parvane/kvbridge/internal/statusserver"
 	"github.com/parvane/kvbridge/internal/transport"
 )
@@ -54,9 +56,11 @@ func (o *storeNodeOptions) openListener() (net.Listener, string, error) {
 
 // run serves the node that start returns until it fails or the command is interrupted.
 func (o *storeNodeOptions) run(command *cobra.Command, start func(net.Listener, string) (storeNode, error)) (err error) {
-	if o.dataDirectory == "" {
-		return errors.New("--data-dir is required")
+	directory, err := datadir.Open(o.dataDirectory, command.Name(), files.FormatVersion)
+	if err != nil {
+		return err
 	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
 	status, err := statusserver.Start(o.statusListenAddress, o.security)
 	if err != nil {
 		return err

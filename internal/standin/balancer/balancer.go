@@ -184,6 +184,9 @@ func (b *Balancer) GetLag(clusterMap *protocol.ClusterMap, now time.Time) (slowe
 				slowestLag = max(slowestLag, lag)
 			}
 		}
+		if target := shard.Move.Target; b.isLive(target, now) && b.nodes[target].lag < catchUpLag {
+			slowestLag = max(slowestLag, b.nodes[target].lag)
+		}
 		if slices.Sort(lags); len(lags) > 0 {
 			quorumLag = max(quorumLag, lags[max(len(lags)-2, 0)])
 		}

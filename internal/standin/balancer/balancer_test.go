@@ -27,6 +27,7 @@ type simulation struct {
 	filledCount int
 	cellLoad    [cellCount]float64
 	isDown      map[protocol.NodeID]bool
+	lags        [32]kv.Version
 	missing     map[protocol.NodeID][]kv.Range
 }
 
@@ -76,7 +77,7 @@ func (s *simulation) runRound() bool {
 		if !s.isDown[node.ID] {
 			s.balancer.RecordReport(node.ID, protocol.Report{
 				DurableIndex: 100 * uint64(node.ID), DurableEpoch: s.clusterMap.Epoch, Shards: shards[node.ID], Missing: s.missing[node.ID],
-			}, 0, s.now)
+			}, s.lags[node.ID], s.now)
 		}
 	}
 	next := s.balancer.Plan(s.clusterMap, s.now)
@@ -135,6 +136,20 @@ func TestSourceStaysUntilTargetHasShardOnDisk(t *testing.T) {
 	s.missing[4] = nil
 	s.runUntilStable()
 	require.False(t, slices.Contains(s.clusterMap.Shards[0].Replicas[:], 1))
+}
+
+func TestMoveToLaggingNodeIsCancelledAndRedirected(t *testing.T) {
+	s := newSimulation(t, 5, 5)
+	s.runUntilStable()
+	s.missing[4] = []kv.Range{kv.PrefixRange(nil)}
+	var err error
+	s.clusterMap, err = s.balancer.Exclude(s.clusterMap, protocol.ExcludeRequest{Address: "0", IsExcluded: true})
+	require.NoError(t, err)
+	s.runUntilStable()
+	require.EqualValues(t, 4, s.clusterMap.Shards[0].Move.Target)
+	s.lags[4] = 25 * kv.VersionsPerSecond
+	s.runUntilStable()
+	require.Equal(t, protocol.Team{0, 2, 3, 5}, s.clusterMap.Shards[0].GetTeam())
 }
 
 func TestTruncationKeepsTwoCompleteReplicas(t *testing.T) {

@@ -5,12 +5,16 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 )
 
 const (
-	// maxMovesPerNode bounds the moves in which one node takes part. Further ones wait.
-	maxMovesPerNode = 6
+	// These bound the moves to and from one node. Further ones wait.
+	maxIncomingCount = 4
+	maxOutgoingCount = 8
+	// maxTargetLag is the lag from which a node gets no further shard.
+	maxTargetLag = kv.VersionsPerSecond / 2
 	// imbalanceRatio is the fraction of the mean by which two nodes may differ.
 	imbalanceRatio = 0.25
 )
@@ -19,8 +23,8 @@ func (p *plan) accountMove(shard *shardView) {
 	source, target := p.usage[shard.Move.Source], p.usage[shard.Move.Target]
 	source.addCost(shard.cost, -1)
 	target.addCost(shard.cost, 1)
-	source.moveCount++
-	target.moveCount++
+	source.outgoingCount++
+	target.incomingCount++
 }
 
 func (p *plan) startMove(shard *shardView, source, target protocol.NodeID) {
@@ -46,7 +50,9 @@ func (p *plan) advanceMove(shard *shardView) {
 	if move.Target == 0 {
 		return
 	}
-	if p.isLost(move.Target, p.now) {
+	// A target that lags cannot read its copy within the version window, and the
+	// shard's mutations only add to its lag.
+	if p.isLost(move.Target, p.now) || p.isLive(move.Target, p.now) && p.nodes[move.Target].lag > catchUpLag {
 		shard.Move, p.isChanged = protocol.Move{}, true
 		return
 	}
@@ -75,7 +81,7 @@ func (p *plan) isDomainFree(shard *shardView, source, candidate protocol.NodeID)
 }
 
 func (p *plan) canReceive(node *nodeUsage) bool {
-	return !node.IsExcluded && node.moveCount < maxMovesPerNode && p.isLive(node.ID, p.now)
+	return !node.IsExcluded && node.incomingCount < maxIncomingCount && p.isLive(node.ID, p.now) && p.nodes[node.ID].lag < maxTargetLag
 }
 
 // chooseTarget returns the least used node that can replace source, or 0.
@@ -119,7 +125,7 @@ func (p *plan) balanceNodes() {
 			return cmp.Compare(p.usage[second.ID].cost[dimension], p.usage[first.ID].cost[dimension])
 		})
 		for _, node := range nodes {
-			if usage := p.usage[node.ID]; usage.moveCount < maxMovesPerNode && usage.cost[dimension] > p.getMeanCost(dimension) {
+			if usage := p.usage[node.ID]; usage.outgoingCount < maxOutgoingCount && usage.cost[dimension] > p.getMeanCost(dimension) {
 				p.relieveNode(node.ID, dimension)
 			}
 		}

@@ -36,9 +36,9 @@ type shardView struct {
 // nodeUsage counts a moving replica at its target.
 type nodeUsage struct {
 	protocol.StorageNode
-	cost       cost
-	shardCount int
-	moveCount  int
+	cost                         cost
+	shardCount                   int
+	incomingCount, outgoingCount int
 }
 
 // plan is one round of decisions, on a mutable view of the map.
@@ -142,7 +142,7 @@ func (p *plan) removeLostNodes() {
 	count := len(p.next.Nodes)
 	p.next.Nodes = slices.DeleteFunc(p.next.Nodes, func(node protocol.StorageNode) bool {
 		usage := p.usage[node.ID]
-		return usage.shardCount == 0 && usage.moveCount == 0 && p.isLost(node.ID, p.now)
+		return usage.shardCount == 0 && usage.incomingCount == 0 && p.isLost(node.ID, p.now)
 	})
 	p.isChanged = p.isChanged || len(p.next.Nodes) != count
 }

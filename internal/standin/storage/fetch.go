@@ -81,6 +81,10 @@ func (n *Node) fetchRange(keys kv.Range, clusterMap *protocol.ClusterMap, shardI
 
 // fetchChunk copies a prefix of keys as of the applied version and removes it from keys.
 func (n *Node) fetchChunk(source *wire.Endpoint, keys *kv.Range) (isCopied bool, err error) {
+	// Following the log comes first: a copy competes with it for Pebble.
+	if !n.reads.isCurrent.Load() {
+		return false, nil
+	}
 	version := kv.Version(n.appliedVersion.Load())
 	result, isRead := n.readChunk(source, *keys, version)
 	if !isRead {
