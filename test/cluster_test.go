@@ -18,7 +18,6 @@ import (
 	"github.com/parvane/kvbridge/internal/cluster"
 	"github.com/parvane/kvbridge/internal/cluster/clustertest"
 	"github.com/parvane/kvbridge/internal/datadir"
-	storedatadir "github.com/parvane/kvbridge/internal/standin/datadir"
 )
 
 func TestDemo(t *testing.T) {
@@ -139,13 +138,10 @@ func TestClusterCommand(t *testing.T) {
 	})
 	t.Run("newer formats", func(t *testing.T) {
 		for _, node := range info.Nodes[:6] {
-			stored, err := storedatadir.Open(nil, node.DataDirectory, node.Role)
-			require.NoError(t, err)
-			require.NoError(t, stored.WriteFile("FORMAT", map[string]any{"role": node.Role, "version": 1000}))
-			require.NoError(t, stored.Close())
-			requireFailure(t, "has format version 1000", node.Argv[1:]...)
+			raiseFormatVersion(t, node.DataDirectory)
+			requireFailure(t, "written by a newer release", node.Argv[1:]...)
 		}
-		requireFailure(t, "has format version 1000", "cluster", "--data-dir", directory)
+		requireFailure(t, "written by a newer release", "cluster", "--data-dir", directory)
 		raiseFormatVersion(t, directory)
 		requireFailure(t, "data directory "+directory+": written by a newer release", "cluster", "--data-dir", directory)
 	})
@@ -168,6 +164,7 @@ func TestInvalidCommandLines(t *testing.T) {
 	requireFailure(t, "--storage-nodes is 2, expected 3 to 50", "cluster", "--data-dir", t.TempDir(), "--storage-nodes", "2")
 	requireFailure(t, "--base-port is 65500", "cluster", "--data-dir", t.TempDir(), "--base-port", "65500")
 	requireFailure(t, "--pd is required", "load")
+	requireFailure(t, "--report: ", "load", "--report", filepath.Join(t.TempDir(), "absent", "report.json"))
 	requireFailure(t, "no running cluster in", "load", "--cluster-dir", t.TempDir())
 	requireFailure(t, `--log-level is "loud"`, "version", "--log-level", "loud")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"github.com/tikv/client-go/v2/metrics"
@@ -60,6 +61,10 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	// A mistyped path must not cost the results of a long run.
+	if _, err := os.Stat(filepath.Dir(options.reportPath)); err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
 	if options.clusterDirectory != "" {
 		info, err := cluster.ReadInfo(options.clusterDirectory)
 		if err != nil {
@@ -78,7 +83,9 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	}
 	defer status.Close()
 	status.SetReady()
-	metrics.RegisterMetrics()             // client-go's request, backoff and commit-mode counters
+	// The status port also shows client-go's request, backoff and commit-mode counters.
+	metrics.RegisterMetrics()
+	go measure.KeepLargeInitialStacks(ctx)
 	clientLogLevel := zapcore.DPanicLevel // client-go logs the faults that it recovers from as errors
 	if slog.Default().Enabled(ctx, slog.LevelDebug) {
 		clientLogLevel = zapcore.InfoLevel

@@ -96,10 +96,13 @@ func (r *runner) newEnvironment(name string) *dataset.Environment {
 // load opens a workload's dataset and imports it if the phase includes that.
 func (r *runner) load(ctx context.Context, d *definition) (err error) {
 	i := &instance{definition: d, environment: r.newEnvironment(d.name)}
-	if d.isPersistent() {
-		i.data, err = dataset.Open(ctx, r.pool[0], d.name, r.config.RowCount, d.defaultRowCount)
-	} else {
+	switch {
+	case !d.isPersistent():
 		i.data, err = dataset.CreateTemporary(ctx, r.pool[0], d.temporaryRowCount)
+	case r.includesPhase(PhaseLoad):
+		i.data, err = dataset.Open(ctx, r.pool[0], d.name, r.config.RowCount, d.defaultRowCount)
+	default:
+		i.data, err = dataset.Find(ctx, r.pool[0], d.name, r.config.RowCount, d.defaultRowCount)
 	}
 	if err != nil {
 		return err

@@ -120,6 +120,9 @@ func TestRunSpreadOverProcesses(t *testing.T) {
 	require.ErrorContains(t, err, "is not loaded: run --phase load first")
 
 	runPhase(workload.PhaseLoad)
+	early.RowCount++ // a mistyped size must not become the most recent one
+	_, err = workload.Run(t.Context(), early)
+	require.ErrorContains(t, err, "--rows 20001 is not loaded")
 	base.RowCount = 0 // as last loaded
 	for _, report := range runPhase(workload.PhaseRun) {
 		assert.Positive(t, countCommits(report.Workloads[0]))

@@ -4,6 +4,7 @@
 package dataset
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -97,33 +98,37 @@ func allocateTables(ctx context.Context, t *frontend.Transaction) (int64, error)
 
 func (d *Dataset) getCatalogKey() string { return fmt.Sprintf("dataset/%s/%d", d.Name, d.RowCount) }
 
-// Open returns the persistent dataset of that name and row count, and registers
-// it if it is new. A rowCount of zero selects the name's most recently
-// registered dataset, or defaultRowCount if there is none.
+// Open returns the persistent dataset of that name and row count, registers it
+// if it is new, and makes it the name's most recent. A rowCount of zero selects
+// the most recent dataset, or defaultRowCount if there is none.
 func Open(ctx context.Context, f *frontend.Frontend, name string, rowCount, defaultRowCount int64) (*Dataset, error) {
-	var d Dataset
-	err := Transact(ctx, f, func(t *frontend.Transaction) (err error) {
-		d = Dataset{Name: name, RowCount: rowCount}
-		if d.RowCount == 0 {
-			if d.RowCount, err = getRecord[int64](ctx, t, "latest/"+name); err != nil {
-				return err
-			}
-		}
-		if d.RowCount == 0 {
-			d.RowCount = defaultRowCount
-		}
-		stored, err := getRecord[*Dataset](ctx, t, d.getCatalogKey())
+	return selectDataset(ctx, f, name, rowCount, defaultRowCount, true)
+}
+
+// Find is Open without any change to the catalog. An unknown dataset is returned as not loaded.
+func Find(ctx context.Context, f *frontend.Frontend, name string, rowCount, defaultRowCount int64) (*Dataset, error) {
+	return selectDataset(ctx, f, name, rowCount, defaultRowCount, false)
+}
+
+func selectDataset(ctx context.Context, f *frontend.Frontend, name string, rowCount, defaultRowCount int64, willLoad bool) (*Dataset, error) {
+	var d *Dataset
+	err := Transact(ctx, f, func(t *frontend.Transaction) error {
+		latestKey := "latest/" + name
+		latestRowCount, err := getRecord[int64](ctx, t, latestKey)
 		if err != nil {
 			return err
 		}
-		if stored != nil {
-			d = *stored
-			return nil
+		d = &Dataset{Name: name, RowCount: cmp.Or(rowCount, latestRowCount, defaultRowCount)}
+		if willLoad && d.RowCount != latestRowCount {
+			if err := putRecord(t, latestKey, d.RowCount); err != nil {
+				return err
+			}
 		}
-		if d.FirstTableID, err = allocateTables(ctx, t); err != nil {
+		stored, err := getRecord[*Dataset](ctx, t, d.getCatalogKey())
+		if d = cmp.Or(stored, d); err != nil || stored != nil || !willLoad {
 			return err
 		}
-		if err := putRecord(t, "latest/"+name, d.RowCount); err != nil {
+		if d.FirstTableID, err = allocateTables(ctx, t); err != nil {
 			return err
 		}
 		return putRecord(t, d.getCatalogKey(), d)
@@ -131,7 +136,7 @@ func Open(ctx context.Context, f *frontend.Frontend, name string, rowCount, defa
 	if err != nil {
 		return nil, fmt.Errorf("open dataset %s: %w", name, err)
 	}
-	return &d, nil
+	return d, nil
 }
 
 // CreateTemporary returns a dataset with new, empty tables.

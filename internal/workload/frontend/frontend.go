@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"strings"
@@ -70,6 +71,7 @@ func Connect(ctx context.Context, pdAddresses []string) (*tikv.KVStore, error) {
 		client *txnkv.Client
 		err    error
 	}
+	defer time.AfterFunc(connectTimeout/10, func() { slog.Warn("waiting for a placement leader", "pd", pdAddresses) }).Stop()
 	// NewClient takes no context and retries for 100 s.
 	results := make(chan result)
 	go func() {
