@@ -57,8 +57,10 @@ func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionR
 			e.putLocks(key, newExclusiveSet(e.newRestoringLock(key, request.Version, request.StartTs)))
 		}
 	}
-	// A flashback wakes no waiter.
-	e.releases = nil
+	// A flashback wakes no waiter, and tells none about its marker lock.
+	if e.releases = nil; len(e.waiters) > 0 {
+		e.result.Unspecified = "a flashback starts while requests wait for locks"
+	}
 	return e.apply()
 }
 

@@ -123,7 +123,9 @@ type run struct {
 	// after a lost response or a variation, until responses tell them apart.
 	candidates []*model.Model
 	waiters    map[int]*backgroundRequest
-	safePoint  uint64
+	// seenWaits holds each pair of a waiter and its holder that has existed.
+	seenWaits map[[2]uint64]bool
+	safePoint uint64
 	// sentTS is the highest timestamp that may have raised max_ts unknown to the model.
 	sentTS uint64
 }
@@ -133,7 +135,7 @@ func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error)
 	defer cancel()
 	run := &run{
 		Replayer: r, section: section, candidates: []*model.Model{model.New()}, waiters: map[int]*backgroundRequest{},
-		mapping: mapping{prefix: newPrefix(), claimsTiDBOrigin: r.options.IsExact},
+		seenWaits: map[[2]uint64]bool{}, mapping: mapping{prefix: newPrefix(), claimsTiDBOrigin: r.options.IsExact},
 	}
 	if err := run.refreshRegions(ctx); err != nil {
 		return fmt.Errorf("split off a key range: %w", err)
@@ -168,6 +170,7 @@ func (r *run) cleanUp(ctx context.Context) error {
 }
 
 func (r *run) runStep(ctx context.Context, index int) error {
+	r.recordWaits()
 	switch step := r.section[index]; step.Op {
 	case OpBegin:
 		return nil

@@ -142,7 +142,8 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 		// A request that wrongly waits must not be excused by the time it took.
 		endTime = startTime
 	}
-	if r.isWaiterNearTimeout(endTime) || r.hasRoutingChangedSince(ctx, slices.Collect(maps.Values(r.waiters))...) {
+	if r.isWaiterNearTimeout(endTime) || r.isDetectionVariation(c.expected.Response, response) ||
+		r.hasRoutingChangedSince(ctx, slices.Collect(maps.Values(r.waiters))...) {
 		return true, errAbandoned
 	}
 	return true, r.newMismatch(c.index, c.expected.Response, response)

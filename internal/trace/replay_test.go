@@ -140,6 +140,32 @@ func TestReplayRejectsLostWakeUp(t *testing.T) {
 	require.ErrorContains(t, NewReplayer(cluster, Options{}).Replay(t.Context(), steps), "line 2 (pessimistic_lock): errors[0].locked")
 }
 
+func TestReplayRejectsFalseAndMissedDeadlocks(t *testing.T) {
+	t.Parallel()
+	newLock := func(key string, startTS uint64, waitTimeout int64) Step {
+		mutations := []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_PessimisticLock, Key: []byte(key)}}
+		step := NewStep(&kvrpcpb.PessimisticLockRequest{Mutations: mutations, StartVersion: startTS, ForUpdateTs: startTS, WaitTimeout: waitTimeout})
+		step.IsBackground = waitTimeout == 0
+		return step
+	}
+	steps := Trace{newLock("a", 10, -1), newLock("b", 20, -1), newLock("b", 10, 0), newLock("a", 20, 5)}
+	falseChain := newFakeCluster()
+	falseChain.changeResponse = changeMessage(func(r *kvrpcpb.PessimisticLockResponse) {
+		if reported := getDeadlock(r); reported != nil {
+			reported.WaitChain[0].Txn++
+			reported.WaitChain[1].WaitForTxn++
+		}
+	})
+	require.ErrorContains(t, NewReplayer(falseChain, Options{}).Replay(t.Context(), steps), "errors[0].deadlock.wait_chain[0].txn")
+
+	noDetection := newFakeCluster()
+	noDetection.changeRequest = changeMessage(func(r *kvrpcpb.PessimisticLockRequest) { r.IsFirstLock = true })
+	require.ErrorContains(t, NewReplayer(noDetection, Options{IsExact: true}).Replay(t.Context(), steps), "errors[0].locked")
+	tolerant := NewReplayer(noDetection, Options{})
+	require.NoError(t, tolerant.Replay(t.Context(), steps))
+	require.Equal(t, 1, tolerant.Stats.AbandonedCount)
+}
+
 func TestReplayProtectsCluster(t *testing.T) {
 	cluster := newFakeCluster()
 	cluster.changeRequest = changeMessage(func(*kvrpcpb.CommitRequest) { t.Error("a request that crashes TiKV was sent") })

@@ -98,6 +98,38 @@ func (r *run) hasRoutingChangedSince(ctx context.Context, waiters ...*background
 	return slices.ContainsFunc(waiters, func(w *backgroundRequest) bool { return !reflect.DeepEqual(w.regions, r.regions) })
 }
 
+// isDetectionVariation reports whether two responses differ as best-effort
+// detection allows, since the detector can move or lose an edge at any time: a
+// deadlock is missed, or another victim is chosen on a cycle that exists.
+func (r *run) isDetectionVariation(expected, actual proto.Message) bool {
+	reported := getDeadlock(actual)
+	if r.options.IsExact || reported == nil {
+		return !r.options.IsExact && getDeadlock(expected) != nil
+	}
+	for index, edge := range reported.WaitChain {
+		isHeld := slices.ContainsFunc(r.candidates[0].ListLockViews(edge.Key), func(l *kvrpcpb.MvccLock) bool { return l.StartTs == edge.WaitForTxn })
+		if edge.WaitForTxn != reported.WaitChain[(index+1)%len(reported.WaitChain)].Txn || (!isHeld && !r.seenWaits[[2]uint64{edge.Txn, edge.WaitForTxn}]) {
+			return false
+		}
+	}
+	return len(reported.WaitChain) > 1
+}
+
+// recordWaits remembers who waits for whom now, because a deadlock is compared
+// only when the model ends the wait, and the holders may have changed by then.
+func (r *run) recordWaits() {
+	for _, entry := range r.candidates[0].ListWaiters() {
+		r.seenWaits[[2]uint64{entry.Txn, entry.WaitForTxn}] = true
+	}
+}
+
+func getDeadlock(response proto.Message) *kvrpcpb.Deadlock {
+	if response, isLock := response.(*kvrpcpb.PessimisticLockResponse); isLock && len(response.Errors) > 0 {
+		return response.Errors[0].Deadlock
+	}
+	return nil
+}
+
 // collectReplies compares the responses of the waiters that the model answered.
 // With mayRace, a difference can be a timeout that won against the wake-up.
 func (r *run) collectReplies(ctx context.Context, replies []model.Reply, mayRace bool) error {
@@ -112,7 +144,8 @@ func (r *run) collectReplies(ctx context.Context, replies []model.Reply, mayRace
 		}
 		switch {
 		case w.err == nil && Compare(reply.Response, w.response) == nil:
-		case w.err != nil || mayRace || isRetryable(getRegionError(w.response)) || r.hasRoutingChangedSince(ctx, w):
+		case w.err != nil || mayRace || isRetryable(getRegionError(w.response)) || r.isDetectionVariation(reply.Response, w.response) ||
+			r.hasRoutingChangedSince(ctx, w):
 			return errAbandoned
 		default:
 			return r.newMismatch(index, reply.Response, w.response)
