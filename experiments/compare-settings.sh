@@ -21,6 +21,7 @@ delete_cluster() {
 }
 trap 'delete_cluster; rm -rf "$work_directory"' EXIT
 
+status=0
 for run in $(seq "${RUN_COUNT:-3}"); do
   for ADAPTER_FLAGS in "$@"; do
     if [ -n "${FDB_BASE_PORT:-}" ]; then
@@ -29,9 +30,10 @@ for run in $(seq "${RUN_COUNT:-3}"); do
     fi
     start_cluster
     # shellcheck disable=SC2086 # LOAD_FLAGS is a list of words.
-    result=$(run_load ${LOAD_FLAGS:---rate 1000 --duration 10s})
+    result=$(run_load ${LOAD_FLAGS:---rate 1000 --duration 10s}) || status=1
     counters=$(sed -n '/^per transaction/,$p' "$work_directory/report" | grep -E '^  ' | sed -E 's/kvbridge_|_total//g' | xargs)
     echo "run=$run flags='$ADAPTER_FLAGS' load_average=$(cut -d' ' -f1 /proc/loadavg) $result $counters"
     delete_cluster
   done
 done
+exit "$status"

@@ -48,12 +48,17 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, ctx: t.Context(), store: &countingStore{DB: memkv.New()}}
+	return newFixtureWithOwnership(t, ownership.Config{DB: memkv.New(), LeaseDuration: time.Hour})
+}
+
+// newFixtureWithOwnership takes the store, the lease duration and the clock from config.
+func newFixtureWithOwnership(t testing.TB, config ownership.Config) *fixture {
+	f := &fixture{t: t, ctx: t.Context(), store: &countingStore{DB: config.DB}}
 	f.lastTS.Store(oracle.ComposeTS(1_000_000, 0))
 	getTimestamp := func(context.Context) (uint64, error) { return f.allocateTS(), nil }
 	regions, err := ownership.Start(f.ctx, ownership.Config{
 		DB: f.store, Address: "127.0.0.1:1", GetTimestamp: getTimestamp, Engine: scheduler.DefaultConfig(),
-		LeaseDuration: time.Hour, Logger: slog.New(slog.DiscardHandler),
+		LeaseDuration: config.LeaseDuration, ReadClock: config.ReadClock, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	t.Cleanup(regions.Close)

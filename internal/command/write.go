@@ -152,7 +152,7 @@ func (s *Service) KvTxnHeartBeat(ctx context.Context, request *kvrpcpb.TxnHeartB
 func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) (response *kvrpcpb.CheckTxnStatusResponse, err error) {
 	command := newFinishCommand(request.Context, request.PrimaryKey)
 	command.lockTS = txn.GetStatusCheckTS(request)
-	err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
+	err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
 		response, err = txn.CheckTxnStatus(batch, request)
 		return err
 	})
@@ -169,7 +169,7 @@ func (s *Service) KvCheckSecondaryLocks(
 ) (response *kvrpcpb.CheckSecondaryLocksResponse, err error) {
 	command := newFinishCommand(request.Context, request.Keys...)
 	command.lockTS = request.StartVersion
-	err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
+	err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
 		response, err = txn.CheckSecondaryLocks(batch, request)
 		return err
 	})

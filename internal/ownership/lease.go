@@ -16,6 +16,10 @@ import (
 // It also bounds the heartbeats in flight.
 const heartbeatsPerLease = 6
 
+// maxOutageRecovery is the interval of client-go's transaction heartbeats, so
+// every live transaction sends one within it.
+const maxOutageRecovery = 10 * time.Second
+
 // lease implements scheduler.Lease for one incarnation.
 //
 // A heartbeat commits only while the fence is held, and extends the lease from
@@ -34,6 +38,9 @@ type lease struct {
 	// expiry is a time of readClock. expiry and active are written under mutex.
 	expiry atomic.Int64
 	active atomic.Pointer[activePeriod]
+	// recoveryEnd is a time of readClock: the end of the last lapse plus its
+	// length, or plus maxOutageRecovery if that is less. It is written before expiry.
+	recoveryEnd atomic.Int64
 	// wasFoundExpired lets Lookup notice an expiry without reading the clock.
 	wasFoundExpired atomic.Bool
 
@@ -41,6 +48,8 @@ type lease struct {
 	// fencedVersion is a store version at which the fence was held. Heartbeats
 	// use it as their read version, so they need no storage node.
 	fencedVersion kv.Version
+	// isEstablished is set by the first heartbeat. The time before it is no outage.
+	isEstablished bool
 	// renewed is closed and replaced at each renewal, and when an active period ends.
 	renewed chan struct{}
 }
@@ -184,6 +193,10 @@ func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersio
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.fencedVersion = max(l.fencedVersion, version)
+	if now, expiry := l.readClock(), time.Duration(l.expiry.Load()); now > expiry && l.isEstablished {
+		l.recoveryEnd.Store(max(l.recoveryEnd.Load(), int64(now+min(now-expiry, maxOutageRecovery))))
+	}
+	l.isEstablished = true
 	l.expiry.Store(max(l.expiry.Load(), int64(sendTime+l.adapter.LeaseDuration)))
 	l.wasFoundExpired.Store(false)
 	if l.IsValid() && l.Context().Err() != nil {

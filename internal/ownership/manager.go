@@ -240,6 +240,13 @@ func (m *Manager) IsReady() bool {
 	return current.lease.IsValid() && current.synced.Load().sequence > 0 && !m.isStopping.Load()
 }
 
+// IsRecoveringFromOutage reports whether the lease has lapsed so recently that
+// clients may still be backing off. The period is as long as the lapse, up to 10 s.
+func (m *Manager) IsRecoveringFromOutage() bool {
+	lease := m.current.Load().lease
+	return !lease.IsValid() || int64(lease.readClock()) < lease.recoveryEnd.Load()
+}
+
 // IsIncarnationRevoked reports whether the incarnation is known never to write again.
 func (m *Manager) IsIncarnationRevoked(incarnation uint64) bool {
 	return m.Topology().IsIncarnationRevoked(incarnation)

@@ -104,6 +104,11 @@ func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int
 	return nil
 }
 
+// HasRecordOrRelease reports whether the batch changes a record or releases a lock.
+func (b *Batch) HasRecordOrRelease() bool {
+	return len(b.records) > 0 || slices.ContainsFunc(b.locks, func(change LockChange) bool { return change.Lock == nil })
+}
+
 // ListLockChanges returns the lock changes in order. They are valid until Reset.
 func (b *Batch) ListLockChanges() []LockChange {
 	return b.locks

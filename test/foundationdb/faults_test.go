@@ -27,7 +27,7 @@ const (
 	processCount  = 12
 	// faultDelay is the time from the start of the measurement to the fault. The
 	// large transaction and the lock storm are in progress then.
-	faultDelay = 300 * time.Millisecond
+	faultDelay = time.Second
 	// recoveryVersionJump is less than FoundationDB adds to its version at a recovery.
 	recoveryVersionJump = 90 * kv.VersionsPerSecond
 )
@@ -138,6 +138,11 @@ func runWithFault(t *testing.T, role string, signal syscall.Signal, config workl
 	require.NoError(t, <-recovered)
 	t.Logf("FoundationDB committed nothing for %.2f s; the slowest freight transaction took %.2f s",
 		outage.Seconds(), report.Summary.MaxMilliseconds/1000)
+	var commitCounts []int64
+	for _, second := range report.Workloads[0].Timeline {
+		commitCounts = append(commitCounts, second.Commits)
+	}
+	t.Logf("freight commits in each second, with the fault at %v: %v", config.WarmUp+faultDelay, commitCounts)
 }
 
 func TestProcessFaults(t *testing.T) {
