@@ -164,13 +164,18 @@ func (s *Service) MvccGetByKey(ctx context.Context, request *kvrpcpb.MvccGetByKe
 // MvccGetByStartTs returns the history of the first key that a transaction wrote.
 func (s *Service) MvccGetByStartTs(ctx context.Context, request *kvrpcpb.MvccGetByStartTsRequest) (*kvrpcpb.MvccGetByStartTsResponse, error) {
 	response := &kvrpcpb.MvccGetByStartTsResponse{}
-	err := s.read(ctx, readCommand{context: request.Context, options: historyReadOptions}, func(reader *txn.Reader) error {
-		key, found, err := txn.FindKeyByStartTS(reader, request.StartTs)
-		if response.Key, response.Info = key, (&kvrpcpb.MvccInfo{}); found && err == nil {
-			response.Info, err = txn.GetMvccInfo(reader, key)
-		}
-		return err
-	})
+	var search txn.KeySearch
+	var err error
+	for !search.IsFinished && err == nil {
+		start := search.Key
+		err = s.read(ctx, readCommand{context: request.Context, options: historyReadOptions}, func(reader *txn.Reader) (err error) {
+			search, err = txn.FindKeyByStartTS(reader, request.StartTs, start)
+			if response.Key, response.Info = search.Key, (&kvrpcpb.MvccInfo{}); search.IsFound && err == nil {
+				response.Info, err = txn.GetMvccInfo(reader, search.Key)
+			}
+			return err
+		})
+	}
 	if err != nil {
 		response.Key, response.Info = nil, nil
 		response.RegionError, response.Error, err = splitErrorText(err)

@@ -161,3 +161,16 @@ func TestMalformedRequestsGetAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestMvccGetByStartTsSearchesInSteps(t *testing.T) {
+	f, keys := newFixture(t), buildKeys(3000)
+	startTS := f.prewriteKeys("old", keys[2500])
+	f.commitKeys(startTS, keys[2500])
+	f.putKeys("new", keys...)
+	for ts, expected := range map[uint64][]byte{startTS: keys[2500], startTS - 1: nil} {
+		response, err := f.MvccGetByStartTs(f.ctx, &kvrpcpb.MvccGetByStartTsRequest{Context: f.context, StartTs: ts})
+		require.NoError(t, err)
+		require.Empty(t, response.Error)
+		require.Equal(t, expected, response.Key)
+	}
+}

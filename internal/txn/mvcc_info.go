@@ -1,11 +1,13 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/mvcc"
 )
 
@@ -80,26 +82,58 @@ func (r *Reader) visitRecords(key []byte, minTS uint64, visit func(*mvcc.Record)
 	}
 }
 
-// FindKeyByStartTS returns the first key of the region that has a record of the
-// transaction startTS.
-func FindKeyByStartTS(r *Reader, startTS uint64) (key []byte, found bool, err error) {
-	rows := scanRows(r.snapshot, ScanOptions{KeyOnly: true}, mvcc.MaxTimestamp)
-	for {
-		row, err := rows.Next()
-		if row == nil || err != nil {
-			return nil, false, err
-		}
-		if row.Newest == nil {
-			continue
-		}
-		if found = row.Newest.StartTS == startTS; !found && row.Newest.CommitTS > startTS {
-			err = r.visitRecords(row.Key, startTS, func(record *mvcc.Record) bool {
-				found = record.StartTS == startTS
-				return !found
-			})
-		}
-		if found || err != nil {
-			return row.Key, found, err
+// searchStepKeyCount bounds the keys whose records one step of FindKeyByStartTS holds.
+const searchStepKeyCount = 1024
+
+// KeySearch is the result of one step of FindKeyByStartTS.
+type KeySearch struct {
+	// Key is the key that was found or, unless IsFinished is set, the start of the next step.
+	Key                 []byte
+	IsFound, IsFinished bool
+}
+
+// FindKeyByStartTS searches from start for the first key of the region that has a
+// record of the transaction startTS.
+func FindKeyByStartTS(r *Reader, startTS uint64, start []byte) (KeySearch, error) {
+	keys, err := listKeysWrittenSince(r, startTS, start)
+	if err == nil {
+		err = r.snapshot.Prefetch(keys, mvcc.PrefetchRecords)
+	}
+	if err != nil {
+		return KeySearch{}, err
+	}
+	for _, key := range keys {
+		isFound := false
+		err := r.visitRecords(key, startTS, func(record *mvcc.Record) bool {
+			isFound = record.StartTS == startTS
+			return !isFound
+		})
+		if isFound || err != nil {
+			return KeySearch{Key: key, IsFound: true, IsFinished: true}, err
 		}
 	}
+	if len(keys) < searchStepKeyCount {
+		return KeySearch{IsFinished: true}, nil
+	}
+	return KeySearch{Key: kv.KeyAfter(keys[len(keys)-1])}, nil
+}
+
+// listKeysWrittenSince returns up to searchStepKeyCount keys from start that have
+// a record at or above startTS. It stops at one whose newest record has that start timestamp.
+func listKeysWrittenSince(r *Reader, startTS uint64, start []byte) (keys [][]byte, err error) {
+	rows := scanRows(r.snapshot, ScanOptions{Start: start, KeyOnly: true, ExpectedRowCount: searchStepKeyCount}, mvcc.MaxTimestamp)
+	for len(keys) < searchStepKeyCount {
+		row, err := rows.Next()
+		if row == nil || err != nil {
+			return keys, err
+		}
+		if row.Newest != nil && row.Newest.CommitTS >= startTS {
+			// The key would otherwise keep its whole page in memory.
+			keys = append(keys, bytes.Clone(row.Key))
+			if row.Newest.StartTS == startTS {
+				break
+			}
+		}
+	}
+	return keys, nil
 }
