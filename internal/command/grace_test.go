@@ -43,7 +43,7 @@ func (f *fixture) checkLockStatus(lock *kvrpcpb.PessimisticLockRequest) *kvrpcpb
 
 func TestLiveTransactionSurvivesStoreOutage(t *testing.T) {
 	runAfterOutage(t, func(t *testing.T, f *fixture, lock *kvrpcpb.PessimisticLockRequest) {
-		time.AfterFunc(5*time.Second, func() {
+		time.AfterFunc(11*time.Second, func() {
 			_, err := f.KvTxnHeartBeat(f.ctx, &kvrpcpb.TxnHeartBeatRequest{
 				Context: f.context, PrimaryLock: lock.PrimaryLock, StartVersion: lock.StartVersion, AdviseLockTtl: 50_000})
 			assert.NoError(t, err)
@@ -71,6 +71,6 @@ func TestCrashedTransactionExpiresAfterGracePeriod(t *testing.T) {
 	runAfterOutage(t, func(t *testing.T, f *fixture, lock *kvrpcpb.PessimisticLockRequest) {
 		startTime := time.Now()
 		require.Equal(t, kvrpcpb.Action_TTLExpirePessimisticRollback, f.checkLockStatus(lock).Action)
-		require.LessOrEqual(t, time.Since(startTime), 10*time.Second)
+		require.LessOrEqual(t, time.Since(startTime), 20*time.Second)
 	})
 }

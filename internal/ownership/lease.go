@@ -16,9 +16,10 @@ import (
 // It also bounds the heartbeats in flight.
 const heartbeatsPerLease = 6
 
-// maxOutageRecovery is the interval of client-go's transaction heartbeats, so
-// every live transaction sends one within it.
-const maxOutageRecovery = 10 * time.Second
+// maxOutageRecovery is two of client-go's heartbeat intervals. One is too short:
+// a lock that is granted as the outage ends has a TTL from before the outage, and
+// its first heartbeat leaves a full interval after the grant.
+const maxOutageRecovery = 20 * time.Second
 
 // lease implements scheduler.Lease for one incarnation.
 //

@@ -241,7 +241,7 @@ func (m *Manager) IsReady() bool {
 }
 
 // IsRecoveringFromOutage reports whether the lease has lapsed so recently that
-// clients may still be backing off. The period is as long as the lapse, up to 10 s.
+// clients may still be backing off. The period is as long as the lapse, up to 20 s.
 func (m *Manager) IsRecoveringFromOutage() bool {
 	lease := m.current.Load().lease
 	return !lease.IsValid() || int64(lease.readClock()) < lease.recoveryEnd.Load()
