@@ -1,0 +1,104 @@
+// Command commands times every storage command through gRPC, unary and batched,
+// on a cluster of its own, and checks each answer against the reference model.
+// docs/command-latency.md describes the method.
+//
+//	go build -o bin/ ./cmd/kvbridge && go run ./bench/commands --binary bin/kvbridge
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/signal"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/parvane/kvbridge/internal/cluster"
+	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/workload/frontend"
+)
+
+// settleTime lets the loaded data leave the store's in-memory version window.
+const settleTime = 7 * time.Second
+
+func main() {
+	config := cluster.Config{BasePort: cluster.AnyBasePort, AdapterCount: 1, ExtraFlags: map[string][]string{
+		cluster.RoleAdapter: {"--cache-mib", "32"}, cluster.RoleStorage: {"--cache-mib", "16"}}}
+	pflag.StringVar(&config.Binary, "binary", "bin/kvbridge", "the kvbridge executable")
+	pflag.StringVar(&config.FDBClusterFile, "fdb-cluster-file", "", "cluster file of an empty, disposable FoundationDB (default: the stand-in store)")
+	pattern := pflag.String("run", "", "regular expression that selects cases by command and input")
+	pflag.Parse()
+	filter, err := regexp.Compile(*pattern)
+	if err != nil {
+		log.Fatalf("--run: %v", err)
+	}
+	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err = runOnNewCluster(ctx, config, filter)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runOnNewCluster(ctx context.Context, config cluster.Config, filter *regexp.Regexp) (err error) {
+	if config.DataDirectory, err = os.MkdirTemp("", "kvbridge-commands-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(config.DataDirectory)) }()
+	c, err := cluster.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer c.Kill()
+	info, err := cluster.ReadInfo(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	s, err := openSession(ctx, info)
+	if err != nil {
+		return err
+	}
+	defer s.remote.Close()
+	if s.loadData(); s.err != nil {
+		return s.err
+	}
+	time.Sleep(settleTime)
+	return printTable(os.Stdout, s, filter)
+}
+
+func printTable(output io.Writer, s *session, filter *regexp.Regexp) error {
+	table := log.New(output, "", 0)
+	table.Print("| Command | Input | Unary p50 | Batched p50 | Fastest | Slowest | Store reads | Store queries | Store commits |")
+	table.Print("|---|---|--:|--:|--:|--:|--:|--:|--:|")
+	for _, c := range listCases() {
+		if !filter.MatchString(c.command + " " + c.input) {
+			continue
+		}
+		result := s.measureCase(c)
+		if s.err != nil {
+			return fmt.Errorf("%s, %s: %w", c.command, c.input, s.err)
+		}
+		all := slices.Concat(result.unary, result.batched)
+		table.Printf("| %s | %s | %s | %s | %s | %s | %.1f | %.1f | %.1f |", c.command, c.input,
+			formatQuantile(result.unary, 0.5), formatQuantile(result.batched, 0.5), formatQuantile(all, 0), formatQuantile(all, 1),
+			result.getMean("reads"), result.getMean("queries"), result.getMean("commits"))
+	}
+	return nil
+}
+
+// formatQuantile returns milliseconds, or a dash if there is no sample.
+func formatQuantile(samples []time.Duration, quantile float64) string {
+	if len(samples) == 0 {
+		return "-"
+	}
+	slices.Sort(samples)
+	return fmt.Sprintf("%.2f", samples[int(quantile*float64(len(samples)-1))].Seconds()*1000)
+}
