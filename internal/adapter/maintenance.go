@@ -79,7 +79,7 @@ func (n *Node) advanceSafeTS(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	regions := n.regions.ListOpenRegions()
+	regions := n.listMaintainedRegions(ctx)
 	err = runConcurrently(regions, safeTSConcurrency, func(open *ownership.Region) error {
 		return errors.Join(open.Range.RestoreLockTable(ctx), open.Range.AdvanceSafeTS(ctx, now))
 	})
