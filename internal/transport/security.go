@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/spf13/pflag"
@@ -79,7 +80,12 @@ func (s Security) URLScheme() string {
 
 // Validate checks that the settings are consistent and the PEM files are usable.
 func (s Security) Validate() error {
-	_, err := s.ClientTLS()
+	var err error
+	if s.TLSEnabled() {
+		_, err = loadCredentials(s)
+	} else if len(s.AllowedCommonNames) > 0 {
+		err = errors.New("--cert-allowed-cn requires --ca-path, --cert-path and --key-path")
+	}
 	return err
 }
 
@@ -87,18 +93,15 @@ func (s Security) Validate() error {
 // current certificate on each handshake and trusts the CA file as it is now.
 func (s Security) ClientTLS() (*tls.Config, error) {
 	if !s.TLSEnabled() {
-		if len(s.AllowedCommonNames) > 0 {
-			return nil, errors.New("--cert-allowed-cn requires --ca-path, --cert-path and --key-path")
-		}
-		return nil, nil
+		return nil, s.Validate()
 	}
-	source, err := newCredentialSource(s)
+	source, err := getCredentialSource(s)
 	if err != nil {
 		return nil, err
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
-		RootCAs:    source.lastValid.Load().authorities,
+		RootCAs:    source.reload().authorities,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &source.reload().certificate, nil
 		},
@@ -111,7 +114,7 @@ func (s Security) ServerTLS() (*tls.Config, error) {
 	if !s.TLSEnabled() {
 		return nil, s.Validate()
 	}
-	source, err := newCredentialSource(s)
+	source, err := getCredentialSource(s)
 	if err != nil {
 		return nil, err
 	}
@@ -154,13 +157,23 @@ type credentialSource struct {
 	lastValid atomic.Pointer[credentials]
 }
 
-func newCredentialSource(security Security) (*credentialSource, error) {
+// credentialSources holds a *credentialSource for each set of paths, of which a
+// process has one. Listeners and dialers share it, and so its last valid set.
+var credentialSources sync.Map
+
+// getCredentialSource fails only if the files have never been valid.
+func getCredentialSource(security Security) (*credentialSource, error) {
+	paths := [...]string{security.CAPath, security.CertPath, security.KeyPath}
+	if source, exists := credentialSources.Load(paths); exists {
+		return source.(*credentialSource), nil
+	}
 	loaded, err := loadCredentials(security)
 	if err != nil {
 		return nil, err
 	}
 	source := &credentialSource{security: security}
 	source.lastValid.Store(loaded)
+	credentialSources.Store(paths, source)
 	return source, nil
 }
 
