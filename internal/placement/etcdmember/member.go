@@ -177,6 +177,7 @@ func (m *Member) GetLeaderName() string {
 
 func (m *Member) stopServer(isGraceful bool) {
 	m.servingServer.Store(nil)
+	setServingGauge(false)
 	if current := m.server.Load(); current != nil {
 		current.stop(isGraceful)
 		m.server.Store(nil)
@@ -285,6 +286,7 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 		if err == nil && m.shouldReloadAuthorities(ctx, current, members) {
 			return errAuthoritiesChanged
 		}
+		setServingGauge(hasQuorum && m.IsServing())
 		interval := retryInterval
 		if m.IsServing() {
 			interval = monitorInterval

@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Builds a release archive and its checksum from the working tree.
+#
+#   scripts/release.sh [OUTPUT_DIRECTORY]     (default: dist)
+#
+#   VERSION        version in the names and the binary (default: from git describe)
+#   GOOS, GOARCH   target platform (default: this machine's)
+#   TAGS           build tags; "fdb" adds FoundationDB and needs its C library
+set -euo pipefail
+repository=$(cd "$(dirname "$0")/.." && pwd)
+mkdir -p "${1:-$repository/dist}"
+output_directory=$(cd "${1:-$repository/dist}" && pwd)
+cd "$repository"
+
+version=${VERSION:-$(git describe --tags --always --dirty)}
+name=kvbridge-$version-$(go env GOOS)-$(go env GOARCH)${TAGS:+-$TAGS}
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+
+mkdir "$staging_directory/$name"
+CGO_ENABLED=$([ -n "${TAGS:-}" ] && echo 1 || echo 0) go build -trimpath -tags "${TAGS:-}" \
+  -ldflags "-X main.version=$version" -o "$staging_directory/$name/kvbridge" ./cmd/kvbridge
+cp -R ./*.md docs deploy "$staging_directory/$name"
+tar -C "$staging_directory" --owner=0 --group=0 -czf "$output_directory/$name.tar.gz" "$name"
+(cd "$output_directory" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
+echo "$output_directory/$name.tar.gz"
