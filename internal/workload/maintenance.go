@@ -11,10 +11,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 
@@ -113,12 +115,13 @@ func (r *runner) moveLeader(ctx context.Context, random *rand.Rand) error {
 	}
 	var targets []uint64
 	for _, peer := range region.Meta.GetPeers() {
-		if peer.GetStoreId() != region.Leader.GetStoreId() {
+		isDown := slices.ContainsFunc(region.DownPeers, func(down *metapb.Peer) bool { return down.GetId() == peer.GetId() })
+		if !isDown && peer.GetStoreId() != region.Leader.GetStoreId() {
 			targets = append(targets, peer.GetStoreId())
 		}
 	}
 	if len(targets) == 0 {
-		return fmt.Errorf("region %d has no peer besides its leader", region.Meta.GetId())
+		return fmt.Errorf("region %d has no live peer besides its leader", region.Meta.GetId())
 	}
 	return r.postOperator(ctx, client.GetLeaderURL(), map[string]any{
 		"name": "transfer-leader", "region_id": region.Meta.GetId(), "to_store_id": targets[random.IntN(len(targets))],
