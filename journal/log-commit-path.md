@@ -30,3 +30,7 @@ The guess was that direct I/O would matter. What matters is avoiding the file sy
 ## Rejected: one Raft round for each sync
 
 An entry that arrives during a sync waits for it anyway, so holding it on the leader looked free and should have saved messages (`experiments/log-hold-proposals.patch`). With 12 writers it saved 3, 12 and 7% of the CPU, and raised p50 by 24, 15 and 8%. The followers' syncs are not in phase with the leader's, so a held entry often misses one.
+
+## Rejected: at most 1,000 rounds a second
+
+On a quiet machine at 12,000 transactions a second, the log takes 0.16 to 0.18 ms a transaction for about 4,000 commits a second. A token bucket for Raft rounds should have cut that (`experiments/log-round-pacing.patch`). With 12 writers, CPU a commit was 390, 345 and 292 µs against 342, 351 and 314 without it, and p50 rose from 1.5-1.7 ms to 2.2-2.3 ms. The load average was near 200, where commits batch by themselves, and it was not tried on a quiet machine. With no gain shown and a certain cost, it is out.

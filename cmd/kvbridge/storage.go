@@ -14,7 +14,7 @@ func init() {
 	var options storeNodeOptions
 	var logAddresses []string
 	var failureDomain string
-	var cacheMiB uint32
+	var cacheMiB, windowMiB uint32
 	command := &cobra.Command{
 		Use:   "storage",
 		Short: "Run a storage node of the stand-in store",
@@ -27,7 +27,8 @@ func init() {
 			return options.run(command, func(listener net.Listener, address string) (storeNode, error) {
 				return storage.Start(storage.Config{
 					DataDirectory: options.dataDirectory, Listener: listener, Dial: options.security.Dial,
-					Address: address, LogAddresses: addresses, FailureDomain: failureDomain, CacheBytes: int64(cacheMiB) << 20,
+					Address: address, LogAddresses: addresses, FailureDomain: failureDomain,
+					CacheBytes: int64(cacheMiB) << 20, WindowBytes: int64(windowMiB) << 20,
 				})
 			})
 		},
@@ -38,6 +39,7 @@ func init() {
 	flags.StringVar(&failureDomain, "failure-domain", "",
 		"nodes with the same value never share a shard (default: the advertised host, or the whole address on loopback)")
 	flags.Uint32Var(&cacheMiB, "cache-mib", storage.DefaultCacheBytes>>20, "size of the block cache")
+	flags.Uint32Var(&windowMiB, "window-mib", storage.DefaultWindowBytes>>20, "memory for the last 5 s of writes; beyond it, reads expire sooner")
 	command.AddCommand(
 		newStoreAdminCommand("exclude ADDRESS", "Move all shards off a storage node", 1, func(ctx context.Context, db *client.DB, args []string) error {
 			return db.SetStorageExcluded(ctx, args[0], true)

@@ -194,6 +194,16 @@ func (b *Balancer) GetLag(clusterMap *protocol.ClusterMap, now time.Time) (slowe
 	return slowestLag, quorumLag
 }
 
+// IsCompactionBehind reports whether a live node is close to stalling its writes.
+func (b *Balancer) IsCompactionBehind(now time.Time) bool {
+	for id, state := range b.nodes {
+		if state.report.IsCompactionBehind && b.isLive(id, now) {
+			return true
+		}
+	}
+	return false
+}
+
 // FillStatus adds the storage nodes and shard counts to status.
 func (b *Balancer) FillStatus(clusterMap *protocol.ClusterMap, status *protocol.Status, now time.Time) {
 	plan := b.newPlan(clusterMap, now)

@@ -152,6 +152,12 @@ func TestMoveToLaggingNodeIsCancelledAndRedirected(t *testing.T) {
 	require.Equal(t, protocol.Team{0, 2, 3, 5}, s.clusterMap.Shards[0].GetTeam())
 }
 
+func TestNodeWithIncompleteShardsIsRelieved(t *testing.T) {
+	s := newSimulation(t, 6, 6)
+	s.filledCount, s.missing[1] = cellCount, []kv.Range{kv.PrefixRange(nil)}
+	require.Less(t, s.runUntilStable().StorageNodes[0].Bytes, int64(cellCount*cellBytes*3/4))
+}
+
 func TestTruncationKeepsTwoCompleteReplicas(t *testing.T) {
 	s := newSimulation(t, 3, 3)
 	s.runUntilStable()

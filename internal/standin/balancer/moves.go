@@ -125,7 +125,7 @@ func (p *plan) balanceNodes() {
 			return cmp.Compare(p.usage[second.ID].cost[dimension], p.usage[first.ID].cost[dimension])
 		})
 		for _, node := range nodes {
-			if usage := p.usage[node.ID]; usage.outgoingCount < maxOutgoingCount && usage.cost[dimension] > p.getMeanCost(dimension) {
+			if usage := p.usage[node.ID]; p.isLive(node.ID, p.now) && usage.outgoingCount < maxOutgoingCount && usage.cost[dimension] > p.getMeanCost(dimension) {
 				p.relieveNode(node.ID, dimension)
 			}
 		}
@@ -163,7 +163,7 @@ func (p *plan) relieveNode(source protocol.NodeID, dimension int) {
 	var bestTarget protocol.NodeID
 	bestChange := -1e-3
 	for _, shard := range p.shards {
-		if shard.Move.Target != 0 || !shard.IsAssignedTo(source) || p.countHealthyReplicas(shard, 0) < protocol.ReplicaCount {
+		if shard.Move.Target != 0 || !shard.IsAssignedTo(source) || p.countHealthyReplicas(shard, source) < protocol.ReplicaCount-1 {
 			continue
 		}
 		target := p.chooseTarget(shard, source, dimension)

@@ -76,7 +76,7 @@ func (n *Node) tickLeader(now time.Time) {
 	switch slowestLag, quorumLag := leader.balancer.GetLag(leader.clusterMap, now); {
 	case quorumLag > maxDefaultLag:
 		leader.storagePressure = pressureDefault
-	case max(slowestLag, quorumLag) > maxBatchLag:
+	case max(slowestLag, quorumLag) > maxBatchLag, leader.balancer.IsCompactionBehind(now):
 		leader.storagePressure = pressureBatch
 	default:
 		leader.storagePressure = pressureNone
@@ -111,7 +111,6 @@ func (n *Node) transferLeadership() bool {
 		}
 	}
 	if successor != raft.None {
-		n.pacer.isUrgent = true // Raft accepts no proposal during a transfer.
 		n.processReady()
 		n.raft.TransferLeader(successor)
 	}

@@ -138,7 +138,7 @@ func (n *Node) proposeEntries() {
 		return
 	}
 	leader := n.leader
-	if len(leader.proposals) > 0 && n.admitRound() {
+	if len(leader.proposals) > 0 {
 		err := n.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: n.getRaftID(), Entries: leader.proposals})
 		leader.proposals = nil
 		if err != nil {
@@ -181,7 +181,6 @@ func (n *Node) startCommit(destination caller, request *protocol.CommitRequest) 
 	}
 	leader.conflicts.addWrites(request.WriteConflicts, version)
 	leader.propose(request.Entry, version)
-	n.pacer.isUrgent = n.pacer.isUrgent || request.Priority == kv.PriorityImmediate
 	leader.commits = append(leader.commits, pendingCommit{destination, version, len(request.Entry)})
 	leader.uncommittedBytes += len(request.Entry)
 	leader.offeredBytes += int64(len(request.Entry) + request.StagedBytes)

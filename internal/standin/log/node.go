@@ -41,7 +41,6 @@ type Node struct {
 	votingFloor logPosition
 	// leader is nil unless this node leads and has applied all earlier terms.
 	leader *leaderState
-	pacer  roundPacer
 
 	applied protocol.Checkpoint
 	// checkpoints holds recent values of applied, the candidates for truncation.

@@ -51,7 +51,7 @@ func (n *Node) step(message *raftpb.Message) { _ = n.raft.Step(*message) }
 
 // processReady acts on all of Raft's pending output.
 func (n *Node) processReady() {
-	if n.raft == nil || n.ctx.Err() != nil {
+	if n.raft == nil {
 		return
 	}
 	for n.proposeEntries(); n.ctx.Err() == nil && n.raft.HasReady(); n.proposeEntries() {

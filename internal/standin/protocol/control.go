@@ -86,6 +86,8 @@ type Report struct {
 	DurableEpoch uint64 `json:"durable_epoch"`
 	// Missing holds the ranges assigned at DurableEpoch whose data is not on disk.
 	Missing []kv.Range `json:"missing,omitempty"`
+	// IsCompactionBehind asks for batch commits to be delayed.
+	IsCompactionBehind bool `json:"is_compaction_behind,omitempty"`
 	// Shards is set in about one report a second.
 	Shards []ShardStatistics `json:"shards,omitempty"`
 }

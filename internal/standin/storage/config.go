@@ -14,8 +14,11 @@ import (
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
 
-// DefaultCacheBytes is the default size of the block cache.
-const DefaultCacheBytes = 1 << 30
+// Defaults of Config.
+const (
+	DefaultCacheBytes  = 1 << 30
+	DefaultWindowBytes = 1 << 30
+)
 
 // Config describes one storage node. Zero fields select defaults.
 type Config struct {
@@ -49,7 +52,7 @@ func (c Config) withDefaults() Config {
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.MemTableBytes = cmp.Or(c.MemTableBytes, 128<<20)
 	c.VersionWindow = cmp.Or(c.VersionWindow, kv.DefaultLimits().VersionWindow)
-	c.WindowBytes = cmp.Or(c.WindowBytes, 2<<30)
+	c.WindowBytes = cmp.Or(c.WindowBytes, DefaultWindowBytes)
 	c.FlushInterval = cmp.Or(c.FlushInterval, 20*time.Second)
 	c.SampleBytes = cmp.Or(c.SampleBytes, 32<<10)
 	c.StagingSegmentBytes = cmp.Or(c.StagingSegmentBytes, 32<<20)

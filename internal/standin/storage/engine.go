@@ -11,9 +11,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/wire"
 )
 
-const pebbleDirectoryName = "pebble"
+const (
+	pebbleDirectoryName = "pebble"
+	// Level 0 is compacted from 8 sublevels, and writes stall at 32. Batch commits
+	// are delayed in between.
+	maxBatchSublevelCount = 18
+	engineMonitorInterval = 500 * time.Millisecond
+)
+
+func (n *Node) runEngineMonitor() error {
+	for wire.Sleep(n.ctx, engineMonitorInterval) == nil {
+		metrics := n.db.Metrics()
+		n.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
+		exportPebbleMetrics(metrics)
+	}
+	return n.ctx.Err()
+}
 
 // pebbleLogger forwards Pebble's messages to slog.
 type pebbleLogger struct{}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -32,8 +33,7 @@ func newGauge(name, help string) prometheus.Gauge {
 	return promauto.NewGauge(prometheus.GaugeOpts{Name: "kvbridge_storage_" + name, Help: help})
 }
 
-func (n *Node) exportPebbleMetrics() {
-	metrics := n.db.Metrics()
+func exportPebbleMetrics(metrics *pebble.Metrics) {
 	var writtenBytes, flushedBytes uint64
 	for _, level := range metrics.Levels {
 		flushedBytes += level.TableBytesFlushed + level.BlobBytesFlushed

@@ -48,8 +48,9 @@ type Node struct {
 	diskMutex sync.Mutex
 	sampler   sizeSampler
 	// needsFlush is set when the log leader waits for a change to become durable.
-	needsFlush atomic.Bool
-	flushCount atomic.Int64
+	needsFlush         atomic.Bool
+	flushCount         atomic.Int64
+	isCompactionBehind atomic.Bool
 
 	// stateMutex guards disk, assigned and the writes to generations and readable.
 	stateMutex sync.Mutex
@@ -101,7 +102,7 @@ func Start(config Config) (*Node, error) {
 }
 
 func (n *Node) startTasks() {
-	for _, task := range []func() error{n.followLog, n.runExpiry, n.runFlusher, n.runFetcher, n.runStatistics, n.runReadTimeouts, n.runStaging} {
+	for _, task := range []func() error{n.followLog, n.runExpiry, n.runFlusher, n.runFetcher, n.runStatistics, n.runReadTimeouts, n.runStaging, n.runEngineMonitor} {
 		n.tasks.Go(func() { n.fail(task()) })
 	}
 }

@@ -49,11 +49,12 @@ func (n *Node) runReporter() {
 
 func (n *Node) buildReport(durable *diskState) protocol.Report {
 	report := protocol.Report{
-		ClusterID:      n.identity.ClusterID,
-		Node:           protocol.StorageNode{ID: n.identity.Node, Address: n.config.Address, FailureDomain: n.config.FailureDomain},
-		AppliedVersion: kv.Version(n.appliedVersion.Load()),
-		DurableIndex:   durable.Index,
-		DurableEpoch:   durable.MapEpoch,
+		ClusterID:          n.identity.ClusterID,
+		Node:               protocol.StorageNode{ID: n.identity.Node, Address: n.config.Address, FailureDomain: n.config.FailureDomain},
+		AppliedVersion:     kv.Version(n.appliedVersion.Load()),
+		DurableIndex:       durable.Index,
+		DurableEpoch:       durable.MapEpoch,
+		IsCompactionBehind: n.isCompactionBehind.Load(),
 	}
 	for _, keys := range durable.getMissing() {
 		report.Missing = append(report.Missing, keys.Range)

@@ -104,7 +104,6 @@ func (n *Node) runStatistics() error {
 			return err
 		}
 		n.statistics.Store(&statistics)
-		n.exportPebbleMetrics()
 		pause = max(baseInterval, statisticsPauseRatio*time.Since(now))
 	}
 	return n.ctx.Err()
