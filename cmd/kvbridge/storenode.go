@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parvane/kvbridge/internal/datadir"
-	files "github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/statusserver"
 	"github.com/parvane/kvbridge/internal/transport"
 )

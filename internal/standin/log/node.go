@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
@@ -22,7 +22,7 @@ import (
 type Node struct {
 	config      Config
 	memberIndex int
-	directory   *datadir.Directory
+	directory   *files.Directory
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	tasks       sync.WaitGroup
@@ -79,14 +79,14 @@ func (n *Node) open() (err error) {
 	if n.memberIndex, err = n.config.findMemberIndex(); err != nil {
 		return err
 	}
-	if n.directory, err = datadir.Open(n.config.FS, n.config.DataDirectory, "log"); err != nil {
+	if n.directory, err = files.Open(n.config.FS, n.config.DataDirectory); err != nil {
 		return err
 	}
 	if err = n.loadIdentity(); err == nil {
 		n.store, err = openEntryStore(n.directory, n.config.SegmentBytes)
 	}
 	if err != nil {
-		return errors.Join(err, n.directory.Close())
+		return err
 	}
 	n.store.onError = n.fail
 	n.writer = diskWriter{signal: make(chan struct{}, 1), hardState: n.store.hardState}
@@ -103,7 +103,7 @@ func (n *Node) closeAfterStop() {
 			peer.endpoint.Close()
 		}
 	}
-	n.closeError = errors.Join(n.store.file.Close(), n.directory.Close())
+	n.closeError = n.store.file.Close()
 	close(n.done)
 }
 

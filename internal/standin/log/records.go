@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wal"
 )
@@ -43,7 +43,7 @@ type replay struct {
 
 func (r *replay) visitRecord(position wal.Position, record []byte) (err error) {
 	if len(record) < entryRecordHeaderBytes {
-		return fmt.Errorf("%w: record of %d bytes", datadir.ErrCorrupt, len(record))
+		return fmt.Errorf("%w: record of %d bytes", files.ErrCorrupt, len(record))
 	}
 	term, indexOrVote := binary.LittleEndian.Uint64(record[1:]), binary.LittleEndian.Uint64(record[9:])
 	body := record[entryRecordHeaderBytes:]
@@ -58,7 +58,7 @@ func (r *replay) visitRecord(position wal.Position, record []byte) (err error) {
 	case recordTruncation:
 		r.checkpoint, err = protocol.DecodeCheckpoint(body)
 	default:
-		err = fmt.Errorf("%w: record type %d", datadir.ErrCorrupt, record[0])
+		err = fmt.Errorf("%w: record type %d", files.ErrCorrupt, record[0])
 	}
 	return err
 }
@@ -68,14 +68,14 @@ func (r *replay) appendSlot(index uint64, entry slot) error {
 		r.firstIndex, r.slots = index, nil
 	}
 	if next := r.firstIndex + uint64(len(r.slots)); index > next {
-		return fmt.Errorf("%w: entries %d to %d are missing", datadir.ErrCorrupt, next, index-1)
+		return fmt.Errorf("%w: entries %d to %d are missing", files.ErrCorrupt, next, index-1)
 	}
 	r.slots = append(r.slots[:index-r.firstIndex], entry)
 	return nil
 }
 
 // openEntryStore loads the log of a data directory.
-func openEntryStore(directory *datadir.Directory, segmentBytes int) (*entryStore, error) {
+func openEntryStore(directory *files.Directory, segmentBytes int) (*entryStore, error) {
 	loaded := replay{
 		hardState:  raftpb.HardState{Term: 1},
 		checkpoint: protocol.Checkpoint{Index: 1, Term: 1, Map: &protocol.ClusterMap{}},
@@ -88,7 +88,7 @@ func openEntryStore(directory *datadir.Directory, segmentBytes int) (*entryStore
 	if next := store.checkpoint.Index + 1; len(loaded.slots) > 0 {
 		if loaded.firstIndex > next {
 			_ = file.Close()
-			return nil, fmt.Errorf("%w: %s lacks entries %d to %d", datadir.ErrCorrupt, directory.Path, next, loaded.firstIndex-1)
+			return nil, fmt.Errorf("%w: %s lacks entries %d to %d", files.ErrCorrupt, directory.Path, next, loaded.firstIndex-1)
 		}
 		store.slots = loaded.slots[min(next-loaded.firstIndex, uint64(len(loaded.slots))):]
 	}

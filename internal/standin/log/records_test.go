@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wal"
 )
@@ -24,7 +24,7 @@ func TestReplayReplacesOverwrittenEntries(t *testing.T) {
 	require.NoError(t, visit(recordEntry, 3, 11, nil))
 	require.Equal(t, []slot{{term: 2}, {term: 3}}, loaded.slots)
 	require.Equal(t, raftpb.HardState{Term: 3, Vote: 1}, loaded.hardState)
-	require.ErrorIs(t, visit(recordEntry, 3, 13, nil), datadir.ErrCorrupt)
+	require.ErrorIs(t, visit(recordEntry, 3, 13, nil), files.ErrCorrupt)
 
 	require.NoError(t, visit(recordSnapshot, 4, 10, protocol.EncodeJSON(protocol.Checkpoint{Index: 10, Term: 4, Map: &protocol.ClusterMap{}})))
 	require.Empty(t, loaded.slots, "entries after a snapshot's index belong to a discarded history")

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/standintest"
 )
 
@@ -99,7 +99,7 @@ func TestCorruptLogFileIsRefused(t *testing.T) {
 	f.waitForCommits()
 	f.crash(follower)
 	damageFiles(t, follower.Disk, standintest.DataDirectory, ".wal", 4096+20)
-	require.ErrorIs(t, follower.TryStart(), datadir.ErrCorrupt)
+	require.ErrorIs(t, follower.TryStart(), files.ErrCorrupt)
 	follower.Disk = vfs.NewCrashableMem()
 	follower.Start()
 	f.getRoles()

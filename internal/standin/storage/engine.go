@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
 
@@ -48,7 +48,7 @@ func (pebbleLogger) Fatalf(format string, args ...any) {
 
 // openPebble opens a database without a write-ahead log: the commit log is kept
 // until Pebble has flushed. onError receives background failures.
-func openPebble(directory *datadir.Directory, config Config, onError func(error), onFlush func()) (*pebble.DB, error) {
+func openPebble(directory *files.Directory, config Config, onError func(error), onFlush func()) (*pebble.DB, error) {
 	onWriteError := func(err error) { onError(fmt.Errorf("cannot write to %s: %w", directory.Path, err)) }
 	options := &pebble.Options{
 		FS:                          bufferedFS{directory.FS, onWriteError},
@@ -67,7 +67,7 @@ func openPebble(directory *datadir.Directory, config Config, onError func(error)
 			FlushEnd:        func(pebble.FlushInfo) { onFlush() },
 			BackgroundError: onWriteError,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				onError(fmt.Errorf("%w: %s fails its checksum", datadir.ErrCorrupt, info.Path))
+				onError(fmt.Errorf("%w: %s fails its checksum", files.ErrCorrupt, info.Path))
 			},
 		},
 	}
@@ -87,12 +87,12 @@ func openPebble(directory *datadir.Directory, config Config, onError func(error)
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	path := directory.GetPath(pebbleDirectoryName)
-	if err := datadir.CreateDirectory(directory.FS, path); err != nil {
+	if err := files.CreateDirectory(directory.FS, path); err != nil {
 		return nil, err
 	}
 	db, err := pebble.Open(path, options)
 	if pebble.IsCorruptionError(err) {
-		err = errors.Join(datadir.ErrCorrupt, err)
+		err = errors.Join(files.ErrCorrupt, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot open %s: %w", path, err)

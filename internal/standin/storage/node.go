@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
 	"github.com/parvane/kvbridge/internal/standin/discovery"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
 
@@ -20,7 +20,7 @@ import (
 // Lock order: diskMutex, then stateMutex.
 type Node struct {
 	config     Config
-	directory  *datadir.Directory
+	directory  *files.Directory
 	db         *pebble.DB
 	tracker    *discovery.Tracker
 	ctx        context.Context
@@ -111,7 +111,7 @@ func (n *Node) open() (err error) {
 	if n.tracker, err = discovery.Start(n.config.Dial, n.config.LogAddresses); err != nil {
 		return err
 	}
-	if n.directory, err = datadir.Open(n.config.FS, n.config.DataDirectory, "storage"); err != nil {
+	if n.directory, err = files.Open(n.config.FS, n.config.DataDirectory); err != nil {
 		return err
 	}
 	isRegistered, err := n.directory.ReadFile(identityFileName, &n.identity)
@@ -127,7 +127,7 @@ func (n *Node) open() (err error) {
 	if isRegistered {
 		close(n.registered)
 	} else if n.disk.Index != 0 {
-		return errors.Join(datadir.ErrCorrupt, errors.New(n.directory.GetPath(identityFileName)+" is missing"))
+		return errors.Join(files.ErrCorrupt, errors.New(n.directory.GetPath(identityFileName)+" is missing"))
 	}
 	n.restartWindow()
 	return errors.Join(n.openStaging(), n.sampler.load(n.db, n.config.SampleBytes))
@@ -179,9 +179,6 @@ func (n *Node) closeResources() (err error) {
 	}
 	if n.staging.file != nil {
 		err = errors.Join(err, n.staging.file.Close())
-	}
-	if n.directory != nil {
-		err = errors.Join(err, n.directory.Close())
 	}
 	return err
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 )
 
@@ -96,7 +96,7 @@ func readDurableState(db *pebble.DB) (state *diskState, err error) {
 	state = &diskState{}
 	if iterator.First() {
 		if err := json.Unmarshal(iterator.Value(), state); err != nil {
-			return nil, fmt.Errorf("%w: storage state: %w", datadir.ErrCorrupt, err)
+			return nil, fmt.Errorf("%w: storage state: %w", files.ErrCorrupt, err)
 		}
 	}
 	return state, nil

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 )
 
 const (
@@ -35,7 +35,7 @@ type Options struct {
 
 // Log is a segmented file. One goroutine writes; any number may call Read.
 type Log struct {
-	directory *datadir.Directory
+	directory *files.Directory
 	options   Options
 
 	current          vfs.File
@@ -58,8 +58,8 @@ func formatName(sequence uint64, suffix string) string {
 
 // Open passes every durable record to visit, in order, and starts a new segment.
 // The payload is valid only during the call. Damage anywhere but in the last
-// group is reported as datadir.ErrCorrupt.
-func Open(directory *datadir.Directory, options Options, visit func(Position, []byte) error) (*Log, error) {
+// group is reported as files.ErrCorrupt.
+func Open(directory *files.Directory, options Options, visit func(Position, []byte) error) (*Log, error) {
 	log := &Log{directory: directory, options: options, readers: map[uint64]vfs.File{}}
 	sequences, err := log.listSegments()
 	for index := 0; err == nil && index < len(sequences); index++ {
@@ -101,14 +101,14 @@ func (l *Log) replaySegment(sequence uint64, isLast bool, visit func(Position, [
 	}
 	records, end, isDamaged := decodeSegment(content, sequence)
 	if isDamaged || len(records) == 0 && !isLast {
-		return fmt.Errorf("%w: %s fails its checksum at offset %d", datadir.ErrCorrupt, path, end)
+		return fmt.Errorf("%w: %s fails its checksum at offset %d", files.ErrCorrupt, path, end)
 	}
 	if len(records) == 0 {
 		// The process stopped while it was starting this segment.
 		return l.directory.FS.Remove(path)
 	}
 	if previousEnd, _ := binary.Uvarint(records[0].payload); l.sequence != 0 && (sequence != l.sequence+1 || previousEnd != uint64(l.offset)) {
-		return fmt.Errorf("%w: the segment before %s is missing or truncated", datadir.ErrCorrupt, path)
+		return fmt.Errorf("%w: the segment before %s is missing or truncated", files.ErrCorrupt, path)
 	}
 	for _, record := range records[1:] {
 		if err := visit(record.position, record.payload); err != nil {
@@ -237,7 +237,7 @@ func (l *Log) Read(position Position) ([]byte, error) {
 	payload, isValid := decodeRecord(data, position.Segment, int(position.Offset))
 	if !isValid {
 		return nil, fmt.Errorf("%w: log segment %d in %s fails its checksum at offset %d",
-			datadir.ErrCorrupt, position.Segment, l.directory.Path, position.Offset)
+			files.ErrCorrupt, position.Segment, l.directory.Path, position.Offset)
 	}
 	return payload, nil
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 )
 
 const testSegmentBytes = 4 * pageBytes
 
 func openLog(t testing.TB, disk vfs.FS) (log *Log, payloads [][]byte, err error) {
-	directory, err := datadir.Open(disk, "/data", "log")
+	directory, err := files.Open(disk, "/data")
 	require.NoError(t, err)
 	log, err = Open(directory, Options{SegmentBytes: testSegmentBytes, PreparesSegments: true}, func(_ Position, payload []byte) error {
 		payloads = append(payloads, bytes.Clone(payload))
@@ -85,17 +85,17 @@ func TestDamageBeforeLastGroupIsReported(t *testing.T) {
 		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 		damage(damaged, position)
 		_, _, err := openLog(t, damaged)
-		require.ErrorIs(t, err, datadir.ErrCorrupt, "position %+v", position)
+		require.ErrorIs(t, err, files.ErrCorrupt, "position %+v", position)
 	}
 
 	incomplete := disk.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, incomplete.Remove("/data/"+formatName(2, segmentSuffix)))
 	_, _, err = openLog(t, incomplete)
-	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	require.ErrorIs(t, err, files.ErrCorrupt)
 
 	damage(disk, positions[0])
 	_, err = log.Read(positions[0])
-	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	require.ErrorIs(t, err, files.ErrCorrupt)
 }
 
 func FuzzDecodeSegment(f *testing.F) {

@@ -1,6 +1,7 @@
-// Package datadir locks and versions the data directory of a stand-in store
-// process, and stores small checksummed files in it.
-package datadir
+// Package files stores small checksummed files in the data directory of a stand-in
+// store process, on a file system that tests can replace. The process locks the
+// directory and checks FormatVersion with package datadir beforehand.
+package files
 
 import (
 	"encoding/json"
@@ -13,27 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// FormatVersion covers every file of a log or storage data directory.
-	FormatVersion = 1
-
-	formatFileName = "FORMAT"
-	lockFileName   = "LOCK"
-)
+// FormatVersion covers every file of a log or storage data directory.
+const FormatVersion = 1
 
 // ErrCorrupt means that stored data fails its checksum or is inconsistent.
 var ErrCorrupt = errors.New("data directory is corrupt")
 
-// Directory is a locked data directory.
+// Directory is a data directory.
 type Directory struct {
 	FS   vfs.FS
 	Path string
-	lock io.Closer
-}
-
-type format struct {
-	Role    string `json:"role"`
-	Version int    `json:"version"`
 }
 
 // envelope is the content of a small file.
@@ -42,24 +32,15 @@ type envelope struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-// Open creates or opens the directory for role. It refuses one that is in use,
-// belongs to another role or has a newer format. A nil fileSystem is the disk.
-func Open(fileSystem vfs.FS, path, role string) (*Directory, error) {
+// Open creates the directory if necessary. A nil fileSystem is the disk.
+func Open(fileSystem vfs.FS, path string) (*Directory, error) {
 	if fileSystem == nil {
 		fileSystem = vfs.Default
 	}
 	if err := CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("cannot create data directory %s: %w", path, err)
 	}
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(path, lockFileName))
-	if err != nil {
-		return nil, fmt.Errorf("data directory %s is in use by another process: %w", path, err)
-	}
-	directory := &Directory{FS: fileSystem, Path: path, lock: lock}
-	if err := directory.checkFormat(role); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return directory, nil
+	return &Directory{FS: fileSystem, Path: path}, nil
 }
 
 // CreateDirectory durably creates path and its missing parents.
@@ -75,22 +56,6 @@ func CreateDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	return syncDirectory(fileSystem, parent)
-}
-
-func (d *Directory) checkFormat(role string) error {
-	var stored format
-	switch exists, err := d.ReadFile(formatFileName, &stored); {
-	case err != nil:
-		return err
-	case !exists:
-		return d.WriteFile(formatFileName, format{Role: role, Version: FormatVersion})
-	case stored.Role != role:
-		return fmt.Errorf("data directory %s belongs to a %s node, not a %s node", d.Path, stored.Role, role)
-	case stored.Version > FormatVersion:
-		return fmt.Errorf("data directory %s has format version %d, but this binary supports up to %d",
-			d.Path, stored.Version, FormatVersion)
-	}
-	return nil
 }
 
 // GetPath returns the path of the file called name.
@@ -158,6 +123,3 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
-
-// Close releases the lock.
-func (d *Directory) Close() error { return d.lock.Close() }
