@@ -53,6 +53,7 @@ func init() {
 		"limit on the locks held in memory; past it they are read from the store")
 	flags.IntVar(&engine.CommitsInFlight, "commits-in-flight", engine.CommitsInFlight, "foreground store commits that may overlap")
 	flags.IntVar(&engine.BulkCommitsInFlight, "bulk-commits-in-flight", engine.BulkCommitsInFlight, "bulk store commits that may overlap")
+	flags.DurationVar(&engine.CommitInterval, "commit-interval", engine.CommitInterval, "least time between small store commits that overlap")
 	flags.IntVar(&engine.MaxCommandsPerCommit, "commands-per-commit", engine.MaxCommandsPerCommit, "limit on the commands in one store commit")
 	flags.IntVar(&engine.InlineValueBytes, "inline-value-bytes", engine.InlineValueBytes, "longest value stored inside its lock or record")
 	flags.StringVar((*string)(&engine.OwnershipCheck), "ownership-check", string(engine.OwnershipCheck),

@@ -21,16 +21,21 @@ type commitRequest struct {
 	onDone func(version kv.Version, err error)
 }
 
-// lane merges the steps of all regions into store commits. A step that finds an
-// idle slot is sent at once; the others form the group of the next free slot.
+// lane merges the steps of all regions into store commits. A step that finds no
+// commit in flight is sent at once. Otherwise it joins the next group, which
+// leaves when the last commit returns or, on a free slot, with the first step or
+// result that arrives a commit interval after the previous group. There is no timer.
 // The queue has at most one entry for each write that the caller has admitted.
 type lane struct {
-	engine   *Engine
-	priority kv.Priority
+	engine    *Engine
+	slotCount int
 
-	mutex     sync.Mutex
-	queue     []commitRequest
-	idleSlots []*slot
+	mutex sync.Mutex
+	// lastStart is when a slot was last started or took a group.
+	lastStart  time.Time
+	queue      []commitRequest
+	queueBytes int
+	idleSlots  []*slot
 }
 
 // slot carries one store commit at a time.
@@ -44,7 +49,7 @@ type slot struct {
 }
 
 func newLane(engine *Engine, priority kv.Priority, firstSlot, slotCount int) *lane {
-	l := &lane{engine: engine, priority: priority}
+	l := &lane{engine: engine, slotCount: slotCount}
 	fence := kv.KeyRange(engine.lease.Fence().Key)
 	for index := range slotCount {
 		marker := kv.KeyRange(mvcc.MarkerKey(engine.lease.Incarnation(), firstSlot+index))
@@ -60,11 +65,23 @@ func newLane(engine *Engine, priority kv.Priority, firstSlot, slotCount int) *la
 func (l *lane) submit(request commitRequest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.queue = append(l.queue, request)
-	if last := len(l.idleSlots) - 1; last >= 0 {
+	l.queue, l.queueBytes = append(l.queue, request), l.queueBytes+request.stepBytes
+	if last := len(l.idleSlots) - 1; last >= 0 && l.isGroupDue(l.slotCount-len(l.idleSlots)) {
 		go l.idleSlots[last].run()
 		l.idleSlots = l.idleSlots[:last]
 	}
+}
+
+// isGroupDue reports whether a group may leave beside inFlightCount other
+// commits, and if so notes the time. The caller holds l.mutex.
+func (l *lane) isGroupDue(inFlightCount int) bool {
+	now, e := time.Now(), l.engine
+	isLarge := len(l.queue) >= e.config.MaxCommandsPerCommit || l.queueBytes >= e.stepBytes/2
+	if inFlightCount > 0 && !isLarge && now.Sub(l.lastStart) < e.config.CommitInterval {
+		return false
+	}
+	l.lastStart = now
+	return true
 }
 
 // commitStep commits step and waits until its outcome is settled.
@@ -79,21 +96,22 @@ func (l *lane) commitStep(step mvcc.Step) (version kv.Version, err error) {
 }
 
 // takeGroup moves the next group from the queue to the slot, or makes it idle.
-func (s *slot) takeGroup() bool {
+func (s *slot) takeGroup(isDue bool) bool {
 	l := s.lane
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queue) == 0 {
+	if len(l.queue) == 0 || !isDue && !l.isGroupDue(l.slotCount-len(l.idleSlots)-1) {
 		l.idleSlots = append(l.idleSlots, s)
 		return false
 	}
 	count, groupBytes := 1, l.queue[0].stepBytes
 	for count < min(len(l.queue), l.engine.config.MaxCommandsPerCommit) {
-		if groupBytes += l.queue[count].stepBytes; groupBytes > l.engine.stepBytes {
+		if groupBytes+l.queue[count].stepBytes > l.engine.stepBytes {
 			break
 		}
-		count++
+		count, groupBytes = count+1, groupBytes+l.queue[count].stepBytes
 	}
+	l.queueBytes -= groupBytes
 	s.requests = append(s.requests[:0], l.queue[:count]...)
 	clear(l.queue[:count])
 	if count == len(l.queue) {
@@ -105,7 +123,7 @@ func (s *slot) takeGroup() bool {
 }
 
 func (s *slot) run() {
-	for s.takeGroup() {
+	for isFirst := true; s.takeGroup(isFirst); isFirst = false {
 		s.sequence++
 		sequence := binary.BigEndian.AppendUint64(nil, s.sequence)
 		mutations := s.commit.Mutations[:0]

@@ -12,6 +12,9 @@ type Config struct {
 	CommitsInFlight int
 	// BulkCommitsInFlight is the same for bulk work, and so bounds its share.
 	BulkCommitsInFlight int
+	// CommitInterval is the least time between two small commits that overlap.
+	// Much of a commit's cost is fixed, so overlapping pays only on a slow store.
+	CommitInterval time.Duration
 	// MaxCommandsPerCommit bounds a group commit; 1 turns grouping off.
 	MaxCommandsPerCommit int
 	// CacheBytes bounds the cache of head records, which evicts the oldest
@@ -53,7 +56,8 @@ const (
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
-		CommitsInFlight:      3,
+		CommitsInFlight:      8,
+		CommitInterval:       1500 * time.Microsecond,
 		BulkCommitsInFlight:  2,
 		MaxCommandsPerCommit: 4096,
 		CacheBytes:           1 << 30,

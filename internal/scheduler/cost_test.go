@@ -55,7 +55,7 @@ func TestScanCostDoesNotDependOnVersionCount(t *testing.T) {
 
 func TestWaitingWritesShareOneCommitAndPassBulkWork(t *testing.T) {
 	config := newTestConfig()
-	config.CommitsInFlight = 1
+	config.CommitInterval = time.Hour
 	o := startOwner(t, memkv.New(), config)
 	hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
 	var results []<-chan error

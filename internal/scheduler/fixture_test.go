@@ -52,7 +52,8 @@ type owner struct {
 
 func newTestConfig() Config {
 	config := DefaultConfig()
-	config.CacheBytes = 1
+	// Tests hold one commit and expect the next to pass it.
+	config.CacheBytes, config.CommitInterval = 1, 0
 	return config
 }
 

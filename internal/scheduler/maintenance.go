@@ -105,7 +105,7 @@ func (r *Range) AdvanceSafeTS(ctx context.Context, now uint64) error {
 				safeTS = 0
 			}
 			safeTS = min(safeTS, getSafeTSBound(lock))
-			return safeTS > 0
+			return safeTS > r.safeTS.Load()
 		})
 	})
 	if err == nil && safeTS > r.safeTS.Load() {

@@ -151,7 +151,7 @@ func (s *simulation) runWrite() {
 
 func (s *simulation) runScan() {
 	options := mvcc.ScanOptions{Start: []byte(s.drawKey()), End: []byte(s.drawKey()), Reverse: s.random.IntN(2) == 0,
-		Timestamp: s.drawTS(), ExpectedRowCount: s.random.IntN(4), KeyOnly: s.random.IntN(2) == 0}
+		Timestamp: s.drawTS(), ExpectedRowCount: s.random.IntN(4), KeyOnly: s.random.IntN(2) == 0, ReusesRows: s.random.IntN(2) == 0}
 	var expected, expectedLocks, actual, actualLocks []string
 	for _, name := range testKeys {
 		if key := s.expected[name]; (mvcc.Span{Start: options.Start, End: options.End}).Contains([]byte(name)) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -109,6 +110,12 @@ func (b *batchStream) reply(id uint64, response *tikvpb.BatchCommandsResponse_Re
 	}
 	b.isSending = true
 	for len(b.waiting.Responses) > 0 {
+		if b.unansweredCount > len(b.waiting.Responses) {
+			// Commands that the same store commit has woken can join this message.
+			b.mutex.Unlock()
+			runtime.Gosched()
+			b.mutex.Lock()
+		}
 		b.waiting, b.sending = b.sending, b.waiting
 		sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
 		b.isFeedbackDue = false
