@@ -91,6 +91,21 @@ func loadHistories(store StoreReader, states []*KeyState, maxTS uint64, limit in
 	return nil
 }
 
+// recentHistoryRecords covers a key that a few transactions have written since
+// the one that looks for its own record.
+const recentHistoryRecords = 4
+
+// LoadRecentHistories implements KeyReader.PrefetchHistory for the states.
+func LoadRecentHistories(store StoreReader, states []*KeyState, ts uint64) error {
+	var newer []*KeyState
+	for _, state := range states {
+		if newest := state.head.Newest; newest != nil && newest.CommitTS > ts && state.head.history.isSet && state.history == nil {
+			newer = append(newer, state)
+		}
+	}
+	return loadHistories(store, newer, MaxTimestamp, recentHistoryRecords)
+}
+
 // LoadVersions prepares GetVersion(ts) for the states whose newest version is
 // newer than ts, with one store read for all of them. The heads must be set.
 func LoadVersions(store StoreReader, states []*KeyState, ts uint64) error {

@@ -8,6 +8,9 @@ package mvcc
 type KeyReader interface {
 	// Prefetch loads the state of keys in as few round trips as possible.
 	Prefetch(keys [][]byte, depth PrefetchDepth) error
+	// PrefetchHistory loads, in one round trip, the first few older records of each
+	// key that has its newest record loaded and committed after ts.
+	PrefetchHistory(ts uint64) error
 	// GetLock returns the key's lock, or nil.
 	GetLock(key []byte) (*Lock, error)
 	// SeekRecord returns the newest record of any type with a commit timestamp

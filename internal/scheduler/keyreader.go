@@ -272,6 +272,11 @@ func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 	return err
 }
 
+// PrefetchHistory implements mvcc.KeyReader.
+func (k *keyReader) PrefetchHistory(ts uint64) error {
+	return mvcc.LoadRecentHistories(&k.store, k.states, ts)
+}
+
 func (k *keyReader) findDistinctStates(keys [][]byte) []*mvcc.KeyState {
 	states := make([]*mvcc.KeyState, 0, len(keys))
 	isListed := make(map[*mvcc.KeyState]bool, len(keys))
