@@ -126,6 +126,11 @@ func listWriteCases() []benchmarkCase {
 		newLockedCases("BatchRollback", newInputs, func(_ *session, keys [][]byte, startTS uint64) proto.Message {
 			return &kvrpcpb.BatchRollbackRequest{Keys: keys, StartVersion: startTS}
 		}),
+		newCases("BatchRollback, after a conflict", coldInputs[1:], func(s *session, keys [][]byte) proto.Message {
+			startTS := s.getTimestamp()
+			s.execute(s.buildOnePhaseCommit(keys, rowBytes))
+			return &kvrpcpb.BatchRollbackRequest{Keys: keys, StartVersion: startTS}
+		}),
 		newCases("BatchRollback, old transaction", deepInputs, func(s *session, keys [][]byte) proto.Message {
 			return &kvrpcpb.BatchRollbackRequest{Keys: keys, StartVersion: s.takeOldTimestamp()}
 		}),
