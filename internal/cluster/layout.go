@@ -49,7 +49,7 @@ var roleSettings = map[string]struct {
 	RolePlacement: {0, 10, 0.18},
 	RoleLog:       {30, 10, 0.18},
 	RoleStorage:   {50, 50, 0.37},
-	RoleAdapter:   {150, 150, 0.37},
+	RoleAdapter:   {150, 150, 0.47},
 }
 
 // layout is the part of Config that a data directory remembers.

@@ -118,13 +118,18 @@ func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
 	m.waiterCount.Add(1)
 	waiterGauge.Inc()
 
-	// A transaction that holds no lock cannot be part of a cycle.
-	if !waiter.Request.IsFirstLock && lock.LockType != kvrpcpb.Op_SharedLock {
+	m.addEdge(queue, waiter, lock)
+	return nil
+}
+
+// addEdge tells the detector that waiter waits for lock. As in TiKV, a wait for
+// a shared set has no edge, and a transaction that holds no lock needs none.
+func (m *Manager) addEdge(queue *keyQueue, waiter *Waiter, lock *kvrpcpb.LockInfo) {
+	if !waiter.hasEdge && !waiter.Request.IsFirstLock && lock.LockType != kvrpcpb.Op_SharedLock {
 		waiter.hasEdge = true
 		queue.edgeCount++
 		m.sendToDetector(waiter.buildDetectRequest(lock.LockVersion))
 	}
-	return nil
 }
 
 // Wait blocks until the wait of an enqueued waiter ends.
@@ -260,6 +265,13 @@ func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence ui
 				NewLockTs: lock.LockVersion,
 			}},
 		}})
+	}
+	if queue.holder.LockType == kvrpcpb.Op_SharedLock {
+		for _, waiter := range queue.waiters {
+			if waiter.IsFair() {
+				m.addEdge(queue, waiter, lock)
+			}
+		}
 	}
 	queue.holder, queue.holderChangeSequence = lock, sequence
 }
