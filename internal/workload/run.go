@@ -93,7 +93,7 @@ func (r *runner) newEnvironment(name string) *dataset.Environment {
 	}
 }
 
-// load opens a workload's dataset and imports it if the phase includes that.
+// load opens a workload's dataset, imports it if the phase includes that, and fills the region caches.
 func (r *runner) load(ctx context.Context, d *definition) (err error) {
 	i := &instance{definition: d, environment: r.newEnvironment(d.name)}
 	switch {
@@ -118,9 +118,14 @@ func (r *runner) load(ctx context.Context, d *definition) (err error) {
 	}
 	r.instances = append(r.instances, i)
 	if len(r.instances) == 1 && r.config.RegionCount > 0 {
-		return dataset.SplitEvenly(ctx, i.environment, i.GetStreams(), r.config.RegionCount)
+		if err := dataset.SplitEvenly(ctx, i.environment, i.GetStreams(), r.config.RegionCount); err != nil {
+			return err
+		}
 	}
-	return nil
+	if r.config.Phase == PhaseLoad {
+		return nil
+	}
+	return dataset.CacheRegions(ctx, r.pool, i.data.GetRange())
 }
 
 // measure runs all workloads through the warm-up and the measurement.

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tikv/client-go/v2/tikv"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/workload/table"
 )
 
 const (
@@ -77,6 +79,22 @@ func SplitEvenly(ctx context.Context, e *Environment, streams []Stream, regionCo
 	}
 	e.Printf("split at %d keys in %.1f s", len(keys), time.Since(start).Seconds())
 	return nil
+}
+
+// CacheRegions loads the regions of keys into every front end's region cache, in
+// batches. That is the state of a SQL node that has run for a while; a cold
+// cache would ask PD once for each region.
+func CacheRegions(ctx context.Context, pool frontend.Pool, keys table.KeyRange) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, f := range pool {
+		group.Go(func() error {
+			return frontend.Retry(ctx, func() error {
+				_, err := f.Store.GetRegionCache().LoadRegionsInKeyRange(tikv.NewBackofferWithVars(ctx, locateBackoffMilliseconds, nil), keys.Start, keys.End)
+				return err
+			})
+		})
+	}
+	return group.Wait()
 }
 
 // DrawKey returns a key of the initial data, chosen by the two arbitrary numbers.
