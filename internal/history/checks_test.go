@@ -57,6 +57,15 @@ func addOverwrite(r *round, t *transactionRecord) {
 	r.versions["k0"] = append(r.versions["k0"], version{kvrpcpb.Op_Put, t.startTS, t.commitTS})
 }
 
+// repeatCommitAt makes transaction 10's first attempt unanswered, and its client believe in commitTS.
+func repeatCommitAt(r *round, commitTS uint64, triesOnePhase bool) {
+	prewrite := r.commands[prewriteIndex]
+	prewrite.response, prewrite.request.(*kvrpcpb.PrewriteRequest).TryOnePc = nil, triesOnePhase
+	r.commands[commitIndex].request.(*kvrpcpb.CommitRequest).CommitVersion = commitTS
+	r.commands[commitIndex].response = &kvrpcpb.CommitResponse{CommitVersion: commitTS}
+	r.commands, r.transactions[10].commitTS = slices.Delete(r.commands, blockedReadIndex, blockedReadIndex+1), commitTS
+}
+
 func TestChecksOfRound(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -75,7 +84,10 @@ func TestChecksOfRound(t *testing.T) {
 		{"concurrent read precedes the prewrite", func(r *round) {
 			r.commands[earlyReadIndex].callTime, r.commands[earlyReadIndex].returnTime = 12, 100
 		}, ""},
+		{"one-phase commit is repeated with two phases", func(r *round) { repeatCommitAt(r, 30, true) }, ""},
 
+		{"commit is stored before its timestamp", func(r *round) { repeatCommitAt(r, 30, false) }, Durability},
+		{"one-phase commit is stored after its timestamp", func(r *round) { repeatCommitAt(r, 12, true) }, Durability},
 		{"acknowledged commit is lost", func(r *round) { r.versions = nil }, Durability},
 		{"failed transaction committed", func(r *round) { r.transactions[10].outcome = aborted }, FinalState},
 		{"half of a transaction committed", func(r *round) { r.transactions[10].outcome, r.versions["k1"] = undetermined, nil }, FinalState},

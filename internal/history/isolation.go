@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -76,7 +77,7 @@ func (r *round) checkOutcome(t *transactionRecord) error {
 	for key := range t.writes {
 		actual := r.findCommitTS(key, t.startTS)
 		switch {
-		case t.outcome == committed && actual != t.commitTS:
+		case t.outcome == committed && actual != t.commitTS && !r.isRepeatOfOnePhaseCommit(t.startTS, actual, t.commitTS):
 			return newViolation(Durability, "transaction %d was acknowledged at %d, but key %s has commit timestamp %d", t.startTS, t.commitTS, key, actual)
 		case t.outcome == aborted && actual != 0:
 			return newViolation(FinalState, "transaction %d failed with %q, but key %s is committed at %d", t.startTS, t.errorText, key, actual)
@@ -85,6 +86,20 @@ func (r *round) checkOutcome(t *transactionRecord) error {
 		}
 	}
 	return nil
+}
+
+// isRepeatOfOnePhaseCommit reports whether a commit at laterTS can repeat a one-phase commit at storedTS.
+//
+// If the reply to a one-phase commit is lost and its region splits, client-go starts
+// again with two phases. TiKV acknowledges both without a change and without the stored
+// timestamp, so the client believes in a later one. Reads are judged by the stored one.
+func (r *round) isRepeatOfOnePhaseCommit(startTS, storedTS, laterTS uint64) bool {
+	return storedTS != 0 && storedTS < laterTS && slices.ContainsFunc(r.commands, func(c *command) bool {
+		request, _ := c.request.(*kvrpcpb.PrewriteRequest)
+		response, isAnswered := c.response.(*kvrpcpb.PrewriteResponse)
+		return request.GetStartVersion() == startTS && request.TryOnePc &&
+			(!isAnswered || response.OnePcCommitTs == storedTS)
+	})
 }
 
 func (r *round) getValueAt(key string, timestamp uint64) (value string) {
@@ -102,7 +117,7 @@ func (r *round) checkReads(t *transactionRecord) error {
 			return newViolation(SnapshotRead, "the read of key %s at %d returned %q, expected %q", observed.key, observed.timestamp, observed.value, expected)
 		}
 	}
-	commitTS := max(t.commitTS, r.getStoredCommitTS(t))
+	commitTS := cmp.Or(r.getStoredCommitTS(t), r.findCommitTSOfLocks(t))
 	for _, observed := range t.lockedValues {
 		if commitTS == 0 {
 			break
@@ -115,12 +130,22 @@ func (r *round) checkReads(t *transactionRecord) error {
 	return nil
 }
 
+// findCommitTSOfLocks returns the commit timestamp of a transaction that only locked keys, or 0.
+func (r *round) findCommitTSOfLocks(t *transactionRecord) uint64 {
+	if t.protocol != "1pc" && r.isRepeatOfOnePhaseCommit(t.startTS, r.lockCommits[t.startTS], t.commitTS) {
+		return r.lockCommits[t.startTS]
+	}
+	return t.commitTS
+}
+
 // checkFinalStates checks that all answers about one transaction, and its records, name the same final state.
 func checkFinalStates(r *round) (failures []error) {
 	states := map[uint64]uint64{}
 	for startTS, t := range r.transactions {
 		if len(t.writes) > 0 {
 			states[startTS] = r.getStoredCommitTS(t)
+		} else if commitTS := r.lockCommits[startTS]; commitTS != 0 {
+			states[startTS] = commitTS
 		}
 	}
 	for _, c := range r.commands {
@@ -131,7 +156,7 @@ func checkFinalStates(r *round) (failures []error) {
 		_, startTS, _ := describeRequest(c.request)
 		if expected, isKnown := states[startTS]; !isKnown {
 			states[startTS] = commitTS
-		} else if commitTS != expected {
+		} else if _, isCommit := c.request.(*kvrpcpb.CommitRequest); commitTS != expected && (!isCommit || !r.isRepeatOfOnePhaseCommit(startTS, expected, commitTS)) {
 			failures = append(failures, newViolation(FinalState, "transaction %d has commit timestamp %d (0 is a rollback), but: %s", startTS, expected, c.format()))
 		}
 	}

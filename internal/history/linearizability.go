@@ -127,6 +127,9 @@ func collectCommitTSCandidates(r *round) map[uint64][]uint64 {
 			add(v.startTS, v.commitTS)
 		}
 	}
+	for startTS, commitTS := range r.lockCommits {
+		add(startTS, commitTS)
+	}
 	for _, c := range r.commands {
 		_, startTS, _ := describeRequest(c.request)
 		if prewrite, isPrewrite := c.response.(*kvrpcpb.PrewriteResponse); isPrewrite {

@@ -91,8 +91,10 @@ type round struct {
 	isClosed     bool
 	transactions map[uint64]*transactionRecord
 	commands     []*command
-	// versions holds each key's commit records after sealing, oldest first.
+	// versions holds each key's puts and deletions after sealing, oldest first.
 	versions map[string][]version
+	// lockCommits maps the start_ts of each commit record without a change to its commit_ts.
+	lockCommits map[uint64]uint64
 	// finalValues holds each key's value after sealing.
 	finalValues map[string]string
 }

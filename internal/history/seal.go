@@ -39,18 +39,25 @@ func (c *Checker) seal(store *tikv.KVStore, r *round) error {
 	if err := s.readSnapshot(r.keys); err != nil {
 		return err
 	}
-	r.finalValues, r.versions = map[string]string{}, map[string][]version{}
+	r.finalValues, r.versions, r.lockCommits = map[string]string{}, map[string][]version{}, map[uint64]uint64{}
 	for _, final := range s.record.reads {
 		versions, err := fetchVersions(store, final.key)
 		if err != nil {
 			return err
 		}
-		r.finalValues[final.key], r.versions[final.key] = final.value, versions
+		r.finalValues[final.key] = final.value
+		for _, v := range versions {
+			if v.kind == kvrpcpb.Op_Lock {
+				r.lockCommits[v.startTS] = v.commitTS
+			} else {
+				r.versions[final.key] = append(r.versions[final.key], v)
+			}
+		}
 	}
 	return nil
 }
 
-// fetchVersions returns the puts and deletions that the cluster stores for key, oldest first.
+// fetchVersions returns the commit records that the cluster stores for key, oldest first.
 func fetchVersions(store *tikv.KVStore, key string) ([]version, error) {
 	backoffer := tikv.NewBackofferWithVars(context.Background(), backoffMilliseconds, nil)
 	for {
@@ -75,7 +82,7 @@ func fetchVersions(store *tikv.KVStore, key string) ([]version, error) {
 		}
 		var versions []version
 		for _, write := range slices.Backward(reply.Info.GetWrites()) {
-			if write.Type == kvrpcpb.Op_Put || write.Type == kvrpcpb.Op_Del {
+			if write.Type != kvrpcpb.Op_Rollback {
 				versions = append(versions, version{write.Type, write.StartTs, write.CommitTs})
 			}
 		}
