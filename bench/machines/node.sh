@@ -1,0 +1,125 @@
+#!/usr/bin/env bash
+# Runs one machine's part of a cluster. Run it on every machine with the same hosts file.
+#
+#   node.sh HOSTS_FILE HOST start [FLAG...]   start this machine's server in the background
+#   node.sh HOSTS_FILE HOST wait              wait until the server is ready
+#   node.sh HOSTS_FILE HOST stop [SIGNAL]     signal the server (default TERM) and wait for its exit
+#   node.sh HOSTS_FILE HOST load NAME RATE [FLAG...]
+#                                             run this machine's share of RATE (0: closed loop)
+#   node.sh HOSTS_FILE HOST sample NAME SECONDS
+#                                             record CPU, disk and network use
+#
+# Each line of HOSTS_FILE is "HOST ROLE [CORE_COUNT]". ROLE is log, storage, placement,
+# adapter or load. CORE_COUNT confines the server to that many cores. Servers listen on
+# all interfaces without TLS, so use a private network.
+#
+#   KVBRIDGE            the binary (default: kvbridge on PATH)
+#   DATA_DIRECTORY      the server's data (default ./data)
+#   OUTPUT_DIRECTORY    logs, reports and samples (default ./output)
+#   FDB_CLUSTER_FILE    use FoundationDB instead of log and storage machines
+#   FRONTENDS           front ends on each load machine (default 4)
+set -euo pipefail
+if [ $# -lt 3 ]; then
+  sed -n '2,/^set /s/^# \?//p' "$0" >&2
+  exit 2
+fi
+hosts_file=$1 host=$2 action=$3
+shift 3
+kvbridge=${KVBRIDGE:-kvbridge}
+data_directory=${DATA_DIRECTORY:-data}
+output_directory=${OUTPUT_DIRECTORY:-output}
+pid_file=$output_directory/server.pid
+server_port=4500 peer_port=4501 status_port=4502
+
+read_hosts() { sed -e '1s/^\xef\xbb\xbf//' -e 's/\r$//' -e 's/#.*//' "$hosts_file"; }
+list_hosts() { read_hosts | awk -v role="$1" '$2 == role { print $1 }'; }
+list_addresses() { list_hosts "$1" | sed "s/\$/:$server_port/" | paste -sd,; }
+is_running() { [ -f "$pid_file" ] && grep -qsF -- "$host:$server_port" "/proc/$(<"$pid_file")/cmdline"; }
+
+start_server() {
+  local store=(--log-addresses "$(list_addresses log)") flags launcher=()
+  if [ -n "${FDB_CLUSTER_FILE:-}" ]; then
+    store=(--fdb-cluster-file "$FDB_CLUSTER_FILE")
+  fi
+  case $role in
+  log) flags=(--data-dir "$data_directory" --peers "$(list_addresses log)") ;;
+  storage) flags=(--data-dir "$data_directory" "${store[@]}") ;;
+  adapter) flags=(--pd "$(list_addresses placement)" "${store[@]}") ;;
+  placement)
+    flags=(--data-dir "$data_directory" --name "$host" --peer-listen "0.0.0.0:$peer_port" "${store[@]}"
+      --initial-cluster "$(list_hosts placement | sed "s/.*/&=&:$peer_port/" | paste -sd,)")
+    ;;
+  *) return ;;
+  esac
+  if is_running; then
+    return
+  fi
+  if [ -n "$core_count" ]; then
+    launcher=(taskset --cpu-list "0-$((core_count - 1))")
+  fi
+  "${launcher[@]}" "$kvbridge" "$role" --insecure --listen "0.0.0.0:$server_port" --advertise "$host:$server_port" \
+    --status-listen "0.0.0.0:$status_port" "${flags[@]}" "$@" </dev/null >>"$output_directory/server.log" 2>&1 &
+  echo $! >"$pid_file"
+}
+
+wait_until_ready() {
+  until [ "$role" = load ] || curl -fs -o /dev/null --max-time 2 "http://$host:$status_port/ready"; do
+    sleep 0.2
+    is_running || { tail -n 3 "$output_directory/server.log" >&2; return 1; }
+  done
+}
+
+stop_server() {
+  if is_running; then
+    kill "-${1:-TERM}" "$(<"$pid_file")"
+    # An exiting process loses its command line before it closes its ports.
+    while kill -0 "$(<"$pid_file")" 2>/dev/null; do sleep 0.05; done
+  fi
+}
+
+run_load() {
+  local name=$1 total_rate=$2 frontend_count=${FRONTENDS:-4} index machine_count
+  shift 2
+  index=$(list_hosts load | awk -v host="$host" '$1 == host { print NR - 1 }')
+  machine_count=$(list_hosts load | wc -l)
+  "$kvbridge" load --pd "$(list_addresses placement)" --frontends "$frontend_count" \
+    --first-frontend $((index * frontend_count)) --rate "$(awk "BEGIN { print $total_rate / $machine_count }")" \
+    --report "$output_directory/$name.json" "$@" 2>"$output_directory/$name.progress" | tee "$output_directory/$name.txt" | tail -n 1
+}
+
+# read_counters prints the machine's busy ticks, the server's ticks, and the machine's
+# disk read, disk write, received and sent bytes.
+read_counters() {
+  awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8 }' /proc/stat
+  if is_running; then awk '{ print $14 + $15 }' "/proc/$(<"$pid_file")/stat"; else echo 0; fi
+  awk '$1 == "pgpgin" || $1 == "pgpgout" { printf "%.0f\n", $2 * 1024 }' /proc/vmstat
+  local interface
+  interface=$(ip -o route get "$(getent ahostsv4 "$(read_hosts | awk -v host="$host" 'NF && $1 != host { print $1; exit }')" |
+    awk '{ print $1; exit }')" | sed 's/.* dev \([^ ]*\).*/\1/')
+  cat "/sys/class/net/$interface/statistics/"{rx,tx}_bytes
+}
+
+sample_usage() {
+  local before
+  before=$(read_counters)
+  sleep "$2"
+  paste <(echo "$before") <(read_counters) | awk -v seconds="$2" -v ticks="$(getconf CLK_TCK)" \
+    -v prefix="role=$role cores=${core_count:-$(nproc)}" '
+    { rate[NR] = ($2 - $1) / seconds }
+    END {
+      printf "%s machine_cpu=%.2f server_cpu=%.2f disk_read_mb=%.1f disk_write_mb=%.1f received_mb=%.1f sent_mb=%.1f\n",
+        prefix, rate[1] / ticks, rate[2] / ticks, rate[3] / 1e6, rate[4] / 1e6, rate[5] / 1e6, rate[6] / 1e6
+    }' | tee "$output_directory/$1.usage"
+}
+
+read -r role core_count < <(read_hosts | awk -v host="$host" '$1 == host { print $2, $3 }') ||
+  { echo "host $host is not in $hosts_file" >&2; exit 2; }
+mkdir -p "$output_directory"
+case $action in
+start) start_server "$@" ;;
+wait) wait_until_ready ;;
+stop) stop_server "$@" ;;
+load) run_load "$@" ;;
+sample) sample_usage "$@" ;;
+*) echo "unknown action $action" >&2; exit 2 ;;
+esac

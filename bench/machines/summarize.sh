@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Prints the merged report of one run, and the use of each role's machines.
+#
+#   summarize.sh NAME DIRECTORY
+#
+# DIRECTORY holds a copy of each machine's OUTPUT_DIRECTORY (see node.sh). The merged
+# report is written to DIRECTORY/NAME.json.
+set -euo pipefail
+name=${1:?run name} directory=${2:?directory}
+find "$directory" -mindepth 2 -name "$name.usage" -exec cat {} + | awk -F '[ =]' '
+  {
+    role = $2; count[role]++; cores[role] += $4
+    for (field = 6; field <= NF; field += 2) {
+      sum[role, field] += $field
+      if ($field > highest[role, field]) highest[role, field] = $field
+    }
+  }
+  END {
+    printf "%-10s %8s %5s", "sum/max", "machines", "cores"
+    split("machine_cpu server_cpu disk_read_mb disk_write_mb received_mb sent_mb", titles, " ")
+    for (column = 1; column <= 6; column++) printf " %13s", titles[column]
+    print ""
+    for (role in count) {
+      printf "%-10s %8d %5d", role, count[role], cores[role]
+      for (field = 6; field <= 16; field += 2) printf " %13s", sprintf("%.1f/%.1f", sum[role, field], highest[role, field])
+      print ""
+    }
+  }'
+"${KVBRIDGE:-kvbridge}" merge-reports --report "$directory/$name.json" "$directory"/*/"$name.json"
