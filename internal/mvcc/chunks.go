@@ -9,6 +9,12 @@ import (
 // chunkReadBytes bounds the chunk bytes that one store read asks for.
 const chunkReadBytes = 2 << 20
 
+// ValueLimiter is implemented by a StoreReader that bounds the memory of values.
+type ValueLimiter interface {
+	// ReserveValue is called before a chunked value of length bytes is allocated.
+	ReserveValue(length int) error
+}
+
 // LoadValue returns the content of a value of key.
 func LoadValue(store StoreReader, keyspace Keyspace, key []byte, value Value) ([]byte, error) {
 	if data, isLoaded := value.Bytes(); isLoaded {
@@ -37,6 +43,11 @@ type chunkLoader struct {
 func (l *chunkLoader) add(keyspace Keyspace, key []byte, value *Value) error {
 	if !value.isChunked() {
 		return ErrValueMissing
+	}
+	if limiter, isLimited := l.store.(ValueLimiter); isLimited {
+		if err := limiter.ReserveValue(value.length); err != nil {
+			return err
+		}
 	}
 	prefix := makeChunkPrefix(keyspace, key, value.chunks)
 	value.data = make([]byte, value.length)

@@ -70,6 +70,8 @@ type Engine struct {
 	foreground, bulk *lane
 	cache            *headCache
 	lockBudget       lockBudget
+	// loadedValueBytes is the part of valueBudgetBytes in use.
+	loadedValueBytes atomic.Int64
 
 	maxTS atomic.Uint64
 	// lastID numbers chunk identifiers and cache epochs.

@@ -10,6 +10,7 @@ import (
 // storeAccess reads the store for one command. It retries the store's errors on
 // newer versions, and returns only the request's or this package's errors.
 type storeAccess struct {
+	valueCharge
 	engine  *Engine
 	request context.Context
 	// needsFenceRead means that the next read must also verify the fence.

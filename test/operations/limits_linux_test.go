@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -87,6 +88,16 @@ func TestAdapterStaysUnderAMemoryCapAtItsLimits(t *testing.T) {
 			node.Argv = append([]string{"sh", "-c", memoryCapCommand, "sh"}, node.Argv...)
 		}
 	}})}
+	// Requests wait for a connection, so the test must end when the adapter does.
+	var cancel context.CancelFunc
+	f.ctx, cancel = context.WithCancel(f.ctx)
+	defer cancel()
+	go func() {
+		for f.GetNodes(cluster.RoleAdapter)[0].IsRunning() && f.ctx.Err() == nil {
+			time.Sleep(pollInterval)
+		}
+		cancel()
+	}()
 	f.adapter, f.client = f.GetNodes(cluster.RoleAdapter)[0], f.newClient()
 	f.requireServing("the start")
 	region, err := f.client.GetPDClient().GetRegion(f.ctx, nil)
@@ -98,6 +109,8 @@ func TestAdapterStaysUnderAMemoryCapAtItsLimits(t *testing.T) {
 	f.requireServing("a message past the size limit")
 	f.sendLargeMessages()
 	f.requireServing("large messages")
+	f.readLargeValues()
+	f.requireServing("large responses")
 	f.openExcessStreams()
 	f.requireServing("too many RPCs")
 	f.openExcessConnections()
@@ -130,6 +143,25 @@ func (f *limitsFixture) sendLargeMessages() {
 	metrics := string(f.fetch(f.t, f.adapter.StatusAddress, "/metrics"))
 	require.Regexp(f.t, `limit="receive_wait"} [1-9]`, metrics)
 	require.Regexp(f.t, `limit="receive_close"} [1-9]`, metrics)
+}
+
+// readLargeValues asks for more bytes at once than the memory cap.
+func (f *limitsFixture) readLargeValues() {
+	const requestCount, valueBytes = 600, 5 << 20
+	timestamp := f.put(f.client, "document", strings.Repeat("d", valueBytes))
+	var group sync.WaitGroup
+	for range requestCount {
+		group.Go(func() {
+			// On a slow machine, the retries of a refused read can outlast client-go's backoff budget.
+			for f.ctx.Err() == nil {
+				if entry, err := f.client.GetSnapshot(timestamp).Get(f.ctx, []byte("document")); err == nil {
+					assert.Equal(f.t, valueBytes, len(entry.Value))
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
 }
 
 func (f *limitsFixture) openExcessStreams() {
