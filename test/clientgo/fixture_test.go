@@ -3,7 +3,6 @@ package clientgo_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -122,19 +121,7 @@ func (f *fixture) countLatestValues() map[string]int {
 
 // sendRequest sends a request that client-go has no method for to key's region.
 func (f *fixture) sendRequest(key []byte, command tikvrpc.CmdType, request any) any {
-	backoffer := tikv.NewBackoffer(f.ctx, int(timeout.Milliseconds()))
-	for {
-		location, err := f.client.GetRegionCache().LocateKey(backoffer, key)
-		require.NoError(f.t, err)
-		response, err := f.client.SendReq(backoffer, tikvrpc.NewRequest(command, request), location.Region, timeout)
-		require.NoError(f.t, err)
-		regionError, err := response.GetRegionError()
-		require.NoError(f.t, err)
-		if regionError == nil {
-			return response.Resp
-		}
-		require.NoError(f.t, backoffer.Backoff(tikv.BoRegionMiss(), errors.New(regionError.String())))
-	}
+	return testcluster.SendRequest(f.ctx, f.t, f.client, key, command, request)
 }
 
 func (f *fixture) getMvccInfo(key []byte) *kvrpcpb.MvccInfo {

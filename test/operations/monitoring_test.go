@@ -15,7 +15,6 @@ import (
 	"github.com/parvane/kvbridge/internal/cluster"
 	"github.com/parvane/kvbridge/internal/cluster/clustertest"
 	_ "github.com/parvane/kvbridge/internal/kv/fdb" // Registers the metrics of a binary built with the fdb tag.
-	_ "github.com/parvane/kvbridge/internal/placement"
 	_ "github.com/parvane/kvbridge/internal/standin/log"
 )
 

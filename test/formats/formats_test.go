@@ -1,0 +1,226 @@
+// Package formats opens data directories that earlier releases wrote. A release
+// that changes a stored format adds an archive and keeps the older ones.
+package formats
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/config"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/rawkv"
+	"github.com/tikv/client-go/v2/txnkv"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/parvane/kvbridge/internal/cluster"
+	"github.com/parvane/kvbridge/internal/datadir"
+	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/placement"
+	"github.com/parvane/kvbridge/internal/placement/placementtest"
+	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/standin/client"
+	files "github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/log"
+	"github.com/parvane/kvbridge/internal/standin/storage"
+	"github.com/parvane/kvbridge/internal/storeconn"
+	"github.com/parvane/kvbridge/internal/testcluster"
+	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/workload/frontend"
+)
+
+const timeout = 3 * time.Minute
+
+func TestMain(m *testing.M) {
+	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
+	os.Exit(m.Run())
+}
+
+func TestArchivedDataDirectoriesOpen(t *testing.T) {
+	archives, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			directory := t.TempDir()
+			output, err := exec.Command("tar", "-xzf", archive, "-C", directory).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			expected := readManifest(t, directory)
+			c := openCluster(ctx, t, directory, expected)
+			verifyStoredData(ctx, t, c.DB, expected)
+			s := connect(ctx, t, c.PlacementAddresses())
+			s.verifyPlacement(expected)
+			s.verifyVersions(expected)
+			s.verifyLocks(expected)
+			s.verifyRawKeys(expected)
+		})
+	}
+}
+
+// openStore starts the store's nodes under their recorded addresses, which its
+// dialer maps to free ports.
+func openStore(ctx context.Context, t *testing.T, directory string, expected manifest) kv.DB {
+	listeners := map[string]net.Listener{}
+	for _, address := range append(expected.Addresses[cluster.RoleLog], expected.Addresses[cluster.RoleStorage]...) {
+		listener, err := transport.Security{}.Listen("127.0.0.1:0")
+		require.NoError(t, err)
+		listeners[address] = listener
+	}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return transport.Security{}.Dial(ctx, listeners[address].Addr().String())
+	}
+	openDirectory := func(role string, index int) string {
+		opened, err := datadir.Open(filepath.Join(directory, fmt.Sprintf("%s-%d", role, index+1)), role, files.FormatVersion)
+		require.NoError(t, err)
+		require.False(t, opened.Created)
+		t.Cleanup(func() { _ = opened.Close() })
+		return opened.Path
+	}
+	peers := expected.Addresses[cluster.RoleLog]
+	for index, address := range peers {
+		node, err := log.Start(log.Config{
+			DataDirectory: openDirectory(cluster.RoleLog, index), Listener: listeners[address], Dial: dial, Address: address, Peers: peers,
+		})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, node.Close()) })
+	}
+	for index, address := range expected.Addresses[cluster.RoleStorage] {
+		node, err := storage.Start(storage.Config{
+			DataDirectory: openDirectory(cluster.RoleStorage, index), Listener: listeners[address], Dial: dial, Address: address,
+			LogAddresses: peers, CacheBytes: 16 << 20,
+		})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, node.Close()) })
+	}
+	store, err := client.Open(client.Config{LogAddresses: peers, Dial: dial})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = store.Close() })
+	db, err := storeconn.Attach(ctx, store, storeconn.DefaultKeyPrefix)
+	require.NoError(t, err)
+	return db
+}
+
+func openCluster(ctx context.Context, t *testing.T, directory string, expected manifest) *testcluster.Cluster {
+	names := []string{"placement-1", "placement-2", "placement-3"}
+	return testcluster.Start(t, testcluster.Options{
+		DB: openStore(ctx, t, directory, expected),
+		Placement: placementtest.Options{MemberCount: len(names), Configure: func(index int, config *placement.Config) {
+			config.Name, config.MemberNames, config.DataDirectory = names[index], names, filepath.Join(directory, names[index])
+		}},
+	})
+}
+
+func verifyStoredData(ctx context.Context, t *testing.T, db kv.DB, expected manifest) {
+	topology, err := region.Check(ctx, db)
+	require.NoError(t, err)
+	require.Empty(t, topology.Problems)
+	data, err := mvcc.Check(ctx, db)
+	require.NoError(t, err)
+	require.Empty(t, data.Problems)
+	require.Equal(t, len(expected.Locks), data.LockCount)
+	require.Positive(t, data.ChunkCount)
+	require.Greater(t, data.RecordCount, data.KeyCount)
+}
+
+// session holds the unchanged clients of one cluster.
+type session struct {
+	t    *testing.T
+	ctx  context.Context
+	txn  *txnkv.Client
+	raw  *rawkv.Client
+	etcd *clientv3.Client
+}
+
+func connect(ctx context.Context, t *testing.T, addresses []string) *session {
+	s := &session{t: t, ctx: ctx}
+	var err error
+	s.txn, err = txnkv.NewClient(addresses)
+	require.NoError(t, err)
+	s.raw, err = rawkv.NewClient(ctx, addresses, config.Security{})
+	require.NoError(t, err)
+	s.etcd, err = clientv3.New(clientv3.Config{Endpoints: addresses, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { _, _, _ = s.txn.Close(), s.raw.Close(), s.etcd.Close() })
+	return s
+}
+
+func (s *session) getTimestamp() uint64 {
+	timestamp, err := s.txn.GetTimestamp(s.ctx)
+	require.NoError(s.t, err)
+	return timestamp
+}
+
+func (s *session) verifyPlacement(expected manifest) {
+	pd := s.txn.GetPDClient()
+	require.Equal(s.t, expected.ClusterID, pd.GetClusterID(s.ctx))
+	require.Greater(s.t, s.getTimestamp(), expected.LastTS)
+	safePoint, err := pd.UpdateGCSafePoint(s.ctx, 0)
+	require.NoError(s.t, err)
+	require.Equal(s.t, expected.SafePoint, safePoint)
+	minimum, err := pd.UpdateServiceGCSafePoint(s.ctx, "other", 1, expected.LastTS)
+	require.NoError(s.t, err)
+	require.Equal(s.t, expected.SafePoint, minimum)
+	located, err := pd.GetRegion(s.ctx, []byte(splitKey))
+	require.NoError(s.t, err)
+	require.Equal(s.t, splitKey, string(located.Meta.StartKey))
+	for _, entry := range expected.EtcdKeys {
+		response, err := s.etcd.Get(s.ctx, entry.Key)
+		require.NoError(s.t, err)
+		require.Len(s.t, response.Kvs, 1, entry.Key)
+		require.Equal(s.t, entry.makeValue(), response.Kvs[0].Value)
+		require.EqualValues(s.t, entry.Timestamp, response.Kvs[0].ModRevision)
+	}
+}
+
+func (s *session) requireValue(expected entry, timestamp uint64) {
+	actual, err := s.txn.GetSnapshot(timestamp).Get(s.ctx, []byte(expected.Key))
+	if expected.Length == 0 {
+		require.ErrorIs(s.t, err, tikverr.ErrNotExist, expected.Key)
+	} else {
+		require.NoError(s.t, err, expected.Key)
+		require.Equal(s.t, expected.makeValue(), actual.Value, expected.Key)
+	}
+}
+
+func (s *session) verifyVersions(expected manifest) {
+	for _, version := range expected.Versions {
+		s.requireValue(version, version.Timestamp)
+	}
+	for _, rollback := range expected.Rollbacks {
+		require.NotEmpty(s.t, s.prewrite(rollback), "a rolled-back transaction locked %s", rollback.Key)
+	}
+}
+
+// verifyLocks finishes each transaction, which shows that its lock still has its value.
+func (s *session) verifyLocks(expected manifest) {
+	for _, lock := range expected.Locks {
+		require.Equal(s.t, lock.Timestamp, s.getLock(lock.Key).GetStartTs(), lock.Key)
+		if strings.Contains(lock.Key, pessimisticName) {
+			require.Equal(s.t, kvrpcpb.Op_PessimisticLock, s.getLock(lock.Key).Type)
+			require.Empty(s.t, s.prewrite(lock))
+		}
+		s.commit(lock)
+		s.requireValue(lock, s.getTimestamp())
+	}
+}
+
+func (s *session) verifyRawKeys(expected manifest) {
+	for _, entry := range expected.RawKeys {
+		actual, err := s.raw.Get(s.ctx, []byte(entry.Key))
+		require.NoError(s.t, err)
+		require.Equal(s.t, entry.makeValue(), actual, entry.Key)
+	}
+}

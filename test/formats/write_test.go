@@ -1,0 +1,107 @@
+package formats
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/cluster"
+	"github.com/parvane/kvbridge/internal/cluster/clustertest"
+)
+
+var archiveName = flag.String("write-archive", "", "write testdata/NAME.tar.gz with the kvbridge executable in KVBRIDGE_BINARY")
+
+// TestWriteArchive fills a cluster of real processes twice. It stops them cleanly
+// the first time and kills them the second, so that the archive has data in
+// Pebble's tables and data that is only in the log.
+func TestWriteArchive(t *testing.T) {
+	if *archiveName == "" {
+		t.Skip("-write-archive is not set")
+	}
+	path := filepath.Join("testdata", *archiveName+".tar.gz")
+	require.NoFileExists(t, path)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	config := cluster.Config{Binary: os.Getenv("KVBRIDGE_BINARY"), DataDirectory: t.TempDir()}
+	written := manifest{Addresses: map[string][]string{}}
+
+	c := clustertest.Start(t, config)
+	s := connect(ctx, t, c.GetPDAddresses())
+	s.writePlacementState(&written)
+	s.writeData(&written, "flushed/")
+	time.Sleep(50 * time.Second) // The data leaves the version window, and Pebble flushes it.
+	c.Stop()
+
+	c = clustertest.Start(t, config)
+	s = connect(ctx, t, c.GetPDAddresses())
+	s.writeData(&written, "replayed/")
+	written.LastTS = s.getTimestamp()
+	c.Kill()
+
+	for _, node := range c.GetNodes(cluster.RoleLog, cluster.RoleStorage) {
+		written.Addresses[node.Role] = append(written.Addresses[node.Role], node.Address)
+	}
+	encoded, err := json.MarshalIndent(written, "", " ")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, manifestFileName), encoded, 0o600))
+	for _, node := range c.Nodes {
+		require.NoError(t, os.Remove(node.LogFile))
+	}
+	// A sparse copy keeps the zeros of preallocated logs out of the archive.
+	const script = `cp -R --sparse=always "$1/." "$2" && tar -czf "$3" --sparse --owner=0 --group=0 -C "$2" .`
+	output, err := exec.Command("sh", "-c", script, "sh", config.DataDirectory, t.TempDir(), path).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func (s *session) writePlacementState(written *manifest) {
+	pd := s.txn.GetPDClient()
+	written.ClusterID, written.SafePoint = pd.GetClusterID(s.ctx), s.getTimestamp()
+	_, err := pd.UpdateServiceGCSafePoint(s.ctx, "gc_worker", math.MaxInt64, written.SafePoint)
+	require.NoError(s.t, err)
+	_, err = pd.UpdateGCSafePoint(s.ctx, written.SafePoint)
+	require.NoError(s.t, err)
+	_, err = s.txn.SplitRegions(s.ctx, [][]byte{[]byte(splitKey)}, false, nil)
+	require.NoError(s.t, err)
+}
+
+// writeData writes inline and chunked values of every kind under prefix.
+func (s *session) writeData(written *manifest, prefix string) {
+	const inlineBytes, chunkedBytes = 20, 250_000
+	for seed, length := range []int{inlineBytes, chunkedBytes, 0, 1000, chunkedBytes} {
+		version := entry{Key: prefix + "history", Length: length, Seed: seed}
+		txn, err := s.txn.Begin()
+		require.NoError(s.t, err)
+		if length == 0 {
+			require.NoError(s.t, txn.Delete([]byte(version.Key)))
+		} else {
+			require.NoError(s.t, txn.Set([]byte(version.Key), version.makeValue()))
+		}
+		require.NoError(s.t, txn.Commit(s.ctx))
+		version.Timestamp = s.getTimestamp()
+		written.Versions = append(written.Versions, version)
+	}
+	for name, length := range map[string]int{"inline": inlineBytes, "chunked": chunkedBytes} {
+		lock, raw := entry{prefix + "lock/" + name, length, 0, s.getTimestamp()}, entry{Key: prefix + "raw/" + name, Length: length}
+		require.Empty(s.t, s.prewrite(lock))
+		require.NoError(s.t, s.raw.Put(s.ctx, []byte(raw.Key), raw.makeValue()))
+		written.Locks, written.RawKeys = append(written.Locks, lock), append(written.RawKeys, raw)
+	}
+	lock := entry{prefix + "lock/" + pessimisticName, inlineBytes, 0, s.getTimestamp()}
+	s.lockPessimistically(lock)
+	rollback := entry{prefix + "rollback", inlineBytes, 0, s.getTimestamp()}
+	s.rollBack(rollback)
+	etcdKey := entry{Key: "/" + prefix + "etcd", Length: inlineBytes}
+	response, err := s.etcd.Put(s.ctx, etcdKey.Key, string(etcdKey.makeValue()))
+	require.NoError(s.t, err)
+	etcdKey.Timestamp = uint64(response.Header.Revision)
+	written.Locks, written.Rollbacks = append(written.Locks, lock), append(written.Rollbacks, rollback)
+	written.EtcdKeys = append(written.EtcdKeys, etcdKey)
+}
