@@ -31,7 +31,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/region"
 	"github.com/parvane/kvbridge/internal/standin/client"
-	files "github.com/parvane/kvbridge/internal/standin/datadir"
+	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/log"
 	"github.com/parvane/kvbridge/internal/standin/storage"
 	"github.com/parvane/kvbridge/internal/storeconn"
