@@ -203,7 +203,7 @@ func listRangeCases() []benchmarkCase {
 		newCases("UnsafeDestroyRange", coldInputs[1:], func(_ *session, keys [][]byte) proto.Message {
 			return &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: keys[0], EndKey: getEndKey(keys)}
 		}),
-		[]benchmarkCase{{"Flashback, both phases", fmt.Sprint(largeKeyCount, ", new"), largeOperationCount, buildFlashback}},
+		[]benchmarkCase{{"Flashback, both phases", fmt.Sprint(largeKeyCount, ", updated"), largeOperationCount, buildFlashback}},
 		withOperationCount(largeOperationCount, newCases("SplitRegion", newInputs[:1], func(_ *session, keys [][]byte) proto.Message {
 			return &kvrpcpb.SplitRegionRequest{SplitKeys: keys}
 		})),
@@ -211,7 +211,7 @@ func listRangeCases() []benchmarkCase {
 }
 
 func buildFlashback(s *session) operation {
-	keys, version := takeNewKeys(s, largeKeyCount), s.getTimestamp()
+	keys, version := takeColdKeys(s, largeKeyCount), s.getTimestamp()
 	s.execute(s.buildOnePhaseCommit(keys, rowBytes))
 	startTS, start, end := s.getTimestamp(), keys[0], getEndKey(keys)
 	return operation{

@@ -22,8 +22,8 @@ const (
 
 // dataset is what a session knows of the loaded data.
 type dataset struct {
-	// usedRowCount rows have been accessed since the load. The rest of the first
-	// half has left the adapter's cache.
+	// usedRowCount rows have been accessed since the load. They are taken in load
+	// order, and more than the adapter's cache holds was loaded after each.
 	usedRowCount int
 	newKeyCount  int
 	// middleTS has half of each deep row's versions above it.

@@ -141,6 +141,13 @@ func (b *Batch) prefetch(depth mvcc.PrefetchDepth) bool {
 	return b.err == nil
 }
 
+// prefetchHistory prepares reads at or below ts on all keys of the command.
+func (b *Batch) prefetchHistory(ts uint64) {
+	if b.prefetch(mvcc.PrefetchRecords) {
+		b.err = b.writer.PrefetchHistory(ts)
+	}
+}
+
 func (b *Batch) raiseMaxTS(ts uint64) {
 	if b.err == nil {
 		b.err = b.host.RaiseMaxTS(ts)

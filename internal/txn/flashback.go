@@ -129,6 +129,7 @@ func FindFlashbackKeys(r *Reader, request *kvrpcpb.FlashbackToVersionRequest, ma
 // RestoreKeys writes the state at the request's version as the newest version of
 // a prefix of keys, and returns the length of that prefix.
 func RestoreKeys(b *Batch, request *kvrpcpb.FlashbackToVersionRequest, keys [][]byte) (count int) {
+	b.prefetchHistory(request.Version)
 	for valueBytes := 0; count < len(keys) && valueBytes < flashbackStepBytes; count++ {
 		key := keys[count]
 		record := &mvcc.Record{Type: mvcc.RecordDelete, StartTS: request.StartTs, CommitTS: request.CommitTs}

@@ -26,9 +26,7 @@ func BatchRollback(b *Batch, request *kvrpcpb.BatchRollbackRequest) error {
 }
 
 func (b *Batch) rollBackKeys(keys [][]byte, startTS uint64) error {
-	if b.prefetch(mvcc.PrefetchRecords) {
-		b.err = b.writer.PrefetchHistory(startTS)
-	}
+	b.prefetchHistory(startTS)
 	for _, key := range keys {
 		if err := b.rollBackKey(key, startTS, collapsing); err != nil {
 			return err
