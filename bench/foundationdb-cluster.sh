@@ -26,10 +26,12 @@ start_process() {
   if ((index < 3)); then class=log; elif ((index < 7)); then class=storage; fi
   mkdir -p "$directory/$port" "$directory/logs"
   # The default reserve of 5% would stop the cluster on a large disk that is mostly in use.
+  # Redwood's default cleanup window lets each storage file grow by gigabytes beyond its data.
   setsid fdbserver --cluster-file "$cluster_file" --public-address "127.0.0.1:$port" --listen-address "127.0.0.1:$port" \
     --class "$class" --datadir "$directory/$port" --logdir "$directory/logs" --maxlogssize 20MiB --cache-memory 1GiB \
     --locality-zoneid "zone$port" --locality-machineid "machine$port" \
     --knob-min-available-space-ratio 0.01 --knob-min-available-space-ratio-safety-buffer 0.005 \
+    --knob-redwood-remap-cleanup-window-bytes 268435456 \
     </dev/null >>"$directory/logs/$port.out" 2>&1 &
   echo $! >"$directory/$port.pid"
 }
