@@ -70,3 +70,6 @@ benchmark is defined by its defaults.
 - Readers do not resolve the pessimistic locks of a crashed client, so the lock storm
   uses prewritten ones. Its transactions get one last heartbeat, because placing a
   million locks takes longer than their 3 s life.
+- The race detector reports races when the lock storm meets splits. They are inside
+  client-go, which shares one `EpochNotMatch` reply among collapsed `ResolveLock`
+  requests and then modifies it.

@@ -72,7 +72,8 @@ type Config struct {
 	Progress io.Writer
 	// Connect, if set, opens each front end's client in place of PDAddresses.
 	Connect func(context.Context) (*tikv.KVStore, error)
-	// OnMeasurementStart, if set, is called at the end of the warm-up and must not block.
+	// OnMeasurementStart, if set, is called at the end of the warm-up. The one-time
+	// workloads start when it returns, and the measurement does not end before that.
 	OnMeasurementStart func()
 	// MonitorServers, if set, returns the servers' usage from its call to the end of its context.
 	MonitorServers func(context.Context) map[string]float64

@@ -191,7 +191,8 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config := newReducedConfig(testcluster.Start(t, testcluster.Options{AdapterCount: 1}), test.workload)
-			config.Stress.WaiterCount, config.Duration = 4, 2*time.Second
+			config.Stress.WaiterCount, config.Duration = 4, time.Millisecond
+			isContinuous := slices.Contains([]string{"freight", "wide-rows", "hot-row", "hot-account"}, test.workload)
 			if test.workload == "wide-rows" {
 				config.RowCount = 10
 			}
@@ -200,8 +201,18 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 			}
 			var isEnabled atomic.Bool
 			isEnabled.Store(test.startsEarly)
-			interceptRequests(&config, test.bug, &isEnabled)
-			config.OnMeasurementStart = func() { isEnabled.Store(true) }
+			var requestCount atomic.Int64
+			interceptRequests(&config, func(request any, send func() any) any {
+				requestCount.Add(1)
+				return test.bug(request, send)
+			}, &isEnabled)
+			// A continuous workload runs for a number of requests, however slow the machine is.
+			config.OnMeasurementStart = func() {
+				isEnabled.Store(true)
+				for isContinuous && requestCount.Load() < 2000 {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
 			requireViolation(t, config, test.expected)
 		})
 	}

@@ -26,8 +26,8 @@ import (
 
 const operatorTimeout = 10 * time.Second
 
-// startMaintenance starts the configured periodic operations, which last until ctx ends.
-func (r *runner) startMaintenance(ctx context.Context, tasks *sync.WaitGroup) {
+// startMaintenance starts the configured periodic operations, which repeat until window stops.
+func (r *runner) startMaintenance(ctx context.Context, window *measure.Window, tasks *sync.WaitGroup) {
 	for stream, operation := range []struct {
 		name     string
 		interval time.Duration
@@ -40,25 +40,30 @@ func (r *runner) startMaintenance(ctx context.Context, tasks *sync.WaitGroup) {
 		if operation.interval > 0 {
 			random := rand.New(rand.NewPCG(r.config.Seed, ^uint64(3*r.config.FirstFrontend+stream)))
 			tasks.Go(func() {
-				r.repeatOperation(ctx, operation.name, operation.interval, func() error { return operation.run(ctx, random) })
+				r.repeatOperation(ctx, window, operation.name, operation.interval, func() error { return operation.run(ctx, random) })
 			})
 		}
 	}
 }
 
-// repeatOperation counts successes and failures. A failure is expected during a
-// fault, but a run in which the operation never succeeded did not test it.
-func (r *runner) repeatOperation(ctx context.Context, name string, interval time.Duration, operation func() error) {
+// repeatOperation runs operation at once and then every interval. A failure is expected
+// during a fault, but a run in which the operation never succeeded did not test it.
+func (r *runner) repeatOperation(ctx context.Context, window *measure.Window, name string, interval time.Duration, operation func() error) {
 	recorder := r.instances[0].environment.Recorder
 	var successCount, failureCount float64
 	var lastError error
-	for next := time.Now().Add(interval); measure.Sleep(ctx, time.Until(next)) == nil; {
-		next = time.Now().Add(interval)
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for isStopped := false; !isStopped; isStopped = window.IsStopped() {
 		if err := operation(); err == nil {
 			successCount++
 		} else if ctx.Err() == nil {
 			failureCount, lastError = failureCount+1, err
 			slog.Warn("periodic operation failed", "operation", name, "error", err.Error())
+		}
+		select {
+		case <-ticker.C:
+		case <-window.Stopped():
 		}
 	}
 	recorder.SetFigure(name, successCount)

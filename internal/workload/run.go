@@ -147,27 +147,25 @@ func (r *runner) measure(ctx context.Context) error {
 	defer endWindow()
 	var tasks, oneTimeTasks sync.WaitGroup
 	for _, i := range r.instances {
-		recorder := i.environment.Recorder
-		recorder.Start(window)
+		i.environment.Recorder.Start(window)
 		if !i.isOneTime {
 			// Cancelling a commit would make its outcome undetermined.
-			tasks.Go(func() { recorder.RecordFailure(i.Run(context.WithoutCancel(ctx))) })
-			continue
+			tasks.Go(func() { i.environment.Recorder.RecordFailure(i.Run(context.WithoutCancel(ctx))) })
 		}
-		oneTimeTasks.Go(func() {
-			if measure.Sleep(ctx, time.Until(window.MeasurementStart)) == nil {
-				recorder.RecordFailure(i.Run(ctx))
-			}
-		})
 	}
 	tasks.Go(func() { r.showProgress(windowContext, window) })
-	r.startMaintenance(windowContext, &tasks)
+	r.startMaintenance(ctx, window, &tasks)
 
 	_ = measure.Sleep(ctx, time.Until(window.MeasurementStart)) // check reports an interruption
+	tasks.Go(func() { r.monitorUsage(windowContext) })
 	if r.config.OnMeasurementStart != nil {
 		r.config.OnMeasurementStart()
 	}
-	tasks.Go(func() { r.monitorUsage(windowContext) })
+	for _, i := range r.instances {
+		if i.isOneTime && ctx.Err() == nil {
+			oneTimeTasks.Go(func() { i.environment.Recorder.RecordFailure(i.Run(ctx)) })
+		}
+	}
 	_ = measure.Sleep(ctx, time.Until(window.MeasurementStart.Add(duration)))
 	oneTimeTasks.Wait()
 	window.Stop()
