@@ -158,6 +158,22 @@ func TestNodeWithIncompleteShardsIsRelieved(t *testing.T) {
 	require.Less(t, s.runUntilStable().StorageNodes[0].Bytes, int64(cellCount*cellBytes*3/4))
 }
 
+func TestColdShardsAreNotMovedToOffsetOneHotKey(t *testing.T) {
+	s := newSimulation(t, 8, 8)
+	s.filledCount = cellCount
+	s.runUntilStable()
+	for cell := range s.cellLoad {
+		s.cellLoad[cell] = 2
+	}
+	s.cellLoad[100] = 300_000
+	for range 30 {
+		s.runRound()
+		for index, shard := range s.clusterMap.Shards {
+			require.True(t, shard.Move.Target == 0 || s.clusterMap.GetShardRange(index).Contains(encodeCell(100)), "shard %d is moved", index)
+		}
+	}
+}
+
 func TestTruncationKeepsTwoCompleteReplicas(t *testing.T) {
 	s := newSimulation(t, 3, 3)
 	s.runUntilStable()

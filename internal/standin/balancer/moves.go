@@ -11,10 +11,14 @@ import (
 
 const (
 	// These bound the moves to and from one node. Further ones wait.
-	maxIncomingCount = 4
-	maxOutgoingCount = 8
+	maxIncomingCount        = 4
+	maxIncomingBalanceCount = 2
+	maxOutgoingCount        = 8
 	// maxTargetLag is the lag from which a node gets no further shard.
 	maxTargetLag = kv.VersionsPerSecond / 2
+	// minLoadShare is the fraction of the tolerance that a move for load must carry.
+	// Otherwise cold shards would be copied without end to offset one hot one.
+	minLoadShare = 0.1
 	// imbalanceRatio is the fraction of the mean by which two nodes may differ.
 	imbalanceRatio = 0.25
 )
@@ -27,8 +31,8 @@ func (p *plan) accountMove(shard *shardView) {
 	target.incomingCount++
 }
 
-func (p *plan) startMove(shard *shardView, source, target protocol.NodeID) {
-	shard.Move = protocol.Move{Source: source, Target: target, Epoch: p.next.Epoch}
+func (p *plan) startMove(shard *shardView, source, target protocol.NodeID, isPaced bool) {
+	shard.Move = protocol.Move{Source: source, Target: target, Epoch: p.next.Epoch, IsPaced: isPaced}
 	p.accountMove(shard)
 	p.next.MinWriteEpoch, p.isChanged = p.next.Epoch, true
 }
@@ -101,7 +105,7 @@ func (p *plan) repairShard(shard *shardView) {
 	for _, id := range shard.Replicas {
 		if shard.Move.Target == 0 && (p.isLost(id, p.now) || p.usage[id].IsExcluded || !p.isDomainFree(shard, id, id)) {
 			if target := p.chooseTarget(shard, id, costBytes); target != 0 {
-				p.startMove(shard, id, target)
+				p.startMove(shard, id, target, false)
 			}
 		}
 	}
@@ -166,8 +170,15 @@ func (p *plan) relieveNode(source protocol.NodeID, dimension int) {
 		if shard.Move.Target != 0 || !shard.IsAssignedTo(source) || p.countHealthyReplicas(shard, source) < protocol.ReplicaCount-1 {
 			continue
 		}
+		if dimension == costLoad && shard.cost[costLoad] < minLoadShare*p.getTolerance(costLoad) {
+			continue
+		}
 		target := p.chooseTarget(shard, source, dimension)
-		if target == 0 || p.usage[source].cost[dimension]-p.usage[target].cost[dimension] < p.getTolerance(dimension) {
+		if target == 0 || p.usage[target].incomingCount >= maxIncomingBalanceCount || p.usage[source].cost[dimension]-p.usage[target].cost[dimension] < p.getTolerance(dimension) {
+			continue
+		}
+		// A hot shard that would only make its target as busy stays where it is.
+		if p.usage[target].cost[dimension]+shard.cost[dimension] > p.usage[source].cost[dimension]-p.getTolerance(dimension)/4 {
 			continue
 		}
 		if change := p.getImbalanceChange(shard, source, target); change < bestChange {
@@ -175,6 +186,6 @@ func (p *plan) relieveNode(source protocol.NodeID, dimension int) {
 		}
 	}
 	if bestShard != nil {
-		p.startMove(bestShard, source, bestTarget)
+		p.startMove(bestShard, source, bestTarget, true)
 	}
 }

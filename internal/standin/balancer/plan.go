@@ -11,6 +11,9 @@ import (
 
 const (
 	maxShardsPerNode = 128
+	// shardCountLimitPerNode bounds the map. At the bound, only size splits a shard.
+	// A moving hot spot leaves many small shards, so it is far above maxShardsPerNode.
+	shardCountLimitPerNode = 4096
 	// loadShardsPerNode is the count of equally busy shards into which a node's load is split.
 	loadShardsPerNode = 6
 )
@@ -158,7 +161,7 @@ func (p *plan) getShardLimits() cost {
 // splitAndMergeShards copies no data: both sides keep their replicas.
 func (p *plan) splitAndMergeShards() {
 	limits := p.getShardLimits()
-	maySplitByLoad := len(p.shards) < maxShardsPerNode*len(p.next.Nodes)
+	maySplitByLoad := len(p.shards) < shardCountLimitPerNode*len(p.next.Nodes)
 	var shards []*shardView
 	for _, shard := range p.shards {
 		if last := len(shards) - 1; last >= 0 && canMerge(shards[last], shard, limits) {

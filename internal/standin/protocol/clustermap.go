@@ -47,6 +47,8 @@ type Move struct {
 	Target NodeID `json:"target"`
 	// Epoch is that of the map that started the move.
 	Epoch uint64 `json:"epoch"`
+	// IsPaced limits the rate of the copy. It is set unless the move repairs or drains.
+	IsPaced bool `json:"is_paced,omitempty"`
 }
 
 // Team is the sorted set of nodes that receive a shard's mutations, padded with zeros.

@@ -33,6 +33,8 @@ const (
 	KindSample
 	KindProbe
 	KindStage
+	// KindCopy is a KindRead by another storage node, which does not count as load.
+	KindCopy
 )
 
 // Frames of a subscription. Their ID is a log index.

@@ -17,6 +17,8 @@ const (
 	fetchChunkBytes    = 2 << 20
 	fetchTimeout       = 3 * time.Second
 	fetchRetryInterval = 100 * time.Millisecond
+	// pacedChunkInterval limits a copy that only balances to 10 MiB/s.
+	pacedChunkInterval = 200 * time.Millisecond
 	// maxFetchCount bounds the shards being copied at once. Further ones wait.
 	maxFetchCount = 2
 )
@@ -69,7 +71,11 @@ func (n *Node) fetchRange(keys kv.Range, clusterMap *protocol.ClusterMap, shardI
 		}
 		source := wire.NewEndpoint(n.config.Dial, clusterMap.FindNode(id).Address)
 		for isCopied := true; isCopied && err == nil && !keys.IsEmpty(); {
+			startTime := time.Now()
 			isCopied, err = n.fetchChunk(source, &keys)
+			if move := clusterMap.Shards[shardIndex].Move; isCopied && move.IsPaced && move.Target == n.identity.Node && !keys.IsEmpty() {
+				_ = wire.Sleep(n.ctx, pacedChunkInterval-time.Since(startTime))
+			}
 		}
 		source.Close()
 	}
@@ -116,7 +122,7 @@ func (n *Node) readChunk(source *wire.Endpoint, keys kv.Range, version kv.Versio
 	ctx, cancel := context.WithTimeout(n.ctx, fetchTimeout)
 	defer cancel()
 	query := kv.Query{Begin: keys.Begin, End: keys.End, ByteLimit: fetchChunkBytes}
-	reply, err := source.Call(ctx, protocol.KindRead, protocol.AppendQuery(protocol.AppendReadHeader(nil, n.identity.ClusterID, version), &query))
+	reply, err := source.Call(ctx, protocol.KindCopy, protocol.AppendQuery(protocol.AppendReadHeader(nil, n.identity.ClusterID, version), &query))
 	if err != nil || reply.Kind != protocol.StatusOK {
 		return result, false
 	}

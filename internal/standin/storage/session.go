@@ -57,6 +57,7 @@ type readContext struct {
 	reader  snapshotReader
 	reply   []byte
 	meter   loadMeter
+	isCopy  bool
 }
 
 var readContexts = sync.Pool{New: func() any { return new(readContext) }}
@@ -74,7 +75,7 @@ func (n *Node) newSession(conn *wire.Conn) wire.Handler { return &session{node: 
 // HandleFrame implements wire.Handler.
 func (s *session) HandleFrame(frame wire.Frame) error {
 	switch frame.Kind {
-	case protocol.KindRead:
+	case protocol.KindRead, protocol.KindCopy:
 		return s.handleRead(frame)
 	case protocol.KindSample:
 		return protocol.ServeJSON(s.conn, frame, s.node.sampleRange)
@@ -209,6 +210,7 @@ func (n *Node) answerReads(reads []pendingRead) {
 func (n *Node) answerRead(context *readContext, read pendingRead) {
 	status := protocol.StatusThrottled
 	if read.conn.QueuedBytes() < maxReplyQueueBytes {
+		context.isCopy = read.frame.Kind == protocol.KindCopy
 		status = n.executeRead(context)
 	}
 	if status != protocol.StatusOK {
@@ -249,7 +251,9 @@ func (n *Node) executeQueries(context *readContext) (err error) {
 	for ; err == nil && count < len(queries) && len(context.reply) < protocol.MaxResultBytes; count++ {
 		previousLength := len(context.reply)
 		context.reply, err = reader.appendResult(context.reply, queries[count:])
-		n.load.observe(&context.meter, queries[count].Begin, len(context.reply)-previousLength, false)
+		if !context.isCopy {
+			n.load.observe(&context.meter, queries[count].Begin, len(context.reply)-previousLength, false)
+		}
 	}
 	// Large results take long without waiting for the disk, and one outlier must not decide.
 	queryTime := min(time.Since(startTime)/time.Duration(1+count+len(context.reply)>>14), 8*slowQueryTime)
