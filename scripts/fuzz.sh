@@ -12,10 +12,12 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 export FUZZ_TIME=${FUZZ_TIME:-30s} WORKERS=${WORKERS:-2}
 
-# run_target PACKAGE NAME prints one line, and the output of a failure.
+# run_target PACKAGE NAME prints one line, and the output of a failure. A
+# target whose seeds take all of FUZZ_TIME has not been fuzzed, and fails too.
 run_target() {
   local output
-  if output=$(go test "$1" -run '^$' -fuzz "^$2\$" -fuzztime "$FUZZ_TIME" -fuzzminimizetime 50x -parallel "$WORKERS" 2>&1); then
+  if output=$(go test "$1" -run '^$' -fuzz "^$2\$" -fuzztime "$FUZZ_TIME" -fuzzminimizetime 50x -parallel "$WORKERS" 2>&1) &&
+    grep -q 'execs: [1-9]' <<<"$output"; then
     echo "ok $1 $2 $(grep -oE 'execs: [0-9]+' <<<"$output" | tail -n 1)"
   else
     printf 'FAIL %s %s\n%s\n' "$1" "$2" "$(tail -n 40 <<<"$output")"
