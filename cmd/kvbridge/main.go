@@ -99,7 +99,8 @@ func configureLogging(levelName, format string) error {
 		return fmt.Errorf("--log-format is %q, expected text or json", format)
 	}
 	// PD's client and client-go would write their own format to standard output.
-	clientLogger := zapslog.NewLogger(slog.Default().With("component", "client"))
+	// An adapter's PD client does not know that its dialer adds TLS, and so warns of https URLs.
+	clientLogger := zapslog.NewLogger(slog.Default().With("component", "client"), zap.WarnLevel, "[pd] no matched url found")
 	pingcaplog.ReplaceGlobals(clientLogger, &pingcaplog.ZapProperties{Core: clientLogger.Core(), Syncer: os.Stderr, Level: zap.NewAtomicLevel()})
 	return nil
 }

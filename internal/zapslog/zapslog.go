@@ -11,22 +11,26 @@ import (
 )
 
 // NewLogger returns a logger that passes a library's messages to logger. Those
-// below the error level become debug messages, and routineMessages are dropped.
-func NewLogger(logger *slog.Logger, routineMessages ...string) *zap.Logger {
-	return zap.New(slogCore{logger, routineMessages})
+// below minLevel become debug messages, and routineMessages are dropped.
+func NewLogger(logger *slog.Logger, minLevel zapcore.Level, routineMessages ...string) *zap.Logger {
+	return zap.New(slogCore{logger, minLevel, routineMessages})
 }
 
 // slogCore is a zapcore.Core that writes to a slog.Logger.
 type slogCore struct {
 	logger          *slog.Logger
+	minLevel        zapcore.Level
 	routineMessages []string
 }
 
-func convertLevel(level zapcore.Level) slog.Level {
-	if level >= zapcore.ErrorLevel {
-		return slog.LevelError
+func (c slogCore) mapLevel(level zapcore.Level) slog.Level {
+	switch {
+	case level < c.minLevel:
+		return slog.LevelDebug
+	case level < zapcore.ErrorLevel:
+		return slog.LevelWarn
 	}
-	return slog.LevelDebug
+	return slog.LevelError
 }
 
 func convertFields(fields []zapcore.Field) []any {
@@ -43,12 +47,12 @@ func convertFields(fields []zapcore.Field) []any {
 
 // Enabled implements zapcore.Core. etcd's debug level logs keys, so it is off.
 func (c slogCore) Enabled(level zapcore.Level) bool {
-	return level > zapcore.DebugLevel && c.logger.Enabled(context.Background(), convertLevel(level))
+	return level > zapcore.DebugLevel && c.logger.Enabled(context.Background(), c.mapLevel(level))
 }
 
 // With implements zapcore.Core.
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
-	return slogCore{c.logger.With(convertFields(fields)...), c.routineMessages}
+	return slogCore{c.logger.With(convertFields(fields)...), c.minLevel, c.routineMessages}
 }
 
 // Check implements zapcore.Core.
@@ -61,7 +65,7 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 
 // Write implements zapcore.Core.
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
-	c.logger.Log(context.Background(), convertLevel(entry.Level), entry.Message, convertFields(fields)...)
+	c.logger.Log(context.Background(), c.mapLevel(entry.Level), entry.Message, convertFields(fields)...)
 	return nil
 }
 

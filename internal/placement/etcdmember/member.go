@@ -34,6 +34,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/transport"
 	"github.com/parvane/kvbridge/internal/zapslog"
 )
@@ -102,7 +103,7 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 		config:             config,
 		incarnation:        rand.Uint64() | 1,
 		snapshotEntryCount: cmp.Or(config.SnapshotEntryCount, etcdserver.DefaultSnapshotCount),
-		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), routineErrors...),
+		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), zap.ErrorLevel, routineErrors...),
 		peerClient:         config.Security.NewHTTPClient(requestTimeout),
 	}
 	if member.disk, err = openDisk(config.DataDirectory, config.ClusterID, config.Name, member.etcdLogger); err != nil {
@@ -210,7 +211,7 @@ func (m *Member) startNextServer(ctx context.Context) error {
 			logTime = time.Now()
 			m.config.Logger.Warn("etcd waits for a quorum of the other members, or for all of them to start", "error", err)
 		}
-		if err := sleep(ctx, retryInterval); err != nil {
+		if err := timeutil.Sleep(ctx, retryInterval); err != nil {
 			return err
 		}
 	}
@@ -337,13 +338,4 @@ func countVoters(members []*membership.Member) int {
 
 func isPermanent(err error) bool {
 	return errors.Is(err, errSuperseded) || errors.Is(err, record.ErrInvalidFormat)
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -1,0 +1,16 @@
+// Package timeutil holds the waits that several packages share.
+package timeutil
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration or until ctx ends, and returns the error of ctx.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
