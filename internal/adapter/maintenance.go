@@ -14,6 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/ownership"
 	"github.com/parvane/kvbridge/internal/region"
 	"github.com/parvane/kvbridge/internal/scheduler"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -49,7 +50,7 @@ func (n *Node) startMaintenance(ctx context.Context) {
 // repeat runs task until ctx ends. A failed run is simply repeated.
 func (n *Node) repeat(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
 	n.goroutines.Go(func() {
-		for region.Sleep(ctx, interval) == nil {
+		for timeutil.Sleep(ctx, interval) == nil {
 			if !n.regions.IsReady() {
 				continue
 			}
@@ -83,7 +84,7 @@ func (n *Node) advanceSafeTS(ctx context.Context) error {
 	err = runConcurrently(regions, safeTSConcurrency, func(open *ownership.Region) error {
 		return errors.Join(open.Range.RestoreLockTable(ctx), open.Range.AdvanceSafeTS(ctx, now))
 	})
-	return errors.Join(err, region.Sleep(ctx, n.config.MaintenanceInterval*time.Duration(len(regions)/regionsPerInterval)))
+	return errors.Join(err, timeutil.Sleep(ctx, n.config.MaintenanceInterval*time.Duration(len(regions)/regionsPerInterval)))
 }
 
 // collectAbandoned runs on one adapter only, the owner of the first region.

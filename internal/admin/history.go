@@ -10,7 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
-	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -52,7 +52,7 @@ func (c *Client) GetHistory(ctx context.Context, key Key) (History, error) {
 		} else if err == nil {
 			return convertHistory(key, regionID, response.Info), nil
 		}
-		if region.Sleep(ctx, historyRetryInterval) != nil {
+		if timeutil.Sleep(ctx, historyRetryInterval) != nil {
 			return History{}, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/parvane/kvbridge/internal/mvcc"
 	"github.com/parvane/kvbridge/internal/region"
 	"github.com/parvane/kvbridge/internal/scheduler"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // timestampTimeout bounds one request for a timestamp.
@@ -87,7 +88,7 @@ func (i *incarnation) runMaxTSSync() {
 				i.handOverUnsynced()
 				waitStart = time.Now()
 			}
-			_ = region.Sleep(ctx, retryDelay)
+			_ = timeutil.Sleep(ctx, retryDelay)
 			continue
 		}
 		i.engine.RaiseMaxTS(timestamp)

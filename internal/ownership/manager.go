@@ -21,6 +21,7 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/region"
 	"github.com/parvane/kvbridge/internal/scheduler"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -157,7 +158,7 @@ func (m *Manager) waitForPredecessor(ctx context.Context) (*region.Adapter, []by
 	if err != nil {
 		return nil, nil, err
 	}
-	return predecessor, heartbeats[predecessor.StoreID], region.Sleep(ctx, predecessor.RevocationDelay())
+	return predecessor, heartbeats[predecessor.StoreID], timeutil.Sleep(ctx, predecessor.RevocationDelay())
 }
 
 // runIncarnations runs the current incarnation, and replaces it when it is fenced.
@@ -174,7 +175,7 @@ func (m *Manager) runIncarnations(ctx context.Context) {
 				m.current.Store(newIncarnation(ctx, m, adapter, version))
 				break
 			}
-			if region.Sleep(ctx, refreshInterval) != nil {
+			if timeutil.Sleep(ctx, refreshInterval) != nil {
 				return
 			}
 			m.config.Logger.Error("adapter registration failed", "error", err)
@@ -183,7 +184,7 @@ func (m *Manager) runIncarnations(ctx context.Context) {
 }
 
 func (m *Manager) runRefreshes(ctx context.Context) {
-	for region.Sleep(ctx, refreshInterval) == nil {
+	for timeutil.Sleep(ctx, refreshInterval) == nil {
 		if _, err := m.catalog.Refresh(ctx); err != nil && ctx.Err() == nil {
 			m.config.Logger.Error("topology refresh failed", "error", err)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -141,7 +142,7 @@ func (m *monitor) buildReport(acknowledgedID uint64) *region.Report {
 }
 
 func (m *monitor) runReports(ctx context.Context) {
-	for startTime := time.Now(); region.Sleep(ctx, m.manager.config.ReportInterval) == nil; {
+	for startTime := time.Now(); timeutil.Sleep(ctx, m.manager.config.ReportInterval) == nil; {
 		now := time.Now()
 		m.measureLoads(now.Sub(startTime).Seconds())
 		startTime = now

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/mvcc"
 	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -100,7 +101,7 @@ func (m *monitor) onRegionsChanged(topology *region.Topology, regionIDs []uint64
 }
 
 func (m *monitor) runSizeRechecks(ctx context.Context) {
-	for region.Sleep(ctx, recheckInterval) == nil {
+	for timeutil.Sleep(ctx, recheckInterval) == nil {
 		m.update(m.sizes.markOneStale)
 	}
 }
@@ -115,7 +116,7 @@ func (m *monitor) runStaleEstimates(ctx context.Context) {
 
 // runEstimates takes one region from queue every getIntervalCount estimate intervals.
 func (m *monitor) runEstimates(ctx context.Context, queue idSet, getIntervalCount func() int) {
-	for region.Sleep(ctx, time.Duration(getIntervalCount())*estimateInterval) == nil {
+	for timeutil.Sleep(ctx, time.Duration(getIntervalCount())*estimateInterval) == nil {
 		var record *region.Region
 		err := m.waitUntil(ctx, func() bool {
 			for id := range queue {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // transferBatchSize bounds the regions that one hand-over blocks together.
@@ -88,7 +89,7 @@ func (i *incarnation) drainRegions(regions []*Region) error {
 	for _, closing := range regions {
 		drains.Go(func() error {
 			for closing.Range.Close(ctx) != nil {
-				if region.Sleep(ctx, retryDelay) != nil {
+				if timeutil.Sleep(ctx, retryDelay) != nil {
 					return errIncarnationEnded
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -43,16 +44,7 @@ func retryTransient(ctx context.Context, operation func() error) error {
 
 // sleepBeforeRetry backs off with full jitter, from 1 ms up to 64 ms.
 func sleepBeforeRetry(ctx context.Context, attempt int) error {
-	return Sleep(ctx, rand.N(time.Millisecond<<min(attempt, 6)))
-}
-
-// Sleep waits for duration, or returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return timeutil.Sleep(ctx, rand.N(time.Millisecond<<min(attempt, 6)))
 }
 
 func getReadVersion(ctx context.Context, db kv.DB) (kv.Version, error) {

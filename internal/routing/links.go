@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -103,7 +104,7 @@ func (l *link) runPolls() {
 		}
 		cancel()
 		if err != nil {
-			_ = region.Sleep(l.lifetime, reconnectDelay)
+			_ = timeutil.Sleep(l.lifetime, reconnectDelay)
 			l.connection.ResetConnectBackoff()
 		} else if response.Report != nil {
 			reportID = response.Report.ID
@@ -120,7 +121,7 @@ func (l *link) runNotifications() {
 		_, err := l.client.Notify(ctx, &region.Notification{Sequence: topology.Sequence()})
 		cancel()
 		if err != nil {
-			_ = region.Sleep(l.lifetime, reconnectDelay)
+			_ = timeutil.Sleep(l.lifetime, reconnectDelay)
 			continue
 		}
 		l.waitForNextNotification(topology)
@@ -159,7 +160,7 @@ func (r *Router) waitForLink(ctx context.Context, storeID uint64) (*link, error)
 		if l != nil && l.adapter.Incarnation == adapter.Incarnation {
 			return l, nil
 		}
-		if err := region.Sleep(ctx, time.Millisecond); err != nil {
+		if err := timeutil.Sleep(ctx, time.Millisecond); err != nil {
 			return nil, err
 		}
 	}

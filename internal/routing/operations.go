@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -210,7 +211,7 @@ func (r *Router) DrainStore(ctx context.Context, storeID uint64) error {
 		for err == nil && r.Topology().GetCounts(storeID).Owned > 0 {
 			if err = r.evictRegions(ctx, storeID); err == nil {
 				// The regions of a failed adapter move by failover.
-				err = region.Sleep(ctx, detectionInterval)
+				err = timeutil.Sleep(ctx, detectionInterval)
 			}
 		}
 		return err

@@ -19,6 +19,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // refreshInterval bounds the delay of changes that no adapter reports, such as
@@ -108,7 +109,7 @@ func (r *Router) Close() {
 
 func (r *Router) runPeriodically(name string, interval time.Duration, runRound func(context.Context) error) {
 	var lastLogTime time.Time
-	for region.Sleep(r.lifetime, interval) == nil {
+	for timeutil.Sleep(r.lifetime, interval) == nil {
 		if err := runRound(r.lifetime); err != nil && r.lifetime.Err() == nil && time.Since(lastLogTime) > time.Second {
 			lastLogTime = time.Now()
 			r.config.Logger.Warn("routing round failed", "round", name, "error", err)

@@ -21,7 +21,7 @@ const secret = "SECRET"
 
 // findSecret returns the first encoding of secret that text contains, or "".
 func findSecret(text string) string {
-	encodings := []string{secret, hex.EncodeToString([]byte(secret)), strings.Trim(fmt.Sprint([]byte(secret)), "[]")}
+	encodings := []string{secret, hex.EncodeToString([]byte(secret)), strings.Trim(fmt.Sprintf("%d", []byte(secret)), "[]")}
 	for offset := range 3 {
 		// These base64 digits depend only on the secret, at each of its alignments.
 		encodings = append(encodings, base64.StdEncoding.EncodeToString([]byte("  "[:offset] + secret))[3:8])
@@ -36,7 +36,7 @@ func findSecret(text string) string {
 
 func TestFindSecretKnowsTheUsualFormats(t *testing.T) {
 	key := []byte("t" + secret + "1")
-	for _, text := range []string{fmt.Sprintf("%q", key), fmt.Sprintf("%X", key), fmt.Sprint(key), base64.StdEncoding.EncodeToString(key)} {
+	for _, text := range []string{fmt.Sprintf("%q", key), fmt.Sprintf("%X", key), fmt.Sprintf("%d", key), base64.StdEncoding.EncodeToString(key)} {
 		require.NotEmpty(t, findSecret(text), text)
 	}
 }

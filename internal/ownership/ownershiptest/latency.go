@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/region"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // delayedDB adds a fixed latency to the transactional calls of a store.
@@ -14,7 +14,7 @@ type delayedDB struct {
 	latency time.Duration
 }
 
-func (db delayedDB) delayReply(ctx context.Context) { _ = region.Sleep(ctx, db.latency) }
+func (db delayedDB) delayReply(ctx context.Context) { _ = timeutil.Sleep(ctx, db.latency) }
 
 func (db delayedDB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
 	defer db.delayReply(ctx)

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // forwardedMethodPrefixes lists the etcd methods that clients may call. Changes
@@ -45,7 +47,7 @@ func (m *Member) waitForServer(ctx context.Context) (*server, error) {
 		if current := m.servingServer.Load(); current != nil {
 			return current, nil
 		}
-		if sleep(ctx, retryInterval) != nil {
+		if timeutil.Sleep(ctx, retryInterval) != nil {
 			return nil, errNotServing
 		}
 	}
