@@ -18,7 +18,7 @@ import (
 
 const (
 	// ScanWorkerCount is the number of concurrent scans of Scan.
-	ScanWorkerCount = 16
+	ScanWorkerCount = 64
 	scanBatchBytes  = 1 << 20
 	maxScanBatch    = 4096
 
