@@ -74,10 +74,14 @@ func listFaults() (faults []fault) {
 			partition := newPartition(bothDirections, (*suite).listPlacementHosts)
 			partition.keepsRoleWithTarget = true
 			add("cut-placement", partition)
+			partition = newPartition(bothDirections, func(s *suite) []*host { return []*host{s.network.clients} })
+			partition.keepsRoleWithTarget = true
+			add("cut-clients", partition)
 		}
 	}
 	return append(faults,
 		fault{name: "lose-commit-replies/clients", begin: setReplyLoss(true), heal: setReplyLoss(false)},
+		newCombinedFault(),
 		fault{name: "crash/cluster", allowsFailures: true, begin: (*suite).killCluster, heal: (*suite).startCluster},
 	)
 }
@@ -135,7 +139,37 @@ func setReplyLoss(isEnabled bool) func(*suite, context.Context, *cluster.Node) e
 	}
 }
 
-// newExternalFault runs script in a shell, with the argument "begin" and later "heal".
+// newCombinedFault kills one node, freezes a second and, given a network, cuts off a third.
+// The cluster need not stay available, but its answers must stay right.
+func newCombinedFault() fault {
+	var nodes []*cluster.Node
+	var partition fault
+	return fault{
+		name: "combine/cluster", allowsFailures: true,
+		begin: func(s *suite, ctx context.Context, _ *cluster.Node) error {
+			random := s.newFaultRandom()
+			nodes = slices.Clone(s.cluster.Nodes)
+			random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+			s.printf("kill %s, freeze %s, cut off %s", nodes[0].Name, nodes[1].Name, nodes[2].Name)
+			nodes[0].Kill()
+			nodes[1].Freeze()
+			if s.network == nil {
+				return nil
+			}
+			partition = newPartition([]direction{bothDirections, sentOnly, receivedOnly}[random.IntN(3)], (*suite).listAllHosts)
+			return partition.begin(s, ctx, nodes[2])
+		},
+		heal: func(s *suite, ctx context.Context, _ *cluster.Node) error {
+			nodes[1].Resume()
+			if err := nodes[0].Start(); err != nil || s.network == nil {
+				return err
+			}
+			return partition.heal(s, ctx, nodes[2])
+		},
+	}
+}
+
+// newExternalFault runs script in a shell, with the argument "prepare", "begin", then "heal".
 func newExternalFault(name, script string) fault {
 	newStep := func(argument string) func(*suite, context.Context, *cluster.Node) error {
 		return func(_ *suite, ctx context.Context, _ *cluster.Node) error {

@@ -41,7 +41,7 @@ type Report struct {
 	InjectedCount int      `json:"injected"`
 	Results       []Result `json:"results"`
 	CommitCount   int64    `json:"commits"`
-	// ErrorCount counts failed transactions and checks, without those of a whole-cluster crash.
+	// ErrorCount counts failed transactions and checks, without those during several faults at once.
 	ErrorCount int64 `json:"errors"`
 	// ViolationCount is that of the workloads. History has its own.
 	ViolationCount int64          `json:"violations"`

@@ -66,6 +66,7 @@ type suite struct {
 	random       *rand.Rand
 	faults       []fault
 	queue        []fault
+	segmentCount int
 	losesReplies atomic.Bool
 	report       Report
 }
@@ -182,7 +183,8 @@ func (s *suite) runSegment(ctx context.Context, duration time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	load := s.config.Load
-	load.Seed, load.Duration, load.Connect = s.random.Uint64(), duration, s.connect
+	load.Seed, load.Duration, load.Connect = load.Seed+uint64(s.segmentCount), duration, s.connect
+	s.segmentCount++
 	var injector sync.WaitGroup
 	var results []Result
 	load.OnMeasurementStart = func() {
@@ -233,10 +235,14 @@ func (s *suite) injectFaults(ctx context.Context, deadline time.Time) (results [
 	return results, nil
 }
 
+// newFaultRandom returns the current fault's own random stream, so that timing does not shift later draws.
+func (s *suite) newFaultRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(s.config.Load.Seed, uint64(s.report.InjectedCount)))
+}
+
 func (s *suite) injectFault(ctx context.Context, f fault) (Result, error) {
-	// Each fault has its own random stream, so retries and timing do not shift later draws.
-	random := rand.New(rand.NewPCG(s.config.Load.Seed, uint64(s.report.InjectedCount)+1))
 	s.report.InjectedCount++
+	random := s.newFaultRandom()
 	holdTime := cmp.Or(s.config.HoldTime, minHoldTime+time.Duration(random.Int64N(int64(maxHoldTime-minHoldTime))))
 	result := Result{Fault: f.name, HoldSeconds: holdTime.Seconds(), AllowsFailures: f.allowsFailures}
 	// Targets rotate, so three faults in a row reach the owner of every region.
