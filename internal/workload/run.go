@@ -17,6 +17,7 @@ import (
 
 	"github.com/tikv/client-go/v2/tikv"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/dataset"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
 	"github.com/parvane/kvbridge/internal/workload/measure"
@@ -139,7 +140,7 @@ func (r *runner) measure(ctx context.Context) error {
 			warmUp, duration = r.config.WarmUp, r.config.Duration
 		}
 	}
-	if err := measure.Sleep(ctx, time.Until(time.Unix(r.config.StartAt, 0))); err != nil {
+	if err := timeutil.Sleep(ctx, time.Until(time.Unix(r.config.StartAt, 0))); err != nil {
 		return err
 	}
 	window := measure.NewWindow(warmUp)
@@ -156,7 +157,7 @@ func (r *runner) measure(ctx context.Context) error {
 	tasks.Go(func() { r.showProgress(windowContext, window) })
 	r.startMaintenance(ctx, window, &tasks)
 
-	_ = measure.Sleep(ctx, time.Until(window.MeasurementStart)) // check reports an interruption
+	_ = timeutil.Sleep(ctx, time.Until(window.MeasurementStart)) // check reports an interruption
 	tasks.Go(func() { r.monitorUsage(windowContext) })
 	if r.config.OnMeasurementStart != nil {
 		r.config.OnMeasurementStart()
@@ -166,7 +167,7 @@ func (r *runner) measure(ctx context.Context) error {
 			oneTimeTasks.Go(func() { i.environment.Recorder.RecordFailure(i.Run(ctx)) })
 		}
 	}
-	_ = measure.Sleep(ctx, time.Until(window.MeasurementStart.Add(duration)))
+	_ = timeutil.Sleep(ctx, time.Until(window.MeasurementStart.Add(duration)))
 	oneTimeTasks.Wait()
 	window.Stop()
 	endWindow()
@@ -192,7 +193,7 @@ func (r *runner) monitorUsage(ctx context.Context) {
 }
 
 func (r *runner) showProgress(ctx context.Context, window *measure.Window) {
-	for elapsed := time.Second; measure.Sleep(ctx, time.Until(window.Start.Add(elapsed))) == nil; elapsed += time.Second {
+	for elapsed := time.Second; timeutil.Sleep(ctx, time.Until(window.Start.Add(elapsed))) == nil; elapsed += time.Second {
 		var parts []string
 		for _, i := range r.instances {
 			if !i.isOneTime {

@@ -113,7 +113,7 @@ func TestRunSpreadOverProcesses(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	interceptRequests(&interrupted, cancelAfterImportedChunks(5, cancel), nil)
 	_, err := workload.Run(ctx, interrupted)
-	require.ErrorContains(t, err, "canceled")
+	require.ErrorIs(t, err, context.Canceled)
 	early := base
 	early.Phase = workload.PhaseRun
 	_, err = workload.Run(t.Context(), early)

@@ -11,6 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
 	"github.com/parvane/kvbridge/internal/workload/measure"
 	"github.com/parvane/kvbridge/internal/workload/table"
@@ -149,7 +150,7 @@ func HoldSnapshot(ctx context.Context, f *frontend.Frontend) (timestamp uint64, 
 	go func() {
 		defer close(released)
 		// A missed renewal is repeated within the TTL, and a missed removal expires.
-		for measure.Sleep(renewalContext, safePointTTL/8) == nil {
+		for timeutil.Sleep(renewalContext, safePointTTL/8) == nil {
 			_ = update(safePointTTL)
 		}
 		_ = update(0)

@@ -24,6 +24,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/transport"
 	"github.com/parvane/kvbridge/internal/workload/measure"
 )
@@ -191,7 +192,10 @@ func Retry(ctx context.Context, step func() error) error {
 		if deadline.IsZero() {
 			deadline = time.Now().Add(retryTimeout)
 		}
-		if time.Now().After(deadline) || measure.Sleep(ctx, delay) != nil {
+		if time.Now().After(deadline) {
+			return err
+		}
+		if err := timeutil.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}

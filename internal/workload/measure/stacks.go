@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -34,7 +36,7 @@ func KeepLargeInitialStacks(ctx context.Context) {
 		for ; count > expected; count-- {
 			release <- struct{}{}
 		}
-		if Sleep(ctx, 100*time.Millisecond) != nil {
+		if timeutil.Sleep(ctx, 100*time.Millisecond) != nil {
 			return
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // Window is the time span of a run, shared by all of its workloads: a warm-up,
@@ -52,15 +54,5 @@ func (w *Window) IsStopped() bool {
 	return stopped
 }
 
-// Sleep waits for duration, or returns the error of ctx when that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+// Sleep forwards to timeutil.Sleep, which new code calls directly.
+func Sleep(ctx context.Context, duration time.Duration) error { return timeutil.Sleep(ctx, duration) }

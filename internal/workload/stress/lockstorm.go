@@ -9,6 +9,7 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/dataset"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
 	"github.com/parvane/kvbridge/internal/workload/measure"
@@ -198,7 +199,7 @@ func (l *LockStorm) runReader(ctx context.Context, reader int, expiry time.Time)
 	for rowID := first; rowID < min(first+earlyReadCount, end); rowID++ {
 		l.readRows(ctx, reader, rowID, rowID+1)
 	}
-	if err := measure.Sleep(ctx, time.Until(expiry)); err != nil {
+	if err := timeutil.Sleep(ctx, time.Until(expiry)); err != nil {
 		return err
 	}
 	for ; first < end && ctx.Err() == nil; first += readBatchSize {

@@ -10,6 +10,7 @@ import (
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/kv"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/dataset"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
 	"github.com/parvane/kvbridge/internal/workload/measure"
@@ -68,7 +69,7 @@ func (l *LongLocks) Run(ctx context.Context) error {
 			probeCount++
 			return l.probeRow(ctx, e.Pool.Get(probeCount), 1+rand.Int64N(l.rowCount))
 		})
-		err = measure.Sleep(ctx, l.holdTime)
+		err = timeutil.Sleep(ctx, l.holdTime)
 		stop()
 		e.Recorder.RecordSpan("holding the locks", start)
 		e.Recorder.SetFigure("lock_probes", float64(probeCount))

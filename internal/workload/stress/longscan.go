@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/dataset"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
 	"github.com/parvane/kvbridge/internal/workload/measure"
@@ -133,7 +134,7 @@ func (l *LongScan) scanSlowly(ctx context.Context) error {
 	snapshot, start := l.environment.Pool.Get(2).GetSnapshot(l.beforeDeletion), time.Now()
 	var rows []table.Row
 	for nextID := int64(1); nextID <= l.rowCount; nextID += int64(len(rows)) {
-		if err := measure.Sleep(ctx, time.Until(start.Add(time.Duration(float64(slowScanDuration)*float64(nextID)/float64(l.rowCount))))); err != nil {
+		if err := timeutil.Sleep(ctx, time.Until(start.Add(time.Duration(float64(slowScanDuration)*float64(nextID)/float64(l.rowCount))))); err != nil {
 			return err
 		}
 		limit := int(min(l.rowCount-nextID+1, l.rowCount/10, 4096))

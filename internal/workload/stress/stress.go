@@ -10,6 +10,7 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/dataset"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
 	"github.com/parvane/kvbridge/internal/workload/measure"
@@ -115,7 +116,7 @@ func (v *versionedTable) waitUntilUnlocked(ctx context.Context, timeout time.Dur
 		case time.Now().After(deadline):
 			return false, nil
 		default:
-			if err := measure.Sleep(ctx, lockPollInterval); err != nil {
+			if err := timeutil.Sleep(ctx, lockPollInterval); err != nil {
 				return false, err
 			}
 		}
@@ -159,7 +160,7 @@ func startObserver(ctx context.Context, recorder *measure.Recorder, interval tim
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for measure.Sleep(ctx, interval) == nil {
+		for timeutil.Sleep(ctx, interval) == nil {
 			recorder.RecordFailure(observe())
 		}
 	}()
