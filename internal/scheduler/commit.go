@@ -42,10 +42,11 @@ type lane struct {
 type slot struct {
 	lane *lane
 	// marker holds the sequence number of the slot's last applied commit.
-	marker   kv.Range
-	sequence uint64
-	requests []commitRequest
-	commit   kv.Commit
+	marker     kv.Range
+	sequence   uint64
+	requests   []commitRequest
+	groupBytes int
+	commit     kv.Commit
 }
 
 func newLane(engine *Engine, priority kv.Priority, firstSlot, slotCount int) *lane {
@@ -111,7 +112,7 @@ func (s *slot) takeGroup(isDue bool) bool {
 		}
 		count, groupBytes = count+1, groupBytes+l.queue[count].stepBytes
 	}
-	l.queueBytes -= groupBytes
+	l.queueBytes, s.groupBytes = l.queueBytes-groupBytes, groupBytes
 	s.requests = append(s.requests[:0], l.queue[:count]...)
 	clear(l.queue[:count])
 	if count == len(l.queue) {
@@ -141,6 +142,21 @@ func (s *slot) run() {
 		}
 		clear(s.requests)
 		clear(s.commit.Mutations)
+		s.limitBulkShare()
+	}
+}
+
+// limitBulkShare keeps the bulk lane at Config.BulkBytesPerSecond while the
+// foreground is busy, which shows in the size of its groups.
+func (s *slot) limitBulkShare() {
+	const busyGroupSize, busyPeriod = 8, 100 * time.Millisecond
+	e := s.lane.engine
+	if s.lane == e.foreground {
+		if len(s.requests) >= busyGroupSize {
+			e.foregroundBusyUntil.Store(int64(time.Since(e.startTime) + busyPeriod))
+		}
+	} else if rate := e.config.BulkBytesPerSecond; rate > 0 && int64(time.Since(e.startTime)) < e.foregroundBusyUntil.Load() {
+		time.Sleep(time.Duration(s.groupBytes*s.lane.slotCount) * time.Second / time.Duration(rate))
 	}
 }
 

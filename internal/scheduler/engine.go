@@ -16,6 +16,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"sync/atomic"
+	"time"
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/mvcc"
@@ -73,6 +74,10 @@ type Engine struct {
 	// loadedValueBytes is the part of valueBudgetBytes in use.
 	loadedValueBytes atomic.Int64
 
+	// foregroundBusyUntil is a duration since startTime.
+	foregroundBusyUntil atomic.Int64
+	startTime           time.Time
+
 	maxTS atomic.Uint64
 	// lastID numbers chunk identifiers and cache epochs.
 	lastID atomic.Uint64
@@ -89,6 +94,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		lease:     lease,
 		config:    config,
 		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
+		startTime: time.Now(),
 		hashSeed:  maphash.MakeSeed(),
 		cache:     newHeadCache(config.CacheBytes),
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -100,6 +101,9 @@ func serve[Request contextRequest, Response any](
 	return response, convertError(name, err)
 }
 
+// failureLog logs one failure a second, since a lost lease fails every write in flight.
+var failureLog = rate.Sometimes{Interval: time.Second}
+
 // convertError returns the status with which a failed command fails its transport.
 func convertError(name string, err error) error {
 	if err == nil {
@@ -110,7 +114,7 @@ func convertError(name string, err error) error {
 	}
 	if !errors.Is(err, context.Canceled) {
 		transportFailures.Inc()
-		slog.Warn("command failed its transport", "command", name, "error", err)
+		failureLog.Do(func() { slog.Warn("command failed its transport", "command", name, "error", err) })
 	}
 	return status.Error(codes.Unavailable, err.Error())
 }
