@@ -10,6 +10,7 @@ import (
 	"github.com/parvane/kvbridge/internal/standin/discovery"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // bulkCommitBytes is the encoded size above which a commit uses a bulk lane.
@@ -55,7 +56,7 @@ func (db *DB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error)
 		case errors.Is(err, protocol.ErrNotLeader), errors.Is(err, protocol.ErrStaleMap):
 			db.waitForRetry(ctx, view)
 		case errors.Is(err, kv.ErrThrottled):
-			if wire.Sleep(ctx, delay) != nil {
+			if timeutil.Sleep(ctx, delay) != nil {
 				return 0, errors.Join(err, ctx.Err())
 			}
 			delay = min(2*delay, maxThrottleDelay)

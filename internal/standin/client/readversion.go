@@ -8,7 +8,7 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/discovery"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // maxReadVersionRequestCount bounds the requests in flight for one priority.
@@ -92,7 +92,7 @@ func (db *DB) requestReadVersion(priority kv.Priority) (kv.Version, error) {
 		case err == nil:
 			return version, nil
 		case errors.Is(err, kv.ErrThrottled):
-			_ = wire.Sleep(db.ctx, retryInterval)
+			_ = timeutil.Sleep(db.ctx, retryInterval)
 		default:
 			db.waitForRetry(db.ctx, view)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -122,7 +123,7 @@ func (db *DB) markSuspect(node *storageNode) {
 	}
 	failoverCount.Inc()
 	go func() {
-		for !node.isRemoved.Load() && wire.Sleep(db.ctx, probeInterval) == nil {
+		for !node.isRemoved.Load() && timeutil.Sleep(db.ctx, probeInterval) == nil {
 			if db.probeNode(node) {
 				node.isSuspect.Store(false)
 				return

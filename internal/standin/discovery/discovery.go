@@ -13,6 +13,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -148,7 +149,7 @@ func (t *Tracker) run(ctx context.Context) {
 			lastLogTime = time.Now()
 			slog.Warn("store has no reachable log leader", "error", err)
 		}
-		_ = wire.Sleep(ctx, minPollInterval)
+		_ = timeutil.Sleep(ctx, minPollInterval)
 		select {
 		case <-time.After(interval):
 		case <-t.refreshSignal:

@@ -10,7 +10,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // pressure is the highest priority whose requests are refused. Clients retry them.
@@ -124,7 +124,7 @@ func (n *Node) Resign(ctx context.Context) {
 		n.mutex.Lock()
 		isResigning := n.leader != nil && (n.getServingLeader() == nil || n.transferLeadership())
 		n.unlockAndFlush()
-		if !isResigning || wire.Sleep(ctx, tickInterval) != nil {
+		if !isResigning || timeutil.Sleep(ctx, tickInterval) != nil {
 			return
 		}
 	}

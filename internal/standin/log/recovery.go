@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // A node cannot tell that its disk is old or was replaced, so every start assumes
@@ -60,7 +60,7 @@ func (n *Node) runRecovery() {
 			lastLogTime = time.Now()
 			slog.Warn("log node waits for both peers before it votes", "error", err)
 		}
-		if wire.Sleep(n.ctx, recoveryPollInterval) != nil {
+		if timeutil.Sleep(n.ctx, recoveryPollInterval) != nil {
 			return
 		}
 	}

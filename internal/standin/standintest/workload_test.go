@@ -21,6 +21,7 @@ import (
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/standintest"
 	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -159,7 +160,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 		if f.hasFailed.Load() {
 			f.stopWriters()
 		}
-		require.NoError(f.t, wire.Sleep(f.ctx, 20*time.Millisecond), "waiting until %s", description)
+		require.NoError(f.t, timeutil.Sleep(f.ctx, 20*time.Millisecond), "waiting until %s", description)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/parvane/kvbridge/internal/standin/files"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 func (n *Node) runEngineMonitor() error {
-	for wire.Sleep(n.ctx, engineMonitorInterval) == nil {
+	for timeutil.Sleep(n.ctx, engineMonitorInterval) == nil {
 		metrics := n.db.Metrics()
 		n.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
 		exportPebbleMetrics(metrics)

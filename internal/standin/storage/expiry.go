@@ -11,7 +11,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -217,7 +217,7 @@ func (w *diskWriter) addKey(source *generation, key []byte, firstID uint32) (isW
 // or when the log leader waits for it.
 func (n *Node) runFlusher() error {
 	lastTime, lastCount := time.Now(), int64(0)
-	for wire.Sleep(n.ctx, min(flushCheckInterval, n.config.FlushInterval)) == nil {
+	for timeutil.Sleep(n.ctx, min(flushCheckInterval, n.config.FlushInterval)) == nil {
 		if count := n.flushCount.Load(); count != lastCount {
 			lastTime, lastCount = time.Now(), count
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -42,7 +43,7 @@ func (n *Node) runFetcher() error {
 		if err := fetches.Wait(); err != nil {
 			return err
 		}
-		if len(missing) > 0 && wire.Sleep(n.ctx, fetchRetryInterval) == nil {
+		if len(missing) > 0 && timeutil.Sleep(n.ctx, fetchRetryInterval) == nil {
 			notify(n.fetchSignal)
 		}
 	}
@@ -74,7 +75,7 @@ func (n *Node) fetchRange(keys kv.Range, clusterMap *protocol.ClusterMap, shardI
 			startTime := time.Now()
 			isCopied, err = n.fetchChunk(source, &keys)
 			if move := clusterMap.Shards[shardIndex].Move; isCopied && move.IsPaced && move.Target == n.identity.Node && !keys.IsEmpty() {
-				_ = wire.Sleep(n.ctx, pacedChunkInterval-time.Since(startTime))
+				_ = timeutil.Sleep(n.ctx, pacedChunkInterval-time.Since(startTime))
 			}
 		}
 		source.Close()

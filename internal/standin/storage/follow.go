@@ -11,6 +11,7 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -64,7 +65,7 @@ func (n *Node) followLog() error {
 		if time.Since(startTime) >= preferredRetryInterval && address != preferred {
 			failureCount = -1
 		}
-		if err := wire.Sleep(n.ctx, 5*time.Millisecond); err != nil {
+		if err := timeutil.Sleep(n.ctx, 5*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -114,7 +115,7 @@ func (n *Node) followStream(address, preferred string) error {
 func (n *Node) watchStream(ctx context.Context, address, preferred string, progress *atomic.Uint64, stream *atomic.Pointer[wire.Conn]) {
 	startTime := time.Now()
 	var lastProgress uint64
-	for stallCount := 0; stallCount < maxStreamStallChecks && wire.Sleep(ctx, streamCheckInterval) == nil; {
+	for stallCount := 0; stallCount < maxStreamStallChecks && timeutil.Sleep(ctx, streamCheckInterval) == nil; {
 		current := progress.Load()
 		if conn := stream.Load(); conn != nil {
 			// A large entry on a slow link is progress too.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // runReporter registers the node and then reports its progress to the log leader.
 func (n *Node) runReporter() {
 	var durable *diskState
-	for lastFlushCount := int64(-1); n.ctx.Err() == nil; _ = wire.Sleep(n.ctx, reportInterval) {
+	for lastFlushCount := int64(-1); n.ctx.Err() == nil; _ = timeutil.Sleep(n.ctx, reportInterval) {
 		// Pebble can announce a flush before readers see it, so a second read follows.
 		if count := n.flushCount.Load(); lastFlushCount != 2*count+1 {
 			var err error

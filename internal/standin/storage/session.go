@@ -10,6 +10,7 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -174,7 +175,7 @@ func (n *Node) resumeReads() {
 }
 
 func (n *Node) runReadTimeouts() error {
-	for wire.Sleep(n.ctx, versionWaitTimeout/4) == nil {
+	for timeutil.Sleep(n.ctx, versionWaitTimeout/4) == nil {
 		for _, read := range n.reads.takeWaiting(func(read *pendingRead) bool { return time.Since(read.startTime) > versionWaitTimeout }) {
 			read.conn.Send(protocol.StatusFutureVersion, read.frame.ID)
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -89,7 +89,7 @@ func (n *Node) runStatistics() error {
 	sizes := sizeCache{}
 	startTimes := []time.Time{time.Now()}
 	baseInterval := min(statisticsInterval, n.config.FlushInterval)
-	for pause := baseInterval; wire.Sleep(n.ctx, pause) == nil; {
+	for pause := baseInterval; timeutil.Sleep(n.ctx, pause) == nil; {
 		if len(intervals) == loadIntervalCount {
 			intervals, startTimes = intervals[1:], startTimes[1:]
 		}

@@ -278,15 +278,3 @@ func (e *Endpoint) Close() {
 		client.Close()
 	}
 }
-
-// Sleep waits for duration, and returns the context's error if it ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

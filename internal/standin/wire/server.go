@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -38,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, newHandler func(*Conn) Ha
 	for ctx.Err() == nil {
 		socket, err := listener.Accept()
 		if err != nil {
-			if Sleep(ctx, acceptRetryInterval) == nil {
+			if timeutil.Sleep(ctx, acceptRetryInterval) == nil {
 				slog.Warn("cannot accept a connection", "error", err)
 			}
 			continue
