@@ -1,9 +1,12 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/kv"
 )
@@ -28,11 +31,12 @@ type Problem struct {
 	Description string
 }
 
-// checker verifies the tables a span at a time. Each span is read from one
+// checker verifies the tables a page at a time. Each page is read from one
 // store snapshot, so concurrent commands cause no false problem.
 type checker struct {
 	store    StoreReader
 	keyspace Keyspace
+	span     Span
 	report   CheckReport
 	// pending holds the chunk prefixes of incomplete commands.
 	pending map[string]bool
@@ -51,27 +55,66 @@ type storedKey struct {
 // Check verifies the locks, heads, histories and chunks of all keys, in bounded
 // memory for each key. It can run beside a live cluster.
 func Check(ctx context.Context, db kv.DB) (CheckReport, error) {
-	const maxPageKeys, maxAttemptCount = 4096, 16
-	var total CheckReport
-	for keyspace := range KeyspaceCount {
-		pageKeys, attemptCount := maxPageKeys, 0
-		for rest := (&Span{}); rest != nil; {
-			version, err := db.GetReadVersion(ctx, kv.PriorityDefault)
-			if err != nil {
-				return total, err
-			}
-			c := checker{store: versionReader{ctx, db, version}, keyspace: keyspace, report: total, pending: map[string]bool{}, keys: map[string]*storedKey{}}
-			next, err := c.checkPage(*rest, pageKeys)
-			if attemptCount++; kv.IsRetryable(err) && attemptCount < maxAttemptCount {
-				pageKeys = max(pageKeys/2, 1)
-				continue
-			} else if err != nil {
-				return total, err
-			}
-			total, rest, pageKeys, attemptCount = c.report, next, min(2*pageKeys, maxPageKeys), 0
-		}
+	const concurrency, partCount = 16, 256
+	splitKeys, err := FindSplitKeys(ctx, db, Bounds{}, partCount)
+	if err != nil {
+		return CheckReport{}, err
 	}
-	return total, nil
+	var parts []checker
+	var start []byte
+	for _, end := range append(splitKeys, nil) {
+		parts, start = append(parts, checker{span: Span{start, end}}), end
+	}
+	for keyspace := Raw; keyspace < KeyspaceCount; keyspace++ {
+		parts = append(parts, checker{keyspace: keyspace})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for index := range parts {
+		group.Go(func() error { return parts[index].checkSpan(ctx, db) })
+	}
+	err = group.Wait()
+	var total CheckReport
+	for _, part := range parts {
+		total.add(part.report)
+	}
+	return total, err
+}
+
+func (r *CheckReport) add(other CheckReport) {
+	r.KeyCount += other.KeyCount
+	r.LockCount += other.LockCount
+	r.RecordCount += other.RecordCount
+	r.ChunkCount += other.ChunkCount
+	r.StagedChunkCount += other.StagedChunkCount
+	r.IntentCount += other.IntentCount
+	r.ProblemCount += other.ProblemCount
+	r.Problems = append(r.Problems, other.Problems[:min(len(other.Problems), maxReportedProblems-len(r.Problems))]...)
+}
+
+// checkSpan checks c.span a page at a time, with smaller pages after one has
+// outlasted its store version.
+func (c *checker) checkSpan(ctx context.Context, db kv.DB) error {
+	const maxPageKeys, maxAttemptCount = 4096, 16
+	pageKeys, attemptCount := maxPageKeys, 0
+	for rest := c.span; ; {
+		version, err := db.GetReadVersion(ctx, kv.PriorityDefault)
+		if err != nil {
+			return err
+		}
+		page := checker{store: versionReader{ctx, db, version}, keyspace: c.keyspace, pending: map[string]bool{}, keys: map[string]*storedKey{}}
+		end, err := page.checkPage(rest, pageKeys)
+		if attemptCount++; kv.IsRetryable(err) && attemptCount < maxAttemptCount {
+			pageKeys = max(pageKeys/2, 1)
+			continue
+		} else if err != nil {
+			return err
+		}
+		if c.report.add(page.report); bytes.Equal(end, rest.End) {
+			return nil
+		}
+		rest.Start, pageKeys, attemptCount = end, min(2*pageKeys, maxPageKeys), 0
+	}
 }
 
 func (c *checker) addProblem(key []byte, format string, arguments ...any) {
@@ -80,7 +123,7 @@ func (c *checker) addProblem(key []byte, format string, arguments ...any) {
 	}
 }
 
-func (c *checker) checkPage(span Span, pageKeys int) (rest *Span, err error) {
+func (c *checker) checkPage(span Span, pageKeys int) (end []byte, err error) {
 	page, err := c.limitSpan(span, pageKeys)
 	if err != nil {
 		return nil, err
@@ -97,10 +140,7 @@ func (c *checker) checkPage(span Span, pageKeys int) (rest *Span, err error) {
 		c.checkRecords(key)
 		c.checkChunks(key)
 	}
-	if len(page.End) == 0 {
-		return nil, nil
-	}
-	return &Span{Start: page.End}, nil
+	return page.End, nil
 }
 
 // limitSpan ends span where the first table has had pageKeys entries.
