@@ -33,8 +33,7 @@ type adminAction func(ctx context.Context, client *admin.Client, args []string) 
 func (o *adminOptions) register(command *cobra.Command, run adminAction) {
 	flags := command.Flags()
 	flags.StringSliceVar(&o.pdAddresses, "pd", []string{"127.0.0.1:2379"}, "HOST:PORT of the placement members")
-	flags.StringVar(&o.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster', instead of --pd")
-	command.MarkFlagsMutuallyExclusive("pd", "cluster-dir")
+	flags.StringVar(&o.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; overrides --pd")
 	o.security.AddClientFlags(flags)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		client, err := o.connect(command.Context())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,7 @@ func init() {
 	registerRegionsCommand()
 	registerSplitCommand()
 	registerMoveCommand()
+	registerPauseCommand()
 }
 
 func registerRegionsCommand() {
@@ -84,7 +86,10 @@ func registerMoveCommand() {
 	command := &cobra.Command{
 		Use:   "move REGION_ID ADAPTER",
 		Short: "Give a region to the adapter with that ID or address",
-		Args:  cobra.ExactArgs(2),
+		Long: `Give a region to the adapter with that ID or address.
+
+Balancing may move it again at once, unless 'kvbridge pause-scheduling' is in effect.`,
+		Args: cobra.ExactArgs(2),
 	}
 	new(adminOptions).register(command, func(ctx context.Context, client *admin.Client, args []string) error {
 		regionID, err := strconv.ParseUint(args[0], 10, 64)
@@ -96,6 +101,21 @@ func registerMoveCommand() {
 			return err
 		}
 		return printOnSuccess(client.MoveRegion(ctx, regionID, adapter.ID), "adapter %d (%s) owns region %d", adapter.ID, adapter.Address, regionID)
+	})
+}
+
+func registerPauseCommand() {
+	command := &cobra.Command{
+		Use:   "pause-scheduling DURATION",
+		Short: "Pause automatic splits, merges and balancing, but not failover; 0 resumes them",
+		Args:  cobra.ExactArgs(1),
+	}
+	new(adminOptions).register(command, func(ctx context.Context, client *admin.Client, args []string) error {
+		duration, err := time.ParseDuration(args[0])
+		if err != nil || duration < 0 || duration%time.Second != 0 {
+			return fmt.Errorf("DURATION is %q, expected whole seconds such as 90s, 10m or 0", args[0])
+		}
+		return printOnSuccess(client.PauseScheduling(ctx, duration), "scheduling resumes in %v", duration)
 	})
 }
 

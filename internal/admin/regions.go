@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
@@ -98,6 +99,11 @@ func (c *Client) SplitInHalf(ctx context.Context, regionID uint64) error {
 // MoveRegion makes an adapter the owner of a region.
 func (c *Client) MoveRegion(ctx context.Context, regionID, adapterID uint64) error {
 	return c.runOperator(ctx, "transfer-leader", regionID, map[string]any{"to_store_id": adapterID})
+}
+
+// PauseScheduling stops automatic region changes for duration, or resumes them if it is 0.
+func (c *Client) PauseScheduling(ctx context.Context, duration time.Duration) error {
+	return c.callPlacement(ctx, http.MethodPost, "schedulers/all", map[string]any{"delay": int64(duration / time.Second)}, nil)
 }
 
 func (c *Client) runOperator(ctx context.Context, name string, regionID uint64, fields map[string]any) error {

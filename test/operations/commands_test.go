@@ -89,6 +89,7 @@ func TestSplitMoveDrainAndRemove(t *testing.T) {
 	f := startCluster(t, cluster.Config{})
 	client := f.newClient()
 	f.put(client, "z", "value")
+	f.requireCommand("pause-scheduling", "1h")
 	require.Contains(t, f.requireCommand("split", controlKeyText), "["+controlKeyText+", )")
 	f.requireCommand("split", controlKeyText)
 	require.Len(t, f.listRegions(), 2)
@@ -133,6 +134,16 @@ func TestSplitMoveDrainAndRemove(t *testing.T) {
 	f.waitForStatus(func(collect *assert.CollectT, status admin.Status) { assert.Len(collect, status.Adapters, 3) })
 	f.requireCommand("move", regionID, adapter.Address)
 	f.put(client, "z", "on the new adapter")
+
+	for _, region := range f.listRegions() {
+		f.requireCommand("move", fmt.Sprint(region.ID), adapter.Address)
+	}
+	f.requireCommand("pause-scheduling", "0")
+	f.waitForStatus(func(collect *assert.CollectT, status admin.Status) {
+		for _, node := range status.Adapters {
+			assert.LessOrEqual(collect, node.RegionCount, 1)
+		}
+	})
 }
 
 // moveFlagsToFile replaces a node's flags with a configuration file as a Windows editor saves it.

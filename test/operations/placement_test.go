@@ -33,6 +33,7 @@ func TestMinResolvedTSStopsAtALockAndSurvivesAFailover(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, cluster.Config{})
 	client := f.newClient()
+	f.requireCommand("pause-scheduling", "1h")
 	// No request ever reaches the region from "unused" on.
 	f.requireCommand("split", "unused")
 	f.waitForMinResolvedTS(f.put(client, "key", "value"))
