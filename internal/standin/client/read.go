@@ -48,14 +48,15 @@ type readBatch struct {
 // readCall is the reusable state of one Read. It proceeds in rounds, each with at
 // most one request to each node, until no query is open.
 type readCall struct {
-	db      *DB
-	version kv.Version
-	results []kv.Result
-	open    []openQuery
-	batches []readBatch
-	replies chan wire.Reply
-	timer   *time.Timer
-	timeout time.Duration
+	db             *DB
+	version        kv.Version
+	results        []kv.Result
+	open           []openQuery
+	batches        []readBatch
+	replies        chan wire.Reply
+	timer          *time.Timer
+	timeout        time.Duration
+	roundStartTime time.Time
 	// pointPairs backs the results of point reads.
 	pointPairs         []kv.Pair
 	futureVersionCount int
@@ -167,6 +168,7 @@ func (c *readCall) runRound(ctx context.Context) error {
 	if cap(c.replies) < len(c.batches) {
 		c.replies = make(chan wire.Reply, 2*len(c.batches))
 	}
+	c.roundStartTime = time.Now()
 	pendingCount := 0
 	for index := range c.batches {
 		if c.sendBatch(ctx, index) {
@@ -249,6 +251,9 @@ func (c *readCall) receiveReply(reply wire.Reply) error {
 	}
 	switch err := protocol.GetReplyError(reply.Frame); {
 	case err == nil:
+		if !batch.isBulk && len(batch.queries) <= maxTimedQueryCount {
+			batch.node.observeLatency(time.Since(c.roundStartTime))
+		}
 		return c.decodeResults(batch, reply.Payload)
 	case errors.Is(err, kv.ErrFutureVersion):
 		if c.futureVersionCount++; c.futureVersionCount > maxFutureVersionCount*len(c.batches) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"hash/crc32"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,14 @@ const (
 	probeTimeout  = time.Second
 	// maxProbeLag is the lag below which a suspect node is used again.
 	maxProbeLag = kv.VersionsPerSecond / 50
+
+	// The preferred replica is skipped while it is slower than another by both this
+	// ratio and this margin. One read in slowReplicaSampleCount still measures it.
+	slowReplicaRatio       = 3
+	slowReplicaMargin      = 5 * time.Millisecond
+	slowReplicaSampleCount = 32
+	// maxTimedQueryCount is the largest request whose latency describes the node.
+	maxTimedQueryCount = 16
 )
 
 // storageNode is the client's state for one storage process.
@@ -27,6 +36,13 @@ type storageNode struct {
 	// isSuspect is set from a failure until a probe finds the node up to date.
 	isSuspect atomic.Bool
 	isRemoved atomic.Bool
+	// meanLatency is a moving average in nanoseconds. Concurrent updates can be lost.
+	meanLatency atomic.Int64
+}
+
+func (n *storageNode) observeLatency(latency time.Duration) {
+	mean := n.meanLatency.Load()
+	n.meanLatency.Store(mean + (int64(latency)-mean)/16)
 }
 
 func newStorageNode(dial wire.DialFunc, address string) *storageNode {
@@ -109,11 +125,30 @@ func (db *DB) buildRoutes(clusterMap *protocol.ClusterMap, existing map[string]*
 func (r *shardRoute) chooseReplica(skipCount int) *storageNode {
 	first := r.preferredIndex + skipCount
 	for offset := range protocol.ReplicaCount {
-		if node := r.replicas[(first+offset)%protocol.ReplicaCount]; !node.isSuspect.Load() {
+		switch node := r.replicas[(first+offset)%protocol.ReplicaCount]; {
+		case node.isSuspect.Load():
+		case skipCount > 0:
 			return node
+		default:
+			return r.avoidSlowReplica(node)
 		}
 	}
 	return r.replicas[first%protocol.ReplicaCount]
+}
+
+// avoidSlowReplica returns preferred, unless another replica is much faster.
+func (r *shardRoute) avoidSlowReplica(preferred *storageNode) *storageNode {
+	latency := preferred.meanLatency.Load()
+	best, bestLatency := preferred, min(latency/slowReplicaRatio, latency-int64(slowReplicaMargin))
+	for _, node := range r.replicas {
+		if other := node.meanLatency.Load(); other < bestLatency && !node.isSuspect.Load() {
+			best, bestLatency = node, other
+		}
+	}
+	if best != preferred && rand.IntN(slowReplicaSampleCount) == 0 {
+		return preferred
+	}
+	return best
 }
 
 // markSuspect diverts reads from node until it answers a probe and is up to date.
