@@ -10,12 +10,12 @@ import (
 func TestSlowReplicaIsAvoidedUntilItRecovers(t *testing.T) {
 	route := shardRoute{replicas: [3]*storageNode{{}, {}, {}}}
 	// countReads returns the reads that each replica gets at the given latencies.
-	countReads := func(latencies ...time.Duration) (counts [3]int) {
+	countReads := func(milliseconds ...int) (counts [3]int) {
 		for range 10_000 {
 			chosen := route.chooseReplica(0)
 			for index, node := range route.replicas {
 				if node == chosen {
-					node.observeLatency(latencies[index] * time.Millisecond)
+					node.observeLatency(time.Duration(milliseconds[index]) * time.Millisecond)
 					counts[index]++
 				}
 			}
