@@ -18,7 +18,7 @@ Only the last option was built.
 
 Always waiting for room would deadlock: a client interleaves its streams, so the rest of a message that holds a reservation can be behind the one that waits. Such a connection is closed. client-go sends its batches on one stream a connection, so it only waits.
 
-The first guess was that a budget of 256 MiB gives a peak below 1 GiB. The peak was 2.4 GiB: a message is copied twice while it is decoded, and the collector's headroom multiplies that. With `GOMEMLIMIT=1500MiB` it is 1.5 to 1.7 GiB. Without the budget and with the same `GOMEMLIMIT`, the process exits.
+The first guess was that a budget of 256 MiB gives a peak below 1 GiB. The peak was 2.3 GiB: a message is copied twice while it is decoded, and the collector's headroom multiplies that. With `GOMEMLIMIT=1500MiB` it is 1.4 to 1.6 GiB. Without the budget and with the same `GOMEMLIMIT`, the process exits.
 
 ## Replies
 
