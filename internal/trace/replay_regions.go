@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -19,7 +20,19 @@ func (r *run) refreshRegions(ctx context.Context) error {
 	return r.retry(ctx, func() error { return r.loadRegions(ctx) })
 }
 
+var errSplitNotListed = errors.New("PD does not list the split yet")
+
+// loadRegions looks again right after a split of its own. A backoff in between
+// could give the cluster time to merge the new regions again, every time.
 func (r *run) loadRegions(ctx context.Context) error {
+	err := r.loadOrSplitRegions(ctx)
+	for attempt := 0; attempt < 4 && errors.Is(err, errSplitNotListed) && sleep(ctx, time.Millisecond<<attempt) == nil; attempt++ {
+		err = r.loadOrSplitRegions(ctx)
+	}
+	return err
+}
+
+func (r *run) loadOrSplitRegions(ctx context.Context) error {
 	start, end := model.EncodeKey(r.prefix), model.EncodeKey(r.getPrefixEnd())
 	regions, err := r.cluster.ScanRegions(ctx, start, end)
 	if err != nil {
@@ -41,7 +54,7 @@ func (r *run) loadRegions(ctx context.Context) error {
 			}
 		}
 		if len(split.SplitKeys) > 0 {
-			return errors.Join(errors.New("PD does not list the split yet"), r.sendToRegion(ctx, split, region))
+			return errors.Join(errSplitNotListed, r.sendToRegion(ctx, split, region))
 		}
 	}
 	if !bytes.Equal(regions[0].Meta.StartKey, start) || !bytes.Equal(regions[len(regions)-1].Meta.EndKey, end) {
@@ -112,6 +125,9 @@ func (r *run) deleteData(ctx context.Context) error {
 	rawFamilies = slices.Compact(rawFamilies)
 	err := r.retry(ctx, func() error {
 		err := r.loadRegions(ctx)
+		if err != nil {
+			return err
+		}
 		for _, region := range r.regions {
 			if hasFlashback {
 				// No key has changed since the highest version, so this only clears the mark.
