@@ -31,7 +31,9 @@ const (
 	DefaultMaintenanceInterval = time.Second
 	// redirectPeriod is how long a stopping adapter keeps telling clients the new
 	// owners, which is quicker for them than a closed connection.
-	redirectPeriod = 300 * time.Millisecond
+	redirectPeriod = 500 * time.Millisecond
+	// refusalPeriod follows it, for the clients that still route to this adapter.
+	refusalPeriod = time.Second
 )
 
 // Config configures a Node.
@@ -163,6 +165,8 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	}
 	slog.Info("adapter has handed its regions over", "address", n.Address())
 	time.Sleep(redirectPeriod)
+	n.server.RefuseCommands()
+	time.Sleep(refusalPeriod)
 	return nil
 }
 

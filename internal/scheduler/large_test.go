@@ -87,15 +87,15 @@ func TestLargeCommandIsInvisibleUntilComplete(t *testing.T) {
 		keys, _ := o.scanKeys(mvcc.ScanOptions{Timestamp: 10}, func() {})
 		return keys
 	})
-	got := startAsync(func() string { return o.getAt("key000000", 10) })
+	value := startAsync(func() string { return o.getAt("key000000", 10) })
 	drained := startAsync(func() error { return o.waitForWrites(t.Context(), false) })
 	requireBlocked(t, scanned)
-	requireBlocked(t, got)
+	requireBlocked(t, value)
 	requireBlocked(t, drained)
 	hold.Release()
 	require.NoError(t, receive(t, written))
 	require.Len(t, receive(t, scanned), len(keys))
-	require.Equal(t, "value", receive(t, got))
+	require.Equal(t, "value", receive(t, value))
 }
 
 func TestScanOutlivesVersionWindowAndRegion(t *testing.T) {

@@ -25,7 +25,7 @@ func TestReadsWaitForPendingWrite(t *testing.T) {
 	receive(t, hold.Reached())
 
 	require.Equal(t, "absent", o.getAt("key", 100), "the write commits at 101")
-	got := startAsync(func() string { return o.getAt("key", 101) })
+	value := startAsync(func() string { return o.getAt("key", 101) })
 	var scans []<-chan []string
 	for _, isReverse := range []bool{false, true} {
 		scans = append(scans, startAsync(func() []string {
@@ -33,11 +33,11 @@ func TestReadsWaitForPendingWrite(t *testing.T) {
 			return keys
 		}))
 	}
-	requireBlocked(t, got)
+	requireBlocked(t, value)
 	hold.Release()
 
 	require.NoError(t, receive(t, written))
-	require.Equal(t, "new", receive(t, got))
+	require.Equal(t, "new", receive(t, value))
 	for _, scanned := range scans {
 		require.Equal(t, []string{"key"}, receive(t, scanned))
 	}
@@ -184,11 +184,11 @@ func TestAtomicReadDoesNotReturnBeforeWriteIsPublished(t *testing.T) {
 	receive(t, hold.Reached())
 	require.NoError(t, o.put("other", 10, "raises the read version"))
 
-	got := startAsync(func() string { return o.get("key", ReadOptions{Timestamp: 10, Atomic: true}) })
-	requireBlocked(t, got)
+	value := startAsync(func() string { return o.get("key", ReadOptions{Timestamp: 10, Atomic: true}) })
+	requireBlocked(t, value)
 	hold.Release()
 	require.NoError(t, receive(t, written))
-	require.Equal(t, "value", receive(t, got))
+	require.Equal(t, "value", receive(t, value))
 }
 
 func TestCollectionSparesValuePublishedJustBeforeRevocation(t *testing.T) {

@@ -51,6 +51,7 @@ type service struct {
 	peers            peerConnections
 	workers          workerPool
 	feedbackSequence atomic.Uint64
+	isRefusing       atomic.Bool
 }
 
 // unimplemented puts the generated stubs one level below command.Service, whose
@@ -75,6 +76,13 @@ func New(config Config) *Server {
 	return &Server{Server: server, service: s}
 }
 
+// RefuseCommands makes every later command fail its transport. client-go then
+// checks the adapter's health and stops using it for all regions at once. If the
+// connection closed first, its next request would wait out a 5 s dial timeout.
+func (s *Server) RefuseCommands() {
+	s.service.isRefusing.Store(true)
+}
+
 // Close closes all connections at once.
 func (s *Server) Close() {
 	s.Stop()
@@ -93,6 +101,9 @@ func serve[Request contextRequest, Response any](
 ) (response Response, err error) {
 	if id := request.GetContext().GetClusterId(); id != 0 && id != s.config.ClusterID {
 		return response, status.Errorf(codes.InvalidArgument, "cluster ID mismatch: request has %d, cluster is %d", id, s.config.ClusterID)
+	}
+	if s.isRefusing.Load() {
+		return response, status.Error(codes.Unavailable, "adapter is shutting down")
 	}
 	start := time.Now()
 	defer recoverPanic(name, &err)
