@@ -12,6 +12,7 @@ import (
 	"github.com/gogo/protobuf/proto"
 
 	"github.com/parvane/kvbridge/internal/model"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // Cluster is anything that speaks TiKV's and PD's protocols.
@@ -224,7 +225,7 @@ func (r *run) chooseOffset(ctx context.Context) error {
 	r.offset = (startMS-lowest>>logicalBits)<<logicalBits + nextLogicalSlot.Add(1)%logicalSlotCount*logicalSlotSize
 	r.sentTS, r.highestTS = startMS<<logicalBits, highest+r.offset+1<<logicalBits
 	for now>>logicalBits+leadMS <= r.highestTS>>logicalBits && err == nil {
-		if err = sleep(ctx, 5*time.Millisecond); err == nil {
+		if err = timeutil.Sleep(ctx, 5*time.Millisecond); err == nil {
 			now, err = r.getTimestamp(ctx)
 		}
 	}
@@ -263,14 +264,5 @@ func newBackoff(timeout time.Duration) *backoff {
 // wait sleeps and reports whether another attempt is allowed.
 func (b *backoff) wait(ctx context.Context) bool {
 	b.delay = min(2*b.delay, 200*time.Millisecond)
-	return time.Now().Before(b.deadline) && sleep(ctx, b.delay) == nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return time.Now().Before(b.deadline) && timeutil.Sleep(ctx, b.delay) == nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/model"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // refreshRegions loads the section's regions from PD. It first splits them off
@@ -26,7 +27,7 @@ var errSplitNotListed = errors.New("PD does not list the split yet")
 // could give the cluster time to merge the new regions again, every time.
 func (r *run) loadRegions(ctx context.Context) error {
 	err := r.loadOrSplitRegions(ctx)
-	for attempt := 0; attempt < 4 && errors.Is(err, errSplitNotListed) && sleep(ctx, time.Millisecond<<attempt) == nil; attempt++ {
+	for attempt := 0; attempt < 4 && errors.Is(err, errSplitNotListed) && timeutil.Sleep(ctx, time.Millisecond<<attempt) == nil; attempt++ {
 		err = r.loadOrSplitRegions(ctx)
 	}
 	return err

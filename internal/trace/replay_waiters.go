@@ -13,6 +13,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/model"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -62,7 +63,7 @@ func (r *run) startWaiter(ctx context.Context, c *command, transport Transport) 
 			return entry.Txn == request.StartVersion && bytes.HasPrefix(entry.Key, r.prefix)
 		}) {
 			r.waiters[c.index] = w
-			return nil, sleep(ctx, detectionDelay)
+			return nil, timeutil.Sleep(ctx, detectionDelay)
 		}
 	}
 	return nil, errors.New("the request neither waits nor returns")
