@@ -11,7 +11,7 @@ A store's `max_ts` follows PD, and async commit and 1PC derive their timestamps 
 |---|---|
 | Trace timestamps in the past | Not built. Every computed `min_commit_ts` would lie above the whole trace, so no read or commit would ever collide with one. |
 | Trace timestamps ahead of PD | Exact and reproducible, but it pushes other clients' commit timestamps into the future. Kept as `--exact`. |
-| Shift to just after now, and wait until PD has passed the section | Safe beside other traffic. The default. The model adopts a higher `max_ts` if a response implies one that PD allows: 0.6 to 1.0% of responses in the long run's non-exact variants. |
+| Shift to just after now, and wait until PD has passed the section | Safe beside other traffic. The default. The model adopts a higher `max_ts` if a response implies one that PD allows: 0.7 to 1.0% of responses in the long run's non-exact variants. |
 
 Wrong guesses, each found by a false mismatch:
 
@@ -60,7 +60,20 @@ on a shared 32-core machine, with seeds 100000 to 149999 (up to 100 for each of 
 | Commit | Commands | Mismatches | Skipped | Transport failures | Abandoned sections | Time |
 |---|---|---|---|---|---|---|
 | a3c1922bb6 | 10,089,034 | 5 | 4,578 | 1,993 | 267 | 16 min 30 s |
+| 17c0ba0209 | 10,107,703 | 0 | 4,971 | 3,503 | 272 | 25 min 13 s |
+| 7ebeb43b0b, only `-run Generated/shared` | 1,029,022 | 0 | 1,693 | 0 | 232 | 1 min 51 s |
 
 The first run's five mismatches were all about lock waits: the missed deadlock and the flashback case above, and three
 real cycles that the adapter reported and the model did not, all in the variant whose regions, and so whose detector,
 move. TiKV's detection varies in the same way, so a non-exact replay now accepts a chain of waits that existed.
+
+The second run, on the same seeds, had no mismatch but still ended in failure, through a bug in the replayer: after one
+section it could not delete its keys. That variant merges regions after 100 ms and the replayer backed off for 200 ms,
+so its split was undone before every reload. It now reloads at once, and the third row repeats that variant. The other
+variants were not run at full length again.
+
+Abandoned sections are not fully checked: 272 of about 33,500, nearly all in the variants with faults or moving regions.
+The replayer abandons up to 7% of the sections in the variant whose regions merge constantly.
+
+On FoundationDB 7.4.11, the scenarios passed, and a run with a quota of 100,000 generated commands showed only the
+`RawChecksum` difference, which ended one of its six clusters early. It was not repeated after that fix.
