@@ -9,7 +9,7 @@ from itertools import groupby
 PANEL_WIDTH, PANEL_HEIGHT, LEFT_MARGIN, TOP_MARGIN = 340, 260, 70, 60
 COLORS = ["#cc79a7", "#d55e00", "#009e73", "#0072b2"]
 RATE_TICKS = [0, 15000, 30000, 45000, 60000]
-LATENCY_TICKS = [50, 100, 300, 1000, 3000, 10000, 30000]
+LATENCY_TICKS = [50, 100, 300, 1000, 3000, 10000, 50000]
 
 
 def format_text(x, y, text, anchor="middle", color="#222"):
