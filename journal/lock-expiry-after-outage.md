@@ -19,7 +19,7 @@ A delayed check gives the answer that TiKV would give to a later request. It run
 owner sends a heartbeat or finishes. The cost is that a crashed client's locks last up to 20 s longer after an outage.
 
 The wrong guess was that one heartbeat interval, 10 s, is enough. A lock request that waited through the outage carries a TTL from
-before it, and client-go starts the heartbeat timer only when the lock is granted. The three failures came 11 to 13 s after the recovery.
+before it, and client-go starts the heartbeat timer only when the lock is granted. The three failures came about 11 s after the recovery.
 
 An adapter that lost its regions in the outage passes no such delay to their new owners.
 
