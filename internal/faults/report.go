@@ -23,8 +23,11 @@ type Result struct {
 	// TakeoverSeconds is the time until other nodes had the target's role, or 0 if it kept the role.
 	TakeoverSeconds float64 `json:"takeover_seconds"`
 	// RecoverySeconds is the time until the first workload committed 90% of its offered
-	// rate in every second again. Its resolution is one second.
+	// rate for three seconds in a row. Its resolution is one second.
 	RecoverySeconds float64 `json:"recovery_seconds"`
+	// LastShortfallSeconds is the end of the last second below that rate before the next
+	// fault. It is later if the node's return, or other work on the machine, slowed the load.
+	LastShortfallSeconds float64 `json:"last_shortfall_seconds"`
 	// MaxLatencySeconds is the first workload's longest transaction until the next fault.
 	MaxLatencySeconds float64 `json:"max_latency_seconds"`
 	// RejoinSeconds is the time from the end of the fault until all nodes were healthy.
@@ -92,10 +95,15 @@ func (r *Report) addSegment(load *measure.Report, results []Result, rate float64
 func (r *Result) measureRecovery(timeline []measure.Second, offeredCount int, offset, rate float64) {
 	// Arrivals are random, so below 1,600 a second a share of 90% is within four standard deviations.
 	threshold := min(0.9*rate, rate-4*math.Sqrt(rate))
+	const stableSecondCount = 3
+	stableStart := 0
 	for i, second := range timeline {
 		r.MaxLatencySeconds = max(r.MaxLatencySeconds, second.MaxMilliseconds/1000)
 		if i < offeredCount && float64(second.Commits) < threshold {
-			r.RecoverySeconds = float64(i+1) - offset
+			r.LastShortfallSeconds = float64(i+1) - offset
+			if i < stableStart+stableSecondCount {
+				r.RecoverySeconds, stableStart = r.LastShortfallSeconds, i+1
+			}
 		}
 	}
 }
@@ -113,20 +121,20 @@ func (r *Report) Format() string {
 		resultsByFault[result.Fault] = append(resultsByFault[result.Fault], result)
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "fault (median/maximum seconds)\tcount\tfailed\ttakeover\t90% rate\tlongest transaction\trejoin")
+	fmt.Fprintln(table, "fault (median/maximum seconds)\tcount\tfailed\ttakeover\t90% rate\tlast shortfall\tlongest transaction\trejoin")
 	for _, name := range slices.Sorted(maps.Keys(resultsByFault)) {
 		var failureCount int64
-		var takeovers, recoveries, latencies, rejoins []float64
+		var takeovers, recoveries, shortfalls, latencies, rejoins []float64
 		for _, result := range resultsByFault[name] {
 			failureCount += result.FailureCount
 			if result.TakeoverSeconds > 0 {
 				takeovers = append(takeovers, result.TakeoverSeconds)
 			}
 			recoveries, latencies = append(recoveries, result.RecoverySeconds), append(latencies, result.MaxLatencySeconds)
-			rejoins = append(rejoins, result.RejoinSeconds)
+			shortfalls, rejoins = append(shortfalls, result.LastShortfallSeconds), append(rejoins, result.RejoinSeconds)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\n", name, len(rejoins), failureCount,
-			formatSpread(takeovers), formatSpread(recoveries), formatSpread(latencies), formatSpread(rejoins))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", name, len(rejoins), failureCount,
+			formatSpread(takeovers), formatSpread(recoveries), formatSpread(shortfalls), formatSpread(latencies), formatSpread(rejoins))
 	}
 	_ = table.Flush() // a strings.Builder does not fail
 	for _, message := range r.Messages {

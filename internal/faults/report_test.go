@@ -38,3 +38,10 @@ func TestFaultSelection(t *testing.T) {
 	_, err = selectFaults(Config{ExternalFaults: []string{"name"}})
 	assert.ErrorContains(t, err, "expected NAME=COMMAND")
 }
+
+func TestLaterShortfallIsReportedApart(t *testing.T) {
+	var result Result
+	timeline := []measure.Second{{Commits: 100}, {}, {Commits: 200}, {Commits: 100}, {Commits: 100}, {Commits: 20}, {Commits: 180}}
+	result.measureRecovery(timeline, len(timeline), 0.5, 100)
+	assert.Equal(t, []float64{1.5, 5.5}, []float64{result.RecoverySeconds, result.LastShortfallSeconds})
+}
