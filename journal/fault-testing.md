@@ -1,0 +1,89 @@
+# Checking histories under faults
+
+The checker and the list of guarantees were written without a part in the system's code.
+All runs shared a 32-core machine with other work. The load average was 40 to 340.
+
+## Design
+
+**Problem.** An hour has millions of commands, and a linearizability search is exponential.
+
+| Option | Verdict |
+|---|---|
+| Record `freight` and check it afterwards | Not built. It has little contention, one commit mode, and a record that grows without bound. |
+| Append-only lists, with a dependency graph | Not built. It ignores the timestamps, which state the claimed order outright. |
+| Rounds of five fresh keys, sealed and checked every second | Built. The hour checked 6,643 rounds, and no search timed out. |
+
+An unanswered command can take effect at any later time, so each doubles the search. The search
+may apply one only if it changes the state; the others are ordered after the end of the history.
+
+Loopback proxies cannot tell which process dialled, and they acknowledge what they drop. The
+suite uses a network namespace for each node and a blackhole rule at the receiver.
+
+## Wrong guesses
+
+- **Without the fence, the late-commit scenario still passed its rounds.** The collection of a revoked
+  adapter's commit markers can also make its late commits conflict, so the scenario turns that off. A late
+  write is also hidden by the new owner's cache, so the scenario restarts the adapters before it reads back.
+  The first mutation run then seemed to hang: it was retrying reads of the corrupted keys.
+- **An acknowledged commit timestamp is the stored one.** The hour reported three violations, all about one
+  transaction. Its one-phase commit succeeded, the reply was dropped, the region split, and client-go
+  repeated it with two phases at a later timestamp. TiKV's source and the model both acknowledge that without a
+  change, and all reads were right. The checker now accepts exactly this case; a second author reviewed the change.
+- **Recovery ends at the last slow second.** On this machine that measured other jobs: 21 s for an isolated log
+  follower whose slowest transaction took 0.7 s. The report now gives the first shortfall and the last apart.
+
+## The defect found
+
+An adapter that reached the store but not placement kept its fence, so nothing failed over. Regions moved
+to it waited for a timestamp, and each request that needed a timestamp check waited 2 s. In a partition of
+22 s, `freight` stayed below its rate for 24 s and 25 s, and the longest transaction took 25 s.
+
+Giving up the lease was rejected: an adapter cannot tell this from an outage of placement, in which all
+would give up. The adapter now passes on only the regions that it cannot serve, placement refuses to move more
+to it, and only the first check waits. In two such partitions the longest transaction took 3 s and 4 s.
+
+## Runs
+
+No run had a wrong answer, and `kvbridge check` found no problem after any. *Failed* counts the workloads' transactions.
+
+| Run | Commit | Faults | Commits | Failed |
+|---|---|---|---|---|
+| All faults for 66 minutes, 500/s; 333,376 recorded transactions | 179d3da | 339 | 1,817,775 | 205 |
+RUN2
+| `combine` and `cut-clients` for 10 minutes, 200/s | 6b5450a | 76 | 121,672 | 0 |
+| Kills, pauses and partitions of 5 s, 1,600/s | a835d14 | 22 | 372,541 | 0 |
+| Pauses and partitions of 22 s, 4 s apart, 1,000/s on 30,000 rows | 179d3da | 17 | 517,419 | 1,663 |
+| FoundationDB, each fault once, with its own processes, 300/s | shortly after 179d3da | 37 | 116,072 | 0 |
+| FoundationDB's log and master killed and frozen for 25 s, 200/s | b0359b7 | 4 | 41,361 | 0 |
+FINAL
+
+With the adapters killed in turn, beside `freight` and the history checker:
+
+| Workload | Kills | Failed |
+|---|---|---|
+| 200 MB transaction: optimistic, pessimistic, pipelined, and with 6 MB rows | 11 in each run | 0 |
+| Locks held for 10 minutes (kills, pauses and partitions in the first five) | 14 | 0 |
+| Long scan | 16 | 0 |
+| Hot row, fair and normal, and hot account, with 200 waiters | 3 in each run | 0 |
+| Hot row, fair, 2,000 waiters | 3 | 0 |
+| Hot row, normal, 2,000 waiters | 3; 5 | 1,409; 986 |
+| Hot account, 2,000 waiters (the second run beside the hot row) | 3; 5 | 1,504; 2,215 |
+| Storm of 200,000 locks, 400 readers | 3 | 0 |
+| Storm of 1 million locks, 2,000 readers | 1; 3; 22 | 200; 6; 1,268 |
+
+### The failed transactions
+
+The logged errors are lock wait timeouts, apart from two undetermined commits in the storm with 22 kills. The
+log keeps twelve of each kind. The evidence points at starved processes, not at a stuck lock:
+
+- The hour's 205 fell within about two minutes, at a load average of 270 to 340, under seven unrelated faults.
+- In one run at 1,000/s on 30,000 rows and a load average of 190, the longest latency grew from the first second, 48 s before any fault.
+- During a storm, samples of the wait-for graph showed new holders of the busiest rows every 1.5 s, no cycle, and chains of at most four.
+- The hot rows changed hands 5 to 20 times a second, so 2,000 waiters cannot be served within 50 s.
+- The 22 s faults came too close together: client-go stalls for 13 s at each, and the backlog never drained. That run also had the defect above.
+
+That is an explanation and not a pass. An hour without a failed transaction, and the full-size hot account,
+normal-mode hot row and storm under kills, remain to be shown on an idle machine.
+
+At 1,600/s with a split and a move every second and no fault, nothing failed in 40 s, and p99 was 351 ms at a
+load average of 100. That says nothing about the target of 50 ms.
