@@ -49,13 +49,11 @@ No run had a wrong answer, and `kvbridge check` found no problem after any. *Fai
 | Run | Commit | Faults | Commits | Failed |
 |---|---|---|---|---|
 | All faults for 66 minutes, 500/s; 333,376 recorded transactions | 179d3da | 339 | 1,817,775 | 205 |
-RUN2
 | `combine` and `cut-clients` for 10 minutes, 200/s | 6b5450a | 76 | 121,672 | 0 |
 | Kills, pauses and partitions of 5 s, 1,600/s | a835d14 | 22 | 372,541 | 0 |
 | Pauses and partitions of 22 s, 4 s apart, 1,000/s on 30,000 rows | 179d3da | 17 | 517,419 | 1,663 |
 | FoundationDB, each fault once, with its own processes, 300/s | shortly after 179d3da | 37 | 116,072 | 0 |
 | FoundationDB's log and master killed and frozen for 25 s, 200/s | b0359b7 | 4 | 41,361 | 0 |
-FINAL
 
 With the adapters killed in turn, beside `freight` and the history checker:
 
