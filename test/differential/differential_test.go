@@ -20,6 +20,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/cluster/clustertest"
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/kv/memkv"
@@ -44,6 +45,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	clustertest.ReserveCores()
 	slog.SetLogLoggerLevel(slog.LevelError)
 	pingcaplog.SetLevel(zapcore.FatalLevel)
 	os.Exit(m.Run())

@@ -15,6 +15,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/cluster/clustertest"
 	"github.com/parvane/kvbridge/internal/history"
 	"github.com/parvane/kvbridge/internal/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/mvcc"
@@ -35,6 +36,7 @@ const (
 var repeatCount = flag.Int("repeats", 2, "how often each scenario injects its fault")
 
 func TestMain(m *testing.M) {
+	clustertest.ReserveCores()
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	os.Exit(m.Run())
 }

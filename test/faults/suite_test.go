@@ -13,7 +13,6 @@ import (
 
 // TestShortFaultSuite is the short form of "kvbridge fault-suite", on real processes.
 func TestShortFaultSuite(t *testing.T) {
-	t.Parallel()
 	directory := t.TempDir()
 	binary := filepath.Join(directory, "kvbridge")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/kvbridge").CombinedOutput()

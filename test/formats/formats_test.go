@@ -24,6 +24,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/cluster"
+	"github.com/parvane/kvbridge/internal/cluster/clustertest"
 	"github.com/parvane/kvbridge/internal/datadir"
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/mvcc"
@@ -43,6 +44,7 @@ import (
 const timeout = 3 * time.Minute
 
 func TestMain(m *testing.M) {
+	clustertest.ReserveCores()
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	os.Exit(m.Run())
 }

@@ -35,6 +35,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	clustertest.ReserveCores()
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	os.Exit(clustertest.Main(m))
 }
