@@ -49,11 +49,17 @@ No run had a wrong answer, and `kvbridge check` found no problem after any. *Fai
 | Run | Commit | Faults | Commits | Failed |
 |---|---|---|---|---|
 | All faults for 66 minutes, 500/s; 333,376 recorded transactions | 179d3da | 339 | 1,817,775 | 205 |
+| All faults for 37 minutes, 300/s, after the fix and the checker's correction | 146fe20 | 210 | 635,737 | 0 |
 | `combine` and `cut-clients` for 10 minutes, 200/s | 6b5450a | 76 | 121,672 | 0 |
 | Kills, pauses and partitions of 5 s, 1,600/s | a835d14 | 22 | 372,541 | 0 |
 | Pauses and partitions of 22 s, 4 s apart, 1,000/s on 30,000 rows | 179d3da | 17 | 517,419 | 1,663 |
 | FoundationDB, each fault once, with its own processes, 300/s | shortly after 179d3da | 37 | 116,072 | 0 |
 | FoundationDB's log and master killed and frozen for 25 s, 200/s | b0359b7 | 4 | 41,361 | 0 |
+| Final check, stand-in: each fault once, 1,000/s; 67,688 recorded transactions | a88d137 | 55 | 440,920 | 0 |
+| Final check, FoundationDB: each fault once, 500/s; 40,499 recorded transactions | a88d137 | 39 | 187,026 | 0 |
+
+Before the final check the documents were searched again for promises. Two were added to
+`docs/guarantees.md`: rolling restarts, and store errors that never reach a client.
 
 With the adapters killed in turn, beside `freight` and the history checker:
 
@@ -68,6 +74,9 @@ With the adapters killed in turn, beside `freight` and the history checker:
 | Hot account, 2,000 waiters (the second run beside the hot row) | 3; 5 | 1,504; 2,215 |
 | Storm of 200,000 locks, 400 readers | 3 | 0 |
 | Storm of 1 million locks, 2,000 readers | 1; 3; 22 | 200; 6; 1,268 |
+| At 7e57e70 and a load average of 15 to 60: hot row, fair and normal, and hot account with 2,000 waiters; storm of 1 million locks | 3 in each run | 0 |
+
+The runs with failures had a load average of about 200 or more.
 
 ### The failed transactions
 
@@ -79,9 +88,11 @@ log keeps twelve of each kind. The evidence points at starved processes, not at 
 - During a storm, samples of the wait-for graph showed new holders of the busiest rows every 1.5 s, no cycle, and chains of at most four.
 - The hot rows changed hands 5 to 20 times a second, so 2,000 waiters cannot be served within 50 s.
 - The 22 s faults came too close together: client-go stalls for 13 s at each, and the backlog never drained. That run also had the defect above.
+- On the quieter machine the same runs with three kills failed nothing, and the rows changed hands 45 to 277 times a
+  second. Main had moved on too, so the machine is not the only difference.
 
-That is an explanation and not a pass. An hour without a failed transaction, and the full-size hot account,
-normal-mode hot row and storm under kills, remain to be shown on an idle machine.
+That is an explanation and not a pass. A full hour without a failed transaction remains to be shown, as do the
+22 s faults in a row and the storm with 22 kills.
 
 At 1,600/s with a split and a move every second and no fault, nothing failed in 40 s, and p99 was 351 ms at a
 load average of 100. That says nothing about the target of 50 ms.
