@@ -4,7 +4,7 @@
 #   bench/targets.sh SCENARIO...
 #
 # The scenarios are the run_* functions below, with hyphens for underscores. They
-# run in the given order on one cluster. It needs python3; cluster.sh lists more settings.
+# run in the given order on one cluster. It needs python3 and jq; cluster.sh lists more settings.
 set -uo pipefail
 source "$(dirname "$0")/cluster.sh"
 rate=${RATE:-15000}
@@ -37,7 +37,8 @@ run_coprocessor() { measure coprocessor --range-reads coprocessor; }
 
 run_many_regions() {
   run_load --phase load --regions 100000 >/dev/null || status=1
-  measure many-regions
+  # Clients start with empty region caches.
+  measure many-regions --warm-up 25s
 }
 
 # run_overload offers twice the closed loop's rate.
@@ -47,12 +48,25 @@ run_overload() {
   rate=$(awk "BEGIN { print 2 * $peak }") measure "overload, peak $peak"
 }
 
+# resolve_node NAME prints the node that holds log-leader or placement-leader, or else NAME.
+resolve_node() {
+  local layout=$cluster_directory/cluster.json filter leader
+  case $1 in
+    log-leader) filter='.store.leader' ;;
+    placement-leader) filter='.placement[] | select(.is_leader) | .name' ;;
+    *) echo "$1" && return ;;
+  esac
+  leader=$("$KVBRIDGE" status --json --pd "$(jq -r '.pd | join(",")' "$layout")" | jq -r "$filter")
+  jq -er --arg leader "$leader" '.nodes[] | select(.name == $leader or .address == $leader) | .name' "$layout"
+}
+
 # run_kills kills each of the nodes in KILLED_NODES in a run of its own.
 run_kills() {
-  local name
-  for name in ${KILLED_NODES:-adapter-1 storage-1 log-1 log-2 log-3 placement-1 placement-2 placement-3}; do
+  local target name
+  for target in ${KILLED_NODES:-adapter-1 storage-1 log-leader placement-leader}; do
+    name=$(resolve_node "$target") || { echo "no node matches $target" >&2; return 1; }
     (sleep 6 && kill -KILL "$(get_node "$name" pid)") &
-    duration=10s measure "kill $name"
+    duration=10s measure "kill $target"
     stop_cluster
     start_cluster
     run_load --phase run --duration 3s >/dev/null || status=1
