@@ -11,8 +11,8 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/history"
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
-	"github.com/parvane/kvbridge/internal/workload/measure"
 )
 
 const historyProgressInterval = 10 * time.Second
@@ -64,7 +64,7 @@ func runCheckHistory(ctx context.Context, config history.Config, duration time.D
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	for measure.Sleep(ctx, historyProgressInterval) == nil {
+	for timeutil.Sleep(ctx, historyProgressInterval) == nil {
 		fmt.Fprintln(os.Stderr, checker.GetReport().FormatCounts())
 	}
 	report := checker.Stop()

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload/measure"
 )
 
@@ -31,7 +32,7 @@ func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
 	for headroomBytes > 0 && os.Getenv("GOGC") == "" {
 		percent := 100 * headroomBytes / max(measure.GetLiveHeapSize(), 1)
 		debug.SetGCPercent(int(min(max(percent, defaultGCPercent), maxGCPercent)))
-		if measure.Sleep(ctx, 200*time.Millisecond) != nil {
+		if timeutil.Sleep(ctx, 200*time.Millisecond) != nil {
 			return
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/cluster"
 	"github.com/parvane/kvbridge/internal/standin/client"
-	"github.com/parvane/kvbridge/internal/workload/measure"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const (
@@ -28,7 +28,7 @@ func waitUntil(ctx context.Context, query func(context.Context) error) error {
 		queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 		err := query(queryContext)
 		cancel()
-		if err == nil || measure.Sleep(ctx, pollInterval) != nil {
+		if err == nil || timeutil.Sleep(ctx, pollInterval) != nil {
 			return err
 		}
 	}

@@ -23,9 +23,9 @@ import (
 	"github.com/parvane/kvbridge/internal/history"
 	"github.com/parvane/kvbridge/internal/standin/client"
 	"github.com/parvane/kvbridge/internal/storeconn"
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/workload"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
-	"github.com/parvane/kvbridge/internal/workload/measure"
 )
 
 const (
@@ -216,7 +216,7 @@ func (s *suite) connect(ctx context.Context) (*tikv.KVStore, error) {
 
 // injectFaults runs queued faults, one at a time, while the next can end before deadline.
 func (s *suite) injectFaults(ctx context.Context, deadline time.Time) (results []Result, err error) {
-	for measure.Sleep(ctx, s.config.GapTime) == nil {
+	for timeutil.Sleep(ctx, s.config.GapTime) == nil {
 		if len(s.queue) == 0 && s.config.Duration > 0 {
 			s.refillQueue()
 		}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tikv/client-go/v2/oracle"
 
-	"github.com/parvane/kvbridge/internal/workload/measure"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 const operationTimeout = 5 * time.Second
@@ -26,7 +26,7 @@ func (c *Checker) holdSafePoint(ctx context.Context) {
 		_, _ = c.clients[0].Store.GetPDClient().UpdateServiceGCSafePoint(ctx, "kvbridge-"+c.keyPrefix[len("history/"):len(c.keyPrefix)-1], int64(ttl.Seconds()), safePoint)
 	}
 	defer update(0, 0)
-	for delay := time.Second; measure.Sleep(ctx, delay) == nil; delay = interval {
+	for delay := time.Second; timeutil.Sleep(ctx, delay) == nil; delay = interval {
 		safePoint := c.timestamps.getFloor().issued
 		for lane := range c.rounds {
 			if r := c.rounds[lane].Load(); r != nil {
@@ -48,7 +48,7 @@ func (c *Checker) disruptRegions(ctx context.Context) {
 	random := rand.New(rand.NewPCG(c.config.Seed, maxLaneCount))
 	httpClient := c.config.Security.NewHTTPClient(operationTimeout)
 	defer httpClient.CloseIdleConnections()
-	for measure.Sleep(ctx, c.config.DisruptionInterval) == nil {
+	for timeutil.Sleep(ctx, c.config.DisruptionInterval) == nil {
 		r := c.rounds[random.IntN(len(c.rounds))].Load()
 		if r == nil {
 			continue

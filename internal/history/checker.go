@@ -20,9 +20,9 @@ import (
 
 	"github.com/tikv/client-go/v2/tikv"
 
+	"github.com/parvane/kvbridge/internal/timeutil"
 	"github.com/parvane/kvbridge/internal/transport"
 	"github.com/parvane/kvbridge/internal/workload/frontend"
-	"github.com/parvane/kvbridge/internal/workload/measure"
 )
 
 const (
@@ -196,7 +196,7 @@ func (c *Checker) runSessions(ctx context.Context, r *round, random *rand.Rand) 
 		sessions.Go(func() {
 			for range roundTransactionCount {
 				s.runTransaction()
-				if measure.Sleep(ctx, time.Duration(s.random.Int64N(int64(roundDuration/roundTransactionCount)))) != nil {
+				if timeutil.Sleep(ctx, time.Duration(s.random.Int64N(int64(roundDuration/roundTransactionCount)))) != nil {
 					return
 				}
 			}

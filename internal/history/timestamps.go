@@ -9,7 +9,7 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 
-	"github.com/parvane/kvbridge/internal/workload/measure"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // recentTimestampCount is the size of the window in which timestamps must be distinct.
@@ -82,7 +82,7 @@ func (c *Checker) getTimestamp(ctx context.Context, store *tikv.KVStore) (uint64
 // probeTimestamps keeps a client fetching timestamps while its transactions wait.
 func (c *Checker) probeTimestamps(ctx context.Context, store *tikv.KVStore) {
 	const interval = 10 * time.Millisecond
-	for measure.Sleep(ctx, interval) == nil {
+	for timeutil.Sleep(ctx, interval) == nil {
 		_, _ = c.getTimestamp(ctx, store) // an outage is no violation
 	}
 }

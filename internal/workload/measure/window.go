@@ -3,11 +3,8 @@
 package measure
 
 import (
-	"context"
 	"sync"
 	"time"
-
-	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // Window is the time span of a run, shared by all of its workloads: a warm-up,
@@ -53,6 +50,3 @@ func (w *Window) IsStopped() bool {
 	_, stopped := w.GetEnd()
 	return stopped
 }
-
-// Sleep forwards to timeutil.Sleep, which new code calls directly.
-func Sleep(ctx context.Context, duration time.Duration) error { return timeutil.Sleep(ctx, duration) }
