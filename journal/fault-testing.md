@@ -57,6 +57,7 @@ No run had a wrong answer, and `kvbridge check` found no problem after any. *Fai
 | FoundationDB's log and master killed and frozen for 25 s, 200/s | b0359b7 | 4 | 41,361 | 0 |
 | Final check, stand-in: each fault once, 1,000/s; 67,688 recorded transactions | a88d137 | 55 | 440,920 | 0 |
 | Final check, FoundationDB: each fault once, 500/s; 40,499 recorded transactions | a88d137 | 39 | 187,026 | 0 |
+| Mixed faults for 8 minutes, 2,000/s on 500,000 rows, on a nearly idle machine; 80,228 recorded transactions | be81aea | 44 | 970,509 | 0 |
 
 Before the final check the documents were searched again for promises. Two were added to
 `docs/guarantees.md`: rolling restarts, and store errors that never reach a client.
