@@ -139,8 +139,8 @@ func convertEngineError(err error, regionID uint64) error {
 }
 
 func viewRegion(region *ownership.Region, keyspace mvcc.Keyspace) txn.Region {
-	start, end := region.Range.Bounds().Get(keyspace)
-	return txn.Region{Record: region.Record, Start: start, End: end}
+	span := region.Range.Bounds().GetSpan(keyspace)
+	return txn.Region{Record: region.Record, Start: span.Start, End: span.End}
 }
 
 // SplitRegion splits the request's region at its keys.

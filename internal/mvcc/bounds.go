@@ -68,12 +68,6 @@ func (b Bounds) GetSpan(keyspace Keyspace) Span {
 	return b.encoded
 }
 
-// Get returns the start and end of GetSpan.
-func (b Bounds) Get(keyspace Keyspace) (start, end []byte) {
-	span := b.GetSpan(keyspace)
-	return span.Start, span.End
-}
-
 // Contains reports whether key of keyspace lies in the region.
 func (b Bounds) Contains(keyspace Keyspace, key []byte) bool {
 	return b.GetSpan(keyspace).Contains(key)

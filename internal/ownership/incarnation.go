@@ -168,7 +168,8 @@ func (i *incarnation) installRegion(record *region.Region, predecessor *schedule
 	}
 	peer, _ := record.FindPeer(i.storeID)
 	opened := &Region{ID: record.ID, Record: record, Range: i.engine.OpenRange(bounds, predecessor), peerID: peer.ID}
-	opened.Start, opened.End = bounds.Get(mvcc.Transactional)
+	span := bounds.GetSpan(mvcc.Transactional)
+	opened.Start, opened.End = span.Start, span.End
 	i.openRegions.Store(record.ID, opened)
 	return opened, nil
 }

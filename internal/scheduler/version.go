@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
 // versionTracker lets commands reuse a recent store version in place of asking
@@ -189,10 +190,5 @@ func backOff(ctx context.Context, attempt int) error {
 	if attempt < immediateRetryCount {
 		return ctx.Err()
 	}
-	select {
-	case <-time.After(time.Millisecond << min(attempt-immediateRetryCount, maxDoublingCount)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return timeutil.Sleep(ctx, time.Millisecond<<min(attempt-immediateRetryCount, maxDoublingCount))
 }
