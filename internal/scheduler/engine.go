@@ -6,9 +6,9 @@
 // and releases the latches. A read takes no latch: it raises max_ts, looks at
 // the lock table and then reads the cache or the store.
 //
-// A write is published in this order: the read version, the cache, and last the
-// lock table together with the pending marks. A reader that finds no lock
-// therefore finds the record that replaced it.
+// A write is published in this order: the read version, the key filter, the cache,
+// and last the lock table together with the pending marks. A reader that finds no
+// lock therefore finds the record that replaced it.
 package scheduler
 
 import (
@@ -71,6 +71,7 @@ type Engine struct {
 	foreground, bulk *lane
 	cache            *headCache
 	lockBudget       lockBudget
+	filterBudget     filterBudget
 	// loadedValueBytes is the part of valueBudgetBytes in use.
 	loadedValueBytes atomic.Int64
 
@@ -103,6 +104,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastID.Add(1)}
 	}}
 	e.lockBudget.limitBytes = int64(config.LockTableBytes)
+	e.filterBudget.limitBytes = int64(config.CacheBytes / filterBudgetDivisor)
 	e.foreground = newLane(e, kv.PriorityDefault, 0, config.CommitsInFlight)
 	e.bulk = newLane(e, kv.PriorityBatch, config.CommitsInFlight, config.BulkCommitsInFlight)
 	go e.keepVersionFresh()

@@ -185,8 +185,7 @@ func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
 		// A lock from the store can be newer than the cache, which holds only
 		// published writes, so its head must come from the same snapshot.
 		if state.HasLockLoaded && !k.bypassesMemory {
-			if head, isCached := e.cache.get(cacheScope{k.cacheEpoch, k.keyspace}, state.Key); isCached {
-				cacheHits.Inc()
+			if head, isKnown := k.findHead(state.Key); isKnown {
 				if err := state.SetHead(head); err != nil {
 					return err
 				}
@@ -207,6 +206,19 @@ func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
 		return nil
 	}
 	return k.loadFromStore(version, missing, queries)
+}
+
+// findHead returns the head of key if memory has it, or knows that it is absent.
+func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
+	e := k.region.engine
+	if k.keyspace == mvcc.Transactional && k.region.filter.isAbsent(key, e.hashKey(key)) {
+		filterHits.Inc()
+		return nil, true
+	}
+	if head, isKnown = e.cache.get(cacheScope{k.cacheEpoch, k.keyspace}, key); isKnown {
+		cacheHits.Inc()
+	}
+	return head, isKnown
 }
 
 func (k *keyReader) loadFromStore(version kv.Version, states []*mvcc.KeyState, queries []kv.Query) error {
@@ -230,6 +242,9 @@ func (k *keyReader) loadFromStore(version kv.Version, states []*mvcc.KeyState, q
 		}
 		if !k.bypassesMemory && !k.skipsCacheFill {
 			e.cache.fill(cacheScope{k.cacheEpoch, k.keyspace}, state.Key, e.hashKey(state.Key), head, version)
+			if head == nil && k.keyspace == mvcc.Transactional {
+				k.region.recordAbsentRead(state.Key)
+			}
 		}
 		if state.HasLockLoaded {
 			continue

@@ -17,6 +17,7 @@ type Range struct {
 	bounds   mvcc.Bounds
 	isLoaded atomic.Bool
 	safeTS   atomic.Uint64
+	filter   keyFilter
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -37,9 +38,10 @@ type Range struct {
 // taken after it.
 //
 // predecessor is nil, or a closed range of this engine that contains bounds and
-// whose keys had no other owner since. Its locks and cache are then kept.
+// whose keys had no other owner since. Its locks, cache and key filter are then kept.
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range) *Range {
 	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{budget: &e.lockBudget}}
+	r.filter.budget = &e.filterBudget
 	if predecessor == nil || predecessor.engine != e {
 		return r
 	}
@@ -53,6 +55,7 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range) *Range {
 		r.locks.setLock(entry.key, entry.lock)
 		return true
 	})
+	r.filter.takeSegments(&predecessor.filter, bounds.GetSpan(mvcc.Transactional))
 	r.safeTS.Store(predecessor.safeTS.Load())
 	r.isLoaded.Store(true)
 	return r
@@ -179,6 +182,7 @@ func (r *Range) Release() {
 	defer r.mutex.Unlock()
 	r.isClosed = true
 	r.isLoaded.Store(false)
+	r.filter.close()
 	r.locks.spill()
 }
 

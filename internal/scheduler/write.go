@@ -200,7 +200,11 @@ func (w *writer) finish(version kv.Version, err error) {
 	e.versions.read.raise(version)
 	for _, update := range w.batch.Updates {
 		if update.HasHeadChange {
-			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update.Key, e.hashKey(update.Key), update.Head, version)
+			keyHash := e.hashKey(update.Key)
+			if w.keyspace == mvcc.Transactional {
+				r.filter.publish(update.Key, keyHash)
+			}
+			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update.Key, keyHash, update.Head, version)
 		}
 	}
 	r.release(&w.write, w.publishLocks)
