@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/command"
 	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/replybudget"
 	"github.com/parvane/kvbridge/internal/scheduler"
 	"github.com/parvane/kvbridge/internal/statusserver"
 	"github.com/parvane/kvbridge/internal/storeconn"
@@ -20,6 +21,8 @@ import (
 
 const (
 	mebibyte = 1 << 20
+	// A reply holds at least the largest value, and stays below gRPC's limit of 2 GiB.
+	minReplyMiB, maxReplyMiB = command.LargestMaxEntryBytes / mebibyte, 1024
 	// handOverTimeout bounds the hand-over of regions at SIGTERM.
 	handOverTimeout = 10 * time.Second
 )
@@ -28,6 +31,7 @@ type adapterOptions struct {
 	config                              adapter.Config
 	listen, statusListen, failureDomain string
 	cacheMiB, lockTableMiB, maxEntryMiB int
+	maxReplyMiB                         int
 	store                               storeconn.Config
 }
 
@@ -48,6 +52,8 @@ func init() {
 	flags.DurationVar(&config.LeaseDuration, "lease", ownership.DefaultLeaseDuration, "lease duration, roughly the time to a failover")
 	flags.IntVar(&options.maxEntryMiB, "max-entry-mib", command.DefaultMaxEntryBytes/mebibyte,
 		"limit on the writes of one command, as TiKV's raft-entry-max-size (at most 128)")
+	flags.IntVar(&options.maxReplyMiB, "max-reply-mib", replybudget.DefaultMaxReplyBytes/mebibyte,
+		"limit on the reply to one command, past which the command fails (128 to 1024)")
 	flags.IntVar(&options.cacheMiB, "cache-mib", engine.CacheBytes/mebibyte, "size of the record cache; 0 turns it off")
 	flags.IntVar(&options.lockTableMiB, "lock-table-mib", engine.LockTableBytes/mebibyte,
 		"limit on the locks held in memory; past it they are read from the store")
@@ -70,6 +76,10 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	if len(config.PlacementAddresses) == 0 {
 		return errors.New("--pd is required")
 	}
+	if options.maxReplyMiB < minReplyMiB || options.maxReplyMiB > maxReplyMiB {
+		return fmt.Errorf("--max-reply-mib %d is outside %d to %d", options.maxReplyMiB, minReplyMiB, maxReplyMiB)
+	}
+	replybudget.SetMaxReplyBytes(options.maxReplyMiB * mebibyte)
 	config.MaxEntryBytes = options.maxEntryMiB * mebibyte
 	config.Engine.CacheBytes, config.Engine.LockTableBytes = options.cacheMiB*mebibyte, options.lockTableMiB*mebibyte
 	if err := config.Engine.Validate(); err != nil {

@@ -29,6 +29,8 @@ type writeCommand struct {
 	lockTS uint64
 	// isFlashback requires the region's flashback mark and wakes no waiters.
 	isFlashback bool
+	// returnsValues means that the reply can contain stored values.
+	returnsValues bool
 }
 
 // execution is one run of a write command in one region. It implements txn.Host.
@@ -86,7 +88,7 @@ func (e *execution) run(command *writeCommand, startTime time.Time, rule func(*t
 		}
 	}
 	keys := e.region.SelectKeys(command.keys)
-	options := scheduler.WriteOptions{Keys: keys, IsBulk: command.class == classBulk}
+	options := scheduler.WriteOptions{Keys: keys, IsBulk: command.class == classBulk, ReturnsValues: command.returnsValues}
 	err := e.owned.Range.Write(e.ctx, options, func(writer mvcc.Writer) error {
 		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(startTime).Milliseconds()) >= limit {
 			return txn.NewDeadlineError()

@@ -47,6 +47,7 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 	if l.command, err = newLockingCommand("acquire_pessimistic_lock", l.request.Context, l.request.Mutations); err != nil {
 		return err
 	}
+	l.command.returnsValues = l.request.ReturnValues
 	// A waiter holds no latch and no admission budget.
 	for err = l.attempt(ctx); err == nil && l.waiter != nil; {
 		waiter := l.waiter

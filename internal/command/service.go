@@ -23,6 +23,7 @@ import (
 	"github.com/parvane/kvbridge/internal/lockwait"
 	"github.com/parvane/kvbridge/internal/mvcc"
 	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/replybudget"
 	"github.com/parvane/kvbridge/internal/scheduler"
 	"github.com/parvane/kvbridge/internal/txn"
 )
@@ -132,6 +133,10 @@ func convertEngineError(err error, regionID uint64) error {
 		return txn.NewUnavailableError(regionID, "region is changing its owner or bounds")
 	case errors.Is(err, scheduler.ErrUnavailable):
 		return txn.NewUnavailableError(regionID, "store is unavailable")
+	case errors.Is(err, replybudget.ErrExhausted):
+		return txn.NewUnavailableError(regionID, err.Error())
+	case errors.Is(err, replybudget.ErrTooLarge):
+		return txn.NewReplyTooLargeError(regionID, err.Error())
 	case errors.Is(err, mvcc.ErrKeyTooLarge):
 		return txn.NewInvalidRequestError("KeyTooLarge: %v", err)
 	}

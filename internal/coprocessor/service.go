@@ -157,9 +157,12 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 		}
 		err = s.readSnapshot(ctx, t.context, t.query.startTS, func(snapshot scan.Snapshot) (err error) {
 			readAhead := &scan.ReadAhead{Snapshot: snapshot}
-			defer readAhead.Wait()
 			source.Snapshot = readAhead
 			responses, err = evaluateGuarded(t, source)
+			readAhead.Wait()
+			if region, isRegion := snapshot.(regionSnapshot); isRegion && err == nil {
+				return region.reserveResponses(responses)
+			}
 			return err
 		})
 	}

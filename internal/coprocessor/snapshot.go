@@ -1,6 +1,8 @@
 package coprocessor
 
 import (
+	"github.com/pingcap/kvproto/pkg/coprocessor"
+
 	"github.com/parvane/kvbridge/internal/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/txn"
 )
@@ -22,6 +24,16 @@ func (s regionSnapshot) Scan(options scan.Options) (scan.Iterator, error) {
 		return nil, err
 	}
 	return regionIterator{scanner}, nil
+}
+
+// reserveResponses refuses large responses while others wait to be sent, because
+// the request's own memory budget ends before they are.
+func (s regionSnapshot) reserveResponses(responses []*coprocessor.Response) error {
+	byteCount := 0
+	for _, response := range responses {
+		byteCount += len(response.Data)
+	}
+	return s.ReserveReply(byteCount)
 }
 
 type regionIterator struct{ scanner *txn.Scanner }

@@ -24,6 +24,9 @@ type KeyReader interface {
 	HasRollback(key []byte, startTS uint64) (bool, error)
 	// LoadValue returns the content of a value of key. The caller must not modify it.
 	LoadValue(key []byte, value Value) ([]byte, error)
+	// ReserveReply accounts for byteCount more bytes of the command's reply. An
+	// error must fail the whole command.
+	ReserveReply(byteCount int) error
 }
 
 // PrefetchDepth selects what Prefetch loads. Each depth includes the ones before it.

@@ -72,8 +72,6 @@ type Engine struct {
 	cache            *headCache
 	lockBudget       lockBudget
 	filterBudget     filterBudget
-	// loadedValueBytes is the part of valueBudgetBytes in use.
-	loadedValueBytes atomic.Int64
 
 	// foregroundBusyUntil is a duration since startTime.
 	foregroundBusyUntil atomic.Int64

@@ -269,6 +269,9 @@ const maxPrefetchValueBytes = 8 << 20
 
 // Prefetch implements mvcc.KeyReader.
 func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
+	if err := k.preparePrefetch(len(keys)); err != nil {
+		return err
+	}
 	wasEmpty := len(k.states) == 0
 	if err := k.addStates(keys...); err != nil {
 		return err

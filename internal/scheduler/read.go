@@ -46,7 +46,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	}
 	for attempt := 1; ; attempt++ {
 		s := &snapshot{keyReader: keyReader{
-			store:          storeAccess{engine: e, request: ctx, valueCharge: valueCharge{usedBytes: &e.loadedValueBytes}},
+			store:          storeAccess{engine: e, request: ctx, valueCharge: valueCharge{limitsLoads: true}},
 			region:         r,
 			keyspace:       options.Keyspace,
 			timestamp:      options.Timestamp,
@@ -68,7 +68,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 }
 
 func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
-	defer s.store.release()
+	defer s.store.charge.Release()
 	if err := s.store.begin(); err != nil {
 		return err
 	}

@@ -1,51 +1,48 @@
 package scheduler
 
 import (
-	"fmt"
-	"sync/atomic"
+	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/replybudget"
 )
 
 const (
-	// valueBudgetBytes bounds the large values that concurrent reads load. A
-	// request says nothing of its values' size, so admission cannot bound them.
-	valueBudgetBytes = 256 << 20
-	// minBudgetedValueBytes keeps ordinary rows off the shared counter.
-	minBudgetedValueBytes = 64 << 10
-	// maxChargeBytes is the most that one read is charged, so that a long scan,
-	// which drops its values as it goes, cannot take the budget alone.
-	maxChargeBytes = 8 << 20
+	// maxUnchargedKeys is the key count up to which Prefetch reserves nothing for the heads.
+	maxUnchargedKeys = 256
+	// minHeadBytes estimates the state of a key without an inline value.
+	minHeadBytes = 512
 )
 
-var (
-	errValueBudget    = fmt.Errorf("%w: concurrent reads of large values hold %d MiB", ErrUnavailable, valueBudgetBytes>>20)
-	refusedValueReads = newCounter("refused_value_reads_total", "Reads told to retry because too many large values were being loaded.")
-)
-
-// valueCharge is one read's part of its engine's budget. The zero value is exempt.
+// valueCharge is one command's part of the reply budget.
 type valueCharge struct {
-	usedBytes    *atomic.Int64
-	chargedBytes int64
+	charge replybudget.Charge
+	// limitsLoads is unset for the writes that return no values, which must not be refused.
+	limitsLoads bool
 }
 
-// ReserveValue implements mvcc.ValueLimiter. Only a read's first large value can
-// be refused, so a read that has started finishes.
+// ReserveValue implements mvcc.ValueLimiter.
 func (c *valueCharge) ReserveValue(length int) error {
-	if length < minBudgetedValueBytes || c.usedBytes == nil {
+	if !c.limitsLoads {
 		return nil
 	}
-	byteCount := min(int64(length), maxChargeBytes-c.chargedBytes)
-	if c.usedBytes.Add(byteCount) > valueBudgetBytes && c.chargedBytes == 0 {
-		c.usedBytes.Add(-byteCount)
-		refusedValueReads.Inc()
-		return errValueBudget
-	}
-	c.chargedBytes += byteCount
-	return nil
+	return c.charge.AddLoad(length)
 }
 
-func (c *valueCharge) release() {
-	if c.chargedBytes > 0 {
-		c.usedBytes.Add(-c.chargedBytes)
-		c.chargedBytes = 0
+// ReserveReply implements mvcc.KeyReader.
+func (k *keyReader) ReserveReply(byteCount int) error {
+	return k.store.charge.AddReply(byteCount)
+}
+
+// preparePrefetch bounds the memory of a read that loads the heads of keyCount keys at once.
+func (k *keyReader) preparePrefetch(keyCount int) error {
+	if k.isLatched {
+		return nil
 	}
+	if len(k.states) > 0 {
+		// A query that prefetches in steps has finished with the earlier keys.
+		k.states, k.index, k.firstState = nil, nil, mvcc.KeyState{}
+	}
+	if keyCount <= maxUnchargedKeys {
+		return nil
+	}
+	return k.store.ReserveValue(keyCount * max(k.region.engine.config.InlineValueBytes, minHeadBytes))
 }

@@ -16,6 +16,8 @@ type WriteOptions struct {
 	Keys [][]byte
 	// IsBulk selects the bulk lane, which a large command uses in any case.
 	IsBulk bool
+	// ReturnsValues makes the values that the command loads count against the reply budget.
+	ReturnsValues bool
 }
 
 // maxForegroundBytes is the largest step that shares a commit with foreground work.
@@ -60,6 +62,7 @@ func (r *Range) runWrite(ctx context.Context, options WriteOptions, rule func(*w
 	}
 	isHandedOff := false
 	defer func() {
+		w.store.charge.Release()
 		if !isHandedOff {
 			r.release(&w.write, nil)
 		}
@@ -81,7 +84,7 @@ func (r *Range) runWrite(ctx context.Context, options WriteOptions, rule func(*w
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
 	w := &writer{keyReader: keyReader{
-		store:     storeAccess{engine: r.engine, request: ctx},
+		store:     storeAccess{engine: r.engine, request: ctx, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,

@@ -11,6 +11,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/parvane/kvbridge/internal/replybudget"
 )
 
 const (
@@ -37,6 +39,7 @@ type batchStream struct {
 	progress         sync.Cond
 	unansweredCount  int
 	unsentBytes      int
+	waitingCharge    replybudget.Unsent
 	waiting, sending tikvpb.BatchCommandsResponse
 	isSending        bool
 	isFeedbackDue    bool
@@ -104,6 +107,7 @@ func (b *batchStream) reply(id uint64, response *tikvpb.BatchCommandsResponse_Re
 	b.waiting.RequestIds = append(b.waiting.RequestIds, id)
 	b.waiting.Responses = append(b.waiting.Responses, response)
 	b.unsentBytes += size
+	b.waitingCharge.Add(size)
 	b.isFeedbackDue = b.isFeedbackDue || response.GetGetHealthFeedback() != nil
 	if b.isSending {
 		return
@@ -118,9 +122,11 @@ func (b *batchStream) reply(id uint64, response *tikvpb.BatchCommandsResponse_Re
 		}
 		b.waiting, b.sending = b.sending, b.waiting
 		sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
-		b.isFeedbackDue = false
+		sendingCharge := b.waitingCharge
+		b.isFeedbackDue, b.waitingCharge = false, replybudget.Unsent{}
 		b.mutex.Unlock()
 		b.send(isFeedbackDue)
+		sendingCharge.Release()
 		b.mutex.Lock()
 		b.unansweredCount -= len(b.sending.Responses)
 		b.unsentBytes -= sentBytes

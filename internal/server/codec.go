@@ -4,6 +4,8 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"github.com/parvane/kvbridge/internal/replybudget"
 )
 
 // generatedMessage is a message with gogo's generated marshalling.
@@ -34,10 +36,9 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBuffer(buffer)
 		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
-	_, err := message.MarshalToSizedBuffer(*buffer)
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
+	buffer, data := replybudget.NewBuffer(size)
+	_, err := message.MarshalToSizedBuffer(data)
+	return mem.BufferSlice{buffer}, err
 }
 
 // Unmarshal implements encoding.CodecV2. The generated code of requests copies

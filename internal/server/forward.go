@@ -13,6 +13,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/replybudget"
 )
 
 // forwardTimeout is client-go's longest timeout for a read.
@@ -76,7 +78,8 @@ func (s *service) routeToOwner(request *kvrpcpb.Context) tikvpb.TikvClient {
 }
 
 // serveRead answers a read here or at the region's owner. If the owner cannot
-// be reached, the local answer is the NotLeader error that redirects the client.
+// be reached or this adapter has no memory for its reply, the local answer is
+// the NotLeader error that redirects the client.
 func serveRead[Request contextRequest, Response any](
 	ctx context.Context, s *service, request Request,
 	local func(context.Context, Request) (*Response, error),
@@ -86,7 +89,7 @@ func serveRead[Request contextRequest, Response any](
 	if client := s.routeToOwner(request.GetContext()); client != nil {
 		forwardContext, cancel := context.WithTimeout(ctx, forwardTimeout)
 		defer cancel()
-		if response, err := remote(client, forwardContext, request); err == nil {
+		if response, err := remote(client, forwardContext, request); err == nil && !replybudget.IsExhausted() {
 			return response, nil
 		}
 		request.GetContext().Peer = peer

@@ -197,6 +197,14 @@ func (b *Batch) hasRollback(key []byte, startTS uint64) (found bool) {
 	return found
 }
 
+// loadReplyValue is loadValue for a value that the reply returns.
+func (b *Batch) loadReplyValue(key []byte, value mvcc.Value) []byte {
+	if b.err == nil {
+		b.err = b.writer.ReserveReply(value.Len())
+	}
+	return b.loadValue(key, value)
+}
+
 func (b *Batch) loadValue(key []byte, value mvcc.Value) (data []byte) {
 	if b.err == nil {
 		data, b.err = b.writer.LoadValue(key, value)

@@ -208,6 +208,12 @@ func newEntryTooLargeError(regionID uint64, size int) *RegionError {
 	}}
 }
 
+// NewReplyTooLargeError has the one form that client-go returns to the caller of
+// every command. Its raw client would take a key error for an empty row.
+func NewReplyTooLargeError(regionID uint64, message string) *RegionError {
+	return &RegionError{Wire: &errorpb.Error{Message: message, RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: regionID}}}
+}
+
 // NewFlashbackNotPreparedError refuses a flashback that was not prepared.
 func NewFlashbackNotPreparedError(regionID uint64) *RegionError {
 	return &RegionError{Wire: &errorpb.Error{FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: regionID}}}

@@ -27,15 +27,18 @@ func BatchGet(r *Reader, request *kvrpcpb.BatchGetRequest) ([]*kvrpcpb.KvPair, e
 	if err := r.Prefetch(request.Keys); err != nil {
 		return nil, err
 	}
-	pairs := newPairList(len(request.Keys))
+	pairs := r.newPairList(len(request.Keys))
 	for _, key := range request.Keys {
 		pair, found, err := r.get(key, request.NeedCommitTs)
 		if !request.NeedCommitTs {
 			pair.CommitTS = 0
 		}
 		if found {
-			pairs.add(pair)
-		} else if err := pairs.addError(err); err != nil {
+			err = pairs.add(pair)
+		} else {
+			err = pairs.addError(err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -49,10 +52,12 @@ func BufferBatchGet(r *Reader, request *kvrpcpb.BufferBatchGetRequest) ([]*kvrpc
 	if err := r.snapshot.Prefetch(r.Region.SelectKeys(keys), mvcc.PrefetchLocks); err != nil {
 		return nil, err
 	}
-	pairs := newPairList(len(keys))
+	pairs := r.newPairList(len(keys))
 	for _, key := range keys {
 		if !r.Region.Contains(key) {
-			pairs.addKeyError(&r.Region.newKeyOutsideRegionError().Wire)
+			if err := pairs.addKeyError(&r.Region.newKeyOutsideRegionError().Wire); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		lock, err := r.snapshot.GetLock(key)
@@ -64,24 +69,31 @@ func BufferBatchGet(r *Reader, request *kvrpcpb.BufferBatchGetRequest) ([]*kvrpc
 			return nil, NewInvalidRequestError("transaction %d holds a lock of type %s, which has no value", r.ts, lockOperations[lock.Type])
 		}
 		value, err := r.snapshot.LoadValue(key, lock.Value)
+		if err == nil {
+			err = pairs.add(Pair{Key: key, Value: value})
+		}
 		if err != nil {
 			return nil, err
 		}
-		pairs.add(Pair{Key: key, Value: value})
 	}
 	return pairs.pairs, nil
 }
 
-// pairList builds the pairs of a response with one allocation for each block.
+// replyElementBytes estimates the memory of a reply's element without its byte strings.
+const replyElementBytes = 128
+
+// pairList builds the pairs of a response with one allocation for each block,
+// and accounts for them in the reply budget.
 type pairList struct {
+	reader    *Reader
 	pairs     []*kvrpcpb.KvPair
 	block     []kvrpcpb.KvPair
 	blockSize int
 }
 
-func newPairList(expectedCount int) pairList {
+func (r *Reader) newPairList(expectedCount int) pairList {
 	const maxBlockSize = 128
-	return pairList{blockSize: min(max(expectedCount, 1), maxBlockSize)}
+	return pairList{reader: r, blockSize: min(max(expectedCount, 1), maxBlockSize)}
 }
 
 func (l *pairList) allocate() *kvrpcpb.KvPair {
@@ -94,13 +106,15 @@ func (l *pairList) allocate() *kvrpcpb.KvPair {
 	return pair
 }
 
-func (l *pairList) add(pair Pair) {
+func (l *pairList) add(pair Pair) error {
 	*l.allocate() = kvrpcpb.KvPair{Key: pair.Key, Value: pair.Value, CommitTs: pair.CommitTS}
+	return l.reader.ReserveReply(len(pair.Key) + len(pair.Value))
 }
 
 // addKeyError adds a pair with an error and, as in TiKV, no key.
-func (l *pairList) addKeyError(keyError *kvrpcpb.KeyError) {
+func (l *pairList) addKeyError(keyError *kvrpcpb.KeyError) error {
 	l.allocate().Error = keyError
+	return l.reader.ReserveReply(4*replyElementBytes + keyError.Size())
 }
 
 // addError adds err if it concerns one key, and otherwise returns it.
@@ -110,7 +124,7 @@ func (l *pairList) addError(err error) error {
 		keyError = ConvertToAbort(regionError)
 	}
 	if keyError != nil {
-		l.addKeyError(keyError)
+		return l.addKeyError(keyError)
 	}
 	return err
 }

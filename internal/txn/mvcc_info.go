@@ -59,6 +59,9 @@ func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
 
 // describeValue returns a short value, and adds a long one to info.
 func (r *Reader) describeValue(info *kvrpcpb.MvccInfo, key []byte, startTS uint64, value mvcc.Value) ([]byte, error) {
+	if err := r.ReserveReply(value.Len()); err != nil {
+		return nil, err
+	}
 	data, err := r.snapshot.LoadValue(key, value)
 	if len(data) <= maxShortValueBytes {
 		return data, err

@@ -226,7 +226,7 @@ func (a *lockAttempt) readVersion(ts uint64, result *lockResult) *mvcc.Record {
 	version := a.getLiveVersion(a.key, ts)
 	result.exists = needsExistence && version != nil
 	if needsValue && version != nil {
-		result.value = a.loadValue(a.key, version.Value)
+		result.value = a.loadReplyValue(a.key, version.Value)
 	}
 	return version
 }

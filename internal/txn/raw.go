@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc64"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -29,12 +30,15 @@ func RawBatchGet(r *Reader, keys [][]byte) ([]*kvrpcpb.KvPair, error) {
 	if err := r.Prefetch(keys); err != nil {
 		return nil, err
 	}
-	pairs := newPairList(len(keys))
+	pairs := r.newPairList(len(keys))
 	for _, key := range keys {
 		pair, found, err := RawGet(r, key)
 		if found {
-			pairs.add(Pair{Key: key, Value: pair.Value})
-		} else if err := pairs.addError(err); err != nil {
+			err = pairs.add(Pair{Key: key, Value: pair.Value})
+		} else {
+			err = pairs.addError(err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -67,14 +71,18 @@ func RawScan(r *Reader, ranges []*kvrpcpb.KeyRange, options ScanOptions) ([]*kvr
 	if options.ExpectedRowCount == 0 {
 		return nil, nil
 	}
-	pairs := newPairList(options.ExpectedRowCount)
+	pairs := r.newPairList(options.ExpectedRowCount)
 	for _, keys := range ranges {
 		limit := len(pairs.pairs) + options.ExpectedRowCount
+		var addErr error
 		err := r.visitRawPairs(keys, options, func(pair Pair) bool {
-			pairs.add(pair)
-			return len(pairs.pairs) < limit
+			if options.KeyOnly {
+				pair = pair.clone()
+			}
+			addErr = pairs.add(pair)
+			return addErr == nil && len(pairs.pairs) < limit
 		})
-		if err != nil {
+		if err = cmp.Or(err, addErr); err != nil {
 			return nil, err
 		}
 	}

@@ -15,6 +15,11 @@ type Pair struct {
 	CommitTS   uint64
 }
 
+// clone returns a pair that does not keep its page of the store in memory.
+func (p Pair) clone() Pair {
+	return Pair{Key: bytes.Clone(p.Key), Value: bytes.Clone(p.Value), CommitTS: p.CommitTS}
+}
+
 // Reader reads one region at a timestamp under the lock rules of a request's
 // isolation level. It is not safe for concurrent use.
 type Reader struct {
@@ -34,6 +39,12 @@ func NewReader(snapshot mvcc.Snapshot, region Region, context *kvrpcpb.Context, 
 // Prefetch loads keys and their values for later calls of Get.
 func (r *Reader) Prefetch(keys [][]byte) error {
 	return r.snapshot.Prefetch(r.Region.SelectKeys(keys), mvcc.PrefetchValues)
+}
+
+// ReserveReply accounts for an element of the reply with byteCount bytes of
+// content. An error must fail the whole command.
+func (r *Reader) ReserveReply(byteCount int) error {
+	return r.snapshot.ReserveReply(replyElementBytes + byteCount)
 }
 
 // Get returns the row of key, if it has one.

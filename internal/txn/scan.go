@@ -25,6 +25,8 @@ type Scanner struct {
 	reader  *Reader
 	options ScanOptions
 	rows    mvcc.Iterator
+	// visitedCount counts the rows read so far, including the invisible ones.
+	visitedCount int
 }
 
 // Scan starts a scan. A bound outside the region is an error.
@@ -63,6 +65,7 @@ func (s *Scanner) Next() (Pair, bool, error) {
 		if row == nil || err != nil {
 			return Pair{}, false, err
 		}
+		s.visitedCount++
 		if pair, found, err := s.readRow(row); found || err != nil {
 			return pair, found, err
 		}
@@ -123,21 +126,35 @@ func Scan(r *Reader, request *kvrpcpb.ScanRequest) ([]*kvrpcpb.KvPair, error) {
 	if err := r.Region.checkSeek(request.StartKey); err != nil || (request.Reverse && len(request.StartKey) == 0) {
 		return nil, err
 	}
-	pairs := newPairList(limit)
+	pairs := r.newPairList(limit)
 	for rowCount := 0; len(pairs.pairs) < limit; {
 		pair, found, err := scanner.Next()
 		if _, keyError, _ := SplitError(err); keyError.GetLocked() != nil {
-			pairs.addKeyError(keyError)
+			if err := pairs.addKeyError(keyError); err != nil {
+				return nil, err
+			}
 			continue
 		} else if !found {
 			return pairs.pairs, err
 		}
 		if rowCount%step == 0 {
-			pairs.add(Pair{Key: pair.Key, Value: pair.Value})
+			if pair.CommitTS = 0; scanner.isSparse(len(pairs.pairs)) {
+				pair = pair.clone()
+			}
+			if err := pairs.add(pair); err != nil {
+				return nil, err
+			}
 		}
 		rowCount++
 	}
 	return pairs.pairs, nil
+}
+
+// isSparse reports whether a reply of pairCount pairs is much smaller than the
+// pages that it would keep in memory.
+func (s *Scanner) isSparse(pairCount int) bool {
+	const minVisitedCount = 256
+	return s.visitedCount > minVisitedCount && (s.options.KeyOnly || s.visitedCount > 2*pairCount)
 }
 
 // HasRecords reports whether any key in [start, end) has a record.

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -24,6 +25,7 @@ func ScanLock(r *Reader, request *kvrpcpb.ScanLockRequest) ([]*kvrpcpb.LockInfo,
 		remaining = math.MaxInt
 	}
 	var infos []*kvrpcpb.LockInfo
+	var reserveErr error
 	options := mvcc.ScanLocksOptions{Start: request.StartKey, End: request.EndKey}
 	err := r.snapshot.ScanLocks(options, func(key []byte, lock *mvcc.Lock) bool {
 		members, count := listMembers(lock), 0
@@ -36,11 +38,12 @@ func ScanLock(r *Reader, request *kvrpcpb.ScanLockRequest) ([]*kvrpcpb.LockInfo,
 		if isShared(lock) {
 			lock = &mvcc.Lock{Type: mvcc.LockShared, Members: lock.Members[:count]}
 		}
-		infos = append(infos, BuildLockInfo(key, lock))
+		info := BuildLockInfo(key, lock)
+		infos, reserveErr = append(infos, info), r.ReserveReply(count*replyElementBytes+info.Size())
 		remaining -= count
-		return remaining > 0
+		return remaining > 0 && reserveErr == nil
 	})
-	return infos, err
+	return infos, cmp.Or(err, reserveErr)
 }
 
 // StepKeyCount bounds the keys that one step of a region-wide command latches.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -82,16 +83,16 @@ func (f *limitsFixture) requireServing(step string) {
 	f.t.Logf("after %s: %s", step, regexp.MustCompile(`Vm(HWM|Data):.*`).FindAll(usage, -1))
 }
 
-func TestAdapterStaysUnderAMemoryCapAtItsLimits(t *testing.T) {
+func startLimitsFixture(t *testing.T, adapterFlags ...string) *limitsFixture {
 	f := &limitsFixture{fixture: startCluster(t, cluster.Config{AdapterCount: 1, EditNode: func(node *cluster.NodeInfo) {
 		if node.Role == cluster.RoleAdapter {
-			node.Argv = append([]string{"sh", "-c", memoryCapCommand, "sh"}, node.Argv...)
+			node.Argv = slices.Concat([]string{"sh", "-c", memoryCapCommand, "sh"}, node.Argv, adapterFlags)
 		}
 	}})}
 	// Requests wait for a connection, so the test must end when the adapter does.
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithCancel(f.ctx)
-	defer cancel()
+	t.Cleanup(cancel)
 	go func() {
 		for f.GetNodes(cluster.RoleAdapter)[0].IsRunning() && f.ctx.Err() == nil {
 			time.Sleep(pollInterval)
@@ -103,8 +104,12 @@ func TestAdapterStaysUnderAMemoryCapAtItsLimits(t *testing.T) {
 	region, err := f.client.GetPDClient().GetRegion(f.ctx, nil)
 	require.NoError(t, err)
 	f.regionContext = &kvrpcpb.Context{RegionId: region.Meta.Id, RegionEpoch: region.Meta.RegionEpoch, Peer: region.Leader}
+	return f
+}
 
-	_, err = f.sendPrewrite(f.dialAdapter(), f.encodePrewrite(transport.MaxMessageSize))
+func TestAdapterStaysUnderAMemoryCapAtItsLimits(t *testing.T) {
+	f := startLimitsFixture(t)
+	_, err := f.sendPrewrite(f.dialAdapter(), f.encodePrewrite(transport.MaxMessageSize))
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	f.requireServing("a message past the size limit")
 	f.sendLargeMessages()

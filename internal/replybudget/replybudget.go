@@ -1,0 +1,156 @@
+// Package replybudget bounds the memory of the replies that a process is building
+// or sending. A request does not state the size of its reply, so admission cannot
+// bound it. A command is refused as a whole; no reply is ever truncated.
+package replybudget
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// DefaultMaxReplyBytes exceeds the size at which a region splits, so a scan
+	// of a whole region fits.
+	DefaultMaxReplyBytes = 512 << 20
+	// MinChargedBytes keeps small commands off the shared counters.
+	MinChargedBytes = 16 << 10
+
+	// Charges up to maxSmallBytes have their own pool, which larger ones cannot exhaust.
+	maxSmallBytes  = 1 << 20
+	smallPoolBytes = 128 << 20
+	largePoolBytes = 256 << 20
+	// maxReadAheadBytes is the most that a read loads ahead of its reply, except
+	// for one larger value. A long query discards its values as it proceeds.
+	maxReadAheadBytes = 8 << 20
+)
+
+var (
+	// ErrExhausted means that other replies hold the budget. A retry can succeed.
+	ErrExhausted = errors.New("concurrent large replies hold the adapter's reply budget")
+	// ErrTooLarge means that the reply exceeds the limit of one command.
+	ErrTooLarge = errors.New("reply is too large")
+
+	refusals = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "kvbridge_reply_refused_total", Help: "Commands refused because of the size of their reply or of all replies.",
+	}, []string{"limit"})
+	exhaustedRefusals, tooLargeRefusals = refusals.WithLabelValues("budget"), refusals.WithLabelValues("size")
+
+	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kvbridge_reply_reserved_bytes", Help: "Memory reserved for replies that are being built or sent.",
+	}, func() float64 { return float64(GetReservedBytes()) })
+)
+
+// The state is global because it describes the memory of the process.
+var (
+	maxReplyBytes        = DefaultMaxReplyBytes
+	smallUsed, largeUsed atomic.Int64
+	// isOverflowTaken is set while one Charge may exceed largePoolBytes. Without
+	// it, growing replies could refuse each other forever, and none could be
+	// larger than the pool.
+	isOverflowTaken atomic.Bool
+)
+
+// SetMaxReplyBytes sets the limit of one reply. Call it before any command runs.
+func SetMaxReplyBytes(byteCount int) {
+	maxReplyBytes = byteCount
+}
+
+// GetReservedBytes returns the sum of all charges.
+func GetReservedBytes() int {
+	return int(smallUsed.Load() + largeUsed.Load())
+}
+
+// IsExhausted reports whether a pool is over its limit.
+func IsExhausted() bool {
+	return smallUsed.Load() > smallPoolBytes || largeUsed.Load() > largePoolBytes
+}
+
+// adjust changes a charge from oldBytes to newBytes and returns the usage of the new charge's pool.
+func adjust(oldBytes, newBytes int) int64 {
+	oldPool, newPool := selectPool(oldBytes), selectPool(newBytes)
+	if oldPool != newPool {
+		oldPool.Add(-int64(oldBytes))
+		oldBytes = 0
+	}
+	return newPool.Add(int64(newBytes - oldBytes))
+}
+
+func selectPool(byteCount int) *atomic.Int64 {
+	if byteCount <= maxSmallBytes {
+		return &smallUsed
+	}
+	return &largeUsed
+}
+
+// Charge is the reservation of one running command. The zero value is ready for
+// use. It is not safe for concurrent use, and must be released.
+type Charge struct {
+	replyBytes, loadedBytes, reservedBytes int
+	hasOverflow                            bool
+}
+
+// AddReply accounts for byteCount more bytes of the reply.
+func (c *Charge) AddReply(byteCount int) error {
+	if c.replyBytes += byteCount; c.replyBytes < MinChargedBytes {
+		return nil
+	}
+	return c.reserve(c.replyBytes, c.replyBytes)
+}
+
+// AddLoad accounts for byteCount bytes that the command is about to load, and
+// then either adds to its reply or discards.
+func (c *Charge) AddLoad(byteCount int) error {
+	if c.loadedBytes += byteCount; c.loadedBytes < MinChargedBytes {
+		return nil
+	}
+	return c.reserve(byteCount, min(c.loadedBytes, c.replyBytes+max(byteCount, maxReadAheadBytes)))
+}
+
+// reserve raises the reservation to totalBytes, unless limitedBytes exceeds the limit of one reply.
+func (c *Charge) reserve(limitedBytes, totalBytes int) error {
+	if limitedBytes > maxReplyBytes {
+		tooLargeRefusals.Inc()
+		return fmt.Errorf("%w: it needs more than %d MiB (--max-reply-mib); request fewer rows at a time", ErrTooLarge, maxReplyBytes>>20)
+	}
+	if totalBytes <= c.reservedBytes {
+		return nil
+	}
+	// Rounding up spares the shared counter an update for each row.
+	totalBytes = (totalBytes + MinChargedBytes - 1) / MinChargedBytes * MinChargedBytes
+	if !c.isAdmitted(totalBytes, adjust(c.reservedBytes, totalBytes)) {
+		adjust(totalBytes, c.reservedBytes)
+		exhaustedRefusals.Inc()
+		collectAbandonedBuffers()
+		return ErrExhausted
+	}
+	c.reservedBytes = totalBytes
+	return nil
+}
+
+// isAdmitted takes the overflow if the charge needs it. poolBytes includes ownBytes.
+func (c *Charge) isAdmitted(ownBytes int, poolBytes int64) bool {
+	switch {
+	case ownBytes <= maxSmallBytes:
+		return poolBytes <= smallPoolBytes
+	case poolBytes <= largePoolBytes || c.hasOverflow:
+		return true
+	}
+	// The first condition fails while an earlier overflow is still being sent.
+	c.hasOverflow = poolBytes-int64(ownBytes) <= largePoolBytes && isOverflowTaken.CompareAndSwap(false, true)
+	return c.hasOverflow
+}
+
+// Release ends the reservation and resets the charge.
+func (c *Charge) Release() {
+	if c.reservedBytes > 0 {
+		adjust(c.reservedBytes, 0)
+	}
+	if c.hasOverflow {
+		isOverflowTaken.Store(false)
+	}
+	*c = Charge{}
+}

@@ -1,0 +1,102 @@
+package replybudget
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func requireAllReleased(t *testing.T) {
+	t.Helper()
+	require.Zero(t, smallUsed.Load())
+	require.Zero(t, largeUsed.Load())
+	require.False(t, isOverflowTaken.Load())
+}
+
+func TestOneReplyHasALimit(t *testing.T) {
+	var charge Charge
+	require.NoError(t, charge.AddReply(DefaultMaxReplyBytes))
+	require.ErrorIs(t, charge.AddReply(1), ErrTooLarge)
+	charge.Release()
+	require.ErrorIs(t, charge.AddLoad(DefaultMaxReplyBytes+1), ErrTooLarge)
+	charge.Release()
+	requireAllReleased(t)
+}
+
+func TestDiscardedLoadsAreChargedOnce(t *testing.T) {
+	var charge Charge
+	for range 10_000 {
+		require.NoError(t, charge.AddLoad(1<<20))
+	}
+	require.Equal(t, maxReadAheadBytes, GetReservedBytes())
+	charge.Release()
+	requireAllReleased(t)
+}
+
+func TestLargeRepliesDoNotRefuseSmallOnes(t *testing.T) {
+	var first, second, small Charge
+	require.NoError(t, first.AddReply(largePoolBytes+1))
+	require.ErrorIs(t, second.AddReply(maxSmallBytes+1), ErrExhausted)
+	require.NoError(t, small.AddReply(maxSmallBytes))
+	second.Release()
+	small.Release()
+
+	// The overflow is not available until the first reply has been sent.
+	first.Release()
+	var unsent Unsent
+	unsent.Add(largePoolBytes + 1)
+	require.True(t, IsExhausted())
+	require.ErrorIs(t, second.AddReply(maxSmallBytes+1), ErrExhausted)
+	unsent.Release()
+	require.NoError(t, second.AddReply(largePoolBytes))
+	second.Release()
+	requireAllReleased(t)
+}
+
+func TestConcurrentRepliesStayBoundedAndAllFinish(t *testing.T) {
+	var heldBytes atomic.Int64
+	buildReply := func(rowCount, rowBytes int) error {
+		var charge Charge
+		defer charge.Release()
+		for range rowCount {
+			if err := charge.AddReply(rowBytes); err != nil {
+				return err
+			}
+			assert.LessOrEqual(t, heldBytes.Add(int64(rowBytes)), int64(smallPoolBytes+largePoolBytes+DefaultMaxReplyBytes))
+			defer heldBytes.Add(-int64(rowBytes))
+			runtime.Gosched()
+		}
+		return nil
+	}
+	var group sync.WaitGroup
+	for seed := range uint64(64) {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			rowCount, rowBytes := 1+random.IntN(100), random.IntN(5<<20)
+			for buildReply(rowCount, rowBytes) != nil {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	group.Wait()
+	requireAllReleased(t)
+}
+
+func TestBufferIsChargedUntilFreedOrCollected(t *testing.T) {
+	for _, byteCount := range []int{minTrackedBufferBytes, 2 * maxSmallBytes} {
+		buffer, data := NewBuffer(byteCount)
+		require.Len(t, data, byteCount)
+		require.Equal(t, byteCount, GetReservedBytes())
+		buffer.Free()
+		requireAllReleased(t)
+
+		NewBuffer(byteCount)
+		require.Eventually(t, func() bool { runtime.GC(); return GetReservedBytes() == 0 }, time.Minute, time.Millisecond)
+	}
+}

@@ -1,0 +1,96 @@
+package replybudget
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/mem"
+)
+
+// Unsent is the reservation of finished replies that wait to be encoded. They
+// exist already, so they are never refused. The zero value is ready for use.
+type Unsent struct {
+	smallBytes, largeBytes int64
+}
+
+// Add accounts for one reply of byteCount bytes.
+func (u *Unsent) Add(byteCount int) {
+	if byteCount < MinChargedBytes {
+		return
+	}
+	selectPool(byteCount).Add(int64(byteCount))
+	if byteCount <= maxSmallBytes {
+		u.smallBytes += int64(byteCount)
+	} else {
+		u.largeBytes += int64(byteCount)
+	}
+}
+
+// Release ends the reservation.
+func (u *Unsent) Release() {
+	if *u != (Unsent{}) {
+		smallUsed.Add(-u.smallBytes)
+		largeUsed.Add(-u.largeBytes)
+		*u = Unsent{}
+	}
+}
+
+// minTrackedBufferBytes is the size up to which a stream's write quota bounds
+// the buffers that gRPC queues.
+const minTrackedBufferBytes = 64 << 10
+
+// NewBuffer returns a buffer of byteCount bytes for an encoded message, and its
+// content. A large one counts against the budget until gRPC has written it.
+func NewBuffer(byteCount int) (mem.Buffer, []byte) {
+	pool := mem.DefaultBufferPool()
+	if byteCount < minTrackedBufferBytes {
+		data := pool.Get(byteCount)
+		return mem.NewBuffer(data, pool), *data
+	}
+	charge := &bufferCharge{}
+	charge.unsent.Add(byteCount)
+	owner := &bufferOwner{BufferPool: pool, charge: charge}
+	if byteCount > maxSmallBytes {
+		// A pool would keep the memory after its reservation has ended.
+		owner.BufferPool = mem.NopBufferPool{}
+	}
+	// gRPC does not free the buffers that are queued when a connection closes.
+	owner.cleanup = runtime.AddCleanup(owner, (*bufferCharge).release, charge)
+	data := owner.Get(byteCount)
+	return mem.NewBuffer(data, owner), *data
+}
+
+type bufferCharge struct {
+	unsent     Unsent
+	isReleased atomic.Bool
+}
+
+func (c *bufferCharge) release() {
+	if !c.isReleased.Swap(true) {
+		c.unsent.Release()
+	}
+}
+
+// bufferOwner is the pool of one buffer.
+type bufferOwner struct {
+	mem.BufferPool
+	charge  *bufferCharge
+	cleanup runtime.Cleanup
+}
+
+// Put implements mem.BufferPool.
+func (o *bufferOwner) Put(data *[]byte) {
+	o.cleanup.Stop()
+	o.charge.release()
+	o.BufferPool.Put(data)
+}
+
+var collections = rate.Sometimes{Interval: 5 * time.Second}
+
+// collectAbandonedBuffers starts a garbage collection now and then. An adapter
+// that refuses its commands allocates too little to start one by itself.
+func collectAbandonedBuffers() {
+	collections.Do(func() { go runtime.GC() })
+}
