@@ -40,6 +40,11 @@ type execution struct {
 	owned   *ownership.Region
 	region  txn.Region
 	batch   txn.Batch
+	write   scheduler.PendingWrite
+	// A PendingWrite releases admittedBytes of class.
+	class         commandClass
+	admittedBytes int64
+	isPooled      bool
 
 	// wakeUps and acquisitions take effect when the write is durable.
 	wakeUps      []*lockwait.WakeUp
@@ -54,11 +59,19 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 	if len(command.keys) == 0 {
 		return txn.NewInvalidRequestError("write command has no keys")
 	}
+	inline, _ := ctx.(*InlineContext)
+	if inline != nil && command.class == classBulk {
+		return inline.Err()
+	}
 	size := computeCommandBytes(command.keys, command.valueBytes)
 	if err := s.admission.acquire(command.class, size); err != nil {
 		return err
 	}
-	defer s.admission.release(command.class, size)
+	defer func() {
+		if inline == nil || inline.pending == nil {
+			s.admission.release(command.class, size)
+		}
+	}()
 	var startTime time.Time
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()
@@ -68,17 +81,31 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
 		e := executionPool.Get().(*execution)
 		e.service, e.ctx, e.owned, e.region = s, ctx, region, viewRegion(region, mvcc.Transactional)
-		err := e.run(&command, startTime, rule)
-		if len(command.keys) <= maxPooledKeyCount {
-			e.batch.Reset(nil, nil, nil, nil)
-			*e = execution{batch: e.batch}
-			executionPool.Put(e)
+		e.class, e.admittedBytes, e.isPooled = command.class, size, len(command.keys) <= maxPooledKeyCount
+		err := e.start(&command, startTime, rule)
+		if inline != nil && !e.write.IsZero() {
+			inline.pending = (*PendingWrite)(e)
+			return nil
 		}
-		return err
+		return e.finish(err)
 	})
 }
 
-func (e *execution) run(command *writeCommand, startTime time.Time, rule func(*txn.Batch) error) error {
+// finish waits for the commit, unless start has returned err, and recycles e.
+func (e *execution) finish(err error) error {
+	if err == nil {
+		err = e.write.Wait()
+	}
+	e.endNotifications(err)
+	if e.isPooled {
+		e.batch.Reset(nil, nil, nil, nil)
+		*e = execution{batch: e.batch}
+		executionPool.Put(e)
+	}
+	return err
+}
+
+func (e *execution) start(command *writeCommand, startTime time.Time, rule func(*txn.Batch) error) (err error) {
 	if command.isFlashback && !e.region.Record.IsInFlashback {
 		return txn.NewFlashbackNotPreparedError(e.owned.ID)
 	}
@@ -89,7 +116,10 @@ func (e *execution) run(command *writeCommand, startTime time.Time, rule func(*t
 	}
 	keys := e.region.SelectKeys(command.keys)
 	options := scheduler.WriteOptions{Keys: keys, IsBulk: command.class == classBulk, ReturnsValues: command.returnsValues}
-	err := e.owned.Range.Write(e.ctx, options, func(writer mvcc.Writer) error {
+	if inline, isInline := e.ctx.(*InlineContext); isInline {
+		options.Signal = inline.signal
+	}
+	e.write, err = e.owned.Range.StartWrite(e.ctx, options, func(writer mvcc.Writer) error {
 		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(startTime).Milliseconds()) >= limit {
 			return txn.NewDeadlineError()
 		}
@@ -102,7 +132,6 @@ func (e *execution) run(command *writeCommand, startTime time.Time, rule func(*t
 		}
 		return nil
 	})
-	e.endNotifications(err)
 	return err
 }
 

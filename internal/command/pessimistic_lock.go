@@ -84,6 +84,9 @@ func (l *lockRequest) attempt(ctx context.Context) error {
 			l.response, blocker, err = txn.PessimisticLock(batch, l.request)
 		}
 		if l.isBlocked = isResumed || blocker != nil; blocker != nil {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 			return l.enqueue(blocker)
 		}
 		return err

@@ -19,6 +19,8 @@ type commitRequest struct {
 	// onDone runs on the slot's goroutine and must not block. After a success,
 	// version is at or above the commit's version.
 	onDone func(version kv.Version, err error)
+	// signal is sent after onDone of the whole group, so that one wake-up finds all results.
+	signal chan<- struct{}
 }
 
 // lane merges the steps of all regions into store commits. A step that finds no
@@ -139,6 +141,9 @@ func (s *slot) run() {
 		commandsPerCommit.Observe(float64(len(s.requests)))
 		for _, request := range s.requests {
 			request.onDone(version, err)
+		}
+		for _, request := range s.requests {
+			SendSignal(request.signal)
 		}
 		clear(s.requests)
 		clear(s.commit.Mutations)

@@ -16,6 +16,7 @@ type write struct {
 	// err is the commit's error, set before done is closed.
 	err          error
 	isCommitting atomic.Bool
+	isReleased   atomic.Bool
 
 	keyHashes    []uint64
 	predecessors []*write
@@ -105,6 +106,7 @@ func (r *Range) release(w *write, publish func()) {
 		r.latches = nil
 	}
 	r.mutex.Unlock()
+	w.isReleased.Store(true)
 	close(w.done)
 }
 
@@ -149,7 +151,7 @@ func (r *Range) waitForWrites(ctx context.Context, onlyCommitting bool) error {
 // waitForOutcome returns the result of a write that has begun to commit. When
 // the lease is lost it gives up, and the write keeps its latches until it is settled.
 func (r *Range) waitForOutcome(w *write) error {
-	if r.engine.wait(context.Background(), w.done) != nil {
+	if !w.isReleased.Load() && r.engine.wait(context.Background(), w.done) != nil {
 		return ErrUnknownOutcome
 	}
 	return w.err

@@ -42,7 +42,7 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 }
 
 func (r *Range) removeGarbage(ctx context.Context, keys [][]byte, safePoint uint64) (unfinished [][]byte, err error) {
-	err = r.runWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
+	err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
 		w.skipsCacheFill = true
 		err := w.load(w.states, true)
 		if err == nil {
@@ -50,7 +50,7 @@ func (r *Range) removeGarbage(ctx context.Context, keys [][]byte, safePoint uint
 			w.changed = w.states
 		}
 		return err
-	})
+	}))
 	return unfinished, err
 }
 

@@ -25,6 +25,9 @@ func (s *storeAccess) begin() error {
 	case CheckShared:
 		return e.refreshVersion(s.request)
 	case CheckEachCommand:
+		if err := s.request.Err(); err != nil {
+			return err
+		}
 		for attempt := 0; ; attempt++ {
 			ctx := e.getStoreContext()
 			version, err := e.db.GetReadVersion(ctx, kv.PriorityDefault)

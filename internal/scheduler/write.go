@@ -18,6 +18,8 @@ type WriteOptions struct {
 	IsBulk bool
 	// ReturnsValues makes the values that the command loads count against the reply budget.
 	ReturnsValues bool
+	// Signal, unless nil, is passed to SendSignal once a PendingWrite is settled.
+	Signal chan<- struct{}
 }
 
 // maxForegroundBytes is the largest step that shares a commit with foreground work.
@@ -43,22 +45,34 @@ type writer struct {
 //
 // The engine keeps the keys, locks and values that rule writes.
 func (r *Range) Write(ctx context.Context, options WriteOptions, rule func(mvcc.Writer) error) error {
-	return r.runWrite(ctx, options, func(w *writer) error { return rule(w) })
+	return waitForWrite(r.StartWrite(ctx, options, rule))
 }
 
-func (r *Range) runWrite(ctx context.Context, options WriteOptions, rule func(*writer) error) error {
-	if err := r.Load(ctx); err != nil {
-		return err
-	}
-	w, err := r.newWriter(ctx, options)
+// StartWrite is Write without the wait for the commit.
+func (r *Range) StartWrite(ctx context.Context, options WriteOptions, rule func(mvcc.Writer) error) (PendingWrite, error) {
+	return r.startWrite(ctx, options, func(w *writer) error { return rule(w) })
+}
+
+func waitForWrite(pending PendingWrite, err error) error {
 	if err != nil {
 		return err
 	}
+	return pending.Wait()
+}
+
+func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(*writer) error) (pending PendingWrite, err error) {
+	if err := r.Load(ctx); err != nil {
+		return pending, err
+	}
+	w, err := r.newWriter(ctx, options)
+	if err != nil {
+		return pending, err
+	}
 	if err := r.admit(&w.write); err != nil {
-		return err
+		return pending, err
 	}
 	if err := r.acquire(ctx, &w.write); err != nil {
-		return err
+		return pending, err
 	}
 	isHandedOff := false
 	defer func() {
@@ -68,18 +82,19 @@ func (r *Range) runWrite(ctx context.Context, options WriteOptions, rule func(*w
 		}
 	}()
 
-	if err := w.prepare(rule); err != nil || len(w.batch.Updates) == 0 {
-		if leaseErr := w.store.confirm(); leaseErr != nil {
-			return leaseErr
-		}
-		return err
+	err = w.prepare(rule)
+	if leaseErr := w.store.confirm(); leaseErr != nil {
+		return pending, leaseErr
 	}
-	if err := w.store.confirm(); err != nil {
-		return err
+	if err != nil || len(w.batch.Updates) == 0 {
+		return pending, err
 	}
 	isHandedOff = true
-	w.commit(options.IsBulk)
-	return r.waitForOutcome(&w.write)
+	if !r.engine.config.KeepPessimisticLocksInMemory || !w.publishVolatileLocks() {
+		w.commit(options)
+		pending = PendingWrite{region: r, write: &w.write}
+	}
+	return pending, nil
 }
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
@@ -146,19 +161,19 @@ func (w *writer) encodeChanges() error {
 
 // commit starts to apply the batch. finish releases the latches when the
 // outcome is settled, even if the caller has stopped waiting.
-func (w *writer) commit(isBulk bool) {
+func (w *writer) commit(options WriteOptions) {
 	e := w.region.engine
-	if e.config.KeepPessimisticLocksInMemory && w.publishVolatileLocks() {
-		return
-	}
 	w.write.isCommitting.Store(true)
 	plan := w.batch.MakePlan(w.keyspace, e.stepBytes)
 	if len(plan.Steps) > 1 {
-		go w.runPlan(plan)
+		go func() {
+			w.runPlan(plan)
+			SendSignal(options.Signal)
+		}()
 		return
 	}
-	request := commitRequest{step: plan.Steps[0], stepBytes: plan.Steps[0].Size(), onDone: w.finish}
-	if isBulk || request.stepBytes > maxForegroundBytes {
+	request := commitRequest{step: plan.Steps[0], stepBytes: plan.Steps[0].Size(), onDone: w.finish, signal: options.Signal}
+	if options.IsBulk || request.stepBytes > maxForegroundBytes {
 		e.bulk.submit(request)
 	} else {
 		e.foreground.submit(request)

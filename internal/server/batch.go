@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/parvane/kvbridge/internal/command"
 	"github.com/parvane/kvbridge/internal/replybudget"
 )
 
@@ -27,12 +27,15 @@ const (
 )
 
 // batchStream is one BatchCommands stream. Its commands run concurrently, and
-// the one that finds no send in progress sends all waiting responses.
+// the goroutine that finds no send in progress sends all waiting responses.
 type batchStream struct {
 	service *service
 	stream  tikvpb.Tikv_BatchCommandsServer
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	inline  *command.InlineContext
+	// pending belongs to the goroutine that set isFinishing.
+	pending []pendingCall
 
 	mutex sync.Mutex
 	// progress is signalled when responses have been sent.
@@ -44,6 +47,8 @@ type batchStream struct {
 	isSending        bool
 	isFeedbackDue    bool
 	lastFeedback     time.Time
+	newPending       []pendingCall
+	isFinishing      bool
 }
 
 // BatchCommands implements tikvpb.TikvServer.
@@ -51,6 +56,7 @@ func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 	b := &batchStream{service: s, stream: stream}
 	b.progress.L = &b.mutex
 	b.ctx, b.cancel = context.WithCancelCause(stream.Context())
+	b.inline = command.NewInlineContext(b.ctx)
 	go func() { b.cancel(b.receive()) }()
 	<-b.ctx.Done()
 	if err := context.Cause(b.ctx); !errors.Is(err, io.EOF) {
@@ -73,53 +79,69 @@ func (b *batchStream) receive() error {
 			}
 			return err
 		}
+		startTime := time.Now()
 		// As in TiKV, a request without an id is dropped.
 		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {
 			b.reserve()
-			b.service.workers.start(batchCall{stream: b, id: message.RequestIds[index], request: request})
+			b.start(batchCall{stream: b, id: message.RequestIds[index], request: request, startTime: startTime})
 		}
 		clear(message.Requests)
+		b.flush()
 	}
 }
 
 func (b *batchStream) reserve() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if len(b.waiting.Responses) >= maxResponsesPerMessage {
+		b.sendWaiting()
+	}
 	for b.unansweredCount >= maxUnansweredCommands || b.unsentBytes >= maxUnsentBytes {
-		b.progress.Wait()
+		if !b.sendWaiting() {
+			b.progress.Wait()
+		}
 	}
 	b.unansweredCount++
 }
 
-func (c *batchCall) execute() {
-	response := c.dispatch()
-	if c.err != nil && status.Code(c.err) == codes.InvalidArgument {
-		// TiKV ends the stream for a wrong cluster id.
-		c.stream.cancel(c.err)
+// complete queues the call's response, which the caller must flush. After a
+// failure the response has no command, which client-go takes as a transport
+// failure of this request alone.
+func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
+	b := c.stream
+	if c.name != "" {
+		observeCommand(c.name, c.startTime)
 	}
-	c.stream.reply(c.id, response)
-}
-
-func (b *batchStream) reply(id uint64, response *tikvpb.BatchCommandsResponse_Response) {
+	if err := convertError(c.name, c.err); err != nil {
+		if response.Cmd = nil; status.Code(err) == codes.InvalidArgument {
+			// TiKV ends the stream for a wrong cluster id.
+			b.cancel(err)
+		}
+	}
 	size := response.Size()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.waiting.RequestIds = append(b.waiting.RequestIds, id)
+	b.waiting.RequestIds = append(b.waiting.RequestIds, c.id)
 	b.waiting.Responses = append(b.waiting.Responses, response)
 	b.unsentBytes += size
 	b.waitingCharge.Add(size)
 	b.isFeedbackDue = b.isFeedbackDue || response.GetGetHealthFeedback() != nil
-	if b.isSending {
-		return
+}
+
+func (b *batchStream) flush() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.sendWaiting()
+}
+
+// sendWaiting sends the waiting responses, unless there are none or another
+// goroutine is sending. The caller holds b.mutex, which is released meanwhile.
+func (b *batchStream) sendWaiting() (hasSent bool) {
+	if b.isSending || len(b.waiting.Responses) == 0 {
+		return false
 	}
 	b.isSending = true
 	for len(b.waiting.Responses) > 0 {
-		if b.unansweredCount > len(b.waiting.Responses) {
-			// Commands that the same store commit has woken can join this message.
-			b.mutex.Unlock()
-			runtime.Gosched()
-			b.mutex.Lock()
-		}
 		b.waiting, b.sending = b.sending, b.waiting
 		sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
 		sendingCharge := b.waitingCharge
@@ -135,6 +157,7 @@ func (b *batchStream) reply(id uint64, response *tikvpb.BatchCommandsResponse_Re
 		b.progress.Signal()
 	}
 	b.isSending = false
+	return true
 }
 
 // send writes b.sending to the stream, or drops it if the stream has ended.

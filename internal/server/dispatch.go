@@ -16,20 +16,26 @@ type batchCall struct {
 	stream  *batchStream
 	id      uint64
 	request *tikvpb.BatchCommandsRequest_Request
-	err     error
+	// startTime is when its message was received.
+	startTime time.Time
+
+	// dispatch sets these.
+	ctx  context.Context
+	name string
+	err  error
 }
 
 func run[Request contextRequest, Response any](
 	c *batchCall, name string, request Request, handle func(context.Context, Request) (*Response, error),
 ) (response *Response) {
-	response, c.err = serve(c.stream.ctx, c.stream.service, name, request, handle)
+	c.name = name
+	response, c.err = invoke(c.ctx, c.stream.service, name, request, handle)
 	return response
 }
 
-// dispatch runs the call's command. The response has no command if the request
-// had none or has failed; client-go takes that as a transport failure of this
-// request alone.
-func (c *batchCall) dispatch() *tikvpb.BatchCommandsResponse_Response {
+// dispatch runs the call's command. The response has no command if the request had none.
+func (c *batchCall) dispatch(ctx context.Context) *tikvpb.BatchCommandsResponse_Response {
+	c.ctx = ctx
 	s, response := c.stream.service, &tikvpb.BatchCommandsResponse_Response{}
 	switch command := c.request.GetCmd().(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Get:
@@ -142,9 +148,6 @@ func (c *batchCall) dispatch() *tikvpb.BatchCommandsResponse_Response {
 		}
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Empty{
 			Empty: &tikvpb.BatchCommandsEmptyResponse{TestId: command.Empty.GetTestId()}}
-	}
-	if c.err != nil {
-		response.Cmd = nil
 	}
 	return response
 }

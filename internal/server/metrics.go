@@ -1,6 +1,9 @@
 package server
 
 import (
+	"sync"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -20,3 +23,14 @@ var (
 		Help: "Replica reads and stale reads sent on to their region's owner.",
 	})
 )
+
+// commandObservers caches commandSeconds by name, since its own lookup takes a lock.
+var commandObservers sync.Map
+
+func observeCommand(name string, start time.Time) {
+	observer, isFound := commandObservers.Load(name)
+	if !isFound {
+		observer, _ = commandObservers.LoadOrStore(name, commandSeconds.WithLabelValues(name))
+	}
+	observer.(prometheus.Observer).Observe(time.Since(start).Seconds())
+}

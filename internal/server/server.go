@@ -95,8 +95,18 @@ type contextRequest interface {
 	GetContext() *kvrpcpb.Context
 }
 
-// serve runs the checks and accounting that every command shares.
+// serve runs a unary command.
 func serve[Request contextRequest, Response any](
+	ctx context.Context, s *service, name string, request Request, handle func(context.Context, Request) (Response, error),
+) (Response, error) {
+	start := time.Now()
+	response, err := invoke(ctx, s, name, request, handle)
+	observeCommand(name, start)
+	return response, convertError(name, err)
+}
+
+// invoke runs a command with the checks that all share.
+func invoke[Request contextRequest, Response any](
 	ctx context.Context, s *service, name string, request Request, handle func(context.Context, Request) (Response, error),
 ) (response Response, err error) {
 	if id := request.GetContext().GetClusterId(); id != 0 && id != s.config.ClusterID {
@@ -105,11 +115,8 @@ func serve[Request contextRequest, Response any](
 	if s.isRefusing.Load() {
 		return response, status.Error(codes.Unavailable, "adapter is shutting down")
 	}
-	start := time.Now()
 	defer recoverPanic(name, &err)
-	response, err = handle(ctx, request)
-	commandSeconds.WithLabelValues(name).Observe(time.Since(start).Seconds())
-	return response, convertError(name, err)
+	return handle(ctx, request)
 }
 
 // failureLog logs one failure a second, since a lost lease fails every write in flight.

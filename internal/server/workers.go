@@ -2,7 +2,7 @@ package server
 
 import "sync"
 
-// maxIdleWorkers bounds the goroutines that wait for a command.
+// maxIdleWorkers bounds the goroutines that wait for a job.
 const maxIdleWorkers = 1024
 
 // workerPool reuses goroutines, because a new one grows its stack several times
@@ -10,35 +10,35 @@ const maxIdleWorkers = 1024
 // another. The most recently used worker is taken first, as its stack is cached.
 type workerPool struct {
 	mutex    sync.Mutex
-	idle     []chan batchCall
+	idle     []chan func()
 	isClosed bool
 }
 
-func (p *workerPool) start(call batchCall) {
+func (p *workerPool) start(job func()) {
 	p.mutex.Lock()
 	last := len(p.idle) - 1
 	if last < 0 {
 		p.mutex.Unlock()
-		go p.runWorker(call)
+		go p.runWorker(job)
 		return
 	}
 	worker := p.idle[last]
 	p.idle = p.idle[:last]
 	p.mutex.Unlock()
-	worker <- call
+	worker <- job
 }
 
-func (p *workerPool) runWorker(call batchCall) {
-	calls := make(chan batchCall, 1)
-	for isOpen := true; isOpen; call, isOpen = <-calls {
-		call.execute()
-		if call = (batchCall{}); !p.addIdle(calls) {
+func (p *workerPool) runWorker(job func()) {
+	jobs := make(chan func(), 1)
+	for isOpen := true; isOpen; job, isOpen = <-jobs {
+		job()
+		if job = nil; !p.addIdle(jobs) {
 			return
 		}
 	}
 }
 
-func (p *workerPool) addIdle(worker chan batchCall) bool {
+func (p *workerPool) addIdle(worker chan func()) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed || len(p.idle) == maxIdleWorkers {
