@@ -46,6 +46,8 @@ type execution struct {
 	admittedBytes int64
 	isPooled      bool
 
+	// committed holds the start timestamps for the status cache.
+	committed []uint64
 	// wakeUps and acquisitions take effect when the write is durable.
 	wakeUps      []*lockwait.WakeUp
 	acquisitions []*lockwait.Acquisition
@@ -99,7 +101,7 @@ func (e *execution) finish(err error) error {
 	e.endNotifications(err)
 	if e.isPooled {
 		e.batch.Reset(nil, nil, nil, nil)
-		*e = execution{batch: e.batch}
+		*e = execution{batch: e.batch, committed: e.committed[:0]}
 		executionPool.Put(e)
 	}
 	return err
@@ -115,7 +117,7 @@ func (e *execution) start(command *writeCommand, startTime time.Time, rule func(
 		}
 	}
 	keys := e.region.SelectKeys(command.keys)
-	options := scheduler.WriteOptions{Keys: keys, IsBulk: command.class == classBulk, ReturnsValues: command.returnsValues}
+	options := scheduler.WriteOptions{Keys: keys, IsBulk: command.class == classBulk, ReturnsValues: command.returnsValues, Observer: e}
 	if inline, isInline := e.ctx.(*InlineContext); isInline {
 		options.Signal = inline.signal
 	}
@@ -217,7 +219,15 @@ func (e *execution) HasRecords(start, end []byte) (found bool, err error) {
 
 // OnCommitted implements txn.Host.
 func (e *execution) OnCommitted(startTS uint64) {
-	e.service.statusCache.add(startTS, true)
+	e.committed = append(e.committed, startTS)
+}
+
+// OnPrepared notes the committed transactions. An earlier note would make the
+// second run of a one-phase prewrite pass for a retry.
+func (e *execution) OnPrepared() {
+	for _, startTS := range e.committed {
+		e.service.statusCache.add(startTS, true)
+	}
 }
 
 // IsKnownCommitted implements txn.Host.

@@ -18,6 +18,9 @@ type WriteOptions struct {
 	IsBulk bool
 	// ReturnsValues makes the values that the command loads count against the reply budget.
 	ReturnsValues bool
+	// Observer, unless nil, is called under the latches once the rule's writes are
+	// encoded. Until then the command can still end without effect and run again.
+	Observer interface{ OnPrepared() }
 	// Signal, unless nil, is passed to SendSignal once a PendingWrite is settled.
 	Signal chan<- struct{}
 }
@@ -85,6 +88,9 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 	err = w.prepare(rule)
 	if leaseErr := w.store.confirm(); leaseErr != nil {
 		return pending, leaseErr
+	}
+	if err == nil && options.Observer != nil {
+		options.Observer.OnPrepared()
 	}
 	if err != nil || len(w.batch.Updates) == 0 {
 		return pending, err

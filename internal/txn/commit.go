@@ -26,7 +26,7 @@ func (b *Batch) commitKeys(keys [][]byte, startTS, commitTS uint64) error {
 	return nil
 }
 
-// noteCommitted takes effect in Apply, before the write is durable. That is safe
+// noteCommitted takes effect before the write is durable. That is safe
 // because a note only adds checks to later prewrites, and necessary because one
 // of them can be next in line for the latch.
 func (b *Batch) noteCommitted(startTS uint64) {
