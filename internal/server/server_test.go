@@ -136,3 +136,49 @@ func TestUnservedRPCsAreUnimplemented(t *testing.T) {
 	_, err = f.client.KvImport(t.Context(), &kvrpcpb.ImportRequest{})
 	require.Equal(t, codes.Unimplemented, status.Code(err))
 }
+
+func TestInlineWriteIsAnsweredOnlyWithItsOutcome(t *testing.T) {
+	for name, isApplied := range map[string]bool{"applied": true, "unknown": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			stream, err := f.client.BatchCommands(t.Context())
+			require.NoError(t, err)
+			send := func(id uint64, request *batchRequest) {
+				require.NoError(t, stream.Send(&batchMessage{RequestIds: []uint64{id}, Requests: []*batchRequest{request}}))
+			}
+			receive := func(expectedID uint64) *tikvpb.BatchCommandsResponse_Response {
+				reply, err := stream.Recv()
+				require.NoError(t, err)
+				require.Equal(t, []uint64{expectedID}, reply.RequestIds)
+				return reply.Responses[0]
+			}
+			makeGet := func(key string) *batchRequest {
+				return &batchRequest{Cmd: &tikvpb.BatchCommandsRequest_Request_Get{
+					Get: &kvrpcpb.GetRequest{Context: f.region, Key: []byte(key), Version: 5}}}
+			}
+			makePrewrite := func(key string) *batchRequest {
+				return &batchRequest{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: &kvrpcpb.PrewriteRequest{
+					Context: f.region, Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}, PrimaryLock: []byte(key), StartVersion: 10}}}
+			}
+			// The reads cache both keys, so that the later commands run inline.
+			for _, key := range []string{"held", "later"} {
+				send(1, makeGet(key))
+				require.True(t, receive(1).GetGet().GetNotFound())
+			}
+
+			hold := f.store.HoldCommit(faultkv.MatchWrittenKey([]byte("held")), faultkv.AfterStore)
+			defer hold.Release()
+			send(2, makePrewrite("held"))
+			<-hold.Reached()
+			send(3, makeGet("later"))
+			require.True(t, receive(3).GetGet().GetNotFound())
+			if isApplied {
+				hold.Release()
+				require.Equal(t, &kvrpcpb.PrewriteResponse{}, receive(2).GetPrewrite())
+			} else {
+				f.store.CutOff()
+				require.Nil(t, receive(2).Cmd)
+			}
+		})
+	}
+}
