@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
@@ -100,7 +102,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
-		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration,
+		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
 	})
 	if err != nil {
 		return nil, err
@@ -127,6 +129,13 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 func (n *Node) getTimestamp(ctx context.Context) (uint64, error) {
 	physical, logical, err := n.placement.GetTS(ctx)
 	return oracle.ComposeTS(physical, logical), err
+}
+
+// readBusyTime returns the CPU time of the process for each core that it may use.
+func readBusyTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
 }
 
 // Address returns the advertised address.

@@ -62,6 +62,9 @@ type Config struct {
 	// ReadClock is the monotonic clock of the lease. It defaults to
 	// bootclock.Now, which counts the time for which the machine is suspended.
 	ReadClock func() time.Duration
+	// ReadBusyTime returns the adapter's CPU time divided by its core count. If it
+	// is nil, balancing assumes that the adapter has the mean capacity.
+	ReadBusyTime func() time.Duration
 }
 
 // Manager holds the regions of one adapter process.
@@ -87,6 +90,9 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.ReadClock == nil {
 		config.ReadClock = bootclock.Now
+	}
+	if config.ReadBusyTime == nil {
+		config.ReadBusyTime = func() time.Duration { return 0 }
 	}
 	if config.LeaseDuration < minLeaseDuration {
 		return nil, fmt.Errorf("lease duration %v is below the minimum of %v", config.LeaseDuration, minLeaseDuration)

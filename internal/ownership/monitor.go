@@ -42,6 +42,7 @@ type monitor struct {
 	// busiest holds the busiest regions of the last period, in descending order.
 	busiest      []regionLoad
 	totalLoad    region.Load
+	utilization  float64
 	isReportDue  bool
 	lastReportID uint64
 	sizes        sizeTable
@@ -132,7 +133,7 @@ func (m *monitor) buildReport(acknowledgedID uint64) *region.Report {
 	m.lastReportID++
 	m.isReportDue = false
 	report := &region.Report{
-		ID: m.lastReportID, TotalLoad: m.totalLoad,
+		ID: m.lastReportID, TotalLoad: m.totalLoad, Utilization: m.utilization,
 		RegionLoads: make(map[uint64]region.Load, len(m.busiest)), RegionSizes: m.sizes.takeUnreported(maxReportedRegions),
 	}
 	for _, entry := range m.busiest {
@@ -142,16 +143,18 @@ func (m *monitor) buildReport(acknowledgedID uint64) *region.Report {
 }
 
 func (m *monitor) runReports(ctx context.Context) {
-	for startTime := time.Now(); timeutil.Sleep(ctx, m.manager.config.ReportInterval) == nil; {
-		now := time.Now()
-		m.measureLoads(now.Sub(startTime).Seconds())
-		startTime = now
+	config := &m.manager.config
+	for startTime, startBusyTime := time.Now(), config.ReadBusyTime(); timeutil.Sleep(ctx, config.ReportInterval) == nil; {
+		now, busyTime := time.Now(), config.ReadBusyTime()
+		seconds := now.Sub(startTime).Seconds()
+		m.measureLoads(seconds, (busyTime-startBusyTime).Seconds()/seconds)
+		startTime, startBusyTime = now, busyTime
 		ownedRegions.Set(float64(m.manager.Topology().GetCounts(m.manager.StoreID()).Owned))
 	}
 }
 
 // measureLoads ends a measuring period of the given length.
-func (m *monitor) measureLoads(seconds float64) {
+func (m *monitor) measureLoads(seconds, utilization float64) {
 	var loads []regionLoad
 	var total region.Load
 	for next := m.activeRegions.Swap(nil); next != nil; {
@@ -175,7 +178,19 @@ func (m *monitor) measureLoads(seconds float64) {
 			m.sizes.addWrittenBytes(entry.region.ID, int64(entry.load.WrittenBytes*seconds))
 		}
 		m.busiest, m.totalLoad, m.isReportDue = slices.Clone(loads[:min(len(loads), maxReportedRegions)]), total, true
+		m.utilization = utilization
 	})
+}
+
+// getRegionCosts returns the costs of the busiest regions by id, and the total cost.
+func (m *monitor) getRegionCosts() (map[uint64]float64, float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	costs := make(map[uint64]float64, len(m.busiest))
+	for _, entry := range m.busiest {
+		costs[entry.region.ID] += entry.load.Cost()
+	}
+	return costs, m.totalLoad.Cost()
 }
 
 // HotKey is a frequently accessed raw key. The rate is estimated from samples.

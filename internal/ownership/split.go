@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -17,16 +16,9 @@ import (
 	"github.com/parvane/kvbridge/internal/region"
 )
 
-const (
-	// minSampleCount is the number of sampled keys that a split by load needs.
-	minSampleCount = 16
-	// minLoadFraction is the least share of requests on either side of a split
-	// by load. It stops the repeated splitting around one hot key.
-	minLoadFraction = 0.05
-	// maxSizeSplitParts bounds one split by size. Parts that are still too
-	// large are split again.
-	maxSizeSplitParts = 64
-)
+// maxSizeSplitParts bounds one split by size. Parts that are still too large
+// are split again.
+const maxSizeSplitParts = 64
 
 // SplitRegion answers TiKV's SplitRegion RPC. An error means that the outcome
 // is unknown, and must fail the transport.
@@ -169,7 +161,7 @@ func (m *Manager) executeSplit(ctx context.Context, operation *region.SplitOpera
 	case len(operation.Keys) > 0:
 		keys, err = decodeSplitKeys(operation.Keys)
 	case operation.LoadFraction > 0:
-		keys, result.LeftLoadFraction = chooseKeyByLoad(found, operation.LoadFraction)
+		keys, result.LoadFractions = chooseKeysByLoad(found, operation.LoadFraction, operation.LoadPartCount)
 	default:
 		keys, err = m.chooseKeysBySize(ctx, found, operation.PartBytes)
 	}
@@ -217,32 +209,7 @@ func (m *Manager) chooseKeysBySize(ctx context.Context, found *Region, partBytes
 	}
 	keys, err := mvcc.FindSplitKeys(ctx, m.config.DB, found.Range.Bounds(), partCount)
 	if err == nil && len(keys) == 0 && partBytes == 0 {
-		keys, _ = chooseKeyByLoad(found, 0.5)
+		keys, _ = chooseKeysByLoad(found, 0.5, 1)
 	}
 	return keys, err
-}
-
-func chooseKeyByLoad(found *Region, leftFraction float64) ([][]byte, float64) {
-	samples := slices.DeleteFunc(found.usage.copySamples(), func(key []byte) bool { return !found.Contains(key) })
-	return chooseQuantileKey(samples, leftFraction)
-}
-
-// chooseQuantileKey returns the sample that has the closest to leftFraction of
-// the samples strictly to its left, and that fraction. It returns no key if
-// none divides the samples usefully.
-func chooseQuantileKey(samples [][]byte, leftFraction float64) (keys [][]byte, actualFraction float64) {
-	if len(samples) < minSampleCount {
-		return nil, 0
-	}
-	slices.SortFunc(samples, bytes.Compare)
-	for index := 1; index < len(samples); index++ {
-		fraction := float64(index) / float64(len(samples))
-		if bytes.Equal(samples[index-1], samples[index]) || min(fraction, 1-fraction) < minLoadFraction {
-			continue
-		}
-		if keys == nil || math.Abs(fraction-leftFraction) < math.Abs(actualFraction-leftFraction) {
-			keys, actualFraction = samples[index:index+1], fraction
-		}
-	}
-	return keys, actualFraction
 }

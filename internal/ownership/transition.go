@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -196,10 +197,14 @@ func (i *incarnation) handOverAll() error {
 		if !i.holdsFence(topology) {
 			return errIncarnationEnded
 		}
+		// Half of what is evened out is load, busiest region first, and half is region count.
+		regionCosts, totalCost := i.manager.monitor.getRegionCosts()
+		slices.SortStableFunc(owned, func(a, b *region.Region) int { return cmp.Compare(regionCosts[b.ID], regionCosts[a.ID]) })
+		baseCost := (1 + totalCost) / float64(len(owned))
 		destinations := make(map[uint64]uint64, len(owned))
 		for _, record := range owned {
 			destinations[record.ID] = region.ChooseSuccessor(record, costs)
-			costs[destinations[record.ID]]++
+			costs[destinations[record.ID]] += baseCost + regionCosts[record.ID]
 		}
 		err = i.transferRegions(i.lease.lifetime, destinations)
 	}

@@ -14,7 +14,7 @@ const (
 	// period, so that the many quiet regions hold no samples.
 	quietRequestCount = 16
 	samplingPeriod    = 8
-	maxSampleCount    = 256
+	maxSampleCount    = 512
 	// maxSampleBytes truncates a sampled key. A prefix is a valid split key too.
 	maxSampleBytes = 256
 )
@@ -52,12 +52,13 @@ func (u *usage) endPeriod() region.Load {
 	}
 }
 
+// copySamples returns the samples from oldest to newest.
 func (u *usage) copySamples() [][]byte {
 	u.samplesMutex.Lock()
 	defer u.samplesMutex.Unlock()
 	samples := make([][]byte, len(u.samples))
-	for index, key := range u.samples {
-		samples[index] = bytes.Clone(key)
+	for index := range samples {
+		samples[index] = bytes.Clone(u.samples[(u.nextIndex+index)%len(samples)])
 	}
 	return samples
 }

@@ -65,6 +65,8 @@ func (l Load) Scale(factor float64) Load {
 type Report struct {
 	ID        uint64
 	TotalLoad Load
+	// Utilization is the share of its cores that the adapter used, or 0 if unknown.
+	Utilization float64 `json:",omitempty"`
 	// RegionLoads holds the busiest regions, by region id.
 	RegionLoads map[uint64]Load `json:",omitempty"`
 	// RegionSizes holds new size estimates, by region id.
@@ -96,15 +98,16 @@ type TransferOperation struct {
 	Destinations map[uint64]uint64
 }
 
-// SplitOperation splits a region at Keys; without keys, where LoadFraction of
-// its requests lie to the left; without either, into parts of PartBytes; and
-// otherwise in half.
+// SplitOperation splits a region at Keys; without keys, into LoadPartCount parts
+// with LoadFraction of its requests each, and the rest; without either, into
+// parts of PartBytes; and otherwise in half.
 type SplitOperation struct {
 	RegionID, Version uint64
 	// Keys are memcomparable.
-	Keys         [][]byte `json:",omitempty"`
-	LoadFraction float64  `json:",omitempty"`
-	PartBytes    int64    `json:",omitempty"`
+	Keys          [][]byte `json:",omitempty"`
+	LoadFraction  float64  `json:",omitempty"`
+	LoadPartCount int      `json:",omitempty"`
+	PartBytes     int64    `json:",omitempty"`
 }
 
 // MergeOperation merges a region into its neighbor.
@@ -117,8 +120,8 @@ type OperationResult struct {
 	Sequence uint64
 	// RegionIDs holds the parts of a split, from left to right.
 	RegionIDs []uint64 `json:",omitempty"`
-	// LeftLoadFraction is the share of requests left of a split by LoadFraction.
-	LeftLoadFraction float64 `json:",omitempty"`
+	// LoadFractions holds each part's share of the requests, after a split by LoadFraction.
+	LoadFractions []float64 `json:",omitempty"`
 }
 
 const controlServiceName = "kvbridge.region.v1.Control"

@@ -7,206 +7,231 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/parvane/kvbridge/internal/region"
 )
 
 const (
-	// loadTolerance is the difference between two adapters, as a share of the
-	// mean load, that is left alone.
-	loadTolerance = 0.25
-	// maxLoadMovesPerPair bounds the busy regions that one step blocks together.
-	maxLoadMovesPerPair = 256
-	// maxSplitAttempts bounds the regions tried when the busiest hold single hot keys.
-	maxSplitAttempts = 3
-	// maxCountMovesPerRound bounds the idle regions that one round moves.
-	maxCountMovesPerRound = 16384
+	// loadTolerance is the deviation from its target, as a share of the target,
+	// that an adapter may keep.
+	loadTolerance = 0.08
+	// A step is taken when the integral of a deviation beyond the
+	// tolerance reaches stepThreshold seconds. The deviation counts up to
+	// maxCountedDeviation, so the largest takes 0.7 s, and one of 13% about 5 s.
+	// Inside the tolerance the integral decays with a time constant of a second.
+	stepThreshold       = 0.2
+	maxCountedDeviation = 0.3
+	// After stepBurst steps, further ones need throttledFactor times the threshold,
+	// until no integral has reached the threshold for stablePeriod. Load that moves
+	// faster than it can be balanced, such as a table scan, is then left alone.
+	stepBurst       = 5
+	throttledFactor = 12
+	stablePeriod    = 8 * time.Second
+
+	// minMeasuredUtilization is the CPU utilization below which fixed costs hide
+	// an adapter's capacity.
+	minMeasuredUtilization = 0.3
+	// maxCapacityRatio bounds an adapter's capacity relative to the mean.
+	maxCapacityRatio = 2
 )
 
-// adapterLoad is the load of an adapter as a cost.
-type adapterLoad struct {
-	storeID uint64
-	cost    float64
+// loadBalancer is the state of balancing between rounds. Router.operationLock guards it.
+type loadBalancer struct {
+	// integrals holds each adapter's signed integral of deviation, by store id.
+	integrals     map[uint64]float64
+	lastRoundTime time.Time
+	// stepCount counts the steps since the load was stable or the adapters changed.
+	stepCount int
+	// lastUnstableTime is when an integral was last at the threshold.
+	lastUnstableTime time.Time
 }
 
-// loadMove asks to shift cost from one adapter to another.
-type loadMove struct {
-	source, destination uint64
-	cost                float64
+// adapterLoad is the load of an adapter in units of region.Load.Cost.
+type adapterLoad struct {
+	storeID uint64
+	// target is the adapter's share of the total cost, in proportion to its capacity.
+	cost, target float64
+	utilization  float64
+}
+
+func (l *adapterLoad) getExcess() float64 { return l.cost - l.target }
+
+// getDeviation returns the signed share of the target by which the cost lies
+// outside the tolerance, or 0.
+func (l *adapterLoad) getDeviation() float64 {
+	// The square root is the standard deviation of a second's request count.
+	outside := math.Abs(l.getExcess()) - loadTolerance*l.target - math.Sqrt(l.target)
+	if outside <= 0 {
+		return 0
+	}
+	return math.Copysign(outside/l.target, l.getExcess())
+}
+
+// setTargets divides the total cost among the adapters. Capacity is cost per
+// CPU utilization, so a slower machine or a costlier mix of requests gets less.
+func setTargets(loads []*adapterLoad) {
+	capacities := map[uint64]float64{}
+	var totalCost, measuredCapacity float64
+	for _, load := range loads {
+		if totalCost += load.cost; load.utilization >= minMeasuredUtilization && load.cost > 0 {
+			capacities[load.storeID] = load.cost / load.utilization
+			measuredCapacity += capacities[load.storeID]
+		}
+	}
+	var totalWeight float64
+	for _, load := range loads {
+		load.target = 1
+		if capacity, isMeasured := capacities[load.storeID]; isMeasured {
+			load.target = min(max(capacity*float64(len(capacities))/measuredCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
+		}
+		totalWeight += load.target
+	}
+	for _, load := range loads {
+		load.target *= totalCost / totalWeight
+	}
+}
+
+// isStepDue integrates the deviations up to now, and reports whether one has
+// lasted long enough to act on.
+func (b *loadBalancer) isStepDue(loads []*adapterLoad, now time.Time, maxElapsed time.Duration) bool {
+	seconds := min(now.Sub(b.lastRoundTime), maxElapsed).Seconds()
+	integrals := make(map[uint64]float64, len(loads))
+	var lowest, highest float64
+	for _, load := range loads {
+		previous, isKnown := b.integrals[load.storeID]
+		if !isKnown || len(loads) != len(b.integrals) || now.Sub(b.lastUnstableTime) > stablePeriod {
+			b.stepCount = 0
+		}
+		deviation := min(max(load.getDeviation(), -maxCountedDeviation), maxCountedDeviation)
+		if deviation*previous < 0 {
+			previous = 0
+		} else if deviation == 0 {
+			previous *= math.Exp(-seconds)
+		}
+		integrals[load.storeID] = previous + deviation*seconds
+		lowest, highest = min(lowest, integrals[load.storeID]), max(highest, integrals[load.storeID])
+	}
+	b.integrals, b.lastRoundTime = integrals, now
+	if max(highest, -lowest) < stepThreshold {
+		return false
+	}
+	// A scan leaves each adapter below its target for longer than above it.
+	if b.lastUnstableTime = now; b.stepCount >= stepBurst && max(highest, -lowest/3) < throttledFactor*stepThreshold {
+		return false
+	}
+	for storeID := range integrals {
+		integrals[storeID] = 0
+	}
+	return true
 }
 
 func (r *Router) listBalancedAdapters(topology *region.Topology) []*region.Adapter {
 	return slices.DeleteFunc(r.listCandidates(topology), (*region.Adapter).IsWarmingUp)
 }
 
-// balanceLoads moves busy regions from the busiest adapters to the least busy.
-// It splits a region only when no set of whole regions fits, because every
-// additional region costs a transaction more requests.
+// balanceLoads moves busy regions from all adapters above their targets to
+// those below, in one step.
 func (r *Router) balanceLoads(ctx context.Context) error {
-	var loads []adapterLoad
+	var loads []*adapterLoad
 	for _, adapter := range r.listBalancedAdapters(r.Topology()) {
 		measured := r.stats.getLoads(adapter.StoreID)
-		if measured.reportCount < minReportCount {
+		if measured.reportCount < 1 {
 			return nil
 		}
-		loads = append(loads, adapterLoad{adapter.StoreID, measured.total.Cost()})
+		loads = append(loads, &adapterLoad{storeID: adapter.StoreID, cost: measured.total.Cost(), utilization: measured.utilization})
 	}
+	setTargets(loads)
+	if !r.balancer.isStepDue(loads, time.Now(), r.config.ScheduleInterval) {
+		return nil
+	}
+	slices.SortStableFunc(loads, func(a, b *adapterLoad) int { return cmp.Compare(b.getExcess(), a.getExcess()) })
+	plan := &loadPlan{loads: loads, destinations: map[uint64]uint64{}}
 	var errs []error
-	for _, move := range planLoadMoves(loads, r.config.MinBalancedLoad) {
-		errs = append(errs, r.shiftLoad(ctx, move))
-		r.stats.restartLoads(move.source, move.destination)
+	var changedStoreIDs []uint64
+	for _, source := range loads {
+		if source.cost < r.config.MinBalancedLoad || !plan.needsMove(source) {
+			continue
+		}
+		plannedCount := len(plan.destinations)
+		errs = append(errs, r.planRelief(ctx, plan, source))
+		if len(plan.destinations) > plannedCount {
+			changedStoreIDs = append(changedStoreIDs, source.storeID)
+		}
+	}
+	if len(plan.destinations) > 0 {
+		r.balancer.stepCount++
+		errs = append(errs, r.transferRegions(ctx, "load", plan.destinations))
+		r.stats.restartLoads(slices.AppendSeq(changedStoreIDs, maps.Values(plan.destinations))...)
 	}
 	return errors.Join(errs...)
 }
 
-// planLoadMoves pairs the busiest adapter with the least busy, the second
-// busiest with the second least busy, and so on while they differ enough.
-func planLoadMoves(loads []adapterLoad, minCost float64) []loadMove {
-	slices.SortStableFunc(loads, func(a, b adapterLoad) int { return cmp.Compare(b.cost, a.cost) })
-	var mean float64
-	for _, load := range loads {
-		mean += load.cost / float64(len(loads))
-	}
-	var moves []loadMove
-	for index := range len(loads) / 2 {
-		high, low := loads[index], loads[len(loads)-1-index]
-		difference := high.cost - low.cost
-		// The square root is the standard deviation of a second's request count.
-		if high.cost < minCost || difference <= loadTolerance*mean+4*math.Sqrt(high.cost) {
-			break
-		}
-		cost := max(min(high.cost-mean, mean-low.cost), difference/4)
-		if high.cost > 4*mean {
-			// Halving reaches n adapters in log n rounds.
-			cost = difference / 2
-		}
-		moves = append(moves, loadMove{source: high.storeID, destination: low.storeID, cost: cost})
-	}
-	return moves
-}
-
-func (r *Router) shiftLoad(ctx context.Context, move loadMove) error {
-	topology := r.Topology()
+// planRelief adds the regions that source gives up to plan. It splits a region
+// only when whole regions do not suffice, because every additional region costs
+// a transaction more requests.
+func (r *Router) planRelief(ctx context.Context, plan *loadPlan, source *adapterLoad) error {
+	topology, measured := r.Topology(), r.stats.getLoads(source.storeID)
 	costs := map[uint64]float64{}
-	for id, load := range r.stats.getLoads(move.source).regions {
-		if record := topology.GetRegion(id); record != nil && record.OwnerStoreID == move.source {
-			costs[id] = load.Cost()
-		}
-	}
-	chosen, tooBusy, remainingCost := chooseRegions(costs, move.cost)
-	if remainingCost > move.cost/2 && len(chosen) < maxLoadMovesPerPair {
-		partID, err := r.splitByLoad(ctx, tooBusy, costs, remainingCost)
-		if err != nil {
-			return err
-		}
-		if partID != 0 {
-			chosen = append(chosen, partID)
-		}
-	}
-	destinations := map[uint64]uint64{}
-	for _, id := range chosen {
-		destinations[id] = move.destination
-	}
-	return r.transferRegions(ctx, "load", destinations)
-}
-
-// chooseRegions picks the busiest regions that add up to about targetCost. It
-// also returns, busiest first, those that were too busy, and the cost not reached.
-func chooseRegions(costs map[uint64]float64, targetCost float64) (chosen, tooBusy []uint64, remainingCost float64) {
-	remainingCost = targetCost
-	for _, id := range slices.SortedFunc(maps.Keys(costs), func(a, b uint64) int { return cmp.Compare(costs[b], costs[a]) }) {
-		if remainingCost < targetCost/8 || len(chosen) == maxLoadMovesPerPair || costs[id] < targetCost/(8*maxLoadMovesPerPair) {
-			break
-		}
-		if costs[id] > remainingCost+targetCost/4 {
-			tooBusy = append(tooBusy, id)
+	for id, load := range measured.regions {
+		// The average lags behind a load that has just begun or is ending, as around a scan.
+		cost, lastCost := load.Cost(), measured.lastReported[id].Cost()
+		if noise := cost/4 + 4*math.Sqrt(cost); lastCost < cost-noise {
+			source.cost -= cost
 			continue
+		} else if lastCost > cost+noise {
+			source.cost, cost = source.cost+lastCost-cost, lastCost
 		}
-		chosen, remainingCost = append(chosen, id), remainingCost-costs[id]
+		if record := topology.GetRegion(id); lastCost > 0 && record != nil && record.OwnerStoreID == source.storeID {
+			costs[id] = cost
+		}
 	}
-	return chosen, tooBusy, remainingCost
+	// A region above the whole target must be split in any case, and its parts may suffice.
+	if ids := sortByCost(costs); len(ids) > 0 && costs[ids[0]] <= source.target {
+		plan.moveFittingRegions(source, costs)
+	}
+	var err error
+	if plan.needsMove(source) {
+		var partCosts map[uint64]float64
+		partCosts, err = r.splitByLoad(ctx, costs, plan.getMovableCost(source), source.getExcess())
+		plan.moveFittingRegions(source, partCosts)
+		maps.Copy(costs, partCosts)
+	}
+	if plan.needsMove(source) {
+		plan.moveFittingRegions(source, costs)
+	}
+	if plan.needsMove(source) {
+		plan.moveOversizedRegion(source, costs)
+	}
+	return err
 }
 
-// splitByLoad cuts about targetCost from one of the regions and returns the id
-// of that part, or 0 if moving no part would reduce the imbalance.
-func (r *Router) splitByLoad(ctx context.Context, regionIDs []uint64, costs map[uint64]float64, targetCost float64) (uint64, error) {
-	for _, id := range regionIDs[:min(len(regionIDs), maxSplitAttempts)] {
+// splitByLoad cuts parts of partCost, about totalCost in all, from the busiest
+// region that can be divided. It removes that region from costs, and returns the
+// costs of its parts by region id.
+func (r *Router) splitByLoad(ctx context.Context, costs map[uint64]float64, partCost, totalCost float64) (map[uint64]float64, error) {
+	// maxSplitAttempts bounds the regions tried when the busiest hold single hot keys.
+	const maxSplitAttempts = 3
+	ids := sortByCost(costs)
+	for _, id := range ids[:min(len(ids), maxSplitAttempts)] {
 		record := r.Topology().GetRegion(id)
-		if record == nil {
+		if record == nil || costs[id] <= partCost {
 			continue
 		}
-		result, err := r.splitRegion(ctx, "load", record, region.SplitOperation{LoadFraction: targetCost / costs[id]})
+		result, err := r.splitRegion(ctx, "load", record, region.SplitOperation{
+			LoadFraction: partCost / costs[id], LoadPartCount: int(math.Round(min(totalCost, costs[id]) / partCost)),
+		})
 		if errors.Is(err, ErrInvalidOperation) {
 			continue
 		} else if err != nil {
-			return 0, err
+			return nil, err
 		}
-		partID, partCost := result.RegionIDs[0], costs[id]*result.LeftLoadFraction
-		if rightCost := costs[id] - partCost; math.Abs(rightCost-targetCost) < math.Abs(partCost-targetCost) {
-			partID, partCost = id, rightCost
+		partCosts := map[uint64]float64{}
+		for index, fraction := range result.LoadFractions {
+			partCosts[result.RegionIDs[index]] = fraction * costs[id]
 		}
-		if partCost > targetCost*3/2 {
-			return 0, nil
-		}
-		return partID, nil
+		delete(costs, id)
+		return partCosts, nil
 	}
-	return 0, nil
-}
-
-// balanceCounts evens out the number of owned regions by moving idle ones, so
-// that it never undoes balanceLoads.
-func (r *Router) balanceCounts(ctx context.Context) error {
-	topology := r.Topology()
-	candidates := r.listBalancedAdapters(topology)
-	counts, totalCount := map[uint64]int{}, 0
-	for _, adapter := range candidates {
-		counts[adapter.StoreID] = topology.GetCounts(adapter.StoreID).Owned
-		totalCount += counts[adapter.StoreID]
-	}
-	if len(counts) < 2 {
-		return nil
-	}
-	meanCount := totalCount / len(counts)
-	ascending := slices.Sorted(maps.Values(counts))
-	if ascending[len(ascending)-1]-ascending[0] <= 1+meanCount/10 {
-		return nil
-	}
-	// An adapter has a surplus of at most its idle regions.
-	surpluses, loads := map[uint64]int{}, map[uint64]storeLoads{}
-	for storeID, count := range counts {
-		loads[storeID] = r.stats.getLoads(storeID)
-		if surplus := min(count-meanCount, count-len(loads[storeID].regions)); surplus > 0 && loads[storeID].reportCount >= minReportCount {
-			surpluses[storeID] = surplus
-		}
-	}
-	destinations := map[uint64]uint64{}
-	nextIndex := 0
-	for record := range topology.ScanRegions(nil, nil) {
-		owner := record.OwnerStoreID
-		if len(surpluses) == 0 || len(destinations) == maxCountMovesPerRound {
-			break
-		}
-		// The first region stays, because its owner holds the deadlock detector's state.
-		if _, isBusy := loads[owner].regions[record.ID]; isBusy || surpluses[owner] == 0 || len(record.StartKey) == 0 {
-			continue
-		}
-		// Neighbors go to different adapters, so that a later burst on a key range spreads.
-		destination := uint64(0)
-		for range candidates {
-			nextIndex = (nextIndex + 1) % len(candidates)
-			if storeID := candidates[nextIndex].StoreID; counts[storeID] <= meanCount && counts[storeID]+1 < counts[owner] {
-				destination = storeID
-				break
-			}
-		}
-		if destination != 0 {
-			destinations[record.ID] = destination
-			counts[destination]++
-			counts[owner]--
-		}
-		if surpluses[owner]--; surpluses[owner] == 0 || destination == 0 {
-			delete(surpluses, owner)
-		}
-	}
-	return r.transferRegions(ctx, "count", destinations)
+	return nil, nil
 }

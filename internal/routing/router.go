@@ -74,6 +74,7 @@ type Router struct {
 	operationLock *semaphore.Weighted
 	scatterIndex  int
 	mergeCursor   []byte
+	balancer      loadBalancer
 
 	linksMutex sync.Mutex
 	links      map[uint64]*link

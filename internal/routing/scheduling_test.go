@@ -91,6 +91,8 @@ func TestRestartedAdapterGetsRegionsOnlyAfterClientsCanReconnect(t *testing.T) {
 		c.SplitEvenly(30)
 		adapters := c.ListAdapters()
 		require.NoError(t, adapters[1].Shutdown(t.Context()))
+		// Otherwise the router can connect to the stopped process, which still listens.
+		adapters[1].Kill()
 		restarted, err := c.StartAdapter(adapters[1].Address)
 		require.NoError(t, err)
 		time.Sleep(2 * time.Second)

@@ -48,10 +48,13 @@ func (s storeStatistics) isFailing(adapter *region.Adapter) bool {
 	return s.isUnreachable || time.Since(s.heartbeatTime) > adapter.LeaseDuration/2+2*detectionInterval
 }
 
-// storeLoads is a moving average. The map is replaced, never modified.
+// storeLoads is a moving average. The maps are replaced, never modified.
 type storeLoads struct {
-	total   region.Load
-	regions map[uint64]region.Load
+	total       region.Load
+	utilization float64
+	regions     map[uint64]region.Load
+	// lastReported holds the loads of the last report alone.
+	lastReported map[uint64]region.Load
 	// reportCount is -1 while the next report overlaps a move and must be ignored.
 	reportCount int
 }
@@ -163,6 +166,7 @@ func (s *statistics) addReport(storeID uint64, report *region.Report) {
 		}
 	}
 	loads.total, loads.regions = loads.total.Scale(1-weight).Add(report.TotalLoad.Scale(weight)), averaged
+	loads.utilization, loads.lastReported = loads.utilization*(1-weight)+report.Utilization*weight, report.RegionLoads
 }
 
 // restartLoads makes the loads of the adapters unusable until they have been

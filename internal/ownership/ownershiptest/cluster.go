@@ -66,6 +66,8 @@ type Adapter struct {
 	DB *faultkv.DB
 	// ClockOffset is added to the lease clock, as a suspension of the machine would.
 	ClockOffset atomic.Int64
+	// BusyTime is what the adapter reports as its CPU time for each core.
+	BusyTime atomic.Int64
 	// IsCutOffFromPlacement makes the adapter's requests for a timestamp time out.
 	IsCutOffFromPlacement atomic.Bool
 
@@ -178,8 +180,9 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 			}
 			return c.getTimestampForAdapter(ctx)
 		},
-		Logger:    slog.New(slog.DiscardHandler),
-		ReadClock: func() time.Duration { return time.Since(startTime) + time.Duration(adapter.ClockOffset.Load()) },
+		ReadBusyTime: func() time.Duration { return time.Duration(adapter.BusyTime.Load()) },
+		Logger:       slog.New(slog.DiscardHandler),
+		ReadClock:    func() time.Duration { return time.Since(startTime) + time.Duration(adapter.ClockOffset.Load()) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, adapter.DB.Close())
