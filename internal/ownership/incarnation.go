@@ -153,21 +153,24 @@ func (i *incarnation) openRegion(id uint64) (*Region, <-chan struct{}, *regionEr
 	if opened := i.getOpenRegion(id); opened != nil {
 		return opened, nil, nil
 	}
-	opened, err := i.installRegion(record, nil)
+	opened, err := i.installRegion(topology, record, nil)
 	if err != nil {
 		return nil, nil, newMessageError("%v", err)
 	}
 	return opened, nil, nil
 }
 
-// installRegion opens a range for record. The caller holds the mutex.
-func (i *incarnation) installRegion(record *region.Region, predecessor *scheduler.Range) (*Region, error) {
+// installRegion opens a range for record, which the incarnation owns in
+// topology. The caller holds the mutex.
+func (i *incarnation) installRegion(topology *region.Topology, record *region.Region, predecessor *scheduler.Range) (*Region, error) {
 	bounds, err := mvcc.NewBounds(record.StartKey, record.EndKey)
 	if err != nil {
 		return nil, err
 	}
 	peer, _ := record.FindPeer(i.storeID)
-	opened := &Region{ID: record.ID, Record: record, Range: i.engine.OpenRange(bounds, predecessor), peerID: peer.ID}
+	opened := &Region{ID: record.ID, Record: record, peerID: peer.ID}
+	// Earlier owners were drained or fenced at or before the topology's version.
+	opened.Range = i.engine.OpenRangeAt(bounds, predecessor, topology.StoreVersion())
 	span := bounds.GetSpan(mvcc.Transactional)
 	opened.Start, opened.End = span.Start, span.End
 	i.openRegions.Store(record.ID, opened)

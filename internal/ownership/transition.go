@@ -110,7 +110,7 @@ func (i *incarnation) endTransition(t *transition, closed []*Region) {
 		for record := range topology.ScanRegions(previous.Record.StartKey, previous.Record.EndKey) {
 			if i.lease.lifetime.Err() == nil && i.holdsFence(topology) && isUnmovedPart(record, previous.Record) {
 				// After an error the next lookup opens the region, and reports it.
-				_, _ = i.installRegion(record, previous.Range)
+				_, _ = i.installRegion(topology, record, previous.Range)
 			}
 		}
 		previous.Range.Release()

@@ -126,8 +126,14 @@ func (b *loadBalancer) isStepDue(loads []*adapterLoad, now time.Time, maxElapsed
 	return true
 }
 
+// listBalancedAdapters returns the candidates, without those warming up unless all are.
 func (r *Router) listBalancedAdapters(topology *region.Topology) []*region.Adapter {
-	return slices.DeleteFunc(r.listCandidates(topology), (*region.Adapter).IsWarmingUp)
+	candidates := r.listCandidates(topology)
+	settled := region.NewSuccessorCosts(candidates)
+	return slices.DeleteFunc(candidates, func(adapter *region.Adapter) bool {
+		_, isSettled := settled[adapter.StoreID]
+		return !isSettled
+	})
 }
 
 // balanceLoads moves busy regions from all adapters above their targets to

@@ -142,3 +142,20 @@ func TestShutdownDividesLoadEvenly(t *testing.T) {
 		}
 	})
 }
+
+func TestAdaptersThatRestartTogetherAreBalancedAtOnce(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 2, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		c.SplitEvenly(20)
+		for _, adapter := range c.ListAdapters() {
+			require.NoError(t, adapter.Shutdown(t.Context()))
+			adapter.Kill()
+		}
+		var restarted *ownershiptest.Adapter
+		for _, adapter := range slices.Backward(c.ListAdapters()) {
+			var err error
+			restarted, err = c.StartAdapter(adapter.Address)
+			require.NoError(t, err)
+		}
+		c.WaitUntil(3*time.Second, "regions return", func() bool { return countOwned(c, restarted) >= 9 })
+	})
+}

@@ -31,7 +31,8 @@ func TestTransferBlocksRegionForFewStoreCalls(t *testing.T) {
 		require.Nil(t, regionErr)
 		handOverCalls := time.Since(startTime).Round(time.Millisecond).Milliseconds()
 		require.NoError(t, found.Range.Load(t.Context()))
-		t.Logf("%d store calls to hand over, %v with the load of the range", handOverCalls, time.Since(startTime).Round(time.Millisecond).Milliseconds())
+		// The load of the range is one read at the version of the topology.
+		require.LessOrEqual(t, time.Since(startTime).Round(time.Millisecond).Milliseconds(), handOverCalls+1)
 		// The source's commit, then the destination's read version and read.
 		require.LessOrEqual(t, handOverCalls, int64(3))
 		require.NoError(t, <-transfer)

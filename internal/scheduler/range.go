@@ -16,8 +16,10 @@ type Range struct {
 	engine   *Engine
 	bounds   mvcc.Bounds
 	isLoaded atomic.Bool
-	safeTS   atomic.Uint64
-	filter   keyFilter
+	// hasOwnedVersion means that the engine's read version covers all writes of earlier owners.
+	hasOwnedVersion bool
+	safeTS          atomic.Uint64
+	filter          keyFilter
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -58,6 +60,15 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range) *Range {
 	r.filter.takeSegments(&predecessor.filter, bounds.GetSpan(mvcc.Transactional))
 	r.safeTS.Store(predecessor.safeTS.Load())
 	r.isLoaded.Store(true)
+	return r
+}
+
+// OpenRangeAt is OpenRange for a caller that knows a store version at which the
+// hand-over was committed and the fence was held. The load then needs no fresh version.
+func (e *Engine) OpenRangeAt(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
+	e.versions.raiseVerified(ownedVersion)
+	r := e.OpenRange(bounds, predecessor)
+	r.hasOwnedVersion = predecessor == nil
 	return r
 }
 
@@ -125,8 +136,10 @@ func (r *Range) runLoad(w *write) {
 
 func (r *Range) readState(table *lockTable) error {
 	e := r.engine
-	if err := e.refreshVersion(e.lifetime); err != nil {
-		return err
+	if !r.hasOwnedVersion {
+		if err := e.refreshVersion(e.lifetime); err != nil {
+			return err
+		}
 	}
 	store := &storeAccess{engine: e, request: e.lifetime}
 	locks := mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional))

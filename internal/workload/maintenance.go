@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
@@ -24,10 +25,14 @@ import (
 	"github.com/parvane/kvbridge/internal/workload/measure"
 )
 
-const operatorTimeout = 10 * time.Second
+const (
+	operatorTimeout = 10 * time.Second
+	probeTimeout    = time.Second
+)
 
 // startMaintenance starts the configured periodic operations, which repeat until window stops.
 func (r *runner) startMaintenance(ctx context.Context, window *measure.Window, tasks *sync.WaitGroup) {
+	pauses := &measure.Histogram{Histogram: hdrhistogram.New(1, time.Hour.Microseconds(), 3)}
 	for stream, operation := range []struct {
 		name     string
 		interval time.Duration
@@ -35,7 +40,9 @@ func (r *runner) startMaintenance(ctx context.Context, window *measure.Window, t
 	}{
 		{"gc_rounds", r.config.GCInterval, r.advanceSafePoint},
 		{"splits", r.config.SplitInterval, r.splitRegion},
-		{"leader_moves", r.config.MoveInterval, r.moveLeader},
+		{"leader_moves", r.config.MoveInterval, func(ctx context.Context, random *rand.Rand) error {
+			return r.moveLeader(ctx, random, pauses)
+		}},
 	} {
 		if operation.interval > 0 {
 			random := rand.New(rand.NewPCG(r.config.Seed, ^uint64(3*r.config.FirstFrontend+stream)))
@@ -108,10 +115,13 @@ func (r *runner) splitRegion(ctx context.Context, random *rand.Rand) error {
 	return err
 }
 
-// moveLeader asks PD's HTTP API to transfer a region to another of its peers.
-func (r *runner) moveLeader(ctx context.Context, random *rand.Rand) error {
+// moveLeader asks PD's HTTP API to transfer a region to another of its peers, and
+// adds the region's pause to pauses.
+func (r *runner) moveLeader(ctx context.Context, random *rand.Rand, pauses *measure.Histogram) error {
 	client := r.pool[0].Store.GetPDClient()
-	region, err := client.GetRegion(ctx, r.drawKey(random))
+	// No workload writes this key, so reading it never waits for a lock.
+	key := append(bytes.Clone(r.drawKey(random)), 0)
+	region, err := client.GetRegion(ctx, key)
 	if err != nil {
 		return err
 	}
@@ -128,9 +138,41 @@ func (r *runner) moveLeader(ctx context.Context, random *rand.Rand) error {
 	if len(targets) == 0 {
 		return fmt.Errorf("region %d has no live peer besides its leader", region.Meta.GetId())
 	}
-	return r.postOperator(ctx, client.GetLeaderURL(), map[string]any{
-		"name": "transfer-leader", "region_id": region.Meta.GetId(), "to_store_id": targets[random.IntN(len(targets))],
+	pause, err := r.measurePause(ctx, key, func() error {
+		return r.postOperator(ctx, client.GetLeaderURL(), map[string]any{
+			"name": "transfer-leader", "region_id": region.Meta.GetId(), "to_store_id": targets[random.IntN(len(targets))],
+		})
 	})
+	if err == nil {
+		pauses.Record(pause)
+		recorder := r.instances[0].environment.Recorder
+		recorder.SetFigure("move_pause_p50_ms", pauses.GetMilliseconds(50))
+		recorder.SetFigure("move_pause_max_ms", pauses.GetMilliseconds(100))
+	}
+	return err
+}
+
+// measurePause reads key back to back during operation and once after it, and
+// returns the duration of the slowest read. That is an upper bound of the pause,
+// since it includes the read itself. A read ends after probeTimeout at the latest.
+func (r *runner) measurePause(ctx context.Context, key []byte, operation func() error) (pause time.Duration, err error) {
+	f := r.pool[0]
+	timestamp, err := f.GetTimestamp(ctx)
+	if err != nil {
+		return 0, err
+	}
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	for isLast := false; !isLast; {
+		isLast = len(result) > 0
+		readContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		start := time.Now()
+		// A new snapshot has no cached result. The key is absent, so an error is expected.
+		_, _ = f.Store.GetSnapshot(timestamp).Get(readContext, key)
+		pause = max(pause, time.Since(start))
+		cancel()
+	}
+	return pause, <-result
 }
 
 func (r *runner) postOperator(ctx context.Context, leaderURL string, operator map[string]any) error {

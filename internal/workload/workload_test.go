@@ -77,7 +77,7 @@ func TestWorkloadsRunBesideFreight(t *testing.T) {
 			for _, result := range report.Workloads {
 				assert.Positive(t, countCommits(result), result.Name)
 			}
-			for _, figure := range []string{"splits", "leader_moves", "gc_rounds"} {
+			for _, figure := range []string{"splits", "leader_moves", "move_pause_max_ms", "gc_rounds"} {
 				assert.Positive(t, report.Workloads[0].Figures[figure], figure)
 			}
 		})
