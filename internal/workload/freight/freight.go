@@ -48,7 +48,11 @@ func (w *Workload) Run(ctx context.Context) error {
 	e := w.environment
 	e.Driver.Run(e.Recorder, len(e.Pool), func(frontendIndex int, random *rand.Rand) measure.Session {
 		s := w.newSession(frontendIndex, random)
-		return func() (measure.Kind, error) { return s.runNext(ctx) }
+		// As in TiDB, each session has its own context. Every wait in client-go
+		// locks the context's channel, so a shared one would be contended.
+		sessionContext, cancel := context.WithCancel(ctx)
+		_ = cancel // It ends with ctx.
+		return func() (measure.Kind, error) { return s.runNext(sessionContext) }
 	})
 	return w.CompleteLedgers(ctx)
 }
