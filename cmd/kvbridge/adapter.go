@@ -12,7 +12,9 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/command"
+	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/replybudget"
 	"github.com/parvane/kvbridge/internal/scheduler"
 	"github.com/parvane/kvbridge/internal/statusserver"
@@ -21,8 +23,6 @@ import (
 
 const (
 	mebibyte = 1 << 20
-	// A reply holds at least the largest value, and stays below gRPC's limit of 2 GiB.
-	minReplyMiB, maxReplyMiB = command.LargestMaxEntryBytes / mebibyte, 1024
 	// handOverTimeout bounds the hand-over of regions at SIGTERM.
 	handOverTimeout = 10 * time.Second
 )
@@ -73,11 +73,11 @@ func init() {
 
 func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	config := options.config
-	if len(config.PlacementAddresses) == 0 {
-		return errors.New("--pd is required")
+	if config.PlacementAddresses, err = parseAddresses("pd", trimSchemes(config.PlacementAddresses)); err != nil {
+		return err
 	}
-	if options.maxReplyMiB < minReplyMiB || options.maxReplyMiB > maxReplyMiB {
-		return fmt.Errorf("--max-reply-mib %d is outside %d to %d", options.maxReplyMiB, minReplyMiB, maxReplyMiB)
+	if err := options.validateSizes(); err != nil {
+		return err
 	}
 	replybudget.SetMaxReplyBytes(options.maxReplyMiB * mebibyte)
 	config.MaxEntryBytes = options.maxEntryMiB * mebibyte
@@ -106,6 +106,7 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, config.DB.Close()) }()
+	config.CheckClusterID = func(ctx context.Context, clusterID uint64) error { return checkClusterID(ctx, config.DB, clusterID) }
 	node, err := adapter.Start(ctx, config)
 	if err != nil {
 		return err
@@ -118,6 +119,28 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	defer cancel()
 	if shutdownErr := node.Shutdown(shutdownContext); shutdownErr != nil {
 		slog.Warn("regions were not handed over and will fail over", "error", shutdownErr)
+	}
+	return err
+}
+
+// validateSizes runs before the adapter registers, which would displace a running one at its address.
+func (o *adapterOptions) validateSizes() error {
+	// A reply holds at least the largest value, and stays below gRPC's limit of 2 GiB.
+	const largestEntryMiB, largestReplyMiB, largestTableMiB = command.LargestMaxEntryBytes / mebibyte, 1024, 1 << 24
+	return errors.Join(
+		checkFlagRange("max-entry-mib", o.maxEntryMiB, 0, largestEntryMiB),
+		checkFlagRange("max-reply-mib", o.maxReplyMiB, largestEntryMiB, largestReplyMiB),
+		checkFlagRange("cache-mib", o.cacheMiB, 0, largestTableMiB),
+		checkFlagRange("lock-table-mib", o.lockTableMiB, 0, largestTableMiB))
+}
+
+// checkClusterID refuses a store that is not placement's. The adapter would
+// otherwise create regions of its own there, and answer from the wrong data.
+func checkClusterID(ctx context.Context, db kv.DB, placementClusterID uint64) error {
+	storeClusterID, err := coordinator.ReadClusterID(ctx, db)
+	if err == nil && storeClusterID != placementClusterID {
+		err = fmt.Errorf("the store does not hold cluster %d, which --pd serves: "+
+			"set --key-prefix and --log-addresses or --fdb-cluster-file as on the placement members", placementClusterID)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -62,11 +63,19 @@ func (o *adminOptions) connect(ctx context.Context) (*admin.Client, error) {
 		}
 		o.pdAddresses = info.PDAddresses
 	}
-	addresses, err := parseAddresses("pd", o.pdAddresses)
+	addresses, err := parseAddresses("pd", trimSchemes(o.pdAddresses))
 	if err != nil {
 		return nil, err
 	}
 	return admin.Connect(ctx, addresses, o.security)
+}
+
+// trimSchemes accepts placement addresses in the URL form that PD's own tools take.
+func trimSchemes(addresses []string) (trimmed []string) {
+	for _, address := range addresses {
+		trimmed = append(trimmed, strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"))
+	}
+	return trimmed
 }
 
 func (o *adminOptions) printResult(result fmt.Stringer) error {

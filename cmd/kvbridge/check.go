@@ -2,43 +2,108 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/parvane/kvbridge/internal/admin"
+	"github.com/parvane/kvbridge/internal/cluster"
 	"github.com/parvane/kvbridge/internal/mvcc"
 	"github.com/parvane/kvbridge/internal/region"
 	"github.com/parvane/kvbridge/internal/storeconn"
 	"github.com/parvane/kvbridge/internal/transport"
 )
 
-const checkConnectTimeout = 30 * time.Second
+const (
+	checkConnectTimeout   = 30 * time.Second
+	checkProgressInterval = 10 * time.Second
+	maxCheckConcurrency   = 1024
+)
 
 type checkOptions struct {
-	store    storeconn.Config
-	security transport.Security
+	store            storeconn.Config
+	security         transport.Security
+	clusterDirectory string
+	startKey, endKey string
+	isHex            bool
+	concurrency      int
 }
 
 func init() {
-	var options checkOptions
+	options := checkOptions{store: storeconn.Config{MustExist: true}}
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Verify the stored locks, versions, value chunks and regions",
 		Long: `Verify the stored locks, versions, value chunks and regions.
 
 The command reads the store directly and can run beside a live cluster. It prints
-each problem, then a line of counts. The exit status is non-zero after a problem.`,
+each problem, then a line of counts. The exit status is non-zero after a problem.
+To spread the work over machines, give each a range of keys.` + keySyntaxHelp,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runCheck(command.Context(), options) },
 	}
-	options.store.AddFlags(command.Flags())
-	options.security.AddClientFlags(command.Flags())
+	flags := command.Flags()
+	flags.StringVar(&options.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; selects its store")
+	flags.StringVar(&options.startKey, "start-key", "", "first `KEY` to check (default: the first of all)")
+	flags.StringVar(&options.endKey, "end-key", "", "`KEY` before which to stop (default: none)")
+	flags.BoolVar(&options.isHex, "hex", false, "KEY is hexadecimal")
+	flags.IntVar(&options.concurrency, "concurrency", mvcc.DefaultCheckConcurrency, "ranges that are read at once; lower it to spare a live cluster")
+	options.store.AddFlags(flags)
+	options.security.AddClientFlags(flags)
 	rootCommand.AddCommand(command)
 }
 
+func (o *checkOptions) parseSpan() (span mvcc.Span, err error) {
+	if span.Start, err = admin.ParseKey(o.startKey, o.isHex); err != nil {
+		return span, fmt.Errorf("--start-key: %w", err)
+	}
+	if span.End, err = admin.ParseKey(o.endKey, o.isHex); err != nil {
+		return span, fmt.Errorf("--end-key: %w", err)
+	}
+	if span.IsEmpty() {
+		return span, errors.New("--start-key is not below --end-key")
+	}
+	return span, nil
+}
+
+// selectClusterStore takes the store's flags from an adapter of the cluster in o.clusterDirectory.
+func (o *checkOptions) selectClusterStore() error {
+	info, err := cluster.ReadInfo(o.clusterDirectory)
+	if err != nil {
+		return fmt.Errorf("--cluster-dir: %w", err)
+	}
+	flags := pflag.NewFlagSet("adapter", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	o.store.AddFlags(flags)
+	for _, node := range info.Nodes {
+		if node.Role == cluster.RoleAdapter {
+			return flags.Parse(node.Argv)
+		}
+	}
+	return errors.New("--cluster-dir: the cluster has no adapter")
+}
+
+// newProgressLogger returns a mvcc.CheckOptions.OnProgress that stays silent during a short check.
+func newProgressLogger() func(int, int, mvcc.CheckReport) {
+	lastTime := time.Now()
+	return func(finishedPartCount, partCount int, total mvcc.CheckReport) {
+		if time.Since(lastTime) >= checkProgressInterval {
+			lastTime = time.Now()
+			slog.Info("checking", "finished_parts", finishedPartCount, "parts", partCount, "keys", total.KeyCount, "problems", total.ProblemCount)
+		}
+	}
+}
+
 func runCheck(ctx context.Context, options checkOptions) error {
-	if err := options.security.Validate(); err != nil {
+	span, err := options.parseSpan()
+	if err == nil && options.clusterDirectory != "" {
+		err = options.selectClusterStore()
+	}
+	if err := errors.Join(err, checkFlagRange("concurrency", options.concurrency, 1, maxCheckConcurrency)); err != nil {
 		return err
 	}
 	connectContext, cancel := context.WithTimeout(ctx, checkConnectTimeout)
@@ -55,12 +120,12 @@ func runCheck(ctx context.Context, options checkOptions) error {
 	for _, problem := range topology.Problems {
 		fmt.Println("regions:", problem)
 	}
-	data, err := mvcc.Check(ctx, db)
-	if err != nil {
-		return fmt.Errorf("read the data: %w", err)
-	}
+	data, err := mvcc.CheckSpan(ctx, db, mvcc.CheckOptions{Span: span, Concurrency: options.concurrency, OnProgress: newProgressLogger()})
 	for _, problem := range data.Problems {
 		fmt.Printf("keyspace %v, key %X: %s\n", problem.Keyspace, problem.Key, problem.Description)
+	}
+	if err != nil {
+		return fmt.Errorf("read the data: %w", err)
 	}
 	problemCount := len(topology.Problems) + data.ProblemCount
 	fmt.Printf("regions=%d adapters=%d keys=%d records=%d locks=%d chunks=%d staged_chunks=%d intents=%d problems=%d\n",

@@ -36,6 +36,7 @@ func main() {
 	// Restoring the default handlers lets a second signal end a slow shutdown.
 	context.AfterFunc(ctx, stop)
 	rootCommand.Version = getVersion()
+	addUsageToArgumentErrors(rootCommand)
 	if command, err := rootCommand.ExecuteContextC(ctx); err != nil {
 		if err != errReported { //nolint:errorlint // a wrapper adds text that must be printed
 			fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
@@ -56,7 +57,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
 			if configPath != "" {
-				if err := configfile.Apply(configPath, command.Flags()); err != nil {
+				if err := configfile.Apply(configPath, command.Flags(), listIgnoredSettings(command)...); err != nil {
 					return err
 				}
 			}
@@ -81,6 +82,37 @@ func newRootCommand() *cobra.Command {
 		Run:   func(*cobra.Command, []string) { fmt.Println("kvbridge version", getVersion()) },
 	})
 	return command
+}
+
+// listIgnoredSettings lets one file serve all the tools, some of which reach a
+// cluster through placement and some through its store. Servers ignore nothing.
+func listIgnoredSettings(command *cobra.Command) []string {
+	if command.Flags().Lookup("cert-allowed-cn") != nil {
+		return nil
+	}
+	return []string{"pd", "log-addresses", "fdb-cluster-file", "key-prefix"}
+}
+
+// addUsageToArgumentErrors makes the subcommands of parent name the arguments that they expect.
+func addUsageToArgumentErrors(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		if validate := command.Args; validate != nil {
+			command.Args = func(command *cobra.Command, args []string) error {
+				if err := validate(command, args); err != nil {
+					return fmt.Errorf("%w (usage: %s)", err, command.UseLine())
+				}
+				return nil
+			}
+		}
+		addUsageToArgumentErrors(command)
+	}
+}
+
+func checkFlagRange(name string, value, lowest, highest int) error {
+	if value < lowest || value > highest {
+		return fmt.Errorf("--%s is %d, expected %d to %d", name, value, lowest, highest)
+	}
+	return nil
 }
 
 // configureLogging directs the default slog logger to standard error.

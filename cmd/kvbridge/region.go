@@ -71,6 +71,9 @@ func registerSplitCommand() {
 		if regionID != 0 {
 			return printOnSuccess(client.SplitInHalf(ctx, regionID), "region %d is split", regionID)
 		}
+		if args[0] == "" {
+			return errors.New("KEY is empty")
+		}
 		key, err := admin.ParseKey(args[0], options.isHex)
 		if err == nil {
 			err = client.SplitAtKey(ctx, key)

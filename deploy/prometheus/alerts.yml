@@ -31,6 +31,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Adapter {{ $labels.instance }} answers ServerIsBusy. Check the store, or add adapters."
+      - alert: KvbridgeRepliesRefused
+        expr: sum by (instance, limit) (rate(kvbridge_reply_refused_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Adapter {{ $labels.instance }} keeps refusing large replies at its {{ $labels.limit }} limit. Read fewer rows at a time."
       - alert: KvbridgeTransportLimitReached
         expr: increase(kvbridge_transport_limit_hits_total[5m]) > 0
         for: 10m

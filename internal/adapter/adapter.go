@@ -48,8 +48,10 @@ type Config struct {
 	StatusAddress      string
 	Labels             map[string]string
 	PlacementAddresses []string
-	Security           transport.Security
-	Engine             scheduler.Config
+	// CheckClusterID, if set, receives placement's cluster ID before the adapter registers.
+	CheckClusterID func(ctx context.Context, clusterID uint64) error
+	Security       transport.Security
+	Engine         scheduler.Config
 	// MaxEntryBytes limits the writes of one command; 0 selects TiKV's default.
 	MaxEntryBytes int
 	// LeaseDuration is roughly the time from a failure to the failover; 0 selects the default.
@@ -99,6 +101,11 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	if err != nil {
 		n.placement = nil
 		return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
+	}
+	if config.CheckClusterID != nil {
+		if err := config.CheckClusterID(ctx, n.placement.GetClusterID(ctx)); err != nil {
+			return nil, err
+		}
 	}
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,

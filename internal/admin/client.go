@@ -91,6 +91,10 @@ func (c *Client) call(ctx context.Context, method, address, path string, body, r
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status alone is an error.
+		if bytes.Contains(message, []byte("ErrNotBootstrapped")) {
+			// The message is PD's, and tells the operator to start TiKV.
+			return errors.New("no adapter has registered yet")
+		}
 		return fmt.Errorf("%s answered %s: %s", address, response.Status, bytes.TrimSpace(message))
 	}
 	if result == nil {

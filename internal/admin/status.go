@@ -208,7 +208,11 @@ func (s *statusCollector) collectLocks(ctx context.Context, statusAddress string
 func (s *statusCollector) collectStore(ctx context.Context, logAddresses []string) {
 	status, err := s.client.getStoreStatus(ctx, logAddresses)
 	if err != nil {
-		s.addProblem("cannot read the store's status: %v", err)
+		hint := ""
+		if s.client.security.TLSEnabled() {
+			hint = "; the log nodes must allow this certificate's common name"
+		}
+		s.addProblem("cannot read the store's status: %v%s", err, hint)
 		return
 	}
 	s.status.Store = &status

@@ -28,8 +28,9 @@ const (
 var securitySettings = []string{"ca-path", "cert-path", "key-path", "cert-allowed-cn", "insecure"}
 
 // Apply sets each flag that the file at path names and the command line has not
-// set. The error names every unknown or invalid setting.
-func Apply(path string, flags *pflag.FlagSet) error {
+// set. The error names every unknown or invalid setting, except that one of
+// ignoredNames is skipped if it has no flag.
+func Apply(path string, flags *pflag.FlagSet, ignoredNames ...string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("--%s: %w", FlagName, err)
@@ -37,7 +38,7 @@ func Apply(path string, flags *pflag.FlagSet) error {
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
 	if err == nil {
-		err = applyContent(content, flags)
+		err = applyContent(content, flags, ignoredNames...)
 	}
 	if err != nil {
 		return fmt.Errorf("--%s %s: %w", FlagName, path, err)
@@ -45,7 +46,7 @@ func Apply(path string, flags *pflag.FlagSet) error {
 	return nil
 }
 
-func applyContent(content []byte, flags *pflag.FlagSet) error {
+func applyContent(content []byte, flags *pflag.FlagSet, ignoredNames ...string) error {
 	if len(content) > maxFileBytes {
 		return fmt.Errorf("file is larger than %d bytes", maxFileBytes)
 	}
@@ -55,7 +56,9 @@ func applyContent(content []byte, flags *pflag.FlagSet) error {
 	}
 	problems := []error{mergeSecurityTable(settings)}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		problems = append(problems, applySetting(name, settings[name], flags))
+		if flags.Lookup(name) != nil || !slices.Contains(ignoredNames, name) {
+			problems = append(problems, applySetting(name, settings[name], flags))
+		}
 	}
 	return errors.Join(problems...)
 }

@@ -3,9 +3,19 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/kv"
 )
+
+// storedKey is everything that the tables hold about one key.
+type storedKey struct {
+	state     KeyState
+	hasMarker bool
+	history   []*Record
+	// chunkLengths holds the lengths of the chunks under each chunk prefix.
+	chunkLengths map[string][]int
+}
 
 func (k *storedKey) addPair(store StoreReader, pair kv.Pair, suffix []byte) error {
 	switch table := pair.Key[0]; {
@@ -42,19 +52,22 @@ func (k *storedKey) addPair(store StoreReader, pair kv.Pair, suffix []byte) erro
 		if !bytes.Equal(pair.Key, makeChunkKey(prefix, len(lengths))) {
 			return fmt.Errorf("%w: chunk %d is missing", ErrCorrupt, len(lengths))
 		}
+		if k.chunkLengths == nil {
+			k.chunkLengths = map[string][]int{}
+		}
 		k.chunkLengths[string(prefix)] = append(lengths, len(pair.Value))
 		return nil
 	}
 }
 
-func (k *storedKey) listRecords() []*Record {
-	var records []*Record
+// visitRecords is an iterator over the records of the head and the history.
+func (k *storedKey) visitRecords(yield func(*Record) bool) {
 	for _, record := range k.state.head.listRecords() {
-		if record != nil {
-			records = append(records, record)
+		if record != nil && !yield(record) {
+			return
 		}
 	}
-	return append(records, k.history...)
+	slices.Values(k.history)(yield)
 }
 
 func (k *storedKey) listChunkedValues() []Value {
@@ -68,7 +81,7 @@ func (k *storedKey) listChunkedValues() []Value {
 		add(lock.Value)
 		add(lock.overflow)
 	}
-	for _, record := range k.listRecords() {
+	for record := range k.visitRecords {
 		add(record.Value)
 	}
 	return values
@@ -96,7 +109,7 @@ func (c *checker) checkRecords(key *storedKey) {
 			c.addProblem(userKey, "history version at %d is newer than the head's version", ts)
 		}
 	}
-	for _, record := range key.listRecords() {
+	for record := range key.visitRecords {
 		c.report.RecordCount++
 		if record.IsRollback() && !head.rollbacks.reaches(record.CommitTS) {
 			c.addProblem(userKey, "rollback at %d is above the head's rollback bound", record.CommitTS)

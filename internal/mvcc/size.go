@@ -22,26 +22,32 @@ func FindSplitKeys(ctx context.Context, db kv.DB, bounds Bounds, partCount int) 
 	if err != nil || largestBytes == 0 || partCount < 2 {
 		return nil, err
 	}
-	points, err := db.GetSplitPoints(ctx, largest, max(largestBytes/int64(partCount), 1))
+	keys, err := findUserSplitKeys(ctx, db, largest, bounds.GetSpan(Transactional), max(largestBytes/int64(partCount), 1))
+	return keys[:min(len(keys), partCount-1)], err
+}
+
+// findUserSplitKeys returns ascending user keys strictly inside span that divide
+// table, which is one of its DataRanges, into parts of about partBytes.
+func findUserSplitKeys(ctx context.Context, db kv.DB, table kv.Range, span Span, partBytes int64) (keys [][]byte, err error) {
+	points, err := db.GetSplitPoints(ctx, table, partBytes)
 	if err != nil {
 		return nil, fmt.Errorf("get split points: %w", err)
 	}
-	var keys [][]byte
-	span := bounds.GetSpan(Transactional)
 	for _, point := range points {
-		key := UserKey(point)
-		if table := point[0]; table != lockTable && table != headTables[Transactional] {
-			// A split point need not be a stored key, so it may not decode.
-			if key, _, err = parseEncodedKey(point); err != nil {
-				continue
-			}
-		}
-		if span.Contains(key) && !bytes.Equal(key, span.Start) {
+		// A split point need not be a stored key, so it may not decode.
+		if key, _, err := parseDataKey(point); err == nil && span.Contains(key) && !bytes.Equal(key, span.Start) {
 			keys = append(keys, key)
 		}
 	}
-	keys = slices.CompactFunc(keys, bytes.Equal)
-	return keys[:min(len(keys), partCount-1)], nil
+	return slices.CompactFunc(keys, bytes.Equal), nil
+}
+
+// parseDataKey splits a key of any of the DataRanges into its user key and suffix.
+func parseDataKey(storeKey []byte) (key, suffix []byte, err error) {
+	if storeKey[0] == lockTable || slices.Contains(headTables[:], storeKey[0]) {
+		return UserKey(storeKey), nil, nil
+	}
+	return parseEncodedKey(storeKey)
 }
 
 func estimateTables(ctx context.Context, db kv.DB, bounds Bounds) (total int64, largest kv.Range, largestBytes int64, err error) {

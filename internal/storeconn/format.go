@@ -26,12 +26,14 @@ var (
 	ErrForeignData = errors.New("the prefix holds foreign data; choose an unused --key-prefix")
 	// ErrNestedPrefix means that the key prefix lies inside another cluster's.
 	ErrNestedPrefix = errors.New("the prefix lies inside the prefix of another kvbridge cluster")
+	// ErrNoCluster means that Config.MustExist is set and the key prefix is unused.
+	ErrNoCluster = errors.New("no kvbridge cluster uses the prefix")
 	// ErrNewerFormat means that a newer build wrote the data.
 	ErrNewerFormat = errors.New("the data has a newer format; use a newer kvbridge")
 )
 
 // ensureFormat checks the format marker under prefix, or creates it.
-func ensureFormat(ctx context.Context, store kv.DB, prefix []byte) error {
+func ensureFormat(ctx context.Context, store kv.DB, prefix []byte, mustExist bool) error {
 	// A node must be able to restart while the store throttles other requests.
 	options := kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}
 	_, err := kv.Transact(ctx, store, options, func(transaction *kv.Transaction) error {
@@ -41,6 +43,8 @@ func ensureFormat(ctx context.Context, store kv.DB, prefix []byte) error {
 		}
 		if found {
 			return checkMarker(marker)
+		} else if mustExist {
+			return ErrNoCluster
 		}
 		if err := checkUnused(ctx, transaction, prefix); err != nil {
 			return err

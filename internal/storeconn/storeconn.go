@@ -38,6 +38,8 @@ type Config struct {
 	FDBClientThreads int
 	// KeyPrefix precedes every key. An empty prefix uses the whole key space.
 	KeyPrefix string
+	// MustExist makes Open refuse an unused prefix instead of writing the format marker.
+	MustExist bool
 }
 
 // AddFlags registers the flags that fill c.
@@ -103,7 +105,7 @@ func (c Config) Open(ctx context.Context, security transport.Security) (kv.DB, e
 	done := make(chan struct{})
 	defer close(done)
 	go c.logUntilDone(done)
-	db, err := Attach(ctx, store, c.KeyPrefix)
+	db, err := attach(ctx, store, c.KeyPrefix, c.MustExist)
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -132,10 +134,14 @@ func (c Config) logUntilDone(done <-chan struct{}) {
 // format marker if the prefix is unused, and refuses foreign data and a newer
 // format. Closing the view closes store.
 func Attach(ctx context.Context, store kv.DB, keyPrefix string) (kv.DB, error) {
+	return attach(ctx, store, keyPrefix, false)
+}
+
+func attach(ctx context.Context, store kv.DB, keyPrefix string, mustExist bool) (kv.DB, error) {
 	if err := validateKeyPrefix(keyPrefix); err != nil {
 		return nil, err
 	}
-	if err := ensureFormat(ctx, store, []byte(keyPrefix)); err != nil {
+	if err := ensureFormat(ctx, store, []byte(keyPrefix), mustExist); err != nil {
 		return nil, fmt.Errorf("open --key-prefix %q: %w", keyPrefix, err)
 	}
 	return instrumentedDB{prefixkv.Wrap(store, []byte(keyPrefix))}, nil

@@ -41,6 +41,12 @@ type Identity struct {
 	CreationTime time.Time `json:"creation_time"`
 }
 
+// ReadClusterID returns the ID of the cluster in db, or 0 if placement has never run on it.
+func ReadClusterID(ctx context.Context, db kv.DB) (uint64, error) {
+	identity, err := identityCell.Load(ctx, db)
+	return identity.ClusterID, err
+}
+
 // LoadIdentity returns the cluster's identity, creating it in a new store.
 func LoadIdentity(ctx context.Context, db kv.DB) (Identity, error) {
 	return identityCell.Update(ctx, db, func(identity *Identity) error {
