@@ -1,6 +1,7 @@
 package command
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,13 +16,13 @@ import (
 type commandClass uint8
 
 const (
-	// classRead is every read.
+	// classRead is every read but large batch gets.
 	classRead commandClass = iota
 	// classWrite takes new locks.
 	classWrite
 	// classFinish commits, rolls back, checks or prolongs existing locks.
 	classFinish
-	// classBulk is large transactions and region-wide commands.
+	// classBulk is large transactions, large batch gets and region-wide commands.
 	classBulk
 	classCount
 )
@@ -72,8 +73,42 @@ func (a *admission) release(class commandClass, size int64) {
 	a.usedBytes[class].Add(-size)
 }
 
-func computeCommandBytes(keys [][]byte, valueBytes int) int64 {
-	return int64(commandOverheadBytes + keyOverheadBytes*len(keys) + computeWriteBytes(keys, valueBytes))
+func (a *admission) getForegroundBytes() int64 {
+	return a.usedBytes[classRead].Load() + a.usedBytes[classWrite].Load() + a.usedBytes[classFinish].Load()
+}
+
+// permit is what an admitted command holds until it ends.
+type permit struct {
+	class commandClass
+	size  int64
+	// window is nil unless the command is bulk work.
+	window *bulkWindow
+	weight int64
+}
+
+// admit reserves a command's budget and, for bulk work, waits for window.
+func (a *admission) admit(ctx context.Context, class commandClass, window *bulkWindow, keys [][]byte, valueBytes int) (p permit, err error) {
+	p = permit{class: class, size: int64(commandOverheadBytes + computeWriteBytes(keys, valueBytes))}
+	if class != classBulk {
+		p.size += int64(keyOverheadBytes * len(keys))
+		return p, a.acquire(class, p.size)
+	}
+	// The window bounds the working state of bulk commands.
+	if err := a.acquire(class, p.size); err != nil {
+		return p, err
+	}
+	p.window = window
+	if p.weight, err = window.acquire(ctx, keys, valueBytes); err != nil {
+		a.release(class, p.size)
+	}
+	return p, err
+}
+
+func (a *admission) releasePermit(p permit) {
+	if p.window != nil {
+		p.window.release(p.weight)
+	}
+	a.release(p.class, p.size)
 }
 
 func computeWriteBytes(keys [][]byte, valueBytes int) int {

@@ -31,6 +31,10 @@ type writeCommand struct {
 	isFlashback bool
 	// returnsValues means that the reply can contain stored values.
 	returnsValues bool
+	// bypassesCache keeps the written rows out of the cache.
+	bypassesCache bool
+	// isUrgent is the result of isLateInTransaction.
+	isUrgent bool
 }
 
 // execution is one run of a write command in one region. It implements txn.Host.
@@ -41,10 +45,9 @@ type execution struct {
 	region  txn.Region
 	batch   txn.Batch
 	write   scheduler.PendingWrite
-	// A PendingWrite releases admittedBytes of class.
-	class         commandClass
-	admittedBytes int64
-	isPooled      bool
+	// permit is released by a PendingWrite.
+	permit   permit
+	isPooled bool
 
 	// committed holds the start timestamps for the status cache.
 	committed []uint64
@@ -65,25 +68,25 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 	if inline != nil && command.class == classBulk {
 		return inline.Err()
 	}
-	size := computeCommandBytes(command.keys, command.valueBytes)
-	if err := s.admission.acquire(command.class, size); err != nil {
-		return err
-	}
-	defer func() {
-		if inline == nil || inline.pending == nil {
-			s.admission.release(command.class, size)
-		}
-	}()
 	var startTime time.Time
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()
 	}
+	permit, err := s.admission.admit(ctx, command.class, s.bulkWrites, command.keys, command.valueBytes)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if inline == nil || inline.pending == nil {
+			s.admission.releasePermit(permit)
+		}
+	}()
 	lookup := ownership.LookupOptions{
 		Key: command.keys[0], WriteBytes: computeWriteBytes(command.keys, command.valueBytes), IsFlashback: command.isFlashback}
 	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
 		e := executionPool.Get().(*execution)
 		e.service, e.ctx, e.owned, e.region = s, ctx, region, viewRegion(region, mvcc.Transactional)
-		e.class, e.admittedBytes, e.isPooled = command.class, size, len(command.keys) <= maxPooledKeyCount
+		e.permit, e.isPooled = permit, len(command.keys) <= maxPooledKeyCount
 		err := e.start(&command, startTime, rule)
 		if inline != nil && !e.write.IsZero() {
 			inline.pending = (*PendingWrite)(e)
@@ -117,7 +120,10 @@ func (e *execution) start(command *writeCommand, startTime time.Time, rule func(
 		}
 	}
 	keys := e.region.SelectKeys(command.keys)
-	options := scheduler.WriteOptions{Keys: keys, IsBulk: command.class == classBulk, ReturnsValues: command.returnsValues, Observer: e}
+	options := scheduler.WriteOptions{
+		Keys: keys, IsBulk: command.class == classBulk, IsUrgent: command.isUrgent,
+		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues, Observer: e,
+	}
 	if inline, isInline := e.ctx.(*InlineContext); isInline {
 		options.Signal = inline.signal
 	}

@@ -83,7 +83,7 @@ func (p *PendingWrite) NotifiesWaiters() bool {
 // void and the command must run again with an ordinary context.
 func (p *PendingWrite) Finish() (isApplied bool, err error) {
 	e := (*execution)(p)
-	e.service.admission.release(e.class, e.admittedBytes)
+	e.service.admission.releasePermit(e.permit)
 	if err = e.finish(nil); errors.Is(err, scheduler.ErrUnknownOutcome) {
 		return false, err
 	}

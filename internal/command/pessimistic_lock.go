@@ -5,10 +5,21 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/lockwait"
 	"github.com/parvane/kvbridge/internal/txn"
 )
+
+// urgentTransactionAge is the age from which a transaction's writes are urgent.
+const urgentTransactionAge = 100 * time.Millisecond
+
+// isLateInTransaction reports whether ts is urgentTransactionAge or more after
+// startTS. Such a transaction has probably waited for a lock that others now wait
+// for, on any adapter, so each of its commits delays a whole queue.
+func isLateInTransaction(startTS, ts uint64) bool {
+	return oracle.ExtractPhysical(ts)-oracle.ExtractPhysical(startTS) >= urgentTransactionAge.Milliseconds()
+}
 
 // lockRequest is the state of a KvPessimisticLock call across its waits.
 type lockRequest struct {
@@ -48,6 +59,7 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 		return err
 	}
 	l.command.returnsValues = l.request.ReturnValues
+	l.command.isUrgent = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
 	// A waiter holds no latch and no admission budget.
 	for err = l.attempt(ctx); err == nil && l.waiter != nil; {
 		waiter := l.waiter

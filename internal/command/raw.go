@@ -169,11 +169,11 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	}
 	command.MaxEntryBytes = s.config.MaxEntryBytes
 	valueBytes := computeWriteBytes(command.Values, 0)
-	size := computeCommandBytes(command.Keys, valueBytes)
-	if err := s.admission.acquire(classWrite, size); err != nil {
+	permit, err := s.admission.admit(ctx, classWrite, nil, command.Keys, valueBytes)
+	if err != nil {
 		return err
 	}
-	defer s.admission.release(classWrite, size)
+	defer s.admission.releasePermit(permit)
 	lookup := ownership.LookupOptions{WriteBytes: computeWriteBytes(command.Keys, valueBytes)}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)

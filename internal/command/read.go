@@ -23,11 +23,15 @@ type readCommand struct {
 // read runs rule on a snapshot of the request's region. It can run rule more
 // than once; only the last run's outputs count, and only without an error.
 func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) error {
-	size := computeCommandBytes(command.keys, 0)
-	if err := s.admission.acquire(classRead, size); err != nil {
+	class := classRead
+	if len(command.keys) >= bulkKeyCount {
+		class = classBulk
+	}
+	permit, err := s.admission.admit(ctx, class, s.bulkReads, command.keys, 0)
+	if err != nil {
 		return err
 	}
-	defer s.admission.release(classRead, size)
+	defer s.admission.releasePermit(permit)
 	return s.runInRegion(ctx, command.context, command.lookup, func(region *ownership.Region) error {
 		return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
 			reader := txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
@@ -90,12 +94,14 @@ func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (respo
 
 // KvBatchGet reads several keys.
 func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
-	response := &kvrpcpb.BatchGetResponse{}
-	err := s.readAt(ctx, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
-		response.Pairs, err = txn.BatchGet(reader, request)
-		return err
+	pairs, err := s.claims.readOnceResolved(ctx, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
+		err = s.readAt(ctx, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+			pairs, err = txn.BatchGet(reader, request)
+			return err
+		})
+		return pairs, err
 	})
-	response.Pairs = selectPairs(response.Pairs, err)
+	response := &kvrpcpb.BatchGetResponse{Pairs: selectPairs(pairs, err)}
 	response.RegionError, response.Error, err = txn.SplitError(err)
 	return response, err
 }

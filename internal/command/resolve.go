@@ -17,24 +17,29 @@ import (
 // KvResolveLock commits or rolls back locks: atomically on the request's keys, or
 // else in steps over the whole region.
 func (s *Service) KvResolveLock(ctx context.Context, request *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
-	var err error
-	switch {
-	case len(request.Keys) == 0:
-		err = s.resolveRegion(ctx, request)
-	case request.StartVersion == 0:
-		err = txn.NewInvalidRequestError("ResolveLock with keys needs a start_version")
-	default:
-		err = s.write(ctx, newFinishCommand(request.Context, request.Keys...), func(batch *txn.Batch) error {
-			return txn.ResolveKeys(batch, request)
-		})
-	}
-	regionError, keyError, err := txn.SplitError(err)
+	id := resolverID{regionID: request.Context.GetRegionId(), startTS: request.StartVersion}
+	regionError, keyError, err := txn.SplitError(s.claims.trackResolution(id, func() error {
+		if len(request.Keys) == 0 {
+			return s.resolveRegion(ctx, id, request)
+		}
+		return s.resolveKeys(ctx, request)
+	}))
 	return &kvrpcpb.ResolveLockResponse{RegionError: regionError, Error: keyError}, err
 }
 
-func (s *Service) resolveRegion(ctx context.Context, request *kvrpcpb.ResolveLockRequest) error {
+func (s *Service) resolveKeys(ctx context.Context, request *kvrpcpb.ResolveLockRequest) error {
+	if request.StartVersion == 0 {
+		return txn.NewInvalidRequestError("ResolveLock with keys needs a start_version")
+	}
+	command := newFinishCommand(request.Context, request.Keys...)
+	if len(request.Keys) >= regionWideTxnSize {
+		command.class = classBulk
+	}
+	return s.write(ctx, command, func(batch *txn.Batch) error { return txn.ResolveKeys(batch, request) })
+}
+
+func (s *Service) resolveRegion(ctx context.Context, id resolverID, request *kvrpcpb.ResolveLockRequest) error {
 	if request.StartVersion != 0 {
-		id := resolverID{regionID: request.Context.GetRegionId(), startTS: request.StartVersion}
 		isLeader, err := s.resolvers.join(ctx, id)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"math"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -16,13 +17,15 @@ const (
 	bulkTxnSize = 1024
 	// bulkValueBytes is the size of the values from which a prewrite is bulk work.
 	bulkValueBytes = 256 << 10
+	// clientBatchBytes is the size at which client-go ends a batch of mutations.
+	clientBatchBytes = 16 << 10
 )
 
 // newFinishCommand describes a command that ends or prolongs the locks on keys.
 func newFinishCommand(request *kvrpcpb.Context, keys ...[]byte) writeCommand {
 	command := writeCommand{context: request, keys: keys, class: classFinish}
 	if len(keys) >= bulkKeyCount {
-		command.class = classBulk
+		command.class, command.bypassesCache = classBulk, true
 	}
 	return command
 }
@@ -65,7 +68,8 @@ func (s *Service) prewrite(ctx context.Context, request *kvrpcpb.PrewriteRequest
 	if err != nil {
 		return nil, err
 	}
-	if request.TxnSize >= bulkTxnSize {
+	command.isUrgent = isLateInTransaction(request.StartVersion, request.ForUpdateTs)
+	if isPartOfLargeTransaction(request, command) {
 		command.class = classBulk
 	}
 	err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
@@ -73,6 +77,16 @@ func (s *Service) prewrite(ctx context.Context, request *kvrpcpb.PrewriteRequest
 		return err
 	})
 	return response, err
+}
+
+// isPartOfLargeTransaction reports whether a prewrite is one of many. After a
+// region error client-go sends the maximum as the size of any transaction, and
+// then only a full batch is evidence.
+func isPartOfLargeTransaction(request *kvrpcpb.PrewriteRequest, command writeCommand) bool {
+	if request.TxnSize == math.MaxUint64 {
+		return len(command.keys) > 1 && computeWriteBytes(command.keys, command.valueBytes) >= clientBatchBytes
+	}
+	return request.TxnSize >= bulkTxnSize
 }
 
 // KvFlush prewrites one generation of a pipelined transaction.
@@ -98,7 +112,9 @@ func (s *Service) KvFlush(ctx context.Context, request *kvrpcpb.FlushRequest) (*
 
 // KvCommit commits a transaction's keys.
 func (s *Service) KvCommit(ctx context.Context, request *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
-	err := s.write(ctx, newFinishCommand(request.Context, request.Keys...), func(batch *txn.Batch) error {
+	command := newFinishCommand(request.Context, request.Keys...)
+	command.isUrgent = isLateInTransaction(request.StartVersion, request.CommitVersion)
+	err := s.write(ctx, command, func(batch *txn.Batch) error {
 		return txn.Commit(batch, request)
 	})
 	if err == nil {

@@ -89,6 +89,19 @@ func (c *headCache) publish(scope cacheScope, key []byte, keyHash uint64, head [
 	c.set(scope, key, head)
 }
 
+// invalidate removes a head that was replaced at or before version.
+func (c *headCache) invalidate(scope cacheScope, key []byte, keyHash uint64, version kv.Version) {
+	if c == nil {
+		return
+	}
+	stripe := &c.stripes[keyHash%cacheStripeCount]
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	stripe.published = max(stripe.published, version)
+	var buffer [cacheKeyBufferBytes]byte
+	c.entries.Del(scope.appendKey(buffer[:0], key))
+}
+
 func (c *headCache) set(scope cacheScope, key, head []byte) {
 	var buffer [cacheKeyBufferBytes]byte
 	if cacheKey := scope.appendKey(buffer[:0], key); len(cacheKey)+len(head) <= maxCacheEntryBytes {

@@ -16,6 +16,7 @@ import (
 type commitRequest struct {
 	step      mvcc.Step
 	stepBytes int
+	isUrgent  bool
 	// onDone runs on the slot's goroutine and must not block. After a success,
 	// version is at or above the commit's version.
 	onDone func(version kv.Version, err error)
@@ -27,6 +28,7 @@ type commitRequest struct {
 // commit in flight is sent at once. Otherwise it joins the next group, which
 // leaves when the last commit returns or, on a free slot, with the first step or
 // result that arrives a commit interval after the previous group. There is no timer.
+// Once in each commit interval, an urgent step makes its group leave at once.
 // The queue has at most one entry for each write that the caller has admitted.
 type lane struct {
 	engine    *Engine
@@ -34,21 +36,22 @@ type lane struct {
 
 	mutex sync.Mutex
 	// lastStart is when a slot was last started or took a group.
-	lastStart  time.Time
-	queue      []commitRequest
-	queueBytes int
-	idleSlots  []*slot
+	lastStart time.Time
+	// lastUrgentStart is when an urgent step last shortened the interval.
+	lastUrgentStart time.Time
+	queue           []commitRequest
+	queueBytes      int
+	idleSlots       []*slot
 }
 
 // slot carries one store commit at a time.
 type slot struct {
 	lane *lane
 	// marker holds the sequence number of the slot's last applied commit.
-	marker     kv.Range
-	sequence   uint64
-	requests   []commitRequest
-	groupBytes int
-	commit     kv.Commit
+	marker   kv.Range
+	sequence uint64
+	requests []commitRequest
+	commit   kv.Commit
 }
 
 func newLane(engine *Engine, priority kv.Priority, firstSlot, slotCount int) *lane {
@@ -69,7 +72,7 @@ func (l *lane) submit(request commitRequest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queue, l.queueBytes = append(l.queue, request), l.queueBytes+request.stepBytes
-	if last := len(l.idleSlots) - 1; last >= 0 && l.isGroupDue(l.slotCount-len(l.idleSlots)) {
+	if last := len(l.idleSlots) - 1; last >= 0 && l.isGroupDue(l.slotCount-len(l.idleSlots), request.isUrgent) {
 		go l.idleSlots[last].run()
 		l.idleSlots = l.idleSlots[:last]
 	}
@@ -77,11 +80,14 @@ func (l *lane) submit(request commitRequest) {
 
 // isGroupDue reports whether a group may leave beside inFlightCount other
 // commits, and if so notes the time. The caller holds l.mutex.
-func (l *lane) isGroupDue(inFlightCount int) bool {
+func (l *lane) isGroupDue(inFlightCount int, isUrgent bool) bool {
 	now, e := time.Now(), l.engine
 	isLarge := len(l.queue) >= e.config.MaxCommandsPerCommit || l.queueBytes >= e.stepBytes/2
 	if inFlightCount > 0 && !isLarge && now.Sub(l.lastStart) < e.config.CommitInterval {
-		return false
+		if !isUrgent || now.Sub(l.lastUrgentStart) < e.config.CommitInterval {
+			return false
+		}
+		l.lastUrgentStart = now
 	}
 	l.lastStart = now
 	return true
@@ -103,7 +109,7 @@ func (s *slot) takeGroup(isDue bool) bool {
 	l := s.lane
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queue) == 0 || !isDue && !l.isGroupDue(l.slotCount-len(l.idleSlots)-1) {
+	if len(l.queue) == 0 || !isDue && !l.isGroupDue(l.slotCount-len(l.idleSlots)-1, false) {
 		l.idleSlots = append(l.idleSlots, s)
 		return false
 	}
@@ -114,7 +120,7 @@ func (s *slot) takeGroup(isDue bool) bool {
 		}
 		count, groupBytes = count+1, groupBytes+l.queue[count].stepBytes
 	}
-	l.queueBytes, s.groupBytes = l.queueBytes-groupBytes, groupBytes
+	l.queueBytes -= groupBytes
 	s.requests = append(s.requests[:0], l.queue[:count]...)
 	clear(l.queue[:count])
 	if count == len(l.queue) {
@@ -147,21 +153,6 @@ func (s *slot) run() {
 		}
 		clear(s.requests)
 		clear(s.commit.Mutations)
-		s.limitBulkShare()
-	}
-}
-
-// limitBulkShare keeps the bulk lane at Config.BulkBytesPerSecond while the
-// foreground is busy, which shows in the size of its groups.
-func (s *slot) limitBulkShare() {
-	const busyGroupSize, busyPeriod = 8, 100 * time.Millisecond
-	e := s.lane.engine
-	if s.lane == e.foreground {
-		if len(s.requests) >= busyGroupSize {
-			e.foregroundBusyUntil.Store(int64(time.Since(e.startTime) + busyPeriod))
-		}
-	} else if rate := e.config.BulkBytesPerSecond; rate > 0 && int64(time.Since(e.startTime)) < e.foregroundBusyUntil.Load() {
-		time.Sleep(time.Duration(s.groupBytes*s.lane.slotCount) * time.Second / time.Duration(rate))
 	}
 }
 

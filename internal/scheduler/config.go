@@ -12,8 +12,6 @@ type Config struct {
 	CommitsInFlight int
 	// BulkCommitsInFlight is the same for bulk work, and so bounds its share.
 	BulkCommitsInFlight int
-	// BulkBytesPerSecond limits bulk writes while the foreground is busy; 0 is no limit.
-	BulkBytesPerSecond int
 	// CommitInterval is the least time between two small commits that overlap.
 	// Much of a commit's cost is fixed, so overlapping pays only on a slow store.
 	CommitInterval time.Duration
@@ -61,7 +59,6 @@ func DefaultConfig() Config {
 		CommitsInFlight:      8,
 		CommitInterval:       1500 * time.Microsecond,
 		BulkCommitsInFlight:  2,
-		BulkBytesPerSecond:   32 << 20,
 		MaxCommandsPerCommit: 4096,
 		CacheBytes:           1 << 30,
 		LockTableBytes:       512 << 20,

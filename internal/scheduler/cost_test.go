@@ -1,7 +1,9 @@
 package scheduler
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -82,6 +84,46 @@ func TestWaitingWritesShareOneCommitAndPassBulkWork(t *testing.T) {
 	require.Equal(t, 3, o.faults.GetStats().CommitCount, "the first write, the group and the held bulk write")
 	bulkHold.Release()
 	require.NoError(t, receive(t, bulk))
+}
+
+// putWithOptions is put with the write's options.
+func (o *owner) putWithOptions(options WriteOptions, key string, commitTS uint64, value string) error {
+	options.Keys = [][]byte{[]byte(key)}
+	return o.Write(o.t.Context(), options, func(w mvcc.Writer) error {
+		w.PutRecord([]byte(key), makePut(commitTS, value))
+		return nil
+	})
+}
+
+func TestOneUrgentWriteInEachIntervalPassesTheCommitInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.CommitInterval = time.Hour
+		o := startOwner(t, memkv.New(), config)
+		hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
+		start := func(key string, isUrgent bool) <-chan error {
+			defer synctest.Wait()
+			return startAsync(func() error { return o.putWithOptions(WriteOptions{IsUrgent: isUrgent}, key, 10, "value") })
+		}
+		held, ordinary := start("held", false), start("ordinary", false)
+		require.Equal(t, "absent", o.getAt("ordinary", 10))
+		require.NoError(t, receive(t, start("urgent", true)))
+		require.NoError(t, receive(t, ordinary), "the urgent write takes the queue with it")
+
+		second := start("second", true)
+		require.Equal(t, "absent", o.getAt("second", 10))
+		hold.Release()
+		require.NoError(t, errors.Join(receive(t, held), receive(t, second)))
+	})
+}
+
+func TestWriteThatBypassesCacheRemovesTheOldHead(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	require.NoError(t, o.put("key", 10, "first"))
+	require.NoError(t, o.putWithOptions(WriteOptions{BypassesCache: true}, "key", 20, "second"))
+	readCount := o.countReads()
+	require.Equal(t, "second", o.getAt("key", 20))
+	require.Equal(t, 1, *readCount)
 }
 
 func TestGarbageCollectionReadsOnlyGarbage(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"hash/maphash"
 	"sync/atomic"
-	"time"
 
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/mvcc"
@@ -73,10 +72,6 @@ type Engine struct {
 	lockBudget       lockBudget
 	filterBudget     filterBudget
 
-	// foregroundBusyUntil is a duration since startTime.
-	foregroundBusyUntil atomic.Int64
-	startTime           time.Time
-
 	maxTS atomic.Uint64
 	// lastID numbers chunk identifiers and cache epochs.
 	lastID atomic.Uint64
@@ -93,7 +88,6 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		lease:     lease,
 		config:    config,
 		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
-		startTime: time.Now(),
 		hashSeed:  maphash.MakeSeed(),
 		cache:     newHeadCache(config.CacheBytes),
 	}

@@ -16,6 +16,11 @@ type WriteOptions struct {
 	Keys [][]byte
 	// IsBulk selects the bulk lane, which a large command uses in any case.
 	IsBulk bool
+	// IsUrgent lets a foreground write commit before Config.CommitInterval has passed.
+	IsUrgent bool
+	// BypassesCache removes the written heads from the cache instead of storing
+	// them, so that a large transaction does not evict other traffic's entries.
+	BypassesCache bool
 	// ReturnsValues makes the values that the command loads count against the reply budget.
 	ReturnsValues bool
 	// Observer, unless nil, is called under the latches once the rule's writes are
@@ -37,6 +42,8 @@ type writer struct {
 	// err is the first misuse of the writer.
 	err   error
 	batch mvcc.Batch
+
+	bypassesCache bool
 
 	hashBuffer    [4]uint64
 	changedBuffer [8]*mvcc.KeyState
@@ -109,7 +116,9 @@ func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, e
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,
-	}}
+
+		skipsCacheFill: options.BypassesCache,
+	}, bypassesCache: options.BypassesCache}
 	if err := w.addStates(options.Keys...); err != nil {
 		return nil, err
 	}
@@ -182,6 +191,7 @@ func (w *writer) commit(options WriteOptions) {
 	if options.IsBulk || request.stepBytes > maxForegroundBytes {
 		e.bulk.submit(request)
 	} else {
+		request.isUrgent = options.IsUrgent
 		e.foreground.submit(request)
 	}
 }
@@ -228,7 +238,11 @@ func (w *writer) finish(version kv.Version, err error) {
 			if w.keyspace == mvcc.Transactional {
 				r.filter.publish(update.Key, keyHash)
 			}
-			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update.Key, keyHash, update.Head, version)
+			if scope := (cacheScope{w.cacheEpoch, w.keyspace}); w.bypassesCache {
+				e.cache.invalidate(scope, update.Key, keyHash, version)
+			} else {
+				e.cache.publish(scope, update.Key, keyHash, update.Head, version)
+			}
 		}
 	}
 	r.release(&w.write, w.publishLocks)

@@ -1,0 +1,84 @@
+package command
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// keyCost is the cost of one key in bytes: a key takes about as much CPU in
+	// the adapter and the store as 1 KiB of a value.
+	keyCost = 1 << 10
+	// bulkReadWindow and bulkWriteWindow bound the cost of the bulk commands that
+	// run beside a busy foreground. See journal/bulk-work.md.
+	bulkReadWindow  = 512 << 10
+	bulkWriteWindow = 1 << 20
+	// idleWindowFactor enlarges the windows while the foreground is idle.
+	idleWindowFactor = 16
+	// The foreground is busy for busyPeriod after it was seen with
+	// busyForegroundBytes in progress, which is about four small commands.
+	busyForegroundBytes = 4 * commandOverheadBytes
+	busyPeriod          = 250 * time.Millisecond
+)
+
+var bulkWaitSeconds = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "kvbridge_command_bulk_wait_seconds_total", Help: "Time that bulk commands have waited for their window.",
+})
+
+// bulkWindow bounds the cost of the bulk commands that run, from before they take
+// latches until their writes are durable. A foreground command therefore queues
+// behind at most one window of bulk work in the adapter, the log and storage
+// together, and bulk work slows down when any of them does. Commands start in
+// order of arrival. One that costs more than the window runs alone.
+type bulkWindow struct {
+	size      int64
+	admission *admission
+	// queueHead is held by the first waiting command, so that its weight reflects
+	// the foreground's present load and not the load at its arrival.
+	queueHead, capacity *semaphore.Weighted
+	startTime           time.Time
+	// busyUntil is a duration since startTime.
+	busyUntil atomic.Int64
+}
+
+func newBulkWindow(size int64, admission *admission) *bulkWindow {
+	return &bulkWindow{
+		size: size, admission: admission, startTime: time.Now(),
+		queueHead: semaphore.NewWeighted(1), capacity: semaphore.NewWeighted(size),
+	}
+}
+
+// acquire waits until a command on keys may run. The caller must release weight.
+func (w *bulkWindow) acquire(ctx context.Context, keys [][]byte, valueBytes int) (weight int64, err error) {
+	arrival := time.Now()
+	if err := w.queueHead.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer w.queueHead.Release(1)
+	weight = int64(keyCost*len(keys) + computeWriteBytes(keys, valueBytes))
+	if !w.isForegroundBusy() {
+		weight /= idleWindowFactor
+	}
+	weight = min(weight, w.size)
+	err = w.capacity.Acquire(ctx, weight)
+	bulkWaitSeconds.Add(time.Since(arrival).Seconds())
+	return weight, err
+}
+
+func (w *bulkWindow) release(weight int64) {
+	w.capacity.Release(weight)
+}
+
+// isForegroundBusy samples the foreground's load, which costs the foreground nothing.
+func (w *bulkWindow) isForegroundBusy() bool {
+	now := time.Since(w.startTime)
+	if w.admission.getForegroundBytes() >= busyForegroundBytes {
+		w.busyUntil.Store(int64(now + busyPeriod))
+	}
+	return int64(now) < w.busyUntil.Load()
+}

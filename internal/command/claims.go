@@ -1,0 +1,226 @@
+package command
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/tikv/client-go/v2/oracle"
+)
+
+const (
+	// regionWideTxnSize is client-go's resolve-lock-lite-threshold. A reader resolves
+	// a transaction of this many keys in the whole region, and a smaller one key by key.
+	regionWideTxnSize = 16
+	// minClaimTransactionCount expired transactions in one answer make a claim. A
+	// heartbeat extends only the primary lock, so a few of them may well be alive.
+	minClaimTransactionCount = 8
+	// claimIdleTimeout ends a claim whose client has stopped sending resolutions.
+	claimIdleTimeout = time.Second
+	// maxActiveClaimCount bounds the elected readers, and so the rate of their status checks.
+	maxActiveClaimCount = 16
+	// maxClaimWait bounds the total delay of one read.
+	maxClaimWait = 30 * time.Second
+	// maxClaimedTransactionCount bounds the table. Beyond it, answers make no claim.
+	maxClaimedTransactionCount = 100_000
+)
+
+var claimWaitCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "kvbridge_command_delayed_batch_gets_total", Help: "Batch gets that waited for another client to resolve expired locks.",
+})
+
+// claimTable elects one reader to resolve a set of expired transactions.
+//
+// client-go sends a status check for each transaction in a BatchGet's answer and a
+// region-wide ResolveLock for each lock, so every further reader of the same
+// locks repeats hundreds of commands. The first answer claims its transactions.
+// Later reads that meet them discard their answer, wait for the claim and run
+// again, so they get TiKV's answer to a request that arrived later.
+type claimTable struct {
+	// slots holds one element for each claim whose answer has been sent.
+	slots chan struct{}
+
+	mutex  sync.Mutex
+	claims map[resolverID]*claim
+}
+
+// claim is the transactions that one client is expected to resolve in one region.
+type claim struct {
+	// done is closed when all transactions are resolved or idleTimer has expired.
+	done chan struct{}
+	// hasProgressed means that a resolution has ended. It is final once done is closed.
+	hasProgressed bool
+
+	// unresolved is empty once the claim has ended.
+	unresolved map[resolverID]struct{}
+	// resolutionCount is the number of ResolveLock commands in progress.
+	resolutionCount int
+	// idleTimer is set once the claim has a slot, and stopped during a resolution.
+	idleTimer *time.Timer
+}
+
+func newClaimTable() *claimTable {
+	return &claimTable{slots: make(chan struct{}, maxActiveClaimCount), claims: make(map[resolverID]*claim)}
+}
+
+// readOnceResolved calls read, and again each time that it has waited for another
+// client to resolve the expired locks in read's result.
+func (t *claimTable) readOnceResolved(
+	ctx context.Context, request *kvrpcpb.Context, ts uint64, read func() ([]*kvrpcpb.KvPair, error),
+) ([]*kvrpcpb.KvPair, error) {
+	var timeout <-chan time.Time
+	for {
+		pairs, err := read()
+		expired := listExpiredTransactions(pairs, ts)
+		if err != nil || len(expired) == 0 {
+			return pairs, err
+		}
+		// An InlineContext must give up before it makes a claim.
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		c, isOwn := t.claimOrFind(request.GetRegionId(), expired)
+		if c == nil {
+			return pairs, nil
+		}
+		if timeout == nil {
+			timeout = time.After(getClaimWaitLimit(request))
+		}
+		slots := t.slots
+		if !isOwn {
+			slots = nil
+			claimWaitCounter.Inc()
+		}
+		select {
+		case slots <- struct{}{}:
+			t.activate(c)
+			return pairs, nil
+		case <-c.done:
+			// Without progress the transactions may be alive, and no reader would resolve them.
+			if c.hasProgressed {
+				continue
+			}
+		case <-ctx.Done():
+		case <-timeout:
+		}
+		if isOwn {
+			t.abandon(c)
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		return read()
+	}
+}
+
+// getClaimWaitLimit leaves at least half of the client's timeout for the read.
+func getClaimWaitLimit(request *kvrpcpb.Context) time.Duration {
+	if limit := request.GetMaxExecutionDurationMs(); limit != 0 && limit/2 < uint64(maxClaimWait.Milliseconds()) {
+		return time.Duration(limit/2) * time.Millisecond
+	}
+	return maxClaimWait
+}
+
+// listExpiredTransactions returns the distinct start timestamps of the locks in
+// pairs that have expired at ts and that a client resolves region-wide.
+func listExpiredTransactions(pairs []*kvrpcpb.KvPair, ts uint64) (startTimestamps []uint64) {
+	for _, pair := range pairs {
+		lock := pair.Error.GetLocked()
+		if lock.GetTxnSize() >= regionWideTxnSize && uint64(oracle.ExtractPhysical(ts)-oracle.ExtractPhysical(lock.LockVersion)) > lock.LockTtl {
+			startTimestamps = append(startTimestamps, lock.LockVersion)
+		}
+	}
+	slices.Sort(startTimestamps)
+	return slices.Compact(startTimestamps)
+}
+
+// claimOrFind returns another reader's claim on one of the transactions, or else
+// a new claim on all of them, or nil if they do not qualify.
+func (t *claimTable) claimOrFind(regionID uint64, startTimestamps []uint64) (c *claim, isOwn bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, startTS := range startTimestamps {
+		if c = t.claims[resolverID{regionID, startTS}]; c != nil {
+			return c, false
+		}
+	}
+	if len(startTimestamps) < minClaimTransactionCount || len(t.claims)+len(startTimestamps) > maxClaimedTransactionCount {
+		return nil, false
+	}
+	c = &claim{done: make(chan struct{}), unresolved: make(map[resolverID]struct{}, len(startTimestamps))}
+	for _, startTS := range startTimestamps {
+		id := resolverID{regionID, startTS}
+		t.claims[id], c.unresolved[id] = c, struct{}{}
+	}
+	return c, true
+}
+
+// activate gives c the slot that the caller has taken.
+func (t *claimTable) activate(c *claim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(c.unresolved) == 0 {
+		<-t.slots
+		return
+	}
+	c.idleTimer = time.AfterFunc(claimIdleTimeout, func() { t.abandon(c) })
+	c.updateIdleTimer()
+}
+
+func (c *claim) updateIdleTimer() {
+	switch {
+	case c.idleTimer == nil:
+	case c.resolutionCount > 0 || len(c.unresolved) == 0:
+		c.idleTimer.Stop()
+	default:
+		c.idleTimer.Reset(claimIdleTimeout)
+	}
+}
+
+func (t *claimTable) abandon(c *claim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id := range c.unresolved {
+		t.remove(c, id)
+	}
+}
+
+// remove ends c with its last transaction. The caller holds t.mutex.
+func (t *claimTable) remove(c *claim, id resolverID) {
+	delete(t.claims, id)
+	if delete(c.unresolved, id); len(c.unresolved) == 0 {
+		close(c.done)
+		if c.idleTimer != nil {
+			<-t.slots
+		}
+	}
+}
+
+// trackResolution calls resolve, which removes the locks of id, and counts it as
+// progress of the claim on id. After a failure, the readers find those locks again.
+func (t *claimTable) trackResolution(id resolverID, resolve func() error) error {
+	t.mutex.Lock()
+	c := t.claims[id]
+	if c != nil {
+		c.resolutionCount++
+		c.updateIdleTimer()
+		defer t.endResolution(c, id)
+	}
+	t.mutex.Unlock()
+	return resolve()
+}
+
+func (t *claimTable) endResolution(c *claim, id resolverID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.claims[id] == c {
+		c.hasProgressed = true
+		t.remove(c, id)
+	}
+	c.resolutionCount--
+	c.updateIdleTimer()
+}

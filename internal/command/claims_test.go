@@ -1,0 +1,162 @@
+package command
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/oracle"
+)
+
+// startBatchGet returns once the request waits or has its response.
+func (f *fixture) startBatchGet(ts uint64, keys [][]byte) <-chan *kvrpcpb.BatchGetResponse {
+	responses := make(chan *kvrpcpb.BatchGetResponse, 1)
+	go func() {
+		response, _ := f.KvBatchGet(f.ctx, &kvrpcpb.BatchGetRequest{Context: f.context, Version: ts, Keys: keys})
+		responses <- response
+	}()
+	synctest.Wait()
+	return responses
+}
+
+// abandonTransactions leaves one lock with a TTL of 3 s for each of count transactions.
+func (f *fixture) abandonTransactions(prefix string, count int, txnSize uint64) (keys [][]byte, startTimestamps []uint64) {
+	for index := range count {
+		key := fmt.Append(nil, prefix, index)
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), key)
+		request.TxnSize = txnSize
+		_, err := f.KvPrewrite(f.ctx, request)
+		require.NoError(f.t, err)
+		keys, startTimestamps = append(keys, key), append(startTimestamps, request.StartVersion)
+	}
+	return keys, startTimestamps
+}
+
+func (f *fixture) advanceTS(duration time.Duration) uint64 {
+	return f.lastTS.Add(oracle.ComposeTS(duration.Milliseconds(), 0))
+}
+
+func (f *fixture) rollBackTransactions(startTimestamps ...uint64) {
+	for _, startTS := range startTimestamps {
+		response, err := f.KvResolveLock(f.ctx, &kvrpcpb.ResolveLockRequest{Context: f.context, StartVersion: startTS})
+		require.NoError(f.t, err)
+		require.Zero(f.t, response.Size())
+	}
+	synctest.Wait()
+}
+
+func (f *fixture) requireNoClaims() {
+	require.Empty(f.t, f.claims.claims)
+	require.Empty(f.t, f.claims.slots)
+}
+
+func TestOnlyTheFirstReaderIsToldOfExpiredLocks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys, transactions := f.abandonTransactions("key", minClaimTransactionCount, regionWideTxnSize)
+		ts := f.advanceTS(4 * time.Second)
+		require.Len(t, (<-f.startBatchGet(ts, keys)).Pairs, len(keys))
+		follower := f.startBatchGet(ts, keys[:1])
+		for _, startTS := range transactions {
+			time.Sleep(claimIdleTimeout / 2)
+			require.Empty(t, follower, "each resolution renews the claim")
+			f.rollBackTransactions(startTS)
+		}
+		require.Len(t, follower, 1)
+		require.Empty(t, (<-follower).Pairs)
+		f.requireNoClaims()
+	})
+}
+
+func TestReadersAreNotDelayedByLocksThatMayBeAlive(t *testing.T) {
+	for name, test := range map[string]struct {
+		count   int
+		txnSize uint64
+		age     time.Duration
+	}{
+		"unexpired":           {minClaimTransactionCount, regionWideTxnSize, 2 * time.Second},
+		"few transactions":    {minClaimTransactionCount - 1, regionWideTxnSize, 4 * time.Second},
+		"resolved key by key": {minClaimTransactionCount, regionWideTxnSize - 1, 4 * time.Second},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			keys, _ := f.abandonTransactions("key", test.count, test.txnSize)
+			ts := f.advanceTS(test.age)
+			for range 2 {
+				require.Len(t, f.startBatchGet(ts, keys), 1, name)
+			}
+		})
+	}
+}
+
+func TestClaimWithoutProgressReleasesAllReaders(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys, _ := f.abandonTransactions("key", minClaimTransactionCount, regionWideTxnSize)
+		ts, startTime := f.advanceTS(4*time.Second), time.Now()
+		for _, reader := range []<-chan *kvrpcpb.BatchGetResponse{f.startBatchGet(ts, keys), f.startBatchGet(ts, keys), f.startBatchGet(ts, keys)} {
+			require.NotNil(t, (<-reader).Pairs[0].Error.Locked)
+		}
+		require.Equal(t, claimIdleTimeout, time.Since(startTime))
+		f.requireNoClaims()
+	})
+}
+
+func TestInterruptedClaimPassesToOneReader(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys, transactions := f.abandonTransactions("key", minClaimTransactionCount+1, regionWideTxnSize)
+		ts := f.advanceTS(4 * time.Second)
+		<-f.startBatchGet(ts, keys)
+		first, second := f.startBatchGet(ts, keys), f.startBatchGet(ts, keys)
+		f.rollBackTransactions(transactions[0])
+		time.Sleep(claimIdleTimeout * 3 / 2)
+		require.Equal(t, 1, len(first)+len(second))
+		f.rollBackTransactions(transactions[1:]...)
+		require.Equal(t, 2, len(first)+len(second))
+		f.requireNoClaims()
+	})
+}
+
+func TestClaimsBeyondTheLimitWaitForASlotOrTheClientsTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys, transactions := f.abandonTransactions("key", (maxActiveClaimCount+2)*minClaimTransactionCount, regionWideTxnSize)
+		groups, ts := slices.Collect(slices.Chunk(keys, minClaimTransactionCount)), f.advanceTS(4*time.Second)
+		for _, group := range groups[:maxActiveClaimCount] {
+			require.Len(t, f.startBatchGet(ts, group), 1)
+		}
+		waiting := f.startBatchGet(ts, groups[maxActiveClaimCount])
+		require.Empty(t, waiting)
+
+		requestContext, startTime := *f.context, time.Now()
+		requestContext.MaxExecutionDurationMs = 100
+		response, err := f.KvBatchGet(f.ctx, &kvrpcpb.BatchGetRequest{Context: &requestContext, Version: ts, Keys: groups[maxActiveClaimCount+1]})
+		require.NoError(t, err)
+		require.Len(t, response.Pairs, minClaimTransactionCount)
+		require.Equal(t, 50*time.Millisecond, time.Since(startTime))
+
+		f.rollBackTransactions(transactions[:minClaimTransactionCount]...)
+		require.Len(t, waiting, 1)
+		time.Sleep(2 * claimIdleTimeout)
+		f.requireNoClaims()
+	})
+}
+
+func TestInlineReadMakesNoClaim(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys, _ := f.abandonTransactions("key", minClaimTransactionCount, regionWideTxnSize)
+		ts := f.advanceTS(4 * time.Second)
+		inline := NewInlineContext(f.ctx)
+		var pairs []*kvrpcpb.KvPair
+		for _, key := range keys {
+			pairs = append(pairs, (<-f.startBatchGet(ts, [][]byte{key})).Pairs...)
+		}
+		// A select chooses at random, so one attempt could pass without the rule.
+		for range 20 {
+			_, _ = f.claims.readOnceResolved(inline, f.context, ts, func() ([]*kvrpcpb.KvPair, error) { return pairs, nil })
+			_, wouldBlock := inline.TakeOutcome()
+			require.True(t, wouldBlock)
+			f.requireNoClaims()
+		}
+	})
+}
