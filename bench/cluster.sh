@@ -5,9 +5,14 @@
 #   SERVER          binary of the cluster (default: KVBRIDGE)
 #   ROWS            initial rows of freight (default 5000000)
 #   BASE_PORT       first port of the cluster (default 12000)
-#   FRONTENDS       SQL front ends (default 4)
+#   FRONTENDS       SQL front ends (default 2)
 #   ADAPTER_FLAGS   extra flags of each adapter
 #   CLUSTER_FLAGS   extra flags of `kvbridge cluster`, such as --fdb-cluster-file
+#   CORE_PLAN       "A S L": cores of each adapter, of each storage node, and of all log and
+#                   placement nodes together. The load generator gets the rest. "none" pins
+#                   nothing. The default is "3 3 3" on 32 cores or more; see journal/core-pinning.md.
+#
+# The scripts need jq and taskset.
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 if [ -z "${KVBRIDGE:-}" ]; then
@@ -17,8 +22,11 @@ fi
 work_directory=$(mktemp -d)
 cluster_directory=$work_directory/cluster
 cluster_pid=
+core_count=$(nproc --all)
+core_plan=${CORE_PLAN:-$( ((core_count >= 32)) && echo "3 3 3" || echo none)}
+load_cores=0-$((core_count - 1))
 # The generator shares the cores with the cluster; with all of them it wastes time on scheduling.
-load_procs=$((($(nproc) + 1) / 2))
+load_procs=$(((core_count + 1) / 2))
 trap 'stop_cluster; rm -rf "$work_directory"' EXIT
 
 # start_cluster starts the cluster, or reopens its data, and waits until it serves.
@@ -32,6 +40,26 @@ start_cluster() {
     kill -0 "$cluster_pid" 2>/dev/null || { cat "$work_directory/cluster.log" >&2; return 1; }
     sleep 0.1
   done
+  pin_nodes
+}
+
+# pin_nodes applies CORE_PLAN to the nodes in cluster.json. Call it again after a restart.
+pin_nodes() {
+  [ "$core_plan" != none ] || return 0
+  local adapter_cores storage_cores shared_cores role pid first count next
+  read -r adapter_cores storage_cores shared_cores <<<"$core_plan"
+  next=$shared_cores
+  while read -r role pid; do
+    case $role in
+      adapter) first=$next count=$adapter_cores next=$((next + count)) ;;
+      storage) first=$next count=$storage_cores next=$((next + count)) ;;
+      *) first=0 count=$shared_cores ;;
+    esac
+    # A thread that ends meanwhile, or a killed node, makes taskset fail.
+    taskset -apc "$first-$((first + count - 1))" "$pid" >/dev/null 2>&1 || true
+  done < <(jq -r '.nodes[] | "\(.role) \(.pid)"' "$cluster_directory/cluster.json")
+  ((next < core_count)) || { echo "CORE_PLAN '$core_plan' leaves none of $core_count cores for the load" >&2; return 1; }
+  load_cores=$next-$((core_count - 1)) load_procs=$((core_count - next))
 }
 
 stop_cluster() {
@@ -46,7 +74,7 @@ stop_cluster() {
 # $work_directory/report and prints its last line.
 run_load() {
   local status=0
-  "$KVBRIDGE" load --cluster-dir "$cluster_directory" --frontends "${FRONTENDS:-4}" --max-procs "$load_procs" "$@" \
+  taskset -c "$load_cores" "$KVBRIDGE" load --cluster-dir "$cluster_directory" --frontends "${FRONTENDS:-2}" --max-procs "$load_procs" "$@" \
     >"$work_directory/report" 2>"$work_directory/progress" || status=$?
   if [ "$status" -ne 0 ]; then
     tail -n 5 "$work_directory/progress" >&2
