@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -21,7 +22,9 @@ const (
 	// regionsPerInterval stretches the safe timestamp's period on an adapter with
 	// more open regions, so that its cost stays constant.
 	regionsPerInterval = 2000
-	safeTSConcurrency  = 8
+	// regionsPerBurst spreads that cost over the period, so that it delays no command.
+	regionsPerBurst   = 100
+	safeTSConcurrency = 8
 	// garbageConcurrency is how many regions are collected at a time.
 	garbageConcurrency = 2
 	// abandonedIntervalCount is the period of the search for abandoned chunks, in intervals.
@@ -81,10 +84,16 @@ func (n *Node) advanceSafeTS(ctx context.Context) error {
 		return err
 	}
 	regions := n.listMaintainedRegions(ctx)
-	err = runConcurrently(regions, safeTSConcurrency, func(open *ownership.Region) error {
-		return errors.Join(open.Range.RestoreLockTable(ctx), open.Range.AdvanceSafeTS(ctx, now))
-	})
-	return errors.Join(err, timeutil.Sleep(ctx, n.config.MaintenanceInterval*time.Duration(len(regions)/regionsPerInterval)))
+	for index := 0; index < len(regions) && ctx.Err() == nil; index += regionsPerBurst {
+		if index > 0 {
+			_ = timeutil.Sleep(ctx, n.config.MaintenanceInterval*regionsPerBurst/regionsPerInterval) // The loop checks ctx.
+		}
+		burst := regions[index:min(index+regionsPerBurst, len(regions))]
+		err = cmp.Or(err, runConcurrently(burst, safeTSConcurrency, func(open *ownership.Region) error {
+			return errors.Join(open.Range.RestoreLockTable(ctx), open.Range.AdvanceSafeTS(ctx, now))
+		}))
+	}
+	return err
 }
 
 // collectAbandoned runs on one adapter only, the owner of the first region.

@@ -158,16 +158,6 @@ func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, re
 // GetStoreSafeTS returns the least non-zero safe timestamp of the owned regions in
 // the request's range, whose keys are memcomparable.
 func (s *Service) GetStoreSafeTS(_ context.Context, request *kvrpcpb.StoreSafeTSRequest) (*kvrpcpb.StoreSafeTSResponse, error) {
-	response := &kvrpcpb.StoreSafeTSResponse{}
 	keys := mvcc.Span{Start: request.KeyRange.GetStartKey(), End: request.KeyRange.GetEndKey()}
-	// A region that no command has opened has no safe timestamp yet.
-	for _, region := range s.config.Regions.ListOpenRegions() {
-		if keys.Intersect(mvcc.Span{Start: region.Record.StartKey, End: region.Record.EndKey}).IsEmpty() {
-			continue
-		}
-		if safeTS := region.Range.GetSafeTS(); safeTS != 0 && (response.SafeTs == 0 || safeTS < response.SafeTs) {
-			response.SafeTs = safeTS
-		}
-	}
-	return response, nil
+	return &kvrpcpb.StoreSafeTSResponse{SafeTs: s.config.Regions.GetMinSafeTS(keys)}, nil
 }

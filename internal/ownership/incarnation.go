@@ -32,9 +32,9 @@ type incarnation struct {
 	// mutex guards transition and the writes to openRegions.
 	mutex      sync.Mutex
 	transition *transition
-	// openRegions maps a region id to its *Region. It holds only owned regions
-	// that have been used and are not in transition.
-	openRegions sync.Map
+	// openRegions holds the owned regions that have been used and are not in transition.
+	openRegions regionTable
+	safeTSCache safeTSCache
 }
 
 // syncPoint states that max_ts is above every read that earlier owners served
@@ -62,7 +62,9 @@ func (i *incarnation) run() {
 	goroutines.Go(i.runMaxTSSync)
 	goroutines.Wait()
 	i.engine.Close()
-	i.openRegions.Clear()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.openRegions.clear()
 }
 
 func (i *incarnation) holdsFence(topology *region.Topology) bool {
@@ -119,11 +121,7 @@ func (i *incarnation) handOverUnsynced() {
 	}
 }
 
-func (i *incarnation) getOpenRegion(id uint64) *Region {
-	value, _ := i.openRegions.Load(id)
-	opened, _ := value.(*Region)
-	return opened
-}
+func (i *incarnation) getOpenRegion(id uint64) *Region { return i.openRegions.get(id) }
 
 // openRegion returns the owned region id, and opens it if necessary. Otherwise
 // it returns the region error to give up with and, if the obstacle is
@@ -173,6 +171,6 @@ func (i *incarnation) installRegion(topology *region.Topology, record *region.Re
 	opened.Range = i.engine.OpenRangeAt(bounds, predecessor, topology.StoreVersion())
 	span := bounds.GetSpan(mvcc.Transactional)
 	opened.Start, opened.End = span.Start, span.End
-	i.openRegions.Store(record.ID, opened)
+	i.openRegions.put(opened)
 	return opened, nil
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -295,11 +296,7 @@ func (m *Manager) ListOwnedRegions(start, end []byte) []*region.Region {
 
 // ListOpenRegions returns, in no order, the owned regions that have been used.
 func (m *Manager) ListOpenRegions() []*Region {
-	var regions []*Region
-	for _, value := range m.current.Load().openRegions.Range {
-		regions = append(regions, value.(*Region))
-	}
-	return regions
+	return slices.Collect(m.current.Load().openRegions.all())
 }
 
 // ListLiveAddresses returns the addresses of all adapters that hold a fence.

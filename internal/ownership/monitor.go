@@ -172,12 +172,18 @@ func (m *monitor) measureLoads(seconds, utilization float64) {
 		load := amounts.Scale(1 / seconds)
 		loads, total = append(loads, regionLoad{active, load}), total.Add(load)
 	}
-	slices.SortFunc(loads, func(a, b regionLoad) int { return cmp.Compare(b.load.Cost(), a.load.Cost()) })
+	var busiest []regionLoad
+	for _, entry := range loads {
+		if entry.load.Cost() >= total.Cost()*region.MinReportedShare {
+			busiest = append(busiest, entry)
+		}
+	}
+	slices.SortFunc(busiest, func(a, b regionLoad) int { return cmp.Compare(b.load.Cost(), a.load.Cost()) })
 	m.update(func() {
 		for _, entry := range loads {
 			m.sizes.addWrittenBytes(entry.region.ID, int64(entry.load.WrittenBytes*seconds))
 		}
-		m.busiest, m.totalLoad, m.isReportDue = slices.Clone(loads[:min(len(loads), maxReportedRegions)]), total, true
+		m.busiest, m.totalLoad, m.isReportDue = busiest[:min(len(busiest), maxReportedRegions)], total, true
 		m.utilization = utilization
 	})
 }

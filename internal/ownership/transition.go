@@ -75,8 +75,8 @@ func (i *incarnation) beginTransition(t *transition) []*Region {
 	i.transition = t
 	var closed []*Region
 	for id := range t.regionIDs {
-		if value, wasOpen := i.openRegions.LoadAndDelete(id); wasOpen {
-			closed = append(closed, value.(*Region))
+		if opened := i.openRegions.remove(id); opened != nil {
+			closed = append(closed, opened)
 		}
 	}
 	return closed

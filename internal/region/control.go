@@ -61,6 +61,10 @@ func (l Load) Scale(factor float64) Load {
 	return Load{l.Requests * factor, l.ReadBytes * factor, l.WrittenBytes * factor}
 }
 
+// MinReportedShare is the share of an adapter's cost below which a region's load
+// is not reported, since moving that region would not help.
+const MinReportedShare = 1.0 / 4096
+
 // Report describes an adapter since its previous report. Idle regions are absent.
 type Report struct {
 	ID        uint64

@@ -12,9 +12,6 @@ const (
 	planSlack = loadTolerance / 2
 	// maxLoadMovesPerPass bounds the busy regions that one adapter blocks together.
 	maxLoadMovesPerPass = 128
-	// minMovedShare is the cost of the smallest region worth a move, as a share of
-	// its adapter's target.
-	minMovedShare = 1.0 / 4096
 )
 
 // loadPlan collects the moves of one balancing step. Its loads are those that
@@ -61,7 +58,7 @@ func (p *loadPlan) moveFittingRegions(source *adapterLoad, costs map[uint64]floa
 	for _, id := range sortByCost(costs) {
 		receiver, slack := p.getReceiver(), planSlack*source.target
 		gap := source.getExcess() - receiver.getExcess()
-		if gap <= slack || source.getExcess() <= 0 || costs[id] < minMovedShare*source.target || movedCount == maxLoadMovesPerPass {
+		if gap <= slack || source.getExcess() <= 0 || movedCount == maxLoadMovesPerPass {
 			return
 		}
 		if costs[id] <= min(source.getExcess(), -receiver.getExcess())+slack && costs[id] < gap {
