@@ -152,6 +152,7 @@ func (r *Router) balanceLoads(ctx context.Context) error {
 		return nil
 	}
 	slices.SortStableFunc(loads, func(a, b *adapterLoad) int { return cmp.Compare(b.getExcess(), a.getExcess()) })
+	highestPercent := math.Round(100 * loads[0].cost / loads[0].target)
 	plan := &loadPlan{loads: loads, destinations: map[uint64]uint64{}}
 	var errs []error
 	var changedStoreIDs []uint64
@@ -167,6 +168,7 @@ func (r *Router) balanceLoads(ctx context.Context) error {
 	}
 	if len(plan.destinations) > 0 {
 		r.balancer.stepCount++
+		r.config.Logger.Info("balancing load", "region_count", len(plan.destinations), "highest_load_percent", highestPercent)
 		errs = append(errs, r.transferRegions(ctx, "load", plan.destinations))
 		r.stats.restartLoads(slices.AppendSeq(changedStoreIDs, maps.Values(plan.destinations))...)
 	}

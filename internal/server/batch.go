@@ -80,6 +80,7 @@ func (b *batchStream) receive() error {
 			return err
 		}
 		startTime := time.Now()
+		b.service.throttle.wait(startTime)
 		// As in TiKV, a request without an id is dropped.
 		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {
 			b.reserve()

@@ -9,6 +9,10 @@ import (
 )
 
 var (
+	throttledMessages = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_server_throttled_messages_total",
+		Help: "Batch messages that waited because the adapter's run queue was long.",
+	})
 	commandSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "kvbridge_server_command_seconds",
 		Help:    "Duration of a command inside the adapter, lock waits included.",

@@ -50,6 +50,7 @@ type service struct {
 	config           Config
 	peers            peerConnections
 	workers          workerPool
+	throttle         *intakeThrottle
 	feedbackSequence atomic.Uint64
 	isRefusing       atomic.Bool
 }
@@ -62,7 +63,7 @@ type unimplemented struct {
 
 // New returns a server with all of an adapter's services registered.
 func New(config Config) *Server {
-	s := &service{Service: config.Commands, config: config, peers: peerConnections{dial: config.Dial}}
+	s := &service{Service: config.Commands, config: config, peers: peerConnections{dial: config.Dial}, throttle: newIntakeThrottle()}
 	// Clients ignore feedback with a lower number, so it must rise across restarts.
 	s.feedbackSequence.Store(uint64(time.Now().UnixMicro()))
 	server := grpc.NewServer(append(transport.GRPCServerOptions(),
