@@ -3,6 +3,7 @@ package ownership
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -118,7 +119,7 @@ func (m *Manager) waitForRegion(ctx context.Context, id uint64, check func(*regi
 	defer cancel()
 	for isRefreshed := false; ; {
 		topology := m.Topology()
-		var retrySignal <-chan struct{}
+		var retrySignal, suspectsChanged <-chan struct{}
 		err := check(topology)
 		switch record := topology.GetRegion(id); {
 		case err == nil:
@@ -136,6 +137,12 @@ func (m *Manager) waitForRegion(ctx context.Context, id uint64, check func(*regi
 		case err.NotLeader != nil && !topology.GetAdapter(record.OwnerStoreID).HoldsFence():
 			// The successor is being chosen.
 			retrySignal, err = topology.Superseded(), newNotLeaderError(id, nil)
+		case err.NotLeader != nil && m.monitor.isPlacementAttached():
+			// A client that is redirected to a dead owner backs off for up to 500 ms at
+			// a time. Waiting here lets it continue as soon as the failover commits.
+			if suspects, changed := m.suspects.Get(); slices.Contains(suspects, record.OwnerStoreID) {
+				retrySignal, suspectsChanged = topology.Superseded(), changed
+			}
 		}
 		if retrySignal == nil {
 			return nil, err
@@ -144,6 +151,7 @@ func (m *Manager) waitForRegion(ctx context.Context, id uint64, check func(*regi
 		case <-retrySignal:
 			// A topology published during the wait is recent enough for a hint.
 			isRefreshed = isRefreshed || m.Topology().Sequence() != topology.Sequence()
+		case <-suspectsChanged:
 		case <-ctx.Done():
 			return nil, err
 		}

@@ -70,9 +70,10 @@ type Config struct {
 
 // Manager holds the regions of one adapter process.
 type Manager struct {
-	config  Config
-	catalog *region.Catalog
-	monitor *monitor
+	config   Config
+	catalog  *region.Catalog
+	monitor  *monitor
+	suspects region.Suspects
 	// current is the newest incarnation, which may have ended.
 	current atomic.Pointer[incarnation]
 	// isStopping prevents a new registration.

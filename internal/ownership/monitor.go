@@ -107,8 +107,20 @@ func (m *monitor) waitForPlacement(ctx context.Context) {
 	defer cancel()
 	// After a timeout clients correct their routing from region errors.
 	_ = m.waitUntil(ctx, func() bool {
-		return m.placementSequence >= m.committedSequence || time.Since(m.lastPollTime) > 3*m.manager.config.ReportInterval
+		return m.placementSequence >= m.committedSequence || m.isPollOverdue()
 	})
+}
+
+// isPollOverdue requires the mutex.
+func (m *monitor) isPollOverdue() bool {
+	return time.Since(m.lastPollTime) > 3*m.manager.config.ReportInterval
+}
+
+// isPlacementAttached reports whether a placement leader polls this adapter.
+func (m *monitor) isPlacementAttached() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.isPollOverdue()
 }
 
 func (m *monitor) poll(ctx context.Context, request *region.PollRequest) (*region.PollResponse, error) {

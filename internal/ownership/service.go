@@ -29,6 +29,7 @@ func (s controlService) Poll(ctx context.Context, request *region.PollRequest) (
 
 func (s controlService) Notify(ctx context.Context, notification *region.Notification) (*region.Notification, error) {
 	topology, err := s.manager.catalog.RefreshTo(ctx, notification.Sequence)
+	s.manager.suspects.Set(notification.SuspectStoreIDs)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

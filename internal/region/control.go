@@ -83,9 +83,11 @@ type Size struct {
 	Bytes   int64  `json:"b"`
 }
 
-// Notification carries the sequence number of a committed change.
+// Notification carries the sequence number of a committed change, and the
+// content of the placement leader's Suspects.
 type Notification struct {
-	Sequence uint64
+	Sequence        uint64
+	SuspectStoreIDs []uint64 `json:",omitempty"`
 }
 
 // Operation has exactly one field set.

@@ -64,6 +64,7 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 		return err
 	}
 	d.updateMajoritySilence()
+	d.publishSuspects()
 	var healthy []*region.Adapter
 	for _, observed := range d.observations {
 		if !observed.isSuspect() && observed.adapter.AcceptsRegions() {
@@ -87,6 +88,18 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// publishSuspects names the adapters whose failover is likely to follow soon.
+func (d *failureDetector) publishSuspects() {
+	var storeIDs []uint64
+	for storeID, observed := range d.observations {
+		if observed.isSuspect() && !d.isMajoritySilent {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	slices.Sort(storeIDs)
+	d.router.suspects.Set(storeIDs)
 }
 
 // updateMajoritySilence stops counting while all adapters are silent, as when the

@@ -117,21 +117,22 @@ func (l *link) runPolls() {
 func (l *link) runNotifications() {
 	for l.lifetime.Err() == nil {
 		topology := l.router.Topology()
+		suspects, suspectsChanged := l.router.suspects.Get()
 		ctx, cancel := context.WithTimeout(l.lifetime, callTimeout)
-		_, err := l.client.Notify(ctx, &region.Notification{Sequence: topology.Sequence()})
+		_, err := l.client.Notify(ctx, &region.Notification{Sequence: topology.Sequence(), SuspectStoreIDs: suspects})
 		cancel()
 		if err != nil {
 			_ = timeutil.Sleep(l.lifetime, reconnectDelay)
 			continue
 		}
-		l.waitForNextNotification(topology)
+		l.waitForNextNotification(topology, suspectsChanged)
 	}
 }
 
 // waitForNextNotification returns at once after a change of the adapter's own
-// regions. Other changes are collected for a time that grows with the cluster,
-// so that the rate of such notifications is bounded for the whole cluster.
-func (l *link) waitForNextNotification(notified *region.Topology) {
+// regions or of the suspects. Other changes are collected for a time that grows with
+// the cluster, so that the rate of such notifications is bounded for the whole cluster.
+func (l *link) waitForNextNotification(notified *region.Topology, suspectsChanged <-chan struct{}) {
 	var delayEnd <-chan time.Time
 	for topology := notified; topology.GetCounts(l.adapter.StoreID) == notified.GetCounts(l.adapter.StoreID); {
 		select {
@@ -139,6 +140,8 @@ func (l *link) waitForNextNotification(notified *region.Topology) {
 			if topology = l.router.Topology(); delayEnd == nil {
 				delayEnd = time.After(time.Duration(max(topology.AdapterCount()-region.PeerCount, 1)) * notificationInterval)
 			}
+		case <-suspectsChanged:
+			return
 		case <-delayEnd:
 			return
 		case <-l.lifetime.Done():

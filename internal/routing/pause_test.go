@@ -38,3 +38,26 @@ func TestTransferBlocksRegionForFewStoreCalls(t *testing.T) {
 		require.NoError(t, <-transfer)
 	})
 }
+
+func TestRequestAtPeerWaitsForFailoverOfSuspectOwner(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		route, owner, peer := c.GetRoute("a"), c.GetOwner("a"), c.ListAdapters()[1]
+		lookUpOwner := func() uint64 {
+			_, regionErr := peer.Lookup(t.Context(), ownershiptest.NewContext(route, peer), ownership.LookupOptions{})
+			if regionErr == nil {
+				return peer.StoreID()
+			}
+			return regionErr.GetNotLeader().GetLeader().GetStoreId()
+		}
+		time.Sleep(time.Second)
+		killTime := time.Now()
+		require.Equal(t, owner.StoreID(), lookUpOwner())
+		require.Zero(t, time.Since(killTime), "a redirection to a live owner waited")
+
+		owner.Kill()
+		time.Sleep(600 * time.Millisecond)
+		successor := lookUpOwner()
+		require.NotContains(t, []uint64{0, owner.StoreID()}, successor)
+		require.Less(t, time.Since(killTime), 1500*time.Millisecond)
+	})
+}

@@ -65,9 +65,10 @@ func (c *Config) setDefaults() {
 
 // Router serves one term of a placement leader.
 type Router struct {
-	config  Config
-	catalog *region.Catalog
-	stats   *statistics
+	config   Config
+	catalog  *region.Catalog
+	stats    *statistics
+	suspects region.Suspects
 
 	// operationLock serializes explicit operations and rounds of automatic
 	// scheduling. Failover does not take it. It guards the fields below.
