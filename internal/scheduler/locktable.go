@@ -2,8 +2,10 @@ package scheduler
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/google/btree"
 
@@ -21,7 +23,12 @@ const (
 	smallTableBytes  = 64 << 10
 	overdraftDivisor = 8
 
-	lockEntryOverheadBytes = 112
+	// A map never shrinks, so one that has held more than minShrunkEntryCount entries
+	// is replaced at 1/shrinkDivisor of its peak.
+	minShrunkEntryCount = 256
+	shrinkDivisor       = 8
+
+	lockEntryOverheadBytes = 144
 	lockTreeDegree         = 16
 	// sharedSetGroup is the transaction under which shared sets are indexed.
 	sharedSetGroup = 0
@@ -38,8 +45,13 @@ type lockBudget struct {
 type lockTable struct {
 	budget *lockBudget
 	// isSpilled means that the locks did not fit and must be read from the store.
-	isSpilled    bool
-	tree         *btree.BTreeG[lockItem]
+	isSpilled bool
+	// tree and entries hold the same entries. A search of a large tree costs a
+	// cache miss for each comparison, so point lookups use the map.
+	tree    *btree.BTreeG[lockItem]
+	entries map[string]*lockEntry
+	// peakCount is the largest size that entries has had.
+	peakCount    int
 	transactions map[uint64]lockGroup
 	usedBytes    int64
 }
@@ -73,11 +85,7 @@ func (e *lockEntry) getBlocker(ts uint64) *write {
 }
 
 func (t *lockTable) get(key []byte) *lockEntry {
-	if t.tree == nil {
-		return nil
-	}
-	item, _ := t.tree.Get(lockItem{key: key})
-	return item.entry
+	return t.entries[string(key)]
 }
 
 func (t *lockTable) getOrAdd(key []byte) *lockEntry {
@@ -86,16 +94,25 @@ func (t *lockTable) getOrAdd(key []byte) *lockEntry {
 	}
 	if t.tree == nil {
 		t.tree = btree.NewG(lockTreeDegree, func(a, b lockItem) bool { return bytes.Compare(a.key, b.key) < 0 })
-		t.transactions = map[uint64]lockGroup{}
+		t.entries, t.transactions = map[string]*lockEntry{}, map[uint64]lockGroup{}
 	}
 	entry := &lockEntry{key: key}
 	t.tree.ReplaceOrInsert(lockItem{key: key, entry: entry})
+	t.entries[unsafe.String(unsafe.SliceData(key), len(key))] = entry
+	t.peakCount = max(t.peakCount, len(t.entries))
 	return entry
 }
 
 func (t *lockTable) removeIfUnused(entry *lockEntry) {
-	if entry.lock == nil && entry.pending == nil {
-		t.tree.Delete(lockItem{key: entry.key})
+	if entry.lock != nil || entry.pending != nil {
+		return
+	}
+	t.tree.Delete(lockItem{key: entry.key})
+	delete(t.entries, string(entry.key))
+	if t.peakCount > minShrunkEntryCount && len(t.entries) < t.peakCount/shrinkDivisor {
+		entries := make(map[string]*lockEntry, len(t.entries))
+		maps.Copy(entries, t.entries)
+		t.entries, t.peakCount = entries, len(entries)
 	}
 }
 
