@@ -41,23 +41,29 @@ type Bounds struct {
 
 // NewBounds returns the bounds of the region [encodedStart, encodedEnd).
 func NewBounds(encodedStart, encodedEnd []byte) (Bounds, error) {
-	start, err := decodeBound(encodedStart)
+	start, err := DecodeBound(encodedStart)
 	if err != nil {
 		return Bounds{}, fmt.Errorf("decode region start key: %w", err)
 	}
-	end, err := decodeBound(encodedEnd)
+	end, err := DecodeBound(encodedEnd)
 	if err != nil {
 		return Bounds{}, fmt.Errorf("decode region end key: %w", err)
 	}
 	return Bounds{decoded: Span{start, end}, encoded: Span{encodedStart, encodedEnd}}, nil
 }
 
-func decodeBound(encoded []byte) ([]byte, error) {
+// DecodeBound returns the key of a region's bound, which is empty or the
+// memcomparable form of a non-empty key.
+func DecodeBound(encoded []byte) ([]byte, error) {
 	if len(encoded) == 0 {
 		return nil, nil
 	}
-	_, key, err := codec.DecodeBytes(encoded, nil)
-	return key, err
+	rest, key, err := codec.DecodeBytes(encoded, nil)
+	if err != nil || len(rest) > 0 || len(key) == 0 {
+		// The codec's error is dropped because it quotes the key.
+		return nil, fmt.Errorf("key of %d bytes is not the memcomparable form of a non-empty key", len(encoded))
+	}
+	return key, nil
 }
 
 // GetSpan returns the region's keys in keyspace.

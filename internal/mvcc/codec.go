@@ -1,6 +1,10 @@
 package mvcc
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/parvane/kvbridge/internal/binaryreader"
+)
 
 // maxValueBytes bounds the length that a decoder accepts for a chunked value.
 const maxValueBytes = 1 << 31
@@ -16,15 +20,15 @@ func appendValue(buffer []byte, value Value) []byte {
 }
 
 func (d *decoder) readValue() Value {
-	header := d.readUvarint()
+	header := d.ReadUvarint()
 	length := header >> 1
 	if header&1 == 0 {
-		return NewValue(d.readBytes(length))
+		return NewValue(d.ReadBytes(length))
 	}
-	id := ChunkID{Incarnation: d.readUvarint(), Sequence: d.readUvarint()}
-	chunkBytes := d.readUvarint()
+	id := ChunkID{Incarnation: d.ReadUvarint(), Sequence: d.ReadUvarint()}
+	chunkBytes := d.ReadUvarint()
 	if id.Sequence == 0 || length == 0 || length > maxValueBytes || chunkBytes == 0 || chunkBytes > maxValueBytes {
-		d.fail()
+		d.Fail()
 		return Value{}
 	}
 	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes)}
@@ -57,19 +61,19 @@ func appendRecord(buffer []byte, record *Record) []byte {
 }
 
 func (d *decoder) readRecord(record *Record) {
-	flags := d.readByte()
+	flags := d.ReadUint8()
 	if flags&recordUnusedBits != 0 {
-		d.fail()
+		d.Fail()
 	}
 	*record = Record{
 		Type:                  RecordType(flags & recordTypeMask),
 		IsProtected:           flags&recordIsProtected != 0,
 		HasOverlappedRollback: flags&recordHasOverlap != 0,
-		CommitTS:              d.readFixed(),
+		CommitTS:              d.ReadBigEndian(),
 	}
-	record.StartTS = record.CommitTS - d.readUvarint()
+	record.StartTS = record.CommitTS - d.ReadUvarint()
 	if flags&recordHasSource != 0 {
-		record.TxnSource = d.readUvarint()
+		record.TxnSource = d.ReadUvarint()
 	}
 	if record.Type == RecordPut {
 		record.Value = d.readValue()
@@ -82,7 +86,7 @@ func encodeRecord(record *Record) []byte {
 
 func decodeRecord(data []byte) (*Record, error) {
 	var record Record
-	d := decoder{data: data}
+	d := newDecoder(data)
 	d.readRecord(&record)
 	return &record, d.finish("record")
 }
@@ -102,14 +106,14 @@ func appendLock(buffer []byte, lock *Lock) []byte {
 	buffer = append(buffer, byte(lock.Type)|getFlag(lock.UseAsyncCommit, lockUsesAsync)|
 		getFlag(lock.IsLockedWithConflict, lockHasConflict)|getFlag(lock.IsShrinkOnly, lockIsShrinkOnly)|
 		getFlag(hasRareFields, lockHasRareFields))
-	buffer = appendPrefixed(buffer, lock.Primary)
+	buffer = binaryreader.AppendPrefixed(buffer, lock.Primary)
 	buffer = binary.BigEndian.AppendUint64(buffer, lock.StartTS)
 	for _, field := range [...]uint64{lock.TTL, lock.ForUpdateTS, lock.TxnSize, lock.MinCommitTS} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(lock.Secondaries)))
 	for _, secondary := range lock.Secondaries {
-		buffer = appendPrefixed(buffer, secondary)
+		buffer = binaryreader.AppendPrefixed(buffer, secondary)
 	}
 	if hasRareFields {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, lock.Generation), lock.TxnSource)
@@ -128,34 +132,34 @@ func appendLock(buffer []byte, lock *Lock) []byte {
 }
 
 func (d *decoder) readLock(maxType LockType) *Lock {
-	flags := d.readByte()
+	flags := d.ReadUint8()
 	lock := &Lock{
 		Type:                 LockType(flags & lockTypeMask),
 		UseAsyncCommit:       flags&lockUsesAsync != 0,
 		IsLockedWithConflict: flags&lockHasConflict != 0,
 		IsShrinkOnly:         flags&lockIsShrinkOnly != 0,
-		Primary:              d.readPrefixed(),
-		StartTS:              d.readFixed(),
-		TTL:                  d.readUvarint(),
-		ForUpdateTS:          d.readUvarint(),
-		TxnSize:              d.readUvarint(),
-		MinCommitTS:          d.readUvarint(),
+		Primary:              d.ReadPrefixed(),
+		StartTS:              d.ReadBigEndian(),
+		TTL:                  d.ReadUvarint(),
+		ForUpdateTS:          d.ReadUvarint(),
+		TxnSize:              d.ReadUvarint(),
+		MinCommitTS:          d.ReadUvarint(),
 	}
 	if lock.Type > maxType || flags&lockOverflowHeader != 0 {
-		d.fail()
+		d.Fail()
 	}
-	for range d.readCount() {
-		lock.Secondaries = append(lock.Secondaries, d.readPrefixed())
+	for range d.ReadCount() {
+		lock.Secondaries = append(lock.Secondaries, d.ReadPrefixed())
 	}
 	if flags&lockHasRareFields != 0 {
-		lock.Generation = d.readUvarint()
-		lock.TxnSource = d.readUvarint()
-		for range d.readCount() {
-			lock.RollbackTS = append(lock.RollbackTS, d.readUvarint())
+		lock.Generation = d.ReadUvarint()
+		lock.TxnSource = d.ReadUvarint()
+		for range d.ReadCount() {
+			lock.RollbackTS = append(lock.RollbackTS, d.ReadUvarint())
 		}
 	}
 	if lock.Type == LockShared {
-		for remaining := d.readCount(); remaining > 0 && !d.isInvalid; remaining-- {
+		for remaining := d.ReadCount(); remaining > 0 && !d.IsInvalid; remaining-- {
 			lock.Members = append(lock.Members, d.readLock(LockPessimistic))
 		}
 	}
@@ -168,7 +172,7 @@ func (d *decoder) readLock(maxType LockType) *Lock {
 func DecodeLock(store StoreReader, key, data []byte) (*Lock, error) {
 	var overflow Value
 	if len(data) > 0 && data[0] == lockOverflowHeader {
-		d := decoder{data: data[1:]}
+		d := newDecoder(data[1:])
 		overflow = d.readValue()
 		if err := d.finish("lock overflow"); err != nil {
 			return nil, err
@@ -178,7 +182,7 @@ func DecodeLock(store StoreReader, key, data []byte) (*Lock, error) {
 			return nil, err
 		}
 	}
-	d := decoder{data: data}
+	d := newDecoder(data)
 	lock := d.readLock(LockShared)
 	lock.overflow = overflow
 	return lock, d.finish("lock")

@@ -24,9 +24,9 @@ func FindGarbage(store StoreReader, span Span, safePoint uint64, maxKeys int) (k
 		if key, suffix, err = parseEncodedKey(pair.Key); err != nil {
 			return nil, nil, err
 		}
-		d := decoder{data: suffix}
+		d := newDecoder(suffix)
 		// The page may end among the last key's newer records.
-		isCandidate := len(suffix) == 0 || ^d.readFixed() <= safePoint || results[0].More && index == len(results[0].Pairs)-1
+		isCandidate := len(suffix) == 0 || ^d.ReadBigEndian() <= safePoint || results[0].More && index == len(results[0].Pairs)-1
 		if isCandidate && (len(keys) == 0 || !bytes.Equal(keys[len(keys)-1], key)) {
 			if keys = append(keys, key); len(keys) == maxKeys {
 				break

@@ -92,27 +92,27 @@ func decodeHead(data []byte, storage *Record) (Head, error) {
 	if len(data) == 0 {
 		return Head{}, nil
 	}
-	d := decoder{data: data}
-	flags := d.readByte()
+	d := newDecoder(data)
+	flags := d.ReadUint8()
 	head := Head{Newest: storage}
 	if flags&headHasHistory != 0 {
-		head.history.add(d.readFixed())
+		head.history.add(d.ReadBigEndian())
 	}
 	if flags&headHasRollbacks != 0 {
-		head.rollbacks.add(d.readFixed())
+		head.rollbacks.add(d.ReadBigEndian())
 	}
 	d.readRecord(storage)
 	if flags&headHasOlderVersion != 0 {
 		head.Version = new(Record)
 		d.readRecord(head.Version)
 		if storage.IsVersion() || !head.Version.IsVersion() || head.Version.CommitTS >= storage.CommitTS {
-			d.fail()
+			d.Fail()
 		}
 	} else if storage.IsVersion() {
 		head.Version = storage
 	}
 	if flags&headUnusedBits != 0 {
-		d.fail()
+		d.Fail()
 	}
 	return head, d.finish("head")
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/parvane/kvbridge/internal/binaryreader"
 	"github.com/parvane/kvbridge/internal/kv"
 )
 
@@ -133,10 +134,10 @@ func decodeIntent(pair kv.Pair) (intent, error) {
 	if len(pair.Key) < headerBytes || Keyspace(pair.Key[headerBytes-1]) >= KeyspaceCount {
 		return intent{}, fmt.Errorf("%w: invalid intent key", ErrCorrupt)
 	}
-	d := decoder{data: pair.Value}
+	d := newDecoder(pair.Value)
 	decoded := intent{keyspace: Keyspace(pair.Key[headerBytes-1]), key: pair.Key[headerBytes:], steps: d.readValue()}
 	if !decoded.steps.isChunked() {
-		d.fail()
+		d.Fail()
 	}
 	return decoded, d.finish("intent")
 }
@@ -146,21 +147,21 @@ func encodeSteps(steps []Step) []byte {
 	for _, step := range steps {
 		buffer = binary.AppendUvarint(buffer, uint64(len(step)))
 		for _, mutation := range step {
-			buffer = appendPrefixed(appendPrefixed(append(buffer, byte(mutation.Type)), mutation.Key), mutation.Value)
+			buffer = binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(append(buffer, byte(mutation.Type)), mutation.Key), mutation.Value)
 		}
 	}
 	return buffer
 }
 
 func decodeSteps(data []byte) ([]Step, error) {
-	d := decoder{data: data}
+	d := newDecoder(data)
 	var steps []Step
-	for range d.readCount() {
+	for range d.ReadCount() {
 		var step Step
-		for range d.readCount() {
-			mutation := kv.Mutation{Type: kv.MutationType(d.readByte()), Key: d.readPrefixed(), Value: d.readPrefixed()}
+		for range d.ReadCount() {
+			mutation := kv.Mutation{Type: kv.MutationType(d.ReadUint8()), Key: d.ReadPrefixed(), Value: d.ReadPrefixed()}
 			if mutation.Type > kv.ClearRange {
-				d.fail()
+				d.Fail()
 			}
 			step = append(step, mutation)
 		}
@@ -199,9 +200,9 @@ func CollectAbandoned(store StoreReader, isRevoked func(incarnation uint64) bool
 	packer := stepPacker{limit: stepBytes}
 	for _, table := range [...]byte{stagingTable, markerTable} {
 		err := ScanStore(store, kv.PrefixRange([]byte{table}), func(pair kv.Pair) (bool, error) {
-			d := decoder{data: pair.Key[1:]}
-			switch incarnation := d.readFixed(); {
-			case d.isInvalid || table == stagingTable && len(pair.Key) <= stagingHeaderBytes+chunkIDBytes:
+			d := newDecoder(pair.Key[1:])
+			switch incarnation := d.ReadBigEndian(); {
+			case d.IsInvalid || table == stagingTable && len(pair.Key) <= stagingHeaderBytes+chunkIDBytes:
 				return false, fmt.Errorf("%w: invalid key in table %q", ErrCorrupt, table)
 			case !isRevoked(incarnation):
 			case table == stagingTable:

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+
+	"github.com/parvane/kvbridge/internal/binaryreader"
 )
 
 // formatVersion is the first byte of every record.
@@ -45,10 +47,6 @@ func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 	return buffer
 }
 
-func appendBytes(buffer, value []byte) []byte {
-	return append(appendNumbers(buffer, uint64(len(value))), value...)
-}
-
 func encodeBool(value bool) uint64 {
 	if value {
 		return 1
@@ -67,104 +65,91 @@ func encodeRegion(r *Region) []byte {
 	for _, peer := range r.Peers {
 		buffer = appendNumbers(buffer, peer.ID, peer.StoreID)
 	}
-	return appendBytes(appendBytes(buffer, r.StartKey), r.EndKey)
+	return binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, r.StartKey), r.EndKey)
 }
 
 func encodeAdapter(a *Adapter) []byte {
 	// Adapter holds only types that always marshal.
 	text, _ := json.Marshal(a)
-	return appendBytes([]byte{formatVersion}, text)
+	return binaryreader.AppendPrefixed([]byte{formatVersion}, text)
 }
 
 func encodeDelta(d *delta) []byte {
-	buffer := appendBytes(appendNumbers([]byte{formatVersion}, d.token), encodeHeader(d.header))
+	buffer := binaryreader.AppendPrefixed(appendNumbers([]byte{formatVersion}, d.token), encodeHeader(d.header))
 	buffer = appendNumbers(buffer, uint64(len(d.adapters)))
 	for _, adapter := range d.adapters {
-		buffer = appendBytes(buffer, encodeAdapter(adapter))
+		buffer = binaryreader.AppendPrefixed(buffer, encodeAdapter(adapter))
 	}
 	buffer = appendNumbers(buffer, uint64(len(d.regions)))
 	for _, region := range d.regions {
-		buffer = appendBytes(buffer, encodeRegion(region))
+		buffer = binaryreader.AppendPrefixed(buffer, encodeRegion(region))
 	}
 	return appendNumbers(appendNumbers(buffer, uint64(len(d.deletedRegionIDs))), d.deletedRegionIDs...)
 }
 
 // decoder reads one record. After the first error every read returns zero.
 type decoder struct {
-	input []byte
-	err   error
+	binaryreader.Reader
+	// cause is the first error, unless that was a truncated field.
+	cause error
 }
 
 func newDecoder(value []byte) decoder {
+	d := decoder{Reader: binaryreader.Reader{Rest: value}}
 	switch {
 	case len(value) == 0 || value[0] == 0:
-		return decoder{err: fmt.Errorf("%w: no format version", ErrCorrupt)}
-	case value[0] > formatVersion:
-		return decoder{err: fmt.Errorf("%w: version %d, this release reads version %d", ErrNewerFormat, value[0], formatVersion)}
+		d.recordError(fmt.Errorf("%w: no format version", ErrCorrupt))
+	case d.ReadUint8() > formatVersion:
+		d.recordError(fmt.Errorf("%w: version %d, this release reads version %d", ErrNewerFormat, value[0], formatVersion))
 	}
-	return decoder{input: value[1:]}
+	return d
 }
 
 func (d *decoder) recordError(err error) {
-	if d.err == nil && err != nil {
-		d.input, d.err = nil, err
+	if !d.IsInvalid && err != nil {
+		d.Fail()
+		d.cause = err
 	}
-}
-
-func (d *decoder) readNumber() uint64 {
-	number, length := binary.Uvarint(d.input)
-	if length <= 0 {
-		d.recordError(fmt.Errorf("%w: truncated number", ErrCorrupt))
-		return 0
-	}
-	d.input = d.input[length:]
-	return number
-}
-
-// readCount reads the count of items that take at least one byte each.
-func (d *decoder) readCount() int {
-	count := d.readNumber()
-	if count > uint64(len(d.input)) {
-		d.recordError(fmt.Errorf("%w: count %d exceeds the %d remaining bytes", ErrCorrupt, count, len(d.input)))
-		return 0
-	}
-	return int(count)
 }
 
 // readBytes returns a slice of the input, or nil if the field is empty.
 func (d *decoder) readBytes() []byte {
-	length := d.readCount()
-	if length == 0 {
-		return nil
+	if value := d.ReadPrefixed(); len(value) > 0 {
+		return value
 	}
-	value := d.input[:length]
-	d.input = d.input[length:]
-	return value
+	return nil
+}
+
+func (d *decoder) getError() error {
+	if d.IsInvalid && d.cause == nil {
+		return fmt.Errorf("%w: truncated record", ErrCorrupt)
+	}
+	return d.cause
 }
 
 func (d *decoder) finish() error {
-	if len(d.input) > 0 {
-		d.recordError(fmt.Errorf("%w: %d trailing bytes", ErrCorrupt, len(d.input)))
+	if len(d.Rest) > 0 {
+		d.recordError(fmt.Errorf("%w: %d trailing bytes", ErrCorrupt, len(d.Rest)))
 	}
-	return d.err
+	return d.getError()
 }
 
 func decodeHeader(value []byte) (header, error) {
 	d := newDecoder(value)
-	h := header{sequence: d.readNumber(), lastID: d.readNumber(), isSchedulingPaused: d.readNumber() != 0}
+	h := header{sequence: d.ReadUvarint(), lastID: d.ReadUvarint(), isSchedulingPaused: d.ReadUvarint() != 0}
 	return h, d.finish()
 }
 
 func decodeRegion(value []byte) (*Region, error) {
 	d := newDecoder(value)
 	r := &Region{
-		ID: d.readNumber(), Version: d.readNumber(), ConfVersion: d.readNumber(), Term: d.readNumber(),
-		OwnerStoreID: d.readNumber(), OwnerSequence: d.readNumber(),
-		IsInFlashback: d.readNumber() != 0, FlashbackStartTS: d.readNumber(),
+		ID: d.ReadUvarint(), Version: d.ReadUvarint(), ConfVersion: d.ReadUvarint(), Term: d.ReadUvarint(),
+		OwnerStoreID: d.ReadUvarint(), OwnerSequence: d.ReadUvarint(),
+		IsInFlashback: d.ReadUvarint() != 0, FlashbackStartTS: d.ReadUvarint(),
 	}
-	r.Peers = make([]Peer, d.readCount())
+	r.Peers = make([]Peer, d.ReadCount())
 	for index := range r.Peers {
-		r.Peers[index] = Peer{ID: d.readNumber(), StoreID: d.readNumber()}
+		r.Peers[index] = Peer{ID: d.ReadUvarint(), StoreID: d.ReadUvarint()}
 	}
 	// The keys are copied so that a region does not retain a whole read result.
 	r.StartKey, r.EndKey = bytes.Clone(d.readBytes()), bytes.Clone(d.readBytes())
@@ -182,21 +167,21 @@ func decodeAdapter(value []byte) (*Adapter, error) {
 
 func decodeDelta(value []byte) (*delta, error) {
 	d := newDecoder(value)
-	result := &delta{token: d.readNumber()}
+	result := &delta{token: d.ReadUvarint()}
 	var err error
 	result.header, err = decodeHeader(d.readBytes())
 	d.recordError(err)
 	result.adapters = decodeRecords(&d, decodeAdapter)
 	result.regions = decodeRecords(&d, decodeRegion)
-	for range d.readCount() {
-		result.deletedRegionIDs = append(result.deletedRegionIDs, d.readNumber())
+	for range d.ReadCount() {
+		result.deletedRegionIDs = append(result.deletedRegionIDs, d.ReadUvarint())
 	}
 	return result, d.finish()
 }
 
 func decodeRecords[T any](d *decoder, decode func([]byte) (T, error)) []T {
 	var records []T
-	for count := d.readCount(); count > 0 && d.err == nil; count-- {
+	for count := d.ReadCount(); count > 0 && !d.IsInvalid; count-- {
 		record, err := decode(d.readBytes())
 		d.recordError(err)
 		records = append(records, record)

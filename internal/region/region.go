@@ -17,6 +17,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/parvane/kvbridge/internal/mvcc"
 )
 
 const (
@@ -128,13 +130,5 @@ func EncodeKey(raw []byte) []byte {
 
 // DecodeKey is the inverse of EncodeKey. It refuses what EncodeKey cannot return.
 func DecodeKey(encoded []byte) ([]byte, error) {
-	if len(encoded) == 0 {
-		return nil, nil
-	}
-	rest, raw, err := codec.DecodeBytes(encoded, nil)
-	if err != nil || len(rest) > 0 || len(raw) == 0 {
-		// The codec's error is dropped because it quotes the key.
-		return nil, fmt.Errorf("key of %d bytes is not the memcomparable form of a non-empty key", len(encoded))
-	}
-	return raw, nil
+	return mvcc.DecodeBound(encoded)
 }

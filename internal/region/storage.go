@@ -145,8 +145,8 @@ func readChangeToken(ctx context.Context, db kv.DB, sequence uint64) (uint64, er
 		return 0, errLogUnavailable
 	}
 	d := newDecoder(chunks[0].Value)
-	token := d.readNumber()
-	return token, d.err
+	token := d.ReadUvarint()
+	return token, d.getError()
 }
 
 // readSnapshot returns the whole topology as one delta, and a version at which

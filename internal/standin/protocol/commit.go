@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 
+	"github.com/parvane/kvbridge/internal/binaryreader"
 	"github.com/parvane/kvbridge/internal/kv"
 )
 
@@ -28,7 +29,7 @@ func AppendCommitHeader(buffer []byte, clusterMap *ClusterMap, commit *kv.Commit
 	for _, ranges := range [...][]kv.Range{commit.ReadConflicts, commit.WriteConflicts} {
 		buffer = binary.AppendUvarint(buffer, uint64(len(ranges)))
 		for _, keys := range ranges {
-			buffer = appendBytes(appendBytes(buffer, keys.Begin), keys.End)
+			buffer = binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, keys.Begin), keys.End)
 		}
 	}
 	return AppendEntryHeader(buffer, EntryCommit)
@@ -36,14 +37,14 @@ func AppendCommitHeader(buffer []byte, clusterMap *ClusterMap, commit *kv.Commit
 
 // Decode fills the request from payload and reuses its conflict slices.
 func (r *CommitRequest) Decode(payload []byte) error {
-	input := decoder{data: payload}
-	r.ClusterID = input.readUint64()
-	r.MapEpoch = input.readUvarint()
-	r.ReadVersion = kv.Version(input.readUint64())
-	r.Priority = kv.Priority(input.readByte())
+	input := newDecoder(payload)
+	r.ClusterID = input.ReadLittleEndian()
+	r.MapEpoch = input.ReadUvarint()
+	r.ReadVersion = kv.Version(input.ReadLittleEndian())
+	r.Priority = kv.Priority(input.ReadUint8())
 	r.ReadConflicts = input.readRanges(r.ReadConflicts[:0])
 	r.WriteConflicts = input.readRanges(r.WriteConflicts[:0])
-	r.Entry = input.data
+	r.Entry = input.Rest
 	if r.Entry.IsEmpty() || r.Entry.Type() != EntryCommit {
 		return ErrMalformed
 	}
@@ -72,8 +73,8 @@ func (r *CommitRequest) validateBlocks() error {
 }
 
 func (d *decoder) readRanges(ranges []kv.Range) []kv.Range {
-	for count := d.readCount(); count > 0 && d.err == nil; count-- {
-		if keys := (kv.Range{Begin: d.readBytes(), End: d.readBytes()}); !keys.IsEmpty() {
+	for count := d.ReadCount(); count > 0 && !d.IsInvalid; count-- {
+		if keys := (kv.Range{Begin: d.ReadPrefixed(), End: d.ReadPrefixed()}); !keys.IsEmpty() {
 			ranges = append(ranges, keys)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/minio/minlz"
 
+	"github.com/parvane/kvbridge/internal/binaryreader"
 	"github.com/parvane/kvbridge/internal/kv"
 )
 
@@ -105,18 +106,18 @@ func AppendBlock(buffer []byte, block Block) []byte {
 	for _, node := range block.Team {
 		buffer = binary.AppendUvarint(buffer, uint64(node))
 	}
-	return appendBytes(append(buffer, byte(block.Encoding)), block.Data)
+	return binaryreader.AppendPrefixed(append(buffer, byte(block.Encoding)), block.Data)
 }
 
 // DecodeBlock returns the first block of body and the bytes after it.
 func DecodeBlock(body []byte) (block Block, rest []byte, err error) {
-	input := decoder{data: body}
+	input := newDecoder(body)
 	for index := range block.Team {
-		block.Team[index] = NodeID(input.readUvarint())
+		block.Team[index] = NodeID(input.ReadUvarint())
 	}
-	block.Encoding = Encoding(input.readByte())
-	block.Data = input.readBytes()
-	return block, input.data, input.err
+	block.Encoding = Encoding(input.ReadUint8())
+	block.Data = input.ReadPrefixed()
+	return block, input.Rest, input.getError()
 }
 
 // AppendEntryParts appends the slices of entry that make up node's copy of it:
@@ -173,13 +174,13 @@ func AppendMutation(buffer []byte, mutation kv.Mutation) []byte {
 
 // DecodeMutation returns the first mutation of records and the bytes after it.
 func DecodeMutation(records []byte) (mutation kv.Mutation, rest []byte, err error) {
-	input := decoder{data: records}
-	mutation.Type = kv.MutationType(input.readByte())
-	keyLength, valueLength := input.readCount(), input.readCount()
+	input := newDecoder(records)
+	mutation.Type = kv.MutationType(input.ReadUint8())
+	keyLength, valueLength := input.ReadCount(), input.ReadCount()
 	end := keyLength + valueLength
-	if input.err != nil || end > len(input.data) || mutation.Type > kv.ClearRange {
+	if input.IsInvalid || end > len(input.Rest) || mutation.Type > kv.ClearRange {
 		return kv.Mutation{}, nil, ErrMalformed
 	}
-	mutation.Key, mutation.Value = input.data[:keyLength:keyLength], input.data[keyLength:end:end]
-	return mutation, input.data[end:], nil
+	mutation.Key, mutation.Value = input.Rest[:keyLength:keyLength], input.Rest[keyLength:end:end]
+	return mutation, input.Rest[end:], nil
 }

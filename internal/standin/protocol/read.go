@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/binaryreader"
 	"github.com/parvane/kvbridge/internal/kv"
 )
 
@@ -38,42 +39,42 @@ func AppendReadHeader(buffer []byte, clusterID uint64, version kv.Version) []byt
 // AppendQuery appends one query to a KindRead request.
 func AppendQuery(buffer []byte, query *kv.Query) []byte {
 	if query.End == nil {
-		return appendBytes(append(buffer, 0), query.Begin)
+		return binaryreader.AppendPrefixed(append(buffer, 0), query.Begin)
 	}
 	flags := byte(queryIsRange)
 	if query.Reverse {
 		flags |= queryIsReverse
 	}
-	buffer = appendBytes(appendBytes(append(buffer, flags), query.Begin), query.End)
+	buffer = binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(append(buffer, flags), query.Begin), query.End)
 	buffer = binary.AppendUvarint(buffer, uint64(max(query.Limit, 0)))
 	return binary.AppendUvarint(buffer, uint64(max(query.ByteLimit, 0)))
 }
 
 // Decode fills the request from payload and reuses its query slice.
 func (r *ReadRequest) Decode(payload []byte) error {
-	input := decoder{data: payload}
-	r.ClusterID = input.readUint64()
-	r.Version = kv.Version(input.readUint64())
+	input := newDecoder(payload)
+	r.ClusterID = input.ReadLittleEndian()
+	r.Version = kv.Version(input.ReadLittleEndian())
 	r.Queries = r.Queries[:0]
-	for len(input.data) > 0 {
-		flags := input.readByte()
-		query := kv.Query{Begin: input.readBytes()}
+	for len(input.Rest) > 0 {
+		flags := input.ReadUint8()
+		query := kv.Query{Begin: input.ReadPrefixed()}
 		if flags&queryIsRange != 0 {
-			query.End, query.Reverse = input.readBytes(), flags&queryIsReverse != 0
-			query.Limit = int(min(input.readUvarint(), math.MaxInt32))
-			query.ByteLimit = int(min(input.readUvarint(), math.MaxInt32))
+			query.End, query.Reverse = input.ReadPrefixed(), flags&queryIsReverse != 0
+			query.Limit = int(min(input.ReadUvarint(), math.MaxInt32))
+			query.ByteLimit = int(min(input.ReadUvarint(), math.MaxInt32))
 		}
 		if err := kv.ValidateQuery(query); err != nil {
 			return err
 		}
 		r.Queries = append(r.Queries, query)
 	}
-	return input.err
+	return input.getError()
 }
 
 // AppendPair appends one pair to the current result of a reply.
 func AppendPair(buffer, key, value []byte) []byte {
-	return appendBytes(appendBytes(append(buffer, resultPair), key), value)
+	return binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(append(buffer, resultPair), key), value)
 }
 
 // AppendResultEnd terminates the current result of a reply.
@@ -89,21 +90,21 @@ func AppendResultEnd(buffer []byte, hasMore bool) []byte {
 func DecodeResult(payload []byte, pairs []kv.Pair) (result kv.Result, rest []byte, err error) {
 	// Counting first costs less than growing pairs through a page of small rows.
 	pairCount := 0
-	for input := (decoder{data: payload}); input.readByte() == resultPair && input.err == nil; pairCount++ {
-		input.readBytes()
-		input.readBytes()
+	for input := newDecoder(payload); input.ReadUint8() == resultPair && !input.IsInvalid; pairCount++ {
+		input.ReadPrefixed()
+		input.ReadPrefixed()
 	}
 	pairs = slices.Grow(pairs, pairCount)
-	input := decoder{data: payload}
+	input := newDecoder(payload)
 	for {
-		marker := input.readByte()
-		if input.err != nil || marker > resultEndWithMore {
+		marker := input.ReadUint8()
+		if input.IsInvalid || marker > resultEndWithMore {
 			return kv.Result{}, nil, ErrMalformed
 		}
 		if marker != resultPair {
-			return kv.Result{Pairs: pairs, More: marker == resultEndWithMore}, input.data, nil
+			return kv.Result{Pairs: pairs, More: marker == resultEndWithMore}, input.Rest, nil
 		}
-		pairs = append(pairs, kv.Pair{Key: input.readBytes(), Value: input.readBytes()})
+		pairs = append(pairs, kv.Pair{Key: input.ReadPrefixed(), Value: input.ReadPrefixed()})
 	}
 }
 

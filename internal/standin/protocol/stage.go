@@ -28,10 +28,10 @@ func (r *StageRequest) Append(buffer []byte) []byte {
 
 // DecodeStageRequest returns a request whose block aliases payload.
 func DecodeStageRequest(payload []byte) (request StageRequest, err error) {
-	input := decoder{data: payload}
-	request.ClusterID, request.ReadVersion = input.readUint64(), kv.Version(input.readUint64())
-	copiedCount := copy(request.ID[:], input.data)
-	if request.Block, _, err = DecodeBlock(input.data[copiedCount:]); err == nil {
+	input := newDecoder(payload)
+	request.ClusterID, request.ReadVersion = input.ReadLittleEndian(), kv.Version(input.ReadLittleEndian())
+	copiedCount := copy(request.ID[:], input.Rest)
+	if request.Block, _, err = DecodeBlock(input.Rest[copiedCount:]); err == nil {
 		_, err = request.Block.GetDecodedLength()
 	}
 	return request, err
@@ -51,7 +51,7 @@ func (r *StageRequest) GetReference() Block {
 // DecodeReference returns the ID and the size of the block to which an
 // EncodingReference block refers.
 func (b Block) DecodeReference() (id PayloadID, byteCount int, err error) {
-	input := decoder{data: b.Data[copy(id[:], b.Data):]}
-	byteCount = int(min(input.readUvarint(), maxBlockBytes))
-	return id, byteCount, input.err
+	input := newDecoder(b.Data[copy(id[:], b.Data):])
+	byteCount = int(min(input.ReadUvarint(), maxBlockBytes))
+	return id, byteCount, input.getError()
 }
