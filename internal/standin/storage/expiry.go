@@ -124,12 +124,13 @@ func (n *Node) writeToDisk(state *diskState, fill func(*diskWriter) error) error
 
 // diskWriter builds one batch. Its iterators see Pebble as it was before the batch.
 type diskWriter struct {
-	db        *pebble.DB
-	batch     *pebble.Batch
-	iterator  spaceIterator
-	keyBuffer []byte
-	sampler   *sizeSampler
-	probe     keyProbe
+	db         *pebble.DB
+	batch      *pebble.Batch
+	iterator   spaceIterator
+	keyBuffer  []byte
+	sampler    *sizeSampler
+	probe      keyProbe
+	prefetcher prefetcher
 }
 
 func (w *diskWriter) set(key, value []byte) error {
@@ -178,6 +179,7 @@ func (w *diskWriter) addGeneration(source *generation) error {
 	}
 	assigned, skippedCount := source.end.Assigned, 0
 	for _, node := range source.keys.leaves {
+		w.prefetcher.prefetchPairs(source, node.recordIDs[:node.count])
 		for _, firstID := range node.recordIDs[:node.count] {
 			key := source.getKey(firstID)
 			for len(assigned) > 0 && bytes.Compare(assigned[0].End, key) <= 0 {

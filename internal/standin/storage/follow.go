@@ -205,23 +205,28 @@ func (n *Node) applyBlock(block protocol.Block, version kv.Version) error {
 	if err := block.Decompress(records); err != nil {
 		return err
 	}
-	for len(records) > 0 && err == nil {
-		count := 0
-		n.active.mutex.Lock()
-		for ; len(records) > 0 && count < mutationsPerLock; count++ {
+	var buffer [mutationsPerLock]decodedMutation
+	for len(records) > 0 {
+		mutations := buffer[:0]
+		for len(records) > 0 && len(mutations) < len(buffer) {
 			var mutation kv.Mutation
 			if mutation, records, err = protocol.DecodeMutation(records); err != nil {
-				break
+				return err
 			}
-			// A client with an older map also sends keys that have moved away.
-			// They are never read, and expiry skips them.
-			n.active.add(mutation, len(records), version)
+			mutations = append(mutations, decodedMutation{mutation, hashKey(mutation.Key), len(records)})
 			n.load.observeWrite(mutation)
 		}
+		n.prefetcher.prefetchMutations(n.active, mutations)
+		n.active.mutex.Lock()
+		for index := range mutations {
+			// A client with an older map also sends keys that have moved away.
+			// They are never read, and expiry skips them.
+			n.active.add(&mutations[index], version)
+		}
 		n.active.mutex.Unlock()
-		mutationCount.Add(float64(count))
+		mutationCount.Add(float64(len(mutations)))
 	}
-	return err
+	return nil
 }
 
 func (n *Node) applyMap(entry protocol.Entry) error {

@@ -108,6 +108,11 @@ func (g *generation) findSlot(key []byte, hash uint64) *uint64 {
 	}
 }
 
+// getHomeSlot returns the content of the first slot that findSlot examines.
+func (g *generation) getHomeSlot(hash uint64) uint64 {
+	return g.slots[hash>>32&uint64(len(g.slots)-1)]
+}
+
 func (g *generation) growSlots() {
 	slots := make([]uint64, 4*len(g.slots))
 	mask := uint64(len(slots) - 1)
@@ -123,9 +128,15 @@ func (g *generation) growSlots() {
 	g.slots = slots
 }
 
-// add applies a mutation that lies in the last allocation, followed by
-// remainingBytes of it. The caller holds the lock.
-func (g *generation) add(mutation kv.Mutation, remainingBytes int, version kv.Version) {
+// decodedMutation lies in a generation's last allocation, followed by remainingBytes of it.
+type decodedMutation struct {
+	kv.Mutation
+	hash           uint64
+	remainingBytes int
+}
+
+// add applies a mutation. The caller holds the lock.
+func (g *generation) add(mutation *decodedMutation, version kv.Version) {
 	recordID := uint32(len(g.records))
 	g.byteCount += recordOverheadBytes
 	if mutation.Type == kv.ClearRange {
@@ -136,22 +147,21 @@ func (g *generation) add(mutation kv.Mutation, remainingBytes int, version kv.Ve
 	}
 	added := record{
 		version: version, chunk: uint32(len(g.chunks) - 1),
-		offset:    uint32(g.usedBytes - remainingBytes - len(mutation.Value) - len(mutation.Key)),
+		offset:    uint32(g.usedBytes - mutation.remainingBytes - len(mutation.Value) - len(mutation.Key)),
 		keyLength: uint32(len(mutation.Key)), valueLength: uint32(len(mutation.Value)),
 		previousID: noRecord, newestID: recordID,
 	}
 	if mutation.Type == kv.Clear {
 		added.valueLength = tombstoneLength
 	}
-	hash := hashKey(mutation.Key)
-	slot := g.findSlot(mutation.Key, hash)
+	slot := g.findSlot(mutation.Key, mutation.hash)
 	if *slot != 0 {
 		first := &g.records[uint32(*slot)-1]
 		added.previousID, first.newestID = first.newestID, recordID
 		g.records = append(g.records, added)
 		return
 	}
-	*slot = hash>>32<<32 | uint64(recordID+1)
+	*slot = mutation.hash>>32<<32 | uint64(recordID+1)
 	g.records = append(g.records, added)
 	g.keys.insert(mutation.Key, recordID)
 	if g.keys.keyCount*8 > len(g.slots)*5 {

@@ -2,11 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
 
-const leafCapacity = 128
+const leafCapacity = 64
 
 // leaf holds sorted record IDs and no pointer, so the collector does not scan it.
 type leaf struct {
@@ -23,14 +24,35 @@ type leaf struct {
 // levels, which is enough for the bounded size of a generation.
 type keyIndex struct {
 	getKey func(recordID uint32) []byte
-	// lowerBounds[i] is the smallest key that can fall in leaves[i].
-	lowerBounds [][]byte
+	// lowerBounds[i] starts the smallest key that can fall in leaves[i]. Keys are
+	// never removed, so that is the first key of every leaf but leaves[0].
+	lowerBounds []keyPrefix
 	leaves      []*leaf
 	keyCount    int
 }
 
 // indexPosition is a slot of a leaf. It is valid while keyCount is unchanged.
 type indexPosition struct{ leaf, slot int }
+
+// keyPrefix holds the first 32 bytes of a key, padded with zeros, in big-endian words.
+type keyPrefix [4]uint64
+
+func newKeyPrefix(key []byte) (prefix keyPrefix) {
+	for index := 0; index < len(prefix) && 8*index < len(key); index++ {
+		prefix[index] = abbreviateKey(key, 8*index)
+	}
+	return prefix
+}
+
+// compare orders the keys of two prefixes, unless it returns 0.
+func (p *keyPrefix) compare(other *keyPrefix) int {
+	for index := range p {
+		if p[index] != other[index] {
+			return cmp.Compare(p[index], other[index])
+		}
+	}
+	return 0
+}
 
 func abbreviateKey(key []byte, prefixLength int) uint64 {
 	if len(key) >= prefixLength+8 {
@@ -49,12 +71,20 @@ func getCommonPrefixLength(first, second []byte) int {
 	return length
 }
 
+func (x *keyIndex) getLowerBound(leafIndex int) []byte {
+	if leafIndex == 0 {
+		return nil
+	}
+	return x.getKey(x.leaves[leafIndex].recordIDs[0])
+}
+
 // search returns the position of the first key at or above key within the leaf
 // that covers key. The slot can equal the leaf's count. The index must have a leaf.
 func (x *keyIndex) search(key []byte) indexPosition {
-	low, high := 1, len(x.leaves)
+	prefix, low, high := newKeyPrefix(key), 1, len(x.leaves)
 	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(x.lowerBounds[middle], key) <= 0 {
+		middle := (low + high) / 2
+		if order := x.lowerBounds[middle].compare(&prefix); order < 0 || order == 0 && bytes.Compare(x.getLowerBound(middle), key) <= 0 {
 			low = middle + 1
 		} else {
 			high = middle
@@ -78,7 +108,7 @@ func (x *keyIndex) search(key []byte) indexPosition {
 // insert adds a key that is not yet in the index.
 func (x *keyIndex) insert(key []byte, recordID uint32) {
 	if len(x.leaves) == 0 {
-		x.lowerBounds, x.leaves = [][]byte{nil}, []*leaf{{}}
+		x.lowerBounds, x.leaves = []keyPrefix{{}}, []*leaf{{}}
 	}
 	position := x.search(key)
 	node, slot := x.leaves[position.leaf], position.slot
@@ -99,7 +129,7 @@ func (x *keyIndex) splitLeaf(index int) {
 	copy(upper.abbreviations[:], lower.abbreviations[lower.count:])
 	copy(upper.recordIDs[:], lower.recordIDs[lower.count:])
 	x.leaves = slices.Insert(x.leaves, index+1, upper)
-	x.lowerBounds = slices.Insert(x.lowerBounds, index+1, bytes.Clone(x.getKey(upper.recordIDs[0])))
+	x.lowerBounds = slices.Insert(x.lowerBounds, index+1, newKeyPrefix(x.getLowerBound(index+1)))
 	x.updatePrefix(index)
 	x.updatePrefix(index + 1)
 }
@@ -109,10 +139,15 @@ func (x *keyIndex) updatePrefix(index int) {
 		return
 	}
 	node := x.leaves[index]
-	if length := getCommonPrefixLength(x.lowerBounds[index], x.lowerBounds[index+1]); length != node.prefixLength {
+	if length := getCommonPrefixLength(x.getLowerBound(index), x.getLowerBound(index+1)); length != node.prefixLength {
 		node.prefixLength = length
+		// Separate loops let the cache misses on the records, and then on the keys, overlap.
+		var keys [leafCapacity][]byte
 		for slot, recordID := range node.recordIDs[:node.count] {
-			node.abbreviations[slot] = abbreviateKey(x.getKey(recordID), length)
+			keys[slot] = x.getKey(recordID)
+		}
+		for slot, key := range keys[:node.count] {
+			node.abbreviations[slot] = abbreviateKey(key, length)
 		}
 	}
 }

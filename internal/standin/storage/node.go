@@ -33,9 +33,10 @@ type Node struct {
 	identity   identity
 	registered chan struct{}
 
-	// applied and active belong to the goroutine that follows the log.
-	applied logState
-	active  *generation
+	// applied, active and prefetcher belong to the goroutine that follows the log.
+	applied    logState
+	active     *generation
+	prefetcher prefetcher
 	// appliedVersion is stored after generations and readable reflect it.
 	appliedVersion atomic.Int64
 	// oldestVersion is raised before Pebble receives anything newer.

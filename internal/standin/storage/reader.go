@@ -25,6 +25,7 @@ type snapshotReader struct {
 	scanner     scanner
 	probe       keyProbe
 	keyBuffer   []byte
+	prefetcher  prefetcher
 }
 
 // appendResult appends the answer to queries[0] to reply. The others are the rest of its request.
@@ -49,6 +50,7 @@ func (r *snapshotReader) appendResult(reply []byte, queries []kv.Query) (_ []byt
 
 func (r *snapshotReader) readWindow(key []byte) (value []byte, isDecided bool) {
 	hash, index := hashKey(key), len(r.generations)-1
+	r.prefetcher.prefetchSlots(r.generations[:index], hash)
 	active := r.generations[index]
 	active.mutex.RLock()
 	value, isDecided = active.get(key, hash, r.version)
@@ -91,12 +93,18 @@ func (r *snapshotReader) appendFromLookup(reply, key []byte) ([]byte, error) {
 func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) ([]byte, error) {
 	s := &r.scanner
 	s.query, s.version, s.step, s.cursors = query, r.version, 1, s.cursors[:0]
+	startKey := query.Begin
 	if query.Reverse {
-		s.step = -1
+		s.step, startKey = -1, query.End
 	}
+	active := r.generations[len(r.generations)-1]
+	s.active = active
+	active.mutex.RLock()
+	r.prefetcher.prefetchSearch(r.generations, startKey)
 	for index := len(r.generations) - 1; index >= 0; index-- {
 		s.startCursor(r.generations[index])
 	}
+	active.mutex.RUnlock()
 	if err := s.iterator.open(r.db, dataSpace, kv.Range{Begin: query.Begin, End: query.End}); err != nil {
 		return nil, err
 	}
@@ -106,6 +114,6 @@ func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) ([]byte, err
 // release drops the reader's references to Pebble and the window.
 func (r *snapshotReader) release() error {
 	clear(r.scanner.cursors[:cap(r.scanner.cursors)])
-	r.generations = nil
+	r.generations, r.scanner.active = nil, nil
 	return errors.Join(r.scanner.iterator.release(), r.probe.release())
 }

@@ -29,11 +29,12 @@ type scanner struct {
 	// cursors is ordered from the newest generation to the oldest.
 	cursors  []cursor
 	iterator spaceIterator
+	// active is the only generation that can still change, and so needs its lock.
+	active *generation
 }
 
+// startCursor requires the read lock of the active generation.
 func (s *scanner) startCursor(source *generation) {
-	source.mutex.RLock()
-	defer source.mutex.RUnlock()
 	started := cursor{generation: source, keyCount: source.keys.keyCount}
 	if index := source.clears.findFrom(s.query.Begin); index < len(source.clears.fragments) {
 		started.hasClears = bytes.Compare(source.clears.fragments[index].Begin, s.query.End) < 0
@@ -78,13 +79,15 @@ func (s *scanner) settleCursor(c *cursor) {
 
 func (s *scanner) advanceCursor(c *cursor) {
 	source := c.generation
-	source.mutex.RLock()
+	if source == s.active {
+		source.mutex.RLock()
+		defer source.mutex.RUnlock()
+	}
 	if c.keyCount != source.keys.keyCount {
 		c.position, c.keyCount = source.keys.search(c.key), source.keys.keyCount
 	}
 	c.position.slot += s.step
 	s.settleCursor(c)
-	source.mutex.RUnlock()
 }
 
 // findClear returns a cleared range around key from the first count cursors.
