@@ -40,7 +40,8 @@ type Node struct {
 	// votingFloor is the oldest log for which this node may vote.
 	votingFloor logPosition
 	// leader is nil unless this node leads and has applied all earlier terms.
-	leader *leaderState
+	leader  *leaderState
+	standby standbyState
 
 	applied protocol.Checkpoint
 	// checkpoints holds recent values of applied, the candidates for truncation.
