@@ -72,14 +72,6 @@ type Conn struct {
 	closed      chan struct{}
 }
 
-type socketReader struct{ conn *Conn }
-
-func (r socketReader) Read(buffer []byte) (int, error) {
-	count, err := r.conn.socket.Read(buffer)
-	r.conn.receivedBytes.Add(uint64(count))
-	return count, err
-}
-
 func newConn(socket net.Conn) *Conn {
 	conn := &Conn{
 		socket:      socket,
@@ -87,7 +79,7 @@ func newConn(socket net.Conn) *Conn {
 		drainSignal: make(chan struct{}, 1),
 		closed:      make(chan struct{}),
 	}
-	conn.reader = bufio.NewReaderSize(socketReader{conn}, readBufferBytes)
+	conn.reader = bufio.NewReaderSize(newSocketReader(conn), readBufferBytes)
 	if tcp, ok := socket.(syscall.Conn); ok {
 		conn.rawSocket, _ = tcp.SyscallConn() // It fails only for a nil connection.
 	}
@@ -217,17 +209,6 @@ func (c *Conn) FlushAsync() {
 	if mustSignal {
 		c.writeSignal <- struct{}{}
 	}
-}
-
-// writeWithoutBlocking returns the count of bytes written. It ignores errors,
-// because the writer goroutine meets them again.
-func (c *Conn) writeWithoutBlocking(buffer []byte) int {
-	written := 0
-	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
-		written, _ = syscall.Write(int(descriptor), buffer)
-		return true
-	})
-	return max(written, 0)
 }
 
 func (c *Conn) takeQueue() []byte {
