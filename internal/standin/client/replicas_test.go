@@ -12,7 +12,7 @@ func TestSlowReplicaIsAvoidedUntilItRecovers(t *testing.T) {
 	// countReads returns the reads that each replica gets at the given latencies.
 	countReads := func(milliseconds ...int) (counts [3]int) {
 		for range 10_000 {
-			chosen := route.chooseReplica(0)
+			chosen := route.chooseReplica(noSharedReplica, 0)
 			for index, node := range route.replicas {
 				if node == chosen {
 					node.observeLatency(time.Duration(milliseconds[index]) * time.Millisecond)

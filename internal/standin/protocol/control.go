@@ -63,6 +63,8 @@ type DiscoverResponse struct {
 	IsLeader    bool    `json:"is_leader"`
 	// PrefersStaging asks clients to keep large blocks off the log.
 	PrefersStaging bool `json:"prefers_staging,omitempty"`
+	// IsDiskBound asks clients to read each shard from one replica, so that the caches add up.
+	IsDiskBound bool `json:"is_disk_bound,omitempty"`
 	// Map is an encoded ClusterMap. Only the leader sets it.
 	Map json.RawMessage `json:"map,omitempty"`
 }
@@ -88,6 +90,8 @@ type Report struct {
 	Missing []kv.Range `json:"missing,omitempty"`
 	// IsCompactionBehind asks for batch commits to be delayed.
 	IsCompactionBehind bool `json:"is_compaction_behind,omitempty"`
+	// IsDiskBound is set while the data that is read does not fit in the node's memory.
+	IsDiskBound bool `json:"is_disk_bound,omitempty"`
 	// Shards is set in about one report a second.
 	Shards []ShardStatistics `json:"shards,omitempty"`
 }

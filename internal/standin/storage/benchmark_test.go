@@ -145,8 +145,11 @@ func measureUsage(b *testing.B) (cpuTime time.Duration, writtenBytes int64) {
 func BenchmarkFreightShape(b *testing.B) {
 	f := &freightShape{random: rand.New(rand.NewPCG(1, 2))}
 	f.offlineNode = newOfflineNode(b, Config{DataDirectory: b.TempDir(), VersionWindow: 5 * commitsPerSecond})
+	f.engine.isCompactionUrgent.Store(true)
 	f.loadRows()
+	f.tasks.Go(func() { f.fail(f.runEngineMonitor()) })
 	startCPU, startBytes := measureUsage(b)
+	startCompacted := f.db.Metrics().Total().TableBytesCompacted
 	startTime, count := time.Now(), 0
 	for ; b.Loop(); count++ {
 		if f.runTransaction(); count%transactionsPerCommit == 0 {
@@ -160,5 +163,6 @@ func BenchmarkFreightShape(b *testing.B) {
 	endCPU, endBytes := measureUsage(b)
 	b.ReportMetric(float64(endCPU-startCPU)/float64(count), "cpu-ns/op")
 	b.ReportMetric(float64(endBytes-startBytes)/float64(count), "disk-B/op")
+	b.ReportMetric(float64(f.db.Metrics().Total().TableBytesCompacted-startCompacted)/float64(count), "compacted-B/op")
 	b.ReportMetric(float64(f.db.Metrics().DiskSpaceUsage())/1e6, "stored-MB")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,16 +17,48 @@ import (
 
 const (
 	pebbleDirectoryName = "pebble"
-	// Level 0 is compacted from 8 sublevels, and writes stall at 32. Batch commits
-	// are delayed in between.
+	// Level 0 is compacted from 4 sublevels, and writes stall at 32. In between,
+	// compactions first become urgent, and then batch commits are delayed.
+	maxPacedSublevelCount = 7
 	maxBatchSublevelCount = 18
+	maxCompactionCount    = 3
 	engineMonitorInterval = 500 * time.Millisecond
+	// diskBoundDuration is how long the node counts as bound by its disk after reads have waited for it.
+	diskBoundDuration = 10 * time.Minute
+	// diskBoundCheckCount is the count of consecutive checks that must find such reads.
+	diskBoundCheckCount = 4
 )
 
+// engineState is what the node and Pebble's goroutines tell each other.
+type engineState struct {
+	flushCount atomic.Int64
+	// readNanoseconds is the total time of the file reads that fill the block cache.
+	readNanoseconds atomic.Int64
+	// Until isCompactionUrgent is set, one compaction runs at a time, at half speed.
+	isCompactionUrgent, isCompactionBehind atomic.Bool
+	// isDiskBound is set while the data that is read does not fit in memory.
+	isDiskBound atomic.Bool
+}
+
+func (s *engineState) getCompactionCountRange() (lower, upper int) {
+	if s.isCompactionUrgent.Load() {
+		return 1, maxCompactionCount
+	}
+	return 1, 1
+}
+
 func (n *Node) runEngineMonitor() error {
-	for timeutil.Sleep(n.ctx, engineMonitorInterval) == nil {
+	var diskBoundTime time.Time
+	for slowCount := 0; timeutil.Sleep(n.ctx, engineMonitorInterval) == nil; {
 		metrics := n.db.Metrics()
-		n.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
+		n.engine.isCompactionUrgent.Store(metrics.Levels[0].Sublevels > maxPacedSublevelCount)
+		n.engine.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
+		if slowCount++; !n.reads.isWaitingForDisk() {
+			slowCount = 0
+		} else if slowCount >= diskBoundCheckCount {
+			diskBoundTime = time.Now()
+		}
+		n.engine.isDiskBound.Store(time.Since(diskBoundTime) < diskBoundDuration)
 		exportPebbleMetrics(metrics)
 	}
 	return n.ctx.Err()
@@ -48,10 +81,10 @@ func (pebbleLogger) Fatalf(format string, args ...any) {
 
 // openPebble opens a database without a write-ahead log: the commit log is kept
 // until Pebble has flushed. onError receives background failures.
-func openPebble(directory *files.Directory, config Config, onError func(error), onFlush func()) (*pebble.DB, error) {
+func openPebble(directory *files.Directory, config Config, state *engineState, onError func(error)) (*pebble.DB, error) {
 	onWriteError := func(err error) { onError(fmt.Errorf("cannot write to %s: %w", directory.Path, err)) }
 	options := &pebble.Options{
-		FS:                          bufferedFS{directory.FS, onWriteError},
+		FS:                          engineFS{directory.FS, onWriteError, state},
 		Logger:                      pebbleLogger{},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -62,9 +95,9 @@ func openPebble(directory *files.Directory, config Config, onError func(error), 
 		L0StopWritesThreshold:       32,
 		LBaseMaxBytes:               4 * int64(config.MemTableBytes),
 		MaxOpenFiles:                16384,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  state.getCompactionCountRange,
 		EventListener: &pebble.EventListener{
-			FlushEnd:        func(pebble.FlushInfo) { onFlush() },
+			FlushEnd:        func(pebble.FlushInfo) { state.flushCount.Add(1) },
 			BackgroundError: onWriteError,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				onError(fmt.Errorf("%w: %s fails its checksum", files.ErrCorrupt, info.Path))
@@ -85,6 +118,8 @@ func openPebble(directory *files.Directory, config Config, onError func(error), 
 		options.Levels[level].BlockSize = 8 << 10
 		options.Levels[level].IndexBlockSize = 256 << 10
 	}
+	// Lookups never use a filter in the last level.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	path := directory.GetPath(pebbleDirectoryName)
 	if err := files.CreateDirectory(directory.FS, path); err != nil {

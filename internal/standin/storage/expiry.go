@@ -220,7 +220,7 @@ func (w *diskWriter) addKey(source *generation, key []byte, firstID uint32) (isW
 func (n *Node) runFlusher() error {
 	lastTime, lastCount := time.Now(), int64(0)
 	for timeutil.Sleep(n.ctx, min(flushCheckInterval, n.config.FlushInterval)) == nil {
-		if count := n.flushCount.Load(); count != lastCount {
+		if count := n.engine.flushCount.Load(); count != lastCount {
 			lastTime, lastCount = time.Now(), count
 		}
 		if !n.needsFlush.Swap(false) && time.Since(lastTime) < n.config.FlushInterval {

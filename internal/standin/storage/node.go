@@ -49,9 +49,8 @@ type Node struct {
 	diskMutex sync.Mutex
 	sampler   sizeSampler
 	// needsFlush is set when the log leader waits for a change to become durable.
-	needsFlush         atomic.Bool
-	flushCount         atomic.Int64
-	isCompactionBehind atomic.Bool
+	needsFlush atomic.Bool
+	engine     engineState
 
 	// stateMutex guards disk, assigned and the writes to generations and readable.
 	stateMutex sync.Mutex
@@ -119,7 +118,7 @@ func (n *Node) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if n.db, err = openPebble(n.directory, n.config, n.fail, func() { n.flushCount.Add(1) }); err != nil {
+	if n.db, err = openPebble(n.directory, n.config, &n.engine, n.fail); err != nil {
 		return err
 	}
 	if n.disk, err = readDurableState(n.db); err != nil {

@@ -117,11 +117,10 @@ func (p *prefetcher) prefetchSlots(sealed []*generation, hash uint64) {
 	}
 }
 
-// prefetchSearch prepares for keyIndex.search in each generation. It requires the
-// read lock of the active one.
-func (p *prefetcher) prefetchSearch(generations []*generation, key []byte) {
+// prefetchSearch prepares for keyIndex.search in sealed generations.
+func (p *prefetcher) prefetchSearch(sealed []*generation, key []byte) {
 	prefix := newKeyPrefix(key)
-	for _, source := range generations {
+	for _, source := range sealed {
 		p.addSearch(&source.keys, prefix)
 	}
 	p.runSearches()

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -97,14 +98,15 @@ func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) ([]byte, err
 	if query.Reverse {
 		s.step, startKey = -1, query.End
 	}
-	active := r.generations[len(r.generations)-1]
-	s.active = active
-	active.mutex.RLock()
-	r.prefetcher.prefetchSearch(r.generations, startKey)
-	for index := len(r.generations) - 1; index >= 0; index-- {
-		s.startCursor(r.generations[index])
+	sealed := r.generations[:len(r.generations)-1]
+	s.active = r.generations[len(sealed)]
+	s.active.mutex.RLock()
+	s.startCursor(s.active)
+	s.active.mutex.RUnlock()
+	r.prefetcher.prefetchSearch(sealed, startKey)
+	for _, source := range slices.Backward(sealed) {
+		s.startCursor(source)
 	}
-	active.mutex.RUnlock()
 	if err := s.iterator.open(r.db, dataSpace, kv.Range{Begin: query.Begin, End: query.End}); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func (n *Node) runReporter() {
 	var durable *diskState
 	for lastFlushCount := int64(-1); n.ctx.Err() == nil; _ = timeutil.Sleep(n.ctx, reportInterval) {
 		// Pebble can announce a flush before readers see it, so a second read follows.
-		if count := n.flushCount.Load(); lastFlushCount != 2*count+1 {
+		if count := n.engine.flushCount.Load(); lastFlushCount != 2*count+1 {
 			var err error
 			if durable, err = readDurableState(n.db); err != nil {
 				n.fail(err)
@@ -54,7 +54,8 @@ func (n *Node) buildReport(durable *diskState) protocol.Report {
 		AppliedVersion:     kv.Version(n.appliedVersion.Load()),
 		DurableIndex:       durable.Index,
 		DurableEpoch:       durable.MapEpoch,
-		IsCompactionBehind: n.isCompactionBehind.Load(),
+		IsCompactionBehind: n.engine.isCompactionBehind.Load(),
+		IsDiskBound:        n.engine.isDiskBound.Load(),
 	}
 	for _, keys := range durable.getMissing() {
 		report.Missing = append(report.Missing, keys.Range)

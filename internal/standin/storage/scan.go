@@ -33,7 +33,7 @@ type scanner struct {
 	active *generation
 }
 
-// startCursor requires the read lock of the active generation.
+// startCursor requires the read lock unless source is sealed.
 func (s *scanner) startCursor(source *generation) {
 	started := cursor{generation: source, keyCount: source.keys.keyCount}
 	if index := source.clears.findFrom(s.query.Begin); index < len(source.clears.fragments) {

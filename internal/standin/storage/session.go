@@ -24,9 +24,9 @@ const (
 	maxWorkerCount = 128
 	// maxReplyQueueBytes bounds a connection's unsent replies. Further reads are throttled.
 	maxReplyQueueBytes = 64 << 20
-	// slowQueryTime is the mean time above which queries are taken to wait for the
-	// disk, and so run concurrently.
-	slowQueryTime = 150 * time.Microsecond
+	// slowDiskTime is the mean time in file reads above which queries are taken to
+	// miss the page cache, and so run concurrently.
+	slowDiskTime = 60 * time.Microsecond
 	// maxInlineRequestBytes is the size above which a request is long enough for a worker.
 	maxInlineRequestBytes = 16 << 10
 	// maxBatchTime bounds how long finished replies wait for the rest of their batch.
@@ -47,9 +47,13 @@ type readScheduler struct {
 	waiting      []pendingRead
 	waitingBytes int
 	workerCount  atomic.Int32
-	// meanQueryNanoseconds is a moving average, updated without synchronizing writers.
-	meanQueryNanoseconds atomic.Int64
-	isCurrent            atomic.Bool
+	// meanDiskNanoseconds is a moving average, updated without synchronizing writers.
+	meanDiskNanoseconds atomic.Int64
+	isCurrent           atomic.Bool
+}
+
+func (s *readScheduler) isWaitingForDisk() bool {
+	return s.meanDiskNanoseconds.Load() > int64(slowDiskTime)
 }
 
 // readContext holds the reusable state of one goroutine's reads.
@@ -122,7 +126,7 @@ func (n *Node) isSlow(context *readContext, requestBytes int) bool {
 			return true
 		}
 	}
-	return requestBytes > maxInlineRequestBytes || n.reads.meanQueryNanoseconds.Load() > int64(slowQueryTime)
+	return requestBytes > maxInlineRequestBytes || n.reads.isWaitingForDisk()
 }
 
 // deferUntilVersion takes over a read whose version is not yet applied.
@@ -164,7 +168,7 @@ func (n *Node) resumeReads() {
 	version := kv.Version(n.appliedVersion.Load())
 	due := n.reads.takeWaiting(func(read *pendingRead) bool { return read.version <= version })
 	groupSize := 32
-	if n.reads.meanQueryNanoseconds.Load() > int64(slowQueryTime) {
+	if n.reads.isWaitingForDisk() {
 		groupSize = 1
 	}
 	for group := range slices.Chunk(due, groupSize) {
@@ -248,7 +252,7 @@ func (n *Node) executeQueries(context *readContext) (err error) {
 	reader, queries := &context.reader, context.request.Queries
 	reader.db, reader.generations, reader.version = n.db, *n.generations.Load(), context.request.Version
 	context.reply = context.reply[:0]
-	startTime, count := time.Now(), 0
+	startTime, startDiskTime, count := time.Now(), n.engine.readNanoseconds.Load(), 0
 	for ; err == nil && count < len(queries) && len(context.reply) < protocol.MaxResultBytes; count++ {
 		previousLength := len(context.reply)
 		context.reply, err = reader.appendResult(context.reply, queries[count:])
@@ -256,10 +260,12 @@ func (n *Node) executeQueries(context *readContext) (err error) {
 			n.load.observe(&context.meter, queries[count].Begin, len(context.reply)-previousLength, false)
 		}
 	}
-	// Large results take long without waiting for the disk, and one outlier must not decide.
-	queryTime := min(time.Since(startTime)/time.Duration(1+count+len(context.reply)>>14), 8*slowQueryTime)
-	mean := n.reads.meanQueryNanoseconds.Load()
-	n.reads.meanQueryNanoseconds.Store(mean + (int64(queryTime)-mean)/64)
+	// The counter includes concurrent queries. Large results read much without
+	// waiting for the disk, and one outlier must not decide.
+	diskTime := min(time.Since(startTime), time.Duration(n.engine.readNanoseconds.Load()-startDiskTime))
+	diskTime = min(diskTime/time.Duration(max(count, 1)+len(context.reply)>>14), 8*slowDiskTime)
+	mean := n.reads.meanDiskNanoseconds.Load()
+	n.reads.meanDiskNanoseconds.Store(mean + (int64(diskTime)-mean)/64)
 	queryCount.Add(float64(count))
 	if releaseError := reader.release(); err == nil {
 		err = releaseError

@@ -3,22 +3,32 @@ package storage
 import (
 	"bufio"
 	"errors"
+	"io"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const tableBufferBytes = 512 << 10
+const (
+	tableBufferBytes   = 512 << 10
+	maxCompactionPause = 20 * time.Millisecond
+
+	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+)
 
 var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferBytes) }}
 
-// bufferedFS writes table and blob files in large pieces. Pebble by itself makes
-// one system call for every 4 KiB.
-type bufferedFS struct {
+// engineFS is Pebble's file system. It writes table and blob files in large
+// pieces, where Pebble makes one system call for every 4 KiB. It also paces
+// compactions and times block reads.
+type engineFS struct {
 	vfs.FS
 	// onError receives a failed write, after which the node must stop.
 	onError func(error)
+	state   *engineState
 }
 
 // bufferedFile is a file that is only appended to, synced and closed.
@@ -26,6 +36,47 @@ type bufferedFile struct {
 	vfs.File
 	buffer  *bufio.Writer
 	onError func(error)
+}
+
+// pacedWriter pauses a compaction after each write for as long as it has worked
+// since the last pause, unless compactions are urgent.
+type pacedWriter struct {
+	io.Writer
+	state      *engineState
+	resumeTime time.Time
+}
+
+// Write implements io.Writer.
+func (w *pacedWriter) Write(data []byte) (int, error) {
+	count, err := w.Writer.Write(data)
+	if !w.state.isCompactionUrgent.Load() {
+		time.Sleep(min(time.Since(w.resumeTime), maxCompactionPause))
+	}
+	w.resumeTime = time.Now()
+	return count, err
+}
+
+// timedFile adds the duration of its reads to engineState.readNanoseconds.
+type timedFile struct {
+	vfs.File
+	state *engineState
+}
+
+// ReadAt implements vfs.File.
+func (f timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	startTime := time.Now()
+	count, err := f.File.ReadAt(buffer, offset)
+	f.state.readNanoseconds.Add(int64(time.Since(startTime)))
+	return count, err
+}
+
+// Open implements vfs.FS. A compaction reads through a second, sequential handle, which is not timed.
+func (f engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil || !slices.Contains(options, vfs.RandomReadsOption) {
+		return file, err
+	}
+	return timedFile{file, f.state}, nil
 }
 
 // haltOnError reports err and then never returns. Pebble v2.1.7 dereferences nil
@@ -39,18 +90,22 @@ func (f *bufferedFile) haltOnError(err error) error {
 }
 
 // Create implements vfs.FS.
-func (f bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f engineFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
 		return file, err
 	}
 	buffer := tableBuffers.Get().(*bufio.Writer)
-	buffer.Reset(file)
+	if category == flushCategory {
+		buffer.Reset(file)
+	} else {
+		buffer.Reset(&pacedWriter{file, f.state, time.Now()})
+	}
 	return &bufferedFile{file, buffer, f.onError}, nil
 }
 
 // Unwrap implements vfs.FS.
-func (f bufferedFS) Unwrap() vfs.FS { return f.FS }
+func (f engineFS) Unwrap() vfs.FS { return f.FS }
 
 // Write implements vfs.File.
 func (f *bufferedFile) Write(data []byte) (int, error) {
