@@ -12,6 +12,7 @@ import (
 	"github.com/parvane/kvbridge/internal/standin/balancer"
 	"github.com/parvane/kvbridge/internal/standin/client"
 	"github.com/parvane/kvbridge/internal/standin/log"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/transport"
 )
 
@@ -48,10 +49,9 @@ func init() {
 			if repairDelay < time.Second {
 				return fmt.Errorf("--repair-delay is %s, expected at least 1s", repairDelay)
 			}
-			return options.run(command, func(listener net.Listener, address string) (storeNode, error) {
+			return options.run(command, func(environment process.Environment) (storeNode, error) {
 				node, err := log.Start(log.Config{
-					DataDirectory: options.dataDirectory, Listener: listener, Dial: options.security.Dial,
-					Address: address, Peers: peers, RetainedBytes: int64(retainedMiB) << 20, StagingBytesPerSecond: int64(stagingMiB) << 20,
+					Environment: environment, Peers: peers, RetainedBytes: int64(retainedMiB) << 20, StagingBytesPerSecond: int64(stagingMiB) << 20,
 					Balancer: balancer.Config{ShardBytes: int64(shardMiB) << 20, RepairDelay: repairDelay},
 				})
 				return resigningLogNode{node}, err

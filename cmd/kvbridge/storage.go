@@ -2,11 +2,11 @@ package main
 
 import (
 	"context"
-	"net"
 
 	"github.com/spf13/cobra"
 
 	"github.com/parvane/kvbridge/internal/standin/client"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/storage"
 )
 
@@ -24,10 +24,9 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return options.run(command, func(listener net.Listener, address string) (storeNode, error) {
+			return options.run(command, func(environment process.Environment) (storeNode, error) {
 				return storage.Start(storage.Config{
-					DataDirectory: options.dataDirectory, Listener: listener, Dial: options.security.Dial,
-					Address: address, LogAddresses: addresses, FailureDomain: failureDomain,
+					Environment: environment, LogAddresses: addresses, FailureDomain: failureDomain,
 					CacheBytes: int64(cacheMiB) << 20, WindowBytes: int64(windowMiB) << 20,
 				})
 			})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/datadir"
 	"github.com/parvane/kvbridge/internal/standin/files"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/statusserver"
 	"github.com/parvane/kvbridge/internal/transport"
 )
@@ -55,7 +56,7 @@ func (o *storeNodeOptions) openListener() (net.Listener, string, error) {
 }
 
 // run serves the node that start returns until it fails or the command is interrupted.
-func (o *storeNodeOptions) run(command *cobra.Command, start func(net.Listener, string) (storeNode, error)) (err error) {
+func (o *storeNodeOptions) run(command *cobra.Command, start func(process.Environment) (storeNode, error)) (err error) {
 	directory, err := datadir.Open(o.dataDirectory, command.Name(), files.FormatVersion)
 	if err != nil {
 		return err
@@ -70,7 +71,7 @@ func (o *storeNodeOptions) run(command *cobra.Command, start func(net.Listener, 
 	if err != nil {
 		return err
 	}
-	node, err := start(listener, address)
+	node, err := start(process.Environment{DataDirectory: o.dataDirectory, Listener: listener, Dial: o.security.Dial, Address: address})
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/parvane/kvbridge/internal/standin/client"
 	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/log"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/storage"
 	"github.com/parvane/kvbridge/internal/storeconn"
 	"github.com/parvane/kvbridge/internal/testcluster"
@@ -84,25 +85,22 @@ func openStore(ctx context.Context, t *testing.T, directory string, expected man
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		return transport.Security{}.Dial(ctx, listeners[address].Addr().String())
 	}
-	openDirectory := func(role string, index int) string {
+	openEnvironment := func(role string, index int, address string) process.Environment {
 		opened, err := datadir.Open(filepath.Join(directory, fmt.Sprintf("%s-%d", role, index+1)), role, files.FormatVersion)
 		require.NoError(t, err)
 		require.False(t, opened.Created)
 		t.Cleanup(func() { _ = opened.Close() })
-		return opened.Path
+		return process.Environment{DataDirectory: opened.Path, Listener: listeners[address], Dial: dial, Address: address}
 	}
 	peers := expected.Addresses[cluster.RoleLog]
 	for index, address := range peers {
-		node, err := log.Start(log.Config{
-			DataDirectory: openDirectory(cluster.RoleLog, index), Listener: listeners[address], Dial: dial, Address: address, Peers: peers,
-		})
+		node, err := log.Start(log.Config{Environment: openEnvironment(cluster.RoleLog, index, address), Peers: peers})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, node.Close()) })
 	}
 	for index, address := range expected.Addresses[cluster.RoleStorage] {
 		node, err := storage.Start(storage.Config{
-			DataDirectory: openDirectory(cluster.RoleStorage, index), Listener: listeners[address], Dial: dial, Address: address,
-			LogAddresses: peers, CacheBytes: 16 << 20,
+			Environment: openEnvironment(cluster.RoleStorage, index, address), LogAddresses: peers, CacheBytes: 16 << 20,
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, node.Close()) })

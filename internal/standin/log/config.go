@@ -6,16 +6,13 @@ package log
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/balancer"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
-	"github.com/parvane/kvbridge/internal/standin/wire"
 )
 
 const (
@@ -42,14 +39,8 @@ const (
 
 // Config describes one log node. Zero fields select defaults.
 type Config struct {
-	DataDirectory string
-	// FS is the file system of DataDirectory; nil is the disk.
-	FS       vfs.FS
-	Listener net.Listener
-	Dial     wire.DialFunc
-	// Address is the element of Peers that is this node.
-	Address string
-	// Peers lists all three log nodes, in the same order on each.
+	process.Environment
+	// Peers lists all three log nodes, in the same order on each. Address is one of them.
 	Peers []string
 
 	VersionWindow kv.Version

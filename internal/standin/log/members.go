@@ -44,7 +44,7 @@ func (n *Node) loadIdentity() error {
 
 func (n *Node) saveIdentity() {
 	if err := n.directory.WriteFile(identityFileName, n.identity); err != nil {
-		n.fail(err)
+		n.Fail(err)
 	}
 }
 
@@ -73,7 +73,7 @@ func (n *Node) mergeMembers(members protocol.Members) {
 	n.saveIdentity()
 	n.connectPeers()
 	if address := merged[n.memberIndex].Address; address != n.config.Address {
-		n.fail(fmt.Errorf("log member %s was replaced by %s", n.config.Address, address))
+		n.Fail(fmt.Errorf("log member %s was replaced by %s", n.config.Address, address))
 	}
 }
 
@@ -98,5 +98,5 @@ func (n *Node) replaceMember(request protocol.ReplaceMemberRequest) (protocol.Me
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.mergeMembers(request.Members)
-	return n.identity.Members, n.ctx.Err()
+	return n.identity.Members, n.Context.Err()
 }

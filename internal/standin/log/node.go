@@ -1,9 +1,7 @@
 package log
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/parvane/kvbridge/internal/standin/files"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
@@ -20,14 +19,10 @@ import (
 // It has no event loop. A goroutine with input locks mutex, steps Raft and calls
 // unlockAndFlush, so a commit crosses no channel except the one to the disk.
 type Node struct {
+	*process.Lifecycle
 	config      Config
 	memberIndex int
 	directory   *files.Directory
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
-	tasks       sync.WaitGroup
-	done        chan struct{}
-	closeError  error
 
 	mutex    sync.Mutex
 	identity identity
@@ -57,22 +52,18 @@ type Node struct {
 	entryParts           [][]byte
 }
 
-// errStopped is the cause of a requested shutdown.
-var errStopped = errors.New("log node was stopped")
-
 // Start loads the data directory and serves config.Listener, which it closes
 // when the node stops.
 func Start(config Config) (*Node, error) {
-	node := &Node{config: config.withDefaults(), done: make(chan struct{})}
+	node := &Node{config: config.withDefaults(), Lifecycle: process.NewLifecycle("log", config.Address)}
 	if err := node.open(); err != nil {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
-	node.ctx, node.cancel = context.WithCancelCause(context.Background())
-	node.tasks.Go(func() { wire.Serve(node.ctx, config.Listener, node.newSession) })
-	node.tasks.Go(node.runWriter)
-	node.tasks.Go(node.runRecovery)
-	node.tasks.Go(node.runTicker)
-	go node.closeAfterStop()
+	node.Tasks.Go(func() { wire.Serve(node.Context, config.Listener, node.newSession) })
+	node.Tasks.Go(node.runWriter)
+	node.Tasks.Go(node.runRecovery)
+	node.Tasks.Go(node.runTicker)
+	node.CloseAfterStop(node.closeResources)
 	return node, nil
 }
 
@@ -89,44 +80,20 @@ func (n *Node) open() (err error) {
 	if err != nil {
 		return err
 	}
-	n.store.onError = n.fail
+	n.store.onError = n.Fail
 	n.writer = diskWriter{signal: make(chan struct{}, 1), hardState: n.store.hardState}
 	n.applied = n.store.checkpoint
 	n.connectPeers()
 	return nil
 }
 
-func (n *Node) closeAfterStop() {
-	<-n.ctx.Done()
-	n.tasks.Wait()
+func (n *Node) closeResources() error {
 	for _, peer := range n.peers {
 		if peer.endpoint != nil {
 			peer.endpoint.Close()
 		}
 	}
-	n.closeError = n.store.file.Close()
-	close(n.done)
-}
-
-// fail stops the node. It does not block and may be called with the mutex held.
-func (n *Node) fail(err error) {
-	if n.ctx.Err() == nil {
-		slog.Error("log node stops", "address", n.config.Address, "error", err)
-	}
-	n.cancel(err)
-}
-
-// Done is closed once the node has stopped, on request or after an error.
-func (n *Node) Done() <-chan struct{} { return n.done }
-
-// Close stops the node and returns the error that stopped it earlier, if any.
-func (n *Node) Close() error {
-	n.cancel(errStopped)
-	<-n.done
-	if cause := context.Cause(n.ctx); !errors.Is(cause, errStopped) {
-		return cause
-	}
-	return n.closeError
+	return n.store.file.Close()
 }
 
 // IsReady reports whether the node has caught up and knows a leader.
@@ -142,7 +109,7 @@ func (n *Node) runTicker() {
 	for {
 		select {
 		case <-ticker.C:
-		case <-n.ctx.Done():
+		case <-n.Context.Done():
 			return
 		}
 		n.mutex.Lock()

@@ -54,7 +54,7 @@ func (n *Node) processReady() {
 	if n.raft == nil {
 		return
 	}
-	for n.proposeEntries(); n.ctx.Err() == nil && n.raft.HasReady(); n.proposeEntries() {
+	for n.proposeEntries(); n.Context.Err() == nil && n.raft.HasReady(); n.proposeEntries() {
 		ready := n.raft.Ready()
 		for index := range ready.Messages {
 			if message := &ready.Messages[index]; message.To == raft.LocalAppendThread {
@@ -85,7 +85,7 @@ func (n *Node) acknowledgeApply(message *raftpb.Message) {
 		n.step(response)
 		return
 	}
-	n.tasks.Go(func() {
+	n.Tasks.Go(func() {
 		n.mutex.Lock()
 		defer n.unlockAndFlush()
 		n.step(response)
@@ -120,7 +120,7 @@ func (n *Node) appendToStore(message *raftpb.Message) {
 	if message.Snapshot != nil {
 		checkpoint, err := protocol.DecodeCheckpoint(message.Snapshot.Data)
 		if err != nil {
-			n.fail(fmt.Errorf("cannot decode the leader's snapshot: %w", err))
+			n.Fail(fmt.Errorf("cannot decode the leader's snapshot: %w", err))
 			return
 		}
 		n.store.reset(checkpoint)
@@ -151,7 +151,7 @@ func (n *Node) deliverMessage(message *raftpb.Message) {
 }
 
 func (n *Node) sendMessage(message *raftpb.Message) {
-	if isVoteRequest(message) && !n.hasReachedVotingFloor() || n.ctx.Err() != nil {
+	if isVoteRequest(message) && !n.hasReachedVotingFloor() || n.Context.Err() != nil {
 		return
 	}
 	client := n.peers[message.To-1].endpoint.TryConnect()
@@ -215,7 +215,7 @@ func (n *Node) applyEntries(entries []raftpb.Entry) {
 		case protocol.EntryMap:
 			clusterMap, err := protocol.DecodeClusterMap(entry.Body())
 			if err != nil {
-				n.fail(fmt.Errorf("log entry %d: %w", committed.Index, err))
+				n.Fail(fmt.Errorf("log entry %d: %w", committed.Index, err))
 				return
 			}
 			n.publishMap(clusterMap)

@@ -60,7 +60,7 @@ func (n *Node) runRecovery() {
 			lastLogTime = time.Now()
 			slog.Warn("log node waits for both peers before it votes", "error", err)
 		}
-		if timeutil.Sleep(n.ctx, recoveryPollInterval) != nil {
+		if timeutil.Sleep(n.Context, recoveryPollInterval) != nil {
 			return
 		}
 	}
@@ -75,7 +75,7 @@ func (n *Node) pollPeers() (states []protocol.RecoveryState, err error) {
 		request, endpoint := n.getRecoveryState(), n.peers[index].endpoint
 		n.mutex.Unlock()
 		var state protocol.RecoveryState
-		ctx, cancel := context.WithTimeout(n.ctx, recoveryCallTimeout)
+		ctx, cancel := context.WithTimeout(n.Context, recoveryCallTimeout)
 		callError := protocol.CallJSON(ctx, endpoint, protocol.KindRecover, request, &state)
 		cancel()
 		if callError == nil {
@@ -120,7 +120,7 @@ func (n *Node) joinRaft(states []protocol.RecoveryState) bool {
 		n.enqueueWrite(writeRequest{hardState: hardState})
 		var err error
 		if n.raft, err = n.newRawNode(); err != nil {
-			n.fail(err)
+			n.Fail(err)
 		}
 	}
 	return n.hasReachedVotingFloor()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
@@ -49,7 +50,7 @@ func startRecoveredNode(t *testing.T) recoveredNode {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
 	started := recoveredNode{t: t, messages: make(chan raftpb.Message, 1000)}
-	config := Config{DataDirectory: "/data", FS: vfs.NewMem(), SegmentBytes: 1 << 20}
+	config := Config{Environment: process.Environment{DataDirectory: "/data", FS: vfs.NewMem()}, SegmentBytes: 1 << 20}
 	for _, state := range []protocol.RecoveryState{{}, {MemberIndex: 1, Term: 7, LastTerm: 5, LastIndex: 50}, {MemberIndex: 2, Term: 5, LastTerm: 5, LastIndex: 40}} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)

@@ -48,7 +48,7 @@ func (n *Node) subscribe(conn *wire.Conn, payload []byte) error {
 }
 
 func (n *Node) startCatchUp(target *subscriber) {
-	n.tasks.Go(func() { n.catchUp(target) })
+	n.Tasks.Go(func() { n.catchUp(target) })
 }
 
 // suspendSubscribers is for a snapshot, which skips entries that they have not seen.
@@ -96,7 +96,7 @@ func (s *subscriber) enqueueEntries(entries []raftpb.Entry, parts [][]byte) [][]
 }
 
 func (n *Node) catchUp(target *subscriber) {
-	for !target.conn.IsClosed() && target.conn.WaitForQueue(n.ctx, catchUpBatchBytes) == nil {
+	for !target.conn.IsClosed() && target.conn.WaitForQueue(n.Context, catchUpBatchBytes) == nil {
 		slots := n.takeCatchUpBatch(target)
 		if len(slots) == 0 {
 			target.conn.Flush()
@@ -108,7 +108,7 @@ func (n *Node) catchUp(target *subscriber) {
 			if errors.Is(err, wal.ErrRemoved) {
 				break
 			} else if err != nil {
-				n.fail(err)
+				n.Fail(err)
 				return
 			}
 			entries = append(entries, raftpb.Entry{Index: target.index + uint64(len(entries)) + 1, Data: data})

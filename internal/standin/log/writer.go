@@ -51,21 +51,21 @@ func (n *Node) runWriter() {
 	for {
 		select {
 		case <-n.writer.signal:
-		case <-n.ctx.Done():
+		case <-n.Context.Done():
 			return
 		}
 		n.mutex.Lock()
 		for group = n.takeGroup(group); len(group) > 0; group = n.takeGroup(group) {
 			n.mutex.Unlock()
 			if err := n.writeGroup(group); err != nil {
-				n.fail(err)
+				n.Fail(err)
 				return
 			}
 			n.mutex.Lock()
 			obsoleteSegment := n.completeGroup(group)
 			n.unlockAndFlush()
 			if err := n.store.file.RemoveBefore(obsoleteSegment); err != nil {
-				n.fail(err)
+				n.Fail(err)
 				return
 			}
 			n.mutex.Lock()

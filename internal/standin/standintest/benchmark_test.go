@@ -17,6 +17,7 @@ import (
 	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/standin/client"
 	"github.com/parvane/kvbridge/internal/standin/log"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/storage"
 )
 
@@ -33,10 +34,11 @@ func startDiskCluster(b *testing.B) []string {
 	for index, listener := range listeners {
 		var node interface{ Close() error }
 		var err error
-		if directory := filepath.Join(root, fmt.Sprint(index)); index < 3 {
-			node, err = log.Start(log.Config{DataDirectory: directory, Listener: listener, Address: addresses[index], Peers: addresses[:3]})
+		environment := process.Environment{DataDirectory: filepath.Join(root, fmt.Sprint(index)), Listener: listener, Address: addresses[index]}
+		if index < 3 {
+			node, err = log.Start(log.Config{Environment: environment, Peers: addresses[:3]})
 		} else {
-			node, err = storage.Start(storage.Config{DataDirectory: directory, Listener: listener, Address: addresses[index], LogAddresses: addresses[:3]})
+			node, err = storage.Start(storage.Config{Environment: environment, LogAddresses: addresses[:3]})
 		}
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, node.Close()) })

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/standin/process"
 )
 
 const (
@@ -144,10 +145,10 @@ func measureUsage(b *testing.B) (cpuTime time.Duration, writtenBytes int64) {
 // transaction, the generator included. Use -benchtime 1500000x, so that compactions count.
 func BenchmarkFreightShape(b *testing.B) {
 	f := &freightShape{random: rand.New(rand.NewPCG(1, 2))}
-	f.offlineNode = newOfflineNode(b, Config{DataDirectory: b.TempDir(), VersionWindow: 5 * commitsPerSecond})
+	f.offlineNode = newOfflineNode(b, Config{Environment: process.Environment{DataDirectory: b.TempDir()}, VersionWindow: 5 * commitsPerSecond})
 	f.engine.isCompactionUrgent.Store(true)
 	f.loadRows()
-	f.tasks.Go(func() { f.fail(f.runEngineMonitor()) })
+	f.Tasks.Go(func() { f.Fail(f.runEngineMonitor()) })
 	startCPU, startBytes := measureUsage(b)
 	startCompacted := f.db.Metrics().Total().TableBytesCompacted
 	startTime, count := time.Now(), 0

@@ -8,10 +8,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/standin/wire"
+	"github.com/parvane/kvbridge/internal/standin/process"
 )
 
 // Defaults of Config.
@@ -22,13 +20,7 @@ const (
 
 // Config describes one storage node. Zero fields select defaults.
 type Config struct {
-	DataDirectory string
-	// FS is the file system of DataDirectory; nil is the disk.
-	FS       vfs.FS
-	Listener net.Listener
-	Dial     wire.DialFunc
-	// Address is where other processes reach Listener.
-	Address      string
+	process.Environment
 	LogAddresses []string
 	// FailureDomain defaults to the host of Address, or to all of a loopback Address.
 	FailureDomain string

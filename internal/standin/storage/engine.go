@@ -49,7 +49,7 @@ func (s *engineState) getCompactionCountRange() (lower, upper int) {
 
 func (n *Node) runEngineMonitor() error {
 	var diskBoundTime time.Time
-	for slowCount := 0; timeutil.Sleep(n.ctx, engineMonitorInterval) == nil; {
+	for slowCount := 0; timeutil.Sleep(n.Context, engineMonitorInterval) == nil; {
 		metrics := n.db.Metrics()
 		n.engine.isCompactionUrgent.Store(metrics.Levels[0].Sublevels > maxPacedSublevelCount)
 		n.engine.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
@@ -61,7 +61,7 @@ func (n *Node) runEngineMonitor() error {
 		n.engine.isDiskBound.Store(time.Since(diskBoundTime) < diskBoundDuration)
 		exportPebbleMetrics(metrics)
 	}
-	return n.ctx.Err()
+	return n.Context.Err()
 }
 
 // pebbleLogger forwards Pebble's messages to slog.

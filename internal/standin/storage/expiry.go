@@ -53,7 +53,7 @@ func (n *Node) raiseOldestVersion(version kv.Version) {
 
 // runExpiry moves generations that have left the window into Pebble.
 func (n *Node) runExpiry() error {
-	for n.ctx.Err() == nil {
+	for n.Context.Err() == nil {
 		isExpired, err := n.expireGeneration()
 		if err != nil {
 			return err
@@ -62,11 +62,11 @@ func (n *Node) runExpiry() error {
 		if notify(n.expirySignal); !isExpired {
 			select {
 			case <-n.sealSignal:
-			case <-n.ctx.Done():
+			case <-n.Context.Done():
 			}
 		}
 	}
-	return n.ctx.Err()
+	return n.Context.Err()
 }
 
 func (n *Node) expireGeneration() (isExpired bool, err error) {
@@ -219,7 +219,7 @@ func (w *diskWriter) addKey(source *generation, key []byte, firstID uint32) (isW
 // or when the log leader waits for it.
 func (n *Node) runFlusher() error {
 	lastTime, lastCount := time.Now(), int64(0)
-	for timeutil.Sleep(n.ctx, min(flushCheckInterval, n.config.FlushInterval)) == nil {
+	for timeutil.Sleep(n.Context, min(flushCheckInterval, n.config.FlushInterval)) == nil {
 		if count := n.engine.flushCount.Load(); count != lastCount {
 			lastTime, lastCount = time.Now(), count
 		}
@@ -232,9 +232,9 @@ func (n *Node) runFlusher() error {
 		}
 		select {
 		case <-flushed:
-		case <-n.ctx.Done():
+		case <-n.Context.Done():
 		}
 		lastTime = time.Now()
 	}
-	return n.ctx.Err()
+	return n.Context.Err()
 }

@@ -29,8 +29,8 @@ func (n *Node) runFetcher() error {
 	for {
 		select {
 		case <-n.fetchSignal:
-		case <-n.ctx.Done():
-			return n.ctx.Err()
+		case <-n.Context.Done():
+			return n.Context.Err()
 		}
 		var fetches errgroup.Group
 		fetches.SetLimit(maxFetchCount)
@@ -43,7 +43,7 @@ func (n *Node) runFetcher() error {
 		if err := fetches.Wait(); err != nil {
 			return err
 		}
-		if len(missing) > 0 && timeutil.Sleep(n.ctx, fetchRetryInterval) == nil {
+		if len(missing) > 0 && timeutil.Sleep(n.Context, fetchRetryInterval) == nil {
 			notify(n.fetchSignal)
 		}
 	}
@@ -75,7 +75,7 @@ func (n *Node) fetchRange(keys kv.Range, clusterMap *protocol.ClusterMap, shardI
 			startTime := time.Now()
 			isCopied, err = n.fetchChunk(source, &keys)
 			if move := clusterMap.Shards[shardIndex].Move; isCopied && move.IsPaced && move.Target == n.identity.Node && !keys.IsEmpty() {
-				_ = timeutil.Sleep(n.ctx, pacedChunkInterval-time.Since(startTime))
+				_ = timeutil.Sleep(n.Context, pacedChunkInterval-time.Since(startTime))
 			}
 		}
 		source.Close()
@@ -120,7 +120,7 @@ func (n *Node) fetchChunk(source *wire.Endpoint, keys *kv.Range) (isCopied bool,
 }
 
 func (n *Node) readChunk(source *wire.Endpoint, keys kv.Range, version kv.Version) (result kv.Result, isRead bool) {
-	ctx, cancel := context.WithTimeout(n.ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(n.Context, fetchTimeout)
 	defer cancel()
 	query := kv.Query{Begin: keys.Begin, End: keys.End, ByteLimit: fetchChunkBytes}
 	reply, err := source.Call(ctx, protocol.KindCopy, protocol.AppendQuery(protocol.AppendReadHeader(nil, n.identity.ClusterID, version), &query))

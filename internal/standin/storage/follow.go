@@ -65,7 +65,7 @@ func (n *Node) followLog() error {
 		if time.Since(startTime) >= preferredRetryInterval && address != preferred {
 			failureCount = -1
 		}
-		if err := timeutil.Sleep(n.ctx, 5*time.Millisecond); err != nil {
+		if err := timeutil.Sleep(n.Context, 5*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -76,7 +76,7 @@ func (n *Node) followStream(address, preferred string) error {
 	if address == "" {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(n.ctx)
+	ctx, cancel := context.WithCancel(n.Context)
 	defer cancel()
 	// progress is odd while a frame is being applied.
 	var progress atomic.Uint64
@@ -302,8 +302,8 @@ func (n *Node) rotateGeneration(nextVersion kv.Version) error {
 	for n.getSealedBytes() > n.config.WindowBytes || n.getExpiryBacklog() > maxExpiryBacklog {
 		select {
 		case <-n.expirySignal:
-		case <-n.ctx.Done():
-			return n.ctx.Err()
+		case <-n.Context.Done():
+			return n.Context.Err()
 		}
 	}
 	return nil

@@ -1,17 +1,15 @@
 package storage
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parvane/kvbridge/internal/standin/discovery"
 	"github.com/parvane/kvbridge/internal/standin/files"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
 
@@ -19,15 +17,11 @@ import (
 //
 // Lock order: diskMutex, then stateMutex.
 type Node struct {
-	config     Config
-	directory  *files.Directory
-	db         *pebble.DB
-	tracker    *discovery.Tracker
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	tasks      sync.WaitGroup
-	done       chan struct{}
-	closeError error
+	*process.Lifecycle
+	config    Config
+	directory *files.Directory
+	db        *pebble.DB
+	tracker   *discovery.Tracker
 
 	// identity is constant once registered is closed.
 	identity   identity
@@ -65,19 +59,12 @@ type Node struct {
 	statistics atomic.Pointer[shardStatistics]
 }
 
-// failureStopTimeout bounds the cleanup after an error.
-const failureStopTimeout = 2 * time.Second
-
-// errStopped is the cause of a requested shutdown.
-var errStopped = errors.New("storage node was stopped")
-
 func newNode(config Config) *Node {
-	node := &Node{
-		config: config.withDefaults(), done: make(chan struct{}), registered: make(chan struct{}),
+	return &Node{
+		Lifecycle: process.NewLifecycle("storage", config.Address),
+		config:    config.withDefaults(), registered: make(chan struct{}),
 		sealSignal: make(chan struct{}, 1), expirySignal: make(chan struct{}, 1), fetchSignal: make(chan struct{}, 1),
 	}
-	node.ctx, node.cancel = context.WithCancelCause(context.Background())
-	return node
 }
 
 // Start loads the data directory and serves config.Listener, which it closes
@@ -85,25 +72,24 @@ func newNode(config Config) *Node {
 func Start(config Config) (*Node, error) {
 	node := newNode(config)
 	if err := node.open(); err != nil {
-		node.cancel(err)
 		return nil, errors.Join(err, node.closeResources(), config.Listener.Close())
 	}
-	node.tasks.Go(node.runReporter)
-	node.tasks.Go(func() {
+	node.Tasks.Go(node.runReporter)
+	node.Tasks.Go(func() {
 		select {
 		case <-node.registered:
 			node.startTasks()
-		case <-node.ctx.Done():
+		case <-node.Context.Done():
 		}
-		wire.Serve(node.ctx, config.Listener, node.newSession)
+		wire.Serve(node.Context, config.Listener, node.newSession)
 	})
-	go node.closeAfterStop()
+	node.CloseAfterStop(node.closeResources)
 	return node, nil
 }
 
 func (n *Node) startTasks() {
 	for _, task := range []func() error{n.followLog, n.runExpiry, n.runFlusher, n.runFetcher, n.runStatistics, n.runReadTimeouts, n.runStaging, n.runEngineMonitor} {
-		n.tasks.Go(func() { n.fail(task()) })
+		n.Tasks.Go(func() { n.Fail(task()) })
 	}
 }
 
@@ -118,7 +104,7 @@ func (n *Node) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if n.db, err = openPebble(n.directory, n.config, &n.engine, n.fail); err != nil {
+	if n.db, err = openPebble(n.directory, n.config, &n.engine, n.Fail); err != nil {
 		return err
 	}
 	if n.disk, err = readDurableState(n.db); err != nil {
@@ -158,18 +144,7 @@ func notify(signal chan struct{}) {
 	}
 }
 
-func (n *Node) closeAfterStop() {
-	<-n.ctx.Done()
-	closeDone := sync.OnceFunc(func() { close(n.done) })
-	defer closeDone()
-	if !errors.Is(context.Cause(n.ctx), errStopped) {
-		// A task can be blocked on a Pebble flush that never completes.
-		defer time.AfterFunc(failureStopTimeout, closeDone).Stop()
-	}
-	n.tasks.Wait()
-	n.closeError = n.closeResources()
-}
-
+// closeResources does not flush Pebble: the next start replays the rest from the log.
 func (n *Node) closeResources() (err error) {
 	if n.tracker != nil {
 		n.tracker.Close()
@@ -181,28 +156,6 @@ func (n *Node) closeResources() (err error) {
 		err = errors.Join(err, n.staging.file.Close())
 	}
 	return err
-}
-
-// fail stops the node. It does not block.
-func (n *Node) fail(err error) {
-	if n.ctx.Err() == nil {
-		slog.Error("storage node stops", "address", n.config.Address, "error", err)
-	}
-	n.cancel(err)
-}
-
-// Done is closed once the node has stopped, on request or after an error.
-func (n *Node) Done() <-chan struct{} { return n.done }
-
-// Close stops the node and returns the error that stopped it earlier, if any.
-// What Pebble has not flushed is replayed from the log at the next start.
-func (n *Node) Close() error {
-	n.cancel(errStopped)
-	<-n.done
-	if cause := context.Cause(n.ctx); !errors.Is(cause, errStopped) {
-		return cause
-	}
-	return n.closeError
 }
 
 // IsReady reports whether the node has applied the current cluster map and holds

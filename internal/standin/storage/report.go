@@ -20,26 +20,26 @@ const (
 // runReporter registers the node and then reports its progress to the log leader.
 func (n *Node) runReporter() {
 	var durable *diskState
-	for lastFlushCount := int64(-1); n.ctx.Err() == nil; _ = timeutil.Sleep(n.ctx, reportInterval) {
+	for lastFlushCount := int64(-1); n.Context.Err() == nil; _ = timeutil.Sleep(n.Context, reportInterval) {
 		// Pebble can announce a flush before readers see it, so a second read follows.
 		if count := n.engine.flushCount.Load(); lastFlushCount != 2*count+1 {
 			var err error
 			if durable, err = readDurableState(n.db); err != nil {
-				n.fail(err)
+				n.Fail(err)
 				return
 			}
 			n.staging.durableVersion.Store(int64(durable.Version))
 			lastFlushCount = max(lastFlushCount+1, 2*count)
 		}
 		var response protocol.ReportResponse
-		ctx, cancel := context.WithTimeout(n.ctx, reportTimeout)
+		ctx, cancel := context.WithTimeout(n.Context, reportTimeout)
 		err := n.tracker.CallLeader(ctx, protocol.KindReport, n.buildReport(durable), &response)
 		cancel()
 		if err != nil {
 			continue
 		}
 		if err := n.adoptIdentity(identity{response.ClusterID, response.Node}); err != nil {
-			n.fail(err)
+			n.Fail(err)
 		}
 		lag := max(response.Version-kv.Version(n.appliedVersion.Load()), 0)
 		n.reads.isCurrent.Store(response.Node != 0 && lag < maxReadyLag)

@@ -179,12 +179,12 @@ func (n *Node) resumeReads() {
 }
 
 func (n *Node) runReadTimeouts() error {
-	for timeutil.Sleep(n.ctx, versionWaitTimeout/4) == nil {
+	for timeutil.Sleep(n.Context, versionWaitTimeout/4) == nil {
 		for _, read := range n.reads.takeWaiting(func(read *pendingRead) bool { return time.Since(read.startTime) > versionWaitTimeout }) {
 			read.conn.Send(protocol.StatusFutureVersion, read.frame.ID)
 		}
 	}
-	return n.ctx.Err()
+	return n.Context.Err()
 }
 
 func (n *Node) startWorker(reads []pendingRead) bool {
@@ -192,7 +192,7 @@ func (n *Node) startWorker(reads []pendingRead) bool {
 		n.reads.workerCount.Add(-1)
 		return false
 	}
-	n.tasks.Go(func() {
+	n.Tasks.Go(func() {
 		defer n.reads.workerCount.Add(-1)
 		n.answerReads(reads)
 	})
@@ -238,7 +238,7 @@ func (n *Node) executeRead(context *readContext) wire.Kind {
 		}
 	}
 	if err := n.executeQueries(context); err != nil {
-		n.fail(fmt.Errorf("cannot read from %s: %w", n.directory.Path, err))
+		n.Fail(fmt.Errorf("cannot read from %s: %w", n.directory.Path, err))
 		return protocol.StatusStaleMap
 	}
 	// Pebble may have moved past the version while it was read.

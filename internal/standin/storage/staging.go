@@ -114,8 +114,8 @@ func (n *Node) runStaging() (err error) {
 			err = n.staging.syncQueue(n.identity.Node)
 		case <-ticker.C:
 			err = n.staging.removeObsolete(n.config.VersionWindow)
-		case <-n.ctx.Done():
-			err = n.ctx.Err()
+		case <-n.Context.Done():
+			err = n.Context.Err()
 		}
 	}
 	return err

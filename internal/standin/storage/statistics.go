@@ -89,7 +89,7 @@ func (n *Node) runStatistics() error {
 	sizes := sizeCache{}
 	startTimes := []time.Time{time.Now()}
 	baseInterval := min(statisticsInterval, n.config.FlushInterval)
-	for pause := baseInterval; timeutil.Sleep(n.ctx, pause) == nil; {
+	for pause := baseInterval; timeutil.Sleep(n.Context, pause) == nil; {
 		if len(intervals) == loadIntervalCount {
 			intervals, startTimes = intervals[1:], startTimes[1:]
 		}
@@ -106,7 +106,7 @@ func (n *Node) runStatistics() error {
 		n.statistics.Store(&statistics)
 		pause = max(baseInterval, statisticsPauseRatio*time.Since(now))
 	}
-	return n.ctx.Err()
+	return n.Context.Err()
 }
 
 func (n *Node) measureShards(clusterMap *protocol.ClusterMap, sizes *sizeCache, samples []loadSample, duration time.Duration) (shardStatistics, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/standin/process"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
@@ -33,18 +34,18 @@ func newOfflineNode(t testing.TB, config Config) offlineNode {
 	node := newNode(config)
 	require.NoError(t, node.open())
 	node.identity = identity{ClusterID: 1, Node: 1}
-	t.Cleanup(func() {
-		node.cancel(errStopped)
-		node.tasks.Wait()
-		require.NoError(t, node.closeResources())
-	})
+	node.CloseAfterStop(node.closeResources)
+	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	offline := offlineNode{node, t}
 	offline.applyMapOf(protocol.Shard{Replicas: [3]protocol.NodeID{1, 2, 3}})
 	return offline
 }
 
 func newSmallConfig() Config {
-	return Config{DataDirectory: "/data", FS: vfs.NewMem(), VersionWindow: testWindow, CacheBytes: 1 << 20, MemTableBytes: 1 << 20, SampleBytes: 64}
+	return Config{
+		Environment:   process.Environment{DataDirectory: "/data", FS: vfs.NewMem()},
+		VersionWindow: testWindow, CacheBytes: 1 << 20, MemTableBytes: 1 << 20, SampleBytes: 64,
+	}
 }
 
 func (n offlineNode) applyEntry(entry protocol.Entry) kv.Version {
@@ -213,7 +214,7 @@ func TestWindowShrinksAtMemoryBound(t *testing.T) {
 	config := newSmallConfig()
 	config.WindowBytes = 1 << 20
 	node := newOfflineNode(t, config)
-	node.tasks.Go(func() { node.fail(node.runExpiry()) })
+	node.Tasks.Go(func() { node.Fail(node.runExpiry()) })
 	first := node.commit(kv.Mutation{Key: []byte("key"), Value: []byte("old")})
 	for range testWindow / 2 {
 		node.commit(kv.Mutation{Key: []byte("key"), Value: make([]byte, 90_000)})
