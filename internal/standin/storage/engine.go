@@ -17,9 +17,9 @@ import (
 
 const (
 	pebbleDirectoryName = "pebble"
-	// Level 0 is compacted from 4 sublevels, and writes stall at 32. In between,
+	// Level 0 is compacted from 8 sublevels, and writes stall at 32. In between,
 	// compactions first become urgent, and then batch commits are delayed.
-	maxPacedSublevelCount = 7
+	maxPacedSublevelCount = 11
 	maxBatchSublevelCount = 18
 	maxCompactionCount    = 3
 	engineMonitorInterval = 500 * time.Millisecond
@@ -91,9 +91,9 @@ func openPebble(directory *files.Directory, config Config, state *engineState, o
 		CacheSize:                   config.CacheBytes + 2*int64(config.MemTableBytes), // Pebble charges memtables to the cache.
 		MemTableSize:                config.MemTableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       16, // Pebble counts each sublevel twice.
 		L0StopWritesThreshold:       32,
-		LBaseMaxBytes:               4 * int64(config.MemTableBytes),
+		LBaseMaxBytes:               16 * int64(config.MemTableBytes),
 		MaxOpenFiles:                16384,
 		CompactionConcurrencyRange:  state.getCompactionCountRange,
 		EventListener: &pebble.EventListener{
