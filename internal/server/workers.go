@@ -30,9 +30,8 @@ func (p *workerPool) start(job func()) {
 
 func (p *workerPool) runWorker(job func()) {
 	jobs := make(chan func(), 1)
-	for isOpen := true; isOpen; job, isOpen = <-jobs {
-		job()
-		if job = nil; !p.addIdle(jobs) {
+	for job(); p.addIdle(jobs); job() {
+		if job = <-jobs; job == nil {
 			return
 		}
 	}
