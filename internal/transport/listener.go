@@ -3,6 +3,8 @@ package transport
 import (
 	"net"
 	"sync"
+
+	"github.com/parvane/kvbridge/internal/rawsocket"
 )
 
 // boundedListener stops accepting while its connections are at the bound. Unlike
@@ -29,7 +31,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		<-l.slots
 		return nil, err
 	}
-	return &boundedConnection{TCPConn: connection, releaseSlot: sync.OnceFunc(func() { <-l.slots })}, nil
+	return &boundedConnection{Conn: rawsocket.Wrap(connection), releaseSlot: sync.OnceFunc(func() { <-l.slots })}, nil
 }
 
 func (l *boundedListener) Close() error {
@@ -38,11 +40,11 @@ func (l *boundedListener) Close() error {
 }
 
 type boundedConnection struct {
-	*net.TCPConn
+	*rawsocket.Conn
 	releaseSlot func()
 }
 
 func (c *boundedConnection) Close() error {
 	defer c.releaseSlot()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }

@@ -13,7 +13,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
+
+	"github.com/parvane/kvbridge/internal/rawsocket"
 )
 
 const (
@@ -56,7 +57,7 @@ type Frame struct {
 type Conn struct {
 	socket net.Conn
 	// rawSocket is nil under TLS, where only the writer goroutine writes.
-	rawSocket     syscall.RawConn
+	rawSocket     nonBlockingWriter
 	reader        *bufio.Reader
 	receivedBytes atomic.Uint64
 
@@ -72,17 +73,29 @@ type Conn struct {
 	closed      chan struct{}
 }
 
+// nonBlockingWriter is implemented by *rawsocket.Conn and its wrappers.
+type nonBlockingWriter interface{ TryWrite(buffer []byte) int }
+
+type socketReader struct{ conn *Conn }
+
+func (r socketReader) Read(buffer []byte) (int, error) {
+	count, err := r.conn.socket.Read(buffer)
+	r.conn.receivedBytes.Add(uint64(count))
+	return count, err
+}
+
 func newConn(socket net.Conn) *Conn {
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		socket = rawsocket.Wrap(tcp)
+	}
 	conn := &Conn{
 		socket:      socket,
 		writeSignal: make(chan struct{}, 1),
 		drainSignal: make(chan struct{}, 1),
 		closed:      make(chan struct{}),
 	}
-	conn.reader = bufio.NewReaderSize(newSocketReader(conn), readBufferBytes)
-	if tcp, ok := socket.(syscall.Conn); ok {
-		conn.rawSocket, _ = tcp.SyscallConn() // It fails only for a nil connection.
-	}
+	conn.reader = bufio.NewReaderSize(socketReader{conn}, readBufferBytes)
+	conn.rawSocket, _ = socket.(nonBlockingWriter)
 	go conn.runWriter()
 	return conn
 }
@@ -183,7 +196,7 @@ func (c *Conn) Flush() {
 	buffer := c.takeQueue()
 	c.mutex.Unlock()
 
-	written := c.writeWithoutBlocking(buffer)
+	written := c.rawSocket.TryWrite(buffer)
 
 	c.mutex.Lock()
 	if written < len(buffer) {

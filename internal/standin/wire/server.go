@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/parvane/kvbridge/internal/timeutil"
 )
 
@@ -37,6 +39,7 @@ func Serve(ctx context.Context, listener net.Listener, newHandler func(*Conn) Ha
 	defer func() { _ = listener.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	slots := make(chan struct{}, maxConnectionCount)
+	warnings := rate.Sometimes{Interval: time.Second}
 	for ctx.Err() == nil {
 		socket, err := listener.Accept()
 		if err != nil {
@@ -54,7 +57,7 @@ func Serve(ctx context.Context, listener net.Listener, newHandler func(*Conn) Ha
 			defer conn.Close()
 			go conn.closeWhenIdle(serverIdleTimeout, false)
 			if err := serveConn(conn, handler); err != nil {
-				slog.Warn("closing a connection", "remote", socket.RemoteAddr(), "error", err)
+				warnings.Do(func() { slog.Warn("closing a connection", "remote", socket.RemoteAddr().String(), "error", err) })
 			}
 		})
 	}
