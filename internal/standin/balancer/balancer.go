@@ -143,6 +143,13 @@ func (b *Balancer) isComplete(id protocol.NodeID, keys kv.Range) bool {
 	return state != nil && state.report.DurableEpoch > 0 && !slices.ContainsFunc(state.report.Missing, keys.Overlaps)
 }
 
+// isHolding is isComplete, or true for a node that serves all its shards from a
+// log that it has applied from the start and not yet flushed.
+func (b *Balancer) isHolding(id protocol.NodeID, keys kv.Range) bool {
+	state := b.nodes[id]
+	return b.isComplete(id, keys) || state != nil && state.report.DurableEpoch == 0 && state.report.IsReady
+}
+
 // GetTruncationIndex returns the index through which no storage node needs the
 // log. If isLogFull, it is enough that two complete replicas of each shard do not.
 func (b *Balancer) GetTruncationIndex(clusterMap *protocol.ClusterMap, isLogFull bool) uint64 {
@@ -221,7 +228,7 @@ func (b *Balancer) FillStatus(clusterMap *protocol.ClusterMap, status *protocol.
 		if shard.Move.Target != 0 {
 			status.MovingShardCount++
 		}
-		if plan.countHealthyReplicas(shard, 0) < protocol.ReplicaCount {
+		if slices.ContainsFunc(shard.Replicas[:], func(id protocol.NodeID) bool { return !b.isLive(id, now) || !b.isHolding(id, shard.keys) }) {
 			status.DegradedShardCount++
 		}
 	}

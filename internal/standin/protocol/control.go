@@ -88,6 +88,8 @@ type Report struct {
 	DurableEpoch uint64 `json:"durable_epoch"`
 	// Missing holds the ranges assigned at DurableEpoch whose data is not on disk.
 	Missing []kv.Range `json:"missing,omitempty"`
+	// IsReady is set while the node is up to date and serves all its shards.
+	IsReady bool `json:"is_ready,omitempty"`
 	// IsCompactionBehind asks for batch commits to be delayed.
 	IsCompactionBehind bool `json:"is_compaction_behind,omitempty"`
 	// IsDiskBound is set while the data that is read does not fit in the node's memory.

@@ -54,6 +54,7 @@ func (n *Node) buildReport(durable *diskState) protocol.Report {
 		AppliedVersion:     kv.Version(n.appliedVersion.Load()),
 		DurableIndex:       durable.Index,
 		DurableEpoch:       durable.MapEpoch,
+		IsReady:            n.IsReady(),
 		IsCompactionBehind: n.engine.isCompactionBehind.Load(),
 		IsDiskBound:        n.engine.isDiskBound.Load(),
 	}
