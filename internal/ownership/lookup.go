@@ -77,6 +77,10 @@ func (m *Manager) Lookup(ctx context.Context, request *kvrpcpb.Context, options 
 	current := m.current.Load()
 	found := current.getOpenRegion(request.GetRegionId())
 	if found == nil || !isCurrentRequest(found, current.storeID, request) || !current.lease.isProbablyValid() {
+		if ctx.Err() != nil {
+			// Nobody gets this answer, so it is not counted: an inline command runs again on a worker.
+			return nil, &newNotLeaderError(request.GetRegionId(), nil).wireError
+		}
 		var err *regionError
 		if found, err = m.lookUpSlowly(ctx, request, options); err != nil {
 			return nil, err.report()
