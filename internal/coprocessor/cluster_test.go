@@ -20,6 +20,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/coprocessor"
 	"github.com/parvane/kvbridge/internal/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/coprocessor/collation"
 	"github.com/parvane/kvbridge/internal/coprocessor/plan"
 	"github.com/parvane/kvbridge/internal/coprocessor/plan/plantest"
 	"github.com/parvane/kvbridge/internal/coprocessor/sqltype"
@@ -102,8 +103,13 @@ func (c clusterClient) commit(writes map[string][]byte) (startTS, commitTS uint6
 }
 
 func TestRandomPlansThroughClientGo(t *testing.T) {
-	for name, maxBatchSize := range map[string]uint{"batched": 128, "unary": 0} {
+	for name, maxBatchSize := range map[string]uint{"batched": 128, "unary": 0, "unicode_ci": 128} {
 		t.Run(name, func(t *testing.T) {
+			if name == "unicode_ci" {
+				// It orders stringValues as general_ci does.
+				stringValues.fieldType.CollationID = collation.UTF8MB4UnicodeID
+				t.Cleanup(func() { stringValues.fieldType.CollationID = collation.UTF8MB4GeneralID })
+			}
 			t.Cleanup(config.UpdateGlobal(func(global *config.Config) { global.TiKVClient.MaxBatchSize = maxBatchSize }))
 			boundaries := [][]byte{
 				nil, codec.AppendIntDatum(codec.EncodeIndexPrefix(plantest.TableID, 1), 2, false), codec.EncodeRowKey(plantest.TableID, 130), nil,

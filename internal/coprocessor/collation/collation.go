@@ -3,8 +3,6 @@ package collation
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"fmt"
 	"unicode/utf8"
 )
@@ -21,15 +19,25 @@ const (
 	PaddedBinary
 	// GeneralCI compares 16-bit weights and ignores trailing spaces.
 	GeneralCI
+	// UnicodeCI compares the primary weights of Unicode 4.0.0 and ignores trailing spaces.
+	UnicodeCI
+	// Unicode0900AICI compares the primary weights of Unicode 9.0.0.
+	Unicode0900AICI
+	// GBKBinary compares GBK codes and ignores trailing spaces.
+	GBKBinary
 )
 
 // Collation ids as TiDB sends them. A negative id selects the collation's own
 // rule; a positive one comes from a cluster that compares all strings as bytes.
 const (
-	BinaryID         = 63
-	UTF8MB4BinID     = -46
-	UTF8MB4GeneralID = -45
-	UTF8MB40900BinID = -309
+	BinaryID          = 63
+	UTF8MB4BinID      = -46
+	UTF8MB4GeneralID  = -45
+	UTF8MB40900BinID  = -309
+	UTF8MB4UnicodeID  = -224
+	UTF8MB40900AICIID = -255
+	Latin1BinID       = -47
+	GBKBinID          = -87
 )
 
 // Lookup returns the rule of a collation id.
@@ -37,10 +45,16 @@ func Lookup(id int32) (Collation, error) {
 	switch id {
 	case BinaryID, -BinaryID, 47:
 		return Binary, nil
-	case UTF8MB4BinID, -83, -65, -47:
+	case UTF8MB4BinID, -83, -65, Latin1BinID:
 		return PaddedBinary, nil
 	case UTF8MB4GeneralID, -33:
 		return GeneralCI, nil
+	case UTF8MB4UnicodeID, -192:
+		return UnicodeCI, nil
+	case UTF8MB40900AICIID:
+		return Unicode0900AICI, nil
+	case GBKBinID:
+		return GBKBinary, nil
 	}
 	if id >= 0 || id == UTF8MB40900BinID {
 		return UTF8Binary, nil
@@ -48,60 +62,66 @@ func Lookup(id int32) (Collation, error) {
 	return 0, fmt.Errorf("invalid schema: UnsupportedCollation { code: %d }", id)
 }
 
-func trimPadding(text []byte) []byte {
+// trimPadding removes the trailing spaces that the collation ignores.
+func (c Collation) trimPadding(text []byte) []byte {
+	if c == Binary || c == UTF8Binary || c == Unicode0900AICI {
+		return text
+	}
 	for len(text) > 0 && text[len(text)-1] == ' ' {
 		text = text[:len(text)-1]
 	}
 	return text
 }
 
-// decodeWeight returns the general_ci weight and the size of the first code
-// point. The size is 0 if text does not start with valid UTF-8.
-func decodeWeight(text []byte) (weight uint16, size int) {
-	character, size := utf8.DecodeRune(text)
-	if character == utf8.RuneError && size <= 1 {
-		return 0, 0
-	}
-	return getGeneralWeight(character), size
+// IsCaseInsensitive reports whether different code points can be equal.
+func (c Collation) IsCaseInsensitive() bool {
+	return c == GeneralCI || c == UnicodeCI || c == Unicode0900AICI
 }
 
-// Compare returns -1, 0 or 1. Under GeneralCI, strings are equal from their
-// first invalid UTF-8 sequence onward, as in TiKV.
-func (c Collation) Compare(left, right []byte) int {
-	if c >= PaddedBinary {
-		left, right = trimPadding(left), trimPadding(right)
+// getWeightTable is for UnicodeCI and Unicode0900AICI.
+func (c Collation) getWeightTable() *weightTable {
+	if c == UnicodeCI {
+		return getUnicode400Table()
 	}
-	if c != GeneralCI {
+	return getUnicode900Table()
+}
+
+// decodeValid returns the first code point and its size, which is 0 if text
+// does not start with valid UTF-8.
+func decodeValid(text []byte) (character rune, size int) {
+	if character, size = utf8.DecodeRune(text); character == utf8.RuneError && size <= 1 {
+		return 0, 0
+	}
+	return character, size
+}
+
+// Compare returns -1, 0 or 1. Under a case-insensitive collation, strings are
+// equal from their first invalid UTF-8 sequence onward, as in TiKV.
+func (c Collation) Compare(left, right []byte) int {
+	left, right = c.trimPadding(left), c.trimPadding(right)
+	switch c {
+	case GeneralCI:
+		return compareGeneral(left, right)
+	case UnicodeCI, Unicode0900AICI:
+		return c.getWeightTable().compare(left, right)
+	case GBKBinary:
+		return compareGBK(left, right)
+	default:
 		return bytes.Compare(left, right)
 	}
-	for len(left) > 0 && len(right) > 0 {
-		leftWeight, leftSize := decodeWeight(left)
-		rightWeight, rightSize := decodeWeight(right)
-		if leftSize == 0 || rightSize == 0 {
-			return 0
-		}
-		if leftWeight != rightWeight {
-			return cmp.Compare(leftWeight, rightWeight)
-		}
-		left, right = left[leftSize:], right[rightSize:]
-	}
-	return cmp.Compare(len(left), len(right))
 }
 
 // AppendSortKey appends bytes that sort as text does under the collation.
 func (c Collation) AppendSortKey(output, text []byte) []byte {
-	if c >= PaddedBinary {
-		text = trimPadding(text)
-	}
-	if c != GeneralCI {
+	text = c.trimPadding(text)
+	switch c {
+	case GeneralCI:
+		return appendGeneralSortKey(output, text)
+	case UnicodeCI, Unicode0900AICI:
+		return c.getWeightTable().appendSortKey(output, text)
+	case GBKBinary:
+		return appendGBK(output, text)
+	default:
 		return append(output, text...)
-	}
-	for {
-		weight, size := decodeWeight(text)
-		if size == 0 {
-			return output
-		}
-		output = binary.BigEndian.AppendUint16(output, weight)
-		text = text[size:]
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -23,15 +24,60 @@ func TestGeneralWeightsEqualTiKV(t *testing.T) {
 	require.Equal(t, "0a239a9be083538f9460c7c656b068e1999187701cb0c3c828c121c6f5630a49", fmt.Sprintf("%x", sha256.Sum256(weights)))
 }
 
+// Each digest was computed from TiKV v8.5.8's tables. It covers the length and the
+// sort key of each code point followed by "x", except U+2CEA1, at which TiKV panics.
+func TestSortKeysOfAllCodePointsEqualTiKV(t *testing.T) {
+	for rule, expected := range map[Collation]string{
+		UnicodeCI:       "77e61e16c782827ca24e39de20537fd99839acee3423321e2d223c841b57f336",
+		Unicode0900AICI: "78d5a9a0a616412e81cd6c7ef086dc4775a2b05ebc06dc4126149afd4ef94822",
+		GBKBinary:       "8b11b065af05f5b2f346156398cc1cfec0b2ef47ab420ffb2865105751c55863",
+	} {
+		digest := sha256.New()
+		for character := range rune(utf8.MaxRune + 1) {
+			if utf8.ValidRune(character) && character != 0x2cea1 {
+				key := rule.AppendSortKey([]byte{0}, []byte(string(character)+"x"))
+				key[0] = byte(len(key) - 1)
+				digest.Write(key)
+			}
+		}
+		require.Equal(t, expected, fmt.Sprintf("%x", digest.Sum(nil)), rule)
+	}
+}
+
+func TestComparisonsAndLike(t *testing.T) {
+	rules := []Collation{UnicodeCI, Unicode0900AICI, GBKBinary}
+	for _, test := range []struct {
+		left, right string
+		orders      [3]int
+		matches     [3]bool
+	}{
+		{"é", "E", [3]int{0, 0, 1}, [3]bool{true, true, false}},
+		{"a ", "a", [3]int{0, 1, 0}, [3]bool{}},
+		{"ß", "ss", [3]int{0, 0, -1}, [3]bool{}},
+		{"a\x00b", "ab", [3]int{0, 0, -1}, [3]bool{}},
+		{"😜", "😃", [3]int{0, 1, 0}, [3]bool{}},
+		{"中", "文", [3]int{-1, -1, 1}, [3]bool{}},
+		{"a\xff", "ab", [3]int{0, 0, -1}, [3]bool{}},
+		{"\xff", "\ufffd", [3]int{0, 0, 0}, [3]bool{true, true, true}},
+	} {
+		for index, rule := range rules {
+			require.Equal(t, test.orders[index], rule.Compare([]byte(test.left), []byte(test.right)), "%d: %q", rule, test.left)
+			isMatch, err := Matcher{Collation: rule}.Match([]byte(test.left), []byte(test.right), '\\', nil)
+			require.NoError(t, err)
+			require.Equal(t, test.matches[index], isMatch, "%d: %q", rule, test.left)
+		}
+	}
+}
+
 func TestSortKeys(t *testing.T) {
 	require.Equal(t, []byte{0x00, 0x41}, GeneralCI.AppendSortKey(nil, []byte("a ")))
 	require.Equal(t, []byte{0xff, 0xfd}, GeneralCI.AppendSortKey(nil, []byte("😃")))
 	require.Equal(t, []byte("A"), PaddedBinary.AppendSortKey(nil, []byte("A ")))
 	require.Equal(t, []byte("A "), UTF8Binary.AppendSortKey(nil, []byte("A ")))
-	texts := rapid.StringOfN(rapid.RuneFrom([]rune("aAéß \t中😃")), 0, 4, -1)
+	texts := rapid.StringOfN(rapid.RuneFrom([]rune("aAsSéß \t\x00€中😃㌖\U000e0001")), 0, 4, -1)
 	rapid.Check(t, func(t *rapid.T) {
 		left, right := []byte(texts.Draw(t, "left")), []byte(texts.Draw(t, "right"))
-		for _, rule := range []Collation{Binary, UTF8Binary, PaddedBinary, GeneralCI} {
+		for _, rule := range []Collation{Binary, UTF8Binary, PaddedBinary, GeneralCI, UnicodeCI, Unicode0900AICI, GBKBinary} {
 			require.Equal(t, rule.Compare(left, right), bytes.Compare(rule.AppendSortKey(nil, left), rule.AppendSortKey(nil, right)))
 		}
 	})

@@ -1,6 +1,8 @@
 package collation
 
 import (
+	"cmp"
+	"encoding/binary"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -54,4 +56,29 @@ func getGeneralWeight(character rune) uint16 {
 		return utf8.RuneError
 	}
 	return getGeneralWeights()[character]
+}
+
+func compareGeneral(left, right []byte) int {
+	for len(left) > 0 && len(right) > 0 {
+		leftCharacter, leftSize := decodeValid(left)
+		rightCharacter, rightSize := decodeValid(right)
+		if leftSize == 0 || rightSize == 0 {
+			return 0
+		}
+		if order := cmp.Compare(getGeneralWeight(leftCharacter), getGeneralWeight(rightCharacter)); order != 0 {
+			return order
+		}
+		left, right = left[leftSize:], right[rightSize:]
+	}
+	return cmp.Compare(len(left), len(right))
+}
+
+func appendGeneralSortKey(output, text []byte) []byte {
+	for {
+		character, size := decodeValid(text)
+		if size == 0 {
+			return output
+		}
+		output, text = binary.BigEndian.AppendUint16(output, getGeneralWeight(character)), text[size:]
+	}
 }

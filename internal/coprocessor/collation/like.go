@@ -6,8 +6,8 @@ import "unicode/utf8"
 type Matcher struct {
 	// MatchesBytes makes each byte one character.
 	MatchesBytes bool
-	// UsesGeneralWeights compares characters by their general_ci weight.
-	UsesGeneralWeights bool
+	// Collation decides which characters are equal.
+	Collation Collation
 }
 
 func (m Matcher) decodeCharacter(text []byte) (character rune, size int) {
@@ -18,16 +18,20 @@ func (m Matcher) decodeCharacter(text []byte) (character rune, size int) {
 }
 
 func (m Matcher) areEqual(left, right rune) bool {
-	if left == right || !m.UsesGeneralWeights {
+	switch {
+	case !m.Collation.IsCaseInsensitive():
 		return left == right
+	case m.MatchesBytes && max(left, right) >= utf8.RuneSelf:
+		// A byte above ASCII is invalid UTF-8 alone. In TiKV it matches every
+		// byte under GeneralCI, and none under the others.
+		return m.Collation == GeneralCI
+	case left == right:
+		return true
+	case m.Collation == GeneralCI:
+		return getGeneralWeight(left) == getGeneralWeight(right)
+	default:
+		return m.Collation.getWeightTable().matchesInLike(left, right)
 	}
-	if m.MatchesBytes {
-		// A byte above ASCII is invalid UTF-8 alone, so it weighs as U+FFFD.
-		if left >= utf8.RuneSelf || right >= utf8.RuneSelf {
-			return left >= utf8.RuneSelf && right >= utf8.RuneSelf
-		}
-	}
-	return getGeneralWeight(left) == getGeneralWeight(right)
 }
 
 // stepsPerInterruptCheck bounds the work between two calls of checkInterrupt.

@@ -132,6 +132,10 @@ func (l *inList) evaluate(result *value, arguments []*value) error {
 	return nil
 }
 
+func hasByteCharacters(argument *Expression) bool {
+	return argument.declaredType.IsBinaryString() || argument.declaredType.CollationID == collation.Latin1BinID
+}
+
 func buildLike(call *Expression) (kernel, error) {
 	rule, err := collation.Lookup(call.Type.CollationID)
 	if err != nil {
@@ -139,11 +143,11 @@ func buildLike(call *Expression) (kernel, error) {
 	}
 	matcher := collation.Matcher{
 		// A positive id means that the cluster matches code points under every collation.
-		MatchesBytes:       rule == collation.Binary && call.Type.CollationID < 0,
-		UsesGeneralWeights: rule == collation.GeneralCI,
+		MatchesBytes: rule == collation.Binary && call.Type.CollationID < 0,
+		Collation:    rule,
 	}
-	if matcher.UsesGeneralWeights {
-		matcher.MatchesBytes = call.arguments[0].declaredType.IsBinaryString() && call.arguments[1].declaredType.IsBinaryString()
+	if rule.IsCaseInsensitive() {
+		matcher.MatchesBytes = hasByteCharacters(call.arguments[0]) && hasByteCharacters(call.arguments[1])
 	}
 	return func(result *value, arguments []*value) error {
 		isMatch, err := matcher.Match(arguments[0].Bytes, arguments[1].Bytes, rune(arguments[2].Int), call.context.CheckInterrupt)

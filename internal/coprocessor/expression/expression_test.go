@@ -226,7 +226,7 @@ func TestCompileRefusesInvalidExpressions(t *testing.T) {
 		"expected 2 arguments, received 1":                  plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one),
 		"argument 1: expected `Int`, received `Bytes`":      plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one, column),
 		"result: expected `Int`, received `Bytes`":          plan.NewCall(tipb.ScalarFuncSig_PlusInt, text, one, one),
-		"UnsupportedCollation { code: -224 }":               plan.NewCall(tipb.ScalarFuncSig_EQString, plantest.ParseType("int@-224"), column, column),
+		"UnsupportedCollation { code: -248 }":               plan.NewCall(tipb.ScalarFuncSig_EQString, plantest.ParseType("int@-248"), column, column),
 		"unsupported cast from Int to Json":                 plan.NewCall(tipb.ScalarFuncSig_CastIntAsInt, plantest.ParseType("json"), one),
 		"Invalid fsp 7":                                     plan.NewCall(tipb.ScalarFuncSig_CastIntAsTime, plantest.ParseType("datetime(7)"), one),
 		"schema has 1 columns, access index 1":              plan.NewColumnReference(1, text),
