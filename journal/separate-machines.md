@@ -28,7 +28,7 @@ The spread between runs is larger than any difference. On the stand-in, commands
 ## What the large data set found
 
 - **Shard balancing** failed in four ways that no smaller run had shown; see [shard-balancing.md](shard-balancing.md). One node filled its disk before the first fix and stopped with the right error, and its shards were rebuilt.
-- **The final check** read 700,000 keys a second with 16 scans, so it now uses 64. `kvbridge check` was serial and had not finished 31 million keys after 13 minutes. In parallel it takes 283 s for 39 million. It still reads about four times the data, because each page reads ahead in every table, and one part holds all the documents.
+- **The final check** read 700,000 keys a second with 16 scans, so it now uses 64. `kvbridge check` was serial and had not finished 31 million keys after 13 minutes. In parallel it takes 283 s for 39 million. It still reads about four times the data, because each page reads ahead in every table, and one part holds all the documents. [The merged check](stored-data-check.md) fixes both.
 - **SIGTERM stalled about 2,000 transactions for 10 s**, probably because clients with cached routes waited to redial the closed port. A stopping adapter now turns clients away for a second first, and the longest transaction took 0.86 s.
 - **Ten million rows are too few for 15,000 a second here.** The busiest account is then locked about 10 times a second and held for over 100 ms, so its queue grows until waits time out, with or without a fault. With 300 million rows it gets a quarter of that.
 - **Each run starts with a hot spot.** All front ends' new ids fall into each table's last region, and the balancer needs 30 to 60 s to spread them. Short warm-ups measure that, not the steady state.

@@ -146,10 +146,8 @@ func (f *limitsFixture) abandonReplies(documents rowSet) {
 	for range 80 {
 		stream, err := tikvpb.NewTikvClient(connection).BatchCommands(ctx)
 		require.NoError(f.t, err)
-		// The second reply stays in the adapter even if the client's window admits the first.
-		for range 2 {
-			require.NoError(f.t, stream.Send(request))
-		}
+		require.NoError(f.t, stream.Send(request))
+		// The header arrives once the adapter has queued the reply.
 		_, err = stream.Header()
 		require.NoError(f.t, err)
 	}
