@@ -17,7 +17,10 @@ const (
 	// used at most doubles their cost. See journal/key-filter.md.
 	absentReadsPerLoad = 64
 	// filterPageBytes bounds a load's read on each side of the absent key.
-	filterPageBytes      = 256 << 10
+	filterPageBytes = 256 << 10
+	// A range's first load is smaller and earlier by a factor of 1<<initialLoadShift,
+	// which halves with each load. That covers a small region after a few reads.
+	initialLoadShift     = 5
 	maxFilterLoadCount   = 2
 	minSegmentWordCount  = 256
 	segmentOverheadBytes = 128
@@ -46,8 +49,10 @@ type keyFilter struct {
 	// segments are disjoint and in key order.
 	segments        []filterSegment
 	absentReadCount int
-	isLoading       bool
-	isClosed        bool
+	// doublingCount is the number of loads started, up to initialLoadShift.
+	doublingCount int
+	isLoading     bool
+	isClosed      bool
 	// publishedHashes are the heads that the load in progress may not have read.
 	publishedHashes []uint64
 }
@@ -118,20 +123,22 @@ func (f *keyFilter) publish(key []byte, keyHash uint64) {
 }
 
 // beginLoad counts a store read that found key absent. If a load is due, it
-// returns the part of bounds around key that no segment covers.
-func (f *keyFilter) beginLoad(key []byte, bounds mvcc.Span) (gap mvcc.Span, isDue bool) {
+// returns the part of bounds around key that no segment covers, and the shift of
+// the load's size.
+func (f *keyFilter) beginLoad(key []byte, bounds mvcc.Span) (gap mvcc.Span, shift int, isDue bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	index, isCovered := f.findSegment(key)
 	if isCovered || f.isLoading || f.isClosed {
-		return gap, false
+		return gap, 0, false
 	}
-	if f.absentReadCount++; f.absentReadCount < absentReadsPerLoad || f.budget.usedBytes.Load() >= f.budget.limitBytes {
-		return gap, false
+	shift = initialLoadShift - f.doublingCount
+	if f.absentReadCount++; f.absentReadCount < absentReadsPerLoad>>shift || f.budget.usedBytes.Load() >= f.budget.limitBytes {
+		return gap, 0, false
 	}
 	if f.budget.loadCount.Add(1) > maxFilterLoadCount {
 		f.budget.loadCount.Add(-1)
-		return gap, false
+		return gap, 0, false
 	}
 	if gap = bounds; index > 0 {
 		gap.Start = f.segments[index-1].span.End
@@ -139,8 +146,8 @@ func (f *keyFilter) beginLoad(key []byte, bounds mvcc.Span) (gap mvcc.Span, isDu
 	if index < len(f.segments) {
 		gap.End = f.segments[index].span.Start
 	}
-	f.isLoading, f.absentReadCount = true, 0
-	return gap, true
+	f.isLoading, f.absentReadCount, f.doublingCount = true, 0, min(f.doublingCount+1, initialLoadShift)
+	return gap, shift, true
 }
 
 // endLoad installs segment, which is nil if the load failed.
@@ -186,21 +193,21 @@ func (f *keyFilter) close() {
 // recordAbsentRead extends the range's filter around key in the background, once
 // enough reads have found nothing.
 func (r *Range) recordAbsentRead(key []byte) {
-	if gap, isDue := r.filter.beginLoad(key, r.bounds.GetSpan(mvcc.Transactional)); isDue {
+	if gap, shift, isDue := r.filter.beginLoad(key, r.bounds.GetSpan(mvcc.Transactional)); isDue {
 		key = bytes.Clone(key)
-		go func() { r.filter.endLoad(r.readSegment(gap, key)) }()
+		go func() { r.filter.endLoad(r.readSegment(gap, key, shift)) }()
 	}
 }
 
 // readSegment reads the heads of gap on both sides of key. It returns nil if the
 // store does not answer.
-func (r *Range) readSegment(gap mvcc.Span, key []byte) *filterSegment {
+func (r *Range) readSegment(gap mvcc.Span, key []byte, shift int) *filterSegment {
 	e := r.engine
 	heads, middle := mvcc.HeadRange(mvcc.Transactional, gap), mvcc.HeadKey(mvcc.Transactional, key)
 	store := &storeAccess{engine: e, request: e.lifetime}
 	results, err := store.ReadStore([]kv.Query{
-		{Begin: heads.Begin, End: middle, Reverse: true, ByteLimit: filterPageBytes},
-		{Begin: middle, End: heads.End, ByteLimit: filterPageBytes},
+		{Begin: heads.Begin, End: middle, Reverse: true, ByteLimit: filterPageBytes >> shift},
+		{Begin: middle, End: heads.End, ByteLimit: filterPageBytes >> shift},
 	})
 	if err != nil {
 		return nil
@@ -213,7 +220,7 @@ func (r *Range) readSegment(gap mvcc.Span, key []byte) *filterSegment {
 	if after.More {
 		gap.End = kv.KeyAfter(mvcc.UserKey(after.Pairs[len(after.Pairs)-1].Key))
 	}
-	wordCount := max((len(before.Pairs)+len(after.Pairs))/loadedKeysPerWord, minSegmentWordCount)
+	wordCount := max((len(before.Pairs)+len(after.Pairs))/loadedKeysPerWord, minSegmentWordCount>>shift)
 	segment := &filterSegment{span: gap, words: make([]uint64, wordCount)}
 	for _, result := range results {
 		for _, pair := range result.Pairs {

@@ -48,6 +48,17 @@ func TestInsertCostsNoReadOnceFilterIsLoaded(t *testing.T) {
 	require.Zero(t, o.engine.filterBudget.usedBytes.Load())
 }
 
+func TestSmallRangeIsCoveredAfterTwoAbsentReads(t *testing.T) {
+	o := startFilteredOwner(t)
+	require.Equal(t, "absent", o.getAt("a", 100))
+	require.Equal(t, "absent", o.getAt("b", 100))
+	o.waitForFilterLoads()
+
+	readCount := o.countReads()
+	require.Equal(t, "absent", o.getAt("c", 100))
+	require.Zero(t, *readCount)
+}
+
 func TestFilterHoldsKeyPublishedDuringItsLoad(t *testing.T) {
 	o := startFilteredOwner(t)
 	hold := o.faults.HoldRead(func(queries []kv.Query) bool { return queries[0].Reverse }, faultkv.AfterStore)
