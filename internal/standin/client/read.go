@@ -22,6 +22,8 @@ const (
 	maxFutureVersionCount = 9
 	// maxReadRequestBytes bounds one request. Further queries go in the next round.
 	maxReadRequestBytes = 1 << 20
+	// bulkQueryCount is the size from which a request would delay the short reads behind it.
+	bulkQueryCount = 128
 )
 
 // openQuery is the unanswered remainder of a query.
@@ -150,6 +152,7 @@ func (c *readCall) routeQueries(current *routes) {
 			batch.isBulk = batch.isBulk || protocol.IsLongScan(&clipped)
 		}
 		batch.queries, batch.payload = append(batch.queries, query), protocol.AppendQuery(batch.payload, &clipped)
+		batch.isBulk = batch.isBulk || len(batch.queries) >= bulkQueryCount
 	}
 	c.open = deferred
 }
