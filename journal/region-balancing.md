@@ -22,3 +22,34 @@ A split needs 5% of the samples on each side. Without a floor, a single hot key 
 - Regions moved to a restarted adapter about a second after it registered, and p99 rose from 50 ms to 152 ms in that second (one run). client-go backs off when it is redirected to a store that it still marks as unreachable. A restarted adapter now waits 5 s. The rerun showed 61 ms, but on FoundationDB, so the two are not a clean comparison.
 - Evening out counts scanned in key order, and so always moved the first region, whose owner runs the deadlock detector. It is now skipped.
 - During a client stall every region looks idle, so counts are evened out with regions that are really busy. Load balancing corrects that afterwards. It is left as it is.
+
+## The second balancer
+
+The first one tolerated a difference of a quarter, took a minute to spread new row ids over 14 machines, and followed a table scan from region to region. Reading it gave four causes.
+
+- It never split while 256 small regions could move, so an adapter with a hot table tail first gave away everything else.
+- A step relieved an adapter toward one other adapter only.
+- The split key was a quantile of past keys. Inside an ascending sequence all later requests fall on its right, so the split did nothing. The key now comes from the older half of the samples and its effect is measured on the newer half.
+- It evened out requests, but machines differed in speed by a factor of two. Targets now follow requests per unit of CPU utilization. Utilization is concave in load, because batches grow, so this understates a deviation and converges from below.
+
+Both were run in simulated time, the first once and the second five or six times (`internal/routing/balance_test.go`). Each row isolates mostly one cause, but the changes were not measured one at a time.
+
+| Case | First | Second |
+|---|---|---|
+| 8 adapters, 3,000 regions, 40 ascending sequences in the last: time to balance, and moves | 10.6 s, 2,085 | 3.0 to 3.4 s, 414 to 518 |
+| 8 adapters from one region | 5.2 s | 2.0 to 3.6 s |
+| A scan alone: changes in a minute | 107 | 1 to 7 |
+| A scan beside steady load: changes and moves in a minute | 39, 219 | 1 to 5, 15 to 54 |
+| One of three adapters at half speed, whose share should be 1,000 a second | 1,996 | within 250 |
+| SIGTERM when every second region is busy: the busier successor's share | 97% | below 65% |
+
+On real processes under `freight`, the three adapters' CPU times over a run differed by 7 to 14% in four of five runs with a warm-up, and by 29% in the fifth, where other jobs shared the cores. The first balancer also reached 4 to 11% on this one machine with 112 regions, so the gain there is small. The second was not run on separate machines.
+
+Wrong guesses:
+
+- A token bucket of one step in 20 s did not calm a scan: 7 to 17 changes and about 130 moves a minute, because every token was spent on the scan. The budget now returns only after a stable period.
+- With that, 2 to 12 changes remained. A scan leaves an adapter below its target for twice as long as above it, so deficits triggered steps. A throttled step now needs a three times longer deficit.
+- Requiring an uninterrupted deviation left 12% uncorrected, since noise reset the integral. It now decays.
+- After a restart of the whole cluster, the adapter that had stopped last owned everything for 5 s, as all were warming up. They are now balanced at once.
+
+Not built: packing a light load onto fewer adapters. More commands would share a message, but a burst would then need moves, and CPU is not scarce at a light load.

@@ -25,3 +25,19 @@ An adapter could keep only the regions that list it. It keeps all, because range
 - **Snapshot load.** Building the B-trees in a Go map's random order took 0.68 to 0.88 s for 100,000 regions. In id order it takes 0.24 s. Ids follow key order after a bulk split, so an aged cluster gains less.
 - **Bounds for one node are not bounds for the cluster.** Each adapter estimated up to 100 region sizes a second and was notified of each change at once. Both looked small. With 100 adapter processes, splitting into 100,000 regions took 131 s. After giving the whole cluster 100 background estimates a second, and collecting the changes that do not alter an adapter's own counts, it took 28 s. The two changes were measured only together, on a machine shared with other load.
 - **The pause of a move is a count of serial store calls.** It was 9. Trying the known topology before refreshing it made it 7: one commit, two calls for the new owner to read the log, four to load the range. The slowest read across a move fell from 48 ms to 26 ms at the median (one run each, at load averages of 76 and 57, so partly noise). A test counts the first three calls in simulated time. Sending the change itself to the new owner would save two more, but safety would then depend on an RPC.
+- **The load of a range asked for a read version and read the fence.** The topology that shows the hand-over was read at a version that proves both, so the load is now one read and the pause four store calls. `TestReturningOwnerForgetsCacheAndLocks` fails if that version is not applied.
+
+## What 100,000 busy regions cost
+
+From CPU profiles of `freight` on 1 million rows, against about 150 regions. The machine was too noisy to time each fix.
+
+| Where | Cost | Fix |
+|---|---|---|
+| Adapter: finding an open region in a `sync.Map` | 3.5% | a paged array indexed by id |
+| Adapter: every client polls the least safe timestamp, which visited every region | 1% for each front end | the result is reused for 0.2 ms a region |
+| Adapter: advancing all safe timestamps in one burst | not in the profile's 6 s | 100 regions at a time |
+| Adapter: a region's key filter waited for 64 absent reads | 2.56 store reads a transaction | a small first load after 2; 2.11 reads |
+| Adapter: garbage collection of the larger heap | 4% | none |
+| Placement: reports of 2,048 regions | 5% of a core | regions below 1/4,096 of the load are omitted |
+| client-go: its region B-tree | 5% | none possible |
+| Scans and batch gets cross regions | 100 invoice lines take about 7 serial scans | none; that is 20 keys a region, where 8 TB would have thousands |

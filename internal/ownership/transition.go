@@ -201,6 +201,13 @@ func (i *incarnation) handOverAll() error {
 		regionCosts, totalCost := i.manager.monitor.getRegionCosts()
 		slices.SortStableFunc(owned, func(a, b *region.Region) int { return cmp.Compare(regionCosts[b.ID], regionCosts[a.ID]) })
 		baseCost := (1 + totalCost) / float64(len(owned))
+		// The others' loads are unknown here. One that owns regions is taken to be as
+		// busy as this adapter, so in a rolling restart the last restarted one fills up.
+		for storeID := range costs {
+			if topology.GetCounts(storeID).Owned > 0 {
+				costs[storeID] = 2 * (1 + totalCost)
+			}
+		}
 		destinations := make(map[uint64]uint64, len(owned))
 		for _, record := range owned {
 			destinations[record.ID] = region.ChooseSuccessor(record, costs)

@@ -143,6 +143,16 @@ func TestShutdownDividesLoadEvenly(t *testing.T) {
 	})
 }
 
+func TestShutdownFillsAdapterWithoutRegionsFirst(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		c.SplitEvenly(11)
+		adapters := c.ListAdapters()
+		c.Transfer("a", adapters[1])
+		require.NoError(t, adapters[0].Shutdown(t.Context()))
+		require.GreaterOrEqual(t, c.ReadTopology().GetCounts(adapters[2].StoreID()).Owned, 9)
+	})
+}
+
 func TestAdaptersThatRestartTogetherAreBalancedAtOnce(t *testing.T) {
 	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 2, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
 		c.SplitEvenly(20)
