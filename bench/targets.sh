@@ -4,9 +4,11 @@
 #   bench/targets.sh SCENARIO...
 #
 # The scenarios are the run_* functions below, with hyphens for underscores. They
-# run in the given order on one cluster. It needs python3 and jq; cluster.sh lists more settings.
+# run in the given order on one cluster. cluster.sh lists more settings, and nodes.sh
+# the required tools.
 set -uo pipefail
 source "$(dirname "$0")/cluster.sh"
+source "$(dirname "$0")/nodes.sh"
 rate=${RATE:-15000}
 duration=${DURATION:-20s}
 status=0
@@ -19,13 +21,6 @@ measure() {
   echo "$label: $(python3 "$repository/bench/summarize.py" "$work_directory/report.json")"
 }
 
-# get_node NAME FIELD prints a field of a node in cluster.json, a list one item a line.
-get_node() {
-  python3 -c 'import json, sys
-value = next(n for n in json.load(open(sys.argv[1]))["nodes"] if n["name"] == sys.argv[2])[sys.argv[3]]
-print(*value if isinstance(value, list) else [value], sep="\n")' "$cluster_directory/cluster.json" "$1" "$2"
-}
-
 run_steady() { measure steady; }
 run_splits_and_moves() { measure splits-and-moves --split-interval 1s --move-interval 1s; }
 run_hot_row() { measure hot-row --workload freight,hot-row; }
@@ -35,12 +30,6 @@ run_lock_storm() { duration=5s measure lock-storm --workload freight,lock-storm;
 run_garbage_collection() { measure garbage-collection --gc-interval 10s --gc-life-time 20s; }
 run_coprocessor() { measure coprocessor --range-reads coprocessor; }
 
-run_many_regions() {
-  run_load --phase load --regions 100000 >/dev/null || status=1
-  # Clients start with empty region caches.
-  measure many-regions --warm-up 25s
-}
-
 # run_overload offers twice the closed loop's rate.
 run_overload() {
   local peak
@@ -48,24 +37,12 @@ run_overload() {
   rate=$(awk "BEGIN { print 2 * $peak }") measure "overload, peak $peak"
 }
 
-# resolve_node NAME prints the node that holds log-leader or placement-leader, or else NAME.
-resolve_node() {
-  local layout=$cluster_directory/cluster.json filter leader
-  case $1 in
-    log-leader) filter='.store.leader' ;;
-    placement-leader) filter='.placement[] | select(.is_leader) | .name' ;;
-    *) echo "$1" && return ;;
-  esac
-  leader=$("$KVBRIDGE" status --json --pd "$(jq -r '.pd | join(",")' "$layout")" | jq -r "$filter")
-  jq -er --arg leader "$leader" '.nodes[] | select(.name == $leader or .address == $leader) | .name' "$layout"
-}
-
 # run_kills kills each of the nodes in KILLED_NODES in a run of its own.
 run_kills() {
   local target name
   for target in ${KILLED_NODES:-adapter-1 storage-1 log-leader placement-leader}; do
     name=$(resolve_node "$target") || { echo "no node matches $target" >&2; return 1; }
-    (sleep 6 && kill -KILL "$(get_node "$name" pid)") &
+    (sleep 6 && kill -KILL "$(jq --arg name "$name" '.nodes[] | select(.name == $name).pid' "$cluster_directory/cluster.json")") &
     duration=10s measure "kill $target"
     stop_cluster
     start_cluster

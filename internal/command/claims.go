@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -36,7 +37,7 @@ var claimWaitCounter = promauto.NewCounter(prometheus.CounterOpts{
 // claimTable elects one reader to resolve a set of expired transactions.
 //
 // client-go sends a status check for each transaction in a BatchGet's answer and a
-// region-wide ResolveLock for each lock, so every further reader of the same
+// ResolveLock for each lock, so every further reader of the same
 // locks repeats hundreds of commands. The first answer claims its transactions.
 // Later reads that meet them discard their answer, wait for the claim and run
 // again, so they get TiKV's answer to a request that arrived later.
@@ -126,11 +127,15 @@ func getClaimWaitLimit(request *kvrpcpb.Context) time.Duration {
 }
 
 // listExpiredTransactions returns the distinct start timestamps of the locks in
-// pairs that have expired at ts and that a client resolves region-wide.
+// pairs that have expired at ts and for which a client sends a ResolveLock.
 func listExpiredTransactions(pairs []*kvrpcpb.KvPair, ts uint64) (startTimestamps []uint64) {
 	for _, pair := range pairs {
 		lock := pair.Error.GetLocked()
-		if lock.GetTxnSize() >= regionWideTxnSize && uint64(oracle.ExtractPhysical(ts)-oracle.ExtractPhysical(lock.LockVersion)) > lock.LockTtl {
+		if lock == nil || uint64(oracle.ExtractPhysical(ts)-oracle.ExtractPhysical(lock.LockVersion)) <= lock.LockTtl {
+			continue
+		}
+		// The status check alone removes the primary lock of a small transaction.
+		if lock.TxnSize >= regionWideTxnSize || !bytes.Equal(lock.Key, lock.PrimaryLock) {
 			startTimestamps = append(startTimestamps, lock.LockVersion)
 		}
 	}
@@ -200,7 +205,7 @@ func (t *claimTable) remove(c *claim, id resolverID) {
 	}
 }
 
-// trackResolution calls resolve, which removes the locks of id, and counts it as
+// trackResolution calls resolve, which removes locks of id, and counts it as
 // progress of the claim on id. After a failure, the readers find those locks again.
 func (t *claimTable) trackResolution(id resolverID, resolve func() error) error {
 	t.mutex.Lock()

@@ -71,6 +71,26 @@ func TestOnlyTheFirstReaderIsToldOfExpiredLocks(t *testing.T) {
 	})
 }
 
+func TestSecondaryLocksOfSmallTransactionsAreClaimed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys, transactions := buildKeys(minClaimTransactionCount), []uint64{}
+		for _, key := range keys {
+			transactions = append(transactions, f.prewriteKeys("value", fmt.Append(nil, "primary", key), key))
+		}
+		ts := f.advanceTS(4 * time.Second)
+		require.Len(t, f.startBatchGet(ts, keys), 1)
+		follower := f.startBatchGet(ts, keys)
+		for index, startTS := range transactions {
+			require.Empty(t, follower)
+			_, err := f.KvResolveLock(f.ctx, &kvrpcpb.ResolveLockRequest{Context: f.context, StartVersion: startTS, Keys: keys[index : index+1]})
+			require.NoError(t, err)
+			synctest.Wait()
+		}
+		require.Len(t, follower, 1)
+		require.Empty(t, (<-follower).Pairs)
+	})
+}
+
 func TestReadersAreNotDelayedByLocksThatMayBeAlive(t *testing.T) {
 	for name, test := range map[string]struct {
 		count   int
@@ -79,7 +99,7 @@ func TestReadersAreNotDelayedByLocksThatMayBeAlive(t *testing.T) {
 	}{
 		"unexpired":           {minClaimTransactionCount, regionWideTxnSize, 2 * time.Second},
 		"few transactions":    {minClaimTransactionCount - 1, regionWideTxnSize, 4 * time.Second},
-		"resolved key by key": {minClaimTransactionCount, regionWideTxnSize - 1, 4 * time.Second},
+		"small primary locks": {minClaimTransactionCount, regionWideTxnSize - 1, 4 * time.Second},
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			keys, _ := f.abandonTransactions("key", test.count, test.txnSize)
