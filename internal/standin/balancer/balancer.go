@@ -203,17 +203,8 @@ func (b *Balancer) GetLag(clusterMap *protocol.ClusterMap, now time.Time) (slowe
 
 // IsCompactionBehind reports whether a live node is close to stalling its writes.
 func (b *Balancer) IsCompactionBehind(now time.Time) bool {
-	return b.hasLiveReport(now, func(report *protocol.Report) bool { return report.IsCompactionBehind })
-}
-
-// IsDiskBound reports whether reads wait for the disk of a live node.
-func (b *Balancer) IsDiskBound(now time.Time) bool {
-	return b.hasLiveReport(now, func(report *protocol.Report) bool { return report.IsDiskBound })
-}
-
-func (b *Balancer) hasLiveReport(now time.Time, isMatch func(*protocol.Report) bool) bool {
 	for id, state := range b.nodes {
-		if isMatch(&state.report) && b.isLive(id, now) {
+		if state.report.IsCompactionBehind && b.isLive(id, now) {
 			return true
 		}
 	}

@@ -40,8 +40,8 @@ type DB struct {
 
 	readVersions [kv.PriorityImmediate + 1]readVersionQueue
 	// highestVersion is the newest version that this client has received.
-	highestVersion       atomic.Int64
-	bulkCount, readCount atomic.Uint32
+	highestVersion atomic.Int64
+	bulkCount      atomic.Uint32
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routes]

@@ -63,8 +63,6 @@ type readCall struct {
 	pointPairs         []kv.Pair
 	futureVersionCount int
 	maxFailureCount    int
-	// sharedIndex is constant during the call, so that each retry reaches another replica.
-	sharedIndex int
 }
 
 var readCalls = sync.Pool{New: func() any { return &readCall{timer: time.NewTimer(0)} }}
@@ -81,7 +79,6 @@ func (db *DB) Read(ctx context.Context, version kv.Version, queries []kv.Query) 
 	if err := call.addQueries(queries); err != nil {
 		return nil, err
 	}
-	call.sharedIndex = db.getSharedReplicaIndex(db.tracker.GetView())
 	for len(call.open) > 0 {
 		view, err := db.waitForShards(ctx)
 		if err != nil {
@@ -139,7 +136,7 @@ func (c *readCall) routeQueries(current *routes) {
 		} else {
 			shardIndex = current.clusterMap.FindShard(query.Begin)
 		}
-		batch := c.getBatch(current.shards[shardIndex].chooseReplica(c.sharedIndex, query.failureCount), current.clusterMap.ClusterID)
+		batch := c.getBatch(current.shards[shardIndex].chooseReplica(query.failureCount), current.clusterMap.ClusterID)
 		if len(batch.payload) > maxReadRequestBytes {
 			deferred = append(deferred, query)
 			continue

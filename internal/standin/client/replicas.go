@@ -4,12 +4,10 @@ import (
 	"context"
 	"hash/crc32"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/standin/discovery"
 	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 	"github.com/parvane/kvbridge/internal/timeutil"
@@ -28,10 +26,6 @@ const (
 	slowReplicaSampleCount = 32
 	// maxTimedQueryCount is the largest request whose latency describes the node.
 	maxTimedQueryCount = 16
-
-	// readsPerReplica is the count of consecutive reads that prefer the same replica.
-	readsPerReplica = 64
-	noSharedReplica = -1
 )
 
 // storageNode is the client's state for one storage process.
@@ -64,11 +58,11 @@ func (n *storageNode) close() {
 	n.stagingEndpoint.Close()
 }
 
-// shardRoute lists a shard's replicas in the order of their IDs.
+// shardRoute lists a shard's replicas.
 type shardRoute struct {
 	replicas [protocol.ReplicaCount]*storageNode
-	// preferredIndex is the replica tried first while the store is bound by its disks.
-	// All clients derive the same one, so that each replica caches a third of its data.
+	// preferredIndex is the replica tried first. All clients derive the same one,
+	// so that each replica caches a third of its data.
 	preferredIndex int
 }
 
@@ -119,7 +113,6 @@ func (db *DB) buildRoutes(clusterMap *protocol.ClusterMap, existing map[string]*
 		}
 	}
 	for index, shard := range clusterMap.Shards {
-		slices.Sort(shard.Replicas[:])
 		for replica, id := range shard.Replicas {
 			built.shards[index].replicas[replica] = nodesByID[id]
 		}
@@ -128,22 +121,9 @@ func (db *DB) buildRoutes(clusterMap *protocol.ClusterMap, existing map[string]*
 	return built
 }
 
-// getSharedReplicaIndex returns the replica that the next read tries first in
-// every shard, or noSharedReplica. Consecutive reads then share a connection, and
-// so its messages; see journal/read-batching.md.
-func (db *DB) getSharedReplicaIndex(view *discovery.View) int {
-	if view.IsDiskBound || view.Map == nil || !view.Map.IsStreamedFromLeader() {
-		return noSharedReplica
-	}
-	return int(db.readCount.Add(1) / readsPerReplica % protocol.ReplicaCount)
-}
-
 // chooseReplica skips skipCount replicas, and then suspect ones unless all are.
-func (r *shardRoute) chooseReplica(sharedIndex, skipCount int) *storageNode {
+func (r *shardRoute) chooseReplica(skipCount int) *storageNode {
 	first := r.preferredIndex + skipCount
-	if sharedIndex != noSharedReplica {
-		first = sharedIndex + skipCount
-	}
 	for offset := range protocol.ReplicaCount {
 		switch node := r.replicas[(first+offset)%protocol.ReplicaCount]; {
 		case node.isSuspect.Load():

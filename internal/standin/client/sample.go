@@ -47,7 +47,7 @@ func (db *DB) sampleRange(ctx context.Context, keys kv.Range, partBytes int64) (
 		}
 		var response protocol.SampleResponse
 		callContext, cancel := context.WithTimeout(ctx, sampleTimeout*time.Duration(1+failureCount))
-		err = protocol.CallJSON(callContext, current.shards[shardIndex].chooseReplica(noSharedReplica, failureCount).bulkEndpoint, protocol.KindSample, request, &response)
+		err = protocol.CallJSON(callContext, current.shards[shardIndex].chooseReplica(failureCount).bulkEndpoint, protocol.KindSample, request, &response)
 		cancel()
 		if err != nil {
 			failureCount++

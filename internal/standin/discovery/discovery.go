@@ -55,10 +55,8 @@ type View struct {
 	Members protocol.Members
 	// PrefersStaging is the leader's request to keep large blocks off the log.
 	PrefersStaging bool
-	// IsDiskBound is set while reads wait for the disk of a storage node.
-	IsDiskBound bool
-	term        uint64
-	changed     chan struct{}
+	term           uint64
+	changed        chan struct{}
 }
 
 // Changed is closed when a newer View exists.
@@ -236,7 +234,7 @@ func (t *Tracker) applyAnswer(received answer) (err error) {
 		if previous.Leader == nil || response.Term > previous.term && previous.Leader.Address != received.address {
 			next.Leader = t.newLeader(received.address)
 		}
-		next.term, next.PrefersStaging, next.IsDiskBound = response.Term, response.PrefersStaging, response.IsDiskBound
+		next.term, next.PrefersStaging = response.Term, response.PrefersStaging
 		if len(response.Map) > 0 {
 			var clusterMap *protocol.ClusterMap
 			if clusterMap, err = protocol.DecodeClusterMap(response.Map); err == nil && (next.Map == nil || clusterMap.Epoch > next.Map.Epoch) {

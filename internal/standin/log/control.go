@@ -137,7 +137,6 @@ func (n *Node) describe(request protocol.DiscoverRequest) (protocol.DiscoverResp
 		Members: n.identity.Members, MemberIndex: n.memberIndex, Term: n.store.hardState.Term, IsLeader: n.getServingLeader() != nil,
 	}
 	response.PrefersStaging = response.IsLeader && n.leader.prefersStaging
-	response.IsDiskBound = response.IsLeader && n.leader.balancer.IsDiskBound(time.Now())
 	if response.IsLeader && n.applied.Map.Epoch > request.MapEpoch {
 		if n.encodedMap == nil {
 			n.encodedMap = protocol.EncodeJSON(n.applied.Map)

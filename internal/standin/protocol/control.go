@@ -63,8 +63,6 @@ type DiscoverResponse struct {
 	IsLeader    bool    `json:"is_leader"`
 	// PrefersStaging asks clients to keep large blocks off the log.
 	PrefersStaging bool `json:"prefers_staging,omitempty"`
-	// IsDiskBound asks clients to read each shard from one replica, so that the caches add up.
-	IsDiskBound bool `json:"is_disk_bound,omitempty"`
 	// Map is an encoded ClusterMap. Only the leader sets it.
 	Map json.RawMessage `json:"map,omitempty"`
 }
@@ -92,8 +90,6 @@ type Report struct {
 	IsReady bool `json:"is_ready,omitempty"`
 	// IsCompactionBehind asks for batch commits to be delayed.
 	IsCompactionBehind bool `json:"is_compaction_behind,omitempty"`
-	// IsDiskBound is set while the data that is read does not fit in the node's memory.
-	IsDiskBound bool `json:"is_disk_bound,omitempty"`
 	// Shards is set in about one report a second.
 	Shards []ShardStatistics `json:"shards,omitempty"`
 }

@@ -23,10 +23,6 @@ const (
 	maxBatchSublevelCount = 18
 	maxCompactionCount    = 3
 	engineMonitorInterval = 500 * time.Millisecond
-	// diskBoundDuration is how long the node counts as bound by its disk after reads have waited for it.
-	diskBoundDuration = 10 * time.Minute
-	// diskBoundCheckCount is the count of consecutive checks that must find such reads.
-	diskBoundCheckCount = 4
 )
 
 // engineState is what the node and Pebble's goroutines tell each other.
@@ -36,8 +32,6 @@ type engineState struct {
 	readNanoseconds atomic.Int64
 	// Until isCompactionUrgent is set, one compaction runs at a time, at half speed.
 	isCompactionUrgent, isCompactionBehind atomic.Bool
-	// isDiskBound is set while the data that is read does not fit in memory.
-	isDiskBound atomic.Bool
 }
 
 func (s *engineState) getCompactionCountRange() (lower, upper int) {
@@ -48,17 +42,10 @@ func (s *engineState) getCompactionCountRange() (lower, upper int) {
 }
 
 func (n *Node) runEngineMonitor() error {
-	var diskBoundTime time.Time
-	for slowCount := 0; timeutil.Sleep(n.Context, engineMonitorInterval) == nil; {
+	for timeutil.Sleep(n.Context, engineMonitorInterval) == nil {
 		metrics := n.db.Metrics()
 		n.engine.isCompactionUrgent.Store(metrics.Levels[0].Sublevels > maxPacedSublevelCount)
 		n.engine.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
-		if slowCount++; !n.reads.isWaitingForDisk() {
-			slowCount = 0
-		} else if slowCount >= diskBoundCheckCount {
-			diskBoundTime = time.Now()
-		}
-		n.engine.isDiskBound.Store(time.Since(diskBoundTime) < diskBoundDuration)
 		exportPebbleMetrics(metrics)
 	}
 	return n.Context.Err()

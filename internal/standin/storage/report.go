@@ -56,7 +56,6 @@ func (n *Node) buildReport(durable *diskState) protocol.Report {
 		DurableEpoch:       durable.MapEpoch,
 		IsReady:            n.IsReady(),
 		IsCompactionBehind: n.engine.isCompactionBehind.Load(),
-		IsDiskBound:        n.engine.isDiskBound.Load(),
 	}
 	for _, keys := range durable.getMissing() {
 		report.Missing = append(report.Missing, keys.Range)
