@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -70,13 +71,15 @@ func (pebbleLogger) Fatalf(format string, args ...any) {
 // until Pebble has flushed. onError receives background failures.
 func openPebble(directory *files.Directory, config Config, state *engineState, onError func(error)) (*pebble.DB, error) {
 	onWriteError := func(err error) { onError(fmt.Errorf("cannot write to %s: %w", directory.Path, err)) }
+	// Replicas receive the same writes. Equal memtables would make them all flush and compact at once.
+	memTableBytes := config.MemTableBytes - rand.Uint64N(config.MemTableBytes/4)
 	options := &pebble.Options{
 		FS:                          engineFS{directory.FS, onWriteError, state},
 		Logger:                      pebbleLogger{},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   config.CacheBytes + 2*int64(config.MemTableBytes), // Pebble charges memtables to the cache.
-		MemTableSize:                config.MemTableBytes,
+		CacheSize:                   config.CacheBytes + 2*int64(memTableBytes), // Pebble charges memtables to the cache.
+		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       16, // Pebble counts each sublevel twice.
 		L0StopWritesThreshold:       32,
