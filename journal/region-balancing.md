@@ -43,7 +43,7 @@ Both were run in simulated time, the first once and the second five or six times
 | One of three adapters at half speed, whose share should be 1,000 a second | 1,996 | within 250 |
 | SIGTERM when every second region is busy: the busier successor's share | 97% | below 65% |
 
-On real processes under `freight`, the three adapters' CPU times over a run differed by 7 to 14% in four of five runs with a warm-up, and by 29% in the fifth, where other jobs shared the cores. The first balancer also reached 4 to 11% on this one machine with 112 regions, so the gain there is small. The second was not run on separate machines.
+On real processes under `freight`, the three adapters' CPU times over a run differed by 5 to 17% in eight runs, and by 29% and 45% in two overloaded runs of 10 s that began right after a restart, with all regions on one adapter. The first balancer reached 4% and 11% in two runs with 112 regions, so no gain is shown on three equal adapters. The second was not run on separate machines.
 
 Wrong guesses:
 
