@@ -47,8 +47,10 @@ func (n *Node) observeAcknowledgement(message *raftpb.Message) {
 // scheduleFlush arranges that message, which is enqueued on conn, is sent.
 func (n *Node) scheduleFlush(message *raftpb.Message, conn *wire.Conn) {
 	standby := &n.standby
-	// A storage node that streams from the standby would lag by the delay.
-	if message.Type != raftpb.MsgApp || message.To != standby.raftID || !n.applied.Map.IsStreamedFromLeader() || conn.QueuedBytes() > maxStandbyQueueBytes {
+	// A lone commit takes whichever follower is faster. A storage node that streams
+	// from the standby would lag by the delay.
+	mayDelay := n.leader != nil && len(n.leader.commits) > 1 && n.applied.Map.IsStreamedFromLeader()
+	if !mayDelay || message.Type != raftpb.MsgApp || message.To != standby.raftID || conn.QueuedBytes() > maxStandbyQueueBytes {
 		n.markDirty(conn)
 		return
 	}
