@@ -55,7 +55,10 @@ func Open(path, role string, version int) (*Directory, error) {
 }
 
 // Close releases the lock.
-func (d *Directory) Close() error { return d.lock.Close() }
+func (d *Directory) Close() error {
+	// A child between fork and exec shares the descriptor, and would keep the lock after a plain close.
+	return errors.Join(syscall.Flock(int(d.lock.Fd()), syscall.LOCK_UN), d.lock.Close())
+}
 
 func (d *Directory) acquireLock() (err error) {
 	if err := os.MkdirAll(d.Path, 0o700); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,6 +25,18 @@ func TestLockIsExclusiveUntilClose(t *testing.T) {
 	defer second.Close()
 	assert.False(t, second.Created)
 	assert.Equal(t, 1, second.Version)
+}
+
+func TestCloseUnlocksDespiteASharedDescriptor(t *testing.T) {
+	first, err := Open(t.TempDir(), "log", 1)
+	require.NoError(t, err)
+	shared, err := syscall.Dup(int(first.lock.Fd()))
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, syscall.Close(shared)) }()
+	require.NoError(t, first.Close())
+	second, err := Open(first.Path, "log", 1)
+	require.NoError(t, err)
+	require.NoError(t, second.Close())
 }
 
 func TestFormatFile(t *testing.T) {
