@@ -45,6 +45,36 @@ var bugs = []bug{
 		"TestCommitReplyIsLostUntilDeposition", anyViolation,
 	},
 	{
+		"key filter omits published keys", "scheduler/write.go",
+		"r.filter.publish(update.Key, keyHash)", "_ = keyHash",
+		"TestRandomStoreErrors", anyViolation,
+	},
+	{
+		"key filter omits keys published during its load", "scheduler/keyfilter.go",
+		"f.publishedHashes = append(f.publishedHashes, keyHash)", "_ = keyHash",
+		"TestInsertsWhileKeyFiltersChange", anyViolation,
+	},
+	{
+		"key filter covers keys that it has not read", "scheduler/keyfilter.go",
+		"if after.More {", "if false {",
+		"TestInsertsWhileKeyFiltersChange", anyViolation,
+	},
+	{
+		"inline write is answered before its commit", "server/inline.go",
+		"b.addPending(pendingCall{batchCall: call, response: response, write: write})", "call.complete(response); go write.Finish()",
+		"TestCommitArrivesAfterDeposition", anyViolation,
+	},
+	{
+		"unknown inline outcome is reported as success", "command/inline.go",
+		"return false, err", "return true, nil",
+		"TestCommitArrivesAfterDeposition", anyViolation,
+	},
+	{
+		"new owner reads below the hand-over's version", "scheduler/range.go",
+		"e.versions.raiseVerified(ownedVersion)", "_ = ownedVersion",
+		"TestFrequentMoves", anyViolation,
+	},
+	{
 		// Each stream counts on from a timestamp for 20 ms. It stays in order, so only a comparison between clients shows it.
 		"timestamp goes back between clients", "placement/pdgrpc/timestamps.go",
 		"\tvar request pdpb.TsoRequest\n\tfor {",
