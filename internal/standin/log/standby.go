@@ -11,7 +11,7 @@ import (
 const (
 	// standbyDelay is how long appends for the standby collect. It bounds the time
 	// that a commit loses when the other follower or the leader's disk stalls.
-	standbyDelay = 4 * time.Millisecond
+	standbyDelay = 2 * time.Millisecond
 	// maxStandbyQueueBytes is the size at which a batch is sent without further delay.
 	maxStandbyQueueBytes = 256 << 10
 )
