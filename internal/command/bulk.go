@@ -14,9 +14,12 @@ const (
 	// keyCost is the cost of one key in bytes: a key takes about as much CPU in
 	// the adapter and the store as 1 KiB of a value.
 	keyCost = 1 << 10
+	// storedKeyCost replaces it in a command without values, which reads or
+	// rewrites a stored row for each key.
+	storedKeyCost = 3 << 10
 	// bulkReadWindow and bulkWriteWindow bound the cost of the bulk commands that
 	// run beside a busy foreground. See journal/bulk-work.md.
-	bulkReadWindow  = 512 << 10
+	bulkReadWindow  = 768 << 10
 	bulkWriteWindow = 1 << 20
 	// idleWindowFactor enlarges the windows while the foreground is idle.
 	idleWindowFactor = 16
@@ -60,7 +63,7 @@ func (w *bulkWindow) acquire(ctx context.Context, keys [][]byte, valueBytes int)
 		return 0, err
 	}
 	defer w.queueHead.Release(1)
-	weight = int64(keyCost*len(keys) + computeWriteBytes(keys, valueBytes))
+	weight = computeCost(keys, valueBytes)
 	if !w.isForegroundBusy() {
 		weight /= idleWindowFactor
 	}
@@ -68,6 +71,13 @@ func (w *bulkWindow) acquire(ctx context.Context, keys [][]byte, valueBytes int)
 	err = w.capacity.Acquire(ctx, weight)
 	bulkWaitSeconds.Add(time.Since(arrival).Seconds())
 	return weight, err
+}
+
+func computeCost(keys [][]byte, valueBytes int) int64 {
+	if valueBytes == 0 {
+		return int64(storedKeyCost*len(keys) + computeWriteBytes(keys, 0))
+	}
+	return int64(keyCost*len(keys) + computeWriteBytes(keys, valueBytes))
 }
 
 func (w *bulkWindow) release(weight int64) {

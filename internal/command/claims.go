@@ -23,7 +23,7 @@ const (
 	// claimIdleTimeout ends a claim whose client has stopped sending resolutions.
 	claimIdleTimeout = time.Second
 	// maxActiveClaimCount bounds the elected readers, and so the rate of their status checks.
-	maxActiveClaimCount = 16
+	maxActiveClaimCount = 8
 	// maxClaimWait bounds the total delay of one read.
 	maxClaimWait = 30 * time.Second
 	// maxClaimedTransactionCount bounds the table. Beyond it, answers make no claim.
