@@ -33,7 +33,7 @@ run_coprocessor() { measure coprocessor --range-reads coprocessor; }
 # run_overload offers twice the closed loop's rate.
 run_overload() {
   local peak
-  peak=$(get_field tps "$(run_load --phase run --duration 10s --sessions 128)")
+  peak=$(get_field tps "$(run_load --phase run --duration 10s --sessions 256)")
   rate=$(awk "BEGIN { print 2 * $peak }") measure "overload, peak $peak"
 }
 

@@ -20,11 +20,11 @@ All figures are from one 32-vCPU virtual machine with 1 or 2 million rows and 4 
 
 **What is left.** CPU for each transaction falls as the load rises, from 1.46 ms at 10,000/s to 0.84 ms at 18,500/s over all servers, because messages and wake-ups are shared. The cost is therefore mostly per message. Halving it would take commands that run to completion on the connection's goroutine, with continuations for store reads, and a transport other than gRPC-Go. Neither was tried.
 
-**Bulk work.** Two bulk slots of 1 MiB were not a small enough share: a 200 MB transaction committed in 1.8 s and raised the foreground's p99 at 12,000/s from 27 to 460 ms. The lane is now limited to 32 MiB/s while foreground groups hold eight or more commands.
+**Bulk work.** Two bulk slots of 1 MiB were not a small enough share: a 200 MB transaction committed in 1.8 s and raised the foreground's p99 at 12,000/s from 27 to 460 ms. The lane was then limited to 32 MiB/s while foreground groups hold eight or more commands.
 
 | Bulk lane, beside 12,000/s on 1 million rows, alternating | Commit of 200 MB, s | Foreground p99, ms |
 |---|---|---|
 | No limit | 1.6, 1.5, 2.8 | 1,312, 386, 769 |
 | 32 MiB/s | 7.0, 7.0, 7.5 | 114, 76, 411 |
 
-The third pair had high host steal. Neither setting meets both goals, 5 s and 50 ms. The limit stays, because every other transaction pays for its absence. The 7 s match 200 MB through one adapter, so spreading a large transaction's regions should shorten it.
+The third pair had high host steal. Neither setting meets both goals, 5 s and 50 ms. A window has since replaced the limit; see [bulk-work.md](bulk-work.md).

@@ -26,6 +26,40 @@ grant stays. The other path remains for a fair waiter woken by the 20 ms timer.
 In one run of 181 transactions a second the 5.5 ms cycle was 2.3 ms of store commit,
 0.2 ms of adapter, and 3 ms between the grant and the client's prewrite.
 
+### Where a cycle goes
+
+Measured later, with pinned nodes and other jobs on 4 to 9 of the cores. Alone, `hot-row`
+runs at 208 to 227/s with 2,000 waiters and at 209 to 225/s with 20. Wrong guess: that the
+2,000 timeouts and repeated requests a second delay the hand-over on the key's latch.
+The 4.2 ms cycle is 1.9 ms of store commit, 0.25 ms of adapter, and 2.1 ms in which the
+client fetches two timestamps and sends its prewrite. 500/s would need the whole cycle
+in 2 ms. Answering the next waiter before the release is durable would overlap the two
+halves, but reveals a write that can still be lost.
+
+`bill` holds the hot account through four store commits, not two: the second account's
+lock, the invoice line's lock, the prewrite and the commit. Alone it runs at 61/s. Beside
+other traffic, each of them also waited for the commit interval. The other adapters do not
+know that the transaction blocks a queue, so its age stands in for that: from 100 ms on, its
+writes start a commit at once. Commits in each second beside `freight` at 6,000/s, alternating:
+
+| | `hot-row` | `hot-account` |
+|---|---|---|
+| Urgent commits | 128, 124, 81; 127, 141, 157 | 47, 42, 50; 48, 50, 40 |
+| Without | 121, 105, 126; 127, 139, 129 | 35, 31, 36; 30, 36, 34 |
+
+### Lasting overload
+
+A saturated system with enough sessions moves its surplus into the queue of the busiest
+row, until the other sessions are few enough for that row to keep up. With 1,024 sessions
+and three times the possible rate, no transaction failed in 28 s, and the slowest `bill`
+took about 3 s more than the backlog. With 2,048 sessions the longest wait was still
+growing after 17 s, at 15 s, so a longer run can reach the 50 s lock wait timeout.
+
+Serving lock holders before new work was not built. The saturated process was the front
+end (9.2 of its 11 threads, against 6.6 of the adapters' 9 cores), so a holder's commands
+queue where the adapter cannot reorder them. Delaying new work whenever a lock queue is long
+would also punish all traffic for one hot row on an idle cluster.
+
 ## Work for each waiter at a hand-over
 
 TiKV updates every waiter when the holder changes, and sends the detector a cleanup
@@ -60,3 +94,32 @@ test took 1.51, 1.49 and 1.43 s of CPU with it, and 1.67, 1.67 and 1.68 s withou
 on the loaded machine: the second run used 81 s in the adapters, 83 s in the front
 ends and 71 s elsewhere. Point lookups in the lock table (13%) and the record cache
 (11%) were the largest items in the adapters' profile.
+
+### One reader for each set of expired locks
+
+For a batch get, client-go checks the status of each transaction in turn and starts one
+`ResolveLock` for each lock; it merges only identical requests that are in flight together.
+In `lock-storm`, 20 readers meet each transaction at once, and each of them does all that.
+The adapter may not resolve locks itself, since that would change answers. It may answer
+late, so it tells one reader and runs the others again afterwards.
+
+| Version | Status checks, thousands | Resolutions, thousands |
+|---|---|---|
+| Every reader is answered | about 700 together | |
+| Claims on transactions of 16 keys or more | 71, 98 | 85, 113 |
+| The same with a wait limit of 10 s, on an overloaded client | 167 | 152 |
+| Claims on all transactions, wait limit 30 s | 71, 36, 34 | 92, 68, 67 |
+
+The floor is 26,000 of each, one for each transaction and region. Two wrong guesses: that
+small transactions need no claim, although a region boundary makes many of the storm's
+transactions small and their readers then ran unlimited; and that 10 s is enough, although
+the limit then released all readers at the worst time. [bulk-work.md](bulk-work.md) has the
+times.
+
+What remains is 100 to 140 CPU-seconds over all processes, much of it for the 2 million rows
+that are read and the 1 million that are rewritten on three replicas. Within 10 s that is 10 to 14 cores,
+which `freight` at 15,000/s does not leave on a machine of 32.
+
+A hash map beside the lock table's tree cut its lookups from 1.48 to 0.34 s in a profile of
+300,000 prewrites and resolutions. Deletions from the tree then miss the cache, so the
+table's total fell by only about 15%. Reads get the whole gain.

@@ -1,0 +1,26 @@
+# Isolating bulk work
+
+**Problem.** A 200 MB transaction raised `freight`'s p99 to 1.1 s, although the bulk lane was limited to 32 MiB/s. The limit was a sleep after each commit. Everything before the commit stayed unbounded: client-go sends 128 batches at once, and a batch of the commit phase has about 860 keys, so the adapter read and encoded over 100 MB at once and then held it, latched, in the lane's queue. Large batch gets had no limit at all, and 2,000 of them would use up the admission budget of small reads.
+
+The figures are single runs on 1 million rows, on a 32-vCPU machine whose other jobs used 4 to 9 cores and the same disk. `freight` alone had a p99 of 40 to 150 ms there, so they rank the options and say nothing about a 50 ms limit.
+
+**Choice.** A window on the cost of the bulk commands that run, taken before the latches and held until the commit. It needs no rate that fits the hardware: a slower stage lengthens each command and so lowers the rate.
+
+| 200 MB transaction | Commit, s | Secondary keys, s | Beside |
+|---|---|---|---|
+| 32 MiB/s after the commit | 7.0, 7.0, 7.5 | 4.0 | 12,000 to 15,000/s, on a quieter day |
+| Window of 512 KiB | 7.5, 7.8 | 5.7, 3.3 | 6,000/s, 5,000/s |
+| Window of 1 MiB | 9.1, 6.2, 6.6, 4.0 | 4.6, 3.3, 5.8, 3.0 | 5,000 to 8,000/s; the first run had 5% steal |
+
+In the run of 4.0 s the adapters' mean store commit went from 2 to at most 5 ms and their mean store read from 1 to at most 7 ms. The largest adapter grew by 82 MB, `freight`'s own cache fills included. Commits of 128 keys or more now remove their rows from the cache, which before took all 200 MB.
+
+| Lock storm in its own process, beside 3,000/s | Resolved after, s | `freight`'s p50 and p99 in each second of the storm, ms |
+|---|---|---|
+| 1,024 written and 512 read keys in flight, 16 claims | 7.3 | 63 to 148; 230 to 506 |
+| 256 and 256 keys, 6 claims | 11.6 | 15 to 35; 49 to 189 |
+
+A key of a resolution therefore counts three times a key of a prewrite, which gives 341 and 256 keys and leaves the large transaction its window.
+
+**A misclassification.** After a region error, client-go sends `txn_size` as 2^64−1. Every such prewrite went to the bulk lane, so splits and moves delayed small transactions by its sleeps. Now only a full batch counts.
+
+**Not built.** A window that follows the foreground's latency. The adapter does not see that latency: under CPU pressure the backlog waits in the connections and in the clients. With `freight`'s median at 270 ms, a prewrite took 6 ms inside the adapter.
