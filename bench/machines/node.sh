@@ -87,8 +87,8 @@ run_load() {
     --report "$output_directory/$name.json" "$@" 2>"$output_directory/$name.progress" | tee "$output_directory/$name.txt" | tail -n 1
 }
 
-# read_counters prints the machine's busy ticks, the server's ticks, and the machine's
-# disk read, disk write, received and sent bytes.
+# read_counters prints the machine's busy ticks, the server's ticks, and the machine's disk
+# read, disk write, received and sent bytes, received and sent packets, and stolen ticks.
 read_counters() {
   awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8 }' /proc/stat
   if is_running; then awk '{ print $14 + $15 }' "/proc/$(<"$pid_file")/stat"; else echo 0; fi
@@ -96,7 +96,8 @@ read_counters() {
   local interface
   interface=$(ip -o route get "$(getent ahostsv4 "$(read_hosts | awk -v host="$host" 'NF && $1 != host { print $1; exit }')" |
     awk '{ print $1; exit }')" | sed 's/.* dev \([^ ]*\).*/\1/')
-  cat "/sys/class/net/$interface/statistics/"{rx,tx}_bytes
+  cat "/sys/class/net/$interface/statistics/"{{rx,tx}_bytes,{rx,tx}_packets}
+  awk '$1 == "cpu" { print $9 }' /proc/stat
 }
 
 sample_usage() {
@@ -107,8 +108,9 @@ sample_usage() {
     -v prefix="role=$role cores=${core_count:-$(nproc)}" '
     { rate[NR] = ($2 - $1) / seconds }
     END {
-      printf "%s machine_cpu=%.2f server_cpu=%.2f disk_read_mb=%.1f disk_write_mb=%.1f received_mb=%.1f sent_mb=%.1f\n",
+      printf "%s machine_cpu=%.2f server_cpu=%.2f disk_read_mb=%.1f disk_write_mb=%.1f received_mb=%.1f sent_mb=%.1f",
         prefix, rate[1] / ticks, rate[2] / ticks, rate[3] / 1e6, rate[4] / 1e6, rate[5] / 1e6, rate[6] / 1e6
+      printf " received_kpps=%.1f sent_kpps=%.1f steal_cpu=%.2f\n", rate[7] / 1e3, rate[8] / 1e3, rate[9] / ticks
     }' | tee "$output_directory/$1.usage"
 }
 

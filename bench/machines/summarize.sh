@@ -11,18 +11,18 @@ find "$directory" -mindepth 2 -name "$name.usage" -exec cat {} + | awk -F '[ =]'
   {
     role = $2; count[role]++; cores[role] += $4
     for (field = 6; field <= NF; field += 2) {
+      titles[field] = $(field - 1)
       sum[role, field] += $field
       if ($field > highest[role, field]) highest[role, field] = $field
     }
   }
   END {
     printf "%-10s %8s %5s", "sum/max", "machines", "cores"
-    split("machine_cpu server_cpu disk_read_mb disk_write_mb received_mb sent_mb", titles, " ")
-    for (column = 1; column <= 6; column++) printf " %13s", titles[column]
+    for (field = 6; field in titles; field += 2) printf " %13s", titles[field]
     print ""
     for (role in count) {
       printf "%-10s %8d %5d", role, count[role], cores[role]
-      for (field = 6; field <= 16; field += 2) printf " %13s", sprintf("%.1f/%.1f", sum[role, field], highest[role, field])
+      for (field = 6; field in titles; field += 2) printf " %13s", sprintf("%.1f/%.1f", sum[role, field], highest[role, field])
       print ""
     }
   }'
