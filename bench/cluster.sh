@@ -10,7 +10,7 @@
 #   CLUSTER_FLAGS   extra flags of `kvbridge cluster`, such as --fdb-cluster-file
 #   CORE_PLAN       "A S L": cores of each adapter, of each storage node, and of all log and
 #                   placement nodes together. The load generator gets the rest. "none" pins
-#                   nothing. The default is "3 3 3" on 32 cores or more; see journal/core-pinning.md.
+#                   nothing. The default is "3 2 3" on 32 cores or more; see journal/core-pinning.md.
 #
 # The scripts need jq and taskset.
 
@@ -23,7 +23,7 @@ work_directory=$(mktemp -d)
 cluster_directory=$work_directory/cluster
 cluster_pid=
 core_count=$(nproc --all)
-core_plan=${CORE_PLAN:-$( ((core_count >= 32)) && echo "3 3 3" || echo none)}
+core_plan=${CORE_PLAN:-$( ((core_count >= 32)) && echo "3 2 3" || echo none)}
 load_cores=0-$((core_count - 1))
 # The generator shares the cores with the cluster; with all of them it wastes time on scheduling.
 load_procs=$(((core_count + 1) / 2))
@@ -31,10 +31,12 @@ trap 'stop_cluster; rm -rf "$work_directory"' EXIT
 
 # start_cluster starts the cluster, or reopens its data, and waits until it serves.
 start_cluster() {
+  local thread_flags=
+  [ "$core_plan" = none ] || thread_flags="--max-procs ${core_plan%% *}"
   rm -f "$cluster_directory/cluster.json"
   # shellcheck disable=SC2086 # CLUSTER_FLAGS is a list of words.
   "${SERVER:-$KVBRIDGE}" cluster --data-dir "$cluster_directory" --base-port "${BASE_PORT:-12000}" \
-    --adapter-flags "${ADAPTER_FLAGS:-}" ${CLUSTER_FLAGS:-} >"$work_directory/cluster.log" 2>&1 &
+    --adapter-flags "$thread_flags ${ADAPTER_FLAGS:-}" ${CLUSTER_FLAGS:-} >"$work_directory/cluster.log" 2>&1 &
   cluster_pid=$!
   until [ -f "$cluster_directory/cluster.json" ]; do
     kill -0 "$cluster_pid" 2>/dev/null || { cat "$work_directory/cluster.log" >&2; return 1; }

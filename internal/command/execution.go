@@ -45,7 +45,8 @@ type execution struct {
 	region  txn.Region
 	batch   txn.Batch
 	write   scheduler.PendingWrite
-	// permit is released by a PendingWrite.
+	// inline is ctx, or nil. OnSettled then releases permit.
+	inline   *InlineContext
 	permit   permit
 	isPooled bool
 
@@ -86,7 +87,7 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
 		e := executionPool.Get().(*execution)
 		e.service, e.ctx, e.owned, e.region = s, ctx, region, viewRegion(region, mvcc.Transactional)
-		e.permit, e.isPooled = permit, len(command.keys) <= maxPooledKeyCount
+		e.inline, e.permit, e.isPooled = inline, permit, len(command.keys) <= maxPooledKeyCount
 		err := e.start(&command, startTime, rule)
 		if inline != nil && !e.write.IsZero() {
 			inline.pending = (*PendingWrite)(e)
@@ -102,7 +103,8 @@ func (e *execution) finish(err error) error {
 		err = e.write.Wait()
 	}
 	e.endNotifications(err)
-	if e.isPooled {
+	// After an unknown outcome OnSettled may still be called.
+	if e.isPooled && !errors.Is(err, scheduler.ErrUnknownOutcome) {
 		e.batch.Reset(nil, nil, nil, nil)
 		*e = execution{batch: e.batch, committed: e.committed[:0]}
 		executionPool.Put(e)
@@ -124,8 +126,8 @@ func (e *execution) start(command *writeCommand, startTime time.Time, rule func(
 		Keys: keys, IsBulk: command.class == classBulk, IsUrgent: command.isUrgent,
 		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues, Observer: e,
 	}
-	if inline, isInline := e.ctx.(*InlineContext); isInline {
-		options.Signal = inline.signal
+	if e.inline != nil {
+		options.Signal = e.inline.signal
 	}
 	e.write, err = e.owned.Range.StartWrite(e.ctx, options, func(writer mvcc.Writer) error {
 		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(startTime).Milliseconds()) >= limit {
@@ -137,6 +139,10 @@ func (e *execution) start(command *writeCommand, startTime time.Time, rule func(
 		}
 		if e.service.waits.HasWaiters() && !command.isFlashback {
 			e.beginNotifications(writer, e.batch.ListLockChanges())
+		}
+		if e.inline != nil && e.inline.wouldBlock.Load() {
+			// A grant needs the store. Without it a newcomer could overtake the waiter.
+			return e.inline.Err()
 		}
 		return nil
 	})
@@ -226,6 +232,14 @@ func (e *execution) HasRecords(start, end []byte) (found bool, err error) {
 // OnCommitted implements txn.Host.
 func (e *execution) OnCommitted(startTS uint64) {
 	e.committed = append(e.committed, startTS)
+}
+
+// OnSettled implements scheduler.WriteObserver. PendingWrite.Finish would release
+// the permit late, or never, for a client that does not read its responses.
+func (e *execution) OnSettled() {
+	if e.inline != nil {
+		e.service.admission.releasePermit(e.permit)
+	}
 }
 
 // OnPrepared notes the committed transactions. An earlier note would make the

@@ -82,9 +82,7 @@ func (p *PendingWrite) NotifiesWaiters() bool {
 // that the outcome is unknown. If isApplied is false without one, the response is
 // void and the command must run again with an ordinary context.
 func (p *PendingWrite) Finish() (isApplied bool, err error) {
-	e := (*execution)(p)
-	e.service.admission.releasePermit(e.permit)
-	if err = e.finish(nil); errors.Is(err, scheduler.ErrUnknownOutcome) {
+	if err = (*execution)(p).finish(nil); errors.Is(err, scheduler.ErrUnknownOutcome) {
 		return false, err
 	}
 	return err == nil, nil

@@ -23,11 +23,19 @@ type WriteOptions struct {
 	BypassesCache bool
 	// ReturnsValues makes the values that the command loads count against the reply budget.
 	ReturnsValues bool
-	// Observer, unless nil, is called under the latches once the rule's writes are
-	// encoded. Until then the command can still end without effect and run again.
-	Observer interface{ OnPrepared() }
+	// Observer may be nil.
+	Observer WriteObserver
 	// Signal, unless nil, is passed to SendSignal once a PendingWrite is settled.
 	Signal chan<- struct{}
+}
+
+// WriteObserver follows a write. Its methods run under the latches and must not block.
+type WriteObserver interface {
+	// OnPrepared is called once the rule's writes are encoded. Until then the
+	// command can still end without effect and run again.
+	OnPrepared()
+	// OnSettled is called when the commit of a PendingWrite has succeeded or failed.
+	OnSettled()
 }
 
 // maxForegroundBytes is the largest step that shares a commit with foreground work.
@@ -36,7 +44,8 @@ const maxForegroundBytes = 256 << 10
 // writer implements mvcc.Writer.
 type writer struct {
 	keyReader
-	write write
+	write    write
+	observer WriteObserver
 	// changed lists the state of each buffered change, in order.
 	changed []*mvcc.KeyState
 	// err is the first misuse of the writer.
@@ -122,7 +131,7 @@ func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, e
 	if err := w.addStates(options.Keys...); err != nil {
 		return nil, err
 	}
-	w.isLatched = true
+	w.isLatched, w.observer = true, options.Observer
 	w.changed, w.write.keyHashes = w.changedBuffer[:0], w.hashBuffer[:0]
 	for _, state := range w.states {
 		w.write.keyHashes = append(w.write.keyHashes, r.engine.hashKey(state.Key))
@@ -225,6 +234,9 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 // finish publishes a settled write and releases its latches.
 func (w *writer) finish(version kv.Version, err error) {
 	r := w.region
+	if w.observer != nil {
+		w.observer.OnSettled()
+	}
 	if w.write.err = err; err != nil {
 		r.releaseFailed(&w.write)
 		return

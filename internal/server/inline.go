@@ -7,8 +7,12 @@ import (
 	"github.com/parvane/kvbridge/internal/command"
 )
 
-// maxInlineReadKeys bounds how long one read occupies the stream's goroutine.
-const maxInlineReadKeys = 64
+const (
+	// maxInlineReadKeys bounds how long one read occupies the stream's goroutine.
+	maxInlineReadKeys = 64
+	// maxUncollectedCalls bounds the requests that wait for finishPending to look at them.
+	maxUncollectedCalls = 256
+)
 
 // pendingCall is an inline write whose response waits for its commit.
 type pendingCall struct {
@@ -58,11 +62,12 @@ func (b *batchStream) startWorker(call batchCall) {
 }
 
 func (b *batchStream) addPending(call pendingCall) {
-	if call.write.NotifiesWaiters() {
+	b.mutex.Lock()
+	if call.write.NotifiesWaiters() || len(b.newPending) >= maxUncollectedCalls {
+		b.mutex.Unlock()
 		b.finishOnWorker(call)
 		return
 	}
-	b.mutex.Lock()
 	b.newPending = append(b.newPending, call)
 	wasFinishing := b.isFinishing
 	b.isFinishing = true
@@ -76,8 +81,8 @@ func (b *batchStream) addPending(call pendingCall) {
 	}
 }
 
-// finishOnWorker keeps other clients' lock waits independent of finishPending,
-// which blocks while this client does not read.
+// finishOnWorker keeps lock waits and memory independent of finishPending, which
+// blocks while this client does not read.
 func (b *batchStream) finishOnWorker(call pendingCall) {
 	b.service.workers.start(func() {
 		call.finish()
