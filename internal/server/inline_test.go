@@ -89,8 +89,9 @@ func TestClientThatDoesNotReadHoldsNoAdmissionBudget(t *testing.T) {
 		require.NoError(t, stream.Send(&batchMessage{RequestIds: []uint64{100 + index},
 			Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: f.newPrewrite(fmt.Appendf(nil, "new%d", index), 200_000, 2000)}}}}))
 	}
-	time.Sleep(5 * time.Second)
-	response, err := f.client.KvPrewrite(t.Context(), f.newPrewrite([]byte("other-client"), 10, 3000))
-	require.NoError(t, err)
-	require.Nil(t, response.RegionError)
+	// Flow control has made the adapter receive more than its write budget by now.
+	require.Eventually(t, func() bool {
+		response, err := f.client.KvPrewrite(t.Context(), f.newPrewrite([]byte("other-client"), 10, 3000))
+		return err == nil && response.RegionError == nil
+	}, time.Minute, 10*time.Millisecond)
 }
