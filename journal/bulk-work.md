@@ -21,6 +21,16 @@ In the run of 4.0 s the adapters' mean store commit went from 2 to at most 5 ms 
 
 A key of a resolution therefore counts three times a key of a prewrite, which gives 341 and 256 keys and leaves the large transaction its window.
 
+**Final settings**, with pinned nodes, in one process with `freight` at 10,000/s:
+
+| Scenario | Time, s | `freight`'s p50 and p99, ms | `freight` alone just before |
+|---|---|---|---|
+| 200 MB transaction | 3.2, and 2.6 for secondary keys | 20, 154 | 26, 282 |
+| Lock storm | 19.5 | 399, 1,873 | 26, 282 |
+| Lock storm | 15.3 | 209, 570 | 18, 95 |
+
+Before this work the storm took 30.4 s beside 10,000/s, with a p99 of 14.4 s, though unpinned and with an older store. In the last run each adapter used 2.0 of its 3 cores for `freight` alone and 2.5 to 3.0 during the storm, so a wider window would shorten the storm only at `freight`'s expense.
+
 **A misclassification.** After a region error, client-go sends `txn_size` as 2^64−1. Every such prewrite went to the bulk lane, so splits and moves delayed small transactions by its sleeps. Now only a full batch counts.
 
 **Not built.** A window that follows the foreground's latency. The adapter does not see that latency: under CPU pressure the backlog waits in the connections and in the clients. With `freight`'s median at 270 ms, a prewrite took 6 ms inside the adapter.
