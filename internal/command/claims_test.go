@@ -50,6 +50,7 @@ func (f *fixture) rollBackTransactions(startTimestamps ...uint64) {
 }
 
 func (f *fixture) requireNoClaims() {
+	synctest.Wait()
 	require.Empty(f.t, f.claims.claims)
 	require.Empty(f.t, f.claims.slots)
 }
