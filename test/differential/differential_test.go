@@ -139,10 +139,25 @@ func replay(ctx context.Context, replayer *trace.Replayer, section trace.Trace) 
 // compareGenerated compares at least quota commands on one new cluster.
 func (v variant) compareGenerated(t *testing.T, seed uint64, quota int) trace.Stats {
 	cluster, remote := v.startCluster(t, seed)
-	options := trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: true}
-	replayers := []*trace.Replayer{v.newReplayer(remote)}
+	replayerCount := 1
 	if v.isShared {
-		replayers = append(replayers, v.newReplayer(remote), v.newReplayer(remote), v.newReplayer(remote))
+		replayerCount = 4
+	}
+	return v.runReplayers(t, remote, replayerCount, seed, quota, func(isDone <-chan struct{}) {
+		if v.restartsAdapters {
+			restartAdaptersUntil(cluster, isDone)
+		}
+	})
+}
+
+// runReplayers compares at least quota commands, and calls disrupt meanwhile on the test's goroutine.
+func (v variant) runReplayers(
+	t *testing.T, remote *trace.RemoteCluster, replayerCount int, seed uint64, quota int, disrupt func(isDone <-chan struct{}),
+) trace.Stats {
+	options := trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: true}
+	var replayers []*trace.Replayer
+	for range replayerCount {
+		replayers = append(replayers, v.newReplayer(remote))
 	}
 	var sectionCount atomic.Uint64
 	var group sync.WaitGroup
@@ -161,9 +176,7 @@ func (v variant) compareGenerated(t *testing.T, seed uint64, quota int) trace.St
 		close(isDone)
 	}()
 	defer func() { <-isDone }()
-	if v.restartsAdapters {
-		restartAdaptersUntil(cluster, isDone)
-	}
+	disrupt(isDone)
 	<-isDone
 	var stats trace.Stats
 	for _, replayer := range replayers {
