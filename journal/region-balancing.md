@@ -53,3 +53,18 @@ Wrong guesses:
 - After a restart of the whole cluster, the adapter that had stopped last owned everything for 5 s, as all were warming up. They are now balanced at once.
 
 Not built: packing a light load onto fewer adapters. More commands would share a message, but a burst would then need moves, and CPU is not scarce at a light load.
+
+## Rolling restart
+
+An earlier run had failed at 2,000 a second on an overloaded machine. That did not recur: six runs on 1 million rows had no failed transaction, one of them before the second balancer. None carried its offered rate, so the script now fails in that case too.
+
+| Offered | Carried | Host steal time | Other jobs' share of the CPU |
+|---|---|---|---|
+| 15,000 (first balancer) | 8,554 | not read | not read |
+| 15,000 | 5,243 | 6.3% | 14% |
+| 15,000 | 4,952 | 0.1% | 14% |
+| 15,000 | 11,178 | 0.2% | 0% |
+| 15,000 | 10,227 | 0.5% | 9% |
+| 8,000 | 6,903 | 11.7% | 5% |
+
+Low-priority jobs on the load generator's cores cut it to about 5,000 a second. In the run without them, the generator used all of its 11 cores for 14,000 a second before any restart, and the rate halved while storage nodes and adapters were restarted only 2 s apart. Whether a restarted storage node slows the cluster for longer than that was not separated from the noise.
