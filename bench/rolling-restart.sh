@@ -4,7 +4,7 @@
 #
 #   bench/rolling-restart.sh [RATE]     (default 15000)
 #
-#   DURATION_SECONDS   length of the load, which must outlast the restarts (default 100)
+#   DURATION_SECONDS   length of the load, which must outlast the restarts (default 120)
 #   PAUSE_SECONDS      time from a node's readiness to the next restart (default 5)
 #
 # cluster.sh lists more settings, and nodes.sh the required tools.
@@ -14,7 +14,7 @@ source "$(dirname "$0")/nodes.sh"
 
 start_cluster
 load_rows
-start_load "${1:-15000}" "${DURATION_SECONDS:-100}" --warm-up 6s
+start_load "${1:-15000}" "${DURATION_SECONDS:-120}" --warm-up 6s
 for name in $(jq -r '.nodes[].name' "$cluster_directory/cluster.json"); do
   restart_node "$name" TERM 0
   sleep "${PAUSE_SECONDS:-5}"
