@@ -35,8 +35,7 @@ type Node struct {
 	// votingFloor is the oldest log for which this node may vote.
 	votingFloor logPosition
 	// leader is nil unless this node leads and has applied all earlier terms.
-	leader  *leaderState
-	standby standbyState
+	leader *leaderState
 
 	applied protocol.Checkpoint
 	// checkpoints holds recent values of applied, the candidates for truncation.

@@ -161,7 +161,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		n.messageBuffer = slices.Grow(n.messageBuffer[:0], size)[:size]
 		if _, err := message.MarshalToSizedBuffer(n.messageBuffer); err == nil {
 			isSent = client.Enqueue(protocol.KindRaft, n.identity.Members[n.memberIndex].Generation, n.messageBuffer)
-			n.scheduleFlush(message, client.Conn)
+			n.markDirty(client.Conn)
 		}
 	}
 	if !isSent {
@@ -192,7 +192,6 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	}
 	n.peers[message.From-1].lastMessageTime = time.Now()
 	n.hasHeartbeatResponse = n.hasHeartbeatResponse || message.Type == raftpb.MsgHeartbeatResp
-	n.observeAcknowledgement(message)
 	n.step(message)
 }
 
