@@ -18,9 +18,9 @@ import (
 
 const (
 	pebbleDirectoryName = "pebble"
-	// Level 0 is compacted from 8 sublevels, and writes stall at 32. In between,
+	// Level 0 is compacted from 6 sublevels, and writes stall at 32. In between,
 	// compactions first become urgent, and then batch commits are delayed.
-	maxPacedSublevelCount = 11
+	maxPacedSublevelCount = 9
 	maxBatchSublevelCount = 18
 	maxCompactionCount    = 3
 	engineMonitorInterval = 500 * time.Millisecond
@@ -81,7 +81,7 @@ func openPebble(directory *files.Directory, config Config, state *engineState, o
 		CacheSize:                   config.CacheBytes + 2*int64(memTableBytes), // Pebble charges memtables to the cache.
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       16, // Pebble counts each sublevel twice.
+		L0CompactionThreshold:       12, // Pebble counts each sublevel twice.
 		L0StopWritesThreshold:       32,
 		LBaseMaxBytes:               16 * int64(config.MemTableBytes),
 		MaxOpenFiles:                16384,
