@@ -34,8 +34,8 @@ type keyIndex struct {
 // indexPosition is a slot of a leaf. It is valid while keyCount is unchanged.
 type indexPosition struct{ leaf, slot int }
 
-// keyPrefix holds the first 32 bytes of a key, padded with zeros, in big-endian words.
-type keyPrefix [4]uint64
+// keyPrefix holds the first 48 bytes of a key, padded with zeros, in big-endian words.
+type keyPrefix [6]uint64
 
 func newKeyPrefix(key []byte) (prefix keyPrefix) {
 	for index := 0; index < len(prefix) && 8*index < len(key); index++ {
@@ -103,6 +103,14 @@ func (x *keyIndex) search(key []byte) indexPosition {
 		}
 	}
 	return position
+}
+
+// isPastLimit reports whether the abbreviations prove that the key at position lies
+// beyond limitKey in the direction of step. The search for startKey must have led to the leaf.
+func (x *keyIndex) isPastLimit(position indexPosition, startKey, limitKey []byte, step int) bool {
+	node := x.leaves[position.leaf]
+	return position.slot >= 0 && position.slot < node.count && bytes.HasPrefix(limitKey, startKey[:node.prefixLength]) &&
+		cmp.Compare(node.abbreviations[position.slot], abbreviateKey(limitKey, node.prefixLength)) == step
 }
 
 // insert adds a key that is not yet in the index.

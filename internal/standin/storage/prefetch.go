@@ -19,30 +19,24 @@ type prefetcher struct {
 
 // leafSearch is a binary search for the leaf of prefix among the leafCount leaves from firstLeaf on.
 type leafSearch struct {
-	index                *keyIndex
 	prefix               keyPrefix
 	firstLeaf, leafCount int
 }
 
-func (p *prefetcher) addSearch(index *keyIndex, prefix keyPrefix) {
-	if len(index.leaves) > 0 {
-		p.searches = append(p.searches, leafSearch{index: index, prefix: prefix, leafCount: len(index.leaves)})
-	}
-}
-
-// runSearches loads the leaves of the added searches and the bounds that lead to them.
-func (p *prefetcher) runSearches() {
+// runSearches loads the leaves of p.searches and the bounds that lead to them.
+func (p *prefetcher) runSearches(index *keyIndex) {
 	sum, searches := p.sum, p.searches
 	for isOpen := true; isOpen; {
 		for position := range searches {
 			search := &searches[position]
-			sum += search.index.lowerBounds[search.firstLeaf+search.leafCount/2][0]
+			bound := &index.lowerBounds[search.firstLeaf+search.leafCount/2]
+			sum += bound[0] + bound[len(bound)-1]
 		}
 		isOpen = false
 		for position := range searches {
 			search := &searches[position]
 			half := search.leafCount / 2
-			if search.index.lowerBounds[search.firstLeaf+half].compare(&search.prefix) <= 0 {
+			if index.lowerBounds[search.firstLeaf+half].compare(&search.prefix) <= 0 {
 				search.firstLeaf += half
 			}
 			search.leafCount -= half
@@ -50,13 +44,12 @@ func (p *prefetcher) runSearches() {
 		}
 	}
 	for position := range searches {
-		node := searches[position].index.leaves[searches[position].firstLeaf]
+		node := index.leaves[searches[position].firstLeaf]
 		sum += uint64(node.count) + uint64(node.recordIDs[leafCapacity-1])
 		for slot := 0; slot < leafCapacity; slot += cacheLineBytes / 4 {
 			sum += node.abbreviations[slot] + node.abbreviations[slot+cacheLineBytes/8] + uint64(node.recordIDs[slot])
 		}
 	}
-	clear(searches)
 	p.sum, p.searches = sum, searches[:0]
 }
 
@@ -72,13 +65,13 @@ func (p *prefetcher) prefetchMutations(target *generation, mutations []decodedMu
 		mutation := &mutations[index]
 		if slot := target.getHomeSlot(mutation.hash); slot != 0 && slot>>32 == mutation.hash>>32 {
 			firstIDs = append(firstIDs, uint32(slot)-1)
-		} else {
-			p.addSearch(&target.keys, newKeyPrefix(mutation.Key))
+		} else if leafCount := len(target.keys.leaves); leafCount > 0 {
+			p.searches = append(p.searches, leafSearch{prefix: newKeyPrefix(mutation.Key), leafCount: leafCount})
 		}
 	}
 	p.sum = sum
 	p.prefetchKeys(target, firstIDs)
-	p.runSearches()
+	p.runSearches(&target.keys)
 }
 
 func (p *prefetcher) prefetchKeys(source *generation, recordIDs []uint32) {
@@ -108,20 +101,4 @@ func (p *prefetcher) prefetchPairs(source *generation, firstIDs []uint32) {
 		}
 	}
 	p.sum = sum
-}
-
-// prefetchSlots prepares for generation.get in sealed generations.
-func (p *prefetcher) prefetchSlots(sealed []*generation, hash uint64) {
-	for _, source := range sealed {
-		p.sum += source.getHomeSlot(hash)
-	}
-}
-
-// prefetchSearch prepares for keyIndex.search in sealed generations.
-func (p *prefetcher) prefetchSearch(sealed []*generation, key []byte) {
-	prefix := newKeyPrefix(key)
-	for _, source := range sealed {
-		p.addSearch(&source.keys, prefix)
-	}
-	p.runSearches()
 }

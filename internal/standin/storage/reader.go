@@ -26,7 +26,6 @@ type snapshotReader struct {
 	scanner     scanner
 	probe       keyProbe
 	keyBuffer   []byte
-	prefetcher  prefetcher
 }
 
 // appendResult appends the answer to queries[0] to reply. The others are the rest of its request.
@@ -51,7 +50,6 @@ func (r *snapshotReader) appendResult(reply []byte, queries []kv.Query) (_ []byt
 
 func (r *snapshotReader) readWindow(key []byte) (value []byte, isDecided bool) {
 	hash, index := hashKey(key), len(r.generations)-1
-	r.prefetcher.prefetchSlots(r.generations[:index], hash)
 	active := r.generations[index]
 	active.mutex.RLock()
 	value, isDecided = active.get(key, hash, r.version)
@@ -94,16 +92,14 @@ func (r *snapshotReader) appendFromLookup(reply, key []byte) ([]byte, error) {
 func (r *snapshotReader) appendRange(reply []byte, query *kv.Query) ([]byte, error) {
 	s := &r.scanner
 	s.query, s.version, s.step, s.cursors = query, r.version, 1, s.cursors[:0]
-	startKey := query.Begin
 	if query.Reverse {
-		s.step, startKey = -1, query.End
+		s.step = -1
 	}
 	sealed := r.generations[:len(r.generations)-1]
 	s.active = r.generations[len(sealed)]
 	s.active.mutex.RLock()
 	s.startCursor(s.active)
 	s.active.mutex.RUnlock()
-	r.prefetcher.prefetchSearch(sealed, startKey)
 	for _, source := range slices.Backward(sealed) {
 		s.startCursor(source)
 	}

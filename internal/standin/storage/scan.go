@@ -40,13 +40,17 @@ func (s *scanner) startCursor(source *generation) {
 		started.hasClears = bytes.Compare(source.clears.fragments[index].Begin, s.query.End) < 0
 	}
 	if started.keyCount > 0 {
+		startKey, limitKey := s.query.Begin, s.query.End
 		if s.query.Reverse {
-			started.position = source.keys.search(s.query.End)
-			started.position.slot--
-		} else {
-			started.position = source.keys.search(s.query.Begin)
+			startKey, limitKey = limitKey, startKey
 		}
-		s.settleCursor(&started)
+		if started.position = source.keys.search(startKey); s.query.Reverse {
+			started.position.slot--
+		}
+		// Most generations have no key in a short range, and reading a key costs two cache misses.
+		if !source.keys.isPastLimit(started.position, startKey, limitKey, s.step) {
+			s.settleCursor(&started)
+		}
 	}
 	if started.isValid || started.hasClears {
 		s.cursors = append(s.cursors, started)

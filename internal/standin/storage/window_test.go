@@ -88,7 +88,7 @@ func (n offlineNode) read(version kv.Version, query kv.Query) (kv.Result, wire.K
 
 // newRandomKey returns keys with long common prefixes, zero bytes and prefixes of one another.
 func newRandomKey(random *rand.Rand) []byte {
-	key := []byte([]string{"", "a", "table_000000001_row_", "table_000000001_row_\x00", "table_000000001_index_00000002_"}[random.IntN(5)])
+	key := []byte([]string{"", "a", "table_000000001_row_", "table_000000001_row_\x00", "table_000000001_index_00000002_value_000000003_"}[random.IntN(5)])
 	for range random.IntN(7) {
 		key = append(key, "\x00\x01m\xfe"[random.IntN(4)])
 	}
