@@ -34,3 +34,18 @@ An entry that arrives during a sync waits for it anyway, so holding it on the le
 ## Rejected: at most 1,000 rounds a second
 
 On a quiet machine at 12,000 transactions a second, the log takes 0.16 to 0.18 ms a transaction for about 4,000 commits a second. A token bucket for Raft rounds should have cut that (`experiments/log-round-pacing.patch`). With 12 writers, CPU a commit was 390, 345 and 292 µs against 342, 351 and 314 without it, and p50 rose from 1.5-1.7 ms to 2.2-2.3 ms. The load average was near 200, where commits batch by themselves, and it was not tried on a quiet machine. With no gain shown and a certain cost, it is out.
+
+## Rejected: a standby follower
+
+A commit needs only one follower, so the one that acknowledges later can receive its appends in batches (`experiments/log-standby-follower.patch`). The variants were switched every 4 s within a run of `freight`.
+
+| Variant | Syncs a second, with and without | Log CPU, µs a transaction | Cost |
+|---|---|---|---|
+| 4 ms, always | 2,424, 2,573 against 3,183, 3,254 | 95, 116 against 107, 122 | A lone commit loses the faster of two followers: p99 2.2, 2.2, 5.2 ms against 1.8, 1.9, 2.0 |
+| 2 ms, only with several commits in flight | 2,944, 2,991, 2,973 against 3,490, 4,133 | 177, 173, 179 against 178, 170 | Mean commit 2.7 ms against 2.0 to 2.3 in this run, and no difference in another |
+
+The rows are from different runs and rates; the first divides by the offered rate, which the cluster did not reach. The estimate was a third of the log's CPU. But most of the leader's cost is the five or six socket writes of a round, of which this saves one, and the timer adds a wake-up.
+
+## Threads and cores
+
+At 9,000 transactions a second, with the three log and three placement nodes on three cores, the log's threads waited for a core twice as long as they ran. `GOMAXPROCS` 1 instead of 2 lowered the log's CPU from 173-179 to 149-156 µs a transaction, and raised the mean commit from 2.7 to 3.0-3.4 ms. For storage nodes on two cores each, 2 instead of 4 lowered CPU from 209-237 to 177-204 µs with the same read latency. Both were switched together, three times each.

@@ -35,3 +35,33 @@
 
 - The existence checks of a bulk insert were 39% of a storage node's CPU during the initial load. A run of adjacent keys now shares one seek, and complete generations are read without a lock.
 - Measuring every shard's size each second took 2.7%. A size is now kept until writes can have changed it by a tenth.
+
+## Compaction bursts
+
+**Problem.** Short runs had hidden compactions. They are a quarter to a third of a node's CPU while they run, on up to three cores. The replicas ran them at the same moment: their compaction debts agreed to four digits.
+
+`BenchmarkFreightShape` with a 256 MiB cache, 2.1 million transactions, all variants at once on eight busy cores:
+
+| Level 0 compacted at | Base level | Blob values from | Compacted MiB | CPU, s |
+|---|---|---|---|---|
+| 4 sublevels | 512 MiB | 512 B | 1,174 | 207 |
+| 8 | 512 MiB | 512 B | 960 | 217 |
+| 8 | 2 GiB | 512 B | 600 | 202 |
+| 8 | 2 GiB | 160 B | 536 | 243 |
+
+Pebble's threshold counts each sublevel twice, so "level 0 at 8" further up means 4 sublevels. Halving the compacted bytes saved no CPU, because a short scan opens a table in every sublevel, at about 8 µs each. **Chosen:** 2 GiB and 6 sublevels, a midpoint that was not measured by itself.
+
+One compaction now runs at a time and pauses for as long as it works, until level 0 falls behind. Each node draws its memtable size from the top quarter below the setting, so replicas drift apart. The last level has no Bloom filter, which Pebble never reads there. The effect of these three on latency was below the machine's noise.
+
+Reads move to their own goroutines when they wait for the disk. That was judged by the whole query time, which CPU contention also raises. It is now judged by the time in file reads.
+
+## Memory that kept rising
+
+A storage node grew by a fifth in 30 minutes on separate machines. In the benchmark above the Go heap was flat, and the growth was in `malloc`, from which Pebble takes its cache and memtables in a cgo build. They held a constant 512 MiB:
+
+| Memory outside the Go heap, MiB, after transactions | 300,000 | 900,000 | 1,500,000 | 2,100,000 |
+|---|---|---|---|---|
+| An arena for each thread, glibc's default | 596, 587 | 650, 672 | 675, 715 | 715, 745 |
+| One arena | 518 | 524 | 519 | 523 |
+
+Blocks are allocated by whichever thread reads or compacts, and an arena does not lend its free memory to another. The binary now sets one arena before the Go runtime starts. The 30-minute run was not repeated. Without cgo the cache is on the Go heap, which is bounded by twice the live data.
