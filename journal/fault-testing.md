@@ -42,6 +42,42 @@ Giving up the lease was rejected: an adapter cannot tell this from an outage of 
 would give up. The adapter now passes on only the regions that it cannot serve, placement refuses to move more
 to it, and only the first check waits. In two such partitions the longest transaction took 3 s and 4 s.
 
+## Review of the fast paths
+
+Inline execution, the key filter, reader election, bulk windows, the reply budget and the log's standby follower were
+read against the invariants. None could give a wrong value or lose a write. Two defects were in inline execution, each
+shown by a test before its fix:
+
+- **A fair hand-over was dropped.** The grant of a lock ignores its own errors, since the waiter can run again. Inline, any
+  store read is such an error, so a row above 4 KiB was released without the grant: two commits, and a gap for a newcomer.
+  Such a release now runs again on a worker.
+- **One client that stopped reading blocked all writers.** The goroutine that sends replies also released admission
+  budget. With it blocked, 800 prewrites of 200 KB held the write budget forever. The commit now releases it.
+
+One race remains, by reading and not by a test. A release that gives up puts its waiter back after its latch is free. A second
+release of the same lock in those microseconds wakes nobody, and the waiter retries after its timeout of 1 s.
+
+Passing tests said little about the new code until its statement counts were read:
+
+| Path | History scenarios | Differential test, 60,000 commands | Insert scenario, added |
+|---|---|---|---|
+| Inline write | 14,963 | 5,802 | not counted |
+| Key proved absent or possibly present by a segment | 44,782 | 41,637 | 78,932 |
+| Segment loaded; of those, beside another segment | 98; 0 | 354; 0 | 72; at least 42 |
+| Segment cut short by its byte limit | at most 15 | 0 | at least 59 |
+| Key published during a load | 12 | 348 | 1,506 |
+| Segment overflowed | 0 | 9 | 3 |
+| Segment passed through a split | 0 | 207 | 52 |
+| Reader elected | 0 | 0 | not counted |
+
+Two alarms were false:
+
+- 48 `kvbridge replay` processes on one cluster gave a mismatch within 200,000 commands. Each process starts at the same
+  logical offset, so two can share a start timestamp, and the status cache takes one's prewrite for a retry. The model gives
+  the cluster's answer when the request is marked as a retry, and the seed passes when the replayers share a process.
+- The race detector fails the scenarios. client-go gives one `ResolveLock` response to all callers whose requests it has
+  collapsed, and then edits the regions in it. No report had a server's frame in either access.
+
 ## Runs
 
 No run had a wrong answer, and `kvbridge check` found no problem after any. *Failed* counts the workloads' transactions.
