@@ -21,3 +21,18 @@ The leaf bounds were separately allocated keys. They are now an array of fixed p
 ## Rejected: huge pages
 
 A pointer chase through 128 MB takes 508 ns a step on 4 KiB pages and 212 ns on huge pages. Collapsing the memory of a running cluster into huge pages changed the log's CPU from 0.111 to 0.110 ms a transaction, and the adapters' from 0.545 to 0.485 ms, while the untouched load generator went from 0.563 to 0.510. A compaction hid the figure for storage. The first touch of a huge page also took up to 10 ms in this virtual machine.
+
+## Result
+
+`freight` at 9,000 transactions a second on 1 million rows, 8 s after 8 s of warm-up, with the same adapters. "After" includes the compaction changes of [the engine](storage-engine.md), and a run this short includes or misses a compaction by chance.
+
+| Pair | Storage CPU before, ms | After | Applying the log before, s | After | Note |
+|---|---|---|---|---|---|
+| 1 | 0.279 | 0.217 | | | 32-byte bounds |
+| 2 | 0.280 | 0.218 | | | 32-byte bounds |
+| 3 | 0.265 | 0.241 | | | 32-byte bounds |
+| 4 | 0.266 | 0.266 | | | 8% steal time in the run after |
+| 5 | 0.214 | 0.257 | 3.20 | 2.84 | Both overloaded; a compaction only in the run after |
+| 6 | 0.323 | 0.253 | 3.91 | 2.77 | 2% steal time; more compaction in the run before |
+
+No change in p99 stood out from the noise.
