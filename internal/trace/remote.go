@@ -14,6 +14,7 @@ import (
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/clients/router"
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 
@@ -69,7 +70,7 @@ func (c *RemoteCluster) GetTimestamp(ctx context.Context) (uint64, error) {
 
 // ScanRegions implements Cluster.
 func (c *RemoteCluster) ScanRegions(ctx context.Context, start, end []byte) ([]model.Region, error) {
-	found, err := c.pd.ScanRegions(ctx, start, end, 0)
+	found, err := c.pd.BatchScanRegions(ctx, []router.KeyRange{{StartKey: start, EndKey: end}}, 0)
 	var regions []model.Region
 	for _, region := range found {
 		regions = append(regions, model.Region{Meta: region.Meta, Leader: region.Leader})
