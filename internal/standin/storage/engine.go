@@ -28,7 +28,8 @@ const (
 
 // engineState is what the node and Pebble's goroutines tell each other.
 type engineState struct {
-	flushCount atomic.Int64
+	compactions compactionScheduler
+	flushCount  atomic.Int64
 	// readNanoseconds is the total time of the file reads that fill the block cache.
 	readNanoseconds atomic.Int64
 	// Until isCompactionUrgent is set, one compaction runs at a time, at half speed.
@@ -47,8 +48,11 @@ func (n *Node) runEngineMonitor() error {
 		metrics := n.db.Metrics()
 		n.engine.isCompactionUrgent.Store(metrics.Levels[0].Sublevels > maxPacedSublevelCount)
 		n.engine.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
+		n.engine.compactions.grantWaiting()
 		exportPebbleMetrics(metrics)
 	}
+	// Closing the database waits for the running compaction.
+	n.engine.isCompactionUrgent.Store(true)
 	return n.Context.Err()
 }
 
@@ -96,6 +100,7 @@ func openPebble(directory *files.Directory, config Config, state *engineState, o
 	}
 	// Compactions that reads trigger cost more disk bandwidth than they save.
 	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.CompactionScheduler = &state.compactions
 	// Compactions do not rewrite these values; see journal/storage-engine.md.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
@@ -122,5 +127,6 @@ func openPebble(directory *files.Directory, config Config, state *engineState, o
 	if err != nil {
 		return nil, fmt.Errorf("cannot open %s: %w", path, err)
 	}
+	state.compactions.grantWaiting()
 	return db, nil
 }
