@@ -10,10 +10,18 @@ set -euo pipefail
 source "$(dirname "$0")/cluster.sh"
 duration=${DURATION:-60s}
 
+# read_cpu_ticks prints the machine's steal time and its total time.
+read_cpu_ticks() {
+  awk '$1 == "cpu" { print $9, $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9 }' /proc/stat
+}
+
 # measure RATE DURATION prints one result line and keeps it in $result.
 measure() {
-  result=$(run_load --phase run --rate "$1" --duration "$2") || exit 1
-  echo "rate=$1 duration=$2 $(grep -oE '\b(tps|write_tps|p50_ms|p99_ms|p999_ms|errors|violations|[a-z]+_cpu_ms)=[^ ]+' <<<"$result" | xargs)"
+  local ticks steal
+  ticks=$(read_cpu_ticks)
+  result=$(run_load --phase run --rate "$1" --warm-up 5s --duration "$2") || exit 1
+  steal=$(awk '{ printf "%.1f", 100 * ($3 - $1) / ($4 - $2) }' <<<"$ticks $(read_cpu_ticks)")
+  echo "rate=$1 duration=$2 $(grep -oE '\b(tps|write_tps|p50_ms|p99_ms|p999_ms|errors|violations|[a-z]+_cpu_ms)=[^ ]+' <<<"$result" | xargs) steal_percent=$steal"
 }
 
 holds_limit() {
@@ -39,6 +47,8 @@ search_rate() {
 
 start_cluster
 load_rows
+# The first load after the import fills the key filters and balances the regions.
+run_load --phase run --duration 10s --sessions 64 >/dev/null
 if [ $# -eq 0 ]; then
   search_rate
 fi
