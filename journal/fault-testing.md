@@ -1,7 +1,7 @@
 # Checking histories under faults
 
 The checker and the list of guarantees were written without a part in the system's code.
-All runs shared a 32-core machine with other work. The load average was 40 to 340.
+Unless a run says otherwise, it shared a 32-core machine with other work, at a load average of 40 to 340.
 
 ## Design
 
@@ -44,7 +44,7 @@ to it, and only the first check waits. In two such partitions the longest transa
 
 ## Review of the fast paths
 
-Inline execution, the key filter, reader election, bulk windows, the reply budget and the log's standby follower were
+Inline execution, the key filter, reader election, bulk windows, the reply budget, the version window and the compaction scheduler were
 read against the invariants. None could give a wrong value or lose a write. Two defects were in inline execution, each
 shown by a test before its fix:
 
@@ -94,6 +94,9 @@ No run had a wrong answer, and `kvbridge check` found no problem after any. *Fai
 | Final check, stand-in: each fault once, 1,000/s; 67,688 recorded transactions | a88d137 | 55 | 440,920 | 0 |
 | Final check, FoundationDB: each fault once, 500/s; 40,499 recorded transactions | a88d137 | 39 | 187,026 | 0 |
 | Mixed faults for 8 minutes, 2,000/s on 500,000 rows, on a nearly idle machine; 80,228 recorded transactions | be81aea | 44 | 970,509 | 0 |
+| All faults for 62 minutes, 500/s, alone on a machine; 538,310 recorded transactions | before baa8b16 | 345 | 1,816,340 | 0 |
+| The same on a second machine; 508,879 recorded transactions | before baa8b16 | 356 | 1,817,769 | 0 |
+| FoundationDB, all faults and partitions for 21 minutes, 500/s; 75,550 recorded transactions | dbc6f56 | 123 | 606,025 | 0 |
 
 Before the final check the documents were searched again for promises. Two were added to
 `docs/guarantees.md`: rolling restarts, and store errors that never reach a client.
@@ -130,8 +133,20 @@ log keeps twelve of each kind. The evidence points at starved processes, not at 
 
 That is an explanation and not a pass. At a load average of about 30, the hot account and the normal-mode hot row
 with 2,000 waiters and the storm of 1 million locks then each ran once with two adapter kills, beside 500/s on
-200,000 rows, with no failed transaction and no violation. A full hour without a failed transaction remains to be
-shown on an idle machine.
+200,000 rows, with no failed transaction and no violation. The two later hours, each alone on a machine, failed nothing.
 
 At 1,600/s with a split and a move every second and no fault, nothing failed in 40 s, and p99 was 351 ms at a
 load average of 100. That says nothing about the target of 50 ms.
+
+### The check of the fast paths
+
+At dbc6f56 all twelve injected bugs were found, and the three FoundationDB test packages passed, with each of the eight
+killed or frozen log and master runs free of errors. The replay compared 10,586,134 commands on two stand-in clusters (8.6 and
+2.0 million), whose adapters loaded 41,571 filter segments and proved 2.1 million keys absent. It abandoned 849 sections, 2.4%.
+
+Six stress workloads ran with adapter kills; `docs/fault-testing.md` has the table. One failed. The hot account, seed
+202422645, had 987 lock wait timeouts while the replay and the FoundationDB suite held the load average at 66. Its timeline has no
+stall beyond the kills: the row changed hands 11 to 47 times a second otherwise. The same seed alone on the machine passed, at 50 a
+second and a longest transaction of 39 s. So the first run was short of CPU, and the second has a margin of only a fifth.
+The hot row shows where some of the time goes: 20 a second inside the suite, and 152 at about the same machine load without the suite's
+`freight`, history checker, splits, moves and kills. Which of those costs most was not measured.
