@@ -145,8 +145,8 @@ killed or frozen log and master runs free of errors. The replay compared 10,586,
 2.0 million), whose adapters loaded 41,571 filter segments and proved 2.1 million keys absent. It abandoned 849 sections, 2.4%.
 
 Six stress workloads ran with adapter kills; `docs/fault-testing.md` has the table. One failed. The hot account, seed
-202422645, had 987 lock wait timeouts while the replay and the FoundationDB suite held the load average at 66. Its timeline has no
-stall beyond the kills: the row changed hands 11 to 47 times a second otherwise. The same seed alone on the machine passed, at 50 a
-second and a longest transaction of 39 s. So the first run was short of CPU, and the second has a margin of only a fifth.
-The hot row shows where some of the time goes: 20 a second inside the suite, and 152 at about the same machine load without the suite's
+202422645, had 987 lock wait timeouts while the replay and the FoundationDB suite held the load average at 66. The row changed hands
+11 to 47 times a second, apart from the kills and one stall of about 3 s when the timeouts began. That stall matches a lock's TTL and was not traced. The same seed alone on the machine passed, at 50 a
+second and a longest transaction of 39 s. So the machine's load decided the first run, and the second has a margin of only a fifth.
+The hot row shows where some of the time goes: 20 a second inside the suite at a load average of 66, and 152 at one of 50 without the suite's
 `freight`, history checker, splits, moves and kills. Which of those costs most was not measured.
