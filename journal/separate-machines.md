@@ -1,6 +1,42 @@
 # Running on separate machines
 
-The goals were 15,000 transactions a second on 32 server cores and 60,000 on 128, each at a p99 of 100 ms, on 300 million rows. Both were missed. [docs/sizing.md](../docs/sizing.md) has the figures; this entry has what led to them.
+The goals were 15,000 transactions a second on 32 server cores and 60,000 on 128, each at a p99 of 100 ms, on 300 million rows. Both rates are now at the edge of capacity, and the p99 is missed at every size. [docs/sizing.md](../docs/sizing.md) has the figures; this entry has what led to them.
+
+## Two series
+
+The second series followed the key filter, inline commands, the capacity-based balancer, cheaper store nodes and overload control. It ran on other machines, with the same row count and 40 front ends, so it shows only their sum.
+
+| Cores | Offered | `d961552`: committed, p99 | `dbc6f56`: committed, p99 |
+|---|---|---|---|
+| 32 | 15,000 | 11,468, 37 s | 14,707, 13 s |
+| 64 | 15,000 | 15,027, 572 ms | 15,039, 306 ms |
+| 64 | 30,000 | 17,051, 23 s | 29,965, 751 ms |
+| 125 to 128 | 15,000 | 14,986, 369 ms | 14,976, 189 ms |
+| 125 to 128 | 30,000 | 30,031, 1,292 ms | 29,985, 281 ms |
+| 128 | 60,000 | 40,054, 35 s | 59,480, 6 s; and 37,904, 30 s |
+
+The best p99 of the first series was 167 ms (`34190df`, without its slowest adapter machine), so the floor has not moved.
+
+## Dividing the cores
+
+| Guess | Test | Result |
+|---|---|---|
+| At 60,000 a second the adapters need the cores | 13 × 5 adapter and 16 × 3 storage cores, then 13 × 4 and 16 × 4 | Wrong: 47,832 against 59,480 a second. Adapters used 2.9 cores in both. A later run of the second division made 46,000 until a storage disk filled, so warm caches or quieter hosts may explain part of it. |
+| Storage is short of CPU there | Readings and 40 stack samples of the goroutine that applies the log, on two nodes | Not quite. Nodes used about 2 cores, and lagged by up to 0.45 s with 3 cores and 0.15 s with 4. In about half of the samples `applyBlock` waited for the window's write lock. Every read at a fresh version waits out that lag: 70 to 140 ms, against 20 ms for a commit. |
+| Fewer adapters put more commands in a packet | Packets and commands at 5, 8 and 13 adapters | Hardly. 40 front ends keep four connections to each adapter, and each carries 100 to 200 commands a second, so a command is about one packet each way. A tunnel reaches 0.85 of a core at 50,000 packets a second, which sets the least number of adapter machines. Front ends matter more: with 8 of them and 2 adapters, 12,000 a second cost 0.28 ms of adapter CPU each, against 0.63 ms with 40 and 5 (and 30 times the rows). |
+| One storage core serves reads sooner with `--max-procs 3` | 32 cores at 15,000 a second | Void: the restart left two nodes catching up, and the run committed 13,240 a second. Reads took 23 ms against 34. |
+| 32 cores can be divided better | The 10 adapter cores as 4, 3 and 3, not 5 × 2 | Probably. The data needs 16 storage machines, and log and placement take 6 cores for 1.7 cores of work. Three adapters held 15,000 a second for 45 s on 8.3 cores, not 9.3, at a p99 of 596 ms and up to 69,000 packets a second. The run is not in the table: storage had 2 cores a node, and two lost nodes had not been rebuilt. |
+
+## What the second series found
+
+- **A storage node took up to 95 s to start.** `pebble.Open` starts a due level 0 compaction and then waits for it, and here that is 2 to 4 GB on one thread. Two nodes, both on scratch builds for the import, passed the repair delay and had shards rebuilt elsewhere; an unchanged build took up to 47 s. No compaction now starts during the open, and all 16 nodes started within about a second after SIGKILL.
+- **A convoy on one row outlasts overload.** In the second run at 60,000 a second, throughput fell from 46,000 to 16,000, and the last transactions ended four minutes after the load. About 6,500 readers of the busiest shipment's index entries were in `CheckTxnStatus`, and one adapter had 1,670 of them waiting for a latch. The command takes its primary key's latch even if it writes nothing, and the cluster answered about 70 a second. The likely cost is a store read of the key's history under the latch. Lock requests timed out meanwhile. Answering a decided transaction without the latch was not tried.
+- **A disk of 24 GB filled** on a node that had lost 40% of its shards to a repair and then regained them: 20 GB were value files. The node stopped with the right error and was rebuilt. `kvbridge_storage_disk_bytes` showed 12.5 GB, so it seems to omit those files. A second node with the same history filled later, and repair then began to fill the rest, so it was postponed with `--repair-delay` for the final checks.
+- **The import is slower than before**: 46 to 120 MB/s against 160. The first three storage nodes keep twice their share of shards, because a balancing move copies 10 MiB/s, and one of them reached the level 0 limit that throttles all bulk commits. The import was finished at 240 MB/s with a scratch build that compacts level 0 from 24 sublevels and without pauses, and with 8 bulk commits in flight. Its total of 1,300 s therefore describes no released build.
+- **`kvbridge check` had not started reading after three minutes** while one storage machine was silent. `sampleRange` never marks a node suspect, so it waits 1 s for each of its shards. Once that address refused connections, the check began within 15 s.
+- **Key filters were still loading** after minutes: 100 to 200 segments a second, and by estimate most of the pairs that adapters read. 630 million keys are about 70,000 segments. All figures include that cost.
+
+The sections below are from the first series.
 
 ## Why p99 misses
 
@@ -38,3 +74,4 @@ The spread between runs is larger than any difference. On the stand-in, commands
 
 - The first comparison of commits in flight was void. The script took an empty command line for an exited process and restarted adapters while their ports were still bound, so only some ran.
 - One series overlapped with load that an earlier, failed series had left running. It showed as a third more mutations a transaction than the workload can produce.
+- In the second series, a restart of all storage nodes came directly before a comparison, which made it void.

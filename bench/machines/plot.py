@@ -7,7 +7,7 @@ import sys
 from itertools import groupby
 
 PANEL_WIDTH, PANEL_HEIGHT, LEFT_MARGIN, TOP_MARGIN = 340, 260, 70, 60
-COLORS = ["#cc79a7", "#d55e00", "#009e73", "#0072b2"]
+COLORS = ["#cc79a7", "#d55e00", "#009e73", "#0072b2", "#555555"]
 RATE_TICKS = [0, 15000, 30000, 45000, 60000]
 LATENCY_TICKS = [50, 100, 300, 1000, 3000, 10000, 50000]
 
@@ -48,8 +48,8 @@ def main():
     print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {width} {height}" font-family="sans-serif" font-size="13">')
     print(f'<rect width="{width}" height="{height}" fill="white"/>')
     for index, (group, color) in enumerate(zip(series, COLORS)):
-        label = f"● {group[0]['server_cores']} cores, {int(group[0]['row_count']) // 10**6} million rows"
-        print(format_text(30 + 205 * index, 20, label, "start", color))
+        label = f"● {group[0]['server_cores']} cores, {int(group[0]['row_count']) // 10**6}M rows"
+        print(format_text(15 + 170 * index, 20, label, "start", color))
     print(*draw_panel(LEFT_MARGIN, "Committed transactions a second", "tps", RATE_TICKS, float, series), sep="\n")
     print(*draw_panel(2 * LEFT_MARGIN + PANEL_WIDTH, "p99 in ms", "p99_ms", LATENCY_TICKS, math.log, series), sep="\n")
     print("</svg>")
