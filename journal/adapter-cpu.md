@@ -18,7 +18,7 @@ All figures are from one 32-vCPU virtual machine with 1 or 2 million rows and 4 
 
 **Wrong guesses.** That reads spent their time waiting for storage to apply the last commit; the quiet pair says that it was scheduling. That TLB misses explained the flat profile; the host may not back the guest with huge pages.
 
-**What is left.** CPU for each transaction falls as the load rises, from 1.46 ms at 10,000/s to 0.84 ms at 18,500/s over all servers, because messages and wake-ups are shared. The cost is therefore mostly per message. Halving it would take commands that run to completion on the connection's goroutine, with continuations for store reads, and a transport other than gRPC-Go. Neither was tried.
+**What is left.** CPU for each transaction falls as the load rises, from 1.46 ms at 10,000/s to 0.84 ms at 18,500/s over all servers, because messages and wake-ups are shared. The cost is therefore mostly per message. The guess was that halving it would take commands that run to completion on the connection's goroutine, and a transport other than gRPC-Go. The first gave 6% ([inline-execution.md](inline-execution.md)); [fewer threads on their own cores](core-pinning.md) gave more. The second was not tried.
 
 **Bulk work.** Two bulk slots of 1 MiB were not a small enough share: a 200 MB transaction committed in 1.8 s and raised the foreground's p99 at 12,000/s from 27 to 460 ms. The lane was then limited to 32 MiB/s while foreground groups hold eight or more commands.
 

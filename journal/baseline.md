@@ -2,7 +2,7 @@
 
 The commit in `bench/BASELINE` maps each command to one store transaction. These figures
 are for `freight` on 5 million rows with 2 front ends and 32 vCPUs, in 60 s runs that
-alternate between the commits. [Performance](../docs/performance.md) lists every run.
+alternate between the commits. Nothing was pinned.
 
 | | Baseline | 7c8d954 |
 |---|---|---|
@@ -24,3 +24,17 @@ on a pass, and its limit may be higher. Its 4 s probes at 4,500/s had a p99 of 3
 
 CPU per transaction depends on the rate: at 5,000/s, 7c8d954 takes 2.5 to 2.7 ms. Part of
 the ratio in the table therefore comes from the larger batches of a higher load.
+
+## With pinned cores
+
+Pinning helps the baseline too, so it got its own search. p99 in ms of single 5 s runs, on a host with about 4% steal time:
+
+| `CORE_PLAN` | 4,700/s | 5,400/s | 6,200/s |
+|---|---|---|---|
+| none | 119 | 90 | 136 |
+| 4 3 5 (chosen) | 63 | 54 | 88 |
+| 4 3 4 | 53 | 60 | 283 |
+| 3 4 4 | 46 | 66 | 114 |
+| 4 4 3 | 98 | 174 | 516 |
+
+That raised its limit from about 4,500 to 5,000. [Performance](../docs/performance.md) has the 60 s runs against dbc6f56.

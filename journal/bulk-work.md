@@ -34,3 +34,5 @@ Before this work the storm took 30.4 s beside 10,000/s, with a p99 of 14.4 s, th
 **A misclassification.** After a region error, client-go sends `txn_size` as 2^64−1. Every such prewrite went to the bulk lane, so splits and moves delayed small transactions by its sleeps. Now only a full batch counts.
 
 **Not built.** A window that follows the foreground's latency. The adapter does not see that latency: under CPU pressure the backlog waits in the connections and in the clients. With `freight`'s median at 270 ms, a prewrite took 6 ms inside the adapter.
+
+**At 15,000/s** on 5 million rows and a machine of its own, two runs each, at 1acb2ec or shortly after and at dbc6f56: the 200 MB transaction committed in 2.7 and 3.1 s, with `freight`'s p99 at 48 and 68 ms against 31 and 44 ms alone. The storm took 27.6 and 29.9 s, with a p99 of 3.4 and 9.7 s. The window therefore isolates a large transaction but not a storm, during which each adapter used 2.7 to 2.8 of its 3 cores. The run-queue delay that `internal/server/throttle.go` measures would be a signal to narrow the window by; that was not built.

@@ -150,3 +150,11 @@ Six stress workloads ran with adapter kills; `docs/fault-testing.md` has the tab
 second and a longest transaction of 39 s. So the machine's load decided the first run, and the second has a margin of only a fifth.
 The hot row shows where some of the time goes: 20 a second inside the suite at a load average of 66, and 152 at one of 50 without the suite's
 `freight`, history checker, splits, moves and kills. Which of those costs most was not measured.
+
+## A simulated crash that rolled back a commit
+
+Two hours ran on dbc6f56, each alone on a machine: 348 faults with no finding, and 354 faults with two violations and no failed transaction. Both violations concern one pipelined transaction, whose primary key was committed and one of whose secondary keys ended rolled back.
+
+The record shows the sequence. The commit of the primary key was applied, and client-go retried it. The retry met a split. The next retry met the simulated crash, which answers with a forged key error. A key error means "not applied", so client-go cleaned up. For other transactions the crash swallows that clean-up, but a pipelined one uses region-wide `ResolveLock` commands without a commit timestamp, and those reached the adapters. They rolled back the remaining lock, as TiKV does. Both status checks in the record had answered "committed".
+
+A real crash sends nothing, and a real server gives no key error for a committed primary key. Blocking `ResolveLock` would also block other clients' resolutions, so a pipelined client now crashes only before its commit is first sent. No check changed, and an independent review confirmed the cause and the change. A pipelined client still cleans up after a simulated crash, so abandoned pipelined locks get little coverage. The hour was not repeated after this change.

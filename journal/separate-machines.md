@@ -75,3 +75,20 @@ The spread between runs is larger than any difference. On the stand-in, commands
 - The first comparison of commits in flight was void. The script took an empty command line for an exited process and restarted adapters while their ports were still bound, so only some ran.
 - One series overlapped with load that an earlier, failed series had left running. It showed as a third more mutations a transaction than the workload can produce.
 - In the second series, a restart of all storage nodes came directly before a comparison, which made it void.
+
+## Thirty minutes with garbage collection
+
+`freight` ran at 15,000 a second on 10 million rows, with `--gc-interval 30s --gc-life-time 1m`, on 5 adapters of 8 cores and 6 storage machines of 4 (commit `d228b5f`). It collected 43 million keys, and the final check found no violation.
+
+| Minute | Committed a second | Median of the seconds' p99, ms | Failed | Largest adapter, MiB | Largest storage node, MiB | Storage disks, GiB |
+|---|---|---|---|---|---|---|
+| 5 | 14,979 | 265 | 2,064 | 1,514 | 2,023 | 17.4 |
+| 10 | 14,996 | 333 | 3,328 | 1,598 | 2,224 | 24.4 |
+| 15 | 14,988 | 338 | 2,352 | 1,606 | 2,207 | 29.3 |
+| 20 | 14,984 | 327 | 2,191 | 1,707 | 2,351 | 36.7 |
+| 25 | 14,980 | 300 | 2,524 | 1,823 | 2,374 | 42.5 |
+| 30 | 14,985 | 352 | 3,725 | 1,705 | 2,486 | 49.7 |
+
+- Disks grow by 530 bytes a transaction and copy, which is about what the workload inserts. Log and placement nodes stay flat in memory and on disk.
+- Storage memory rises by a fifth and has not levelled off.
+- 0.06% of the transactions fail, and every logged error is a lock wait timeout of `bill`. With so few rows, the busiest account is requested 10 times a second and held for over 100 ms.

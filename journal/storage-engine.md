@@ -65,3 +65,7 @@ A storage node grew by a fifth in 30 minutes on separate machines. In the benchm
 | One arena | 518 | 524 | 519 | 523 |
 
 Blocks are allocated by whichever thread reads or compacts, and an arena does not lend its free memory to another. The binary now sets one arena before the Go runtime starts. The 30-minute run was not repeated. Without cgo the cache is on the Go heap, which is bounded by twice the live data.
+
+## Thirty minutes on one machine
+
+`bench/endurance.sh` at dbc6f56 showed that one malloc arena ends the memory rise: the largest storage node stayed between 2,199 and 2,343 MiB. But the cluster carried 15,000 a second for only five minutes and then fell to 10,900; [the figures](../docs/performance.md#thirty-minutes-with-garbage-collection) are in the manual. A transaction cost 1.15 ms in the servers and 0.89 ms in the front ends, against 0.78 and 0.66 ms in 60 s runs on another machine. The run was not profiled. Candidates are the slower host, garbage collection, and data that outgrows the caches.

@@ -41,3 +41,18 @@ From CPU profiles of `freight` on 1 million rows, against about 150 regions. The
 | Placement: reports of 2,048 regions | 5% of a core | regions below 1/4,096 of the load are omitted |
 | client-go: its region B-tree | 5% | none possible |
 | Scans and batch gets cross regions | 100 invoice lines take about 7 serial scans | none; that is 20 keys a region, where 8 TB would have thousands |
+
+## Runs with many regions and with moves
+
+On 1 million rows and a shared machine, without a failed transaction or a violation:
+
+| Run | Result |
+|---|---|
+| A split and a move every second, at 7,000 a second | p99 136 ms, against 143 ms before and 341 ms after without them; pause 20 ms at the median and 64 ms at most |
+| The same at 8,000 a second, overloaded | pause 34 ms at the median and 113 ms at most |
+| 100,000 regions, at 5,000 a second | p99 118 ms against 48 ms with about 110 regions; 11% more server CPU |
+| SIGKILL with 100,000 regions, at 5,000 a second | 90% of the rate after 1.5 s for the placement leader and 2.0 s for an adapter |
+| SIGSTOP of an adapter, at 1,000 a second | its regions move after 1.4 s; client-go gives it up after 14.0 s, and exceeds the offered rate within 0.3 s of that |
+| Rolling restart, five runs | 5,000 to 11,200 a second carried, of 8,000 or 15,000 offered |
+
+On a machine of its own with 5 million rows, at dbc6f56, 100,000 regions cost 5% more server CPU and 9% more front-end CPU at 15,000 a second. They doubled p99, from 42 to 87 ms, and 20,000 a second left a backlog. After an adapter was killed and restarted 5 s later, the rate was below 90% for the last time 12.4 s after the kill. That run was not profiled.

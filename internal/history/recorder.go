@@ -155,6 +155,11 @@ func (r *round) applyClientFaults(request any) (response proto.Message) {
 			isBlocked, t.hasCrashed = true, true
 		} else if response != nil {
 			t.remainingWriteCount--
+			// A pipelined commit that was sent may have been applied. A forged error for its
+			// retry would make the client roll back with ResolveLock, which is not blocked.
+			if t.mode == pipelined {
+				t.remainingWriteCount = -1
+			}
 		}
 	})
 	if !isBlocked {
