@@ -22,8 +22,10 @@ const (
 	classWrite
 	// classFinish commits, rolls back, checks or prolongs existing locks.
 	classFinish
-	// classBulk is large transactions, large batch gets and region-wide commands.
+	// classBulk is the writes of large transactions and region-wide commands.
 	classBulk
+	// classBulkRead is large batch gets.
+	classBulkRead
 	classCount
 )
 
@@ -37,11 +39,15 @@ const (
 var classes = [classCount]struct {
 	name        string
 	budgetBytes int64
+	// windowSize, unless 0, bounds the cost of the commands that run beside a busy
+	// foreground. See journal/bulk-work.md.
+	windowSize int64
 }{
-	classRead:   {"read", 128 << 20},
-	classWrite:  {"write", 128 << 20},
-	classFinish: {"finish", 256 << 20},
-	classBulk:   {"bulk", 256 << 20},
+	classRead:     {"read", 128 << 20, 0},
+	classWrite:    {"write", 128 << 20, 0},
+	classFinish:   {"finish", 256 << 20, 0},
+	classBulk:     {"bulk", 256 << 20, 1 << 20},
+	classBulkRead: {"bulk_read", 128 << 20, 768 << 10},
 }
 
 var refusedCounter = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -57,6 +63,18 @@ type admission struct {
 		// The padding gives each counter its own cache line.
 		_ [56]byte
 	}
+	// windows has nil for the foreground's classes.
+	windows [classCount]*bulkWindow
+}
+
+func newAdmission() *admission {
+	a := &admission{}
+	for class, limits := range classes {
+		if limits.windowSize != 0 {
+			a.windows[class] = newBulkWindow(limits.windowSize, a)
+		}
+	}
+	return a
 }
 
 // acquire reserves size bytes, which the caller must release.
@@ -81,23 +99,20 @@ func (a *admission) getForegroundBytes() int64 {
 type permit struct {
 	class commandClass
 	size  int64
-	// window is nil unless the command is bulk work.
-	window *bulkWindow
+	// weight is the command's share of its class's window.
 	weight int64
 }
 
-// admit reserves a command's budget and, for bulk work, waits for window.
-func (a *admission) admit(ctx context.Context, class commandClass, window *bulkWindow, keys [][]byte, valueBytes int) (p permit, err error) {
+// admit reserves a command's budget and, for bulk work, waits for its window.
+func (a *admission) admit(ctx context.Context, class commandClass, keys [][]byte, valueBytes int) (p permit, err error) {
 	p = permit{class: class, size: int64(commandOverheadBytes + computeWriteBytes(keys, valueBytes))}
-	if class != classBulk {
+	window := a.windows[class]
+	if window == nil { // A window bounds the working state itself.
 		p.size += int64(keyOverheadBytes * len(keys))
-		return p, a.acquire(class, p.size)
 	}
-	// The window bounds the working state of bulk commands.
-	if err := a.acquire(class, p.size); err != nil {
+	if err := a.acquire(class, p.size); err != nil || window == nil {
 		return p, err
 	}
-	p.window = window
 	if p.weight, err = window.acquire(ctx, keys, valueBytes); err != nil {
 		a.release(class, p.size)
 	}
@@ -105,8 +120,8 @@ func (a *admission) admit(ctx context.Context, class commandClass, window *bulkW
 }
 
 func (a *admission) releasePermit(p permit) {
-	if p.window != nil {
-		p.window.release(p.weight)
+	if p.weight != 0 {
+		a.windows[p.class].release(p.weight)
 	}
 	a.release(p.class, p.size)
 }

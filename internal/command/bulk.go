@@ -17,10 +17,6 @@ const (
 	// storedKeyCost replaces it in a command without values, which reads or
 	// rewrites a stored row for each key.
 	storedKeyCost = 3 << 10
-	// bulkReadWindow and bulkWriteWindow bound the cost of the bulk commands that
-	// run beside a busy foreground. See journal/bulk-work.md.
-	bulkReadWindow  = 768 << 10
-	bulkWriteWindow = 1 << 20
 	// idleWindowFactor enlarges the windows while the foreground is idle.
 	idleWindowFactor = 16
 	// The foreground is busy for busyPeriod after it was seen with

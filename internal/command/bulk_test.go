@@ -18,7 +18,8 @@ func TestBulkWritesBeyondTheWindowWaitWithoutLatches(t *testing.T) {
 			if isBusy {
 				require.NoError(t, f.admission.acquire(classRead, busyForegroundBytes))
 			}
-			const commandCount, keyCount = 4, bulkWriteWindow / keyCost / 3
+			const commandCount = 4
+			keyCount := int(classes[classBulk].windowSize / keyCost / 3)
 			keys, gate := buildKeys(commandCount*keyCount), make(chan struct{})
 			f.store.gate.Store(&gate)
 			var group errgroup.Group
@@ -42,7 +43,7 @@ func TestBulkWritesBeyondTheWindowWaitWithoutLatches(t *testing.T) {
 			require.NoError(t, group.Wait())
 			require.Equal(t, map[string]int{"locked": len(keys)}, f.countValues(f.allocateTS()))
 			require.Zero(t, f.admission.usedBytes[classBulk].Load())
-			require.True(t, f.bulkWrites.capacity.TryAcquire(bulkWriteWindow))
+			require.True(t, f.admission.windows[classBulk].capacity.TryAcquire(classes[classBulk].windowSize))
 		})
 	}
 }
@@ -60,19 +61,19 @@ func TestOnlyLargeBatchGetsWaitForTheReadWindow(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := buildKeys(bulkKeyCount)
 		f.putKeys("value", keys...)
-		require.True(t, f.bulkReads.capacity.TryAcquire(bulkReadWindow))
+		require.True(t, f.admission.windows[classBulkRead].capacity.TryAcquire(classes[classBulkRead].windowSize))
 		small, large := f.startBatchGet(f.allocateTS(), keys[1:]), f.startBatchGet(f.allocateTS(), keys)
 		require.Len(t, small, 1)
 		require.Empty(t, large)
 		require.Zero(t, f.admission.getForegroundBytes(), "a waiting bulk read must not use the budget of small reads")
-		f.bulkReads.release(bulkReadWindow)
+		f.admission.windows[classBulkRead].release(classes[classBulkRead].windowSize)
 		require.Len(t, (<-large).Pairs, len(keys))
 	})
 }
 
 func TestRetriedSmallPrewriteIsNotBulkWork(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		require.True(t, f.bulkWrites.capacity.TryAcquire(bulkWriteWindow))
+		require.True(t, f.admission.windows[classBulk].capacity.TryAcquire(classes[classBulk].windowSize))
 		for index, test := range []struct {
 			txnSize    uint64
 			valueBytes int

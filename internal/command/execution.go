@@ -73,7 +73,7 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()
 	}
-	permit, err := s.admission.admit(ctx, command.class, s.bulkWrites, command.keys, command.valueBytes)
+	permit, err := s.admission.admit(ctx, command.class, command.keys, command.valueBytes)
 	if err != nil {
 		return err
 	}
@@ -248,6 +248,14 @@ func (e *execution) OnPrepared() {
 	for _, startTS := range e.committed {
 		e.service.statusCache.add(startTS, true)
 	}
+}
+
+// OnDiscarded returns the waiters to their queues before the next release can run.
+func (e *execution) OnDiscarded() {
+	for _, wakeUp := range e.wakeUps {
+		wakeUp.Abort()
+	}
+	e.wakeUps = nil
 }
 
 // IsKnownCommitted implements txn.Host.

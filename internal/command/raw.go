@@ -169,7 +169,7 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	}
 	command.MaxEntryBytes = s.config.MaxEntryBytes
 	valueBytes := computeWriteBytes(command.Values, 0)
-	permit, err := s.admission.admit(ctx, classWrite, nil, command.Keys, valueBytes)
+	permit, err := s.admission.admit(ctx, classWrite, command.Keys, valueBytes)
 	if err != nil {
 		return err
 	}

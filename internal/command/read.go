@@ -16,6 +16,7 @@ type readCommand struct {
 	context *kvrpcpb.Context
 	// keys are the keys of a point read, for admission.
 	keys    [][]byte
+	class   commandClass
 	lookup  ownership.LookupOptions
 	options scheduler.ReadOptions
 }
@@ -23,11 +24,10 @@ type readCommand struct {
 // read runs rule on a snapshot of the request's region. It can run rule more
 // than once; only the last run's outputs count, and only without an error.
 func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) error {
-	class := classRead
 	if len(command.keys) >= bulkKeyCount {
-		class = classBulk
+		command.class = classBulkRead
 	}
-	permit, err := s.admission.admit(ctx, class, s.bulkReads, command.keys, 0)
+	permit, err := s.admission.admit(ctx, command.class, command.keys, 0)
 	if err != nil {
 		return err
 	}

@@ -55,14 +55,12 @@ type Config struct {
 // Service implements the storage RPCs of one adapter.
 type Service struct {
 	config      Config
-	admission   admission
+	admission   *admission
 	timestamps  timestampValidator
 	statusCache statusCache
 	waits       *lockwait.Manager
 	resolvers   resolverTable
 	claims      *claimTable
-
-	bulkReads, bulkWrites *bulkWindow
 
 	stopDetector context.CancelFunc
 	detector     sync.WaitGroup
@@ -77,8 +75,7 @@ func NewService(config Config) (*Service, error) {
 		return nil, fmt.Errorf("maximum entry size %d is outside 1 to %d bytes", config.MaxEntryBytes, LargestMaxEntryBytes)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, waits: lockwait.NewManager(), claims: newClaimTable(), stopDetector: cancel}
-	s.bulkReads, s.bulkWrites = newBulkWindow(bulkReadWindow, &s.admission), newBulkWindow(bulkWriteWindow, &s.admission)
+	s := &Service{config: config, admission: newAdmission(), waits: lockwait.NewManager(), claims: newClaimTable(), stopDetector: cancel}
 	s.timestamps.getTimestamp = config.GetTimestamp
 	s.detector.Go(func() {
 		s.waits.RunDetectorClient(ctx, lockwait.DetectorConfig{Locate: s.locateDetector, Dial: config.Dial})

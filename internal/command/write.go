@@ -161,37 +161,3 @@ func (s *Service) KvTxnHeartBeat(ctx context.Context, request *kvrpcpb.TxnHeartB
 	}
 	return response, err
 }
-
-// KvCheckTxnStatus reports, pushes or rolls back a transaction. Concurrent checks
-// of one transaction queue on the primary key's latch. The first one writes, and
-// the others find its result in memory and cost the store nothing.
-func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) (response *kvrpcpb.CheckTxnStatusResponse, err error) {
-	command := newFinishCommand(request.Context, request.PrimaryKey)
-	command.lockTS = txn.GetStatusCheckTS(request)
-	err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
-		response, err = txn.CheckTxnStatus(batch, request)
-		return err
-	})
-	if err != nil {
-		response = &kvrpcpb.CheckTxnStatusResponse{}
-		response.RegionError, response.Error, err = txn.SplitError(err)
-	}
-	return response, err
-}
-
-// KvCheckSecondaryLocks decides an async commit from its secondary keys.
-func (s *Service) KvCheckSecondaryLocks(
-	ctx context.Context, request *kvrpcpb.CheckSecondaryLocksRequest,
-) (response *kvrpcpb.CheckSecondaryLocksResponse, err error) {
-	command := newFinishCommand(request.Context, request.Keys...)
-	command.lockTS = request.StartVersion
-	err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
-		response, err = txn.CheckSecondaryLocks(batch, request)
-		return err
-	})
-	if err != nil {
-		response = &kvrpcpb.CheckSecondaryLocksResponse{}
-		response.RegionError, response.Error, err = txn.SplitError(err)
-	}
-	return response, err
-}

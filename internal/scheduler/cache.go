@@ -73,12 +73,13 @@ func (c *headCache) fill(scope cacheScope, key []byte, keyHash uint64, head []by
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if stripe.published <= version {
-		c.set(scope, key, head)
+		c.set(scope, key, head, true)
 	}
 }
 
-// publish caches a head that was committed at or before version.
-func (c *headCache) publish(scope cacheScope, key []byte, keyHash uint64, head []byte, version kv.Version) {
+// publish records a head that was committed at or before version. Unless isKept
+// is set, it only removes the earlier one.
+func (c *headCache) publish(scope cacheScope, key []byte, keyHash uint64, head []byte, version kv.Version, isKept bool) {
 	if c == nil {
 		return
 	}
@@ -86,25 +87,12 @@ func (c *headCache) publish(scope cacheScope, key []byte, keyHash uint64, head [
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	stripe.published = max(stripe.published, version)
-	c.set(scope, key, head)
+	c.set(scope, key, head, isKept)
 }
 
-// invalidate removes a head that was replaced at or before version.
-func (c *headCache) invalidate(scope cacheScope, key []byte, keyHash uint64, version kv.Version) {
-	if c == nil {
-		return
-	}
-	stripe := &c.stripes[keyHash%cacheStripeCount]
-	stripe.mutex.Lock()
-	defer stripe.mutex.Unlock()
-	stripe.published = max(stripe.published, version)
+func (c *headCache) set(scope cacheScope, key, head []byte, isKept bool) {
 	var buffer [cacheKeyBufferBytes]byte
-	c.entries.Del(scope.appendKey(buffer[:0], key))
-}
-
-func (c *headCache) set(scope cacheScope, key, head []byte) {
-	var buffer [cacheKeyBufferBytes]byte
-	if cacheKey := scope.appendKey(buffer[:0], key); len(cacheKey)+len(head) <= maxCacheEntryBytes {
+	if cacheKey := scope.appendKey(buffer[:0], key); isKept && len(cacheKey)+len(head) <= maxCacheEntryBytes {
 		c.entries.Set(cacheKey, head)
 	} else {
 		c.entries.Del(cacheKey)

@@ -245,3 +245,23 @@ func TestReadRepeatsWhenValueIsReplaced(t *testing.T) {
 	}))
 	require.Equal(t, strings.Repeat("b", 500), string(value))
 }
+
+// discardObserver calls onDiscarded and ignores the other events.
+type discardObserver struct{ onDiscarded func() }
+
+func (discardObserver) OnPrepared()    {}
+func (discardObserver) OnSettled()     {}
+func (d discardObserver) OnDiscarded() { d.onDiscarded() }
+
+// A discarded release returns its waiters to their queue. A release that ran before that would miss them.
+func TestDiscardedWriteIsReportedUnderItsLatches(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	var next <-chan error
+	observer := discardObserver{func() {
+		next = startAsync(func() error { return o.put("key", 10, "value") })
+		requireBlocked(t, next)
+	}}
+	options := WriteOptions{Keys: [][]byte{[]byte("key")}, Observer: observer}
+	require.ErrorIs(t, o.Write(t.Context(), options, func(mvcc.Writer) error { return context.Canceled }), context.Canceled)
+	require.NoError(t, receive(t, next))
+}

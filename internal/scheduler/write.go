@@ -34,6 +34,8 @@ type WriteObserver interface {
 	// OnPrepared is called once the rule's writes are encoded. Until then the
 	// command can still end without effect and run again.
 	OnPrepared()
+	// OnDiscarded is called instead of OnPrepared when the command ends in that way.
+	OnDiscarded()
 	// OnSettled is called when the commit of a PendingWrite has succeeded or failed.
 	OnSettled()
 }
@@ -103,10 +105,14 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 
 	err = w.prepare(rule)
 	if leaseErr := w.store.confirm(); leaseErr != nil {
-		return pending, leaseErr
+		err = leaseErr
 	}
-	if err == nil && options.Observer != nil {
+	switch {
+	case options.Observer == nil:
+	case err == nil:
 		options.Observer.OnPrepared()
+	default:
+		options.Observer.OnDiscarded()
 	}
 	if err != nil || len(w.batch.Updates) == 0 {
 		return pending, err
@@ -250,11 +256,7 @@ func (w *writer) finish(version kv.Version, err error) {
 			if w.keyspace == mvcc.Transactional {
 				r.filter.publish(update.Key, keyHash)
 			}
-			if scope := (cacheScope{w.cacheEpoch, w.keyspace}); w.bypassesCache {
-				e.cache.invalidate(scope, update.Key, keyHash, version)
-			} else {
-				e.cache.publish(scope, update.Key, keyHash, update.Head, version)
-			}
+			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update.Key, keyHash, update.Head, version, !w.bypassesCache)
 		}
 	}
 	r.release(&w.write, w.publishLocks)

@@ -55,6 +55,8 @@ type recordChange struct {
 // The first failed read is kept and later reads find nothing, so rules need no
 // error check on each read. Apply must be called with the rule's result.
 type Batch struct {
+	reader mvcc.KeyReader
+	// writer is the same object as reader, or nil in a batch that is never applied.
 	writer mvcc.Writer
 	host   Host
 	region *Region
@@ -75,7 +77,10 @@ type Batch struct {
 // Reset prepares b for a command on the latched keys. It keeps b's buffers.
 func (b *Batch) Reset(writer mvcc.Writer, host Host, region *Region, keys [][]byte) {
 	b.discardWrites()
-	*b = Batch{writer: writer, host: host, region: region, keys: keys, locks: b.locks, records: b.records, committed: b.committed[:0]}
+	*b = Batch{
+		reader: writer, writer: writer, host: host, region: region, keys: keys,
+		locks: b.locks, records: b.records, committed: b.committed[:0],
+	}
 }
 
 // Apply passes the writes to the writer, unless a read failed, ruleErr is set or
@@ -136,7 +141,7 @@ func (b *Batch) discardWrites() {
 func (b *Batch) prefetch(depth mvcc.PrefetchDepth) bool {
 	if b.err == nil && b.prefetchLimit <= depth {
 		b.prefetchLimit = depth + 1
-		b.err = b.writer.Prefetch(b.keys, depth)
+		b.err = b.reader.Prefetch(b.keys, depth)
 	}
 	return b.err == nil
 }
@@ -144,7 +149,7 @@ func (b *Batch) prefetch(depth mvcc.PrefetchDepth) bool {
 // prefetchHistory prepares reads at or below ts on all keys of the command.
 func (b *Batch) prefetchHistory(ts uint64) {
 	if b.prefetch(mvcc.PrefetchRecords) {
-		b.err = b.writer.PrefetchHistory(ts)
+		b.err = b.reader.PrefetchHistory(ts)
 	}
 }
 
@@ -160,7 +165,7 @@ func (b *Batch) getLock(key []byte) (lock *mvcc.Lock) {
 		b.err = b.region.newKeyOutsideRegionError()
 	}
 	if b.prefetch(mvcc.PrefetchLocks) {
-		lock, b.err = b.writer.GetLock(key)
+		lock, b.err = b.reader.GetLock(key)
 	}
 	return lock
 }
@@ -174,7 +179,7 @@ func (b *Batch) getCurrentLock(key []byte) *mvcc.Lock {
 // seekRecord returns the newest record of any type at or before ts, or nil.
 func (b *Batch) seekRecord(key []byte, ts uint64) (record *mvcc.Record) {
 	if b.prefetch(mvcc.PrefetchRecords) {
-		record, b.err = b.writer.SeekRecord(key, 0, ts)
+		record, b.err = b.reader.SeekRecord(key, 0, ts)
 	}
 	return record
 }
@@ -182,7 +187,7 @@ func (b *Batch) seekRecord(key []byte, ts uint64) (record *mvcc.Record) {
 // getLiveVersion returns the Put that is visible at ts, or nil.
 func (b *Batch) getLiveVersion(key []byte, ts uint64) (version *mvcc.Record) {
 	if b.prefetch(mvcc.PrefetchRecords) {
-		version, b.err = b.writer.GetVersion(key, ts)
+		version, b.err = b.reader.GetVersion(key, ts)
 	}
 	if version == nil || version.Type != mvcc.RecordPut {
 		return nil
@@ -192,7 +197,7 @@ func (b *Batch) getLiveVersion(key []byte, ts uint64) (version *mvcc.Record) {
 
 func (b *Batch) hasRollback(key []byte, startTS uint64) (found bool) {
 	if b.prefetch(mvcc.PrefetchRecords) {
-		found, b.err = b.writer.HasRollback(key, startTS)
+		found, b.err = b.reader.HasRollback(key, startTS)
 	}
 	return found
 }
@@ -200,14 +205,14 @@ func (b *Batch) hasRollback(key []byte, startTS uint64) (found bool) {
 // loadReplyValue is loadValue for a value that the reply returns.
 func (b *Batch) loadReplyValue(key []byte, value mvcc.Value) []byte {
 	if b.err == nil {
-		b.err = b.writer.ReserveReply(value.Len())
+		b.err = b.reader.ReserveReply(value.Len())
 	}
 	return b.loadValue(key, value)
 }
 
 func (b *Batch) loadValue(key []byte, value mvcc.Value) (data []byte) {
 	if b.err == nil {
-		data, b.err = b.writer.LoadValue(key, value)
+		data, b.err = b.reader.LoadValue(key, value)
 	}
 	return data
 }

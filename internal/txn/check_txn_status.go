@@ -48,6 +48,23 @@ func CheckTxnStatus(b *Batch, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.
 	return check.response, err
 }
 
+// ReadTxnStatus is CheckTxnStatus without the latch. It returns nil unless the
+// check writes nothing and finds either the transaction's lock or its final record.
+// The first answer holds at the instant at which the lock was read, and the second
+// from the record's commit on. See journal/lock-waits.md.
+func ReadTxnStatus(r *Reader, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	b := Batch{reader: r.snapshot, region: &r.Region, keys: r.Region.SelectKeys([][]byte{request.PrimaryKey})}
+	response, err := CheckTxnStatus(&b, request)
+	if b.err != nil || err != nil || len(b.locks)+len(b.records) > 0 {
+		return nil, b.err
+	}
+	// These actions can write nothing, but they rest on the absence of a record.
+	if response.Action == kvrpcpb.Action_LockNotExistDoNothing || response.Action == kvrpcpb.Action_LockNotExistRollback {
+		return nil, nil
+	}
+	return response, nil
+}
+
 // checkRecords answers for a transaction that holds no lock on its primary key.
 func (c statusCheck) checkRecords(foreignLock *mvcc.Lock) error {
 	key, startTS := c.request.PrimaryKey, c.request.LockTs

@@ -74,3 +74,37 @@ func TestCrashedTransactionExpiresAfterGracePeriod(t *testing.T) {
 		require.LessOrEqual(t, time.Since(startTime), 20*time.Second)
 	})
 }
+
+func TestOnlyStatusChecksThatMayWriteWaitForTheLatch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		committedTS := f.prewriteKeys("first", key)
+		commitTS := f.commitKeys(committedTS, key)
+		rolledBackTS := f.prewriteKeys("second", key)
+		_, err := f.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{Context: f.context, StartVersion: rolledBackTS, Keys: [][]byte{key}})
+		require.NoError(t, err)
+		f.putKeys("third", key)
+		unknownTS, liveTS, gate := f.allocateTS(), f.prewriteKeys("fourth", key), make(chan struct{})
+		f.store.gate.Store(&gate)
+		go f.commitKeys(liveTS, key)
+		synctest.Wait()
+
+		startCheck := func(lockTS uint64) <-chan *kvrpcpb.CheckTxnStatusResponse {
+			responses := make(chan *kvrpcpb.CheckTxnStatusResponse, 1)
+			go func() {
+				response, _ := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
+					Context: f.context, PrimaryKey: key, LockTs: lockTS, CurrentTs: f.allocateTS(), RollbackIfNotExist: true})
+				responses <- response
+			}()
+			synctest.Wait()
+			return responses
+		}
+		committed, rolledBack, live, unknown := startCheck(committedTS), startCheck(rolledBackTS), startCheck(liveTS), startCheck(unknownTS)
+		assert.Equal(t, []int{1, 1, 1, 0}, []int{len(committed), len(rolledBack), len(live), len(unknown)})
+		close(gate)
+		require.Equal(t, &kvrpcpb.CheckTxnStatusResponse{CommitVersion: commitTS}, <-committed)
+		require.Equal(t, &kvrpcpb.CheckTxnStatusResponse{}, <-rolledBack)
+		require.Equal(t, liveTS, (<-live).LockInfo.GetLockVersion(), "a commit that is not durable must stay invisible")
+		require.Equal(t, kvrpcpb.Action_LockNotExistRollback, (<-unknown).Action)
+	})
+}
