@@ -5,8 +5,6 @@ import (
 	"github.com/parvane/kvbridge/internal/mvcc"
 )
 
-const garbageBatchKeys = 256
-
 // headFormat keeps every value inline, as singleLayout does.
 var headFormat = mvcc.Format{Limits: kv.DefaultLimits(), InlineValueBytes: 16 << 10}
 
@@ -137,7 +135,7 @@ func (l *headLayout) encodeChanges(states []*mvcc.KeyState) (mutations []kv.Muta
 
 func (l *headLayout) CollectGarbage(span mvcc.Span, safePoint uint64, commit func([]kv.Mutation) error) error {
 	for rest := &span; rest != nil; {
-		keys, next, err := mvcc.FindGarbage(l.store, *rest, safePoint, garbageBatchKeys)
+		keys, next, err := mvcc.FindGarbage(l.store, *rest, safePoint)
 		for rest = next; err == nil && len(keys) > 0; {
 			keys, err = l.removeGarbage(keys, safePoint, commit)
 		}

@@ -16,6 +16,8 @@ const (
 	// seekPageRecords is the page size once a page has held only one key, so that
 	// a scan over long histories pays round trips and not also bytes.
 	seekPageRecords = 8
+	// garbageBatchKeys bounds one commit of garbage collection.
+	garbageBatchKeys = 256
 )
 
 // singleLayout is TiKV's layout: every version under encode(key) + ^commitTS,

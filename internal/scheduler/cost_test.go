@@ -137,6 +137,31 @@ func TestGarbageCollectionReadsOnlyGarbage(t *testing.T) {
 	require.Equal(t, len(keys), o.checkStore().RecordCount)
 }
 
+func TestGarbageCollectionReadsAdjacentHistoriesInOneQuery(t *testing.T) {
+	const keyCount, safePoint = 100, 30
+	// The long history ends the page of that query, so its key needs a query of its own.
+	for longHistoryLength, expectedQueryCount := range map[int]int{0: 2, 1500: 5} {
+		o := startOwner(t, memkv.New(), newTestConfig())
+		keys := makeKeys(keyCount)
+		for commitTS := uint64(10); commitTS <= safePoint+10; commitTS += 10 {
+			require.NoError(t, o.putAll(keys, commitTS, "value"))
+		}
+		for index := range longHistoryLength {
+			require.NoError(t, o.put(string(keys[keyCount/2]), uint64(100+index), "value"))
+		}
+		queryCount := 0
+		o.faults.FailRead(func(queries []kv.Query) bool {
+			if queries[0].End != nil {
+				queryCount += len(queries)
+			}
+			return false
+		}, nil)
+		require.NoError(t, o.CollectGarbage(t.Context(), safePoint))
+		require.Equal(t, expectedQueryCount, queryCount)
+		require.Equal(t, 2*keyCount+longHistoryLength, o.checkStore().RecordCount)
+	}
+}
+
 func TestInMemoryPessimisticLockCostsNoCommitAndIsLostAtFailover(t *testing.T) {
 	config := newTestConfig()
 	config.KeepPessimisticLocksInMemory = true

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// garbageKeysPerStep bounds how many keys one step of collection latches.
-	garbageKeysPerStep = 128
 	// maxSafeTSLocks is the lock count above which a safe timestamp stays unchanged.
 	maxSafeTSLocks = 16 << 10
 	// maxReloadLocks is the lock count up to which a spilled table is read back.
@@ -29,7 +27,7 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 	for rest := &span; rest != nil; {
 		var keys [][]byte
 		var err error
-		keys, rest, err = mvcc.FindGarbage(store, *rest, safePoint, garbageKeysPerStep)
+		keys, rest, err = mvcc.FindGarbage(store, *rest, safePoint)
 		for err == nil && len(keys) > 0 {
 			garbageKeys.Add(float64(len(keys)))
 			keys, err = r.removeGarbage(ctx, keys, safePoint)
