@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -47,9 +48,14 @@ func (db *DB) sampleRange(ctx context.Context, keys kv.Range, partBytes int64) (
 		}
 		var response protocol.SampleResponse
 		callContext, cancel := context.WithTimeout(ctx, sampleTimeout*time.Duration(1+failureCount))
-		err = protocol.CallJSON(callContext, current.shards[shardIndex].chooseReplica(failureCount).bulkEndpoint, protocol.KindSample, request, &response)
+		node := current.shards[shardIndex].chooseReplica(failureCount)
+		err = protocol.CallJSON(callContext, node.bulkEndpoint, protocol.KindSample, request, &response)
 		cancel()
 		if err != nil {
+			// Otherwise each further shard of a silent node would cost a timeout.
+			if ctx.Err() == nil && !errors.Is(err, protocol.ErrStaleMap) {
+				db.markSuspect(node)
+			}
 			failureCount++
 			db.waitForRetry(ctx, view)
 			continue
