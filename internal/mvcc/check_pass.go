@@ -105,12 +105,8 @@ func (c *checker) fill(cursor *tableCursor) (err error) {
 		case cursor.unread.IsEmpty():
 			return nil
 		default:
-			results, err := c.store.ReadStore([]kv.Query{{Begin: cursor.unread.Begin, End: cursor.unread.End, ByteLimit: ScanPageBytes}})
-			if err != nil {
+			if cursor.pairs, err = readPage(c.store, &cursor.unread); err != nil {
 				return err
-			}
-			if cursor.pairs, cursor.unread.Begin = results[0].Pairs, cursor.unread.End; results[0].More {
-				cursor.unread.Begin = kv.KeyAfter(cursor.pairs[len(cursor.pairs)-1].Key)
 			}
 		}
 	}

@@ -35,19 +35,30 @@ const ScanPageBytes = 1 << 20
 // error. The pages may be read at different versions.
 func ScanStore(store StoreReader, keys kv.Range, visit func(kv.Pair) (bool, error)) error {
 	for {
-		results, err := store.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, ByteLimit: ScanPageBytes}})
+		pairs, err := readPage(store, &keys)
 		if err != nil {
 			return err
 		}
-		pairs := results[0].Pairs
 		for _, pair := range pairs {
 			if shouldContinue, err := visit(pair); !shouldContinue || err != nil {
 				return err
 			}
 		}
-		if !results[0].More {
+		if keys.IsEmpty() {
 			return nil
 		}
-		keys.Begin = kv.KeyAfter(pairs[len(pairs)-1].Key)
 	}
+}
+
+// readPage reads the first page of unread and removes it from unread.
+func readPage(store StoreReader, unread *kv.Range) ([]kv.Pair, error) {
+	results, err := store.ReadStore([]kv.Query{{Begin: unread.Begin, End: unread.End, ByteLimit: ScanPageBytes}})
+	if err != nil {
+		return nil, err
+	}
+	pairs := results[0].Pairs
+	if unread.Begin = unread.End; results[0].More {
+		unread.Begin = kv.KeyAfter(pairs[len(pairs)-1].Key)
+	}
+	return pairs, nil
 }
