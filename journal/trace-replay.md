@@ -77,3 +77,7 @@ The replayer abandons up to 7% of the sections in the variant whose regions merg
 
 On FoundationDB 7.4.11, the scenarios passed, and a run with a quota of 100,000 generated commands showed only the
 `RawChecksum` difference, which ended one of its six clusters early. It was not repeated after that fix.
+
+## Several processes on one cluster
+
+Each process counted its ranges of logical timestamps from 1, so two processes that started together used the same range at the same time. A random range would still collide in one of 64 overlaps. A lock in etcd would refuse the second process and outlive a killed one. The counter now is the version of one etcd key, which gives processes the same separation that replayers of one process had.

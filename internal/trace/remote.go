@@ -16,18 +16,27 @@ import (
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/router"
 	"github.com/tikv/pd/client/opt"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/model"
 	"github.com/parvane/kvbridge/internal/transport"
 )
 
-// rpcTimeout is client-go's timeout for most commands.
-const rpcTimeout = 30 * time.Second
+const (
+	// rpcTimeout is client-go's timeout for most commands.
+	rpcTimeout = 30 * time.Second
+	// etcdTimeout is short, so that a retry reaches another member than a silent one.
+	etcdTimeout = 3 * time.Second
+	// sectionCounterKey is the etcd key whose version counts the sections of all replays.
+	sectionCounterKey = "/kvbridge/replay/sections"
+)
 
 // RemoteCluster reaches kvbridge or TiKV through PD. It is safe for concurrent use.
 type RemoteCluster struct {
 	pd         pd.Client
+	etcd       *clientv3.Client
 	security   transport.Security
 	httpClient *http.Client
 
@@ -48,7 +57,34 @@ func Connect(ctx context.Context, pdAddresses []string, security transport.Secur
 	if err != nil {
 		return nil, fmt.Errorf("connect to PD at %s: %w", strings.Join(pdAddresses, ","), err)
 	}
-	return &RemoteCluster{pd: client, security: security, httpClient: security.NewHTTPClient(rpcTimeout), stores: map[uint64]*storeConnection{}}, nil
+	etcd, err := connectEtcd(client.GetServiceDiscovery().GetServiceURLs(), security)
+	if err != nil {
+		client.Close()
+		return nil, fmt.Errorf("connect to PD's etcd: %w", err)
+	}
+	return &RemoteCluster{pd: client, etcd: etcd, security: security, httpClient: security.NewHTTPClient(rpcTimeout), stores: map[uint64]*storeConnection{}}, nil
+}
+
+func connectEtcd(endpoints []string, security transport.Security) (*clientv3.Client, error) {
+	tlsConfig, err := security.ClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop()})
+}
+
+// countSection implements sectionCounter.
+func (c *RemoteCluster) countSection(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	response, err := c.etcd.Put(ctx, sectionCounterKey, "", clientv3.WithPrevKV())
+	if err != nil {
+		return 0, fmt.Errorf("write etcd key %s: %w", sectionCounterKey, err)
+	}
+	if response.PrevKv == nil {
+		return 1, nil
+	}
+	return uint64(response.PrevKv.Version) + 1, nil
 }
 
 // Close releases all connections.
@@ -59,6 +95,7 @@ func (c *RemoteCluster) Close() {
 		_ = store.connection.Close()
 	}
 	c.httpClient.CloseIdleConnections()
+	_ = c.etcd.Close()
 	c.pd.Close()
 }
 

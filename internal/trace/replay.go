@@ -201,7 +201,25 @@ const (
 	logicalSlotSize, logicalSlotCount = 2048, 64
 )
 
-var nextLogicalSlot atomic.Uint64
+// sectionCounter is a Cluster that replayers of several processes can share.
+type sectionCounter interface {
+	// countSection returns consecutive numbers, across all processes.
+	countSection(ctx context.Context) (uint64, error)
+}
+
+// localSectionCount numbers the sections of a Cluster that lives in this process.
+var localSectionCount atomic.Uint64
+
+func (r *run) allocateLogicalOffset(ctx context.Context) (offset uint64, err error) {
+	sectionNumber := localSectionCount.Add(1)
+	if counter, isShared := r.cluster.(sectionCounter); isShared {
+		err = r.retry(ctx, func() (err error) {
+			sectionNumber, err = counter.countSection(ctx)
+			return err
+		})
+	}
+	return sectionNumber % logicalSlotCount * logicalSlotSize, err
+}
 
 // chooseOffset moves the section to just after the present and waits until PD
 // has passed it, so no timestamp is in the future. A section that spans more
@@ -209,6 +227,10 @@ var nextLogicalSlot atomic.Uint64
 func (r *run) chooseOffset(ctx context.Context) error {
 	lowest, highest := findTimestampRange(r.section...)
 	spanMS := highest>>logicalBits - lowest>>logicalBits + 1
+	logicalOffset, err := r.allocateLogicalOffset(ctx)
+	if err != nil {
+		return err
+	}
 	now, err := r.getTimestamp(ctx)
 	if err != nil {
 		return err
@@ -222,7 +244,7 @@ func (r *run) chooseOffset(ctx context.Context) error {
 	} else if spanMS > maxWaitMS {
 		startMS -= min(spanMS, startMS-1)
 	}
-	r.offset = (startMS-lowest>>logicalBits)<<logicalBits + nextLogicalSlot.Add(1)%logicalSlotCount*logicalSlotSize
+	r.offset = (startMS-lowest>>logicalBits)<<logicalBits + logicalOffset
 	r.sentTS, r.highestTS = startMS<<logicalBits, highest+r.offset+1<<logicalBits
 	for now>>logicalBits+leadMS <= r.highestTS>>logicalBits && err == nil {
 		if err = timeutil.Sleep(ctx, 5*time.Millisecond); err == nil {
