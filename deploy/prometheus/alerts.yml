@@ -90,6 +90,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Storage node {{ $labels.instance }} is more than 2 s behind the log."
+      - alert: KvbridgeStorageDiskLow
+        expr: kvbridge_storage_disk_free_bytes < 3 * kvbridge_storage_disk_reserved_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage node {{ $labels.instance }} has too little disk space to take shards in a repair. Add storage nodes."
+      - alert: KvbridgeStorageDiskLimitsWrites
+        expr: kvbridge_storage_disk_free_bytes < 2 * kvbridge_storage_disk_reserved_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of storage node {{ $labels.instance }} is nearly full, so all writes are slowed or refused. Free space or add storage nodes."
       - alert: KvbridgeFoundationDBQueueLong
         expr: max(kvbridge_fdb_storage_queue_bytes) > 400e6
         for: 5m

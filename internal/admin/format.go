@@ -103,8 +103,12 @@ func (s Status) addNodes(t *table) {
 		if node.IsExcluded {
 			state += ", excluded"
 		}
-		t.addLine("storage\t%v\t%s\t%s\t%d shards, %s, %.1f s behind",
-			node.ID, node.Address, state, node.ShardCount, units.BytesSize(float64(node.Bytes)), node.LagSeconds)
+		freeSpace := ""
+		if node.Disk.ReservedBytes > 0 {
+			freeSpace = ", " + units.BytesSize(float64(node.Disk.FreeBytes)) + " free"
+		}
+		t.addLine("storage\t%v\t%s\t%s\t%d shards, %s, %.1f s behind%s",
+			node.ID, node.Address, state, node.ShardCount, units.BytesSize(float64(node.Bytes)), node.LagSeconds, freeSpace)
 	}
 }
 

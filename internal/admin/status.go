@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/docker/go-units"
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/adapter"
@@ -224,6 +225,10 @@ func (s *statusCollector) collectStore(ctx context.Context, logAddresses []strin
 	for _, node := range status.StorageNodes {
 		if !node.IsLive && node.ShardCount > 0 {
 			s.addProblem("storage node %s is down", node.Address)
+		}
+		if node.ShardCount > 0 && node.Disk.IsBelow(protocol.DiskThrottleRatio) {
+			s.addProblem("storage node %s has %s of free disk space, so writes are slowed; at %s they are refused",
+				node.Address, units.BytesSize(float64(node.Disk.FreeBytes)), units.BytesSize(float64(node.Disk.ReservedBytes)))
 		}
 	}
 	if status.DegradedShardCount > 0 {

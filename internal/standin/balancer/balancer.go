@@ -227,6 +227,7 @@ func (b *Balancer) FillStatus(clusterMap *protocol.ClusterMap, status *protocol.
 		usage := plan.usage[node.ID]
 		entry := protocol.StorageStatus{
 			StorageNode: node, IsLive: b.isLive(node.ID, now), ShardCount: usage.shardCount, Bytes: int64(usage.cost[costBytes]), Load: usage.cost[costLoad],
+			Disk: b.getDisk(node.ID, now),
 		}
 		if state := b.nodes[node.ID]; state != nil {
 			entry.LagSeconds, entry.DurableIndex = float64(state.lag)/float64(kv.VersionsPerSecond), state.report.DurableIndex

@@ -29,6 +29,8 @@ type simulation struct {
 	isDown      map[protocol.NodeID]bool
 	lags        [32]kv.Version
 	missing     map[protocol.NodeID][]kv.Range
+	// capacityBytes is 0 for a node that reports no disk space.
+	capacityBytes [32]int64
 }
 
 func newSimulation(t *testing.T, nodeCount, domainCount int) *simulation {
@@ -77,6 +79,7 @@ func (s *simulation) runRound() bool {
 		if !s.isDown[node.ID] {
 			s.balancer.RecordReport(node.ID, protocol.Report{
 				DurableIndex: 100 * uint64(node.ID), DurableEpoch: s.clusterMap.Epoch, Shards: shards[node.ID], Missing: s.missing[node.ID],
+				Disk: s.measureDisk(node.ID, shards[node.ID]),
 			}, s.lags[node.ID], s.now)
 		}
 	}

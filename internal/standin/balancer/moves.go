@@ -29,6 +29,7 @@ func (p *plan) accountMove(shard *shardView) {
 	target.addCost(shard.cost, 1)
 	source.outgoingCount++
 	target.incomingCount++
+	target.incomingBytes += p.getCopyBytes(shard)
 }
 
 func (p *plan) startMove(shard *shardView, source, target protocol.NodeID, isPaced bool) {
@@ -56,7 +57,8 @@ func (p *plan) advanceMove(shard *shardView) {
 	}
 	// A target that lags cannot read its copy within the version window, and the
 	// shard's mutations only add to its lag.
-	if p.isLost(move.Target, p.now) || p.isLive(move.Target, p.now) && p.nodes[move.Target].lag > catchUpLag {
+	if p.isLost(move.Target, p.now) || p.isLive(move.Target, p.now) && p.nodes[move.Target].lag > catchUpLag ||
+		p.getDisk(move.Target, p.now).IsBelow(protocol.DiskThrottleRatio) {
 		shard.Move, p.isChanged = protocol.Move{}, true
 		return
 	}
@@ -89,11 +91,13 @@ func (p *plan) canReceive(node *nodeUsage) bool {
 }
 
 // chooseTarget returns the least used node that can replace source, or 0.
+// The first shard has no source and needs no space, so that a full store opens.
 func (p *plan) chooseTarget(shard *shardView, source protocol.NodeID, dimension int) protocol.NodeID {
 	best, bestCost := protocol.NodeID(0), math.Inf(1)
 	for _, node := range p.next.Nodes {
 		usage := p.usage[node.ID]
-		if usage.cost[dimension] < bestCost && p.canReceive(usage) && !shard.IsAssignedTo(node.ID) && p.isDomainFree(shard, source, node.ID) {
+		if usage.cost[dimension] < bestCost && p.canReceive(usage) && !shard.IsAssignedTo(node.ID) && p.isDomainFree(shard, source, node.ID) &&
+			(source == 0 || p.hasSpaceFor(usage, shard)) {
 			best, bestCost = node.ID, usage.cost[dimension]
 		}
 	}
@@ -157,6 +161,11 @@ func (p *plan) getImbalanceChange(shard *shardView, source, target protocol.Node
 	return change
 }
 
+// canMove reports whether source may hand over shard for a reason other than repair.
+func (p *plan) canMove(shard *shardView, source protocol.NodeID) bool {
+	return shard.Move.Target == 0 && shard.IsAssignedTo(source) && p.countHealthyReplicas(shard, source) == protocol.ReplicaCount-1
+}
+
 func (p *plan) relieveNode(source protocol.NodeID, dimension int) {
 	if !slices.ContainsFunc(p.next.Nodes, func(node protocol.StorageNode) bool {
 		return p.usage[source].cost[dimension]-p.usage[node.ID].cost[dimension] >= p.getTolerance(dimension) && p.canReceive(p.usage[node.ID])
@@ -167,7 +176,7 @@ func (p *plan) relieveNode(source protocol.NodeID, dimension int) {
 	var bestTarget protocol.NodeID
 	bestChange := -1e-3
 	for _, shard := range p.shards {
-		if shard.Move.Target != 0 || !shard.IsAssignedTo(source) || p.countHealthyReplicas(shard, source) < protocol.ReplicaCount-1 {
+		if !p.canMove(shard, source) {
 			continue
 		}
 		if dimension == costLoad && shard.cost[costLoad] < minLoadShare*p.getTolerance(costLoad) {

@@ -42,6 +42,8 @@ type nodeUsage struct {
 	cost                         cost
 	shardCount                   int
 	incomingCount, outgoingCount int
+	// incomingBytes is the disk space that the running copies can take.
+	incomingBytes int64
 }
 
 // plan is one round of decisions, on a mutable view of the map.
@@ -114,6 +116,7 @@ func (b *Balancer) Plan(clusterMap *protocol.ClusterMap, now time.Time) *protoco
 		for _, shard := range p.shards {
 			p.repairShard(shard)
 		}
+		p.drainFullNodes()
 		p.balanceNodes()
 		for _, shard := range p.shards {
 			p.advanceMove(shard)

@@ -81,6 +81,8 @@ func (n *Node) tickLeader(now time.Time) {
 	default:
 		leader.storagePressure = pressureNone
 	}
+	writableBytes, isLimited := leader.balancer.GetWritableBytes(leader.clusterMap, now)
+	leader.diskLimiter.refill(writableBytes, isLimited, now)
 	leader.updateStaging(now, n.config.StagingBytesPerSecond)
 	if now.Sub(leader.lastTickTime) >= idleAdvanceInterval-tickInterval/2 {
 		leader.proposeTick(now)
@@ -199,6 +201,9 @@ func (n *Node) getStatus(struct{}) (protocol.Status, error) {
 		ClusterID: n.applied.Map.ClusterID, Leader: n.config.Address, Term: leader.term, Version: n.applied.Version,
 		FirstIndex: n.store.checkpoint.Index + 1, CommitIndex: n.applied.Index, LogBytes: n.store.retainedBytes,
 		Throttled: n.getPressure().String(), MapEpoch: n.applied.Map.Epoch, IsStaging: leader.prefersStaging,
+	}
+	if leader.diskLimiter.isLimited {
+		status.Throttled = pressureDefault.String()
 	}
 	for index, member := range n.identity.Members {
 		status.Members = append(status.Members, protocol.MemberStatus{

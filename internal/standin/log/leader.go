@@ -60,6 +60,7 @@ type leaderState struct {
 	lastRateTime    time.Time
 	prefersStaging  bool
 	storagePressure pressure
+	diskLimiter     diskLimiter
 }
 
 func (n *Node) startLeading() {
@@ -174,7 +175,7 @@ func (n *Node) startCommit(destination caller, request *protocol.CommitRequest) 
 		return protocol.StatusFutureVersion
 	case leader.conflicts.isTooOld(request.ReadVersion, version):
 		return protocol.StatusTooOld
-	case n.getPressure().delays(request.Priority):
+	case n.getPressure().delays(request.Priority), leader.diskLimiter.delays(request.Priority):
 		return protocol.StatusThrottled
 	case leader.conflicts.hasConflict(request.ReadConflicts, request.ReadVersion):
 		return protocol.StatusConflict
@@ -184,6 +185,7 @@ func (n *Node) startCommit(destination caller, request *protocol.CommitRequest) 
 	leader.commits = append(leader.commits, pendingCommit{destination, version, len(request.Entry)})
 	leader.uncommittedBytes += len(request.Entry)
 	leader.offeredBytes += int64(len(request.Entry) + request.StagedBytes)
+	leader.diskLimiter.charge(len(request.Entry)+request.StagedBytes, request.Priority)
 	return protocol.StatusOK
 }
 

@@ -90,6 +90,8 @@ type Report struct {
 	IsReady bool `json:"is_ready,omitempty"`
 	// IsCompactionBehind asks for batch commits to be delayed.
 	IsCompactionBehind bool `json:"is_compaction_behind,omitempty"`
+	// Disk is absent if the file system does not report its free space.
+	Disk Disk `json:"disk,omitzero"`
 	// Shards is set in about one report a second.
 	Shards []ShardStatistics `json:"shards,omitempty"`
 }
@@ -189,4 +191,5 @@ type StorageStatus struct {
 	ShardCount   int     `json:"shard_count"`
 	Bytes        int64   `json:"bytes"`
 	Load         float64 `json:"load"`
+	Disk         Disk    `json:"disk,omitzero"`
 }

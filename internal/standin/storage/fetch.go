@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -65,8 +66,7 @@ func (n *Node) getFetchable() (fetchable rangeSet) {
 
 // fetchRange tries each replica once. It returns only fatal errors.
 func (n *Node) fetchRange(keys kv.Range, clusterMap *protocol.ClusterMap, shardIndex int) (err error) {
-	for _, replica := range rand.Perm(protocol.ReplicaCount) {
-		id := clusterMap.Shards[shardIndex].Replicas[replica]
+	for _, id := range orderSources(clusterMap.Shards[shardIndex]) {
 		if id == n.identity.Node {
 			continue
 		}
@@ -86,10 +86,21 @@ func (n *Node) fetchRange(keys kv.Range, clusterMap *protocol.ClusterMap, shardI
 	return err
 }
 
+// orderSources shuffles the replicas and puts last the one that a move replaces.
+// In a repair that one is silent, and each request to it would cost a timeout.
+func orderSources(shard protocol.Shard) []protocol.NodeID {
+	ids := shard.Replicas[:]
+	rand.Shuffle(len(ids), func(first, second int) { ids[first], ids[second] = ids[second], ids[first] })
+	if index := slices.Index(ids, shard.Move.Source); index >= 0 {
+		ids[index], ids[len(ids)-1] = ids[len(ids)-1], ids[index]
+	}
+	return ids
+}
+
 // fetchChunk copies a prefix of keys as of the applied version and removes it from keys.
 func (n *Node) fetchChunk(source *wire.Endpoint, keys *kv.Range) (isCopied bool, err error) {
-	// Following the log comes first: a copy competes with it for Pebble.
-	if !n.reads.isCurrent.Load() {
+	// Following the log comes first: a copy competes with it for Pebble and for disk space.
+	if !n.reads.isCurrent.Load() || n.getDiskSpace().IsBelow(protocol.DiskFullRatio) {
 		return false, nil
 	}
 	version := kv.Version(n.appliedVersion.Load())

@@ -18,7 +18,9 @@ var (
 	stagingRetainedBytes = newGauge("staging_retained_bytes", "Staged bytes that a replay may still need.")
 	windowBytes          = newGauge("window_bytes", "Memory of the version window's complete generations.")
 	lagSeconds           = newGauge("lag_seconds", "Distance between the log's version and the applied version.")
-	diskBytes            = newGauge("disk_bytes", "Disk space used by Pebble.")
+	diskBytes            = newGauge("disk_bytes", "Size of all files in the data directory.")
+	diskFreeBytes        = newGauge("disk_free_bytes", "Available disk space, less the version window.")
+	diskReservedBytes    = newGauge("disk_reserved_bytes", "Free space at which commits are refused. At twice this value they are slowed.")
 	writeAmplification   = newGauge("write_amplification", "Bytes that Pebble has written for each byte flushed.")
 	readAmplification    = newGauge("read_amplification", "Sorted runs that a read may consult.")
 	compactionDebtBytes  = newGauge("compaction_debt_bytes", "Estimated bytes that Pebble still has to compact.")
@@ -39,7 +41,6 @@ func exportPebbleMetrics(metrics *pebble.Metrics) {
 		flushedBytes += level.TableBytesFlushed + level.BlobBytesFlushed
 		writtenBytes += level.TableBytesCompacted + level.BlobBytesCompacted
 	}
-	diskBytes.Set(float64(metrics.DiskSpaceUsage()))
 	writeAmplification.Set(1 + float64(writtenBytes)/float64(max(flushedBytes, 1)))
 	readAmplification.Set(float64(metrics.ReadAmp()))
 	compactionDebtBytes.Set(float64(metrics.Compact.EstimatedDebt))

@@ -10,6 +10,7 @@ import (
 	"github.com/parvane/kvbridge/internal/standin/discovery"
 	"github.com/parvane/kvbridge/internal/standin/files"
 	"github.com/parvane/kvbridge/internal/standin/process"
+	"github.com/parvane/kvbridge/internal/standin/protocol"
 	"github.com/parvane/kvbridge/internal/standin/wire"
 )
 
@@ -57,6 +58,7 @@ type Node struct {
 	reads      readScheduler
 	load       loadSampler
 	statistics atomic.Pointer[shardStatistics]
+	diskSpace  atomic.Pointer[protocol.Disk]
 }
 
 func newNode(config Config) *Node {
@@ -74,6 +76,7 @@ func Start(config Config) (*Node, error) {
 	if err := node.open(); err != nil {
 		return nil, errors.Join(err, node.closeResources(), config.Listener.Close())
 	}
+	node.Tasks.Go(node.runDiskMonitor)
 	node.Tasks.Go(node.runReporter)
 	node.Tasks.Go(func() {
 		select {

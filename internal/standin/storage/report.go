@@ -56,6 +56,7 @@ func (n *Node) buildReport(durable *diskState) protocol.Report {
 		DurableEpoch:       durable.MapEpoch,
 		IsReady:            n.IsReady(),
 		IsCompactionBehind: n.engine.isCompactionBehind.Load(),
+		Disk:               n.getDiskSpace(),
 	}
 	for _, keys := range durable.getMissing() {
 		report.Missing = append(report.Missing, keys.Range)
