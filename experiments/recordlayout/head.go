@@ -135,8 +135,12 @@ func (l *headLayout) encodeChanges(states []*mvcc.KeyState) (mutations []kv.Muta
 
 func (l *headLayout) CollectGarbage(span mvcc.Span, safePoint uint64, commit func([]kv.Mutation) error) error {
 	for rest := &span; rest != nil; {
-		keys, next, err := mvcc.FindGarbage(l.store, *rest, safePoint)
-		for rest = next; err == nil && len(keys) > 0; {
+		candidates, err := mvcc.FindGarbage(l.store, *rest, safePoint)
+		if err != nil {
+			return err
+		}
+		rest = candidates.Rest
+		for keys := candidates.Keys; err == nil && len(keys) > 0; {
 			keys, err = l.removeGarbage(keys, safePoint, commit)
 		}
 		if err != nil {

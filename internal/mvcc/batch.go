@@ -42,6 +42,8 @@ type Batch struct {
 type KeyUpdate struct {
 	Key                          []byte
 	HasLockChange, HasHeadChange bool
+	// HasRecordChange covers the head and the history.
+	HasRecordChange bool
 	// Lock is the lock as it is stored, or nil.
 	Lock *Lock
 	// Head is the encoded head, or nil.
@@ -64,7 +66,7 @@ type keyEncoder struct {
 // lock changes, and its head if a record changes.
 func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 	hasLockChange, hasRecordChange := state.DescribeChanges()
-	update := KeyUpdate{Key: state.Key, HasLockChange: hasLockChange && state.GetLock() != state.lock}
+	update := KeyUpdate{Key: state.Key, HasLockChange: hasLockChange && state.GetLock() != state.lock, HasRecordChange: hasRecordChange}
 	if !update.HasLockChange && !hasRecordChange {
 		return nil
 	}

@@ -27,7 +27,7 @@ type headCache struct {
 
 type cacheStripe struct {
 	mutex sync.Mutex
-	// published is the highest version at which a key of the stripe was written.
+	// published is the highest version at which a record of one of the stripe's keys changed.
 	published kv.Version
 }
 
@@ -77,9 +77,9 @@ func (c *headCache) fill(scope cacheScope, key []byte, keyHash uint64, head []by
 	}
 }
 
-// publish records a head that was committed at or before version. Unless isKept
-// is set, it only removes the earlier one.
-func (c *headCache) publish(scope cacheScope, key []byte, keyHash uint64, head []byte, version kv.Version, isKept bool) {
+// publish records a change of records that was committed at or before version.
+// Unless isKept is set, it removes a replaced head and does not cache the new one.
+func (c *headCache) publish(scope cacheScope, update *mvcc.KeyUpdate, keyHash uint64, version kv.Version, isKept bool) {
 	if c == nil {
 		return
 	}
@@ -87,7 +87,21 @@ func (c *headCache) publish(scope cacheScope, key []byte, keyHash uint64, head [
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	stripe.published = max(stripe.published, version)
-	c.set(scope, key, head, isKept)
+	if update.HasHeadChange {
+		c.set(scope, update.Key, update.Head, isKept)
+	}
+}
+
+// isUnchangedSince reports whether no record of the key was published after version.
+// It can return false for an unchanged key.
+func (c *headCache) isUnchangedSince(keyHash uint64, version kv.Version) bool {
+	if c == nil {
+		return false
+	}
+	stripe := &c.stripes[keyHash%cacheStripeCount]
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	return stripe.published <= version
 }
 
 func (c *headCache) set(scope cacheScope, key, head []byte, isKept bool) {

@@ -133,14 +133,14 @@ func TestGarbageCollectionReadsOnlyGarbage(t *testing.T) {
 	require.NoError(t, o.putAll(keys[:3], 20, "value"))
 	readCount := o.countReads()
 	require.NoError(t, o.CollectGarbage(t.Context(), 30))
-	require.Equal(t, 2, *readCount)
+	require.Equal(t, 1, *readCount)
 	require.Equal(t, len(keys), o.checkStore().RecordCount)
 }
 
-func TestGarbageCollectionReadsAdjacentHistoriesInOneQuery(t *testing.T) {
+func TestGarbageCollectionReadsEachHistoryOnce(t *testing.T) {
 	const keyCount, safePoint = 100, 30
-	// The long history ends the page of that query, so its key needs a query of its own.
-	for longHistoryLength, expectedQueryCount := range map[int]int{0: 2, 1500: 5} {
+	// The long history ends the first page, so its key needs a query of its own.
+	for longHistoryLength, expectedQueryCount := range map[int]int{0: 1, 1500: 3} {
 		o := startOwner(t, memkv.New(), newTestConfig())
 		keys := makeKeys(keyCount)
 		for commitTS := uint64(10); commitTS <= safePoint+10; commitTS += 10 {

@@ -22,34 +22,41 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 	if err := r.Load(ctx); err != nil {
 		return err
 	}
-	store := &storeAccess{engine: r.engine, request: ctx}
 	span := r.bounds.GetSpan(mvcc.Transactional)
 	for rest := &span; rest != nil; {
-		var keys [][]byte
 		var err error
-		keys, rest, err = mvcc.FindGarbage(store, *rest, safePoint)
-		for err == nil && len(keys) > 0 {
-			garbageKeys.Add(float64(len(keys)))
-			keys, err = r.removeGarbage(ctx, keys, safePoint)
-		}
-		if err != nil {
+		if rest, err = r.collectPage(ctx, *rest, safePoint); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Range) removeGarbage(ctx context.Context, keys [][]byte, safePoint uint64) (unfinished [][]byte, err error) {
-	err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
-		w.skipsCacheFill = true
-		err := w.load(w.states, true)
-		if err == nil {
-			unfinished, err = mvcc.RemoveGarbage(&w.store, w.states, safePoint)
-			w.changed = w.states
-		}
-		return err
-	}))
-	return unfinished, err
+// collectPage collects the first keys of span and returns the rest of it.
+func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint64) (rest *mvcc.Span, err error) {
+	e := r.engine
+	r.mutex.Lock()
+	epoch, version := r.cacheEpoch, e.versions.read.get()
+	r.mutex.Unlock()
+	candidates, err := mvcc.FindGarbage(&storeAccess{engine: e, request: ctx}, span, safePoint)
+	if err != nil {
+		return nil, err
+	}
+	for keys, isFirstPass := candidates.Keys, true; err == nil && len(keys) > 0; isFirstPass = false {
+		garbageKeys.Add(float64(len(keys)))
+		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
+			w.skipsCacheFill, w.changed = true, w.states
+			err := w.load(w.states, true)
+			if err == nil && isFirstPass && w.cacheEpoch == epoch {
+				err = candidates.SupplyHistories(w.states, func(key []byte) bool { return e.cache.isUnchangedSince(e.hashKey(key), version) })
+			}
+			if err == nil {
+				keys, err = mvcc.RemoveGarbage(&w.store, w.states, safePoint)
+			}
+			return err
+		}))
+	}
+	return candidates.Rest, err
 }
 
 // CollectAbandoned removes the staged chunks and commit markers that revoked

@@ -265,3 +265,21 @@ func TestDiscardedWriteIsReportedUnderItsLatches(t *testing.T) {
 	require.ErrorIs(t, o.Write(t.Context(), options, func(mvcc.Writer) error { return context.Canceled }), context.Canceled)
 	require.NoError(t, receive(t, next))
 }
+
+func TestGarbageCollectionRereadsHistoryThatChangedAfterItsSearch(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	require.NoError(t, o.put("key", 10, "first"))
+	require.NoError(t, o.put("key", 20, "second"))
+	require.NoError(t, o.write("key", func(w mvcc.Writer, key []byte) {
+		w.PutRecord(key, &mvcc.Record{Type: mvcc.RecordDelete, StartTS: 29, CommitTS: 30})
+	}))
+	hold := o.faults.HoldRead(func(queries []kv.Query) bool { return queries[0].End != nil }, faultkv.AfterStore)
+	result := startAsync(func() error { return o.CollectGarbage(t.Context(), 40) })
+	receive(t, hold.Reached())
+	// This changes the history and not the head.
+	require.NoError(t, o.put("key", 15, "late"))
+	hold.Release()
+
+	require.NoError(t, receive(t, result))
+	require.Zero(t, o.checkStore().RecordCount)
+}

@@ -250,13 +250,13 @@ func (w *writer) finish(version kv.Version, err error) {
 	e := r.engine
 	// The marker can prove a commit at a version that has not passed the fence check.
 	e.versions.read.raise(version)
-	for _, update := range w.batch.Updates {
-		if update.HasHeadChange {
+	for index := range w.batch.Updates {
+		if update := &w.batch.Updates[index]; update.HasRecordChange {
 			keyHash := e.hashKey(update.Key)
-			if w.keyspace == mvcc.Transactional {
+			if update.HasHeadChange && w.keyspace == mvcc.Transactional {
 				r.filter.publish(update.Key, keyHash)
 			}
-			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update.Key, keyHash, update.Head, version, !w.bypassesCache)
+			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update, keyHash, version, !w.bypassesCache)
 		}
 	}
 	r.release(&w.write, w.publishLocks)
