@@ -14,7 +14,7 @@ The guess was that Pebble's `DiskSpaceUsage` omits blob files. It is half right:
 | A constant of several GB | Refuses small test machines, whose nodes hold nearly nothing. |
 | Two memtables and a sixth of the node's files, at most 8 GiB | Chosen. A compaction cannot be larger than the data. On 24 GB it leaves 3.6 GB at the refusal and stops copies at two thirds. |
 
-The ratios come from the sizes seen in that run. They were tested in simulation and with an injected free space, not by filling such disks again.
+The ratios come from the sizes seen in that run. They were tested in simulation and with an injected free space, not by filling such disks again. On a real cluster with one node on a 200 MiB tmpfs, all 12 processes started, a prewrite waited for 40 s, and it completed once the file system was enlarged. With all nodes on that one file system, placement could not restart, because etcd preallocates its log files.
 
 ## Limiting commits
 
