@@ -133,10 +133,17 @@ func (i *incarnation) openRegion(id uint64) (*Region, <-chan struct{}, *regionEr
 	// this topology is current for every region that is not in transition.
 	topology := i.manager.Topology()
 	record := topology.GetRegion(id)
-	synced, renewed := i.synced.Load(), i.lease.getRenewalSignal()
-	switch {
-	case record == nil:
+	if record == nil {
 		return nil, nil, newRegionNotFoundError(id)
+	}
+	return i.openRecord(topology, record)
+}
+
+// openRecord is openRegion for a record of the topology that the caller took
+// under the mutex, which it still holds.
+func (i *incarnation) openRecord(topology *region.Topology, record *region.Region) (*Region, <-chan struct{}, *regionError) {
+	id, synced, renewed := record.ID, i.synced.Load(), i.lease.getRenewalSignal()
+	switch {
 	case record.OwnerStoreID != i.storeID:
 		return nil, nil, newNotLeaderError(id, record.Leader())
 	case !i.holdsFence(topology) || i.lease.Context().Err() != nil:
@@ -166,9 +173,9 @@ func (i *incarnation) installRegion(topology *region.Topology, record *region.Re
 		return nil, err
 	}
 	peer, _ := record.FindPeer(i.storeID)
-	opened := &Region{ID: record.ID, Record: record, peerID: peer.ID}
+	opened := &Region{ID: record.ID, Record: record, peerID: peer.ID, version: record.Version, isInFlashback: record.IsInFlashback}
 	// Earlier owners were drained or fenced at or before the topology's version.
-	opened.Range = i.engine.OpenRangeAt(bounds, predecessor, topology.StoreVersion())
+	opened.Range = i.engine.OpenRange(bounds, predecessor, topology.StoreVersion())
 	span := bounds.GetSpan(mvcc.Transactional)
 	opened.Start, opened.End = span.Start, span.End
 	i.openRegions.put(opened)

@@ -33,7 +33,11 @@ type Region struct {
 	// Record is the region as it was opened. Its other peers may have changed.
 	Record *region.Region
 
-	peerID uint64
+	// version and isInFlashback repeat Record's fields, which spares every request a cache miss.
+	peerID, version uint64
+	isInFlashback   bool
+	// hasPrefetched is guarded by the incarnation's mutex.
+	hasPrefetched bool
 	// isActive is set while the region is on the monitor's list, linked by nextActive.
 	isActive   atomic.Bool
 	nextActive *Region
@@ -83,8 +87,12 @@ func (m *Manager) Lookup(ctx context.Context, request *kvrpcpb.Context, options 
 		}
 		var err *regionError
 		if found, err = m.lookUpSlowly(ctx, request, options); err != nil {
+			if err.NotLeader != nil {
+				m.monitor.redirectCount.Add(1)
+			}
 			return nil, err.report()
 		}
+		current.prefetchNeighbors(found)
 	}
 	found.usage.recordRequest(options.Key, options.WriteBytes)
 	m.monitor.markActive(found)
@@ -95,7 +103,7 @@ func (m *Manager) Lookup(ctx context.Context, request *kvrpcpb.Context, options 
 func isCurrentRequest(found *Region, storeID uint64, request *kvrpcpb.Context) bool {
 	peer := request.GetPeer()
 	return peer.GetStoreId() == storeID && peer.GetId() == found.peerID && request.GetTerm() == 0 &&
-		request.GetRegionEpoch().GetVersion() == found.Record.Version && !found.Record.IsInFlashback
+		request.GetRegionEpoch().GetVersion() == found.version && !found.isInFlashback
 }
 
 func (m *Manager) lookUpSlowly(ctx context.Context, request *kvrpcpb.Context, options LookupOptions) (*Region, *regionError) {

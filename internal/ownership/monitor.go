@@ -30,6 +30,8 @@ type monitor struct {
 	manager *Manager
 	// activeRegions is a lock-free stack of the regions used since the last report.
 	activeRegions atomic.Pointer[Region]
+	// redirectCount counts the NotLeader answers since the last report.
+	redirectCount atomic.Int64
 
 	mutex sync.Mutex
 	// changed is closed and replaced whenever a waiter's condition may have changed.
@@ -43,6 +45,7 @@ type monitor struct {
 	busiest      []regionLoad
 	totalLoad    region.Load
 	utilization  float64
+	redirectRate float64
 	isReportDue  bool
 	lastReportID uint64
 	sizes        sizeTable
@@ -145,7 +148,7 @@ func (m *monitor) buildReport(acknowledgedID uint64) *region.Report {
 	m.lastReportID++
 	m.isReportDue = false
 	report := &region.Report{
-		ID: m.lastReportID, TotalLoad: m.totalLoad, Utilization: m.utilization,
+		ID: m.lastReportID, TotalLoad: m.totalLoad, Utilization: m.utilization, RedirectRate: m.redirectRate,
 		RegionLoads: make(map[uint64]region.Load, len(m.busiest)), RegionSizes: m.sizes.takeUnreported(maxReportedRegions),
 	}
 	for _, entry := range m.busiest {
@@ -196,7 +199,7 @@ func (m *monitor) measureLoads(seconds, utilization float64) {
 			m.sizes.addWrittenBytes(entry.region.ID, int64(entry.load.WrittenBytes*seconds))
 		}
 		m.busiest, m.totalLoad, m.isReportDue = busiest[:min(len(busiest), maxReportedRegions)], total, true
-		m.utilization = utilization
+		m.utilization, m.redirectRate = utilization, float64(m.redirectCount.Swap(0))/seconds
 	})
 }
 

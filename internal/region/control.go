@@ -71,6 +71,8 @@ type Report struct {
 	TotalLoad Load
 	// Utilization is the share of its cores that the adapter used, or 0 if unknown.
 	Utilization float64 `json:",omitempty"`
+	// RedirectRate is the number of NotLeader answers a second. TotalLoad excludes them.
+	RedirectRate float64 `json:",omitempty"`
 	// RegionLoads holds the busiest regions, by region id.
 	RegionLoads map[uint64]Load `json:",omitempty"`
 	// RegionSizes holds new size estimates, by region id.

@@ -65,25 +65,25 @@ func (t *Topology) applyDeltas(deltas ...*delta) *Topology {
 		}
 		// All removals come first, because a start key can pass to another region.
 		for _, id := range d.deletedRegionIDs {
-			next.removeRegion(id)
+			if entry, found := next.byID.Delete(regionEntry{id: id}); found {
+				next.byStartKey.Delete(entry.region)
+				addCounts(next.counts, entry.region, -1)
+			}
 		}
 		for _, region := range d.regions {
-			next.removeRegion(region.ID)
+			if previous, found := next.byID.ReplaceOrInsert(regionEntry{region.ID, region}); found {
+				if !bytes.Equal(previous.region.StartKey, region.StartKey) {
+					next.byStartKey.Delete(previous.region)
+				}
+				addCounts(next.counts, previous.region, -1)
+			}
 		}
 		for _, region := range d.regions {
-			next.byID.ReplaceOrInsert(regionEntry{region.ID, region})
 			next.byStartKey.ReplaceOrInsert(region)
 			addCounts(next.counts, region, 1)
 		}
 	}
 	return next
-}
-
-func (t *Topology) removeRegion(id uint64) {
-	if entry, found := t.byID.Delete(regionEntry{id: id}); found {
-		t.byStartKey.Delete(entry.region)
-		addCounts(t.counts, entry.region, -1)
-	}
 }
 
 func addCounts(countsByStore map[uint64]Counts, region *Region, increment int) {

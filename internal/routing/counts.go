@@ -4,10 +4,49 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/region"
 )
 
-// maxCountMovesPerRound bounds the idle regions that one round moves.
-const maxCountMovesPerRound = 16384
+const (
+	// maxCountMovesPerRound bounds the idle regions that one round moves.
+	maxCountMovesPerRound = 16384
+
+	// A region that is too quiet to be reported still has clients, and each of them is
+	// redirected after a move. Under load, moves are paced to keep the redirects near
+	// maxRedirectShare of all requests. See journal/many-regions.md.
+	maxRedirectShare = 0.02
+	// redirectsPerRequest is the worst case: client-go distrusts a hint that names a
+	// restarted adapter, and asks the other peer too.
+	redirectsPerRequest = region.PeerCount - 1
+	// pacedStepInterval lets a whole report show the redirects of the previous step.
+	pacedStepInterval = time.Second
+	// minPacedMoves keeps redirects with another cause from stopping all progress.
+	minPacedMoves = 64
+)
+
+// computeMoveLimit returns how many unreported regions may move now, given the
+// adapters' loads and owned region counts by store id.
+func (r *Router) computeMoveLimit(loads map[uint64]storeLoads, counts map[uint64]int) int {
+	var totalRate, redirectRate, unreportedRate float64
+	unreportedCount := 0
+	for storeID, load := range loads {
+		totalRate, redirectRate = totalRate+load.total.Requests, redirectRate+load.lastRedirectRate
+		unreportedRate, unreportedCount = unreportedRate+load.total.Requests, unreportedCount+counts[storeID]-len(load.regions)
+		for _, regionLoad := range load.regions {
+			unreportedRate -= regionLoad.Requests
+		}
+	}
+	if totalRate < r.config.MinBalancedLoad || unreportedRate*redirectsPerRequest <= maxRedirectShare*totalRate {
+		return maxCountMovesPerRound
+	}
+	if time.Since(r.lastCountStepTime) < pacedStepInterval {
+		return 0
+	}
+	movableShare := (maxRedirectShare*totalRate - redirectRate) / (redirectsPerRequest * unreportedRate)
+	return min(max(int(movableShare*float64(unreportedCount)), minPacedMoves), maxCountMovesPerRound)
+}
 
 // balanceCounts evens out the number of owned regions by moving idle ones, so
 // that it never undoes balanceLoads.
@@ -36,10 +75,10 @@ func (r *Router) balanceCounts(ctx context.Context) error {
 		}
 	}
 	destinations := map[uint64]uint64{}
-	nextIndex := 0
+	nextIndex, moveLimit := 0, r.computeMoveLimit(loads, counts)
 	for record := range topology.ScanRegions(nil, nil) {
 		owner := record.OwnerStoreID
-		if len(surpluses) == 0 || len(destinations) == maxCountMovesPerRound {
+		if len(surpluses) == 0 || len(destinations) == moveLimit {
 			break
 		}
 		// The first region stays, because its owner holds the deadlock detector's state.
@@ -64,5 +103,10 @@ func (r *Router) balanceCounts(ctx context.Context) error {
 			delete(surpluses, owner)
 		}
 	}
-	return r.transferRegions(ctx, "count", destinations)
+	if len(destinations) == 0 {
+		return nil
+	}
+	err := r.transferRegions(ctx, "count", destinations)
+	r.lastCountStepTime = time.Now()
+	return err
 }

@@ -153,6 +153,7 @@ func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
 // first. If silent is not nil, the first change also revokes its fence. One
 // change moves about two thousand regions.
 func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observation, healthy []*region.Adapter) error {
+	startTime := time.Now()
 	orphans := r.Topology().ListOwnedRegions(storeID, nil, nil)
 	loads := r.stats.getLoads(storeID).regions
 	slices.SortStableFunc(orphans, func(a, b *region.Region) int { return cmp.Compare(loads[b.ID].Cost(), loads[a.ID].Cost()) })
@@ -188,6 +189,7 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observati
 		scheduledRegions.WithLabelValues("failover").Add(float64(handledCount))
 		silent, orphans = nil, orphans[handledCount:]
 	}
+	r.config.Logger.Info("regions reassigned", "store_id", storeID, "duration", time.Since(startTime))
 	r.stats.updateStore(storeID, func(store *storeStatistics) { store.loads = storeLoads{} })
 	for _, adapter := range healthy {
 		r.stats.restartLoads(adapter.StoreID)

@@ -76,6 +76,8 @@ type Router struct {
 	scatterIndex  int
 	mergeCursor   []byte
 	balancer      loadBalancer
+	// lastCountStepTime is when balanceCounts last moved regions.
+	lastCountStepTime time.Time
 
 	linksMutex sync.Mutex
 	links      map[uint64]*link

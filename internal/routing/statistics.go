@@ -53,8 +53,9 @@ type storeLoads struct {
 	total       region.Load
 	utilization float64
 	regions     map[uint64]region.Load
-	// lastReported holds the loads of the last report alone.
-	lastReported map[uint64]region.Load
+	// lastReported and lastRedirectRate come from the last report alone.
+	lastReported     map[uint64]region.Load
+	lastRedirectRate float64
 	// reportCount is -1 while the next report overlaps a move and must be ignored.
 	reportCount int
 }
@@ -167,6 +168,7 @@ func (s *statistics) addReport(storeID uint64, report *region.Report) {
 	}
 	loads.total, loads.regions = loads.total.Scale(1-weight).Add(report.TotalLoad.Scale(weight)), averaged
 	loads.utilization, loads.lastReported = loads.utilization*(1-weight)+report.Utilization*weight, report.RegionLoads
+	loads.lastRedirectRate = report.RedirectRate
 }
 
 // restartLoads makes the loads of the adapters unusable until they have been

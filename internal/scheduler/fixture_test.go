@@ -64,14 +64,25 @@ func newSmallStore() kv.DB {
 
 func startOwner(t testing.TB, store kv.DB, config Config) *owner {
 	t.Helper()
+	o := startUnloadedOwner(t, store, config)
+	require.NoError(t, o.Load(t.Context()))
+	return o
+}
+
+func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {
 	lease := &testLease{incarnation: lastIncarnation.Add(1)}
 	lease.ctx, lease.cancel = context.WithCancel(context.Background())
 	o := &owner{t: t, store: store, faults: faultkv.Wrap(store), lease: lease}
 	o.changeFence(func(tx *kv.Transaction) { tx.Set(lease.Fence().Key, lease.Fence().Value) })
-	o.Range = NewEngine(o.faults, lease, config).OpenRange(mvcc.Bounds{}, nil)
+	o.Range = NewEngine(o.faults, lease, config).OpenRange(mvcc.Bounds{}, nil, o.getReadVersion())
 	t.Cleanup(o.stop)
-	require.NoError(t, o.Load(t.Context()))
 	return o
+}
+
+func (o *owner) getReadVersion() kv.Version {
+	version, err := o.store.GetReadVersion(o.t.Context(), kv.PriorityDefault)
+	require.NoError(o.t, err)
+	return version
 }
 
 func (o *owner) changeFence(change func(*kv.Transaction)) {
@@ -103,6 +114,17 @@ func (o *owner) failOver() *owner {
 // reopen hands the keys in [start, end) to a new range of the same engine.
 func (o *owner) reopen(start, end string, keepsState bool) *owner {
 	require.NoError(o.t, o.Close(o.t.Context()))
+	var predecessor *Range
+	if keepsState {
+		predecessor = o.Range
+	}
+	successor := o.openRange(start, end, predecessor)
+	o.Release()
+	return successor
+}
+
+// openRange returns the owner of a new range of the same engine.
+func (o *owner) openRange(start, end string, predecessor *Range) *owner {
 	encode := func(key string) []byte {
 		if key == "" {
 			return nil
@@ -111,13 +133,8 @@ func (o *owner) reopen(start, end string, keepsState bool) *owner {
 	}
 	bounds, err := mvcc.NewBounds(encode(start), encode(end))
 	require.NoError(o.t, err)
-	var predecessor *Range
-	if keepsState {
-		predecessor = o.Range
-	}
 	successor := *o
-	successor.Range = o.engine.OpenRange(bounds, predecessor)
-	o.Release()
+	successor.Range = o.engine.OpenRange(bounds, predecessor, o.getReadVersion())
 	return &successor
 }
 
