@@ -146,8 +146,13 @@ func (c *Change) UpdateAdapter(storeID uint64, update func(*Adapter)) {
 	c.adapters[storeID] = &adapter
 }
 
-func (c *Change) putRegion(region *Region) {
-	c.deleteRegion(region.ID)
+func (c *Change) putRegion(region *Region) { c.replaceRegion(c.GetRegion(region.ID), region) }
+
+// replaceRegion writes region over previous, which is nil for a new id.
+func (c *Change) replaceRegion(previous, region *Region) {
+	if previous != nil {
+		addCounts(c.counts, previous, -1)
+	}
 	c.regions[region.ID] = region
 	addCounts(c.counts, region, 1)
 	// A record is written twice: under its id, and in the change log.
@@ -163,10 +168,11 @@ func (c *Change) deleteRegion(id uint64) {
 
 // updateRegion applies update to a copy of the existing region id.
 func (c *Change) updateRegion(id uint64, update func(*Region)) {
-	region := *c.GetRegion(id)
+	previous := c.GetRegion(id)
+	region := *previous
 	region.Peers = slices.Clone(region.Peers)
 	update(&region)
-	c.putRegion(&region)
+	c.replaceRegion(previous, &region)
 }
 
 // Split divides the region at the memcomparable keys, which must ascend and lie

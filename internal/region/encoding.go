@@ -1,11 +1,11 @@
 package region
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/binaryreader"
 )
@@ -142,17 +142,30 @@ func decodeHeader(value []byte) (header, error) {
 
 func decodeRegion(value []byte) (*Region, error) {
 	d := newDecoder(value)
-	r := &Region{
+	// Every node holds every region, and the collector's work follows the object count.
+	record := new(struct {
+		Region
+		peers [PeerCount]Peer
+	})
+	r := &record.Region
+	*r = Region{
 		ID: d.ReadUvarint(), Version: d.ReadUvarint(), ConfVersion: d.ReadUvarint(), Term: d.ReadUvarint(),
 		OwnerStoreID: d.ReadUvarint(), OwnerSequence: d.ReadUvarint(),
 		IsInFlashback: d.ReadUvarint() != 0, FlashbackStartTS: d.ReadUvarint(),
 	}
-	r.Peers = make([]Peer, d.ReadCount())
-	for index := range r.Peers {
-		r.Peers[index] = Peer{ID: d.ReadUvarint(), StoreID: d.ReadUvarint()}
+	r.Peers = record.peers[:0]
+	for range d.ReadCount() {
+		r.Peers = append(r.Peers, Peer{ID: d.ReadUvarint(), StoreID: d.ReadUvarint()})
 	}
 	// The keys are copied so that a region does not retain a whole read result.
-	r.StartKey, r.EndKey = bytes.Clone(d.readBytes()), bytes.Clone(d.readBytes())
+	start, end := d.readBytes(), d.readBytes()
+	keys := slices.Concat(start, end)
+	if len(start) > 0 {
+		r.StartKey = slices.Clip(keys[:len(start)])
+	}
+	if len(end) > 0 {
+		r.EndKey = slices.Clip(keys[len(start):])
+	}
 	return r, d.finish()
 }
 

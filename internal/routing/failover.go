@@ -154,9 +154,7 @@ func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
 // change moves about two thousand regions.
 func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observation, healthy []*region.Adapter) error {
 	startTime := time.Now()
-	orphans := r.Topology().ListOwnedRegions(storeID, nil, nil)
-	loads := r.stats.getLoads(storeID).regions
-	slices.SortStableFunc(orphans, func(a, b *region.Region) int { return cmp.Compare(loads[b.ID].Cost(), loads[a.ID].Cost()) })
+	orphans := sortBusiestFirst(r.Topology().ListOwnedRegions(storeID, nil, nil), r.stats.getLoads(storeID).regions)
 	destinations := r.planSuccessors(orphans, healthy)
 	for silent != nil || len(orphans) > 0 {
 		var handledCount int
@@ -195,6 +193,23 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observati
 		r.stats.restartLoads(adapter.StoreID)
 	}
 	return nil
+}
+
+// sortBusiestFirst returns the regions that have a load in descending order of
+// cost, and then the others in their given order.
+func sortBusiestFirst(regions []*region.Region, loads map[uint64]region.Load) []*region.Region {
+	var busy, idle []*region.Region
+	for _, record := range regions {
+		if _, isBusy := loads[record.ID]; isBusy {
+			busy = append(busy, record)
+		} else {
+			idle = append(idle, record)
+		}
+	}
+	slices.SortFunc(busy, func(a, b *region.Region) int {
+		return cmp.Or(cmp.Compare(loads[b.ID].Cost(), loads[a.ID].Cost()), cmp.Compare(a.ID, b.ID))
+	})
+	return append(busy, idle...)
 }
 
 // planSuccessors returns a destination among candidates for each region. It
