@@ -35,4 +35,14 @@ Before this work the storm took 30.4 s beside 10,000/s, with a p99 of 14.4 s, th
 
 **Not built.** A window that follows the foreground's latency. The adapter does not see that latency: under CPU pressure the backlog waits in the connections and in the clients. With `freight`'s median at 270 ms, a prewrite took 6 ms inside the adapter.
 
-**At 15,000/s** on 5 million rows and a machine of its own, two runs each, at 1acb2ec or shortly after and at dbc6f56: the 200 MB transaction committed in 2.7 and 3.1 s, with `freight`'s p99 at 48 and 68 ms against 31 and 44 ms alone. The storm took 27.6 and 29.9 s, with a p99 of 3.4 and 9.7 s. The window therefore isolates a large transaction but not a storm, during which each adapter used 2.7 to 2.8 of its 3 cores. The run-queue delay that `internal/server/throttle.go` measures would be a signal to narrow the window by; that was not built.
+**At 15,000/s** on 5 million rows and a machine of its own, two runs each, at 1acb2ec or shortly after and at dbc6f56: the 200 MB transaction committed in 2.7 and 3.1 s, with `freight`'s p99 at 48 and 68 ms against 31 and 44 ms alone. The storm took 27.6 and 29.9 s, with a p99 of 3.4 and 9.7 s. The window therefore isolates a large transaction but not a storm, during which each adapter used 2.7 to 2.8 of its 3 cores.
+
+**Pausing by the run queue, tried and dropped.** The guess was that the adapters' run queues hold the backlog. Each bulk command yielded once and then slept for a multiple of that delay. Beside 13,000/s, in this order on one cluster:
+
+| Multiple | Resolved after, s | `freight`'s p50 and p99, ms | Mean delay, ms | Busiest storage node, of 2 cores |
+|---|---|---|---|---|
+| 0 | 11.0 | 57, 210 | 0.04 to 0.41 | 1.75 |
+| 10 | 12.4 | 805, 1,492 | 0.07 to 0.14 | 1.94 |
+| 40 | 24.5 | 1,511, 2,617 | 0.03 to 0.06 | 1.95 |
+
+The delay is far too short to be the backlog. The later runs were worse because storage was still compacting the earlier storms' rows: it saturates first, and that cost comes seconds after the bulk commands have ended, where no window sees it.

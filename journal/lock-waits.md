@@ -60,6 +60,25 @@ end (9.2 of its 11 threads, against 6.6 of the adapters' 9 cores), so a holder's
 queue where the adapter cannot reorder them. Delaying new work whenever a lock queue is long
 would also punish all traffic for one hot row on an idle cluster.
 
+### Status checks without the latch
+
+On separate machines, 6,500 readers of one busy shipment's index entries queued in
+`CheckTxnStatus` at about 70 a second ([separate-machines.md](separate-machines.md)). Each
+held the primary key's latch through up to four history reads, and the longer it had waited,
+the more records lay above its transaction's.
+
+| Option | Decision |
+|---|---|
+| Answer from the status cache | It has no commit timestamps, and may lose entries. |
+| Read the history first, then take the latch | The queue remains, with a goroutine switch for each check. |
+| An atomic read of lock and head | It costs every check a store read and a wait for the region's commits. |
+| Run the unchanged rule on an ordinary snapshot, and again under the latch if it would write | Built |
+
+A snapshot reads the lock first and the records later, so only two of its answers are used.
+One is the transaction's own lock, which holds at the instant of that read. The other is a
+final record, which holds from its commit on. An answer that rests on a missing record takes
+the latch. The convoy itself was not reproduced afterwards; a test holds the latch and requires the answers.
+
 ## Work for each waiter at a hand-over
 
 TiKV updates every waiter when the holder changes, and sends the detector a cleanup
@@ -80,7 +99,7 @@ under the latch and an older one cannot replace a newer holder.
 
 Sharing one answer between concurrent status checks was rejected. They are rarely
 identical, because each has its own `current_ts`, and an answer computed before a
-request arrived is not linearizable. They queue on the primary key's latch instead,
+request arrived is not linearizable. Those that may write queue on the primary key's latch instead,
 where only the first one writes. A push goes to `current_ts`, which covers the
 readers queued behind it.
 

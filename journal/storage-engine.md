@@ -68,4 +68,36 @@ Blocks are allocated by whichever thread reads or compacts, and an arena does no
 
 ## Thirty minutes on one machine
 
-`bench/endurance.sh` at dbc6f56 showed that one malloc arena ends the memory rise: the largest storage node stayed between 2,199 and 2,343 MiB. But the cluster carried 15,000 a second for only five minutes and then fell to 10,900; [the figures](../docs/performance.md#thirty-minutes-with-garbage-collection) are in the manual. A transaction cost 1.15 ms in the servers and 0.89 ms in the front ends, against 0.78 and 0.66 ms in 60 s runs on another machine. The run was not profiled. Candidates are the slower host, garbage collection, and data that outgrows the caches.
+`bench/endurance.sh` at dbc6f56 showed that one malloc arena ends the memory rise: the largest storage node stayed between 2,199 and 2,343 MiB. But the cluster carried 15,000 a second for only five minutes and then fell to 10,900; [the figures](../docs/performance.md#thirty-minutes-with-garbage-collection) are in the manual. A transaction cost 1.15 ms in the servers and 0.89 ms in the front ends, against 0.78 and 0.66 ms in 60 s runs on another machine.
+
+**Profile.** A second run, on a host with 10 to 19% steal time, was profiled as it aged. The adapters stayed at 1.6 to 2.0 cores each. A storage node rose from 1.1 to 1.7 of its 2 cores in twelve minutes, at the same or a lower rate, and disk writes from 130 to 200 MB/s. So a 60 s run understates storage: its data fits the caches, and level 0 has hardly been compacted. At twelve minutes reads were 36% of storage's CPU and compactions 29%, and a read met 12 to 16 sorted runs, because one paced compaction did not keep up.
+
+**Garbage collection** made about half of the storage nodes' queries.
+
+| Version | Store queries for a step | Queries a second on all storage nodes, one 5 s sample at 11,000 to 12,000/s |
+|---|---|---|
+| A search, then one range read for each key | 1 + 128 | 33,900 |
+| A search, then one range read of the same span under the latches | 2 | 14,200 |
+| The search's page is reused unless the key has changed since | 1 | not sampled |
+
+The second version read every young value twice. The search also dropped the rest of its 512 pairs once it had 128 keys, and read them again in the next step. A stale page would be harmless for most keys, but not for a deleted one: a late record below the deletion would outlive its head. The record cache's stripes already hold the version of the last write, so they now decide.
+
+**Compactions.** The three replicas of one cluster receive the same writes, so each ran its own options, at the same time and under the same noise. They held 11 to 13 GB, and the rate was 11,000/s for 270 s:
+
+| Blob reference depth | Memtable, MiB | Compaction CPU in 200 s | Write amplification | Sorted runs, mean | Growth on disk, GB |
+|---|---|---|---|---|---|
+| 16 | 128 | 99 s | 7.7 | 10 | 2.8 |
+| 48 | 128 | 87 s | 5.4 | 8 | 1.1 |
+| 48 | 256 | 66 s | 4.6 | 6 | -0.3 |
+
+**Chosen:** the last row. A depth of 16 made nearly every compaction of level 0 rewrite the base level's values. An earlier round at a depth of 200 wrote less than 16 too (4.5 against 5.6), but left 0.35 GB more after four minutes: Pebble rewrites blob files for their garbage only when no other compaction is due, which under constant load never happened. Turning off compactions for dense tombstones changed no write amplification and left 2.8 million tombstones against 1.0.
+
+**No gain.** These alternated every 18 s within one run at 12,000/s, with 4 to 9% steal time. The figures are the median of the seconds' p99, in ms.
+
+| Variant | Four rounds |
+|---|---|
+| Unchanged | 111, 92, 74, 80 |
+| Compactions and flushes on threads of nice 10 | 116, 126, 69, 93 |
+| The same without pauses | 116, 115, 76, 93 |
+| The storage nodes share their six cores | 110, 119, 80, 86 |
+| Each also uses one of the front ends' cores | 186, 143, 87, 149 |

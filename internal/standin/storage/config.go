@@ -42,7 +42,8 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.FailureDomain = cmp.Or(c.FailureDomain, getDefaultFailureDomain(c.Address))
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
-	c.MemTableBytes = cmp.Or(c.MemTableBytes, 128<<20)
+	// Each compaction of level 0 rewrites most of the base level, so fewer flushes save work.
+	c.MemTableBytes = cmp.Or(c.MemTableBytes, uint64(min(max(c.CacheBytes/4, 128<<20), 256<<20)))
 	c.VersionWindow = cmp.Or(c.VersionWindow, kv.DefaultLimits().VersionWindow)
 	c.WindowBytes = cmp.Or(c.WindowBytes, DefaultWindowBytes)
 	c.FlushInterval = cmp.Or(c.FlushInterval, 20*time.Second)

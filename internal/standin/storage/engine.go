@@ -87,7 +87,7 @@ func openPebble(directory *files.Directory, config Config, state *engineState, o
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12, // Pebble counts each sublevel twice.
 		L0StopWritesThreshold:       32,
-		LBaseMaxBytes:               16 * int64(config.MemTableBytes),
+		LBaseMaxBytes:               8 * int64(config.MemTableBytes),
 		MaxOpenFiles:                16384,
 		CompactionConcurrencyRange:  state.getCompactionCountRange,
 		EventListener: &pebble.EventListener{
@@ -101,10 +101,11 @@ func openPebble(directory *files.Directory, config Config, state *engineState, o
 	// Compactions that reads trigger cost more disk bandwidth than they save.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.CompactionScheduler = &state.compactions
-	// Compactions do not rewrite these values; see journal/storage-engine.md.
+	// Compactions rewrite these values only beyond MaxBlobReferenceDepth, which under
+	// constant load is also what reclaims their garbage. See journal/storage-engine.md.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 16, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.3,
+			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 48, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.3,
 		}
 	}
 	options.TargetFileSizes[0] = 8 << 20
