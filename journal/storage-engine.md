@@ -90,7 +90,7 @@ The second version read every young value twice. The search also dropped the res
 | 48 | 128 | 87 s | 5.4 | 8 | 1.1 |
 | 48 | 256 | 66 s | 4.6 | 6 | -0.3 |
 
-**Chosen:** the last row. A depth of 16 made nearly every compaction of level 0 rewrite the base level's values. An earlier round at a depth of 200 wrote less than 16 too (4.5 against 5.6), but left 0.35 GB more after four minutes: Pebble rewrites blob files for their garbage only when no other compaction is due, which under constant load never happened. Turning off compactions for dense tombstones changed no write amplification and left 2.8 million tombstones against 1.0.
+**Chosen:** the last row. A depth of 16 made nearly every compaction of level 0 rewrite the base level's values. An earlier round at a depth of 200 wrote less than 16 too (4.5 against 5.6), but left 0.35 GB more after four minutes: Pebble rewrites blob files for their garbage only above 30% and when no other compaction is due, and no such rewrite ran. The growth column favours the later rows, which began with that garbage. Turning off compactions for dense tombstones changed no write amplification and left 2.8 million tombstones against 1.0.
 
 **No gain.** These alternated every 18 s within one run at 12,000/s, with 4 to 9% steal time. The figures are the median of the seconds' p99, in ms.
 
