@@ -55,4 +55,4 @@ On 1 million rows and a shared machine, without a failed transaction or a violat
 | SIGSTOP of an adapter, at 1,000 a second | its regions move after 1.4 s; client-go gives it up after 14.0 s, and exceeds the offered rate within 0.3 s of that |
 | Rolling restart, five runs | 5,000 to 11,200 a second carried, of 8,000 or 15,000 offered |
 
-On a machine of its own with 5 million rows, at dbc6f56, 100,000 regions cost 5% more server CPU and 9% more front-end CPU at 15,000 a second. They doubled p99, from 42 to 87 ms, and 20,000 a second left a backlog. After an adapter was killed and restarted 5 s later, the rate was below 90% for the last time 12.4 s after the kill. That run was not profiled.
+On a machine of its own with 5 million rows, at dbc6f56, 100,000 regions cost 5% more server CPU and 9% more front-end CPU at 15,000 a second. They doubled p99, from 42 to 87 ms, and 20,000 a second left a backlog. After an adapter was killed and restarted 5 s later, the rate was below 90% for the last time 12.4 s after the kill. [The profile](many-regions.md) shows that the cause was its return.
