@@ -28,7 +28,7 @@ Count balancing moves only "idle" regions, meaning those too quiet to be reporte
 | A fixed rate of moves | The redirects of one move grow with the number of clients, which placement does not know | Not built |
 | Load up to 32 unused neighbors in a region's first store read | Loads left the profile. Store reads in the first second after a start fell from 27,000 to 18,600. | Built |
 | One scan of all locks after a hand-over | Needs a proof that a region was not written since the scan. Opening the neighbors needs no new rule. | Not built |
-| Sort only the reported regions, replace tree entries in place, and look each region up less often | Reassignment takes 0.20 to 0.37 s in eight runs. Replacing in place was already part of the 0.40 s above. | Built |
+| Sort only the reported regions, replace tree entries in place, and look each region up less often | Reassignment takes 0.20 to 0.37 s in seven runs. Replacing in place was already part of the 0.40 s above. | Built |
 | Two heap objects for a decoded region, not four | Collection took 3.9% of the adapters' CPU, against 5.4 and 6.0% | Built |
 | Pool the latch and lock maps of idle ranges | Collection fell to about 2%, but admitting and releasing a write rose from 6.5 to 9.7%; one run | Dropped |
 | 5 KiB more heap headroom for each region | A collection every 6 s, not every 2 s, for 490 MB. Adapter CPU was 0.430, 0.433 and 0.500 ms against 0.465, 0.458 and 0.467, and recovery was no better. | Dropped |
@@ -56,3 +56,7 @@ With the larger heap headroom, five runs had their last low second at 2, 2, 2, 1
 
 - **Collections on a saturated adapter.** On one core, two adapters are saturated. Nearly every later low second then contains a collection, which marks a million objects and engages the intake throttle, and the rate falls by a quarter or more. With few regions there were no such seconds. A topology without pointers would remove about a third of the objects.
 - **The steady state.** A transaction sends 7.3 commands, not 6.8, because its keys lie in more regions. Adapters use about 10% more CPU: those commands, 3 to 4% for collection, 1.5% for region lookups and 1% for safe timestamps. Front ends use 7 to 17% more, mostly in client-go's region B-tree. At 5,000 a second p99 is 131 ms with few and with 100,000 regions. At 6,500 to 7,500, near the front ends' limit, the median second's p99 is 114 to 178 ms against 95 to 165 ms.
+
+## Checks
+
+Each of five injected bugs fails a new test: no pacing, no prefetch, prefetch of a region in transition, a shared load that stops at its first page, and one that ignores intents. The short fault suite passed 12 of 12 runs on 2 cores, 8 of them in a build that prefetches from one region on. On a single core it fails with lock wait timeouts and no violation, in 6 of 12 runs with these changes and 5 of 8 without. It also failed once in two runs on 2 cores of a busy machine; that run's output was not kept.
