@@ -75,6 +75,11 @@ var bugs = []bug{
 		"TestFrequentMoves", anyViolation,
 	},
 	{
+		"status check without the latch drops its push", "txn/check_txn_status.go",
+		"len(b.locks)+len(b.records) > 0", "len(b.locks)+len(b.records) > 0 && response.LockTtl == 0",
+		"TestFrequentMoves", anyViolation,
+	},
+	{
 		// Each stream counts on from a timestamp for 20 ms. It stays in order, so only a comparison between clients shows it.
 		"timestamp goes back between clients", "placement/pdgrpc/timestamps.go",
 		"\tvar request pdpb.TsoRequest\n\tfor {",
@@ -121,6 +126,8 @@ func TestCheckerCatchesBugs(t *testing.T) {
 // not wait for the exit, since the checker retries for minutes on keys that a bug has corrupted.
 func runUntilMatch(t *testing.T, pattern *regexp.Regexp, binary string, arguments ...string) string {
 	command := exec.CommandContext(t.Context(), binary, arguments...)
+	// In this package's directory, ReserveCores would wait for the lock that this process holds.
+	command.Dir = t.TempDir()
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	command.Stderr = command.Stdout
