@@ -33,6 +33,7 @@ type commitRequest struct {
 type lane struct {
 	engine    *Engine
 	slotCount int
+	priority  kv.Priority
 
 	mutex sync.Mutex
 	// lastStart is when a slot was last started or took a group.
@@ -55,14 +56,13 @@ type slot struct {
 }
 
 func newLane(engine *Engine, priority kv.Priority, firstSlot, slotCount int) *lane {
-	l := &lane{engine: engine, slotCount: slotCount}
+	l := &lane{engine: engine, slotCount: slotCount, priority: priority}
 	fence := kv.KeyRange(engine.lease.Fence().Key)
 	for index := range slotCount {
 		marker := kv.KeyRange(mvcc.MarkerKey(engine.lease.Incarnation(), firstSlot+index))
 		l.idleSlots = append(l.idleSlots, &slot{lane: l, marker: marker, commit: kv.Commit{
 			ReadConflicts:  []kv.Range{fence, marker},
 			WriteConflicts: []kv.Range{marker},
-			Priority:       priority,
 		}})
 	}
 	return l
@@ -168,7 +168,7 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 	if e.lifetime.Err() != nil {
 		return 0, ErrNotOwner
 	}
-	s.commit.ReadVersion = e.versions.verified.get()
+	s.commit.ReadVersion, s.commit.Priority = e.versions.verified.get(), s.lane.priority
 	mayBeApplied := false
 	for attempt := 0; ; attempt++ {
 		version, err := e.db.Commit(e.lifetime, &s.commit)
@@ -180,6 +180,9 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 			mayBeApplied = true
 			unknownCommitResults.Inc()
 		}
+		// A store can refuse batch priority for minutes, and foreground commands wait
+		// for this commit's latches. See journal/bulk-work.md.
+		s.commit.Priority = kv.PriorityDefault
 		isApplied := false
 		if !kv.IsInvalid(err) {
 			isApplied, err = s.prepareRetry(attempt, sequence)

@@ -283,3 +283,21 @@ func TestGarbageCollectionRereadsHistoryThatChangedAfterItsSearch(t *testing.T) 
 	require.NoError(t, receive(t, result))
 	require.Zero(t, o.checkStore().RecordCount)
 }
+
+func TestThrottledBulkWriteIsRetriedAtDefaultPriority(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	var priorities []kv.Priority
+	o.faults.FailCommit(func(commit *kv.Commit) bool { return commit.Priority == kv.PriorityBatch }, kv.ErrThrottled)
+	o.faults.FailCommit(func(commit *kv.Commit) bool {
+		priorities = append(priorities, commit.Priority)
+		return false
+	}, nil)
+	key := []byte("key")
+	for commitTS := uint64(10); commitTS <= 20; commitTS += 10 {
+		require.NoError(t, o.Write(t.Context(), WriteOptions{Keys: [][]byte{key}, IsBulk: true}, func(w mvcc.Writer) error {
+			w.PutRecord(key, makePut(commitTS, "value"))
+			return nil
+		}))
+	}
+	require.Equal(t, []kv.Priority{kv.PriorityDefault, kv.PriorityBatch}, priorities[len(priorities)-2:], "the retry and the next write")
+}

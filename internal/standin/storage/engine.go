@@ -47,7 +47,8 @@ func (n *Node) runEngineMonitor() error {
 	for timeutil.Sleep(n.Context, engineMonitorInterval) == nil {
 		metrics := n.db.Metrics()
 		n.engine.isCompactionUrgent.Store(metrics.Levels[0].Sublevels > maxPacedSublevelCount)
-		n.engine.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount)
+		// Level 0 can have many sublevels and yet no compaction due. A delay would not shorten it.
+		n.engine.isCompactionBehind.Store(metrics.Levels[0].Sublevels > maxBatchSublevelCount && metrics.Compact.NumInProgress > 0)
 		n.engine.compactions.grantWaiting()
 		exportPebbleMetrics(metrics)
 	}
