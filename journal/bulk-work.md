@@ -46,3 +46,22 @@ Before this work the storm took 30.4 s beside 10,000/s, with a p99 of 14.4 s, th
 | 40 | 24.5 | 1,511, 2,617 | 0.03 to 0.06 | 1.95 |
 
 The delay is far too short to be the backlog. The later runs were worse because storage was still compacting the earlier storms' rows: it saturates first, and that cost comes seconds after the bulk commands have ended, where no window sees it.
+
+At 8376393, whose storage nodes compact less, a storm on a fresh cluster took 8.4 s beside 15,000/s, with a p99 of 275 ms. The 200 MB transaction's p99 was 381 ms in its one run.
+
+## Latches held at batch priority
+
+**Problem.** Seventeen minutes into a run with garbage collection, the rate fell from 15,000 to 2,600 a second for about 200 s, on idle cores and a nearly idle disk. 1,882 transactions failed, the logged ones with `resolve lock timeout`. The cluster's logs were deleted with its directory, so the cause is inferred.
+
+A step of garbage collection holds up to 320 latches until its commit, and the store may refuse batch priority for as long as it likes. The latched keys are the recently written ones, so writers collect behind them until no session is free, and their other keys' locks block readers.
+
+**Test.** A scratch build reported "compactions are behind" for 50 s, beside 4,000/s on 1 million rows. Both variants ran at once on a loaded machine.
+
+| Variant | Rate during the delay | Failed |
+|---|---|---|
+| Batch priority until it is accepted | falls to 0 | 4 |
+| Default priority from the second attempt on | 3,800 to 4,200/s | 0 |
+
+An attempt lasts until its read version expires, so bulk work still gets only one window in 5 s from a store that delays it. Waiting for admission before the latches are taken would hold none at all, but the store contract has no such call.
+
+**The trigger is not confirmed.** The guess is that level 0 had more than 18 sublevels while Pebble, which scores it by its greatest depth, saw nothing to compact. Its metrics showed 10 sublevels at a depth of 6. The delay now also requires a running compaction.

@@ -68,7 +68,7 @@ Blocks are allocated by whichever thread reads or compacts, and an arena does no
 
 ## Thirty minutes on one machine
 
-`bench/endurance.sh` at dbc6f56 showed that one malloc arena ends the memory rise: the largest storage node stayed between 2,199 and 2,343 MiB. But the cluster carried 15,000 a second for only five minutes and then fell to 10,900; [the figures](../docs/performance.md#thirty-minutes-with-garbage-collection) are in the manual. A transaction cost 1.15 ms in the servers and 0.89 ms in the front ends, against 0.78 and 0.66 ms in 60 s runs on another machine.
+`bench/endurance.sh` at dbc6f56 showed that one malloc arena ends the memory rise: the largest storage node stayed between 2,199 and 2,343 MiB. But the cluster carried 15,000 a second for only five minutes and then fell to 10,900. A transaction cost 1.15 ms in the servers and 0.89 ms in the front ends, against 0.78 and 0.66 ms in 60 s runs on another machine.
 
 **Profile.** A second run, on a host with 10 to 19% steal time, was profiled as it aged. The adapters stayed at 1.6 to 2.0 cores each. A storage node rose from 1.1 to 1.7 of its 2 cores in twelve minutes, at the same or a lower rate, and disk writes from 130 to 200 MB/s. So a 60 s run understates storage: its data fits the caches, and level 0 has hardly been compacted. At twelve minutes reads were 36% of storage's CPU and compactions 29%, and a read met 12 to 16 sorted runs, because one paced compaction did not keep up.
 
@@ -101,3 +101,5 @@ The second version read every young value twice. The search also dropped the res
 | The same without pauses | 116, 115, 76, 93 |
 | The storage nodes share their six cores | 110, 119, 80, 86 |
 | Each also uses one of the front ends' cores | 186, 143, 87, 149 |
+
+**Together**, f47f51c against a4e08c8, alternating, 130 s at 15,000/s with a collection every 15 s: storage CPU was 0.288, 0.259 and 0.261 ms a transaction before, and 0.221, 0.208 and 0.201 after. p99 was 3,826, 28 and 29 ms before, and 37, 27 and 27 after; the first pair had 3.1 and 1.1% steal time.
