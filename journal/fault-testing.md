@@ -158,3 +158,66 @@ Two hours ran on dbc6f56, each alone on a machine: 348 faults with no finding, a
 The record shows the sequence. The commit of the primary key was applied, and client-go retried it. The retry met a split. The next retry met the simulated crash, which answers with a forged key error. A key error means "not applied", so client-go cleaned up. For other transactions the crash swallows that clean-up, but a pipelined one uses region-wide `ResolveLock` commands without a commit timestamp, and those reached the adapters. They rolled back the remaining lock, as TiKV does. Both status checks in the record had answered "committed".
 
 A real crash sends nothing, and a real server gives no key error for a committed primary key. Blocking `ResolveLock` would also block other clients' resolutions, so a pipelined client now crashes only before its commit is first sent. No check changed, and an independent review confirmed the cause and the change. A pipelined client still cleans up after a simulated crash, so abandoned pipelined locks get little coverage. The hour was not repeated after this change.
+
+## The check of commit 8376393
+
+### Review
+
+| Change | Question | Finding, by reading |
+|---|---|---|
+| Status checks without the latch | Can a lock and records from different instants give an answer that never held? | No. Only an own lock or a final record is used. `max_ts` is raised before the lock is read, so a racing prewrite either sees it or blocks the check with its mark. |
+| Garbage collection reuses its search page | Can the page be stale under the latch? | No. The version is taken before the search, every record change raises its stripe's version before its latch is free, and a range deletion changes the epoch. The page's last key is read again. |
+| Disk reserve | Can a refused commit be applied, or a lease starve? | No. The refusal precedes the proposal, and immediate commits are exempt. |
+| Neighboring regions load together | Can one open without the fence, or before the timestamp sync? | No. It passes the same checks as a request. |
+
+A thirteenth injected bug lets the unlatched check report a push without writing it. The checker finds it within seconds, so its
+scenarios do reach the new path. At first the bug seemed to go unfound: on two cores the mutation test's child waited for the
+core reservation that its parent held. The reuse of the search page has no injected bug.
+
+### Runs
+
+| Promise | Run that checked it |
+|---|---|
+| Durability, exact reads, one final state, snapshot isolation, increasing timestamps, "not applied", durable locks | The history checker in both fault suites and on separate machines; the load's final check |
+| The model's answers | Replay on both stores; linearizability in each history |
+| Fencing, `max_ts` after a move, empty and old disks, rolling restarts, no failed transaction | Both fault suites |
+| Garbage collection changes no read | Both suites, the replay in memory, and 40 minutes at 15,000/s |
+| Power loss | Unsynced writes discarded on a storage machine, the placement leader, the log leader and then all log machines |
+| A nearly full disk slows writes before it fills | Unplanned; see below |
+| Large commands, 2,000 waiters, lock storms, reply limits, TLS, redaction, formats, clock steps | Not run here. Their tests are named in `docs/guarantees.md`. |
+
+| Run | Faults | Commits | Recorded transactions | Failed |
+|---|---|---|---|---|
+| Stand-in, every fault, 61 minutes | 351 | 1,817,138 | 557,324 | 0 |
+| FoundationDB, all faults and partitions for 15 minutes, 500/s | 86 | 453,516 | 63,178 | 0 |
+| Separate machines, 30 minutes at 15,000/s | 0 | 26,997,755 | | 0 |
+| Then kills and partitions, 7 minutes | 9 | 6.3 million | 22,466 | **457** |
+| Then power loss, 200 s | 5 | 3.0 million | 9,447 | **299**, and 18,106 not started |
+
+In the hour, the longest transaction took 15 to 18 s during four faults whose other occurrences cost far less; that was not traced.
+No run had a violation, and none was repeated. The FoundationDB suite needed a second start, before any load: its namespace
+inherited `arp_ignore=1`, so no node reached the store's address on the loopback interface.
+
+### A queue that never drained
+
+All 72 logged errors are lock wait timeouts of `bill`. The evidence points at one saturated account, not at a stuck lock:
+
+- Zipf 0.6 over 4 million accounts gives the busiest 5.5 of the 6,000 requests a second. The median `bill` took 181 ms. In the
+  30 minutes the row kept up, but 317 of the 1,800 seconds had a transaction of over 1 s.
+- The first series added the history checker's splits and a storage node that copied shards. A store commit went from 13 ms to
+  between 15 and 20 ms, and the longest latency reached 5 s before the first fault. It grew steadily, by 3 to 5 s more at the two
+  longest outages, and reached 50 s after 150 s. In the second series it was 12 s before the first fault.
+- `kvbridge status` showed one hot key, an account, and its holder had started 40 s earlier. One adapter had about 290 waiters, which is 50 s of arrivals.
+- For 200 s after the last fault, with commits back at 11 to 14 ms, 1.3 transactions a second still failed. So the row changed hands about 4.2 times a second.
+- When the load stopped, the queue drained at about 17 a second.
+
+So the row seems slower with a queue than without. A likely cause is that each waiter gets the lock with a conflict and repeats its
+statement while it holds it, which adds a timestamp and a lock request to each hand-over. That was not traced. The guess that 40 million
+rows leave enough margin was wrong; the account is above the limit, and the promise of no failed transaction does not hold there.
+
+### One small disk
+
+The ninth storage node had 8 GiB, so that power loss could discard its writes. Balancing gave it 74 shards in ten minutes. The log leader
+then limited commits four times; three fell in the run and cut the rate to about 3,500 a second for 5 to 9 s. The other disks had over four
+reserves free, and this one 2.8 shortly afterwards. It never filled, as promised. But a node accepts shards until three reserves are left, and inserts and
+one compaction then take it below two before the drain frees anything. This, with the loss of all log nodes, left the backlog of the second series.
