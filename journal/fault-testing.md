@@ -221,3 +221,9 @@ The ninth storage node had 8 GiB, so that power loss could discard its writes. B
 then limited commits four times; three fell in the run and cut the rate to about 3,500 a second for 5 to 9 s. The other disks had over four
 reserves free, and this one 2.8 shortly afterwards. It never filled, as promised. But a node accepts shards until three reserves are left, and inserts and
 one compaction then take it below two before the drain frees anything. This, with the loss of all log nodes, left the backlog of the second series.
+
+### Commit 1701772
+
+It retries a bulk commit at default priority. By reading, the fence and the marker still apply to every attempt, and the disk limit covers both priorities.
+The suite ran on it for 8 minutes on each store, which is too short to draw every fault: 48 faults and 243,349 commits on the stand-in, 47 and 242,981 on
+FoundationDB, with no failed transaction and no violation. These runs do not provoke the long delay of batch priority that the commit addresses.
