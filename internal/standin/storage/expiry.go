@@ -102,9 +102,6 @@ func (n *Node) getDiskState() *diskState {
 // requires diskMutex.
 func (n *Node) writeToDisk(state *diskState, fill func(*diskWriter) error) error {
 	writer := &diskWriter{db: n.db, sampler: &n.sampler}
-	if err := writer.iterator.open(n.db, dataSpace, kv.PrefixRange(nil)); err != nil {
-		return err
-	}
 	writer.batch = n.sampler.newBatch(n.db)
 	err := errors.Join(fill(writer), writer.iterator.release(), writer.probe.release(), writer.batch.Set([]byte{byte(stateSpace)}, protocol.EncodeJSON(state), nil))
 	if err == nil {
@@ -149,8 +146,12 @@ func (w *diskWriter) delete(key []byte) error {
 
 // clearRange deletes the keys that were stored before this batch.
 func (w *diskWriter) clearRange(keys kv.Range) error {
+	// Without the bounds, the iterator would pass all tombstones after keys.
+	if err := w.iterator.open(w.db, dataSpace, keys); err != nil {
+		return err
+	}
 	count := 0
-	for isValid := w.iterator.seekForward(keys.Begin); isValid && bytes.Compare(w.iterator.getKey(), keys.End) < 0; isValid = w.iterator.Next() {
+	for isValid := w.iterator.First(); isValid; isValid = w.iterator.Next() {
 		if count++; count > maxPointDeleteCount {
 			keys.Begin = w.iterator.getKey()
 			return errors.Join(w.batch.DeleteRange(w.iterator.Key(), dataSpace.encodeKey(&w.keyBuffer, keys.End), nil),

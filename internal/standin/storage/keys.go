@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/standin/protocol"
 )
 
 // keySpace is the first byte of a Pebble key. It also keeps the empty key, which
@@ -61,37 +60,39 @@ func (i *spaceIterator) release() (err error) {
 	return err
 }
 
-// keyProbe looks up user keys with one iterator. It remembers the gap that the
-// last seek crossed, so a run of absent keys costs one seek.
+// keyProbe looks up user keys, best in ascending order, with one iterator. The
+// iterator stops at the first entry after the key, even a tombstone. So a run of
+// absent keys costs one seek, however many deleted keys follow it.
 type keyProbe struct {
 	iterator spaceIterator
-	// gap holds no stored key.
-	gap kv.Range
+	// limit is the successor of the last key.
+	limit []byte
 }
 
-func (p *keyProbe) isKnownAbsent(key []byte) bool { return p.gap.Contains(key) }
+func (p *keyProbe) isOpen() bool { return p.iterator.Iterator != nil }
 
 // seek reports whether key is stored, and if so leaves the iterator on it.
 func (p *keyProbe) seek(db *pebble.DB, key []byte) (isStored bool, err error) {
-	if p.isKnownAbsent(key) {
-		return false, nil
-	}
-	if p.iterator.Iterator == nil {
+	if !p.isOpen() {
 		if err := p.iterator.open(db, dataSpace, kv.PrefixRange(nil)); err != nil {
 			return false, err
 		}
 	}
-	next := protocol.KeySpaceEnd
-	if p.iterator.seekForward(key) {
-		next = p.iterator.getKey()
-	} else if err := p.iterator.Error(); err != nil {
-		return false, err
+	p.limit = append(dataSpace.encodeKey(&p.limit, key), 0)
+	target, iterator := p.limit[:len(p.limit)-1], p.iterator.Iterator
+	isOnTarget := func(state pebble.IterValidityState) bool {
+		return state == pebble.IterValid && bytes.Equal(iterator.Key(), target)
 	}
-	p.gap = kv.Range{Begin: append(p.gap.Begin[:0], key...), End: append(p.gap.End[:0], next...)}
-	return bytes.Equal(key, next), nil
+	// In a run of stored keys, a step is much cheaper than a seek.
+	if iterator.Valid() && isAdjacent(iterator.Key(), target) && isOnTarget(iterator.NextWithLimit(p.limit)) {
+		return true, nil
+	}
+	return isOnTarget(iterator.SeekGEWithLimit(target, p.limit)), iterator.Error()
 }
 
-func (p *keyProbe) release() error {
-	p.gap.End = p.gap.End[:0]
-	return p.iterator.release()
+func (p *keyProbe) release() error { return p.iterator.release() }
+
+// isAdjacent reports whether next follows key and differs only in key's last two bytes.
+func isAdjacent(key, next []byte) bool {
+	return getCommonPrefixLength(key, next) >= len(key)-2 && bytes.Compare(key, next) < 0
 }

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -38,9 +37,7 @@ func (r *snapshotReader) appendResult(reply []byte, queries []kv.Query) (_ []byt
 		if value != nil {
 			reply = protocol.AppendPair(reply, key, value)
 		}
-	} else if r.probe.isKnownAbsent(key) {
-		return protocol.AppendResultEnd(reply, false), nil
-	} else if isDenseRun(queries) {
+	} else if r.probe.isOpen() || isDenseRun(queries) {
 		reply, err = r.appendFromIterator(reply, key)
 	} else {
 		reply, err = r.appendFromLookup(reply, key)
@@ -63,11 +60,7 @@ func (r *snapshotReader) readWindow(key []byte) (value []byte, isDecided bool) {
 // isDenseRun reports whether the next queries read nearly adjacent keys in
 // ascending order, as the existence checks of a bulk insert do.
 func isDenseRun(queries []kv.Query) bool {
-	if len(queries) < denseRunLength {
-		return false
-	}
-	first, last := queries[0].Begin, queries[denseRunLength-1].Begin
-	return getCommonPrefixLength(first, last) >= len(first)-2 && bytes.Compare(first, last) < 0
+	return len(queries) >= denseRunLength && isAdjacent(queries[0].Begin, queries[denseRunLength-1].Begin)
 }
 
 func (r *snapshotReader) appendFromIterator(reply, key []byte) ([]byte, error) {
