@@ -88,20 +88,16 @@ func (b *Balancer) Register(clusterMap *protocol.ClusterMap, node protocol.Stora
 // Exclude returns a map in which the node is excluded or included again.
 func (b *Balancer) Exclude(clusterMap *protocol.ClusterMap, request protocol.ExcludeRequest) (*protocol.ClusterMap, error) {
 	next, isFound := clusterMap.Clone(), false
-	domains := map[string]bool{}
 	for index := range next.Nodes {
 		node := &next.Nodes[index]
 		if node.Address == request.Address {
 			node.IsExcluded, isFound = request.IsExcluded, true
 		}
-		if !node.IsExcluded {
-			domains[node.FailureDomain] = true
-		}
 	}
 	if !isFound {
 		return nil, errors.New("no storage node has this address")
 	}
-	if request.IsExcluded && len(domains) < protocol.ReplicaCount {
+	if request.IsExcluded && next.CountFailureDomains() < protocol.ReplicaCount {
 		return nil, errors.New("fewer than three failure domains would remain")
 	}
 	return next, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,9 +34,10 @@ const (
 	maxBatchLag   = kv.VersionsPerSecond / 4
 	maxDefaultLag = 3 * kv.VersionsPerSecond / 2
 
-	planInterval  = 200 * time.Millisecond
-	rateInterval  = 500 * time.Millisecond
-	memberTimeout = time.Second
+	planInterval    = 200 * time.Millisecond
+	rateInterval    = 500 * time.Millisecond
+	memberTimeout   = time.Second
+	warningInterval = 5 * time.Second
 )
 
 func (p pressure) delays(priority kv.Priority) bool {
@@ -72,6 +74,7 @@ func (n *Node) tickLeader(now time.Time) {
 		if next := leader.balancer.Plan(leader.clusterMap, now); next != nil {
 			leader.proposeMap(next)
 		}
+		leader.warnIfUnopened(now)
 	}
 	switch slowestLag, quorumLag := leader.balancer.GetLag(leader.clusterMap, now); {
 	case quorumLag > maxDefaultLag:
@@ -86,6 +89,15 @@ func (n *Node) tickLeader(now time.Time) {
 	leader.updateStaging(now, n.config.StagingBytesPerSecond)
 	if now.Sub(leader.lastTickTime) >= idleAdvanceInterval-tickInterval/2 {
 		leader.proposeTick(now)
+	}
+}
+
+// warnIfUnopened tells the operator why a new store has no shard yet.
+func (l *leaderState) warnIfUnopened(now time.Time) {
+	if len(l.clusterMap.Shards) == 0 && now.Sub(l.lastWarningTime) >= warningInterval {
+		l.lastWarningTime = now
+		slog.Warn("the store waits for storage nodes in three failure domains; nodes on one host need distinct --failure-domain values",
+			"storage_node_count", len(l.clusterMap.Nodes), "failure_domain_count", l.clusterMap.CountFailureDomains())
 	}
 }
 

@@ -53,8 +53,8 @@ type leaderState struct {
 	queuedReads, confirmingReads []caller
 	readRound                    uint64
 
-	lastTickTime, lastPlanTime time.Time
-	truncationIndex            uint64
+	lastTickTime, lastPlanTime, lastWarningTime time.Time
+	truncationIndex                             uint64
 	// offeredBytes counts committed bytes, staged or not, since lastRateTime.
 	offeredBytes    int64
 	lastRateTime    time.Time
@@ -67,7 +67,7 @@ func (n *Node) startLeading() {
 	now := time.Now()
 	recoveryVersion := n.applied.Version + recoveryVersionJump
 	n.leader = &leaderState{
-		term: n.applied.Term, startTime: now, lastRateTime: now, recoveryVersion: recoveryVersion, lastVersion: recoveryVersion,
+		term: n.applied.Term, startTime: now, lastRateTime: now, lastWarningTime: now, recoveryVersion: recoveryVersion, lastVersion: recoveryVersion,
 		conflicts:  newConflictHistory(n.config.VersionWindow, recoveryVersion),
 		clusterMap: n.applied.Map,
 		balancer:   balancer.New(n.config.Balancer, now),

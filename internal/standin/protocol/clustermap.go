@@ -150,3 +150,14 @@ func IntersectRanges(first, second kv.Range) kv.Range {
 	}
 	return first
 }
+
+// CountFailureDomains counts the failure domains of the nodes that are not excluded.
+func (m *ClusterMap) CountFailureDomains() int {
+	domains := map[string]bool{}
+	for _, node := range m.Nodes {
+		if !node.IsExcluded {
+			domains[node.FailureDomain] = true
+		}
+	}
+	return len(domains)
+}
