@@ -57,6 +57,8 @@ type execution struct {
 	acquisitions []*lockwait.Acquisition
 }
 
+var errDiscarded = errors.New("the write was discarded")
+
 var executionPool = sync.Pool{New: func() any { return new(execution) }}
 
 // write runs rule under the latches of the command's keys and makes its writes
@@ -252,9 +254,7 @@ func (e *execution) OnPrepared() {
 
 // OnDiscarded returns the waiters to their queues before the next release can run.
 func (e *execution) OnDiscarded() {
-	for _, wakeUp := range e.wakeUps {
-		wakeUp.Abort()
-	}
+	e.endNotifications(errDiscarded)
 	e.wakeUps = nil
 }
 

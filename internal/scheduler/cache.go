@@ -73,7 +73,7 @@ func (c *headCache) fill(scope cacheScope, key []byte, keyHash uint64, head []by
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if stripe.published <= version {
-		c.set(scope, key, head, true)
+		c.set(scope, key, head)
 	}
 }
 
@@ -87,8 +87,12 @@ func (c *headCache) publish(scope cacheScope, update *mvcc.KeyUpdate, keyHash ui
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	stripe.published = max(stripe.published, version)
-	if update.HasHeadChange {
-		c.set(scope, update.Key, update.Head, isKept)
+	switch {
+	case !update.HasHeadChange:
+	case isKept:
+		c.set(scope, update.Key, update.Head)
+	default:
+		c.remove(scope, update.Key)
 	}
 }
 
@@ -104,11 +108,17 @@ func (c *headCache) isUnchangedSince(keyHash uint64, version kv.Version) bool {
 	return stripe.published <= version
 }
 
-func (c *headCache) set(scope cacheScope, key, head []byte, isKept bool) {
+// set replaces the entry of key, or removes it if head is too large.
+func (c *headCache) set(scope cacheScope, key, head []byte) {
 	var buffer [cacheKeyBufferBytes]byte
-	if cacheKey := scope.appendKey(buffer[:0], key); isKept && len(cacheKey)+len(head) <= maxCacheEntryBytes {
+	if cacheKey := scope.appendKey(buffer[:0], key); len(cacheKey)+len(head) <= maxCacheEntryBytes {
 		c.entries.Set(cacheKey, head)
 	} else {
-		c.entries.Del(cacheKey)
+		c.remove(scope, key)
 	}
+}
+
+func (c *headCache) remove(scope cacheScope, key []byte) {
+	var buffer [cacheKeyBufferBytes]byte
+	c.entries.Del(scope.appendKey(buffer[:0], key))
 }
