@@ -49,6 +49,33 @@ The delay is far too short to be the backlog. The later runs were worse because 
 
 At 8376393, whose storage nodes compact less, a storm on a fresh cluster took 8.4 s beside 15,000/s, with a p99 of 275 ms. The 200 MB transaction's p99 was 381 ms in its one run.
 
+## Seeks that passed tombstones
+
+**Problem.** The 381 ms above was not noise. Repeating the 200 MB transaction on one cluster, beside 11,000/s, made `freight`
+stall for seconds during the prewrites, on cores that were 40% idle.
+
+**Wrong guesses.** Larger memtables do not delay the log: of 40,000 syncs, none took over 32 ms. Urgent compactions do not
+starve the reads either: one stall came with four to six sorted runs.
+
+**Cause.** A storage node spent 64% of its CPU in one seek. The existence checks of a bulk insert share a seek to the next stored key.
+The workload deletes its table afterwards, and its locks leave tombstones too, so the next stored key can lie behind hundreds of thousands of
+dead entries. Every batch passed them again, on its connection's goroutine, ahead of `freight`'s reads.
+
+**Choice.** The seek now stops at the first entry after its key, even a dead one. Pebble stays there, so later absent keys still cost no
+seek, and the node's own record of the gap is gone. A range clear is bounded in the same way.
+
+| `freight`'s p99 in consecutive runs, ms | 1 | 2 | 3 | 4 | 5 | 6 | Steal |
+|---|---|---|---|---|---|---|---|
+| Before, after one earlier such transaction | 56 | 90 | 1,051 | 2,126 | 1,212 | 753 | 0.2 to 1.4% |
+| After | 75 | 95 | 78 | 73 | 73 | | 1.4 to 6.1% |
+
+`freight` alone had 43 and 66 ms. The two rows are separate clusters and did not alternate. What remains is CPU: at 15,000/s the
+adapter that owns the table goes from 2.2 to 2.8 of its 3 cores. A scratch build then logged every read that held a connection for over 15 ms,
+in 220 s with garbage collection. None passed more than 99 entries in a range, so they were preempted, not long.
+
+The lock storm did not gain. Three in a row took 14, 22 and over 20 s on that busy host, and the profile of the third is flat:
+a storage node spends 27% on compactions, 26% on reads and 18% on applying the log, at 1.5 to 1.9 of its 2 cores.
+
 ## Latches held at batch priority
 
 **Problem.** Seventeen minutes into a run with garbage collection, the rate fell from 15,000 to 2,600 a second for about 200 s, on idle cores and a nearly idle disk. 1,882 transactions failed, the logged ones with `resolve lock timeout`. The cluster's logs were deleted with its directory, so the cause is inferred.

@@ -47,6 +47,31 @@ writes start a commit at once. Commits in each second beside `freight` at 6,000/
 | Urgent commits | 128, 124, 81; 127, 141, 157 | 47, 42, 50; 48, 50, 40 |
 | Without | 121, 105, 126; 127, 139, 129 | 35, 31, 36; 30, 36, 34 |
 
+### Hand-over at a round trip of 2.7 ms
+
+On separate machines, the queue of one account never drained ([fault-testing.md](fault-testing.md#a-queue-that-never-drained)).
+The guess was that a queue slows the row down. To test it, a cluster ran in one network namespace, behind a TUN device that
+delays each packet by 1.35 ms, and a scratch build of the generator timed each step of `hot-account`. These are means
+in ms, from single runs of 18 s on 500,000 rows:
+
+| While the lock is held | 3 waiters, alone | 3, beside `freight` at 2,000/s | 400, beside it | 400, alone, after waits of over 20 s | 3, beside it, locks in memory |
+|---|---|---|---|---|---|
+| Three timestamps for statements | 11.5 | 21.0 | 20.5 | 11.5 | 22.6 |
+| The repeated statement's lock request | 0 | 0 | 0 | 11.8 | 0 |
+| The second account's and the line's locks | 24.3 | 26.0 | 25.2 | 23.8 | 9.3 |
+| A timestamp and the prewrite | 16.4 | 20.7 | 19.9 | 16.1 | 22.1 |
+| The rest: commit and grant | 13 | 14 | 13 | 13 | 14 |
+| Hand-overs a second | 15.4 | 12.3 | 12.8 | 13.2 | 14.6 |
+
+- The length of the queue costs nothing. An old `start_ts` causes no history read, because the head bounds its rollbacks.
+- After a wait of 20 s, client-go no longer trusts the granted lock's TTL and locks the key again. That fifth durable write
+  lowers the rate by 14%, so a row that has fallen that far behind recovers only if it had that much reserve.
+  The write cannot be skipped: the prewrite checks the lock's `for_update_ts`.
+- Under load a timestamp takes two round trips, because the PD client keeps one request in flight.
+- An unqueued `bill` took 91 to 96 ms, so a row's capacity is a little above the inverse of `bill`'s median. On separate
+  machines that median was 181 ms before the store commit slowed, which allows about 6 a second against 5.5 requests.
+- Locks in memory would gain 19%, and lose locks at a failover. Nothing else in the cycle is the adapter's to remove.
+
 ### Lasting overload
 
 A saturated system with enough sessions moves its surplus into the queue of the busiest
