@@ -144,7 +144,7 @@ At dbc6f56 all twelve injected bugs were found, and the three FoundationDB test 
 killed or frozen log and master runs free of errors. The replay compared 10,586,134 commands on two stand-in clusters (8.6 and
 2.0 million), whose adapters loaded 41,571 filter segments and proved 2.1 million keys absent. It abandoned 849 sections, 2.4%.
 
-Six stress workloads ran with adapter kills; `docs/fault-testing.md` has the table. One failed. The hot account, seed
+Six stress workloads ran with adapter kills; [the table](#figures-that-this-check-replaced-in-the-docs) is below. One failed. The hot account, seed
 202422645, had 987 lock wait timeouts while the replay and the FoundationDB suite held the load average at 66. The row changed hands
 11 to 47 times a second, apart from the kills and one stall of about 3 s when the timeouts began. That stall matches a lock's TTL and was not traced. The same seed alone on the machine passed, at 50 a
 second and a longest transaction of 39 s. So the machine's load decided the first run, and the second has a margin of only a fifth.
@@ -211,9 +211,14 @@ All 72 logged errors are lock wait timeouts of `bill`. The evidence points at on
 - For 200 s after the last fault, with commits back at 11 to 14 ms, 1.3 transactions a second still failed. So the row changed hands about 4.2 times a second.
 - When the load stopped, the queue drained at about 17 a second.
 
-So the row seems slower with a queue than without. A likely cause is that each waiter gets the lock with a conflict and repeats its
-statement while it holds it, which adds a timestamp and a lock request to each hand-over. That was not traced. The guess that 40 million
-rows leave enough margin was wrong; the account is above the limit, and the promise of no failed transaction does not hold there.
+The guess was that any queue slows the row, because each waiter repeats its statement while it holds the lock.
+[A trace of the hand-over](lock-waits.md#hand-over-at-a-round-trip-of-27-ms) refuted it: the row changed hands 12.2 times a second with 3 waiters
+and 12.7 with 400, and the repeat sends no lock request. Only after a wait of 20 s does client-go add one, which costs 14%.
+
+So the row was offered more than its serial capacity, and nothing suggests a stuck lock. But it was not above that capacity all along: the same cluster
+and load had failed nothing for 30 minutes, with about 6 hand-overs a second possible against 5.5 requests. Slower store commits used up that reserve, outages
+lengthened the queue, and waits above 20 s then kept it long. That predicts about 5.2 a second after the last fault, not the 4.2 inferred above. The trace ran on one machine at
+2,000/s and does not explain the rest. The guess that 40 million rows leave enough margin was wrong, and the promise of no failed transaction does not hold there.
 
 ### One small disk
 
@@ -227,3 +232,114 @@ one compaction then take it below two before the drain frees anything. This, wit
 It retries a bulk commit at default priority. By reading, the fence and the marker still apply to every attempt, and the disk limit covers both priorities.
 The suite ran on it for 8 minutes on each store, which is too short to draw every fault: 48 faults and 243,349 commits on the stand-in, 47 and 242,981 on
 FoundationDB, with no failed transaction and no violation. These runs do not provoke the long delay of batch priority that the commit addresses.
+
+## The failure of `TestShortFaultSuite`
+
+The test had failed once without an explanation. Its command, at 100/s on 5,000 rows, was repeated with less and less CPU. No run had a violation.
+
+| CPU | Runs | Failed transactions | Median latency of a segment |
+|---|---|---|---|
+| Two cores; 9 of the runs beside two busy loops | 18 | 0 | 0.06 to 0.5 s |
+| Two suites on the same two cores | 2 | 0; 8 lock wait timeouts of `bill` | 0.7 to 10 s |
+| One core | 2 | 284; 409 | 1.4 to 13 s |
+
+The outputs support CPU starvation as the cause of these failures. Latency and failures rise as CPU falls. In the failing segment of the shared run even `track`, which
+takes no lock, had a median of 1.6 s, and 84 of the 100 offered transactions a second committed. An idle local cluster already uses 0.47 cores. The first run on one core also has
+`TxnLockNotFound` and `PessimisticLockNotFound`, which are the right answers once a lock has expired and been resolved, and an undetermined commit. This reproduces a failure of the
+command; it cannot prove that the original failure had the same cause.
+
+## The check of commit 0c77dec
+
+### Review
+
+| Change since 1701772 | Question | Finding |
+|---|---|---|
+| The probe seeks with a limit | Can it call a stored key absent? | No. Only an equal key counts as found, and a step that misses falls back to a seek. Pebble skips that seek only for a key between the last sought key and its position, and copies the sought key, so the reused buffer is safe. |
+| A reader keeps using an open probe | Can it see another state than a lookup? | The iterator opens after the generations are loaded and closes with the request, and the version is checked afterwards, as before. |
+| The clear's iterator is bounded and opens late | Can it miss a key? | No. `diskMutex` excludes other writers, and the batch is not yet applied. |
+| Cache removal, discarded wake-ups, the warning | Does behaviour change? | Only by the warning. |
+
+The probe's own test has keys of one length and no range tombstones. A scratch test added keys that are prefixes of each other, the empty key, zero bytes, range tombstones,
+64-byte blocks, compactions and backward jumps. Its 9 million probes and 11,108 clears, some of them empty, agreed with a map.
+
+### Does each rule against a race have a test?
+
+Each of 26 overlays removed one rule. The deterministic tests caught 24, two of them by hanging until their timeout. All pass on the unchanged code.
+
+| Rule removed | Failing test |
+|---|---|
+| The pending mark; a read raises `max_ts` | `TestReadsWaitForPendingWrite`; a timeout |
+| `max_ts` is read and the mark set in one step | **None.** Added: `TestMarkPendingReadsMaxTSUnderRangeMutex` |
+| The conflict on the marker; reading it; a drain waits for it | `TestLateCommitCannotOverwriteNewerWrite`; `TestLostReplyIsSettledWithoutSecondCommit`; `TestUnsettledCommitIsUnknownAndHoldsLatchesAndDrain` |
+| A stale fill is discarded | `TestStaleCacheFillIsDiscarded` |
+| The cache is published before a lock is removed | **Only the random** `TestFilterNeverHidesKey`. Added: `TestLockIsRemovedAfterCachePublication` |
+| A lease runs from the send; revocation conflicts with a heartbeat | `TestLeaseRunsFromBeforeItsHeartbeatWasSent`; `TestLateHeartbeatDefeatsRevocationInFlight` |
+| Revocation waits for the lease, and for the margin; the successor fetches `max_ts` | `TestLeaseEndsBeforeTheFenceIsRevoked`, twice; `TestNewOwnerWaitsForTimestampTakenAfterHandOver` |
+| An answer rechecks the lease; and the range | A timeout; `TestReadPausedAcrossHandOverIsRefused` |
+| A new owner raises its read version, drops the cache, reloads locks | `TestReturningRegionSeesOtherOwnersWrites`, three times |
+| A merge needs one owner; a split finishes intents; a move drains | `TestMergeNeedsOneOwner`; `TestSplitFinishesInterruptedCommandFirst`; `TestHandOverWaitsForWriteInFlight` |
+| Chunk ids are unique | `TestReadRepeatsWhenValueIsReplaced` |
+| Publication deletes the staging record; only a revoked writer is collected, from a read after its revocation | `TestCollectionSparesValuePublishedJustBeforeRevocation`, three times |
+| The timestamp bound is at most 1 s ahead | `TestFailoverDoesNotExpireLiveLock` |
+
+Both added tests fail under their overlays. No overlay delayed only the read version, or released latches before a commit was settled.
+
+### Runs
+
+`docs/fault-testing.md`, `docs/traces.md` and `docs/sizing.md` have the figures. No run had a violation or a mismatch, and no run that failed on its own was repeated.
+
+| Promise | Run that checked it |
+|---|---|
+| Durability, exact reads, one final state, snapshot isolation, increasing timestamps, "not applied" | The history checker in every suite and on separate machines; the load's final check |
+| The model's answers | 2.85 million replayed commands; linearizability in each history; 13 of 13 injected bugs found |
+| Stale routing, fencing, empty and old disks, rolling restarts, garbage collection | The two suites of 30 minutes |
+| 200 MB commits, locks held for minutes, 2,000 waiters, crashed clients' locks | Seven runs under faults on each store |
+| Power loss | Each role, and all log nodes, on separate machines |
+| No failed transaction | Held in both suites and 13 of the 14 other local runs. **Not held** on FoundationDB's hot account and on separate machines. |
+| Reply limits, TLS, redaction, formats, clock steps, full disks, the pessimistic 200 MB transaction | Not run here |
+
+- **The hot account on FoundationDB** (seed 2250063034, load average 35) failed 990 transactions, 817 of them in the 51st second. It changed hands 30 to 32 times a
+  second before the first kill, so 2,000 waiters needed over 60 s in any case. It stopped only at the three kills, and fell to about 16 a second after the timeouts began.
+- **Separate machines.** The design was fixed beforehand: three tenths of the 32-core configuration, with the same rate for each adapter and storage core. That configuration was known to be
+  at the edge of capacity, and machines of two cores left the tunnel too little. That was a mistake in the design, so the run tests answers under faults in overload, and not availability.
+  It does confirm that [lasting overload](lock-waits.md#lasting-overload) reaches the lock wait timeout, even when the cluster carries 86% of the offered rate.
+- **The local machine was overcommitted.** Five clusters at once gave a load average of 70, and four gave up to 104. A replay (after 254,033 agreeing commands) and FoundationDB's `long-locks` were
+  stopped to lower it, and started afresh later. It stayed between 40 and 62 for most of the next 20 minutes.
+- **The stand-in's `long-locks` run was cut short by a mistake.** Its data directory was deleted after the first segment's report and `kvbridge check`, while a second segment had begun. Only the first counts.
+- The long transactions of the suites, up to 24 s, are listed under the fault during which they end. The first of each series above 12.5 s had begun during a crash of all processes or a
+  fault of FoundationDB's log or commit proxy.
+
+### Figures that this check replaced in the docs
+
+At 8376393 the replay compared 4,298,350 commands on the stand-in, 1,332,451 on FoundationDB and 1,011,946 in memory, without a mismatch.
+
+With the adapters killed in turn (`--faults kill/adapter --fault-hold 1500ms`), on one 32-core virtual machine, on commit `dbc6f56`:
+
+| Workload beside `freight` | Load average | Kills | Failed |
+|---|---|---|---|
+| 200 MB transaction, optimistic | about 55 | 12 | 0 |
+| 200 MB transaction, pipelined | 11 | 13 | 0 |
+| 1 million expired locks, 2,000 readers | 67 | 3 | 0 |
+| Hot row, 2,000 fair waiters | 66 | 3 | 0 |
+| Hot row, 2,000 normal waiters | 10 | 3 | 0 |
+| Hot account, 2,000 waiters | 66 | 3 | **987** lock wait timeouts |
+| The same seed, with nothing else on the machine | 26 | 3 | 0 |
+
+Median and maximum recovery over 12 to 14 faults each, on the stand-in at 67b1d8f:
+
+| Target | Takeover after a kill | Rate after a kill | frozen | isolated | cut off from the store |
+|---|---|---|---|---|---|
+| Adapter | 1.4 s, 1.5 s | 1.0 s, 1.5 s | 4.9 s, 6.8 s | 3.9 s, 4.4 s | 1.8 s, 2.5 s |
+| Placement leader | 1.3 s, 1.3 s | 1.2 s, 1.5 s | 2.9 s, 4.3 s | 3.2 s, 3.8 s | 2.9 s, 3.3 s |
+| Log leader | 0.7 s, 1.3 s | 0.5 s, 1.1 s | 0.4 s, 2.3 s | 0.5 s, 1.3 s | |
+| Log or placement follower, storage node | | no drop | no drop | no drop | |
+
+On FoundationDB with 12 local processes, over three or four faults each, at a load average of 18 to 72:
+
+| Process | Rate after a kill | frozen for 1 to 8 s |
+|---|---|---|
+| Master | 2.0 s, 5.4 s | 4.3 s, 5.5 s |
+| Log | 5.2 s, 5.4 s | 2.3 s, 5.0 s |
+| Commit proxy | 3.8 s, 5.5 s | |
+| Storage | no drop | no drop |
+| Cluster controller | no drop | |
