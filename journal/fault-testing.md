@@ -343,3 +343,67 @@ On FoundationDB with 12 local processes, over three or four faults each, at a lo
 | Commit proxy | 3.8 s, 5.5 s | |
 | Storage | no drop | no drop |
 | Cluster controller | no drop | |
+
+## Replacing the overloaded run on separate machines
+
+### Was the first run wrong?
+
+Yes, as a test of "single faults fail no transaction at a rate that the cluster can carry". Its first fault came after 64 s. Until then it committed 3,780 of 4,500 a second (3,880 after the
+warm-up), and the median latency rose from 0.1 s to 9.7 s. The first failure came in the 66th second, after a wait of 50 s. It remains a valid measurement of overload.
+
+Each adapter got 0.68 cores, or 0.53 ms a transaction. Inside the guest, its machine was 1.3 of 2 cores busy, and lost another 0.1 to 0.2 to other tenants. The adapter was confined to one core, which the tunnel could also use.
+The replacement changes both the size and the confinement, so it does not show which of them was the limit.
+
+That run had scaled the 32-core goal to three tenths: 1,500 transactions a second for each adapter core, 900 for each storage core, and 2.7 requests a second for the busiest account, against 2.5.
+
+### Is the replacement as strict?
+
+It was reviewed and fixed before any result, and ran once. Rows, rate, front ends, garbage collection, the history checker, the kinds of fault and the pass criteria are the same.
+The first run's collection flags and fault targets were inferred from its metrics and logs.
+
+| | First run | Replacement | Effect |
+|---|---|---|---|
+| Server cores | 14, confined; tunnels could use 14 more | 34, tunnels included | **Less strict.** Some reserve is the promise's premise, but this is far more than the least that carries the rate. |
+| Length | 560 s | 328 s | **Less strict** for slow effects. It still recorded more history: 25,218 transactions against 18,919. |
+| Time between faults | 30 s | 22 s | Stricter: 12 s to drain after a partition, not 20 s. |
+| Load after the last fault | 86 s | 20 s | **Less strict**: a new queue cannot reach the timeout of 50 s. Hence the second amendment. |
+| The partition of one machine of each role | The placement leader and a log follower | Both leaders | Stricter. |
+
+The review amended the proposal in three ways:
+
+1. The run counts only if it carries 95% of the rate in the 12 s before the first fault, and overall. It carried 4,497 and 4,501 a second.
+2. No transaction that ends in the last 10 s may take over 5 s, so that the short run hides no queue. The longest took 0.33 s.
+3. The load machine that also runs the history checker got five cores, not four. It had used 3.2 cores in the overloaded run, and used 3.6 now.
+
+The power losses of the adapter and the storage node came before those of the leaders, which left time to identify the new leaders. The logs confirm that each fault of a leader hit the leader.
+A killed node was restarted after about 7 s, against 5 s before.
+
+### Result
+
+It passed, with seeds 2687920715 and 441460134: 1,475,843 commits, no failed or unstarted transaction, no violation and no problem. All 11 rounds of garbage collection succeeded. Over the measured 308 s,
+faults included, p50 was 82 ms and p99 4.6 s. Two processes imported the rows in 96 s, and the load began 31 s later.
+
+| Second | Fault | Recovery | End of the first dip | Lowest second | Longest transaction |
+|---|---|---|---|---|---|
+| 22 | Placement leader cut off | 2.9 s | 2.9 s | 0 | 4.8 s |
+| 44 | Log leader cut off | 10.9 s | 0.9 s | 3,413 | 1.0 s |
+| 66 | Adapter cut off | 3.9 s | 3.9 s | 0 | 7.3 s |
+| 88 | Storage node cut off | no dip | | 4,341 | 0.4 s |
+| 110 | Both leaders, an adapter and a storage node cut off | 15.9 s | 4.9 s | 0 | 9.5 s |
+| 132 | Power loss of an adapter | 0.9 s | 0.9 s | 667 | 2.4 s |
+| 154 | Power loss of a storage node | no dip | | 4,334 | 0.4 s |
+| 176 | Power loss of the placement leader | 0.9 s | 0.9 s | 384 | 2.6 s |
+| 198 | Power loss of the log leader | 0.9 s | 0.9 s | 3,946 | 1.0 s |
+| 220 | Power loss of all log nodes | 5.9 s | 5.9 s | 0 | 8.2 s |
+| 242 | Placement leader killed | 1.5 s | 1.5 s | 101 | 2.7 s |
+| 264 | Log leader killed | 7.4 s | 0.4 s | 3,306 | 1.1 s |
+| 286 | Adapter killed | 1.7 s | 1.7 s | 2,276 | 2.5 s |
+| 308 | Storage node killed | no dip | | 4,322 | 0.4 s |
+
+- **The return of a log node can stall commits.** The second in which the partition healed committed 3,926 transactions, and the second in which the killed node listened again 3,306. The next seconds made up
+  for both, with transactions of up to 0.8 s and 1.1 s. There was no election. The return after the power loss, with less to catch up, caused no such dip. The series on `8376393` also dipped when its killed log node returned.
+  The cause was not traced; the leader's work to catch the node up is a guess. By the strict definition both faults miss the goal of 3 s.
+- The later dip of the group's partition, to 3,860, fell in the second in which placement began to balance 15 regions, 5 s after the partition healed.
+- In that partition the new placement leader took over after 3.5 s, and failed the adapter over after 5.0 s. The partition itself took up to 0.8 s to reach all machines. Alone, the two took 1.3 s and 1.4 s.
+- Before the first fault each adapter used 1.0 to 1.2 cores, each storage node 0.6 to 0.8, the log leader 0.4 and the placement leader 0.3. Other tenants took up to 0.36 cores of a machine.
+- Not run: frozen processes, empty or old disks, clock steps and FoundationDB on separate machines, and any rate near this cluster's capacity.
