@@ -37,4 +37,23 @@ Pinning helps the baseline too, so it got its own search. p99 in ms of single 5 
 | 3 4 4 | 46 | 66 | 114 |
 | 4 4 3 | 98 | 174 | 516 |
 
-That raised its limit from about 4,500 to 5,000. [Performance](../docs/performance.md) has the 60 s runs against dbc6f56.
+That raised its limit from about 4,500 to 5,000.
+
+## Two series of 60 s runs
+
+[Performance](../docs/performance.md) has the series against 0c77dec. The one before, against 8376393 on another machine of the same kind, was better on both sides:
+
+| Servers | Rate | p99 ms | Server CPU ms | Steal % |
+|---|---|---|---|---|
+| 8376393 | 15,000 | 24, 23, 24 | 0.74, 0.73, 0.73 | 0.0, 0.0, 0.0 |
+| 8376393 | 20,000 | 72, 33, 35 | 0.61, 0.59, 0.60 | 1.9, 0.0, 0.2 |
+| 8376393 | 21,500 | 41, 34, 39 | 0.59, 0.57, 0.57 | 0.0, 0.0, 0.0 |
+| 8376393 | 23,000; 24,500 | 144; 99 | 0.56; 0.53 | 0.4; 0.1 |
+| baseline | 5,000 | 136, 70, 42 | 3.04, 2.95, 2.90 | 3.3, 0.2, 0.1 |
+| baseline | 5,300 | 3,009, 99, 39 | 2.95, 2.83, 2.85 | 4.1, 0.1, 0.1 |
+
+At 5,700 the baseline's best p99 in three other runs was 54 ms. The two commits were not alternated with each other. The machine is the likely
+cause of the difference: the unchanged front ends cost 3% more in the later series, and the one changed hot path, a storage node's probe, takes at most 0.04 cores.
+
+The stress scenarios of that series were better than those on the slower machine too: 197/s on the hot row, 59/s on the hot account, 8.4 s for the lock storm, and
+with 100,000 regions a p99 of 47 ms at 15,000/s and recovery within 2.2 s.

@@ -58,7 +58,7 @@ stall for seconds during the prewrites, on cores that were 40% idle.
 starve the reads either: one stall came with four to six sorted runs.
 
 **Cause.** A storage node spent 64% of its CPU in one seek. The existence checks of a bulk insert share a seek to the next stored key.
-The workload deletes its table afterwards, and its locks leave tombstones too, so the next stored key can lie behind hundreds of thousands of
+The workload deletes its earlier table, and its locks leave tombstones too, so the next stored key can lie behind hundreds of thousands of
 dead entries. Every batch passed them again, on its connection's goroutine, ahead of `freight`'s reads.
 
 **Choice.** The seek now stops at the first entry after its key, even a dead one. Pebble stays there, so later absent keys still cost no
@@ -92,3 +92,7 @@ A step of garbage collection holds up to 320 latches until its commit, and the s
 An attempt lasts until its read version expires, so bulk work still gets only one window in 5 s from a store that delays it. Waiting for admission before the latches are taken would hold none at all, but the store contract has no such call.
 
 **The trigger is not confirmed.** The guess is that level 0 had more than 18 sublevels while Pebble, which scores it by its greatest depth, saw nothing to compact. Its metrics showed 10 sublevels at a depth of 6. The delay now also requires a running compaction.
+
+With both changes, a run of 30 minutes on 0c77dec had no stall and no failed transaction. An earlier run of 20 minutes on 1701772 had committed
+only 12,600 a second in its first five minutes, at 4.5% steal time. That did not recur. On that machine 15,000/s leaves a fifth of the cores idle, and the
+backlogs of the later run came in minutes with about 5% steal time.

@@ -1,7 +1,7 @@
 # `freight` on FoundationDB
 
 FoundationDB 7.4.11, Redwood, double redundancy, 12 processes, on one 32-core virtual machine with kvbridge and the load generator.
-Other work kept the load average between 110 and 340 and took most of the cores. **These are not the limits of the hardware**, and no
+Except in the last section, other work kept the load average between 110 and 340 and took most of the cores. **These are not the limits of the hardware**, and no
 run came near a p99 of 50 ms. The counts hold anywhere; the ratios are between runs under similar load.
 
 ## The direct mapping
@@ -49,3 +49,16 @@ Attempt 1 also ran with Redwood's default cleanup window, where the key rate was
 
 An adapter's CPU was 1.6 ms a transaction in attempt 3. In a profile from attempt 1, half of it was in FoundationDB's client
 library, libc and cgo calls, and no Go function stood out.
+
+## On an idle machine, at 0c77dec
+
+The key rate was 22,800 a second after the first 10 s, in samples from 12,600 to 44,500. So the busy cores had hardly limited it before.
+3,000 transactions a second on 5 million rows, the first rate tried, held for ten minutes: 29,700 mutations a second, for 0.53 store
+commits and 2.3 ms of adapter CPU a transaction.
+
+p50 in ms of three alternating runs of 10 to 12 s on 300,000 rows, none with an error or a violation:
+
+| Rate | Default | Direct mapping |
+|---|---|---|
+| 500 | 9.1, 9.0, 9.5 | 22.2, 24.2, 26.9 |
+| 1,000 | 10.8, 13.2, 11.6 | 985, 897, 306; it carried only 870 to 925 a second |
