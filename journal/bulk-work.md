@@ -95,4 +95,4 @@ An attempt lasts until its read version expires, so bulk work still gets only on
 
 With both changes, a run of 30 minutes on 0c77dec had no stall and no failed transaction. An earlier run of 20 minutes on 1701772 had committed
 only 12,600 a second in its first five minutes, at 4.5% steal time. That did not recur. On that machine 15,000/s leaves a fifth of the cores idle, and the
-backlogs of the later run came in minutes with about 5% steal time.
+later run's one lasting backlog came in a minute with 5.8% steal time.
