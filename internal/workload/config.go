@@ -16,6 +16,7 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 
 	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/workload/frontend"
 )
 
 // The phases of a run.
@@ -63,10 +64,11 @@ type Config struct {
 	RegionCount   int
 	Stress        StressConfig
 
-	GCInterval    time.Duration
-	GCLifeTime    time.Duration
-	SplitInterval time.Duration
-	MoveInterval  time.Duration
+	LockWaitTimeout time.Duration
+	GCInterval      time.Duration
+	GCLifeTime      time.Duration
+	SplitInterval   time.Duration
+	MoveInterval    time.Duration
 
 	// Progress receives the progress display.
 	Progress io.Writer
@@ -83,7 +85,7 @@ type Config struct {
 func NewConfig() Config {
 	return Config{
 		Workloads: []string{"freight"}, Phase: PhaseAll, RangeReads: RangeReadsScan,
-		Duration: 30 * time.Second, WarmUp: 3 * time.Second, FrontendCount: 4,
+		Duration: 30 * time.Second, WarmUp: 3 * time.Second, FrontendCount: 4, LockWaitTimeout: frontend.DefaultLockWaitTimeout,
 		Seed: uint64(rand.Uint32()), GCLifeTime: 10 * time.Minute, Progress: io.Discard, Stress: newStressConfig(),
 	}
 }
@@ -105,6 +107,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&c.StartAt, "start-at", 0, "Unix time at which the warm-up starts, to align machines")
 	flags.StringVar(&c.RangeReads, "range-reads", c.RangeReads, "send freight's range reads as scan or coprocessor requests")
 	flags.IntVar(&c.RegionCount, "regions", 0, "split the first workload's data into at least this many regions after loading")
+	flags.DurationVar(&c.LockWaitTimeout, "lock-wait-timeout", c.LockWaitTimeout, "time for which a statement waits for locks, as TiDB's innodb_lock_wait_timeout")
 	flags.DurationVar(&c.GCInterval, "gc-interval", 0, "advance the GC safe point this often (default: never)")
 	flags.DurationVar(&c.GCLifeTime, "gc-life-time", c.GCLifeTime, "age of the GC safe point")
 	flags.DurationVar(&c.SplitInterval, "split-interval", 0, "split a region of the workloads' data this often (default: never)")
@@ -126,6 +129,7 @@ func (c *Config) Validate() error {
 		checkRange("regions", c.RegionCount, 0, maxRegionCount),
 		checkRange("duration", c.Duration, time.Millisecond, maxDuration),
 		checkRange("warm-up", c.WarmUp, 0, maxDuration),
+		checkRange("lock-wait-timeout", c.LockWaitTimeout, time.Second, time.Hour),
 		checkRange("gc-interval", c.GCInterval, 0, maxDuration),
 		checkRange("gc-life-time", c.GCLifeTime, time.Second, maxDuration),
 		checkRange("split-interval", c.SplitInterval, 0, maxDuration),

@@ -58,6 +58,7 @@ func Run(ctx context.Context, config Config) (*measure.Report, error) {
 	defer pool.Close()
 	for _, f := range pool {
 		f.UseCoprocessor = config.RangeReads == RangeReadsCoprocessor
+		f.LockWaitTimeout = config.LockWaitTimeout
 	}
 	r := &runner{config: config, pool: pool, report: measure.Report{Version: measure.ReportVersion, Seed: config.Seed, Start: time.Now()}}
 	for _, name := range config.Workloads {

@@ -146,6 +146,7 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		"--duration is -1s":            func(c *workload.Config) { c.Duration = -time.Second },
 		`--phase is "verify"`:          func(c *workload.Config) { c.Phase = "verify" },
 		"--phase check does not apply": func(c *workload.Config) { c.Phase, c.Workloads = "check", []string{"hot-row"} },
+		"--lock-wait-timeout is 0s":    func(c *workload.Config) { c.LockWaitTimeout = 0 },
 		"--row-bytes is 1":             func(c *workload.Config) { c.Stress.RowBytes = 1 },
 	} {
 		config := workload.NewConfig()

@@ -40,6 +40,8 @@ type Frontend struct {
 	Store *tikv.KVStore
 	// UseCoprocessor sends range reads as DAG requests in place of scans.
 	UseCoprocessor bool
+	// LockWaitTimeout is how long a statement waits for locks before it fails.
+	LockWaitTimeout time.Duration
 
 	// maxCommitTS is the greatest commit timestamp acknowledged to any front end of the pool.
 	maxCommitTS *atomic.Uint64
@@ -102,7 +104,7 @@ func OpenPool(ctx context.Context, count int, connect func(context.Context) (*ti
 	maxCommitTS := new(atomic.Uint64)
 	var group sync.WaitGroup
 	for i := range pool {
-		pool[i] = &Frontend{maxCommitTS: maxCommitTS, activeStartTS: map[uint64]struct{}{}}
+		pool[i] = &Frontend{LockWaitTimeout: DefaultLockWaitTimeout, maxCommitTS: maxCommitTS, activeStartTS: map[uint64]struct{}{}}
 		group.Go(func() { pool[i].Store, failures[i] = connect(ctx) })
 	}
 	group.Wait()

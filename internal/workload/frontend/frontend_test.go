@@ -3,8 +3,10 @@ package frontend
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 	"go.uber.org/zap/zapcore"
@@ -51,6 +53,22 @@ func TestStatements(t *testing.T) {
 			_, err := pool[0].Execute(ctx, mode, insert)
 			require.True(t, measure.IsViolation(err), "mode %d: %v", mode, err)
 		}
+	})
+	t.Run("a lock wait ends at its timeout", func(t *testing.T) {
+		lockRow := func(txn *Transaction) error {
+			_, err := txn.LockRow(ctx, tbl, 1)
+			return err
+		}
+		pool[1].LockWaitTimeout = 100 * time.Millisecond
+		_, err := pool[0].Execute(ctx, Pessimistic, func(holder *Transaction) error {
+			require.NoError(t, lockRow(holder))
+			waitContext, cancel := context.WithTimeout(ctx, DefaultLockWaitTimeout/2)
+			defer cancel()
+			_, err := pool[1].Execute(waitContext, Pessimistic, lockRow)
+			require.ErrorIs(t, err, tikverr.ErrLockWaitTimeout)
+			return nil
+		})
+		require.NoError(t, err)
 	})
 	t.Run("range reads cross regions", func(t *testing.T) {
 		entryKey, _ := index.EncodeEntry(&rows[6])

@@ -19,9 +19,11 @@ import (
 
 // TiDB's default limits.
 const (
-	lockWaitTimeout     = 50 * time.Second // innodb_lock_wait_timeout
-	statementRetryLimit = 256              // pessimistic-txn.max-retry-count
-	commitRetryLimit    = 10               // tidb_retry_limit
+	// DefaultLockWaitTimeout is that of innodb_lock_wait_timeout.
+	DefaultLockWaitTimeout = 50 * time.Second
+
+	statementRetryLimit = 256 // pessimistic-txn.max-retry-count
+	commitRetryLimit    = 10  // tidb_retry_limit
 )
 
 // Mode selects how a transaction takes its locks.
@@ -151,7 +153,7 @@ func (t *Transaction) retryStatement(ctx context.Context, attempt func(*kv.LockC
 		if err != nil {
 			return err
 		}
-		lockContext := kv.NewLockCtx(forUpdateTS, lockWaitTimeout.Milliseconds(), waitStart)
+		lockContext := kv.NewLockCtx(forUpdateTS, t.frontend.LockWaitTimeout.Milliseconds(), waitStart)
 		if err = attempt(lockContext); err == nil {
 			if lockContext.MaxLockedWithConflictTS == 0 {
 				return nil

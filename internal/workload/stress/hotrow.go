@@ -75,10 +75,13 @@ func (h *HotRow) Run(ctx context.Context) error {
 	e := h.environment
 	driver := e.Driver
 	driver.Rate, driver.SessionCount = 0, 1
+	queue := newQueueStats(h.waiterCount, time.Now())
 	driver.Run(e.Recorder, h.waiterCount, func(waiterIndex int, random *rand.Rand) measure.Session {
 		return func() (measure.Kind, error) {
 			start, versionBefore := time.Now(), h.getNewestVersion()
+			queue.recordStart(waiterIndex, start)
 			version, err := h.update(ctx, waiterIndex%len(e.Pool), random)
+			queue.recordEnd(waiterIndex, time.Now(), err == nil)
 			if err == nil {
 				err = h.recordGrant(versionBefore, version, time.Since(start))
 			}
@@ -87,6 +90,8 @@ func (h *HotRow) Run(ctx context.Context) error {
 	})
 	e.Recorder.SetFigure("waiters", float64(h.waiterCount))
 	e.Recorder.SetFigure("max_commits_waited_for", float64(h.maxCommitsWaited))
+	e.Recorder.SetFigure("max_commit_gap_ms", float64(queue.maxCommitGap.Milliseconds()))
+	e.Recorder.SetFigure("max_overtakes", float64(queue.maxOvertakeCount))
 	return h.CompleteLedgers(ctx)
 }
 
