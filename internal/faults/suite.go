@@ -40,6 +40,8 @@ const (
 // Config describes a run of the suite.
 type Config struct {
 	DataDirectory, Binary, FDBClusterFile string
+	// StorageCount is the stand-in's count of storage nodes. 0 selects the cluster's default.
+	StorageCount int
 	// UsesPartitions needs a private network namespace; see IsInPrivateNetwork.
 	UsesPartitions bool
 	// Faults selects faults by name, action or target. The default is all of them.
@@ -100,7 +102,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 func (s *suite) start(ctx context.Context) (err error) {
 	config := cluster.Config{
 		DataDirectory: s.config.DataDirectory, Binary: s.config.Binary, FDBClusterFile: s.config.FDBClusterFile,
-		BasePort: cluster.AnyBasePort, AdapterCount: adapterCount,
+		BasePort: cluster.AnyBasePort, AdapterCount: adapterCount, StorageCount: s.config.StorageCount,
 	}
 	if s.config.UsesPartitions {
 		if s.network, err = newNetwork(); err != nil {
