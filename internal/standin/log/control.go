@@ -149,6 +149,7 @@ func (n *Node) describe(request protocol.DiscoverRequest) (protocol.DiscoverResp
 	defer n.unlockAndFlush()
 	response := protocol.DiscoverResponse{
 		Members: n.identity.Members, MemberIndex: n.memberIndex, Term: n.store.hardState.Term, IsLeader: n.getServingLeader() != nil,
+		AppliedVersion: n.applied.Version,
 	}
 	response.PrefersStaging = response.IsLeader && n.leader.prefersStaging
 	if response.IsLeader && n.applied.Map.Epoch > request.MapEpoch {

@@ -61,6 +61,8 @@ type DiscoverResponse struct {
 	MemberIndex int     `json:"member_index"`
 	Term        uint64  `json:"term"`
 	IsLeader    bool    `json:"is_leader"`
+	// AppliedVersion is the newest version that the node can stream.
+	AppliedVersion kv.Version `json:"applied_version"`
 	// PrefersStaging asks clients to keep large blocks off the log.
 	PrefersStaging bool `json:"prefers_staging,omitempty"`
 	// Map is an encoded ClusterMap. Only the leader sets it.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -15,13 +16,6 @@ import (
 )
 
 const (
-	// The log has an entry at least every 100 ms. A stream without one for
-	// maxStreamStallChecks checks is replaced by one from another log node.
-	streamCheckInterval  = 50 * time.Millisecond
-	maxStreamStallChecks = 8
-	// preferredRetryInterval separates attempts to return to the preferred log node.
-	preferredRetryInterval = 5 * time.Second
-
 	// generationCount is the number of generations in a full window.
 	generationCount = 5
 	// These bound a generation. At either bound the next one starts.
@@ -31,58 +25,39 @@ const (
 	mutationsPerLock = 128
 )
 
-// getPreferredLogAddress spreads storage nodes over the followers in a large cluster.
-func (n *Node) getPreferredLogAddress() string {
-	view := n.tracker.GetView()
-	if view.Leader == nil || view.Map == nil {
-		return ""
-	}
-	leaderIndex := slices.IndexFunc(view.Members[:], func(member protocol.Member) bool { return member.Address == view.Leader.Address })
-	if leaderIndex < 0 || view.Map.IsStreamedFromLeader() {
-		return view.Leader.Address
-	}
-	return view.Members[(leaderIndex+1+int(n.identity.Node%2))%protocol.MemberCount].Address
-}
-
 // followLog applies the committed log until the node stops. Every log node has
 // the same committed entries, so the choice of one affects only the lag.
 func (n *Node) followLog() error {
-	for failureCount, lastPreferred := 0, ""; ; failureCount++ {
-		preferred := n.getPreferredLogAddress()
-		if preferred != lastPreferred {
-			failureCount, lastPreferred = 0, preferred
-		}
-		address := preferred
-		if failureCount > 0 {
-			members := n.tracker.GetView().Members
-			index := slices.IndexFunc(members[:], func(member protocol.Member) bool { return member.Address == preferred })
-			address = members[(index+failureCount)%protocol.MemberCount].Address
-		}
-		startTime := time.Now()
-		if err := n.followStream(address, preferred); err != nil {
-			return err
-		}
-		if time.Since(startTime) >= preferredRetryInterval && address != preferred {
-			failureCount = -1
-		}
-		if err := timeutil.Sleep(n.Context, 5*time.Millisecond); err != nil {
+	source := logSource{dial: n.config.Dial, getView: n.tracker.GetView, node: n.identity.Node, appliedVersion: &n.appliedVersion}
+	for address := source.getPreferredAddress(); ; {
+		ctx, cancel := context.WithCancel(n.Context)
+		nextAddress := make(chan string)
+		go func(current string) {
+			next := source.selectNextAddress(ctx, current)
+			cancel()
+			nextAddress <- next
+		}(address)
+		err := n.followStream(ctx, address)
+		cancel()
+		address = <-nextAddress
+		if err = cmp.Or(err, timeutil.Sleep(n.Context, 5*time.Millisecond)); err != nil {
 			return err
 		}
 	}
 }
 
-// followStream returns nil when the connection ends, and otherwise a fatal error.
-func (n *Node) followStream(address, preferred string) error {
+// followStream returns nil when ctx or the connection ends, and otherwise a fatal error.
+func (n *Node) followStream(ctx context.Context, address string) error {
 	if address == "" {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(n.Context)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// progress is odd while a frame is being applied.
 	var progress atomic.Uint64
 	var stream atomic.Pointer[wire.Conn]
 	go func() {
-		n.watchStream(ctx, address, preferred, &progress, &stream)
+		waitForStall(ctx, &progress, &stream)
 		cancel()
 	}()
 	conn, err := wire.Dial(ctx, n.config.Dial, address)
@@ -109,25 +84,6 @@ func (n *Node) followStream(address, preferred string) error {
 		}
 	}
 	return nil
-}
-
-// watchStream returns when the stream stalls or a better log node should be tried.
-func (n *Node) watchStream(ctx context.Context, address, preferred string, progress *atomic.Uint64, stream *atomic.Pointer[wire.Conn]) {
-	startTime := time.Now()
-	var lastProgress uint64
-	for stallCount := 0; stallCount < maxStreamStallChecks && timeutil.Sleep(ctx, streamCheckInterval) == nil; {
-		current := progress.Load()
-		if conn := stream.Load(); conn != nil {
-			// A large entry on a slow link is progress too.
-			current += conn.ReceivedBytes() >> 16 << 1
-		}
-		if stallCount++; current != lastProgress || current%2 == 1 {
-			stallCount, lastProgress = 0, current
-		}
-		if n.getPreferredLogAddress() != preferred || address != preferred && time.Since(startTime) > preferredRetryInterval {
-			return
-		}
-	}
 }
 
 func (n *Node) applyFrame(frame wire.Frame) error {
