@@ -402,7 +402,7 @@ faults included, p50 was 82 ms and p99 4.6 s. Two processes imported the rows in
 
 - **The return of a log node can stall commits.** The second in which the partition healed committed 3,926 transactions, and the second in which the killed node listened again 3,306. The next seconds made up
   for both, with transactions of up to 0.8 s and 1.1 s. There was no election. The return after the power loss, with less to catch up, caused no such dip. The series on `8376393` also dipped when its killed log node returned.
-  The cause was not traced; the leader's work to catch the node up is a guess. By the strict definition both faults miss the goal of 3 s.
+  [log-node-return.md](log-node-return.md) has the two causes, found later. By the strict definition both faults miss the goal of 3 s.
 - The later dip of the group's partition, to 3,860, fell in the second in which placement began to balance 15 regions, 5 s after the partition healed.
 - In that partition the new placement leader took over after 3.5 s, and failed the adapter over after 5.0 s. The partition itself took up to 0.8 s to reach all machines. Alone, the two took 1.3 s and 1.4 s.
 - Before the first fault each adapter used 1.0 to 1.2 cores, each storage node 0.6 to 0.8, the log leader 0.4 and the placement leader 0.3. Other tenants took up to 0.36 cores of a machine.

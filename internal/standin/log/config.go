@@ -27,6 +27,9 @@ const (
 
 	// maxCachedBytes bounds the synced entries kept in memory. Older ones are read from disk.
 	maxCachedBytes = 64 << 20
+	// maxInflightBytes bounds a follower's unacknowledged entries. The leader encodes that
+	// much under its mutex when a follower catches up; see journal/log-node-return.md.
+	maxInflightBytes = 4 << 20
 	// maxPeerQueueBytes bounds a peer's send queue. Further messages are dropped.
 	maxPeerQueueBytes = 64 << 20
 )

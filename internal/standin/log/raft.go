@@ -38,7 +38,7 @@ func (n *Node) newRawNode() (*raft.RawNode, error) {
 		MaxSizePerMsg:             1 << 20,
 		MaxCommittedSizePerReady:  16 << 20,
 		MaxInflightMsgs:           4096,
-		MaxInflightBytes:          16 << 20,
+		MaxInflightBytes:          maxInflightBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
