@@ -9,13 +9,13 @@ every 25 ms. The first guess was the machine's load average of 35. It was wrong:
 
 Means in ms, from a scratch build of the generator that timed each step. The host's steal time was 4 to 8% under load.
 
-| While the lock is held | 20 waiters, alone | 2,000, beside `freight` at 500/s | The same, after waits of over 20 s | In the fault suite, before the first kill |
+| While the lock is held | 20 waiters, alone | 2,000, beside `freight` at 500/s | 2,000, alone, after waits of over 20 s | In the fault suite, before the first kill |
 |---|---|---|---|---|
-| Three timestamps | 2.1 | 2.2 | 2.3 | 2.6 |
+| Three timestamps | 2.1 | 2.0 | 2.3 | 2.6 |
 | The repeated statement's lock | 0 | 0 | 5.4 | 0 |
-| The second account's and the line's locks | 12.5 | 12.7 | 12.0 | 19.1 |
-| A timestamp and the prewrite | 7.4 | 7.8 | 7.2 | 12.0 |
-| The rest: commit and grant | 7.5 | about 6 | 6.3 | not derived |
+| The second account's and the line's locks | 12.5 | 11.7 | 12.0 | 19.1 |
+| A timestamp and the prewrite | 7.4 | 7.1 | 7.2 | 12.0 |
+| The rest: commit and grant | 7.5 | 6.2 | 6.3 | not derived |
 
 A store commit took 5.4 ms on average, so four or five of them are three quarters of the cycle or more. A bare commit through the Go binding, with no kvbridge code and no other load, has a median of
 3.7 to 5.5 ms, depending on the minute. The disk is not the cause: a write and `fdatasync` take 0.25 ms. FoundationDB's own trace of a commit of 4.9 ms shows 0.6 ms in the proxy's batcher, 1.4 ms in the log processes,
