@@ -2,6 +2,7 @@ package standintest_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -157,9 +158,10 @@ func TestCommitsAreDelayedByPriorityWhenLogIsFull(t *testing.T) {
 	for _, process := range f.Storage {
 		f.crash(process)
 	}
-	for f.getStatus().Throttled != "default" {
-		require.NoError(t, commit(f.ctx, kv.PriorityImmediate, make([]byte, 200)))
-	}
+	// Entries from before the crash can still be truncated, so this one alone exceeds the bound.
+	value := newRandomValue(rand.New(rand.NewPCG(1, 2)), 2*int(options.Log.RetainedBytes))
+	require.NoError(t, commit(f.ctx, kv.PriorityImmediate, value))
+	require.Equal(t, "default", f.getStatus().Throttled)
 	for _, priority := range []kv.Priority{kv.PriorityBatch, kv.PriorityDefault} {
 		ctx, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
 		require.Error(t, commit(ctx, priority, nil))
