@@ -286,7 +286,7 @@ Both added tests fail under their overlays. No overlay delayed only the read ver
 
 ### Runs
 
-`docs/fault-testing.md`, `docs/traces.md` and `docs/sizing.md` have the figures. No run had a violation or a mismatch, and no run that failed on its own was repeated.
+`docs/sizing.md` and [a later section](#figures-of-0c77dec-that-this-check-replaced) have the figures. No run had a violation or a mismatch, and no run that failed on its own was repeated.
 
 | Promise | Run that checked it |
 |---|---|
@@ -407,3 +407,107 @@ faults included, p50 was 82 ms and p99 4.6 s. Two processes imported the rows in
 - In that partition the new placement leader took over after 3.5 s, and failed the adapter over after 5.0 s. The partition itself took up to 0.8 s to reach all machines. Alone, the two took 1.3 s and 1.4 s.
 - Before the first fault each adapter used 1.0 to 1.2 cores, each storage node 0.6 to 0.8, the log leader 0.4 and the placement leader 0.3. Other tenants took up to 0.36 cores of a machine.
 - Not run: frozen processes, empty or old disks, clock steps and FoundationDB on separate machines, and any rate near this cluster's capacity.
+
+## The check of commit e7d9c69
+
+### Review
+
+| Change since 0c77dec | Question | Finding, by reading |
+|---|---|---|
+| A storage node probes its preferred log node beside the stream | Can it skip or repeat an entry? | No. One stream runs at a time, each subscribes from the applied index, and `checkLastEntry` is unchanged. The probe selects only an address. |
+| | Can it leak a goroutine, or read a nil map? | No. The loop receives from the selector after every stream, and a probe needs a preferred address, hence a map. |
+| | Can it keep returning to a stale follower? | Only until another stream has delivered one entry, since an equal version counts as up to date. If the next member is also unreachable from that storage node, the probe returns it to the stale one before it tries the third. That takes two faults, and costs only time. |
+| `applied_version` in discovery | Do releases mix? | Yes. An old node ignores the field, and a missing one reads as behind. |
+| Raft's window is 4 MiB | Does a commit of 10 MB pass? | Yes. Raft sends a message while the window is not yet full. |
+
+**`TestCommitsAreDelayedByPriorityWhenLogIsFull` (cb32dcc) is as strict as before.** Its assertions on the three priorities are unchanged, and the throttling must now begin with the first commit above the bound,
+where the loop accepted any later one. It passed 20 of 20 runs. Five overlays each failed three of three: no bound, a doubled bound, batch priority not delayed, default priority not delayed, and retained bytes not summed.
+
+### Promises
+
+| Promise | Run that checked it | Result |
+|---|---|---|
+| Durability, exact reads, one final state, snapshot isolation, increasing timestamps, "not applied" | The history checker in every run; the load's final check | Held |
+| The model's answers | 641,658 replayed commands; linearizability in each history; 13 of 13 injected bugs found | Held |
+| Stale routing, fencing, empty and old disks, garbage collection; any one store process killed, frozen or cut off | The three suites | Held |
+| A release opens earlier data; a rolling restart fails nothing | The upgrade from 0c77dec | Held |
+| Power loss | Each role, and all log nodes, on separate machines | Held |
+| A storage node leaves a silent or stale log node | The suite with five storage nodes; four partitions of a follower on separate machines | Held |
+| 200 MB commits are atomic; locks last minutes; a fair waiter on the account is not overtaken | The stress runs | Held |
+| No failed transaction | All | **Not held** in four runs on FoundationDB; the hot account exceeded 50 s on both stores |
+| Expired locks stall nobody for long | The lock storms, on six cores | **Not held** on FoundationDB; 93 s on the stand-in |
+| Long locks on FoundationDB, the pessimistic 200 MB transaction, reply limits, TLS, redaction, clock steps, full disks, FoundationDB on separate machines | Not run | |
+
+### The machine
+
+For the first half hour the host withheld about 55% of all CPU time, and the load average was 47 to 96, against an intended limit of 40. A run of the unit tests and a rehearsal for the separate machines overlapped the first four minutes. The first guess was a cap of ten cores. It was wrong: a busy loop
+got 96% of its core while the other cores showed that steal, so the delay is in waking an idle core. Later runs were confined to 6 or 12 cores to keep those awake and the load average down, and the replays were shortened to fit the hour.
+
+**That confinement was a mistake for the stress runs.** The steal had mostly ended when they began, the previous check had given them 10 to 23 cores, and six cores did not carry FoundationDB's twelve processes, the cluster and the clients.
+The hot rows were meant to run alone, but each ran beside a large transaction or a lock storm. No failed run was repeated, so starvation is an explanation that this check did not prove.
+
+The stand-in's suites and stress runs, and the separate machines, used a build without cgo. The upgrade, the replays and FoundationDB used one with it.
+
+### The failures
+
+| Run | Seed | Steal; load average | Evidence |
+|---|---|---|---|
+| FoundationDB's suite, 175 failed | 1360348422 | about 55%; 60 to 85 | It began with a crash of all processes and a kill of FoundationDB's log. The longest latency then rose steadily to 50 s while the rate held, as on a saturated row. `bill`'s median was 670 ms, against 75 to 285 ms on 0c77dec. The next two segments, at 534 and 506 ms, failed nothing. |
+| FoundationDB's lock storm, 439 failed | 1478327184 | 0 to 1%; about 28 | Its six cores were saturated, and `freight`'s median was 1.5 s. After the first 20 s the readers completed 510 reads. The timeout of 300 s for the whole command then cancelled 1,954 reads; the report's 2,396 errors include them. |
+| FoundationDB's optimistic 200 MB transaction, 2 failed | 3833802889 | 0 to 1%; 30 to 43 | Both are `bill`, whose median was 993 ms. |
+| FoundationDB's normal hot row, 190 failed | 1322136513 | 0 to 2%; 31 to 41 | 15 hand-overs a second. On 0c77dec it had passed by 2 s, at 31. |
+| FoundationDB's hot account, status 3 | 992000201 | 0 to 1%; about 30 | The [known limit](hot-account-on-foundationdb.md). No second had over 32 hand-overs. |
+| The stand-in's hot account, status 3 | 1773523915 | 0 to 22%; about 30 | 30 to 43 hand-overs a second before the first kill, 10 to 26 for 45 s beside the other run's 200 MB transaction, and then 47 to 71. |
+
+To look for a regression behind the last row, `hot-account` with 20 waiters ran alternately on both commits, for 7 s each and beside the lock storm: 69, 98 and 97 a second on 0c77dec, and 104, 117 and 72 on e7d9c69.
+That shows none, within a wide spread. FoundationDB's rates fell as much as the stand-in's, with unchanged server code.
+
+In the stand-in's suite with five storage nodes (seed 606306133), the transactions above 12 s, of up to 19 s, all followed a crash of all processes, three faults at once, or an adapter cut off from its clients. The table of the suite lists some under the next fault.
+
+### Separate machines
+
+The design and the criteria were fixed before the run, which ran once: no failed or unstarted transaction, no violation, no problem, 95% of the rate in the 12 s before the first fault and overall, and no transaction above 5 s in the last 10 s.
+It passed with seeds 384307221 and 1006471626, at 298 a second in both intervals, and with 0.6 s at the end. It has a fifteenth of the earlier run's rate and a sixtieth of its rows.
+
+The criteria overlooked that arrivals are random. `bench/recovery.py` reports 11 to 42 s for ten of the twelve faults, from single seconds of 246 to 269 commits; the 21 s before the first fault had one too, its first. The threshold of 80% in `docs/sizing.md` was chosen
+afterwards, and is no pass criterion. The second in which the killed log leader restarted had 246 commits and a transaction of 1.1 s. That may be the remaining cost of its catch-up, or the start of a process on the placement leader's only core; it was not traced.
+
+### Figures of 0c77dec that this check replaced
+
+| `--fault-duration 30m`, load average up to 104 | Faults | Commits | Recorded transactions | Failed |
+|---|---|---|---|---|
+| Stand-in, every fault | 179 | 908,079 | 246,936 | 0 |
+| FoundationDB 7.4.11, every fault with partitions; 37 faults killed or froze its own processes | 179 | 908,637 | 129,901 | 0 |
+
+The other workloads ran once each beside `freight` on 200,000 rows, with `--faults kill/adapter --fault-hold 1500ms`, at a load average of 30 to 57. Large transactions had `--fault-gap 500ms --fault-duration 30s`, and the others `--fault-duration 25s`.
+
+| Workload | Stand-in: kills | Failed | Time or rate | FoundationDB: kills | Failed | Time or rate |
+|---|---|---|---|---|---|---|
+| 200 MB transaction, optimistic: statements and commit | 13 | 0 | 20 s | 11 | 0 | 40 s |
+| The same, pipelined | 13 | 0 | 7 s | 11 | 0 | 36 s |
+| 1 million expired locks, 2,000 readers: resolution | 3 | 0 | 17 s | 3 | 0 | 100 s |
+| Hot row, 2,000 fair waiters | 3 | 0 | 269/s | 3 | 0 | 108/s |
+| Hot row, 2,000 normal waiters | 3 | 0 | 79/s | 3 | 0 | 31/s |
+| Hot account, 2,000 waiters | 3 | 0 | 54/s | 3 | **990** | 22/s |
+
+Below 40 hand-overs a second, 2,000 waiters can exceed the [50 s lock wait timeout](../docs/guarantees.md#what-is-not-guaranteed). On FoundationDB the hot account made at most 32, before the first kill too, and its logged errors are all such timeouts. The normal waiters there passed narrowly: the longest transaction took 47.7 s.
+
+`long-locks` held the locks of 32 transactions for ten minutes and committed them all, on each store. In the first five minutes adapters were killed, frozen and isolated, and the placement leader was killed: 29 faults on the stand-in and 34 on FoundationDB. The stand-in's run has no final verdict of the history checker, which had logged no violation.
+
+Recovery on the stand-in with three storage nodes, median and maximum:
+
+| Target | Takeover after a kill | Rate after a kill | frozen | isolated | cut off from the store |
+|---|---|---|---|---|---|
+| Adapter | 1.3 s, 1.4 s | 1.1 s, 1.3 s | 3.3 s, 7.6 s | 3.5 s, 3.6 s | 2.0 s, 2.1 s |
+| Placement leader | 1.4 s, 1.4 s | 1.5 s, 2.1 s | 3.0 s, 3.3 s | 1.7 s, 3.3 s | 2.9 s, 3.0 s |
+| Log leader | 0.6 s, 0.6 s | no drop, 0.4 s | 0.4 s, 0.5 s | 0.4 s, 0.8 s | |
+| Log or placement follower, storage node | | no drop | no drop | no drop | |
+
+These times end with the first drop. Later seconds also fell below 90% in some freezes and isolations of log nodes and placement followers, up to 9.5 s after the fault began.
+
+| Run, on 10 cores of one machine at commit `0c77dec` | Commands | Mismatches | Abandoned sections |
+|---|---|---|---|
+| `RunningCluster` on `kvbridge cluster` with the stand-in store and default settings | 1,266,643 | 0 | 92 of about 4,200 |
+| The same on FoundationDB 7.4.11 | 509,169 | 0 | 93 of about 1,700 |
+| `Generated`: the configurations above, on an in-memory store | 1,013,439 | 0 | 11 |
+| `FoundationDB`: three of those configurations | 60,804 | 0 | 0 |
