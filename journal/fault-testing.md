@@ -444,7 +444,7 @@ For the first half hour the host withheld about 55% of all CPU time, and the loa
 got 96% of its core while the other cores showed that steal, so the delay is in waking an idle core. Later runs were confined to 6 or 12 cores to keep those awake and the load average down, and the replays were shortened to fit the hour.
 
 **That confinement was a mistake for the stress runs.** The steal had mostly ended when they began, the previous check had given them 10 to 23 cores, and six cores did not carry FoundationDB's twelve processes, the cluster and the clients.
-The hot rows were meant to run alone, but each ran beside a large transaction or a lock storm. No failed run was repeated, so starvation is an explanation that this check did not prove.
+The hot rows were meant to run alone, but each ran beside a large transaction or a lock storm. The failures stand. Where no control is listed below, starvation is an explanation that this check did not prove.
 
 The stand-in's suites and stress runs, and the separate machines, used a build without cgo. The upgrade, the replays and FoundationDB used one with it.
 
@@ -459,7 +459,9 @@ The stand-in's suites and stress runs, and the separate machines, used a build w
 | FoundationDB's hot account, status 3 | 992000201 | 0 to 1%; about 30 | The [known limit](hot-account-on-foundationdb.md). No second had over 32 hand-overs. |
 | The stand-in's hot account, status 3 | 1773523915 | 0 to 22%; about 30 | 30 to 43 hand-overs a second before the first kill, 10 to 26 for 45 s beside the other run's 200 MB transaction, and then 47 to 71. |
 
-To look for a regression behind the last row, `hot-account` with 20 waiters ran alternately on both commits, for 7 s each and beside the lock storm: 69, 98 and 97 a second on 0c77dec, and 104, 117 and 72 on e7d9c69.
+One control of the last row had the same seed, and ran alone on 23 cores at a steal of 2 to 7%. It met every limit, with a longest wait of 43.6 s and 42 hand-overs a second.
+
+To look for a regression behind that row, `hot-account` with 20 waiters ran alternately on both commits, for 7 s each and beside the lock storm: 69, 98 and 97 a second on 0c77dec, and 104, 117 and 72 on e7d9c69.
 That shows none, within a wide spread. FoundationDB's rates fell as much as the stand-in's, with unchanged server code.
 
 In the stand-in's suite with five storage nodes (seed 606306133), the transactions above 12 s, of up to 19 s, all followed a crash of all processes, three faults at once, or an adapter cut off from its clients. The table of the suite lists some under the next fault.
