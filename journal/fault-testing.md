@@ -461,7 +461,10 @@ The stand-in's suites and stress runs, and the separate machines, used a build w
 
 One control of the last row had the same seed, and ran alone on 23 cores at a steal of 2 to 7%. It met every limit, with a longest wait of 43.6 s and 42 hand-overs a second.
 
-To look for a regression behind that row, `hot-account` with 20 waiters ran alternately on both commits, for 7 s each and beside the lock storm: 69, 98 and 97 a second on 0c77dec, and 104, 117 and 72 on e7d9c69.
+Three of FoundationDB's runs had the same kind of control, at a steal of 0 to 13%. The lock storm passed in 125 s, and the 200 MB transaction in 24 s. The normal hot row failed again, with 65 timeouts
+at 26 hand-overs a second, so the confinement does not explain it. It was not profiled.
+
+To look for a regression behind the stand-in's failure, `hot-account` with 20 waiters ran alternately on both commits, for 7 s each and beside the lock storm: 69, 98 and 97 a second on 0c77dec, and 104, 117 and 72 on e7d9c69.
 That shows none, within a wide spread. FoundationDB's rates fell as much as the stand-in's, with unchanged server code.
 
 In the stand-in's suite with five storage nodes (seed 606306133), the transactions above 12 s, of up to 19 s, all followed a crash of all processes, three faults at once, or an adapter cut off from its clients. The table of the suite lists some under the next fault.

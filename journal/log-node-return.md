@@ -47,3 +47,16 @@ Alternating runs, with a follower killed for 25 s at 1,500 transactions a second
 
 The round trip came from a TUN device on one machine. Neither load saturates a link of 120 MB/s; by calculation, 4 MiB carries that rate while a follower acknowledges within 35 ms.
 Encoding outside the mutex was not built: it needs a sender goroutine for each peer, which adds a wake-up to every commit or a second path for catching up.
+
+## Cost without faults
+
+`freight` at 15,000 a second, with both changes against 0c77dec, alternating on one data directory with a restart before each run:
+
+| Series | Steal, % | 0c77dec | With both changes |
+|---|---|---|---|
+| 12 s, the new commit first; p50 in ms | 0 to 0.1 | 14.6, 12.9, 13.5 | 16.3, 16.6, 17.2 |
+| 8 s, all with a backlog from the warm-up; p50 in ms | 0.9 to 1.5 | 70, 91 | 27, 32 |
+| 12 s, the old commit first, overloaded; commits a second | 44 to 46 | 3,390, 3,136, 2,803 | 3,375, 3,151, 2,911 |
+
+The first series suggests a cost of about 3 ms, and the others are too noisy to test it. One guess was that storage nodes stay on a follower, which lags when they should read from the leader.
+Their connections showed that they move to the leader, at the start and after an election. The window is the remaining suspect. It needs a comparison on a quiet machine.
