@@ -58,5 +58,5 @@ Encoding outside the mutex was not built: it needs a sender goroutine for each p
 | 8 s, all with a backlog from the warm-up; p50 in ms | 0.9 to 1.5 | 70, 91 | 27, 32 |
 | 12 s, the old commit first, overloaded; commits a second | 44 to 46 | 3,390, 3,136, 2,803 | 3,375, 3,151, 2,911 |
 
-The first series suggests a cost of about 3 ms, and the others are too noisy to test it. One guess was that storage nodes stay on a follower, which lags when they should read from the leader.
+A repeat of the last series met the same steal and was stopped. The first series suggests a cost of about 3 ms, and the others are too noisy to test it. One guess was that storage nodes stay on a follower, which lags when they should read from the leader.
 Their connections showed that they move to the leader, at the start and after an election. The window is the remaining suspect. It needs a comparison on a quiet machine.
