@@ -45,5 +45,5 @@ It needs a new lock format and new recovery rules, and would not reach 40 a seco
 
 The system is unchanged, and the limit is real: **on this host, FoundationDB cannot serve 2,000 waiters for one account within 50 s.** It is stated in `docs/guarantees.md`.
 
-The run could say nothing about faults there, since it fails without them. `test/hot-account.sh` measures stalls, order and the longest wait directly;
-[hot-account-review.md](hot-account-review.md) has its review and runs.
+A replacement test with a limit scaled to the store's speed was proposed and [rejected as weaker](hot-account-review.md).
+`test/hot-account.sh` keeps the 50 s limit, so it fails on FoundationDB. It also measures stalls and order, which the original run could not show there.

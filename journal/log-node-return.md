@@ -3,7 +3,8 @@
 ## Problem
 
 On separate machines, commits fell to 73% and 87% of the offered rate for one second, 7.4 s after a log leader was killed and 10.9 s after one was cut off.
-Both seconds coincided with that node's return, so the guess was a single cause: the leader's work to catch it up. There were two.
+Both seconds coincided with that node's return, so the guess was a single cause: the leader's work to catch it up. Local runs showed two stalls that fit.
+Neither was confirmed on separate machines, where a [small run with both changes](fault-testing.md#the-check-of-commit-e7d9c69) still had one second at 82%.
 The local fault suite had three storage nodes, which all read from the leader, so it could not show the first. It now takes `--storage-nodes`.
 
 ## Storage nodes gave up a working stream
@@ -40,7 +41,7 @@ Alternating runs, with a follower killed for 25 s at 1,500 transactions a second
 
 | Window | 16 MiB | 4 MiB |
 |---|---|---|
-| The leader's longest hold at the return, ms | 116, 90, 111 | 35, 24, 20 |
+| The leader's longest hold at the return, ms | 116, 90, 111 | 35, 24, 20 (and 46 in that run, 1.4 s later) |
 | Longest transaction in that second, ms | 182, 153, 221 | 82, 87, 51 |
 | Import of 1 million rows at a round trip of 2.7 ms, s | 13.2, 14.6, 11.9 | 13.8, 12.6, 11.9 |
 | `wide-rows` in a closed loop at that round trip, per second | 4,755, 5,890, 5,730 | 4,887, 5,538, 6,278 |
