@@ -16,7 +16,7 @@ trap 'stop_cluster; "$repository/bench/foundationdb-cluster.sh" stop "$fdb_direc
 "$repository/bench/foundationdb-cluster.sh" start "$fdb_directory" "${FDB_BASE_PORT:-11900}"
 
 if [ "$rate" = key-rate ]; then
-  go -C "$repository" test ./internal/kv/fdb -count 1 -v -run Overload -fdb-overload "${DURATION:-120s}"
+  go -C "$repository" test ./internal/store/kv/fdb -count 1 -v -run Overload -fdb-overload "${DURATION:-120s}"
   exit
 fi
 

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/txnkv"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/datadir"
+	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 )
 
 func TestDemo(t *testing.T) {
@@ -63,7 +63,7 @@ func TestClientAfterIdleTime(t *testing.T) {
 	if err != nil {
 		t.Skip("KVBRIDGE_IDLE_TIME is not set to a duration")
 	}
-	client := newClient(t, clustertest.Start(t, cluster.Config{}).GetPDAddresses())
+	client := newClient(t, launchertest.Start(t, launcher.Config{}).GetPDAddresses())
 	writeAndRead(t, client, "before")
 	time.Sleep(idleTime)
 	writeAndRead(t, client, "after")
@@ -73,20 +73,20 @@ func isProcessAlive(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
 func TestClusterCommand(t *testing.T) {
 	directory := t.TempDir()
-	first := clustertest.Start(t, cluster.Config{DataDirectory: directory})
+	first := launchertest.Start(t, launcher.Config{DataDirectory: directory})
 	writeAndRead(t, newClient(t, first.GetPDAddresses()), "first")
 	first.Kill()
 
 	// The command reopens the data on the same ports, and replaces a stale description.
-	infoPath := filepath.Join(directory, cluster.InfoFileName)
+	infoPath := filepath.Join(directory, launcher.InfoFileName)
 	require.NoError(t, os.WriteFile(infoPath, []byte("stale"), 0o600))
 	var output bytes.Buffer
-	launcher := exec.CommandContext(t.Context(), clustertest.Binary, "cluster", "--data-dir", directory, "--adapters", "2")
-	launcher.Stdout, launcher.Stderr = &output, &output
-	require.NoError(t, launcher.Start())
-	var info cluster.Info
+	process := exec.CommandContext(t.Context(), launchertest.Binary, "cluster", "--data-dir", directory, "--adapters", "2")
+	process.Stdout, process.Stderr = &output, &output
+	require.NoError(t, process.Start())
+	var info launcher.Info
 	require.Eventually(t, func() bool {
-		info, _ = cluster.ReadInfo(directory)
+		info, _ = launcher.ReadInfo(directory)
 		return len(info.Nodes) > 0
 	}, commandTimeout, 20*time.Millisecond)
 	require.Len(t, info.Nodes, 11)
@@ -107,7 +107,7 @@ func TestClusterCommand(t *testing.T) {
 	t.Run("argv restarts a node", func(t *testing.T) {
 		// Both adapters die, so only the restarted one can answer.
 		for _, node := range info.Nodes[9:] {
-			require.Equal(t, cluster.RoleAdapter, node.Role)
+			require.Equal(t, launcher.RoleAdapter, node.Role)
 			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 			require.Eventually(t, func() bool { return !isProcessAlive(node.PID) }, commandTimeout, 10*time.Millisecond)
 		}
@@ -125,8 +125,8 @@ func TestClusterCommand(t *testing.T) {
 		requireFailure(t, "written by a newer release", node.Argv[1:]...)
 	})
 
-	require.NoError(t, launcher.Process.Signal(syscall.SIGTERM))
-	require.NoError(t, launcher.Wait(), output.String())
+	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.Wait(), output.String())
 	assert.NoFileExists(t, infoPath)
 	for _, node := range info.Nodes {
 		assert.False(t, isProcessAlive(node.PID), node.Name)

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/transport/transporttest"
-	"github.com/parvane/kvbridge/internal/workload"
-	"github.com/parvane/kvbridge/internal/workload/measure"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/verify/workload"
+	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
 
 // runWithFault runs config, injects fault one second into the measurement, and requires no violation.
@@ -32,7 +32,7 @@ func runWithFault(t *testing.T, config workload.Config, fault func()) *measure.R
 	return report
 }
 
-func newSmallConfig(c *cluster.Cluster) workload.Config {
+func newSmallConfig(c *launcher.Cluster) workload.Config {
 	config := workload.NewConfig()
 	config.PDAddresses, config.RowCount, config.FrontendCount = c.GetPDAddresses(), 10_000, 2
 	config.WarmUp, config.Duration = time.Second, 4*time.Second
@@ -40,7 +40,7 @@ func newSmallConfig(c *cluster.Cluster) workload.Config {
 }
 
 func TestAcknowledgedCommitsSurviveKillOfEveryProcess(t *testing.T) {
-	c := clustertest.Start(t, cluster.Config{})
+	c := launchertest.Start(t, launcher.Config{})
 	report := runWithFault(t, newSmallConfig(c), func() {
 		c.KillNodes()
 		assert.NoError(t, c.StartNodes(t.Context()))
@@ -60,7 +60,7 @@ func TestAcknowledgedCommitsSurviveKillOfEveryProcess(t *testing.T) {
 }
 
 func TestStressWorkloadsSurviveAdapterCrashes(t *testing.T) {
-	c := clustertest.Start(t, cluster.Config{})
+	c := launchertest.Start(t, launcher.Config{})
 	config := newSmallConfig(c)
 	config.Workloads = []string{"freight", "hot-row", "hot-account", "large-transaction", "long-locks", "lock-storm", "long-scan"}
 	config.Rate, config.Duration = 100, 8*time.Second
@@ -68,7 +68,7 @@ func TestStressWorkloadsSurviveAdapterCrashes(t *testing.T) {
 	config.Stress.CrashedTransactionCount, config.Stress.ReaderCount, config.Stress.DeletedRowCount = 100, 40, 20_000
 	report := runWithFault(t, config, func() {
 		// Each adapter dies in turn, so every region loses its owner at least once.
-		for _, node := range c.GetNodes(cluster.RoleAdapter) {
+		for _, node := range c.GetNodes(launcher.RoleAdapter) {
 			node.Kill()
 			time.Sleep(2 * time.Second)
 			assert.NoError(t, node.Start())
@@ -80,7 +80,7 @@ func TestStressWorkloadsSurviveAdapterCrashes(t *testing.T) {
 
 func TestLoadPhasesWithTLS(t *testing.T) {
 	security := transporttest.NewAuthority(t).Issue(t, "node")
-	c := clustertest.Start(t, cluster.Config{Security: security})
+	c := launchertest.Start(t, launcher.Config{Security: security})
 	load := append([]string{"load", "--cluster-dir", c.GetDataDirectory(), "--frontends", "2"}, security.FormatFlags()...)
 	reportPath := filepath.Join(t.TempDir(), "report.json")
 	requireCleanLoad(t, append(load, "--phase", "load", "--rows", "2000")...)

@@ -5,22 +5,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 func TestCheckCommandsPassThenFindCorruption(t *testing.T) {
-	c := clustertest.Start(t, cluster.Config{})
+	c := launchertest.Start(t, launcher.Config{})
 	output, err := runCommand(t, "check-history", "--pd", c.GetPDAddresses()[0], "--duration", "2s", "--output-dir", t.TempDir())
 	require.NoError(t, err, output)
 	require.Regexp(t, `\nrounds=[1-9].* errors=0 violations=0\n$`, output)
 
-	store := storeconn.Config{KeyPrefix: storeconn.DefaultKeyPrefix}
-	for _, node := range c.GetNodes(cluster.RoleLog) {
+	store := connect.Config{KeyPrefix: connect.DefaultKeyPrefix}
+	for _, node := range c.GetNodes(launcher.RoleLog) {
 		store.LogAddresses = append(store.LogAddresses, node.Address)
 	}
 	check := append([]string{"check"}, store.FormatFlags()...)

@@ -11,28 +11,45 @@ import (
 
 const internalPrefix = "github.com/parvane/kvbridge/internal/"
 
-// listDependencies returns the top-level packages under internal that name imports, directly or not.
-func listDependencies(t *testing.T, name string) (names []string) {
-	output, err := exec.Command("go", "list", "-deps", internalPrefix+name).Output()
+// listDependencies returns the packages under internal that pattern imports, directly or not.
+func listDependencies(t *testing.T, pattern string) (paths []string) {
+	// Packages named *test are test fixtures, and may assemble any processes.
+	output, err := exec.Command("go", "list", "-f", "{{.Name}} {{join .Deps \" \"}}", internalPrefix+pattern).Output()
 	require.NoError(t, err)
-	for path := range strings.FieldsSeq(string(output)) {
-		if rest, isInternal := strings.CutPrefix(path, internalPrefix); isInternal {
-			if top, _, _ := strings.Cut(rest, "/"); top != name {
-				names = append(names, top)
+	for line := range strings.Lines(string(output)) {
+		fields := strings.Fields(line)
+		if strings.HasSuffix(fields[0], "test") {
+			continue
+		}
+		for _, path := range fields[1:] {
+			if rest, isInternal := strings.CutPrefix(path, internalPrefix); isInternal {
+				paths = append(paths, rest)
 			}
 		}
 	}
-	return names
+	return paths
+}
+
+func requireNoImport(t *testing.T, pattern string, forbiddenDirectories ...string) {
+	for _, path := range listDependencies(t, pattern) {
+		for _, directory := range forbiddenDirectories {
+			require.False(t, strings.HasPrefix(path+"/", directory+"/"), "%s imports %s", pattern, path)
+		}
+	}
 }
 
 func TestImportsPointDown(t *testing.T) {
-	layers := []string{"adapter", "server", "coprocessor", "command", "ownership", "scheduler", "txn", "region", "mvcc", "kv"}
-	require.Contains(t, listDependencies(t, "adapter"), "kv")
-	for index, name := range layers {
-		dependencies := listDependencies(t, name)
-		for _, forbidden := range slices.Concat(layers[:index], []string{"standin", "storeconn", "model", "placement", "workload"}) {
-			require.NotContains(t, dependencies, forbidden, "internal/%s", name)
+	require.Contains(t, listDependencies(t, "adapter"), "store/kv")
+	for _, layers := range [][][]string{
+		{{"verify", "ops"}, {"adapter", "placement"}, {"format"}, {"store"}, {"base"}},
+		{{"adapter/server"}, {"adapter/coprocessor"}, {"adapter/command"}, {"adapter/ownership"}, {"adapter/engine"}, {"adapter/txn"}},
+	} {
+		for index, layer := range layers {
+			for _, directory := range layer {
+				requireNoImport(t, directory+"/...", slices.Concat(layers[:index]...)...)
+			}
 		}
 	}
-	require.Empty(t, listDependencies(t, "model"))
+	requireNoImport(t, "adapter/...", "placement", "store/standin", "store/connect")
+	require.Empty(t, listDependencies(t, "verify/model"))
 }

@@ -11,23 +11,23 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 const commandTimeout = 5 * time.Minute
 
 func TestMain(m *testing.M) {
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
-	os.Exit(clustertest.Main(m))
+	os.Exit(launchertest.Main(m))
 }
 
 // runCommand runs kvbridge and returns its standard output and error together.
 func runCommand(t *testing.T, arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, clustertest.Binary, arguments...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, launchertest.Binary, arguments...).CombinedOutput()
 	return string(output), err
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

@@ -21,17 +21,17 @@ import (
 	"github.com/spf13/pflag"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 // settleTime lets the loaded data leave the store's in-memory version window.
 const settleTime = 7 * time.Second
 
 func main() {
-	config := cluster.Config{BasePort: cluster.AnyBasePort, AdapterCount: 1, ExtraFlags: map[string][]string{
-		cluster.RoleAdapter: {"--cache-mib", "32"}, cluster.RoleStorage: {"--cache-mib", "16"}}}
+	config := launcher.Config{BasePort: launcher.AnyBasePort, AdapterCount: 1, ExtraFlags: map[string][]string{
+		launcher.RoleAdapter: {"--cache-mib", "32"}, launcher.RoleStorage: {"--cache-mib", "16"}}}
 	pflag.StringVar(&config.Binary, "binary", "bin/kvbridge", "the kvbridge executable")
 	pflag.StringVar(&config.FDBClusterFile, "fdb-cluster-file", "", "cluster file of an empty, disposable FoundationDB (default: the stand-in store)")
 	pattern := pflag.String("run", "", "regular expression that selects cases by command and input")
@@ -48,17 +48,17 @@ func main() {
 	}
 }
 
-func runOnNewCluster(ctx context.Context, config cluster.Config, filter *regexp.Regexp) (err error) {
+func runOnNewCluster(ctx context.Context, config launcher.Config, filter *regexp.Regexp) (err error) {
 	if config.DataDirectory, err = os.MkdirTemp("", "kvbridge-commands-"); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(config.DataDirectory)) }()
-	c, err := cluster.Start(ctx, config)
+	c, err := launcher.Start(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer c.Kill()
-	info, err := cluster.ReadInfo(config.DataDirectory)
+	info, err := launcher.ReadInfo(config.DataDirectory)
 	if err != nil {
 		return err
 	}

@@ -17,10 +17,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/prometheus/common/expfmt"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/model"
-	"github.com/parvane/kvbridge/internal/trace"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/verify/model"
+	"github.com/parvane/kvbridge/internal/verify/trace"
 )
 
 // session sends commands to a cluster with one region and to the model. After
@@ -36,7 +36,7 @@ type session struct {
 	dataset
 }
 
-func openSession(ctx context.Context, info cluster.Info) (*session, error) {
+func openSession(ctx context.Context, info launcher.Info) (*session, error) {
 	// A paused scheduler does not split the region.
 	if _, err := sendHTTP(ctx, http.MethodPost, "http://"+info.PDAddresses[0]+"/pd/api/v1/schedulers/all", `{"delay":86400}`); err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func openSession(ctx context.Context, info cluster.Info) (*session, error) {
 	}
 	s := &session{ctx: ctx, remote: remote, model: model.New(), random: rand.NewChaCha8([32]byte{})}
 	for _, node := range info.Nodes {
-		if node.Role == cluster.RoleAdapter {
+		if node.Role == launcher.RoleAdapter {
 			s.metricsURL = "http://" + node.StatusAddress + "/metrics"
 		}
 	}

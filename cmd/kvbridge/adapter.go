@@ -11,14 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parvane/kvbridge/internal/adapter"
-	"github.com/parvane/kvbridge/internal/command"
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/command"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/base/statusserver"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
-	"github.com/parvane/kvbridge/internal/replybudget"
-	"github.com/parvane/kvbridge/internal/scheduler"
-	"github.com/parvane/kvbridge/internal/statusserver"
-	"github.com/parvane/kvbridge/internal/storeconn"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -32,11 +32,11 @@ type adapterOptions struct {
 	listen, statusListen, failureDomain string
 	cacheMiB, lockTableMiB, maxEntryMiB int
 	maxReplyMiB                         int
-	store                               storeconn.Config
+	store                               connect.Config
 }
 
 func init() {
-	options := adapterOptions{config: adapter.Config{Engine: scheduler.DefaultConfig()}}
+	options := adapterOptions{config: adapter.Config{Engine: engine.DefaultConfig()}}
 	adapterCommand := &cobra.Command{
 		Use:   "adapter",
 		Short: "Run an adapter: TiKV's protocol on the store",

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/admin"
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
 )
 
 const keySyntaxHelp = `
@@ -57,7 +57,7 @@ func (o *adminOptions) addHexFlag(command *cobra.Command) {
 
 func (o *adminOptions) connect(ctx context.Context) (*admin.Client, error) {
 	if o.clusterDirectory != "" {
-		info, err := cluster.ReadInfo(o.clusterDirectory)
+		info, err := launcher.ReadInfo(o.clusterDirectory)
 		if err != nil {
 			return nil, fmt.Errorf("--cluster-dir: %w", err)
 		}

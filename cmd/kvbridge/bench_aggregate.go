@@ -9,16 +9,16 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/coprocessor/benchmark"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/verify/benchmark"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 type aggregateBenchmarkOptions struct {
 	config           benchmark.Config
-	store            storeconn.Config
+	store            connect.Config
 	security         transport.Security
 	pdAddresses      []string
 	clusterDirectory string
@@ -59,13 +59,13 @@ func (o *aggregateBenchmarkOptions) resolveAddresses() error {
 		}
 		return nil
 	}
-	info, err := cluster.ReadInfo(o.clusterDirectory)
+	info, err := launcher.ReadInfo(o.clusterDirectory)
 	if err != nil {
 		return fmt.Errorf("--cluster-dir: %w", err)
 	}
 	o.pdAddresses, o.store.LogAddresses = info.PDAddresses, nil
 	for _, node := range info.Nodes {
-		if node.Role == cluster.RoleLog {
+		if node.Role == launcher.RoleLog {
 			o.store.LogAddresses = append(o.store.LogAddresses, node.Address)
 		}
 	}

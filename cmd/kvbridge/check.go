@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/parvane/kvbridge/internal/admin"
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/mvcc"
-	"github.com/parvane/kvbridge/internal/region"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 )
 
 type checkOptions struct {
-	store            storeconn.Config
+	store            connect.Config
 	security         transport.Security
 	clusterDirectory string
 	startKey, endKey string
@@ -34,7 +34,7 @@ type checkOptions struct {
 }
 
 func init() {
-	options := checkOptions{store: storeconn.Config{MustExist: true}}
+	options := checkOptions{store: connect.Config{MustExist: true}}
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Verify the stored locks, versions, value chunks and regions",
@@ -72,7 +72,7 @@ func (o *checkOptions) parseSpan() (span mvcc.Span, err error) {
 
 // selectClusterStore takes the store's flags from an adapter of the cluster in o.clusterDirectory.
 func (o *checkOptions) selectClusterStore() error {
-	info, err := cluster.ReadInfo(o.clusterDirectory)
+	info, err := launcher.ReadInfo(o.clusterDirectory)
 	if err != nil {
 		return fmt.Errorf("--cluster-dir: %w", err)
 	}
@@ -80,7 +80,7 @@ func (o *checkOptions) selectClusterStore() error {
 	flags.ParseErrorsAllowlist.UnknownFlags = true
 	o.store.AddFlags(flags)
 	for _, node := range info.Nodes {
-		if node.Role == cluster.RoleAdapter {
+		if node.Role == launcher.RoleAdapter {
 			return flags.Parse(node.Argv)
 		}
 	}
@@ -113,11 +113,11 @@ func runCheck(ctx context.Context, options checkOptions) error {
 		return err
 	}
 	defer db.Close()
-	topology, err := region.Check(ctx, db)
+	view, err := topology.Check(ctx, db)
 	if err != nil {
 		return fmt.Errorf("read the regions: %w", err)
 	}
-	for _, problem := range topology.Problems {
+	for _, problem := range view.Problems {
 		fmt.Println("regions:", problem)
 	}
 	data, err := mvcc.CheckSpan(ctx, db, mvcc.CheckOptions{Span: span, Concurrency: options.concurrency, OnProgress: newProgressLogger()})
@@ -127,9 +127,9 @@ func runCheck(ctx context.Context, options checkOptions) error {
 	if err != nil {
 		return fmt.Errorf("read the data: %w", err)
 	}
-	problemCount := len(topology.Problems) + data.ProblemCount
+	problemCount := len(view.Problems) + data.ProblemCount
 	fmt.Printf("regions=%d adapters=%d keys=%d records=%d locks=%d chunks=%d staged_chunks=%d intents=%d problems=%d\n",
-		topology.RegionCount, topology.AdapterCount, data.KeyCount, data.RecordCount, data.LockCount, data.ChunkCount,
+		view.RegionCount, view.AdapterCount, data.KeyCount, data.RecordCount, data.LockCount, data.ChunkCount,
 		data.StagedChunkCount, data.IntentCount, problemCount)
 	if problemCount > 0 {
 		return errReported

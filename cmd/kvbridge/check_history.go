@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/history"
-	"github.com/parvane/kvbridge/internal/timeutil"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/verify/history"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 const historyProgressInterval = 10 * time.Second
@@ -64,7 +64,7 @@ func runCheckHistory(ctx context.Context, config history.Config, duration time.D
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	for timeutil.Sleep(ctx, historyProgressInterval) == nil {
+	for clock.Sleep(ctx, historyProgressInterval) == nil {
 		fmt.Fprintln(os.Stderr, checker.GetReport().FormatCounts())
 	}
 	report := checker.Stop()

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/storeconn"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
 func init() {
@@ -35,7 +35,7 @@ node, and stops them all on SIGINT or SIGTERM. Each node logs to DIR/NAME.log.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "directory of the cluster's data and logs (required)")
-	flags.IntVar(&options.config.BasePort, "base-port", 0, fmt.Sprintf("first of the cluster's 500 ports (default: as before in DIR, or %d)", cluster.DefaultBasePort))
+	flags.IntVar(&options.config.BasePort, "base-port", 0, fmt.Sprintf("first of the cluster's 500 ports (default: as before in DIR, or %d)", launcher.DefaultBasePort))
 	options.addFlags(flags)
 	options.config.Security.AddFlags(flags)
 	rootCommand.AddCommand(command)
@@ -43,7 +43,7 @@ node, and stops them all on SIGINT or SIGTERM. Each node logs to DIR/NAME.log.`,
 
 // clusterOptions holds the flags that the cluster and demo commands share.
 type clusterOptions struct {
-	config    cluster.Config
+	config    launcher.Config
 	roleFlags map[string]*[]string
 }
 
@@ -51,14 +51,14 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.config.AdapterCount, "adapters", 0, "number of adapters (default 3 for a new cluster)")
 	flags.IntVar(&o.config.StorageCount, "storage-nodes", 0, "number of storage nodes (default 3 for a new cluster)")
 	flags.StringVar(&o.config.FDBClusterFile, "fdb-cluster-file", "", "use this FoundationDB cluster in place of log and storage nodes")
-	flags.StringVar(&o.config.KeyPrefix, "key-prefix", "", fmt.Sprintf("prefix of all keys in the store (default %q for a new cluster)", storeconn.DefaultKeyPrefix))
+	flags.StringVar(&o.config.KeyPrefix, "key-prefix", "", fmt.Sprintf("prefix of all keys in the store (default %q for a new cluster)", connect.DefaultKeyPrefix))
 	o.roleFlags = map[string]*[]string{}
-	for _, role := range []string{cluster.RoleLog, cluster.RoleStorage, cluster.RolePlacement, cluster.RoleAdapter} {
+	for _, role := range []string{launcher.RoleLog, launcher.RoleStorage, launcher.RolePlacement, launcher.RoleAdapter} {
 		o.roleFlags[role] = flags.StringArray(role+"-flags", nil, "space-separated extra flags of each "+role+" node")
 	}
 }
 
-func (o *clusterOptions) getConfig() cluster.Config {
+func (o *clusterOptions) getConfig() launcher.Config {
 	config := o.config
 	config.ExtraFlags = map[string][]string{}
 	for role, values := range o.roleFlags {
@@ -67,8 +67,8 @@ func (o *clusterOptions) getConfig() cluster.Config {
 	return config
 }
 
-func runCluster(ctx context.Context, config cluster.Config) error {
-	c, err := cluster.Start(ctx, config)
+func runCluster(ctx context.Context, config launcher.Config) error {
+	c, err := launcher.Start(ctx, config)
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -77,13 +77,13 @@ func runCluster(ctx context.Context, config cluster.Config) error {
 	}
 	defer c.Stop()
 	fmt.Printf("cluster is ready: %s\n  PD addresses: %s\n  description:  %s\n",
-		describeNodes(c), strings.Join(c.GetPDAddresses(), ","), filepath.Join(c.GetDataDirectory(), cluster.InfoFileName))
+		describeNodes(c), strings.Join(c.GetPDAddresses(), ","), filepath.Join(c.GetDataDirectory(), launcher.InfoFileName))
 	<-ctx.Done()
 	return nil
 }
 
-func describeNodes(c *cluster.Cluster) string {
+func describeNodes(c *launcher.Cluster) string {
 	return fmt.Sprintf("%d log, %d storage, %d placement and %d adapter processes",
-		len(c.GetNodes(cluster.RoleLog)), len(c.GetNodes(cluster.RoleStorage)),
-		len(c.GetNodes(cluster.RolePlacement)), len(c.GetNodes(cluster.RoleAdapter)))
+		len(c.GetNodes(launcher.RoleLog)), len(c.GetNodes(launcher.RoleStorage)),
+		len(c.GetNodes(launcher.RolePlacement)), len(c.GetNodes(launcher.RoleAdapter)))
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/workload"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/verify/workload"
 )
 
 func init() {
@@ -31,7 +31,7 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func runDemo(ctx context.Context, config cluster.Config, load loadOptions) (err error) {
+func runDemo(ctx context.Context, config launcher.Config, load loadOptions) (err error) {
 	load.config.WarmUp = time.Second
 	if err := load.config.Validate(); err != nil {
 		return err
@@ -46,9 +46,9 @@ func runDemo(ctx context.Context, config cluster.Config, load loadOptions) (err 
 		}
 		_ = os.RemoveAll(config.DataDirectory)
 	}()
-	config.BasePort = cluster.AnyBasePort
+	config.BasePort = launcher.AnyBasePort
 	fmt.Fprintln(os.Stderr, "starting a cluster in", config.DataDirectory)
-	c, err := cluster.Start(ctx, config)
+	c, err := launcher.Start(ctx, config)
 	if err != nil {
 		return err
 	}

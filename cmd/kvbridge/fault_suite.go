@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/faults"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/verify/faults"
+	"github.com/parvane/kvbridge/internal/verify/workload"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 func init() {

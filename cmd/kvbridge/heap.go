@@ -6,8 +6,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/timeutil"
-	"github.com/parvane/kvbridge/internal/workload/measure"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
 
 // heapHeadroom is, for each command that allocates quickly and keeps little, how
@@ -32,7 +32,7 @@ func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
 	for headroomBytes > 0 && os.Getenv("GOGC") == "" {
 		percent := 100 * headroomBytes / max(measure.GetLiveHeapSize(), 1)
 		debug.SetGCPercent(int(min(max(percent, defaultGCPercent), maxGCPercent)))
-		if timeutil.Sleep(ctx, 200*time.Millisecond) != nil {
+		if clock.Sleep(ctx, 200*time.Millisecond) != nil {
 			return
 		}
 	}

@@ -12,11 +12,11 @@ import (
 	"github.com/tikv/client-go/v2/metrics"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/statusserver"
-	"github.com/parvane/kvbridge/internal/workload"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
-	"github.com/parvane/kvbridge/internal/workload/measure"
+	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/verify/workload"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
+	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
 
 type loadOptions struct {
@@ -66,7 +66,7 @@ func runLoad(ctx context.Context, options loadOptions) error {
 		return fmt.Errorf("--report: %w", err)
 	}
 	if options.clusterDirectory != "" {
-		info, err := cluster.ReadInfo(options.clusterDirectory)
+		info, err := launcher.ReadInfo(options.clusterDirectory)
 		if err != nil {
 			return fmt.Errorf("--cluster-dir: %w", err)
 		}
@@ -74,7 +74,7 @@ func runLoad(ctx context.Context, options loadOptions) error {
 			config.PDAddresses = info.PDAddresses
 		}
 		config.MonitorServers = func(ctx context.Context) map[string]float64 {
-			return flattenUsage(cluster.MonitorUsage(ctx, info, config.Security))
+			return flattenUsage(launcher.MonitorUsage(ctx, info, config.Security))
 		}
 	}
 	status, err := statusserver.Start(options.statusAddress, config.Security)
@@ -100,7 +100,7 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	return printReport(report, options.reportPath)
 }
 
-func flattenUsage(usage cluster.Usage) map[string]float64 {
+func flattenUsage(usage launcher.Usage) map[string]float64 {
 	values := map[string]float64{}
 	for prefix, group := range map[string]map[string]float64{
 		measure.UsageServerCPUPrefix:     usage.CPUSeconds,

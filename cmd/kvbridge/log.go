@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/standin/balancer"
-	"github.com/parvane/kvbridge/internal/standin/client"
-	"github.com/parvane/kvbridge/internal/standin/log"
-	"github.com/parvane/kvbridge/internal/standin/process"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/store/standin/balancer"
+	"github.com/parvane/kvbridge/internal/store/standin/client"
+	"github.com/parvane/kvbridge/internal/store/standin/log"
+	"github.com/parvane/kvbridge/internal/store/standin/process"
 )
 
 const (

@@ -19,8 +19,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.uber.org/zap"
 
-	"github.com/parvane/kvbridge/internal/configfile"
-	"github.com/parvane/kvbridge/internal/zapslog"
+	"github.com/parvane/kvbridge/internal/base/configfile"
+	"github.com/parvane/kvbridge/internal/base/zapslog"
 )
 
 // version is set by a release build with -ldflags "-X main.version=...".

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement"
-	"github.com/parvane/kvbridge/internal/statusserver"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
 type placementOptions struct {
@@ -23,7 +23,7 @@ type placementOptions struct {
 	peerListen, statusListenAddress string
 	initialCluster                  []string
 	security                        transport.Security
-	store                           storeconn.Config
+	store                           connect.Config
 }
 
 func init() {

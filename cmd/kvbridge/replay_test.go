@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/testcluster"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
 func executeReplay(t *testing.T, input string, arguments ...string) (string, error) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/admin"
+	"github.com/parvane/kvbridge/internal/ops/admin"
 )
 
 func init() {

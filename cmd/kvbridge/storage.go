@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/standin/client"
-	"github.com/parvane/kvbridge/internal/standin/process"
-	"github.com/parvane/kvbridge/internal/standin/storage"
+	"github.com/parvane/kvbridge/internal/store/standin/client"
+	"github.com/parvane/kvbridge/internal/store/standin/process"
+	"github.com/parvane/kvbridge/internal/store/standin/storage"
 )
 
 func init() {

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/datadir"
-	"github.com/parvane/kvbridge/internal/standin/files"
-	"github.com/parvane/kvbridge/internal/standin/process"
-	"github.com/parvane/kvbridge/internal/statusserver"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/store/standin/files"
+	"github.com/parvane/kvbridge/internal/store/standin/process"
 )
 
 // storeNodeOptions holds the flags that log and storage nodes share.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/coprocessor/initsql"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/initsql"
 )
 
 func init() {

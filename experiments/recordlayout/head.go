@@ -1,8 +1,8 @@
 package main
 
 import (
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // headFormat keeps every value inline, as singleLayout does.

@@ -3,8 +3,8 @@ package main
 import (
 	"errors"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 var errWriteConflict = errors.New("key has a record newer than start_ts")

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/kv/memkv"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 func startDriver(t *testing.T, kind layoutKind) *driver {

@@ -17,10 +17,10 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/kv/prefixkv"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/prefixkv"
 )
 
 // settleTime lets the loaded data leave the store's in-memory version window.
@@ -34,7 +34,7 @@ var (
 )
 
 func main() {
-	var store storeconn.Config
+	var store connect.Config
 	store.AddFlags(pflag.CommandLine)
 	pflag.Parse()
 	if *sessionCount == 0 || *shipmentCount < 2 {

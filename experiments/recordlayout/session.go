@@ -10,8 +10,8 @@ import (
 
 	"github.com/google/btree"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 var errWrongAnswer = errors.New("layout returned a wrong answer")

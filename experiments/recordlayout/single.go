@@ -6,8 +6,8 @@ import (
 
 	"github.com/tikv/client-go/v2/util/codec"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

@@ -19,13 +19,13 @@ import (
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/internal/command"
-	"github.com/parvane/kvbridge/internal/coprocessor"
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/ownership"
-	"github.com/parvane/kvbridge/internal/scheduler"
-	"github.com/parvane/kvbridge/internal/server"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/adapter/command"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/server"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -51,7 +51,7 @@ type Config struct {
 	// CheckClusterID, if set, receives placement's cluster ID before the adapter registers.
 	CheckClusterID func(ctx context.Context, clusterID uint64) error
 	Security       transport.Security
-	Engine         scheduler.Config
+	Engine         engine.Config
 	// MaxEntryBytes limits the writes of one command; 0 selects TiKV's default.
 	MaxEntryBytes int
 	// LeaseDuration is roughly the time from a failure to the failover; 0 selects the default.

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	tikverr "github.com/tikv/client-go/v2/error"
 
-	"github.com/parvane/kvbridge/internal/mvcc"
-	"github.com/parvane/kvbridge/internal/statusserver"
-	"github.com/parvane/kvbridge/internal/testcluster"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
 func TestGarbageCollectionFollowsSafePoint(t *testing.T) {

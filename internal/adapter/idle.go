@@ -3,7 +3,7 @@ package adapter
 import (
 	"context"
 
-	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
 )
 
 // idleRegionsPerInterval bounds the store reads that opening idle regions causes.

@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/parvane/kvbridge/internal/ownership"
-	"github.com/parvane/kvbridge/internal/region"
-	"github.com/parvane/kvbridge/internal/scheduler"
-	"github.com/parvane/kvbridge/internal/timeutil"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 const (
@@ -53,12 +53,12 @@ func (n *Node) startMaintenance(ctx context.Context) {
 // repeat runs task until ctx ends. A failed run is simply repeated.
 func (n *Node) repeat(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
 	n.goroutines.Go(func() {
-		for timeutil.Sleep(ctx, interval) == nil {
+		for clock.Sleep(ctx, interval) == nil {
 			if !n.regions.IsReady() {
 				continue
 			}
 			err := task(ctx)
-			if err != nil && ctx.Err() == nil && !errors.Is(err, scheduler.ErrRangeClosed) && !errors.Is(err, scheduler.ErrNotOwner) {
+			if err != nil && ctx.Err() == nil && !errors.Is(err, engine.ErrRangeClosed) && !errors.Is(err, engine.ErrNotOwner) {
 				slog.Warn("maintenance task failed", "task", name, "error", err)
 			}
 		}
@@ -86,7 +86,7 @@ func (n *Node) advanceSafeTS(ctx context.Context) error {
 	regions := n.listMaintainedRegions(ctx)
 	for index := 0; index < len(regions) && ctx.Err() == nil; index += regionsPerBurst {
 		if index > 0 {
-			_ = timeutil.Sleep(ctx, n.config.MaintenanceInterval*regionsPerBurst/regionsPerInterval) // The loop checks ctx.
+			_ = clock.Sleep(ctx, n.config.MaintenanceInterval*regionsPerBurst/regionsPerInterval) // The loop checks ctx.
 		}
 		burst := regions[index:min(index+regionsPerBurst, len(regions))]
 		err = cmp.Or(err, runConcurrently(burst, safeTSConcurrency, func(open *ownership.Region) error {
@@ -127,24 +127,24 @@ func (c *garbageCollector) collect(ctx context.Context) error {
 		return err
 	}
 	regions := c.node.regions
-	topology := regions.Topology().Sequence()
+	view := regions.Topology().Sequence()
 	if safePoint != c.safePoint {
 		c.safePoint, c.collected = safePoint, map[regionEpoch]bool{}
-	} else if topology == c.checkedTopology {
+	} else if view == c.checkedTopology {
 		return nil
 	}
 	c.checkedTopology = 0
-	if err := runConcurrently(regions.ListOwnedRegions(nil, nil), garbageConcurrency, func(record *region.Region) error {
+	if err := runConcurrently(regions.ListOwnedRegions(nil, nil), garbageConcurrency, func(record *topology.Region) error {
 		return c.collectRegion(ctx, record)
 	}); err != nil {
 		return err
 	}
-	c.checkedTopology = topology
+	c.checkedTopology = view
 	collectedSafePoint.Set(float64(safePoint))
 	return nil
 }
 
-func (c *garbageCollector) collectRegion(ctx context.Context, record *region.Region) error {
+func (c *garbageCollector) collectRegion(ctx context.Context, record *topology.Region) error {
 	c.mutex.Lock()
 	isCollected := c.collected[regionEpoch{record.ID, record.Version}]
 	c.mutex.Unlock()
@@ -153,7 +153,7 @@ func (c *garbageCollector) collectRegion(ctx context.Context, record *region.Reg
 	}
 	open, regionError := c.node.regions.OpenRegion(ctx, record.ID)
 	if regionError != nil {
-		return scheduler.ErrNotOwner
+		return engine.ErrNotOwner
 	}
 	if err := open.Range.CollectGarbage(ctx, c.safePoint); err != nil {
 		return err

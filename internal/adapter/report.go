@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
-	"github.com/parvane/kvbridge/internal/ownership"
-	"github.com/parvane/kvbridge/internal/statusserver"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // The paths of the reports on the status port.

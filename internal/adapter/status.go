@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/parvane/kvbridge/internal/command"
-	"github.com/parvane/kvbridge/internal/statusserver"
+	"github.com/parvane/kvbridge/internal/adapter/command"
+	"github.com/parvane/kvbridge/internal/base/statusserver"
 )
 
 // engineType is TiKV's name for its classic engine. TiDB's garbage collector

@@ -18,12 +18,12 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/kv/memkv"
-	"github.com/parvane/kvbridge/internal/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
-	"github.com/parvane/kvbridge/internal/scheduler"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 const (
@@ -138,7 +138,7 @@ func (h *harness) startAdapters() (storeIDs []uint64) {
 		listener, err := h.security.Listen("127.0.0.1:0")
 		require.NoError(h.t, err)
 		manager, err := ownership.Start(h.ctx, ownership.Config{
-			DB: h.db, Engine: scheduler.DefaultConfig(), Address: listener.Addr().String(), LeaseDuration: testTimeout, Labels: map[string]string{"zone": "a"},
+			DB: h.db, Engine: engine.DefaultConfig(), Address: listener.Addr().String(), LeaseDuration: testTimeout, Labels: map[string]string{"zone": "a"},
 			GetTimestamp: func(ctx context.Context) (uint64, error) { return getTimestamp(ctx, h.pd) },
 		})
 		require.NoError(h.t, err)

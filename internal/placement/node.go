@@ -16,13 +16,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/internal/bootclock"
-	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
-	"github.com/parvane/kvbridge/internal/routing"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -154,7 +154,7 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 		Name:     config.Name,
 		DB:       config.DB,
 		Etcd:     etcd,
-		Clock:    election.Clock{GetMonotonicTime: bootclock.Now, GetWallTime: config.GetWallTime},
+		Clock:    election.Clock{GetMonotonicTime: clock.Now, GetWallTime: config.GetWallTime},
 		Routing:  config.Routing,
 		Logger:   config.Logger,
 	}), nil

@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 	"github.com/parvane/kvbridge/internal/placement/pdgrpc"
 	"github.com/parvane/kvbridge/internal/placement/pdhttp"
-	"github.com/parvane/kvbridge/internal/transport"
 )
 
 const (

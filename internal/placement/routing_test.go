@@ -17,12 +17,12 @@ import (
 	pdhttp "github.com/tikv/pd/client/http"
 	"github.com/tikv/pd/client/opt"
 
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
-	"github.com/parvane/kvbridge/internal/region"
 )
 
 func encodeKey(key string) []byte {
-	return region.EncodeKey([]byte(key))
+	return topology.EncodeKey([]byte(key))
 }
 
 // send makes a request of one member and returns the status and the body.

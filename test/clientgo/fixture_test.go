@@ -15,9 +15,9 @@ import (
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
 
-	"github.com/parvane/kvbridge/internal/testcluster"
-	"github.com/parvane/kvbridge/internal/trace"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+	"github.com/parvane/kvbridge/internal/verify/trace"
 )
 
 const (

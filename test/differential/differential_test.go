@@ -20,14 +20,14 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/adapter"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/kv/faultkv"
-	"github.com/parvane/kvbridge/internal/kv/memkv"
-	"github.com/parvane/kvbridge/internal/scheduler"
-	"github.com/parvane/kvbridge/internal/testcluster"
-	"github.com/parvane/kvbridge/internal/trace"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+	"github.com/parvane/kvbridge/internal/verify/trace"
 )
 
 var (
@@ -45,7 +45,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	clustertest.ReserveCores()
+	launchertest.ReserveCores()
 	slog.SetLogLoggerLevel(slog.LevelError)
 	pingcaplog.SetLevel(zapcore.FatalLevel)
 	os.Exit(m.Run())
@@ -57,7 +57,7 @@ type variant struct {
 	// percent is the variant's share of the generated commands.
 	percent         int
 	openStore       func(t *testing.T) kv.DB
-	configureEngine func(*scheduler.Config)
+	configureEngine func(*engine.Config)
 	hasStoreFaults  bool
 	// isShared runs several replayers at once while regions merge and move.
 	isShared bool
@@ -71,13 +71,13 @@ func openSmallStore(*testing.T) kv.DB {
 	return memkv.NewWithOptions(memkv.Options{Limits: kv.Limits{ValueBytes: 300, TransactionBytes: 60_000}})
 }
 
-func useTinyCaches(config *scheduler.Config) {
+func useTinyCaches(config *engine.Config) {
 	config.CacheBytes, config.LockTableBytes, config.InlineValueBytes = 0, 2000, 8
 }
 
 var variants = []variant{
 	{name: "default", percent: 30},
-	{name: "direct_mapping", percent: 10, configureEngine: func(config *scheduler.Config) { *config = scheduler.DirectMappingConfig() }},
+	{name: "direct_mapping", percent: 10, configureEngine: func(config *engine.Config) { *config = engine.DirectMappingConfig() }},
 	{name: "tiny_caches", percent: 15, configureEngine: useTinyCaches},
 	{name: "small_limits", percent: 15, openStore: openSmallStore},
 	{name: "store_faults", percent: 10, hasStoreFaults: true},
@@ -234,7 +234,7 @@ func TestGeneratedTraces(t *testing.T) {
 }
 
 func runScenarios(t *testing.T, v variant) {
-	paths, err := filepath.Glob("../../internal/model/testdata/*.jsonl")
+	paths, err := filepath.Glob("../../internal/verify/model/testdata/*.jsonl")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	_, remote := v.startCluster(t, *firstSeed)

@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // openFoundationDB returns an empty key prefix of the cluster in FDB_CLUSTER_FILE.
 func openFoundationDB(t *testing.T) kv.DB {
-	config := storeconn.Config{FDBClusterFile: os.Getenv("FDB_CLUSTER_FILE"), KeyPrefix: "t" + rand.Text()[:8] + "/"}
+	config := connect.Config{FDBClusterFile: os.Getenv("FDB_CLUSTER_FILE"), KeyPrefix: "t" + rand.Text()[:8] + "/"}
 	db, err := config.Open(t.Context(), transport.Security{})
 	require.NoError(t, err)
 	t.Cleanup(func() {

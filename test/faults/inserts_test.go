@@ -15,12 +15,12 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/parvane/kvbridge/internal/adapter"
-	"github.com/parvane/kvbridge/internal/admin"
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/kv/faultkv"
-	"github.com/parvane/kvbridge/internal/testcluster"
-	"github.com/parvane/kvbridge/internal/timeutil"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
 const (
@@ -43,7 +43,7 @@ func (db slowLoadDB) Read(ctx context.Context, version kv.Version, queries []kv.
 	results, err := db.DB.Read(ctx, version, queries)
 	if err == nil && len(queries) == 2 && queries[0].Reverse && bytes.Equal(queries[0].End, queries[1].Begin) {
 		db.loadCount.Add(1)
-		err = timeutil.Sleep(ctx, loadDelay)
+		err = clock.Sleep(ctx, loadDelay)
 	}
 	return results, err
 }

@@ -24,58 +24,58 @@ const anyViolation = `violation of [a-z ]+: .*`
 
 var bugs = []bug{
 	{
-		"no fence", "scheduler/commit.go",
+		"no fence", "adapter/engine/commit.go",
 		"[]kv.Range{fence, marker}", "[]kv.Range{fence, marker}[1:]",
 		"TestCommitArrivesAfterDeposition", anyViolation,
 	},
 	{
-		"no max_ts sync", "ownership/incarnation.go",
+		"no max_ts sync", "adapter/ownership/incarnation.go",
 		"i.engine.RaiseMaxTS(timestamp)", "_ = timestamp",
 		"TestFrequentMoves", anyViolation,
 	},
 	{
-		"acknowledgement before fsync", "standin/wal/wal.go",
+		"acknowledgement before fsync", "store/standin/wal/wal.go",
 		"\t\terr = l.current.SyncData()", "\t\tif l.offset>>18 != (l.offset+len(l.group))>>18 || l.offset < 1<<16 { err = l.current.SyncData() }",
 		"TestPowerLossOfStoreAndAdapters", anyViolation,
 	},
 	{
-		"unknown commit reported as a region error", "command/service.go",
-		"case errors.Is(err, scheduler.ErrUnknownOutcome):\n\t\treturn err",
-		"case errors.Is(err, scheduler.ErrUnknownOutcome):\n\t\treturn txn.NewUnavailableError(regionID, \"unknown\")",
+		"unknown commit reported as a region error", "adapter/command/service.go",
+		"case errors.Is(err, engine.ErrUnknownOutcome):\n\t\treturn err",
+		"case errors.Is(err, engine.ErrUnknownOutcome):\n\t\treturn txn.NewUnavailableError(regionID, \"unknown\")",
 		"TestCommitReplyIsLostUntilDeposition", anyViolation,
 	},
 	{
-		"key filter omits published keys", "scheduler/write.go",
+		"key filter omits published keys", "adapter/engine/write.go",
 		"r.filter.publish(update.Key, keyHash)", "_ = keyHash",
 		"TestRandomStoreErrors", anyViolation,
 	},
 	{
-		"key filter omits keys published during its load", "scheduler/keyfilter.go",
+		"key filter omits keys published during its load", "adapter/engine/keyfilter.go",
 		"f.publishedHashes = append(f.publishedHashes, keyHash)", "_ = keyHash",
 		"TestInsertsWhileKeyFiltersChange", anyViolation,
 	},
 	{
-		"key filter covers keys that it has not read", "scheduler/keyfilter.go",
+		"key filter covers keys that it has not read", "adapter/engine/keyfilter.go",
 		"if after.More {", "if false {",
 		"TestInsertsWhileKeyFiltersChange", anyViolation,
 	},
 	{
-		"inline write is answered before its commit", "server/inline.go",
+		"inline write is answered before its commit", "adapter/server/inline.go",
 		"b.addPending(pendingCall{batchCall: call, response: response, write: write})", "call.complete(response); go write.Finish()",
 		"TestCommitArrivesAfterDeposition", anyViolation,
 	},
 	{
-		"unknown inline outcome is reported as success", "command/inline.go",
+		"unknown inline outcome is reported as success", "adapter/command/inline.go",
 		"return false, err", "return true, nil",
 		"TestCommitArrivesAfterDeposition", anyViolation,
 	},
 	{
-		"new owner reads below the hand-over's version", "scheduler/range.go",
+		"new owner reads below the hand-over's version", "adapter/engine/range.go",
 		"e.versions.raiseVerified(ownedVersion)", "_ = ownedVersion",
 		"TestFrequentMoves", anyViolation,
 	},
 	{
-		"status check without the latch drops its push", "txn/check_txn_status.go",
+		"status check without the latch drops its push", "adapter/txn/check_txn_status.go",
 		"len(b.locks)+len(b.records) > 0", "len(b.locks)+len(b.records) > 0 && response.LockTtl == 0",
 		"TestFrequentMoves", anyViolation,
 	},

@@ -15,16 +15,16 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/adapter"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/history"
-	"github.com/parvane/kvbridge/internal/kv/faultkv"
-	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
-	"github.com/parvane/kvbridge/internal/region"
-	"github.com/parvane/kvbridge/internal/standin/standintest"
-	"github.com/parvane/kvbridge/internal/testcluster"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/standin/standintest"
+	"github.com/parvane/kvbridge/internal/verify/history"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 const (
@@ -36,7 +36,7 @@ const (
 var repeatCount = flag.Int("repeats", 2, "how often each scenario injects its fault")
 
 func TestMain(m *testing.M) {
-	clustertest.ReserveCores()
+	launchertest.ReserveCores()
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	os.Exit(m.Run())
 }
@@ -81,9 +81,9 @@ func (s *scenario) repeatFault(injectFault func(iteration int)) {
 	data, err := mvcc.Check(s.t.Context(), s.DB)
 	assert.NoError(s.t, err)
 	assert.Empty(s.t, data.Problems)
-	topology, err := region.Check(s.t.Context(), s.DB)
+	view, err := topology.Check(s.t.Context(), s.DB)
 	assert.NoError(s.t, err)
-	assert.Empty(s.t, topology.Problems)
+	assert.Empty(s.t, view.Problems)
 	report := s.checker.Stop()
 	s.t.Log(report.Format())
 	assert.True(s.t, report.HasPassed())

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/faults"
+	"github.com/parvane/kvbridge/internal/verify/faults"
 )
 
 // TestShortFaultSuite is the short form of "kvbridge fault-suite", on real processes.

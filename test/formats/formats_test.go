@@ -23,29 +23,29 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/datadir"
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
+	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
-	"github.com/parvane/kvbridge/internal/region"
-	"github.com/parvane/kvbridge/internal/standin/client"
-	"github.com/parvane/kvbridge/internal/standin/files"
-	"github.com/parvane/kvbridge/internal/standin/log"
-	"github.com/parvane/kvbridge/internal/standin/process"
-	"github.com/parvane/kvbridge/internal/standin/storage"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/testcluster"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/standin/client"
+	"github.com/parvane/kvbridge/internal/store/standin/files"
+	"github.com/parvane/kvbridge/internal/store/standin/log"
+	"github.com/parvane/kvbridge/internal/store/standin/process"
+	"github.com/parvane/kvbridge/internal/store/standin/storage"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 const timeout = 3 * time.Minute
 
 func TestMain(m *testing.M) {
-	clustertest.ReserveCores()
+	launchertest.ReserveCores()
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	os.Exit(m.Run())
 }
@@ -64,7 +64,7 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 			expected := readManifest(t, directory)
 			c := openCluster(ctx, t, directory, expected)
 			verifyStoredData(ctx, t, c.DB, expected)
-			s := connect(ctx, t, c.PlacementAddresses())
+			s := connectClient(ctx, t, c.PlacementAddresses())
 			s.verifyPlacement(expected)
 			s.verifyVersions(expected)
 			s.verifyLocks(expected)
@@ -77,7 +77,7 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 // dialer maps to free ports.
 func openStore(ctx context.Context, t *testing.T, directory string, expected manifest) kv.DB {
 	listeners := map[string]net.Listener{}
-	for _, address := range append(expected.Addresses[cluster.RoleLog], expected.Addresses[cluster.RoleStorage]...) {
+	for _, address := range append(expected.Addresses[launcher.RoleLog], expected.Addresses[launcher.RoleStorage]...) {
 		listener, err := transport.Security{}.Listen("127.0.0.1:0")
 		require.NoError(t, err)
 		listeners[address] = listener
@@ -92,15 +92,15 @@ func openStore(ctx context.Context, t *testing.T, directory string, expected man
 		t.Cleanup(func() { _ = opened.Close() })
 		return process.Environment{DataDirectory: opened.Path, Listener: listeners[address], Dial: dial, Address: address}
 	}
-	peers := expected.Addresses[cluster.RoleLog]
+	peers := expected.Addresses[launcher.RoleLog]
 	for index, address := range peers {
-		node, err := log.Start(log.Config{Environment: openEnvironment(cluster.RoleLog, index, address), Peers: peers})
+		node, err := log.Start(log.Config{Environment: openEnvironment(launcher.RoleLog, index, address), Peers: peers})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, node.Close()) })
 	}
-	for index, address := range expected.Addresses[cluster.RoleStorage] {
+	for index, address := range expected.Addresses[launcher.RoleStorage] {
 		node, err := storage.Start(storage.Config{
-			Environment: openEnvironment(cluster.RoleStorage, index, address), LogAddresses: peers, CacheBytes: 16 << 20,
+			Environment: openEnvironment(launcher.RoleStorage, index, address), LogAddresses: peers, CacheBytes: 16 << 20,
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, node.Close()) })
@@ -108,7 +108,7 @@ func openStore(ctx context.Context, t *testing.T, directory string, expected man
 	store, err := client.Open(client.Config{LogAddresses: peers, Dial: dial})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
-	db, err := storeconn.Attach(ctx, store, storeconn.DefaultKeyPrefix)
+	db, err := connect.Attach(ctx, store, connect.DefaultKeyPrefix)
 	require.NoError(t, err)
 	return db
 }
@@ -124,9 +124,9 @@ func openCluster(ctx context.Context, t *testing.T, directory string, expected m
 }
 
 func verifyStoredData(ctx context.Context, t *testing.T, db kv.DB, expected manifest) {
-	topology, err := region.Check(ctx, db)
+	view, err := topology.Check(ctx, db)
 	require.NoError(t, err)
-	require.Empty(t, topology.Problems)
+	require.Empty(t, view.Problems)
 	data, err := mvcc.Check(ctx, db)
 	require.NoError(t, err)
 	require.Empty(t, data.Problems)
@@ -144,7 +144,7 @@ type session struct {
 	etcd *clientv3.Client
 }
 
-func connect(ctx context.Context, t *testing.T, addresses []string) *session {
+func connectClient(ctx context.Context, t *testing.T, addresses []string) *session {
 	s := &session{t: t, ctx: ctx}
 	var err error
 	s.txn, err = txnkv.NewClient(addresses)

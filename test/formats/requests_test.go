@@ -5,7 +5,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
-	"github.com/parvane/kvbridge/internal/testcluster"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
 const lockTTLMilliseconds = 3000

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 )
 
 var archiveName = flag.String("write-archive", "", "write testdata/NAME.tar.gz with the kvbridge executable in KVBRIDGE_BINARY")
@@ -30,23 +30,23 @@ func TestWriteArchive(t *testing.T) {
 	require.NoFileExists(t, path)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	config := cluster.Config{Binary: os.Getenv("KVBRIDGE_BINARY"), DataDirectory: t.TempDir()}
+	config := launcher.Config{Binary: os.Getenv("KVBRIDGE_BINARY"), DataDirectory: t.TempDir()}
 	written := manifest{Addresses: map[string][]string{}}
 
-	c := clustertest.Start(t, config)
-	s := connect(ctx, t, c.GetPDAddresses())
+	c := launchertest.Start(t, config)
+	s := connectClient(ctx, t, c.GetPDAddresses())
 	s.writePlacementState(&written)
 	s.writeData(&written, "flushed/")
 	time.Sleep(50 * time.Second) // The data leaves the version window, and Pebble flushes it.
 	c.Stop()
 
-	c = clustertest.Start(t, config)
-	s = connect(ctx, t, c.GetPDAddresses())
+	c = launchertest.Start(t, config)
+	s = connectClient(ctx, t, c.GetPDAddresses())
 	s.writeData(&written, "replayed/")
 	written.LastTS = s.getTimestamp()
 	c.Kill()
 
-	for _, node := range c.GetNodes(cluster.RoleLog, cluster.RoleStorage) {
+	for _, node := range c.GetNodes(launcher.RoleLog, launcher.RoleStorage) {
 		written.Addresses[node.Role] = append(written.Addresses[node.Role], node.Address)
 	}
 	encoded, err := json.MarshalIndent(written, "", " ")

@@ -18,8 +18,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/workload"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/verify/workload"
 )
 
 const (

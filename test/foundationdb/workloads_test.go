@@ -13,16 +13,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/mvcc"
-	"github.com/parvane/kvbridge/internal/region"
-	"github.com/parvane/kvbridge/internal/storeconn"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
-	"github.com/parvane/kvbridge/internal/workload/measure"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/verify/workload"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
+	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
 
 func TestMain(m *testing.M) {
@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags=fdb"); err != nil {
 		panic(err)
 	}
-	os.Exit(clustertest.Main(m))
+	os.Exit(launchertest.Main(m))
 }
 
 func getClusterFile(t *testing.T) string {
@@ -47,7 +47,7 @@ func getClusterFile(t *testing.T) string {
 // openStore returns a new key prefix and a connection to it. The prefix is cleared when the test ends.
 func openStore(t *testing.T, clusterFile string) (keyPrefix string, db kv.DB) {
 	keyPrefix = "t" + rand.Text()[:8] + "/"
-	db, err := storeconn.Config{FDBClusterFile: clusterFile, KeyPrefix: keyPrefix}.Open(t.Context(), transport.Security{})
+	db, err := connect.Config{FDBClusterFile: clusterFile, KeyPrefix: keyPrefix}.Open(t.Context(), transport.Security{})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
@@ -67,8 +67,8 @@ func openStore(t *testing.T, clusterFile string) (keyPrefix string, db kv.DB) {
 func runWorkloads(t *testing.T, clusterFile string, config workload.Config) *measure.Report {
 	keyPrefix, db := openStore(t, clusterFile)
 	flags := []string{"--key-prefix", keyPrefix}
-	c := clustertest.Start(t, cluster.Config{
-		FDBClusterFile: clusterFile, ExtraFlags: map[string][]string{cluster.RoleAdapter: flags, cluster.RolePlacement: flags}})
+	c := launchertest.Start(t, launcher.Config{
+		FDBClusterFile: clusterFile, ExtraFlags: map[string][]string{launcher.RoleAdapter: flags, launcher.RolePlacement: flags}})
 	config.PDAddresses = c.GetPDAddresses()
 	report, err := workload.Run(t.Context(), config)
 	require.NoError(t, err)
@@ -80,7 +80,7 @@ func runWorkloads(t *testing.T, clusterFile string, config workload.Config) *mea
 	data, err := mvcc.Check(t.Context(), db)
 	require.NoError(t, err)
 	assert.Empty(t, data.Problems)
-	regions, err := region.Check(t.Context(), db)
+	regions, err := topology.Check(t.Context(), db)
 	require.NoError(t, err)
 	assert.Empty(t, regions.Problems)
 	return report

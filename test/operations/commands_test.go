@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/admin"
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 )
 
 // controlKey would clear a terminal if it were printed as it is.
@@ -25,7 +25,7 @@ const controlKey, controlKeyText = "k\x1b[2J\xff", `k\x1b[2J\xff`
 
 func TestStatusAndKeyHistory(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{KeyPrefix: "other/"})
+	f := startCluster(t, launcher.Config{KeyPrefix: "other/"})
 	client := f.newClient()
 	firstCommitTS := f.put(client, controlKey, strings.Repeat("long", 100))
 	f.put(client, controlKey, "")
@@ -69,13 +69,13 @@ func TestStatusAndKeyHistory(t *testing.T) {
 	require.Equal(t, firstCommitTS, history.Versions[1].CommitTS)
 	require.Equal(t, strings.Repeat("long", 100), string(history.Versions[1].Value))
 
-	for _, role := range []string{cluster.RoleLog, cluster.RoleStorage, cluster.RolePlacement, cluster.RoleAdapter} {
+	for _, role := range []string{launcher.RoleLog, launcher.RoleStorage, launcher.RolePlacement, launcher.RoleAdapter} {
 		f.GetNodes(role)[0].Kill()
 	}
-	f.waitForProblems("log node", "storage node", "placement member placement-1", "adapter "+f.GetNodes(cluster.RoleAdapter)[0].Address)
+	f.waitForProblems("log node", "storage node", "placement member placement-1", "adapter "+f.GetNodes(launcher.RoleAdapter)[0].Address)
 
 	f.Kill()
-	_, err = cluster.Start(f.ctx, cluster.Config{DataDirectory: f.GetDataDirectory(), Binary: clustertest.Binary, KeyPrefix: "kb/"})
+	_, err = launcher.Start(f.ctx, launcher.Config{DataDirectory: f.GetDataDirectory(), Binary: launchertest.Binary, KeyPrefix: "kb/"})
 	require.ErrorContains(t, err, `has its data under "other/"`)
 }
 
@@ -86,7 +86,7 @@ func (f *fixture) listRegions(arguments ...string) (regions []admin.Region) {
 
 func TestSplitMoveDrainAndRemove(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{})
+	f := startCluster(t, launcher.Config{})
 	client := f.newClient()
 	f.put(client, "z", "value")
 	f.requireCommand("pause-scheduling", "1h")
@@ -115,8 +115,8 @@ func TestSplitMoveDrainAndRemove(t *testing.T) {
 
 	_, err = f.runCommand("drain", "--remove", adapter.Address)
 	require.ErrorContains(t, err, "still running")
-	var removed *cluster.Node
-	for _, node := range f.GetNodes(cluster.RoleAdapter) {
+	var removed *launcher.Node
+	for _, node := range f.GetNodes(launcher.RoleAdapter) {
 		if node.Address == adapter.Address {
 			removed = node
 		}
@@ -147,7 +147,7 @@ func TestSplitMoveDrainAndRemove(t *testing.T) {
 }
 
 // moveFlagsToFile replaces a node's flags with a configuration file as a Windows editor saves it.
-func moveFlagsToFile(t *testing.T, node *cluster.NodeInfo) {
+func moveFlagsToFile(t *testing.T, node *launcher.NodeInfo) {
 	content := "\ufefflog-format = 'json'\r\n"
 	for flags := node.Argv[2:]; len(flags) > 0; flags = flags[2:] {
 		content += fmt.Sprintf("%s = %q\r\n", strings.TrimPrefix(flags[0], "--"), flags[1])
@@ -159,7 +159,7 @@ func moveFlagsToFile(t *testing.T, node *cluster.NodeInfo) {
 
 func TestEveryRoleRunsFromAConfigurationFileAndLogsJSON(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{EditNode: func(node *cluster.NodeInfo) { moveFlagsToFile(t, node) }})
+	f := startCluster(t, launcher.Config{EditNode: func(node *launcher.NodeInfo) { moveFlagsToFile(t, node) }})
 	f.put(f.newClient(), "key", "value")
 	f.Stop()
 	for _, node := range f.Nodes {
@@ -174,7 +174,7 @@ func TestEveryRoleRunsFromAConfigurationFileAndLogsJSON(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "invalid.toml")
 	require.NoError(t, os.WriteFile(path, []byte("lisen = 'a:1'\nmax-procs = 'all'\n"), 0o600))
 	for _, role := range []string{"log", "storage", "placement", "adapter", "cluster"} {
-		_, err := runProgram(exec.CommandContext(f.ctx, clustertest.Binary, role, "--config", path))
+		_, err := runProgram(exec.CommandContext(f.ctx, launchertest.Binary, role, "--config", path))
 		require.ErrorContains(t, err, `unknown setting "lisen"`)
 		require.ErrorContains(t, err, `setting "max-procs" is invalid`)
 	}

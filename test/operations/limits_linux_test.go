@@ -24,8 +24,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
 )
 
 // memoryCapCommand runs its arguments under an RLIMIT_DATA of 2.5 GiB, at which
@@ -48,7 +48,7 @@ func (encodedCodec) Unmarshal(data mem.BufferSlice, value any) error {
 // limitsFixture has one adapter under a memory cap, and one region.
 type limitsFixture struct {
 	*fixture
-	adapter       *cluster.Node
+	adapter       *launcher.Node
 	client        *txnkv.Client
 	regionContext *kvrpcpb.Context
 }
@@ -84,8 +84,8 @@ func (f *limitsFixture) requireServing(step string) {
 }
 
 func startLimitsFixture(t *testing.T, adapterFlags ...string) *limitsFixture {
-	f := &limitsFixture{fixture: startCluster(t, cluster.Config{AdapterCount: 1, EditNode: func(node *cluster.NodeInfo) {
-		if node.Role == cluster.RoleAdapter {
+	f := &limitsFixture{fixture: startCluster(t, launcher.Config{AdapterCount: 1, EditNode: func(node *launcher.NodeInfo) {
+		if node.Role == launcher.RoleAdapter {
 			node.Argv = slices.Concat([]string{"sh", "-c", memoryCapCommand, "sh"}, node.Argv, adapterFlags)
 		}
 	}})}
@@ -94,12 +94,12 @@ func startLimitsFixture(t *testing.T, adapterFlags ...string) *limitsFixture {
 	f.ctx, cancel = context.WithCancel(f.ctx)
 	t.Cleanup(cancel)
 	go func() {
-		for f.GetNodes(cluster.RoleAdapter)[0].IsRunning() && f.ctx.Err() == nil {
+		for f.GetNodes(launcher.RoleAdapter)[0].IsRunning() && f.ctx.Err() == nil {
 			time.Sleep(pollInterval)
 		}
 		cancel()
 	}()
-	f.adapter, f.client = f.GetNodes(cluster.RoleAdapter)[0], f.newClient()
+	f.adapter, f.client = f.GetNodes(launcher.RoleAdapter)[0], f.newClient()
 	f.requireServing("the start")
 	region, err := f.client.GetPDClient().GetRegion(f.ctx, nil)
 	require.NoError(t, err)

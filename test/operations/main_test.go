@@ -22,11 +22,11 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/admin"
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/workload/frontend"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 const (
@@ -35,21 +35,21 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	clustertest.ReserveCores()
+	launchertest.ReserveCores()
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
-	os.Exit(clustertest.Main(m))
+	os.Exit(launchertest.Main(m))
 }
 
 // fixture is a running cluster and the credentials of its operator.
 type fixture struct {
-	*cluster.Cluster
+	*launcher.Cluster
 	t        *testing.T
 	ctx      context.Context
 	security transport.Security
 }
 
-func startCluster(t *testing.T, config cluster.Config) *fixture {
-	f := &fixture{Cluster: clustertest.Start(t, config), t: t, security: config.Security}
+func startCluster(t *testing.T, config launcher.Config) *fixture {
+	f := &fixture{Cluster: launchertest.Start(t, config), t: t, security: config.Security}
 	f.security.AllowedCommonNames = nil
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), 3*timeout)
@@ -70,7 +70,7 @@ func runProgram(command *exec.Cmd) (string, error) {
 // runCommand runs a kvbridge command against the cluster.
 func (f *fixture) runCommand(arguments ...string) (string, error) {
 	arguments = append(append(arguments, "--cluster-dir", f.GetDataDirectory()), f.security.FormatFlags()...)
-	return runProgram(exec.CommandContext(f.ctx, clustertest.Binary, arguments...))
+	return runProgram(exec.CommandContext(f.ctx, launchertest.Binary, arguments...))
 }
 
 func (f *fixture) requireCommand(arguments ...string) string {
@@ -114,7 +114,7 @@ func (f *fixture) waitForProblems(expected ...string) {
 	})
 }
 
-func (f *fixture) restartNode(node *cluster.Node) error {
+func (f *fixture) restartNode(node *launcher.Node) error {
 	node.Stop()
 	if err := node.Start(); err != nil {
 		return err

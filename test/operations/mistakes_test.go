@@ -11,14 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 )
 
 func TestMisconfiguredAdapterDoesNotRegister(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{AdapterCount: 1})
-	arguments := slices.Concat(f.GetNodes(cluster.RoleAdapter)[0].Argv[1:], []string{"--listen=127.0.0.1:0", "--status-listen="})
+	f := startCluster(t, launcher.Config{AdapterCount: 1})
+	arguments := slices.Concat(f.GetNodes(launcher.RoleAdapter)[0].Argv[1:], []string{"--listen=127.0.0.1:0", "--status-listen="})
 	for flag, message := range map[string]string{
 		"--key-prefix=other/": "the store does not hold cluster",
 		"--max-entry-mib=500": "--max-entry-mib is 500",
@@ -26,7 +26,7 @@ func TestMisconfiguredAdapterDoesNotRegister(t *testing.T) {
 		"--cache-mib=-1":      "--cache-mib is -1",
 	} {
 		ctx, cancel := context.WithTimeout(f.ctx, timeout)
-		_, err := runProgram(exec.CommandContext(ctx, clustertest.Binary, append(arguments, flag)...))
+		_, err := runProgram(exec.CommandContext(ctx, launchertest.Binary, append(arguments, flag)...))
 		cancel()
 		require.ErrorContains(t, err, message)
 	}
@@ -35,7 +35,7 @@ func TestMisconfiguredAdapterDoesNotRegister(t *testing.T) {
 
 func TestCheckSelectsItsStoreAndKeys(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{AdapterCount: 1, KeyPrefix: "other/"})
+	f := startCluster(t, launcher.Config{AdapterCount: 1, KeyPrefix: "other/"})
 	client := f.newClient()
 	for _, key := range []string{"a", "b", "c"} {
 		f.put(client, key, "value")
@@ -49,10 +49,10 @@ func TestCheckSelectsItsStoreAndKeys(t *testing.T) {
 	// One file serves the tools that use placement and those that use the store.
 	path := filepath.Join(t.TempDir(), "operator.toml")
 	content := fmt.Appendf(nil, "pd = [%q]\nlog-addresses = [%q]\nkey-prefix = 'other/'\n",
-		"http://"+f.GetPDAddresses()[0], f.GetNodes(cluster.RoleLog)[0].Address)
+		"http://"+f.GetPDAddresses()[0], f.GetNodes(launcher.RoleLog)[0].Address)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	runTool := func(arguments ...string) error {
-		_, err := runProgram(exec.CommandContext(f.ctx, clustertest.Binary, append(arguments, "--config", path)...))
+		_, err := runProgram(exec.CommandContext(f.ctx, launchertest.Binary, append(arguments, "--config", path)...))
 		return err
 	}
 	require.NoError(t, runTool("regions"))

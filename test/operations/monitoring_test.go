@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/cluster/clustertest"
-	_ "github.com/parvane/kvbridge/internal/kv/fdb" // Registers the metrics of a binary built with the fdb tag.
-	_ "github.com/parvane/kvbridge/internal/standin/log"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	_ "github.com/parvane/kvbridge/internal/store/kv/fdb" // Registers the metrics of a binary built with the fdb tag.
+	_ "github.com/parvane/kvbridge/internal/store/standin/log"
 )
 
 const deployDirectory = "../../deploy"
@@ -84,7 +84,7 @@ func listQueries(t *testing.T) (queries []string) {
 
 func TestDashboardAndAlertsNameExistingMetrics(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{})
+	f := startCluster(t, launcher.Config{})
 	f.requireCleanLoad()
 	exists := f.listMetrics()
 	for _, query := range listQueries(t) {
@@ -100,12 +100,12 @@ func TestDashboardAndAlertsNameExistingMetrics(t *testing.T) {
 // TestExampleUnitsAndSettingsAreAccepted runs each unit's command with an
 // invalid flag that is checked after the configuration file, so that nothing starts.
 func TestExampleUnitsAndSettingsAreAccepted(t *testing.T) {
-	for _, role := range []string{cluster.RoleLog, cluster.RoleStorage, cluster.RolePlacement, cluster.RoleAdapter} {
+	for _, role := range []string{launcher.RoleLog, launcher.RoleStorage, launcher.RolePlacement, launcher.RoleAdapter} {
 		unit, err := os.ReadFile(filepath.Join(deployDirectory, "systemd", "kvbridge-"+role+".service"))
 		require.NoError(t, err)
 		match := regexp.MustCompile(`(?m)^ExecStart=\S+ (\w+) --config /etc/kvbridge/(\S+)$`).FindStringSubmatch(string(unit))
 		require.NotNil(t, match, role)
-		_, err = runProgram(exec.CommandContext(t.Context(), clustertest.Binary,
+		_, err = runProgram(exec.CommandContext(t.Context(), launchertest.Binary,
 			match[1], "--config", filepath.Join(deployDirectory, "config", match[2]), "--log-level", "invalid"))
 		require.ErrorContains(t, err, "kvbridge "+role+`: --log-level is "invalid"`)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
-	"github.com/parvane/kvbridge/internal/cluster"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
 )
 
 func (f *fixture) getMinResolvedTS(t require.TestingT) uint64 {
@@ -31,7 +31,7 @@ func (f *fixture) waitForMinResolvedTS(minimum uint64) {
 
 func TestMinResolvedTSStopsAtALockAndSurvivesAFailover(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{})
+	f := startCluster(t, launcher.Config{})
 	client := f.newClient()
 	f.requireCommand("pause-scheduling", "1h")
 	// No request ever reaches the region from "unused" on.
@@ -54,7 +54,7 @@ func TestMinResolvedTSStopsAtALockAndSurvivesAFailover(t *testing.T) {
 
 	ownerID := f.listRegions("key")[0].OwnerID
 	for _, adapter := range f.waitUntilHealthy().Adapters {
-		for _, node := range f.GetNodes(cluster.RoleAdapter) {
+		for _, node := range f.GetNodes(launcher.RoleAdapter) {
 			if adapter.ID == ownerID && node.Address == adapter.Address {
 				node.Kill()
 			}
@@ -66,8 +66,8 @@ func TestMinResolvedTSStopsAtALockAndSurvivesAFailover(t *testing.T) {
 // TestEtcdResumesOnceALostMemberIsReplaced follows the procedure in docs/operations.md.
 func TestEtcdResumesOnceALostMemberIsReplaced(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{})
-	etcd, members := f.newEtcdClient(), f.GetNodes(cluster.RolePlacement)
+	f := startCluster(t, launcher.Config{})
+	etcd, members := f.newEtcdClient(), f.GetNodes(launcher.RolePlacement)
 	_, err := etcd.Put(f.ctx, "key", "value")
 	require.NoError(t, err)
 	members[0].Kill()

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
-	"github.com/parvane/kvbridge/internal/cluster"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
 )
 
 // secret is shorter than a memcomparable group, so an encoded key holds it in one piece.
@@ -43,9 +43,9 @@ func TestFindSecretKnowsTheUsualFormats(t *testing.T) {
 
 func TestKeysAndValuesStayOutOfLogsAndMetrics(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{
-		ExtraFlags: map[string][]string{cluster.RoleLog: {"--shard-mib", "1"}},
-		EditNode:   func(node *cluster.NodeInfo) { node.Argv = append(node.Argv, "--log-level", "debug") },
+	f := startCluster(t, launcher.Config{
+		ExtraFlags: map[string][]string{launcher.RoleLog: {"--shard-mib", "1"}},
+		EditNode:   func(node *launcher.NodeInfo) { node.Argv = append(node.Argv, "--log-level", "debug") },
 	})
 	client := f.newClient()
 	oldTS := f.getTimestamp(client)
@@ -73,7 +73,7 @@ func TestKeysAndValuesStayOutOfLogsAndMetrics(t *testing.T) {
 	f.sendRequest(client, key, tikvrpc.CmdCop, &coprocessor.Request{
 		Tp: 103, Data: []byte(secret), StartTs: oldTS, Ranges: []*coprocessor.KeyRange{{Start: []byte(key), End: []byte(key + "z")}},
 	})
-	for _, node := range f.GetNodes(cluster.RoleAdapter, cluster.RoleStorage) {
+	for _, node := range f.GetNodes(launcher.RoleAdapter, launcher.RoleStorage) {
 		require.Empty(t, findSecret(string(f.fetch(t, node.StatusAddress, "/metrics"))), node.Name)
 		node.Kill()
 		require.NoError(t, f.restartNode(node))

@@ -7,7 +7,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv"
 
-	"github.com/parvane/kvbridge/internal/testcluster"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
 func (f *fixture) sendRequest(client *txnkv.Client, key string, command tikvrpc.CmdType, request any) any {

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/workload"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/verify/workload"
 )
 
 // TestRollingRestartFailsNoTransaction is bench/rolling-restart.sh at a low rate.
 func TestRollingRestartFailsNoTransaction(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, cluster.Config{})
+	f := startCluster(t, launcher.Config{})
 	config := workload.NewConfig()
 	config.PDAddresses, config.RowCount, config.FrontendCount = f.GetPDAddresses(), 5000, 2
 	config.Rate, config.WarmUp, config.Duration = 300, 0, 15*time.Second

@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/cluster"
-	"github.com/parvane/kvbridge/internal/datadir"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/transport/transporttest"
+	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
 )
 
 const httpRequest = "GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
@@ -102,7 +102,7 @@ func TestEveryPortRequiresAnAllowedCertificate(t *testing.T) {
 	authority := transporttest.NewAuthority(t)
 	security := authority.Issue(t, "kvbridge")
 	security.AllowedCommonNames = []string{"kvbridge", "tidb"}
-	f := startCluster(t, cluster.Config{Security: security})
+	f := startCluster(t, launcher.Config{Security: security})
 	f.security = authority.Issue(t, "tidb")
 	f.requireCleanLoad()
 	_, err := f.newEtcdClient().Put(f.ctx, "key", "value")
@@ -136,7 +136,7 @@ func TestCertificatesAndCARotateWithoutARestart(t *testing.T) {
 	t.Parallel()
 	oldAuthority, newAuthority := transporttest.NewAuthority(t), transporttest.NewAuthority(t)
 	files, oldClient, renewed := oldAuthority.Issue(t, "kvbridge"), oldAuthority.Issue(t, "tidb"), newAuthority.Issue(t, "kvbridge")
-	f := startCluster(t, cluster.Config{Security: files})
+	f := startCluster(t, launcher.Config{Security: files})
 	_, err := f.newEtcdClient().Put(f.ctx, "key", "value")
 	require.NoError(t, err)
 
@@ -155,7 +155,7 @@ func TestCertificatesAndCARotateWithoutARestart(t *testing.T) {
 	// Open connections outlive a rotation. Restarting their peers makes the
 	// processes that started with the old CA dial again: the other placement
 	// members, the adapters' PD and store clients, and the storage nodes.
-	for _, node := range f.GetNodes(cluster.RolePlacement, cluster.RoleLog) {
+	for _, node := range f.GetNodes(launcher.RolePlacement, launcher.RoleLog) {
 		require.NoError(t, f.restartNode(node))
 	}
 	f.requireCleanLoad()

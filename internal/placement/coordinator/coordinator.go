@@ -14,11 +14,11 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 	"github.com/parvane/kvbridge/internal/placement/record"
-	"github.com/parvane/kvbridge/internal/routing"
+	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

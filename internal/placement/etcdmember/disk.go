@@ -21,7 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
-	"github.com/parvane/kvbridge/internal/datadir"
+	"github.com/parvane/kvbridge/internal/base/datadir"
 )
 
 const (

@@ -32,11 +32,11 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 
-	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/zapslog"
 	"github.com/parvane/kvbridge/internal/placement/record"
-	"github.com/parvane/kvbridge/internal/timeutil"
-	"github.com/parvane/kvbridge/internal/transport"
-	"github.com/parvane/kvbridge/internal/zapslog"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -211,7 +211,7 @@ func (m *Member) startNextServer(ctx context.Context) error {
 			logTime = time.Now()
 			m.config.Logger.Warn("etcd waits for a quorum of the other members, or for all of them to start", "error", err)
 		}
-		if err := timeutil.Sleep(ctx, retryInterval); err != nil {
+		if err := clock.Sleep(ctx, retryInterval); err != nil {
 			return err
 		}
 	}

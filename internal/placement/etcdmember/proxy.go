@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/parvane/kvbridge/internal/timeutil"
+	"github.com/parvane/kvbridge/internal/base/clock"
 )
 
 // forwardedMethodPrefixes lists the etcd methods that clients may call. Changes
@@ -47,7 +47,7 @@ func (m *Member) waitForServer(ctx context.Context) (*server, error) {
 		if current := m.servingServer.Load(); current != nil {
 			return current, nil
 		}
-		if timeutil.Sleep(ctx, retryInterval) != nil {
+		if clock.Sleep(ctx, retryInterval) != nil {
 			return nil, errNotServing
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/parvane/kvbridge/internal/routing"
+	"github.com/parvane/kvbridge/internal/placement/routing"
 )
 
 // maxSplitRetryCount caps the retry limit of a request.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
-	"github.com/parvane/kvbridge/internal/routing"
+	"github.com/parvane/kvbridge/internal/placement/routing"
 )
 
 // termRouter is the routing table of one term.

@@ -14,12 +14,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/placement/routing"
 	"github.com/parvane/kvbridge/internal/placement/rules"
-	"github.com/parvane/kvbridge/internal/routing"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

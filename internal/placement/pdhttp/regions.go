@@ -13,7 +13,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/parvane/kvbridge/internal/routing"
+	"github.com/parvane/kvbridge/internal/placement/routing"
 )
 
 const (

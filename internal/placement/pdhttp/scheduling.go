@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/parvane/kvbridge/internal/routing"
+	"github.com/parvane/kvbridge/internal/placement/routing"
 )
 
 // schedulerNames are PD's names for what the routing table does. They share one

@@ -15,7 +15,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
-	"github.com/parvane/kvbridge/internal/routing"
+	"github.com/parvane/kvbridge/internal/placement/routing"
 )
 
 type storeMeta struct {

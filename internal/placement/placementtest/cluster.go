@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement"
-	"github.com/parvane/kvbridge/internal/routing"
-	"github.com/parvane/kvbridge/internal/transport"
+	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/parvane/kvbridge/internal/kv"
-	"github.com/parvane/kvbridge/internal/kv/memkv"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 func TestTableMatchesMap(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/parvane/kvbridge/internal/kv"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

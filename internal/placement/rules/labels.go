@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/parvane/kvbridge/internal/kv"
 	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (

@@ -1,0 +1,163 @@
+package command
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// routingRetryDelay is the base of the backoff while this adapter's routing is stale.
+const routingRetryDelay = 10 * time.Millisecond
+
+// KvDeleteRange removes the locks and all versions in a range of one region.
+func (s *Service) KvDeleteRange(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) (*kvrpcpb.DeleteRangeResponse, error) {
+	err := txn.CheckAPIVersion(request.Context, "delete_range")
+	if err == nil {
+		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{}, func(region *ownership.Region) error {
+			// The encoded form of an empty end is the smallest key, not infinity.
+			err := checkDeletedRange(region, txn.EncodeKey(request.StartKey), txn.EncodeKey(request.EndKey))
+			if err != nil || request.NotifyOnly {
+				return err
+			}
+			return region.Range.DeleteRange(ctx, mvcc.Transactional, request.StartKey, request.EndKey)
+		})
+	}
+	regionError, text, err := splitErrorText(err)
+	return &kvrpcpb.DeleteRangeResponse{RegionError: regionError, Error: text}, err
+}
+
+// checkDeletedRange takes keys in the form of the region's wire bounds.
+func checkDeletedRange(owned *ownership.Region, start, end []byte) error {
+	region := viewRegion(owned, mvcc.Raw)
+	switch {
+	case len(end) > 0 && bytes.Compare(start, end) >= 0:
+		return txn.NewMessageError("invalid delete range command: start_key is not below end_key")
+	case !region.Contains(start):
+		return region.NewKeyNotInRegionError(start)
+	case region.IsPastEnd(end) || (len(end) == 0 && len(region.End) > 0):
+		return region.NewKeyNotInRegionError(end)
+	}
+	return nil
+}
+
+// UnsafeDestroyRange removes a range from every region that lists this adapter as
+// a peer. Clients send it to all adapters. If each covered only the regions that
+// it owns, a region that moves between two of those calls would keep its data.
+func (s *Service) UnsafeDestroyRange(ctx context.Context, request *kvrpcpb.UnsafeDestroyRangeRequest) (*kvrpcpb.UnsafeDestroyRangeResponse, error) {
+	if len(request.StartKey) == 0 || len(request.EndKey) == 0 {
+		return &kvrpcpb.UnsafeDestroyRangeResponse{Error: "start_key and end_key must not be empty"}, nil
+	}
+	destroyer := rangeDestroyer{service: s, connections: make(map[string]*grpc.ClientConn)}
+	defer destroyer.close()
+	// Clients treat any error as an unfinished deletion and repeat it.
+	if err := destroyer.destroyRange(ctx, request.StartKey, request.EndKey); err != nil {
+		return &kvrpcpb.UnsafeDestroyRangeResponse{Error: err.Error()}, nil
+	}
+	return &kvrpcpb.UnsafeDestroyRangeResponse{}, nil
+}
+
+type rangeDestroyer struct {
+	service     *Service
+	connections map[string]*grpc.ClientConn
+}
+
+func (d *rangeDestroyer) close() {
+	for _, connection := range d.connections {
+		_ = connection.Close()
+	}
+}
+
+func (d *rangeDestroyer) destroyRange(ctx context.Context, start, end []byte) error {
+	for attempt := 1; bytes.Compare(start, end) < 0; attempt++ {
+		regionEnd, err := d.destroyFirstRegion(ctx, start, end)
+		if err == nil {
+			start, attempt = regionEnd, 0
+			continue
+		}
+		if _, isStale := errors.AsType[*txn.RegionError](err); !isStale || attempt == maxLookupAttempts {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(routingRetryDelay << attempt):
+		}
+	}
+	return nil
+}
+
+// destroyFirstRegion deletes from the region that contains start, and returns
+// where the rest of the range begins.
+func (d *rangeDestroyer) destroyFirstRegion(ctx context.Context, start, end []byte) ([]byte, error) {
+	regions := d.service.config.Regions
+	owner, found := regions.GetOwnerByKey(start)
+	if !found {
+		return nil, txn.NewMessageError("the range has no known owner")
+	}
+	record := owner.Region
+	_, regionEnd, err := record.DecodeBounds()
+	if err != nil {
+		return nil, err
+	} else if len(regionEnd) > 0 && bytes.Compare(regionEnd, end) < 0 {
+		end = regionEnd
+	}
+	switch {
+	case owner.IsLocal:
+		return end, d.destroyLocally(ctx, record.ID, start, end)
+	case !record.HasPeer(regions.StoreID()) || record.IsInFlashback:
+		// The owner of a region in flashback accepts only its own call.
+		return end, nil
+	}
+	return end, d.destroyRemotely(ctx, owner.Address, &kvrpcpb.DeleteRangeRequest{
+		Context:  &kvrpcpb.Context{RegionId: record.ID, RegionEpoch: record.Epoch(), Peer: record.Leader()},
+		StartKey: start, EndKey: end,
+	})
+}
+
+func (d *rangeDestroyer) destroyLocally(ctx context.Context, regionID uint64, start, end []byte) error {
+	region, regionError := d.service.config.Regions.OpenRegion(ctx, regionID)
+	if regionError != nil {
+		return &txn.RegionError{Wire: regionError}
+	}
+	if err := checkDeletedRange(region, txn.EncodeKey(start), txn.EncodeKey(end)); err != nil {
+		return err
+	}
+	return convertEngineError(region.Range.DeleteRange(ctx, mvcc.Transactional, start, end), regionID)
+}
+
+func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, request *kvrpcpb.DeleteRangeRequest) (err error) {
+	connection := d.connections[address]
+	if connection == nil {
+		if connection, err = d.service.config.Dial(address); err != nil {
+			return err
+		}
+		d.connections[address] = connection
+	}
+	response, err := tikvpb.NewTikvClient(connection).KvDeleteRange(ctx, request)
+	switch {
+	case err != nil:
+		return fmt.Errorf("delete from region %d on %s: %w", request.Context.RegionId, address, err)
+	case response.RegionError != nil:
+		return &txn.RegionError{Wire: response.RegionError}
+	case response.Error != "":
+		return errors.New(response.Error)
+	}
+	return nil
+}
+
+// GetStoreSafeTS returns the least non-zero safe timestamp of the owned regions in
+// the request's range, whose keys are memcomparable.
+func (s *Service) GetStoreSafeTS(_ context.Context, request *kvrpcpb.StoreSafeTSRequest) (*kvrpcpb.StoreSafeTSResponse, error) {
+	keys := mvcc.Span{Start: request.KeyRange.GetStartKey(), End: request.KeyRange.GetEndKey()}
+	return &kvrpcpb.StoreSafeTSResponse{SafeTs: s.config.Regions.GetMinSafeTS(keys)}, nil
+}

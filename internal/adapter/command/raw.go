@@ -1,0 +1,271 @@
+package command
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+var rawKeyspaces = map[string]mvcc.Keyspace{
+	"": mvcc.Raw, "default": mvcc.Raw, "lock": mvcc.RawLockFamily, "write": mvcc.RawWriteFamily,
+}
+
+func findRawKeyspace(columnFamily string) (mvcc.Keyspace, error) {
+	if keyspace, found := rawKeyspaces[columnFamily]; found {
+		return keyspace, nil
+	}
+	return mvcc.Raw, txn.NewInvalidColumnFamilyError(columnFamily)
+}
+
+// readRaw reports an unknown column family only after the region check.
+func (s *Service) readRaw(ctx context.Context, name string, request *kvrpcpb.Context, columnFamily string, rule func(*txn.Reader) error) error {
+	if err := txn.CheckAPIVersion(request, name); err != nil {
+		return err
+	}
+	keyspace, familyErr := findRawKeyspace(columnFamily)
+	options := engine.ReadOptions{Keyspace: keyspace, Timestamp: mvcc.RawTimestamp, KeepMaxTS: true, Atomic: true}
+	return s.read(ctx, readCommand{context: request, options: options}, func(reader *txn.Reader) error {
+		if familyErr != nil {
+			return familyErr
+		}
+		return rule(reader)
+	})
+}
+
+// RawGet reads one raw key.
+func (s *Service) RawGet(ctx context.Context, request *kvrpcpb.RawGetRequest) (*kvrpcpb.RawGetResponse, error) {
+	response := &kvrpcpb.RawGetResponse{}
+	err := s.readRaw(ctx, "raw_get", request.Context, request.Cf, func(reader *txn.Reader) error {
+		pair, found, err := txn.RawGet(reader, request.Key)
+		response.Value, response.NotFound = pair.Value, !found
+		return err
+	})
+	if err != nil {
+		response = &kvrpcpb.RawGetResponse{}
+		response.RegionError, response.Error, err = splitErrorText(err)
+	}
+	return response, err
+}
+
+// RawGetKeyTTL fails, because API V1 stores no expiry times.
+func (s *Service) RawGetKeyTTL(ctx context.Context, request *kvrpcpb.RawGetKeyTTLRequest) (*kvrpcpb.RawGetKeyTTLResponse, error) {
+	regionError, text, err := splitErrorText(s.readRaw(ctx, "raw_get_key_ttl", request.Context, request.Cf, func(*txn.Reader) error {
+		return txn.NewTTLNotEnabledError()
+	}))
+	return &kvrpcpb.RawGetKeyTTLResponse{RegionError: regionError, Error: text}, err
+}
+
+// RawBatchGet reads several raw keys.
+func (s *Service) RawBatchGet(ctx context.Context, request *kvrpcpb.RawBatchGetRequest) (*kvrpcpb.RawBatchGetResponse, error) {
+	response := &kvrpcpb.RawBatchGetResponse{}
+	err := s.readRaw(ctx, "raw_batch_get", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
+		response.Pairs, err = txn.RawBatchGet(reader, request.Keys)
+		return err
+	})
+	response.Pairs = selectPairs(response.Pairs, err)
+	response.RegionError, _, err = txn.SplitError(err)
+	return response, err
+}
+
+// RawScan reads a range of raw keys.
+func (s *Service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) (*kvrpcpb.RawScanResponse, error) {
+	response := &kvrpcpb.RawScanResponse{}
+	ranges := []*kvrpcpb.KeyRange{{StartKey: request.StartKey, EndKey: request.EndKey}}
+	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.Limit)}
+	err := s.readRaw(ctx, "raw_scan", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
+		response.Kvs, err = txn.RawScan(reader, ranges, options)
+		return err
+	})
+	response.Kvs = selectPairs(response.Kvs, err)
+	response.RegionError, _, err = txn.SplitError(err)
+	return response, err
+}
+
+// RawBatchScan reads several ranges of raw keys.
+func (s *Service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchScanRequest) (*kvrpcpb.RawBatchScanResponse, error) {
+	response := &kvrpcpb.RawBatchScanResponse{}
+	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.EachLimit)}
+	err := s.readRaw(ctx, "raw_batch_scan", request.Context, request.Cf, func(reader *txn.Reader) error {
+		ranges, err := txn.CompleteRawRanges(request.Ranges, request.Reverse)
+		if err == nil {
+			response.Kvs, err = txn.RawScan(reader, ranges, options)
+		}
+		return err
+	})
+	response.Kvs = selectPairs(response.Kvs, err)
+	response.RegionError, _, err = txn.SplitError(err)
+	return response, err
+}
+
+// RawChecksum sums ranges of the default column family.
+func (s *Service) RawChecksum(ctx context.Context, request *kvrpcpb.RawChecksumRequest) (response *kvrpcpb.RawChecksumResponse, err error) {
+	err = s.readRaw(ctx, "raw_checksum", request.Context, "", func(reader *txn.Reader) (err error) {
+		response, err = txn.RawChecksum(reader, request.Ranges)
+		return err
+	})
+	if err != nil {
+		response = &kvrpcpb.RawChecksumResponse{}
+		response.RegionError, response.Error, err = splitErrorText(err)
+	}
+	return response, err
+}
+
+// RawCoprocessor answers as a TiKV without plugins does.
+func (s *Service) RawCoprocessor(context.Context, *kvrpcpb.RawCoprocessorRequest) (*kvrpcpb.RawCoprocessorResponse, error) {
+	return &kvrpcpb.RawCoprocessorResponse{Error: "Coprocessor plugin is disabled!"}, nil
+}
+
+// rawWriteCommand describes a raw write to Service.writeRaw.
+type rawWriteCommand struct {
+	txn.RawWrite
+	name   string
+	hasTTL bool
+	// isAtomic is the for_cas flag. All raw writes are latched here, so it only
+	// skips the key size check, as in TiKV.
+	isAtomic bool
+	// condition, if set, decides under the latches whether to write.
+	condition func(mvcc.Writer, *txn.Region) (bool, error)
+}
+
+func (c *rawWriteCommand) validate() (mvcc.Keyspace, error) {
+	if err := txn.CheckAPIVersion(c.Context, c.name); err != nil {
+		return 0, err
+	}
+	keyspace, err := findRawKeyspace(c.ColumnFamily)
+	if err == nil && !c.isAtomic {
+		err = checkRawKeySizes(c.Keys...)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case c.hasTTL:
+		return 0, txn.NewTTLNotEnabledError()
+	case len(c.Keys) == 0:
+		return 0, txn.NewInvalidRequestError("an empty request")
+	}
+	return keyspace, nil
+}
+
+func checkRawKeySizes(keys ...[]byte) error {
+	for _, key := range keys {
+		if len(key) > maxKeyBytes {
+			return txn.NewKeyTooLargeError(len(key), maxKeyBytes)
+		}
+	}
+	return nil
+}
+
+func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
+	keyspace, err := command.validate()
+	if err != nil {
+		return err
+	}
+	command.MaxEntryBytes = s.config.MaxEntryBytes
+	valueBytes := computeWriteBytes(command.Values, 0)
+	permit, err := s.admission.admit(ctx, classWrite, command.Keys, valueBytes)
+	if err != nil {
+		return err
+	}
+	defer s.admission.releasePermit(permit)
+	lookup := ownership.LookupOptions{WriteBytes: computeWriteBytes(command.Keys, valueBytes)}
+	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
+		region := viewRegion(owned, keyspace)
+		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}
+		return owned.Range.Write(ctx, options, func(writer mvcc.Writer) error {
+			if command.condition != nil {
+				if isMet, err := command.condition(writer, &region); err != nil || !isMet {
+					return err
+				}
+			}
+			return command.Apply(writer, &region)
+		})
+	})
+}
+
+// RawPut writes one raw key.
+func (s *Service) RawPut(ctx context.Context, request *kvrpcpb.RawPutRequest) (*kvrpcpb.RawPutResponse, error) {
+	regionError, text, err := splitErrorText(s.writeRaw(ctx, rawWriteCommand{
+		name: "raw_put", hasTTL: request.Ttl != 0, isAtomic: request.ForCas,
+		RawWrite: txn.RawWrite{
+			Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}, Values: [][]byte{request.Value}},
+	}))
+	return &kvrpcpb.RawPutResponse{RegionError: regionError, Error: text}, err
+}
+
+// RawBatchPut writes several raw keys atomically.
+func (s *Service) RawBatchPut(ctx context.Context, request *kvrpcpb.RawBatchPutRequest) (*kvrpcpb.RawBatchPutResponse, error) {
+	command := rawWriteCommand{
+		name: "raw_batch_put", isAtomic: request.ForCas,
+		hasTTL:   slices.ContainsFunc(request.Ttls, func(ttl uint64) bool { return ttl != 0 }),
+		RawWrite: txn.RawWrite{Context: request.Context, ColumnFamily: request.Cf},
+	}
+	pairs := request.Pairs
+	if len(request.Ttls) > 1 {
+		// TiKV drops the pairs that have no entry in a list of TTLs.
+		pairs = pairs[:min(len(pairs), len(request.Ttls))]
+	}
+	for _, pair := range pairs {
+		command.Keys, command.Values = append(command.Keys, pair.GetKey()), append(command.Values, pair.GetValue())
+	}
+	regionError, text, err := splitErrorText(s.writeRaw(ctx, command))
+	return &kvrpcpb.RawBatchPutResponse{RegionError: regionError, Error: text}, err
+}
+
+// RawDelete removes one raw key.
+func (s *Service) RawDelete(ctx context.Context, request *kvrpcpb.RawDeleteRequest) (*kvrpcpb.RawDeleteResponse, error) {
+	regionError, text, err := splitErrorText(s.writeRaw(ctx, rawWriteCommand{
+		name: "raw_delete", isAtomic: request.ForCas,
+		RawWrite: txn.RawWrite{Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}},
+	}))
+	return &kvrpcpb.RawDeleteResponse{RegionError: regionError, Error: text}, err
+}
+
+// RawBatchDelete removes several raw keys atomically.
+func (s *Service) RawBatchDelete(ctx context.Context, request *kvrpcpb.RawBatchDeleteRequest) (*kvrpcpb.RawBatchDeleteResponse, error) {
+	regionError, text, err := splitErrorText(s.writeRaw(ctx, rawWriteCommand{
+		name: "raw_batch_delete", isAtomic: request.ForCas,
+		RawWrite: txn.RawWrite{Context: request.Context, ColumnFamily: request.Cf, Keys: request.Keys},
+	}))
+	return &kvrpcpb.RawBatchDeleteResponse{RegionError: regionError, Error: text}, err
+}
+
+// RawCompareAndSwap writes one raw key if it has the expected state.
+func (s *Service) RawCompareAndSwap(ctx context.Context, request *kvrpcpb.RawCASRequest) (response *kvrpcpb.RawCASResponse, err error) {
+	err = s.writeRaw(ctx, rawWriteCommand{
+		name: "raw_compare_and_swap", hasTTL: request.Ttl != 0, isAtomic: true,
+		RawWrite: txn.RawWrite{
+			Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}, Values: [][]byte{request.Value}},
+		condition: func(writer mvcc.Writer, region *txn.Region) (isMet bool, err error) {
+			response, err = txn.RawCompare(writer, region, request)
+			return response.GetSucceed(), err
+		},
+	})
+	if err != nil {
+		response = &kvrpcpb.RawCASResponse{}
+		response.RegionError, response.Error, err = splitErrorText(err)
+	}
+	return response, err
+}
+
+// RawDeleteRange removes a range of raw keys in one region.
+func (s *Service) RawDeleteRange(ctx context.Context, request *kvrpcpb.RawDeleteRangeRequest) (*kvrpcpb.RawDeleteRangeResponse, error) {
+	keyspace, familyErr := findRawKeyspace(request.Cf)
+	err := cmp.Or(checkRawKeySizes(request.StartKey, request.EndKey), txn.CheckAPIVersion(request.Context, "raw_delete_range"), familyErr)
+	if err == nil {
+		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{}, func(region *ownership.Region) error {
+			if err := checkDeletedRange(region, request.StartKey, request.EndKey); err != nil {
+				return err
+			}
+			return region.Range.DeleteRange(ctx, keyspace, request.StartKey, request.EndKey)
+		})
+	}
+	regionError, text, err := splitErrorText(err)
+	return &kvrpcpb.RawDeleteRangeResponse{RegionError: regionError, Error: text}, err
+}

@@ -1,0 +1,190 @@
+package command
+
+import (
+	"context"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// readCommand describes a read to Service.read.
+type readCommand struct {
+	context *kvrpcpb.Context
+	// keys are the keys of a point read, for admission.
+	keys    [][]byte
+	class   commandClass
+	lookup  ownership.LookupOptions
+	options engine.ReadOptions
+}
+
+// read runs rule on a snapshot of the request's region. It can run rule more
+// than once; only the last run's outputs count, and only without an error.
+func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) error {
+	if len(command.keys) >= bulkKeyCount {
+		command.class = classBulkRead
+	}
+	permit, err := s.admission.admit(ctx, command.class, command.keys, 0)
+	if err != nil {
+		return err
+	}
+	defer s.admission.releasePermit(permit)
+	return s.runInRegion(ctx, command.context, command.lookup, func(region *ownership.Region) error {
+		return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
+			reader := txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
+			err := rule(&reader)
+			region.RecordRead(reader.ReadBytes)
+			return err
+		})
+	})
+}
+
+// readAt is read for the commands that read at a timestamp under the lock rules.
+// keys are the keys of a point read.
+func (s *Service) readAt(
+	ctx context.Context, name string, request *kvrpcpb.Context, ts uint64,
+	firstKey []byte, keys [][]byte, rule func(*txn.Reader) error,
+) error {
+	if err := txn.CheckAPIVersion(request, name); err != nil {
+		return err
+	}
+	if !request.GetStaleRead() {
+		if err := s.timestamps.validate(ctx, ts, maxTimestampDrift); err != nil {
+			return err
+		}
+	}
+	// Without locks or a fixed timestamp, only one store snapshot keeps several
+	// keys consistent with each other.
+	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
+	return s.read(ctx, readCommand{
+		context: request, keys: keys, lookup: ownership.LookupOptions{Key: firstKey, ReadTS: ts},
+		options: engine.ReadOptions{Timestamp: ts, KeepMaxTS: request.GetStaleRead(), Atomic: ignoresLocks && len(keys) != 1},
+	}, rule)
+}
+
+func getFirstKey(keys [][]byte) []byte {
+	if len(keys) == 0 {
+		return nil
+	}
+	return keys[0]
+}
+
+// ReadSnapshot runs read on the request's region at ts, with the checks of KvScan.
+// It can run read more than once, so read must reset its outputs. txn.SplitError
+// gives the wire form of the error.
+func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error {
+	return s.readAt(ctx, "scan", request, ts, nil, nil, read)
+}
+
+// KvGet reads one key.
+func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (response *kvrpcpb.GetResponse, err error) {
+	err = s.readAt(ctx, "get", request.Context, request.Version, request.Key, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
+		response, err = txn.Get(reader, request)
+		return err
+	})
+	if err != nil {
+		response = &kvrpcpb.GetResponse{}
+		response.RegionError, response.Error, err = txn.SplitError(err)
+	}
+	return response, err
+}
+
+// KvBatchGet reads several keys.
+func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
+	pairs, err := s.claims.readOnceResolved(ctx, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
+		err = s.readAt(ctx, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+			pairs, err = txn.BatchGet(reader, request)
+			return err
+		})
+		return pairs, err
+	})
+	response := &kvrpcpb.BatchGetResponse{Pairs: selectPairs(pairs, err)}
+	response.RegionError, response.Error, err = txn.SplitError(err)
+	return response, err
+}
+
+// KvBufferBatchGet reads the values that a pipelined transaction has flushed.
+func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
+	response := &kvrpcpb.BufferBatchGetResponse{}
+	err := s.readAt(ctx, "buffer_batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+		response.Pairs, err = txn.BufferBatchGet(reader, request)
+		return err
+	})
+	if err != nil {
+		response.Pairs = nil
+		response.RegionError, response.Error, err = txn.SplitError(err)
+	}
+	return response, err
+}
+
+// KvScan reads a range.
+func (s *Service) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
+	response := &kvrpcpb.ScanResponse{}
+	err := s.readAt(ctx, "scan", request.Context, request.Version, request.StartKey, nil, func(reader *txn.Reader) (err error) {
+		response.Pairs, err = txn.Scan(reader, request)
+		return err
+	})
+	response.Pairs = selectPairs(response.Pairs, err)
+	response.RegionError, response.Error, err = txn.SplitError(err)
+	return response, err
+}
+
+// KvScanLock lists the locks in a range.
+func (s *Service) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
+	response := &kvrpcpb.ScanLockResponse{}
+	err := s.timestamps.validate(ctx, request.MaxVersion, getAllowedDrift(request.Context))
+	if err == nil {
+		command := readCommand{context: request.Context, options: engine.ReadOptions{Timestamp: request.MaxVersion}}
+		err = s.read(ctx, command, func(reader *txn.Reader) (err error) {
+			response.Locks, err = txn.ScanLock(reader, request)
+			return err
+		})
+	}
+	if err != nil {
+		response.Locks = nil
+		response.RegionError, response.Error, err = txn.SplitError(err)
+	}
+	return response, err
+}
+
+// historyReadOptions show the stored state without affecting any transaction.
+var historyReadOptions = engine.ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMaxTS: true, Atomic: true}
+
+// MvccGetByKey returns the lock and the history of a key.
+func (s *Service) MvccGetByKey(ctx context.Context, request *kvrpcpb.MvccGetByKeyRequest) (*kvrpcpb.MvccGetByKeyResponse, error) {
+	response := &kvrpcpb.MvccGetByKeyResponse{}
+	err := s.read(ctx, readCommand{context: request.Context, options: historyReadOptions}, func(reader *txn.Reader) (err error) {
+		response.Info, err = txn.GetMvccInfo(reader, request.Key)
+		return err
+	})
+	if err != nil {
+		response.Info = nil
+		response.RegionError, response.Error, err = splitErrorText(err)
+	}
+	return response, err
+}
+
+// MvccGetByStartTs returns the history of the first key that a transaction wrote.
+func (s *Service) MvccGetByStartTs(ctx context.Context, request *kvrpcpb.MvccGetByStartTsRequest) (*kvrpcpb.MvccGetByStartTsResponse, error) {
+	response := &kvrpcpb.MvccGetByStartTsResponse{}
+	var search txn.KeySearch
+	var err error
+	for !search.IsFinished && err == nil {
+		start := search.Key
+		err = s.read(ctx, readCommand{context: request.Context, options: historyReadOptions}, func(reader *txn.Reader) (err error) {
+			search, err = txn.FindKeyByStartTS(reader, request.StartTs, start)
+			if response.Key, response.Info = search.Key, (&kvrpcpb.MvccInfo{}); search.IsFound && err == nil {
+				response.Info, err = txn.GetMvccInfo(reader, search.Key)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		response.Key, response.Info = nil, nil
+		response.RegionError, response.Error, err = splitErrorText(err)
+	}
+	return response, err
+}

@@ -1,0 +1,155 @@
+package command
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// KvResolveLock commits or rolls back locks: atomically on the request's keys, or
+// else in steps over the whole region.
+func (s *Service) KvResolveLock(ctx context.Context, request *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
+	id := resolverID{regionID: request.Context.GetRegionId(), startTS: request.StartVersion}
+	regionError, keyError, err := txn.SplitError(s.claims.trackResolution(id, func() error {
+		if len(request.Keys) == 0 {
+			return s.resolveRegion(ctx, id, request)
+		}
+		return s.resolveKeys(ctx, request)
+	}))
+	return &kvrpcpb.ResolveLockResponse{RegionError: regionError, Error: keyError}, err
+}
+
+func (s *Service) resolveKeys(ctx context.Context, request *kvrpcpb.ResolveLockRequest) error {
+	if request.StartVersion == 0 {
+		return txn.NewInvalidRequestError("ResolveLock with keys needs a start_version")
+	}
+	command := newFinishCommand(request.Context, request.Keys...)
+	if len(request.Keys) >= regionWideTxnSize {
+		command.class = classBulk
+	}
+	return s.write(ctx, command, func(batch *txn.Batch) error { return txn.ResolveKeys(batch, request) })
+}
+
+func (s *Service) resolveRegion(ctx context.Context, id resolverID, request *kvrpcpb.ResolveLockRequest) error {
+	if request.StartVersion != 0 {
+		isLeader, err := s.resolvers.join(ctx, id)
+		if err != nil {
+			return err
+		} else if isLeader {
+			defer s.resolvers.leave(id)
+		}
+	}
+	resolutions := txn.NewResolutions(request)
+	return s.sweepLocks(ctx, lockSweep{
+		context:         request.Context,
+		startTimestamps: slices.Collect(maps.Keys(resolutions)),
+		isSelected:      func(*mvcc.Lock) bool { return len(resolutions) > 0 },
+		rule:            func(batch *txn.Batch, keys [][]byte) error { return txn.ResolveLocks(batch, resolutions, keys) },
+	})
+}
+
+// KVPessimisticRollback removes pessimistic locks from the request's keys, or else
+// in steps from the whole region.
+func (s *Service) KVPessimisticRollback(
+	ctx context.Context, request *kvrpcpb.PessimisticRollbackRequest,
+) (*kvrpcpb.PessimisticRollbackResponse, error) {
+	rule := func(batch *txn.Batch, keys [][]byte) error {
+		txn.PessimisticRollback(batch, request, keys)
+		return nil
+	}
+	var err error
+	if len(request.Keys) > 0 {
+		err = s.write(ctx, newFinishCommand(request.Context, request.Keys...), func(batch *txn.Batch) error {
+			return rule(batch, request.Keys)
+		})
+	} else {
+		err = s.sweepLocks(ctx, lockSweep{
+			context: request.Context, startTimestamps: []uint64{request.StartVersion}, rule: rule,
+			isSelected: func(lock *mvcc.Lock) bool { return txn.IsPessimisticRollbackTarget(request, lock) },
+		})
+	}
+	regionError, keyErrors, err := splitErrorList(err)
+	return &kvrpcpb.PessimisticRollbackResponse{RegionError: regionError, Errors: keyErrors}, err
+}
+
+// lockSweep is a command on all locks that some transactions hold in a region.
+type lockSweep struct {
+	context         *kvrpcpb.Context
+	startTimestamps []uint64
+	isSelected      func(*mvcc.Lock) bool
+	rule            func(batch *txn.Batch, keys [][]byte) error
+}
+
+// sweepLocks alternates between finding up to txn.StepKeyCount locks and applying
+// the rule to them. Each step is atomic and repeats the region check. A failure
+// leaves the earlier steps applied, and a repeat continues from there.
+func (s *Service) sweepLocks(ctx context.Context, sweep lockSweep) error {
+	scan := mvcc.ScanLocksOptions{StartTimestamps: sweep.startTimestamps}
+	read := readCommand{context: sweep.context, options: engine.ReadOptions{KeepMaxTS: true}}
+	for {
+		var keys [][]byte
+		err := s.read(ctx, read, func(reader *txn.Reader) (err error) {
+			keys, err = txn.FindLockedKeys(reader, scan, sweep.isSelected)
+			return err
+		})
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		err = s.write(ctx, writeCommand{context: sweep.context, keys: keys, class: classBulk}, func(batch *txn.Batch) error {
+			return sweep.rule(batch, keys)
+		})
+		if err != nil || len(keys) < txn.StepKeyCount {
+			return err
+		}
+		scan.Start = kv.KeyAfter(keys[len(keys)-1])
+	}
+}
+
+type resolverID struct {
+	regionID, startTS uint64
+}
+
+// resolverTable coalesces concurrent resolutions of one transaction in one region.
+// Followers wait for the leader and then run their own scan, which finds nothing.
+// They never take over its answer, which could predate their own request. The
+// table has one entry for each leader in progress.
+type resolverTable struct {
+	mutex   sync.Mutex
+	leaders map[resolverID]chan struct{}
+}
+
+// join makes the caller the leader, which must call leave, or waits for the leader.
+func (t *resolverTable) join(ctx context.Context, id resolverID) (isLeader bool, err error) {
+	t.mutex.Lock()
+	done, found := t.leaders[id]
+	if !found {
+		if t.leaders == nil {
+			t.leaders = make(map[resolverID]chan struct{})
+		}
+		t.leaders[id] = make(chan struct{})
+		t.mutex.Unlock()
+		return true, nil
+	}
+	t.mutex.Unlock()
+	select {
+	case <-done:
+		return false, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (t *resolverTable) leave(id resolverID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	close(t.leaders[id])
+	delete(t.leaders, id)
+}

@@ -1,0 +1,155 @@
+// Package command answers TiKV's storage RPCs. Each method validates its request,
+// finds the region, runs a rule of package txn on the region's engine.Range and
+// builds the response.
+//
+// A key error or a region error in a response means that the command, or the
+// current step of a region-wide command, was not applied. A returned Go error
+// means that the outcome may be unknown, and must fail the transport.
+//
+// The service keeps byte slices of requests, and responses share cached bytes.
+// Callers must not modify either.
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/pingcap/kvproto/pkg/deadlock"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/lockwait"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+const (
+	// DefaultMaxEntryBytes is TiKV's default raft-entry-max-size.
+	DefaultMaxEntryBytes = 8 << 20
+	// LargestMaxEntryBytes is the largest value of Config.MaxEntryBytes.
+	LargestMaxEntryBytes = 128 << 20
+	// maxKeyBytes is TiKV's max-key-size.
+	maxKeyBytes = 8192
+	// maxLookupAttempts bounds how often a command follows a region through
+	// transitions before it leaves the retry to the client.
+	maxLookupAttempts = 8
+)
+
+// Config holds the dependencies and limits of a Service.
+type Config struct {
+	Regions *ownership.Manager
+	// GetTimestamp returns a fresh timestamp from placement.
+	GetTimestamp func(ctx context.Context) (uint64, error)
+	// Dial opens a connection to another adapter. The Service closes it.
+	Dial func(address string) (*grpc.ClientConn, error)
+	// MaxEntryBytes limits the writes of one command, measured as TiKV's Raft
+	// entry. 0 selects DefaultMaxEntryBytes.
+	MaxEntryBytes int
+}
+
+// Service implements the storage RPCs of one adapter.
+type Service struct {
+	config      Config
+	admission   *admission
+	timestamps  timestampValidator
+	statusCache statusCache
+	waits       *lockwait.Manager
+	resolvers   resolverTable
+	claims      *claimTable
+
+	stopDetector context.CancelFunc
+	detector     sync.WaitGroup
+}
+
+// NewService returns a running Service.
+func NewService(config Config) (*Service, error) {
+	if config.MaxEntryBytes == 0 {
+		config.MaxEntryBytes = DefaultMaxEntryBytes
+	}
+	if config.MaxEntryBytes < 0 || config.MaxEntryBytes > LargestMaxEntryBytes {
+		return nil, fmt.Errorf("maximum entry size %d is outside 1 to %d bytes", config.MaxEntryBytes, LargestMaxEntryBytes)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{config: config, admission: newAdmission(), waits: lockwait.NewManager(), claims: newClaimTable(), stopDetector: cancel}
+	s.timestamps.getTimestamp = config.GetTimestamp
+	s.detector.Go(func() {
+		s.waits.RunDetectorClient(ctx, lockwait.DetectorConfig{Locate: s.locateDetector, Dial: config.Dial})
+	})
+	return s, nil
+}
+
+// RegisterDeadlockService adds kvproto's deadlock service to the adapter's server.
+func (s *Service) RegisterDeadlockService(server *grpc.Server) {
+	deadlock.RegisterDeadlockServer(server, s.waits)
+}
+
+// Close stops the background work.
+func (s *Service) Close() {
+	s.stopDetector()
+	s.detector.Wait()
+}
+
+func (s *Service) locateDetector() lockwait.DetectorLocation {
+	owner, _ := s.config.Regions.GetOwnerByKey(nil)
+	return lockwait.DetectorLocation{IsLocal: owner.IsLocal, Address: owner.Address}
+}
+
+// runInRegion calls run with the request's region, again if the region changed
+// before run could apply anything.
+func (s *Service) runInRegion(
+	ctx context.Context, request *kvrpcpb.Context, options ownership.LookupOptions, run func(*ownership.Region) error,
+) error {
+	for attempt := 1; ; attempt++ {
+		region, regionError := s.config.Regions.Lookup(ctx, request, options)
+		if regionError != nil {
+			return &txn.RegionError{Wire: regionError}
+		}
+		err := run(region)
+		if err == nil {
+			return nil
+		}
+		if !isRegionChange(err) || attempt == maxLookupAttempts {
+			return convertEngineError(err, region.ID)
+		}
+	}
+}
+
+func isRegionChange(err error) bool {
+	return errors.Is(err, engine.ErrRangeClosed) || errors.Is(err, engine.ErrNotOwner)
+}
+
+// convertEngineError gives a wire form to the errors that prove that nothing was
+// applied. Corruption stays a transport failure: client-go takes a key error from
+// CheckSecondaryLocks for a rollback.
+func convertEngineError(err error, regionID uint64) error {
+	switch {
+	case errors.Is(err, engine.ErrUnknownOutcome):
+		return err
+	case isRegionChange(err):
+		return txn.NewUnavailableError(regionID, "region is changing its owner or bounds")
+	case errors.Is(err, engine.ErrUnavailable):
+		return txn.NewUnavailableError(regionID, "store is unavailable")
+	case errors.Is(err, replybudget.ErrExhausted):
+		return txn.NewUnavailableError(regionID, err.Error())
+	case errors.Is(err, replybudget.ErrTooLarge):
+		return txn.NewReplyTooLargeError(regionID, err.Error())
+	case errors.Is(err, mvcc.ErrKeyTooLarge):
+		return txn.NewInvalidRequestError("KeyTooLarge: %v", err)
+	}
+	return err
+}
+
+func viewRegion(region *ownership.Region, keyspace mvcc.Keyspace) txn.Region {
+	span := region.Range.Bounds().GetSpan(keyspace)
+	return txn.Region{Record: region.Record, Start: span.Start, End: span.End}
+}
+
+// SplitRegion splits the request's region at its keys.
+func (s *Service) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
+	return s.config.Regions.SplitRegion(ctx, request)
+}

@@ -1,0 +1,101 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+)
+
+// gracePollInterval is how soon a deferred status check notices that the
+// transaction has sent a heartbeat or ended.
+const gracePollInterval = 100 * time.Millisecond
+
+var errRollbackDeferred = errors.New("rollback is deferred after a store outage")
+
+// KvCheckTxnStatus reports, pushes or rolls back a transaction. Only a check that
+// may write takes the primary key's latch. Of several such checks the first one
+// writes, and the others find its result in memory.
+func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	command := newFinishCommand(request.Context, request.PrimaryKey)
+	command.lockTS = txn.GetStatusCheckTS(request)
+	response, err := s.readStatus(ctx, command, request)
+	if response == nil && err == nil {
+		err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
+			response, err = txn.CheckTxnStatus(batch, request)
+			return err
+		})
+	}
+	if err != nil {
+		response = &kvrpcpb.CheckTxnStatusResponse{}
+		response.RegionError, response.Error, err = txn.SplitError(err)
+	}
+	return response, err
+}
+
+// readStatus returns nil if the check needs the latch.
+func (s *Service) readStatus(
+	ctx context.Context, command writeCommand, request *kvrpcpb.CheckTxnStatusRequest,
+) (response *kvrpcpb.CheckTxnStatusResponse, err error) {
+	if s.timestamps.validate(ctx, command.lockTS, getAllowedDrift(command.context)) != nil {
+		return nil, nil //nolint:nilerr // The write reports this error, after the region checks.
+	}
+	err = s.read(ctx, readCommand{
+		context: command.context, keys: command.keys, class: command.class,
+		lookup: ownership.LookupOptions{Key: request.PrimaryKey}, options: engine.ReadOptions{Timestamp: command.lockTS},
+	}, func(reader *txn.Reader) (err error) {
+		response, err = txn.ReadTxnStatus(reader, request)
+		return err
+	})
+	if err == nil && response.GetCommitVersion() != 0 {
+		s.statusCache.add(request.LockTs, true)
+	}
+	return response, err
+}
+
+// KvCheckSecondaryLocks decides an async commit from its secondary keys.
+func (s *Service) KvCheckSecondaryLocks(
+	ctx context.Context, request *kvrpcpb.CheckSecondaryLocksRequest,
+) (response *kvrpcpb.CheckSecondaryLocksResponse, err error) {
+	command := newFinishCommand(request.Context, request.Keys...)
+	command.lockTS = request.StartVersion
+	err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
+		response, err = txn.CheckSecondaryLocks(batch, request)
+		return err
+	})
+	if err != nil {
+		response = &kvrpcpb.CheckSecondaryLocksResponse{}
+		response.RegionError, response.Error, err = txn.SplitError(err)
+	}
+	return response, err
+}
+
+// checkStatus is write for the commands that roll back another client's expired
+// transaction. Lock TTLs keep running during a store outage, in which no client
+// can extend one. So while the adapter is recovering from an outage, a rule that
+// would roll back is discarded and run again. The answer is TiKV's for a request
+// that arrived later.
+func (s *Service) checkStatus(ctx context.Context, command writeCommand, rule func(*txn.Batch) error) error {
+	for {
+		err := s.write(ctx, command, func(batch *txn.Batch) error {
+			err := rule(batch)
+			if err == nil && batch.HasRecordOrRelease() && s.config.Regions.IsRecoveringFromOutage() {
+				return errRollbackDeferred
+			}
+			return err
+		})
+		if !errors.Is(err, errRollbackDeferred) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(gracePollInterval):
+		}
+	}
+}

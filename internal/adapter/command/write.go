@@ -1,0 +1,163 @@
+package command
+
+import (
+	"context"
+	"math"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+)
+
+const (
+	// bulkKeyCount is the key count from which a command is bulk work. client-go
+	// fills batches of 16 KiB, which only a large transaction does with keys alone.
+	bulkKeyCount = 128
+	// bulkTxnSize is the transaction size, in keys, from which a prewrite is bulk work.
+	bulkTxnSize = 1024
+	// bulkValueBytes is the size of the values from which a prewrite is bulk work.
+	bulkValueBytes = 256 << 10
+	// clientBatchBytes is the size at which client-go ends a batch of mutations.
+	clientBatchBytes = 16 << 10
+)
+
+// newFinishCommand describes a command that ends or prolongs the locks on keys.
+func newFinishCommand(request *kvrpcpb.Context, keys ...[]byte) writeCommand {
+	command := writeCommand{context: request, keys: keys, class: classFinish}
+	if len(keys) >= bulkKeyCount {
+		command.class, command.bypassesCache = classBulk, true
+	}
+	return command
+}
+
+// newLockingCommand validates and describes a command that creates locks.
+func newLockingCommand(name string, request *kvrpcpb.Context, mutations []*kvrpcpb.Mutation) (writeCommand, error) {
+	command := writeCommand{context: request, keys: make([][]byte, len(mutations)), class: classWrite}
+	if err := txn.CheckAPIVersion(request, name); err != nil {
+		return command, err
+	}
+	for index, mutation := range mutations {
+		if size := txn.GetEncodedKeyLength(mutation.Key); size > maxKeyBytes {
+			return command, txn.NewKeyTooLargeError(size, maxKeyBytes)
+		}
+		command.keys[index] = mutation.Key
+		command.valueBytes += len(mutation.Value)
+	}
+	if len(mutations) >= bulkKeyCount || command.valueBytes >= bulkValueBytes {
+		command.class = classBulk
+	}
+	return command, nil
+}
+
+// KvPrewrite locks keys with their new values, or commits them in one phase.
+func (s *Service) KvPrewrite(ctx context.Context, request *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
+	response, err := s.prewrite(ctx, request)
+	if err != nil {
+		response = &kvrpcpb.PrewriteResponse{}
+		response.RegionError, response.Errors, err = splitErrorList(err)
+	}
+	return response, err
+}
+
+func (s *Service) prewrite(ctx context.Context, request *kvrpcpb.PrewriteRequest) (response *kvrpcpb.PrewriteResponse, err error) {
+	mutations := txn.ListPrewriteMutations(request)
+	if err := txn.ValidatePrewriteMutations(mutations); err != nil {
+		return nil, err
+	}
+	command, err := newLockingCommand("prewrite", request.Context, mutations)
+	if err != nil {
+		return nil, err
+	}
+	command.isUrgent = isLateInTransaction(request.StartVersion, request.ForUpdateTs)
+	if isPartOfLargeTransaction(request, command) {
+		command.class = classBulk
+	}
+	err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
+		response, err = txn.Prewrite(batch, request)
+		return err
+	})
+	return response, err
+}
+
+// isPartOfLargeTransaction reports whether a prewrite is one of many. After a
+// region error client-go sends the maximum as the size of any transaction, and
+// then only a full batch is evidence.
+func isPartOfLargeTransaction(request *kvrpcpb.PrewriteRequest, command writeCommand) bool {
+	if request.TxnSize == math.MaxUint64 {
+		return len(command.keys) > 1 && computeWriteBytes(command.keys, command.valueBytes) >= clientBatchBytes
+	}
+	return request.TxnSize >= bulkTxnSize
+}
+
+// KvFlush prewrites one generation of a pipelined transaction.
+func (s *Service) KvFlush(ctx context.Context, request *kvrpcpb.FlushRequest) (*kvrpcpb.FlushResponse, error) {
+	response := &kvrpcpb.FlushResponse{}
+	var command writeCommand
+	err := txn.ValidatePrewriteMutations(request.Mutations)
+	if err == nil {
+		command, err = newLockingCommand("flush", request.Context, request.Mutations)
+	}
+	if err == nil {
+		command.class = classBulk
+		err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
+			response.Errors, err = txn.Flush(batch, request)
+			return err
+		})
+	}
+	if err != nil {
+		response.RegionError, response.Errors, err = splitErrorList(err)
+	}
+	return response, err
+}
+
+// KvCommit commits a transaction's keys.
+func (s *Service) KvCommit(ctx context.Context, request *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
+	command := newFinishCommand(request.Context, request.Keys...)
+	command.isUrgent = isLateInTransaction(request.StartVersion, request.CommitVersion)
+	err := s.write(ctx, command, func(batch *txn.Batch) error {
+		return txn.Commit(batch, request)
+	})
+	if err == nil {
+		return &kvrpcpb.CommitResponse{CommitVersion: request.CommitVersion}, nil
+	}
+	regionError, keyError, err := txn.SplitError(err)
+	return &kvrpcpb.CommitResponse{RegionError: regionError, Error: keyError}, err
+}
+
+// KvBatchRollback rolls back a transaction's keys.
+func (s *Service) KvBatchRollback(ctx context.Context, request *kvrpcpb.BatchRollbackRequest) (*kvrpcpb.BatchRollbackResponse, error) {
+	regionError, keyError, err := txn.SplitError(s.write(ctx, newFinishCommand(request.Context, request.Keys...), func(batch *txn.Batch) error {
+		return txn.BatchRollback(batch, request)
+	}))
+	return &kvrpcpb.BatchRollbackResponse{RegionError: regionError, Error: keyError}, err
+}
+
+// KvCleanup rolls back one key unless its lock is alive.
+func (s *Service) KvCleanup(ctx context.Context, request *kvrpcpb.CleanupRequest) (*kvrpcpb.CleanupResponse, error) {
+	response := &kvrpcpb.CleanupResponse{}
+	command := newFinishCommand(request.Context, request.Key)
+	command.lockTS = request.StartVersion
+	err := s.write(ctx, command, func(batch *txn.Batch) (err error) {
+		response.CommitVersion, err = txn.Cleanup(batch, request)
+		return err
+	})
+	if err != nil {
+		response.CommitVersion = 0
+		response.RegionError, response.Error, err = txn.SplitError(err)
+	}
+	return response, err
+}
+
+// KvTxnHeartBeat prolongs a transaction's primary lock.
+func (s *Service) KvTxnHeartBeat(ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest) (*kvrpcpb.TxnHeartBeatResponse, error) {
+	response := &kvrpcpb.TxnHeartBeatResponse{}
+	err := s.write(ctx, newFinishCommand(request.Context, request.PrimaryLock), func(batch *txn.Batch) (err error) {
+		response.LockTtl, err = txn.HeartBeat(batch, request)
+		return err
+	})
+	if err != nil {
+		response.LockTtl = 0
+		response.RegionError, response.Error, err = txn.SplitError(err)
+	}
+	return response, err
+}

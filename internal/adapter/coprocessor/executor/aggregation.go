@@ -1,0 +1,146 @@
+package executor
+
+import (
+	"github.com/pingcap/tipb/go-tipb"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+)
+
+// aggregation emits one row of partial results per group: the functions' columns,
+// then the group key. Empty input gives no row, also without GROUP BY.
+type aggregation struct {
+	*output
+	context   *sqltype.Context
+	functions []*aggregateFunction
+	groupBy   *sortKey
+	// groupsByKey is nil if equal keys are adjacent, so that one group is open at a time.
+	groupsByKey map[string]*group
+	hashKey     []byte
+	// groups are the open groups in order of their first rows.
+	groups []*group
+	// groupCount includes the groups that are already emitted.
+	groupCount uint64
+	row        codec.Row
+}
+
+type group struct {
+	key    []sqltype.Value
+	states []aggregateState
+}
+
+func (p *Pipeline) buildAggregation(message *tipb.Aggregation, isSorted bool, out *output) (operator, error) {
+	a := &aggregation{output: out, context: p.context}
+	var schema []sqltype.FieldType
+	for _, call := range message.GetAggFunc() {
+		function, err := compileAggregate(p.context, call, p.schema)
+		if err != nil {
+			return nil, err
+		}
+		a.functions = append(a.functions, function)
+		schema = append(schema, function.resultTypes...)
+	}
+	var err error
+	if a.groupBy, err = p.compileKey(message.GetGroupBy()); err != nil {
+		return nil, err
+	}
+	if !isSorted && len(a.groupBy.expressions) > 0 {
+		a.groupsByKey = map[string]*group{}
+	}
+	p.schema = appendResultTypes(schema, a.groupBy.expressions)
+	p.aggregation, p.readsAllRows = a, true
+	a.row = make(codec.Row, len(p.schema))
+	return a, nil
+}
+
+func (a *aggregation) consume(row codec.Row) error {
+	if err := a.groupBy.evaluate(row); err != nil {
+		return err
+	}
+	current, err := a.findGroup()
+	if err != nil {
+		return err
+	}
+	for index, function := range a.functions {
+		if err := function.accumulate(&current.states[index], row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findGroup returns the group of the current key, and opens it if necessary.
+func (a *aggregation) findGroup() (*group, error) {
+	switch {
+	case a.groupsByKey != nil:
+		a.hashKey = a.groupBy.appendHashKey(a.hashKey[:0])
+		if existing := a.groupsByKey[string(a.hashKey)]; existing != nil {
+			return existing, nil
+		}
+		if err := a.context.ReserveMemory(len(a.hashKey)); err != nil {
+			return nil, err
+		}
+		created, err := a.openGroup()
+		a.groupsByKey[string(a.hashKey)] = created
+		return created, err
+	case len(a.groups) == 0:
+		return a.openGroup()
+	case a.groupBy.compare(a.groupBy.current, a.groups[0].key) != 0:
+		if err := a.replaceGroup(); err != nil {
+			return nil, err
+		}
+	}
+	return a.groups[0], nil
+}
+
+func (a *aggregation) openGroup() (created *group, err error) {
+	created = &group{}
+	if created.states, err = allocateSlice[aggregateState](a.context, len(a.functions)); err != nil {
+		return nil, err
+	}
+	if created.key, err = a.groupBy.retain(nil); err != nil {
+		return nil, err
+	}
+	a.groups = append(a.groups, created)
+	a.groupCount++
+	return created, nil
+}
+
+// replaceGroup emits the only open group and reuses it for the current key.
+func (a *aggregation) replaceGroup() error {
+	open := a.groups[0]
+	err := a.emitGroup(open)
+	if err != nil {
+		a.groups = nil // finish must not emit it again.
+		return err
+	}
+	for index := range open.states {
+		open.states[index].reset()
+	}
+	a.groupCount++
+	open.key, err = a.groupBy.retain(open.key)
+	return err
+}
+
+func (a *aggregation) emitGroup(completed *group) error {
+	cells := a.row
+	for index, function := range a.functions {
+		if err := function.writeResult(cells, &completed.states[index]); err != nil {
+			return err
+		}
+		cells = cells[len(function.resultTypes):]
+	}
+	for index := range completed.key {
+		cells[index].SetValue(&completed.key[index])
+	}
+	return a.emit(a.row)
+}
+
+func (a *aggregation) finish() error {
+	for _, completed := range a.groups {
+		if err := a.emitGroup(completed); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package executor
+
+import (
+	"github.com/pingcap/tipb/go-tipb"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/expression"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+)
+
+// stateless is the base of operators that retain no rows.
+type stateless struct{ *output }
+
+func (stateless) finish() error { return nil }
+
+type selection struct {
+	stateless
+	conditions []*expression.Expression
+}
+
+func (p *Pipeline) buildSelection(message *tipb.Selection, out *output) (operator, error) {
+	conditions, err := expression.CompileAll(p.context, message.GetConditions(), p.schema)
+	return &selection{stateless{out}, conditions}, err
+}
+
+func (s *selection) consume(row codec.Row) error {
+	for _, condition := range s.conditions {
+		if isTrue, err := condition.EvaluateCondition(row); !isTrue || err != nil {
+			return err
+		}
+	}
+	return s.emit(row)
+}
+
+type projection struct {
+	stateless
+	expressions []*expression.Expression
+	row         codec.Row
+}
+
+func (p *Pipeline) buildProjection(message *tipb.Projection, out *output) (operator, error) {
+	expressions, err := expression.CompileAll(p.context, message.GetExprs(), p.schema)
+	if err != nil {
+		return nil, err
+	}
+	p.schema = appendResultTypes(nil, expressions)
+	return &projection{stateless{out}, expressions, make(codec.Row, len(expressions))}, nil
+}
+
+func appendResultTypes(schema []sqltype.FieldType, expressions []*expression.Expression) []sqltype.FieldType {
+	for _, compiled := range expressions {
+		schema = append(schema, compiled.Type)
+	}
+	return schema
+}
+
+func (p *projection) consume(row codec.Row) error {
+	for index, compiled := range p.expressions {
+		if column, isColumn := compiled.GetColumnIndex(); isColumn {
+			p.row[index].BorrowFrom(&row[column])
+			continue
+		}
+		value, err := compiled.Evaluate(row)
+		if err != nil {
+			return err
+		}
+		p.row[index].SetValue(value)
+	}
+	return p.emit(p.row)
+}
+
+type limit struct {
+	stateless
+	remainingCount uint64
+	// ties, if not empty, extends the limit over the rows that equal the last one in this key.
+	ties    *sortKey
+	lastKey []sqltype.Value
+}
+
+func (p *Pipeline) buildLimit(message *tipb.Limit, out *output) (operator, error) {
+	l := &limit{stateless: stateless{out}, remainingCount: message.GetLimit()}
+	p.isEmpty = p.isEmpty || l.remainingCount == 0
+	if !p.readsAllRows {
+		expectedCount := min(l.remainingCount, maxBatchSize)
+		if len(p.operators) > 0 {
+			expectedCount = max(expectedCount, initialBatchSize) // A filter can drop rows.
+		}
+		p.scanner.SetExpectedRowCount(int(expectedCount))
+	}
+	var err error
+	if expressions := message.GetTruncateKeyExpr(); len(expressions) > 0 {
+		l.ties, err = p.compileKey(expressions)
+	}
+	return l, err
+}
+
+func (l *limit) consume(row codec.Row) error {
+	if l.ties != nil && l.remainingCount <= 1 {
+		return l.consumeTie(row)
+	}
+	if l.remainingCount == 0 {
+		return errLimitReached
+	}
+	l.remainingCount--
+	if err := l.emit(row); err != nil || l.remainingCount > 0 {
+		return err
+	}
+	return errLimitReached
+}
+
+func (l *limit) consumeTie(row codec.Row) error {
+	err := l.ties.evaluate(row)
+	switch {
+	case err != nil:
+		return err
+	case l.remainingCount == 1:
+		l.remainingCount = 0
+		if l.lastKey, err = l.ties.retain(nil); err != nil {
+			return err
+		}
+	case l.ties.compare(l.ties.current, l.lastKey) != 0:
+		return errLimitReached
+	}
+	return l.emit(row)
+}

@@ -1,0 +1,168 @@
+// Package executor runs a DAG request as a pipeline: the scan pushes one row at
+// a time through the operators into the reply encoder. No operator buffers its
+// input, so a scan with a filter and an aggregate allocates nothing per row.
+package executor
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pingcap/tipb/go-tipb"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+)
+
+// maxExecutorCount bounds the depth of the pipeline's call chain.
+const maxExecutorCount = 256
+
+// errLimitReached tells the operators before a Limit that no further row is needed.
+var errLimitReached = errors.New("limit is reached")
+
+// operator is a stage after the scan.
+type operator interface {
+	// consume processes a row, which is valid only during the call.
+	consume(row codec.Row) error
+	// finish emits the retained rows after the last input.
+	finish() error
+}
+
+// output connects a stage to the next one.
+type output struct {
+	next     operator
+	rowCount uint64
+}
+
+func (o *output) emit(row codec.Row) error {
+	o.rowCount++
+	return o.next.consume(row)
+}
+
+type rowDecoder interface {
+	Decode(row codec.Row, key, value []byte, commitTS uint64) error
+}
+
+// Pipeline is a compiled DAG request. It runs once.
+type Pipeline struct {
+	request *tipb.DAGRequest
+	context *sqltype.Context
+	// pagingSize is the row count after which the reply can end early; 0 disables paging.
+	pagingSize uint64
+
+	scanner *scan.Scanner
+	decoder rowDecoder
+	row     codec.Row
+	// outputs has one element per executor, and operators one per executor after the scan.
+	outputs   []output
+	operators []operator
+	encoder   *replyEncoder
+	// schema describes the rows of the last stage built so far.
+	schema []sqltype.FieldType
+
+	// aggregation is the last aggregation, whose group count paging bounds.
+	aggregation *aggregation
+	// readsAllRows is set once a stage needs its whole input.
+	readsAllRows bool
+	// isEmpty is set if a stage has the limit 0.
+	isEmpty    bool
+	batchCount uint64
+}
+
+// NewPipeline compiles request. TiKV reports errors of this step as other_error.
+func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint64) (*Pipeline, error) {
+	if count := len(request.Executors); count == 0 || count > maxExecutorCount {
+		return nil, fmt.Errorf("request has %d executors, expected 1 to %d", count, maxExecutorCount)
+	}
+	context, err := sqltype.NewRequestContext(request)
+	if err != nil {
+		return nil, fmt.Errorf("evaluation failed: %w", err)
+	}
+	context.CheckInterrupt, context.ReserveMemory = source.Limiter.CheckInterrupt, source.Limiter.ReserveMemory
+	p := &Pipeline{request: request, context: context, pagingSize: pagingSize, outputs: make([]output, len(request.Executors))}
+	if err = p.buildScan(request.Executors[0], source); err != nil {
+		return nil, err
+	}
+	for index, message := range request.Executors[1:] {
+		stage, err := p.buildOperator(message, &p.outputs[index+1])
+		if err != nil {
+			return nil, err
+		}
+		p.outputs[index].next = stage
+		p.operators = append(p.operators, stage)
+	}
+	if err = validateLinearPlan(request); err != nil {
+		return nil, err
+	}
+	if p.encoder, err = newReplyEncoder(context, p.schema, request.OutputOffsets, request.EncodeType); err != nil {
+		return nil, err
+	}
+	p.outputs[len(p.outputs)-1].next = p.encoder
+	return p, nil
+}
+
+// validateLinearPlan refuses the tree-shaped plans of index lookup push-down.
+func validateLinearPlan(request *tipb.DAGRequest) error {
+	for index, message := range request.Executors {
+		if parent := int(message.GetParentIdx()); parent != 0 && (parent != index+1 || parent == len(request.Executors)) {
+			return fmt.Errorf("invalid parent index: %d for executor at index %d", parent, index)
+		}
+	}
+	if len(request.IntermediateOutputChannels) > 0 {
+		return errors.New("intermediate output channels are not supported")
+	}
+	return nil
+}
+
+func (p *Pipeline) buildScan(message *tipb.Executor, source *scan.Source) error {
+	var options scan.Options
+	var allowsPoints bool
+	switch message.Tp {
+	case tipb.ExecType_TypeTableScan:
+		table := message.TblScan
+		decoder, err := codec.NewTableDecoder(table.GetColumns(), table.GetPrimaryColumnIds(), table.GetPrimaryPrefixColumnIds())
+		if err != nil {
+			return err
+		}
+		p.decoder, p.schema = decoder, decoder.Schema
+		options.Reverse, options.KeyOnly = table.GetDesc(), decoder.IsKeyOnly
+		// A prefix of a clustered handle can match several rows.
+		allowsPoints = len(table.GetPrimaryColumnIds()) == 0
+	case tipb.ExecType_TypeIndexScan:
+		index := message.IdxScan
+		decoder, err := codec.NewIndexDecoder(index.GetColumns(), len(index.GetPrimaryColumnIds()))
+		if err != nil {
+			return err
+		}
+		p.decoder, p.schema = decoder, decoder.Schema
+		options.Reverse, allowsPoints = index.GetDesc(), index.GetUnique()
+	default:
+		return fmt.Errorf("unexpected first executor %s", message.Tp)
+	}
+	if p.pagingSize > 0 {
+		options.ExpectedRowCount = int(min(p.pagingSize+initialBatchSize, maxBatchSize))
+	}
+	p.scanner = source.NewScanner(options, allowsPoints)
+	p.row = make(codec.Row, len(p.schema))
+	return source.ValidateTableRanges()
+}
+
+func (p *Pipeline) buildOperator(message *tipb.Executor, out *output) (operator, error) {
+	switch message.Tp {
+	case tipb.ExecType_TypeSelection:
+		return p.buildSelection(message.Selection, out)
+	case tipb.ExecType_TypeProjection:
+		return p.buildProjection(message.Projection, out)
+	case tipb.ExecType_TypeAggregation, tipb.ExecType_TypeStreamAgg:
+		return p.buildAggregation(message.Aggregation, message.Tp == tipb.ExecType_TypeStreamAgg, out)
+	case tipb.ExecType_TypeTopN:
+		return p.buildTopN(message.TopN, out)
+	case tipb.ExecType_TypeLimit:
+		if partitionBy := message.Limit.GetPartitionBy(); len(partitionBy) > 0 {
+			return p.buildTopN(&tipb.TopN{Limit: message.Limit.Limit, PartitionBy: partitionBy}, out)
+		}
+		return p.buildLimit(message.Limit, out)
+	default:
+		return nil, fmt.Errorf("unexpected non-first executor %s", message.Tp)
+	}
+}

@@ -1,0 +1,117 @@
+package executor
+
+import (
+	"fmt"
+
+	"github.com/pingcap/tipb/go-tipb"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+)
+
+const (
+	// A chunk ends at the first row that reaches one of these bounds.
+	maxChunkRowCount = 1024
+	maxChunkBytes    = 1 << 20
+	// replyCopyCount counts the chunk, the serialized result and the transport's buffer.
+	replyCopyCount = 3
+)
+
+// replyEncoder is the last operator. It encodes the output columns into chunks.
+type replyEncoder struct {
+	context    *sqltype.Context
+	schema     []sqltype.FieldType
+	offsets    []uint32
+	encodeType tipb.EncodeType
+	chunks     []tipb.Chunk
+	// byteCount is the size of all rows so far.
+	byteCount int
+
+	// The open chunk is in datums or in columns, according to encodeType.
+	datums       []byte
+	columns      []codec.ChunkColumn
+	openRowCount int
+	openBytes    int
+}
+
+func newReplyEncoder(context *sqltype.Context, schema []sqltype.FieldType, offsets []uint32, encodeType tipb.EncodeType) (*replyEncoder, error) {
+	if len(offsets) > codec.MaxColumnCount {
+		return nil, fmt.Errorf("request has %d output offsets, limit %d", len(offsets), codec.MaxColumnCount)
+	}
+	e := &replyEncoder{context: context, schema: schema, offsets: offsets, encodeType: encodeType}
+	for _, offset := range offsets {
+		if int(offset) >= len(schema) {
+			return nil, fmt.Errorf("invalid output offset (schema has %d columns, access index %d)", len(schema), offset)
+		}
+		if schema[offset].Kind == sqltype.KindNone {
+			// TiDB decodes by the reply's encode type, not by the request's.
+			e.encodeType = tipb.EncodeType_TypeDefault
+		}
+	}
+	if e.encodeType != tipb.EncodeType_TypeDefault {
+		e.encodeType, e.columns = tipb.EncodeType_TypeChunk, make([]codec.ChunkColumn, len(offsets))
+	}
+	return e, nil
+}
+
+func (e *replyEncoder) consume(row codec.Row) error {
+	for index, offset := range e.offsets {
+		size, err := e.appendCell(index, &row[offset], &e.schema[offset])
+		if err == nil {
+			err = e.context.ReserveMemory(replyCopyCount * size)
+		}
+		if err != nil {
+			return err
+		}
+		e.openBytes += size
+		e.byteCount += size
+	}
+	if e.openRowCount++; e.openRowCount >= maxChunkRowCount || e.openBytes >= maxChunkBytes {
+		e.closeChunk()
+	}
+	return nil
+}
+
+func (e *replyEncoder) appendCell(index int, cell *codec.Cell, fieldType *sqltype.FieldType) (size int, err error) {
+	if e.encodeType == tipb.EncodeType_TypeDefault {
+		previousSize := len(e.datums)
+		e.datums, err = cell.AppendDatum(e.datums, e.context, fieldType)
+		return len(e.datums) - previousSize, err
+	}
+	value, err := cell.GetValue(e.context, fieldType)
+	if err != nil {
+		return 0, err
+	}
+	return e.columns[index].Append(fieldType, value), nil
+}
+
+func (e *replyEncoder) closeChunk() {
+	if e.openRowCount == 0 {
+		return
+	}
+	data := e.datums
+	if e.encodeType == tipb.EncodeType_TypeChunk {
+		size := 0
+		for index := range e.columns {
+			size += e.columns[index].GetMaxEncodedSize()
+		}
+		data = make([]byte, 0, size)
+		for index := range e.columns {
+			data = e.columns[index].Flush(data)
+		}
+	}
+	e.chunks = append(e.chunks, tipb.Chunk{RowsData: data})
+	e.datums, e.openRowCount, e.openBytes = nil, 0, 0
+}
+
+func (e *replyEncoder) finish() error {
+	e.closeChunk()
+	return nil
+}
+
+func (e *replyEncoder) takeChunks() []tipb.Chunk {
+	e.closeChunk()
+	chunks := e.chunks
+	e.chunks = nil
+	return chunks
+}

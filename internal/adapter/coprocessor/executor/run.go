@@ -1,0 +1,182 @@
+package executor
+
+import (
+	"errors"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/coprocessor"
+	"github.com/pingcap/tipb/go-tipb"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+)
+
+const (
+	// A page ends only between batches of scanned rows. Batches double from
+	// initialBatchSize to maxBatchSize, which gives TiKV's page boundaries.
+	initialBatchSize = 32
+	maxBatchSize     = 1024
+	// maxPageBytes ends a page of wide rows before its row count is reached.
+	maxPageBytes = 16 << 20
+	// streamRowCount is the row count of one message of a streamed reply.
+	streamRowCount = 128
+	// codeOtherError is the code of an evaluation error that has no MySQL code.
+	codeOtherError = 10000
+)
+
+// Run returns the unary reply. An evaluation error is part of the reply, so a
+// returned error is a scan.AbortError.
+func (p *Pipeline) Run() (*coprocessor.Response, error) {
+	startTime := time.Now()
+	response := &coprocessor.Response{}
+	result := &tipb.SelectResponse{}
+	isDrained, err := p.runPage()
+	switch {
+	case scan.IsAbort(err):
+		return nil, err
+	case err != nil:
+		result.Error = convertError(err)
+	default:
+		if !isDrained {
+			response.Range = p.scanner.TakeScannedRange()
+		}
+		result.Chunks, result.EncodeType = p.encoder.chunks, p.encoder.encodeType
+		result.OutputCounts = p.scanner.TakeRangeRowCounts()
+		result.WarningCount = new(int64)
+		result.Warnings, *result.WarningCount = p.context.TakeWarnings()
+		if p.request.GetCollectExecutionSummaries() {
+			result.ExecutionSummaries = p.buildSummaries(time.Since(startTime))
+		}
+	}
+	response.Data, err = result.Marshal()
+	return response, err
+}
+
+// runPage processes rows until the input or the page ends, and flushes the operators.
+func (p *Pipeline) runPage() (isDrained bool, err error) {
+	batchSize := initialBatchSize
+	for !isDrained && !p.isPageFull() {
+		if p.readsAllRows {
+			batchSize = maxBatchSize
+		}
+		if isDrained, err = p.scanBatch(batchSize); err != nil {
+			return false, err
+		}
+		batchSize = min(2*batchSize, maxBatchSize)
+	}
+	isLimitReached, err := p.finishOperators()
+	return isDrained || isLimitReached, err
+}
+
+func (p *Pipeline) isPageFull() bool {
+	return p.pagingSize > 0 && (p.getReplyRowCount() >= p.pagingSize || p.isPageOversized() ||
+		(p.aggregation != nil && p.aggregation.groupCount >= p.pagingSize))
+}
+
+func (p *Pipeline) isPageOversized() bool {
+	return p.pagingSize > 0 && p.encoder.byteCount >= maxPageBytes
+}
+
+func (p *Pipeline) getReplyRowCount() uint64 { return p.outputs[len(p.outputs)-1].rowCount }
+
+func (p *Pipeline) scanBatch(rowCount int) (isDrained bool, err error) {
+	p.batchCount++
+	if p.isEmpty {
+		return true, nil
+	}
+	for ; rowCount > 0 && !p.isPageOversized(); rowCount-- {
+		pair, err := p.scanner.Next()
+		if pair == nil {
+			return true, err
+		}
+		if err = p.decoder.Decode(p.row, pair.Key, pair.Value, pair.CommitTS); err == nil {
+			err = p.outputs[0].emit(p.row)
+		}
+		if errors.Is(err, errLimitReached) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func (p *Pipeline) finishOperators() (isLimitReached bool, err error) {
+	for _, stage := range p.operators {
+		if err = stage.finish(); errors.Is(err, errLimitReached) {
+			isLimitReached = true
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return isLimitReached, p.encoder.finish()
+}
+
+// buildSummaries gives every executor the time of the whole pipeline, because
+// the stages run interleaved on each row.
+func (p *Pipeline) buildSummaries(elapsed time.Duration) []*tipb.ExecutorExecutionSummary {
+	nanoseconds := uint64(elapsed)
+	summaries := make([]*tipb.ExecutorExecutionSummary, len(p.outputs))
+	for index := range summaries {
+		summaries[index] = &tipb.ExecutorExecutionSummary{
+			TimeProcessedNs: &nanoseconds, NumProducedRows: &p.outputs[index].rowCount, NumIterations: &p.batchCount,
+		}
+	}
+	return summaries
+}
+
+func convertError(err error) *tipb.Error {
+	if sqlError, hasCode := errors.AsType[*sqltype.Error](err); hasCode {
+		return &tipb.Error{Code: sqlError.Code, Msg: sqlError.Message}
+	}
+	return &tipb.Error{Code: codeOtherError, Msg: err.Error()}
+}
+
+// RunStream returns the messages of a streamed reply, which always uses the
+// default encoding. A returned error is a scan.AbortError.
+func (p *Pipeline) RunStream() ([]*coprocessor.Response, error) {
+	p.encoder.encodeType = tipb.EncodeType_TypeDefault
+	var responses []*coprocessor.Response
+	for isDrained := false; !isDrained; {
+		previousRowCount := p.getReplyRowCount()
+		var err error
+		for rowCount := 0; rowCount < streamRowCount && !isDrained && err == nil; {
+			isDrained, err = p.scanBatch(streamRowCount - rowCount)
+			rowCount = int(p.getReplyRowCount() - previousRowCount)
+		}
+		if isDrained && err == nil {
+			_, err = p.finishOperators()
+		}
+		switch {
+		case scan.IsAbort(err):
+			return nil, err
+		case err != nil:
+			data, err := (&tipb.StreamResponse{Error: convertError(err)}).Marshal()
+			return append(responses, &coprocessor.Response{Data: data}), err
+		case p.getReplyRowCount() > previousRowCount:
+			response, err := p.takeStreamResponse()
+			if err != nil {
+				return nil, err
+			}
+			responses = append(responses, response)
+		}
+	}
+	return responses, nil
+}
+
+func (p *Pipeline) takeStreamResponse() (response *coprocessor.Response, err error) {
+	var merged tipb.Chunk
+	for _, chunk := range p.encoder.takeChunks() {
+		merged.RowsData = append(merged.RowsData, chunk.RowsData...)
+	}
+	result := &tipb.StreamResponse{OutputCounts: p.scanner.TakeRangeRowCounts(), WarningCount: new(int64)}
+	result.Warnings, *result.WarningCount = p.context.TakeWarnings()
+	if result.Data, err = merged.Marshal(); err != nil {
+		return nil, err
+	}
+	response = &coprocessor.Response{Range: p.scanner.TakeScannedRange()}
+	if response.Data, err = result.Marshal(); err != nil {
+		return nil, err
+	}
+	return response, p.context.ReserveMemory(len(response.Data) - len(merged.RowsData))
+}

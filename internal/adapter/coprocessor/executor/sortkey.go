@@ -1,0 +1,118 @@
+package executor
+
+import (
+	"unsafe"
+
+	"github.com/pingcap/tipb/go-tipb"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/expression"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+)
+
+// sortKey evaluates and compares the expressions of an ORDER BY, GROUP BY or PARTITION BY.
+type sortKey struct {
+	context      *sqltype.Context
+	expressions  []*expression.Expression
+	orderings    []sqltype.Ordering
+	isDescending []bool
+	// current is the key of the last evaluated row. It borrows that row's bytes.
+	current []sqltype.Value
+}
+
+func (p *Pipeline) compileKey(messages []*tipb.Expr) (*sortKey, error) {
+	expressions, err := expression.CompileAll(p.context, messages, p.schema)
+	if err != nil {
+		return nil, err
+	}
+	count := len(expressions)
+	key := &sortKey{
+		context: p.context, expressions: expressions, orderings: make([]sqltype.Ordering, count),
+		isDescending: make([]bool, count), current: make([]sqltype.Value, count),
+	}
+	for index, compiled := range expressions {
+		if key.orderings[index], err = sqltype.NewOrdering(&compiled.Type); err != nil {
+			return nil, err
+		}
+	}
+	return key, nil
+}
+
+func (p *Pipeline) compileOrderedKey(items []*tipb.ByItem) (*sortKey, error) {
+	messages := make([]*tipb.Expr, len(items))
+	for index, item := range items {
+		messages[index] = item.Expr
+	}
+	key, err := p.compileKey(messages)
+	if err != nil {
+		return nil, err
+	}
+	for index, item := range items {
+		key.isDescending[index] = item.Desc
+	}
+	return key, nil
+}
+
+func (k *sortKey) evaluate(row codec.Row) error {
+	for index, compiled := range k.expressions {
+		value, err := compiled.Evaluate(row)
+		if err != nil {
+			return err
+		}
+		k.current[index] = *value
+	}
+	return nil
+}
+
+func (k *sortKey) compare(left, right []sqltype.Value) int {
+	for index, ordering := range k.orderings {
+		if order := ordering.Compare(&left[index], &right[index]); order != 0 {
+			if k.isDescending[index] {
+				return -order
+			}
+			return order
+		}
+	}
+	return 0
+}
+
+func (k *sortKey) appendHashKey(output []byte) []byte {
+	for index, ordering := range k.orderings {
+		output = ordering.AppendHashKey(output, &k.current[index])
+	}
+	return output
+}
+
+// retain returns an independent copy of the current key. It reuses previous, which can be nil.
+func (k *sortKey) retain(previous []sqltype.Value) (retained []sqltype.Value, err error) {
+	if retained = previous; retained == nil {
+		if retained, err = allocateSlice[sqltype.Value](k.context, len(k.current)); err != nil {
+			return nil, err
+		}
+	}
+	for index := range k.current {
+		if err = retainValue(k.context, &retained[index], &k.current[index]); err != nil {
+			return nil, err
+		}
+	}
+	return retained, nil
+}
+
+// allocationOverhead covers the references to a retained slice from a map or heap.
+const allocationOverhead = 64
+
+// allocateSlice returns a non-nil slice whose memory is reserved.
+func allocateSlice[Element any](context *sqltype.Context, count int) ([]Element, error) {
+	var element Element
+	if err := context.ReserveMemory(allocationOverhead + count*int(unsafe.Sizeof(element))); err != nil {
+		return nil, err
+	}
+	return make([]Element, count), nil
+}
+
+// retainValue copies source and reserves the growth of the destination's buffer.
+func retainValue(context *sqltype.Context, destination, source *sqltype.Value) error {
+	previousCapacity := cap(destination.Bytes)
+	destination.CopyFrom(source)
+	return context.ReserveMemory(cap(destination.Bytes) - previousCapacity)
+}

@@ -1,0 +1,250 @@
+// Package expression compiles and evaluates TiDB's scalar expressions.
+//
+// Each node owns the value that it returns, so evaluation allocates nothing. As
+// in TiKV, every argument is evaluated, also in AND, OR, IF and CASE: an
+// argument that does not affect the result still raises its errors and warnings.
+package expression
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/pingcap/tipb/go-tipb"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+)
+
+type (
+	value = sqltype.Value
+	// kernel computes a call. result.IsNull is false on entry, and the other
+	// fields hold the previous result.
+	kernel func(result *value, arguments []*value) error
+)
+
+// Expression is a compiled column reference, constant or call. It is not safe for concurrent use.
+type Expression struct {
+	// Type is the type of the result. For a column it is the input's type.
+	Type sqltype.FieldType
+	// declaredType is the type in the request. It selects signedness and casts.
+	declaredType sqltype.FieldType
+	context      *sqltype.Context
+	// columnIndex is -1 unless the expression is a column reference.
+	columnIndex int
+	result      value
+
+	// compute is nil unless the expression is a call.
+	compute        kernel
+	acceptsNull    bool
+	arguments      []*Expression
+	argumentValues []*value
+	// metadata is the call's serialized options.
+	metadata []byte
+}
+
+// Compile checks message against the input schema and returns its evaluator.
+// The caller has bounded the depth of message.
+func Compile(context *sqltype.Context, message *tipb.Expr, schema []sqltype.FieldType) (*Expression, error) {
+	if message == nil {
+		return nil, errors.New("expression is missing")
+	}
+	fieldType := sqltype.FromFieldTypeMessage(message.FieldType)
+	e := &Expression{Type: fieldType, declaredType: fieldType, context: context, columnIndex: -1}
+	var err error
+	switch message.Tp {
+	case tipb.ExprType_ColumnRef:
+		err = e.compileColumn(message, schema)
+	case tipb.ExprType_ScalarFunc:
+		err = e.compileCall(message, schema)
+	default:
+		err = e.compileConstant(message)
+	}
+	return e, err
+}
+
+// CompileAll compiles each message.
+func CompileAll(context *sqltype.Context, messages []*tipb.Expr, schema []sqltype.FieldType) ([]*Expression, error) {
+	expressions := make([]*Expression, len(messages))
+	for index, message := range messages {
+		var err error
+		if expressions[index], err = Compile(context, message, schema); err != nil {
+			return nil, err
+		}
+	}
+	return expressions, nil
+}
+
+// GetColumnIndex returns the input column of a column reference.
+func (e *Expression) GetColumnIndex() (index int, isColumn bool) {
+	return e.columnIndex, e.columnIndex >= 0
+}
+
+func (e *Expression) isConstant() bool { return e.columnIndex < 0 && e.compute == nil }
+
+// Evaluate returns the value for row. It is valid until the next evaluation or row.
+func (e *Expression) Evaluate(row codec.Row) (*sqltype.Value, error) {
+	if e.columnIndex >= 0 {
+		return row[e.columnIndex].GetValue(e.context, &e.Type)
+	}
+	if e.compute == nil {
+		return &e.result, nil
+	}
+	hasNull := false
+	for index, argument := range e.arguments {
+		argumentValue, err := argument.Evaluate(row)
+		if err != nil {
+			return nil, err
+		}
+		e.argumentValues[index] = argumentValue
+		hasNull = hasNull || argumentValue.IsNull
+	}
+	if e.result.IsNull = hasNull && !e.acceptsNull; e.result.IsNull {
+		return &e.result, nil
+	}
+	return &e.result, e.compute(&e.result, e.argumentValues)
+}
+
+// EvaluateCondition reports whether the value for row is neither NULL nor zero.
+func (e *Expression) EvaluateCondition(row codec.Row) (bool, error) {
+	result, err := e.Evaluate(row)
+	if err != nil || result.IsNull {
+		return false, err
+	}
+	switch e.Type.Kind {
+	case sqltype.KindString:
+		if len(result.Bytes) == 0 {
+			return false, nil
+		}
+		number, err := e.context.ParseReal(result.Bytes)
+		return number != 0, err
+	case sqltype.KindJSON, sqltype.KindVector:
+		return false, fmt.Errorf("unsupported type: a %s value cannot be a condition", e.Type.Kind)
+	default:
+		return !isZero(e.Type.Kind, result), nil
+	}
+}
+
+func isZero(kind sqltype.Kind, operand *value) bool {
+	switch kind {
+	case sqltype.KindReal:
+		return operand.Real == 0
+	case sqltype.KindDecimal:
+		return operand.Decimal.IsZero()
+	case sqltype.KindTime:
+		return operand.GetTime().IsZero()
+	default:
+		return operand.Int == 0
+	}
+}
+
+func decodeFixedInteger(message *tipb.Expr, isSigned bool) (int64, error) {
+	if len(message.Val) < 8 {
+		return 0, fmt.Errorf("unable to decode %s from the request: %d bytes", message.Tp, len(message.Val))
+	}
+	bits := binary.BigEndian.Uint64(message.Val)
+	if isSigned {
+		bits ^= 1 << 63
+	}
+	return int64(bits), nil
+}
+
+func (e *Expression) compileColumn(message *tipb.Expr, schema []sqltype.FieldType) error {
+	offset, err := decodeFixedInteger(message, true)
+	if err != nil {
+		return err
+	}
+	if uint64(offset) >= uint64(len(schema)) {
+		return fmt.Errorf("invalid column offset (schema has %d columns, access index %d)", len(schema), offset)
+	}
+	e.columnIndex, e.Type = int(offset), schema[offset]
+	return nil
+}
+
+var constantKinds = map[tipb.ExprType]sqltype.Kind{
+	tipb.ExprType_Int64: sqltype.KindInt, tipb.ExprType_Uint64: sqltype.KindInt, tipb.ExprType_MysqlBit: sqltype.KindInt,
+	tipb.ExprType_Float32: sqltype.KindReal, tipb.ExprType_Float64: sqltype.KindReal,
+	tipb.ExprType_String: sqltype.KindString, tipb.ExprType_Bytes: sqltype.KindString,
+	tipb.ExprType_MysqlDecimal: sqltype.KindDecimal, tipb.ExprType_MysqlEnum: sqltype.KindEnum,
+	tipb.ExprType_MysqlTime: sqltype.KindTime, tipb.ExprType_MysqlDuration: sqltype.KindDuration,
+	tipb.ExprType_MysqlJson: sqltype.KindJSON, tipb.ExprType_TiDBVectorFloat32: sqltype.KindVector,
+}
+
+func (e *Expression) compileConstant(message *tipb.Expr) error {
+	if err := e.Type.CheckEvaluable(); err != nil {
+		return err
+	}
+	if message.Tp == tipb.ExprType_Null {
+		e.result.IsNull = true
+		return nil
+	}
+	if constantKinds[message.Tp] != e.Type.Kind {
+		return fmt.Errorf("unexpected ExprType %s and EvalType %s", message.Tp, e.Type.Kind)
+	}
+	// A constant keeps the precision in which it was sent.
+	exactType := e.Type
+	switch e.Type.Kind {
+	case sqltype.KindReal:
+		exactType.Code = sqltype.TypeDouble
+		return codec.ConvertPayload(&e.result, &exactType, message.Val)
+	case sqltype.KindDuration:
+		exactType.Scale = sqltype.MaxFSP
+	case sqltype.KindInt, sqltype.KindEnum, sqltype.KindTime:
+	default:
+		return codec.ConvertPayload(&e.result, &exactType, message.Val)
+	}
+	if message.Tp == tipb.ExprType_MysqlBit {
+		e.result.Int = decodeBigEndian(message.Val)
+		return nil
+	}
+	stored, err := decodeFixedInteger(message, message.Tp == tipb.ExprType_Int64 || message.Tp == tipb.ExprType_MysqlDuration)
+	if err != nil {
+		return err
+	}
+	return codec.ConvertInteger(&e.result, e.context, &exactType, stored)
+}
+
+func decodeBigEndian(data []byte) (number int64) {
+	for _, part := range data {
+		number = number<<8 | int64(part)
+	}
+	return number
+}
+
+func (e *Expression) compileCall(message *tipb.Expr, schema []sqltype.FieldType) error {
+	definition, isSupported := functions[message.Sig]
+	if !isSupported {
+		return fmt.Errorf("ScalarFunction %s is not supported in batch mode", message.Sig)
+	}
+	arguments, err := CompileAll(e.context, message.Children, schema)
+	if err != nil {
+		return err
+	}
+	e.metadata = message.Val
+	if err := e.bindFunction(definition, arguments); err != nil {
+		return fmt.Errorf("invalid signature %s: %w", message.Sig, err)
+	}
+	return nil
+}
+
+func (e *Expression) bindFunction(definition *function, arguments []*Expression) (err error) {
+	e.arguments, e.acceptsNull = arguments, definition.acceptsNull
+	if err = definition.validateCall(e); err != nil {
+		return err
+	}
+	e.compute, err = definition.build(e)
+	// build can remove arguments that it has already taken into account.
+	e.argumentValues = make([]*value, len(e.arguments))
+	return err
+}
+
+// Cast returns an expression that converts e to target.
+func (e *Expression) Cast(target sqltype.FieldType) (*Expression, error) {
+	e.declaredType = e.Type
+	cast := &Expression{Type: target, declaredType: target, context: e.context, columnIndex: -1}
+	return cast, cast.bindFunction(castFunction, []*Expression{e})
+}
+
+// isFinite reports whether number is neither infinite nor NaN.
+func isFinite(number float64) bool { return math.Abs(number) <= math.MaxFloat64 }

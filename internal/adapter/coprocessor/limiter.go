@@ -1,0 +1,97 @@
+package coprocessor
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+)
+
+const (
+	// reservationBytes is the least amount that a task takes from the shared
+	// limit. It also bounds the count of running and waiting tasks.
+	reservationBytes = 64 << 10
+	// shortTaskCheckCount is the count of interrupt checks, about 4,000 rows,
+	// after which a task needs one of the longTaskSlots.
+	shortTaskCheckCount = 16
+)
+
+// sharedResources are the bounds that all requests share.
+type sharedResources struct {
+	memoryLimit   int64
+	reservedBytes atomic.Int64
+	// longTaskSlots keeps table scans from starving transactions of CPU. A task
+	// waits for a slot until its deadline.
+	longTaskSlots chan struct{}
+}
+
+// memoryBudget is the memory of one request, which its tasks share.
+type memoryBudget struct {
+	shared        *sharedResources
+	reservedBytes atomic.Int64
+}
+
+func (b *memoryBudget) reserve(byteCount int64) error {
+	var err error
+	ownBytes, sharedBytes := b.reservedBytes.Add(byteCount), b.shared.reservedBytes.Add(byteCount)
+	switch requestLimit := b.shared.memoryLimit / 2; {
+	case ownBytes > requestLimit:
+		err = &requestError{fmt.Errorf("coprocessor request needs more than its memory limit of %d bytes", requestLimit)}
+	case sharedBytes > b.shared.memoryLimit:
+		err = errMemoryExhausted
+	default:
+		reservedBytesGauge.Add(float64(byteCount))
+		return nil
+	}
+	b.reservedBytes.Add(-byteCount)
+	b.shared.reservedBytes.Add(-byteCount)
+	return err
+}
+
+func (b *memoryBudget) release() {
+	byteCount := b.reservedBytes.Swap(0)
+	b.shared.reservedBytes.Add(-byteCount)
+	reservedBytesGauge.Sub(float64(byteCount))
+}
+
+// taskLimiter implements scan.Limiter.
+type taskLimiter struct {
+	ctx    context.Context
+	budget *memoryBudget
+	// unusedBytes are reserved in budget but not yet handed out.
+	unusedBytes int64
+	checkCount  int
+	hasSlot     bool
+}
+
+func (l *taskLimiter) ReserveMemory(byteCount int) error {
+	if l.unusedBytes -= int64(byteCount); l.unusedBytes >= 0 {
+		return nil
+	}
+	if err := l.budget.reserve(reservationBytes - l.unusedBytes); err != nil {
+		return &scan.AbortError{Cause: err}
+	}
+	l.unusedBytes = reservationBytes
+	return nil
+}
+
+func (l *taskLimiter) CheckInterrupt() error {
+	if l.checkCount++; l.checkCount == shortTaskCheckCount {
+		select {
+		case l.budget.shared.longTaskSlots <- struct{}{}:
+			l.hasSlot = true
+		case <-l.ctx.Done():
+		}
+	}
+	if err := l.ctx.Err(); err != nil {
+		return &scan.AbortError{Cause: err}
+	}
+	return nil
+}
+
+func (l *taskLimiter) releaseSlot() {
+	if l.hasSlot {
+		<-l.budget.shared.longTaskSlots
+	}
+}

@@ -1,0 +1,249 @@
+// Package coprocessor answers the queries that TiDB pushes down to TiKV: DAG,
+// analyze and checksum requests. It reads through the same path as KvScan, so
+// region errors, locks and max_ts follow the same rules.
+package coprocessor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/coprocessor"
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+)
+
+const (
+	defaultMemoryBytes = 2 << 30
+	// defaultTimeout applies to a request without max_execution_duration_ms.
+	defaultTimeout = 60 * time.Second
+	// maxConcurrentTasks bounds the regions of one store-batched request that are read at once.
+	maxConcurrentTasks = 8
+)
+
+// SnapshotReader runs read on a request's region at ts. It can run read more
+// than once. *command.Service implements it.
+type SnapshotReader interface {
+	ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error
+}
+
+// Config configures a Service.
+type Config struct {
+	Reader SnapshotReader
+	// MemoryBytes bounds the memory of all running requests; 0 means 2 GiB. At the
+	// bound, requests get ServerIsBusy. One that needs more than half of it fails.
+	MemoryBytes int64
+}
+
+// Service serves the coprocessor methods of tikvpb.TikvServer. It is safe for concurrent use.
+type Service struct {
+	readSnapshot func(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(scan.Snapshot) error) error
+	resources    sharedResources
+}
+
+// NewService returns a Service. It starts no goroutine.
+func NewService(config Config) *Service {
+	s := &Service{readSnapshot: func(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(scan.Snapshot) error) error {
+		return config.Reader.ReadSnapshot(ctx, request, ts, func(reader *txn.Reader) error { return read(regionSnapshot{reader}) })
+	}}
+	s.resources.memoryLimit = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	// Long tasks spend about half of their time waiting for the store.
+	s.resources.longTaskSlots = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
+	return s
+}
+
+// Coprocessor answers a request and its store-batched tasks. An error fails the transport.
+func (s *Service) Coprocessor(ctx context.Context, request *coprocessor.Request) (*coprocessor.Response, error) {
+	budget := &memoryBudget{shared: &s.resources}
+	defer budget.release()
+	parsed := parseQuery(request, budget)
+	batchResponses := make([]*coprocessor.StoreBatchTaskResponse, len(request.Tasks))
+	var responses []*coprocessor.Response
+	runFirstTask := func() (err error) {
+		first := task{query: parsed, context: request.Context, ranges: request.Ranges, pagingSize: request.PagingSize}
+		responses, err = s.runTask(ctx, first, budget)
+		return err
+	}
+	var err error
+	if len(request.Tasks) == 0 {
+		err = runFirstTask()
+	} else {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentTasks)
+		group.Go(runFirstTask)
+		for index, batched := range request.Tasks {
+			group.Go(func() (err error) {
+				batchResponses[index], err = s.runBatchedTask(ctx, parsed, request.Context, batched, budget)
+				return err
+			})
+		}
+		err = group.Wait()
+	}
+	if err != nil {
+		return nil, err
+	}
+	responses[0].BatchResponses = batchResponses
+	return responses[0], nil
+}
+
+// runBatchedTask never pages, because its reply has no field for the scanned range.
+func (s *Service) runBatchedTask(
+	ctx context.Context, parsed *query, shared *kvrpcpb.Context, batched *coprocessor.StoreBatchTask, budget *memoryBudget,
+) (*coprocessor.StoreBatchTaskResponse, error) {
+	regionContext := copyContext(shared)
+	regionContext.RegionId, regionContext.RegionEpoch, regionContext.Peer = batched.RegionId, batched.RegionEpoch, batched.Peer
+	responses, err := s.runTask(ctx, task{query: parsed, context: regionContext, ranges: batched.Ranges}, budget)
+	if err != nil {
+		return nil, err
+	}
+	response := responses[0]
+	return &coprocessor.StoreBatchTaskResponse{
+		TaskId: batched.TaskId, Data: response.Data, RegionError: response.RegionError,
+		Locked: response.Locked, OtherError: response.OtherError, ExecDetailsV2: response.ExecDetailsV2,
+	}, nil
+}
+
+// CoprocessorStream answers a DAG request in parts. It sends them after the whole
+// read, because rows count only once the region's lease has been checked again.
+func (s *Service) CoprocessorStream(request *coprocessor.Request, stream tikvpb.Tikv_CoprocessorStreamServer) error {
+	budget := &memoryBudget{shared: &s.resources}
+	defer budget.release()
+	streamed := task{query: parseQuery(request, budget), context: request.Context, ranges: request.Ranges, isStreamed: true}
+	responses, err := s.runTask(stream.Context(), streamed, budget)
+	for index := 0; index < len(responses) && err == nil; index++ {
+		err = stream.Send(responses[index])
+	}
+	return err
+}
+
+func copyContext(original *kvrpcpb.Context) *kvrpcpb.Context {
+	var copied kvrpcpb.Context
+	if original != nil {
+		copied = *original
+	}
+	return &copied
+}
+
+func getTimeout(request *kvrpcpb.Context) time.Duration {
+	if milliseconds := request.GetMaxExecutionDurationMs(); milliseconds > 0 {
+		return time.Duration(min(milliseconds, uint64(24*time.Hour/time.Millisecond))) * time.Millisecond
+	}
+	return defaultTimeout
+}
+
+// runTask returns exactly one response unless the task is streamed.
+func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) (responses []*coprocessor.Response, err error) {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(parent, getTimeout(t.context))
+	defer cancel()
+	limiter := &taskLimiter{ctx: ctx, budget: budget}
+	defer limiter.releaseSlot()
+	source := &scan.Source{Limiter: limiter, Ranges: t.ranges}
+	if err = t.query.parseError; err == nil {
+		if t.query.readsCommitTS() {
+			// A row that is read through its lock has no commit timestamp yet.
+			t.context = copyContext(t.context)
+			t.context.CommittedLocks = nil
+		}
+		err = s.readSnapshot(ctx, t.context, t.query.startTS, func(snapshot scan.Snapshot) (err error) {
+			readAhead := &scan.ReadAhead{Snapshot: snapshot}
+			source.Snapshot = readAhead
+			responses, err = evaluateGuarded(t, source)
+			readAhead.Wait()
+			if region, isRegion := snapshot.(regionSnapshot); isRegion && err == nil {
+				return region.reserveResponses(responses)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		if ctx.Err() != nil && parent.Err() == nil {
+			err = errDeadlineExceeded
+		}
+		response, err := buildErrorResponse(err)
+		if err != nil {
+			return nil, err
+		}
+		responses = []*coprocessor.Response{response}
+	}
+	if len(responses) > 0 {
+		last := responses[len(responses)-1]
+		attachExecutionDetails(last, source, time.Since(startTime))
+		recordTask(t.query.kind, last, source)
+	}
+	return responses, nil
+}
+
+// evaluateGuarded keeps a defect in the evaluation of one query from stopping the adapter.
+func evaluateGuarded(t task, source *scan.Source) (responses []*coprocessor.Response, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("coprocessor task panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = &requestError{fmt.Errorf("internal error: %v", cause)}
+		}
+	}()
+	if responses, err = t.evaluate(source); err != nil && !scan.IsAbort(err) {
+		err = &requestError{err}
+	}
+	return responses, err
+}
+
+// requestError is a request that is malformed, unsupported or too large. A retry cannot succeed.
+type requestError struct{ error }
+
+func newBusyError(message, reason string) error {
+	return &txn.RegionError{Wire: &errorpb.Error{Message: message, ServerIsBusy: &errorpb.ServerIsBusy{Reason: reason}}}
+}
+
+const memoryQuotaMessage = "Coprocessor task canceled due to exceeding memory quota"
+
+// client-go recognizes a deadline by its reason.
+var (
+	errDeadlineExceeded = newBusyError("Coprocessor task terminated due to exceeding the deadline", "deadline is exceeded")
+	errMemoryExhausted  = newBusyError(memoryQuotaMessage, memoryQuotaMessage)
+)
+
+// buildErrorResponse returns err itself if it has no wire form.
+func buildErrorResponse(err error) (*coprocessor.Response, error) {
+	if refused, isRefused := errors.AsType[*requestError](err); isRefused {
+		return &coprocessor.Response{OtherError: refused.Error()}, nil
+	}
+	regionError, keyError, err := txn.SplitError(err)
+	response := &coprocessor.Response{RegionError: regionError, Locked: keyError.GetLocked()}
+	if keyError != nil && keyError.Locked == nil {
+		response.OtherError = describeKeyError(keyError)
+	}
+	return response, err
+}
+
+// describeKeyError gives the text of an error that has no field in a coprocessor reply.
+func describeKeyError(keyError *kvrpcpb.KeyError) string {
+	if conflict := keyError.Conflict; conflict != nil {
+		return fmt.Sprintf("write conflict, start_ts:%d, conflict_start_ts:%d, conflict_commit_ts:%d, key:%X, primary:%X, reason: %s",
+			conflict.StartTs, conflict.ConflictTs, conflict.ConflictCommitTs, conflict.Key, conflict.Primary, conflict.Reason)
+	}
+	return cmp.Or(keyError.Abort, keyError.String())
+}
+
+func attachExecutionDetails(response *coprocessor.Response, source *scan.Source, elapsed time.Duration) {
+	// TiDB's slow log and resource control read these fields.
+	timeDetail := &kvrpcpb.TimeDetail{ProcessWallTimeMs: uint64(elapsed.Milliseconds())}
+	response.ExecDetails = &kvrpcpb.ExecDetails{TimeDetail: timeDetail}
+	response.ExecDetailsV2 = &kvrpcpb.ExecDetailsV2{
+		TimeDetail:   timeDetail,
+		TimeDetailV2: &kvrpcpb.TimeDetailV2{ProcessWallTimeNs: uint64(elapsed)},
+		ScanDetailV2: &kvrpcpb.ScanDetailV2{
+			ProcessedVersions: source.RowCount, TotalVersions: source.RowCount, ProcessedVersionsSize: source.ByteCount,
+		},
+	}
+}

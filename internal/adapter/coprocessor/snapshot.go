@@ -1,0 +1,44 @@
+package coprocessor
+
+import (
+	"github.com/pingcap/kvproto/pkg/coprocessor"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+)
+
+// regionSnapshot adapts the transactional read path to scan.Snapshot.
+type regionSnapshot struct{ *txn.Reader }
+
+func (s regionSnapshot) Get(key []byte) (scan.Pair, bool, error) {
+	pair, isFound, err := s.Reader.Get(key)
+	return scan.Pair(pair), isFound, err
+}
+
+func (s regionSnapshot) Scan(options scan.Options) (scan.Iterator, error) {
+	scanner, err := s.Reader.Scan(txn.ScanOptions{
+		Start: options.Start, End: options.End, Reverse: options.Reverse,
+		KeyOnly: options.KeyOnly, ExpectedRowCount: options.ExpectedRowCount,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return regionIterator{scanner}, nil
+}
+
+// reserveResponses refuses large responses while others wait to be sent, because
+// the request's own memory budget ends before they are.
+func (s regionSnapshot) reserveResponses(responses []*coprocessor.Response) error {
+	byteCount := 0
+	for _, response := range responses {
+		byteCount += len(response.Data)
+	}
+	return s.ReserveReply(byteCount)
+}
+
+type regionIterator struct{ scanner *txn.Scanner }
+
+func (i regionIterator) Next() (scan.Pair, bool, error) {
+	pair, isFound, err := i.scanner.Next()
+	return scan.Pair(pair), isFound, err
+}

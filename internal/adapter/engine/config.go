@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+)
+
+// Config selects the engine's mechanisms and bounds. No setting changes an
+// answer, except KeepPessimisticLocksInMemory after a change of owner.
+type Config struct {
+	// CommitsInFlight is how many foreground store commits may overlap.
+	CommitsInFlight int
+	// BulkCommitsInFlight is the same for bulk work, and so bounds its share.
+	BulkCommitsInFlight int
+	// CommitInterval is the least time between two small commits that overlap.
+	// Much of a commit's cost is fixed, so overlapping pays only on a slow store.
+	CommitInterval time.Duration
+	// MaxCommandsPerCommit bounds a group commit; 1 turns grouping off.
+	MaxCommandsPerCommit int
+	// CacheBytes bounds the cache of head records, which evicts the oldest
+	// entries; 0 turns it off.
+	CacheBytes int
+	// LockTableBytes bounds the locks held in memory. A region whose locks do not
+	// fit reads them from the store; 0 makes every region do so.
+	LockTableBytes int
+	// InlineValueBytes is the longest value stored inside its lock or record.
+	InlineValueBytes int
+	// OwnershipCheck selects how a command learns that this engine still owns its keys.
+	OwnershipCheck OwnershipCheck
+	// KeepPessimisticLocksInMemory grants pessimistic locks without a store
+	// commit, as TiKV does by default. It saves one commit for each lock. It is
+	// off because such a lock is lost when its region changes owner, which can
+	// fail the transaction and breaks trace replay. Turn it on only if clients
+	// retry such transactions. See journal/pessimistic-lock-durability.md.
+	KeepPessimisticLocksInMemory bool
+	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
+	StoreTimeout time.Duration
+}
+
+// OwnershipCheck is a way to prove ownership for an answer that needs no commit.
+type OwnershipCheck string
+
+const (
+	// CheckLease relies on the lease and costs no store round trip.
+	CheckLease OwnershipCheck = "lease"
+	// CheckShared also reads the fence at a fresh version, once for all commands
+	// that wait at the same time. Reads then assume nothing about clock rates,
+	// for two more round trips each. Use it where monotonic clocks are not
+	// trustworthy. See journal/leased-reads.md.
+	CheckShared OwnershipCheck = "shared"
+	// CheckEachCommand gives each command its own fresh read version and reads
+	// the fence in that store transaction. It is part of the direct mapping.
+	CheckEachCommand OwnershipCheck = "each-command"
+)
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		CommitsInFlight:      8,
+		CommitInterval:       1500 * time.Microsecond,
+		BulkCommitsInFlight:  2,
+		MaxCommandsPerCommit: 4096,
+		CacheBytes:           1 << 30,
+		LockTableBytes:       512 << 20,
+		InlineValueBytes:     4 << 10,
+		OwnershipCheck:       CheckLease,
+		StoreTimeout:         10 * time.Second,
+	}
+}
+
+// DirectMappingConfig returns the settings with which each command is one store
+// transaction with a fresh read version and the owner's fence inside it.
+func DirectMappingConfig() Config {
+	return Config{
+		CommitsInFlight:      1024,
+		BulkCommitsInFlight:  8,
+		MaxCommandsPerCommit: 1,
+		InlineValueBytes:     4 << 10,
+		OwnershipCheck:       CheckEachCommand,
+		StoreTimeout:         10 * time.Second,
+	}
+}
+
+// maxSlotCount is the number of commit slots that a marker key can name.
+const maxSlotCount = 1 << 16
+
+// Validate returns an error that names the first invalid setting.
+func (c Config) Validate() error {
+	switch {
+	case c.CommitsInFlight < 1 || c.BulkCommitsInFlight < 1 || c.CommitsInFlight+c.BulkCommitsInFlight > maxSlotCount:
+		return fmt.Errorf("commits in flight (%d, and %d for bulk work) must each be at least 1 and together at most %d",
+			c.CommitsInFlight, c.BulkCommitsInFlight, maxSlotCount)
+	case c.MaxCommandsPerCommit < 1:
+		return fmt.Errorf("commands per commit (%d) must be at least 1", c.MaxCommandsPerCommit)
+	case c.CacheBytes < 0 || c.LockTableBytes < 0 || c.InlineValueBytes < 0:
+		return fmt.Errorf("sizes of the cache (%d), the lock table (%d) and inline values (%d) must not be negative",
+			c.CacheBytes, c.LockTableBytes, c.InlineValueBytes)
+	case c.OwnershipCheck != CheckLease && c.OwnershipCheck != CheckShared && c.OwnershipCheck != CheckEachCommand:
+		return fmt.Errorf("ownership check %q is not %q, %q or %q", c.OwnershipCheck, CheckLease, CheckShared, CheckEachCommand)
+	case c.StoreTimeout <= 0:
+		return fmt.Errorf("store timeout %v must be positive", c.StoreTimeout)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+// Package engine runs commands on the regions that an adapter owns.
+//
+// Each key has one fenced writer, so commands are ordered by latches in memory
+// and the store serves as a durable, atomic batch writer. A write takes its
+// latches, runs its rule, joins a group commit, publishes its result to memory
+// and releases the latches. A read takes no latch: it raises max_ts, looks at
+// the lock table and then reads the cache or the store.
+//
+// A write is published in this order: the read version, the key filter, the cache,
+// and last the lock table together with the pending marks. A reader that finds no
+// lock therefore finds the record that replaced it.
+package engine
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// Every error but ErrUnknownOutcome means that the command was not applied.
+var (
+	// ErrRangeClosed means that the region has split, merged or moved.
+	ErrRangeClosed = errors.New("region range is closed")
+	// ErrNotOwner means that the lease has lapsed or the fence was revoked.
+	ErrNotOwner = errors.New("adapter does not hold its lease")
+	// ErrUnavailable means that the store did not answer a read in time.
+	ErrUnavailable = errors.New("store is unavailable")
+	// ErrKeyOutOfRange means that a key lies outside the region.
+	ErrKeyOutOfRange = errors.New("key is outside the region")
+	// ErrUnknownOutcome means that the command may be applied, now or later.
+	ErrUnknownOutcome = errors.New("outcome of the write is unknown")
+)
+
+// Lease is the right of one adapter incarnation to serve its regions.
+type Lease interface {
+	// Incarnation is unique in the cluster and never reused.
+	Incarnation() uint64
+	// Fence returns the fence key and the value that it holds until it is
+	// revoked. Revocation must write-conflict on the key.
+	Fence() kv.Pair
+	// IsValid reports whether the fence is certain not to be revoked yet. It can
+	// turn true again after a store outage.
+	IsValid() bool
+	// Context is cancelled once the lease has lapsed for so long that callers
+	// should stop waiting. A renewal replaces it.
+	Context() context.Context
+	// OnFenced reports that the fence was found revoked. It must not block.
+	OnFenced()
+}
+
+// Engine holds what the regions of one incarnation share.
+type Engine struct {
+	db     kv.DB
+	lease  Lease
+	config Config
+	format mvcc.Format
+	// stepBytes bounds the mutations of one store commit.
+	stepBytes int
+	hashSeed  maphash.Seed
+
+	// lifetime ends at Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	versions         versionTracker
+	foreground, bulk *lane
+	cache            *headCache
+	lockBudget       lockBudget
+	filterBudget     filterBudget
+
+	maxTS atomic.Uint64
+	// lastID numbers chunk identifiers and cache epochs.
+	lastID atomic.Uint64
+}
+
+// maxStepBytes keeps commits at the size that FoundationDB recommends.
+const maxStepBytes = 1 << 20
+
+// NewEngine starts the engine of the incarnation that lease belongs to.
+func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
+	limits := db.Limits()
+	e := &Engine{
+		db:        db,
+		lease:     lease,
+		config:    config,
+		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
+		hashSeed:  maphash.MakeSeed(),
+		cache:     newHeadCache(config.CacheBytes),
+	}
+	e.lifetime, e.cancel = context.WithCancel(context.Background())
+	e.format = mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
+		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastID.Add(1)}
+	}}
+	e.lockBudget.limitBytes = int64(config.LockTableBytes)
+	e.filterBudget.limitBytes = int64(config.CacheBytes / filterBudgetDivisor)
+	e.foreground = newLane(e, kv.PriorityDefault, 0, config.CommitsInFlight)
+	e.bulk = newLane(e, kv.PriorityBatch, config.CommitsInFlight, config.BulkCommitsInFlight)
+	go e.keepVersionFresh()
+	return e
+}
+
+// Close stops the engine. Writes in flight end with ErrUnknownOutcome.
+func (e *Engine) Close() {
+	e.cancel()
+	e.cache.close()
+}
+
+// RaiseMaxTS makes every later async or one-phase commit take a timestamp above
+// ts. It ignores mvcc.MaxTimestamp.
+func (e *Engine) RaiseMaxTS(ts uint64) {
+	for ts != mvcc.MaxTimestamp {
+		if current := e.maxTS.Load(); current >= ts || e.maxTS.CompareAndSwap(current, ts) {
+			return
+		}
+	}
+}
+
+// GetMaxTS returns the highest timestamp passed to RaiseMaxTS.
+func (e *Engine) GetMaxTS() uint64 {
+	return e.maxTS.Load()
+}
+
+func (e *Engine) checkLease() error {
+	if !e.lease.IsValid() || e.lifetime.Err() != nil {
+		return ErrNotOwner
+	}
+	return nil
+}
+
+func (e *Engine) hashKey(key []byte) uint64 {
+	return maphash.Bytes(e.hashSeed, key)
+}
+
+// wait blocks until done is closed, the request ends or the lease is lost.
+func (e *Engine) wait(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	default:
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-e.lease.Context().Done():
+		return ErrNotOwner
+	}
+}

@@ -1,0 +1,348 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// maxUnindexedKeys is the key count up to which a linear search beats a map.
+const maxUnindexedKeys = 16
+
+var errKeyNotLatched = errors.New("write uses a key that it did not latch")
+
+// keyReader implements mvcc.KeyReader for reads and for writes.
+type keyReader struct {
+	store    storeAccess
+	region   *Range
+	keyspace mvcc.Keyspace
+	// timestamp selects the version that mvcc.PrefetchValues loads.
+	timestamp uint64
+	// waitTS decides which pending marks a read waits for.
+	waitTS uint64
+	// isLatched means that the keys are fixed and that no other write can touch them.
+	isLatched bool
+	// bypassesMemory reads each lock and its head from one store snapshot.
+	bypassesMemory bool
+	skipsCacheFill bool
+	hasSeenLock    bool
+	cacheEpoch     uint64
+
+	states []*mvcc.KeyState
+	index  map[string]*mvcc.KeyState
+	// firstState and stateBuffer spare small commands two allocations.
+	firstState  mvcc.KeyState
+	stateBuffer [4]*mvcc.KeyState
+}
+
+func (k *keyReader) findState(key []byte) *mvcc.KeyState {
+	if k.index != nil {
+		return k.index[string(key)]
+	}
+	for _, state := range k.states {
+		if bytes.Equal(state.Key, key) {
+			return state
+		}
+	}
+	return nil
+}
+
+// addStates adds the keys that have no state yet.
+func (k *keyReader) addStates(keys ...[]byte) error {
+	if total := len(k.states) + len(keys); k.index == nil && total > maxUnindexedKeys {
+		k.index = make(map[string]*mvcc.KeyState, total)
+		for _, state := range k.states {
+			k.index[string(state.Key)] = state
+		}
+	}
+	var unused []mvcc.KeyState
+	for position, key := range keys {
+		switch {
+		case k.findState(key) != nil:
+			continue
+		case k.isLatched:
+			return errKeyNotLatched
+		case !k.region.bounds.Contains(k.keyspace, key):
+			return ErrKeyOutOfRange
+		}
+		state := &k.firstState
+		if len(k.states) == 0 {
+			k.states = k.stateBuffer[:0]
+		} else {
+			if len(unused) == 0 {
+				unused = make([]mvcc.KeyState, len(keys)-position)
+			}
+			state, unused = &unused[0], unused[1:]
+		}
+		state.Keyspace, state.Key = k.keyspace, key
+		k.states = append(k.states, state)
+		if k.index != nil {
+			k.index[string(key)] = state
+		}
+	}
+	return nil
+}
+
+// getState returns the state of key with its lock and, if asked, its head loaded.
+func (k *keyReader) getState(key []byte, needsHead bool) (*mvcc.KeyState, error) {
+	state := k.findState(key)
+	if state == nil {
+		if err := k.addStates(key); err != nil {
+			return nil, err
+		}
+		state = k.states[len(k.states)-1]
+	}
+	if state.HasLockLoaded && (state.HasHeadLoaded || !needsHead) {
+		return state, nil
+	}
+	return state, k.load([]*mvcc.KeyState{state}, needsHead)
+}
+
+// viewLocks copies the locks of states from the lock table, after waiting for
+// their pending writes. It leaves unloaded those that only the store has, and
+// returns a version that agrees with the table.
+func (k *keyReader) viewLocks(states []*mvcc.KeyState) (kv.Version, error) {
+	r := k.region
+	for {
+		r.mutex.Lock()
+		if err := r.checkOpen(); err != nil {
+			r.mutex.Unlock()
+			return 0, err
+		}
+		blocker := k.findBlocker(states)
+		if blocker == nil {
+			k.copyLocks(states)
+			k.cacheEpoch = r.cacheEpoch
+			version := r.engine.versions.read.get()
+			r.mutex.Unlock()
+			return version, nil
+		}
+		r.mutex.Unlock()
+		if err := r.engine.wait(k.store.request, blocker.done); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (k *keyReader) findBlocker(states []*mvcc.KeyState) *write {
+	if k.isLatched {
+		return nil
+	}
+	for _, state := range states {
+		if entry := k.region.locks.get(state.Key); entry != nil && !state.HasLockLoaded {
+			if blocker := entry.getBlocker(k.waitTS); blocker != nil {
+				return blocker
+			}
+		}
+	}
+	return nil
+}
+
+func (k *keyReader) copyLocks(states []*mvcc.KeyState) {
+	table := &k.region.locks
+	for _, state := range states {
+		switch {
+		case state.HasLockLoaded:
+		case k.keyspace != mvcc.Transactional:
+			state.SetLock(nil)
+		case table.isSpilled || k.bypassesMemory:
+		default:
+			var lock *mvcc.Lock
+			if entry := table.get(state.Key); entry != nil {
+				lock = entry.lock
+			}
+			// A write may move the lock's value, so it needs the stored copy.
+			if lock == nil || !k.isLatched || !lock.Value.IsOmitted() {
+				state.SetLock(lock)
+			}
+			k.hasSeenLock = k.hasSeenLock || lock != nil
+		}
+	}
+}
+
+// load completes the states with at most one store round trip.
+func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
+	e := k.region.engine
+	version := e.versions.read.get()
+	for _, state := range states {
+		if !state.HasLockLoaded {
+			var err error
+			if version, err = k.viewLocks(states); err != nil {
+				return err
+			}
+			break
+		}
+	}
+
+	var queries []kv.Query
+	var missing []*mvcc.KeyState
+	for position, state := range states {
+		if state.HasLockLoaded && (state.HasHeadLoaded || !needsHeads) {
+			continue
+		}
+		// A lock from the store can be newer than the cache, which holds only
+		// published writes, so its head must come from the same snapshot.
+		if state.HasLockLoaded && !k.bypassesMemory {
+			if head, isKnown := k.findHead(state.Key); isKnown {
+				if err := state.SetHead(head); err != nil {
+					return err
+				}
+				continue
+			}
+		}
+		if missing == nil {
+			missing = make([]*mvcc.KeyState, 0, len(states)-position)
+			queries = make([]kv.Query, 0, len(states)-position)
+		}
+		missing = append(missing, state)
+		queries = append(queries, kv.Query{Begin: mvcc.HeadKey(k.keyspace, state.Key)})
+		if !state.HasLockLoaded {
+			queries = append(queries, kv.Query{Begin: mvcc.LockKey(state.Key)})
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return k.loadFromStore(version, missing, queries)
+}
+
+// findHead returns the head of key if memory has it, or knows that it is absent.
+func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
+	e := k.region.engine
+	if k.keyspace == mvcc.Transactional && k.region.filter.isAbsent(key, e.hashKey(key)) {
+		filterHits.Inc()
+		return nil, true
+	}
+	if head, isKnown = e.cache.get(cacheScope{k.cacheEpoch, k.keyspace}, key); isKnown {
+		cacheHits.Inc()
+	}
+	return head, isKnown
+}
+
+func (k *keyReader) loadFromStore(version kv.Version, states []*mvcc.KeyState, queries []kv.Query) error {
+	e := k.region.engine
+	cacheMisses.Add(float64(len(states)))
+	results, version, err := k.store.readAt(version, queries)
+	if err != nil {
+		return err
+	}
+	takeValue := func() (value []byte) {
+		if pairs := results[0].Pairs; len(pairs) > 0 {
+			value = pairs[0].Value
+		}
+		results = results[1:]
+		return value
+	}
+	for _, state := range states {
+		head := takeValue()
+		if err := state.SetHead(head); err != nil {
+			return err
+		}
+		if !k.bypassesMemory && !k.skipsCacheFill {
+			e.cache.fill(cacheScope{k.cacheEpoch, k.keyspace}, state.Key, e.hashKey(state.Key), head, version)
+			if head == nil && k.keyspace == mvcc.Transactional {
+				k.region.recordAbsentRead(state.Key)
+			}
+		}
+		if state.HasLockLoaded {
+			continue
+		}
+		var lock *mvcc.Lock
+		if data := takeValue(); data != nil {
+			if k.isLatched {
+				// A changed copy of the lock may enter the table and must not pin the reply.
+				data = bytes.Clone(data)
+			}
+			if lock, err = mvcc.DecodeLock(&k.store, state.Key, data); err != nil {
+				return err
+			}
+		}
+		state.SetLock(lock)
+	}
+	return nil
+}
+
+// maxPrefetchValueBytes bounds what Prefetch loads ahead of LoadValue.
+const maxPrefetchValueBytes = 8 << 20
+
+// Prefetch implements mvcc.KeyReader.
+func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
+	if err := k.preparePrefetch(len(keys)); err != nil {
+		return err
+	}
+	wasEmpty := len(k.states) == 0
+	if err := k.addStates(keys...); err != nil {
+		return err
+	}
+	states := k.states
+	if !wasEmpty && len(keys) < len(states) {
+		states = k.findDistinctStates(keys)
+	}
+	if err := k.load(states, depth >= mvcc.PrefetchRecords); err != nil || depth < mvcc.PrefetchValues {
+		return err
+	}
+	if err := mvcc.LoadVersions(&k.store, states, k.timestamp); err != nil {
+		return err
+	}
+	_, err := mvcc.LoadVersionValues(&k.store, states, k.timestamp, maxPrefetchValueBytes)
+	return err
+}
+
+// PrefetchHistory implements mvcc.KeyReader.
+func (k *keyReader) PrefetchHistory(ts uint64) error {
+	return mvcc.LoadRecentHistories(&k.store, k.states, ts)
+}
+
+func (k *keyReader) findDistinctStates(keys [][]byte) []*mvcc.KeyState {
+	states := make([]*mvcc.KeyState, 0, len(keys))
+	isListed := make(map[*mvcc.KeyState]bool, len(keys))
+	for _, key := range keys {
+		if state := k.findState(key); !isListed[state] {
+			states, isListed[state] = append(states, state), true
+		}
+	}
+	return states
+}
+
+// GetLock implements mvcc.KeyReader.
+func (k *keyReader) GetLock(key []byte) (*mvcc.Lock, error) {
+	state, err := k.getState(key, false)
+	if err != nil {
+		return nil, err
+	}
+	return state.GetLock(), nil
+}
+
+// SeekRecord implements mvcc.KeyReader.
+func (k *keyReader) SeekRecord(key []byte, minTS, maxTS uint64) (*mvcc.Record, error) {
+	state, err := k.getState(key, true)
+	if err != nil {
+		return nil, err
+	}
+	return state.SeekRecord(&k.store, minTS, maxTS)
+}
+
+// GetVersion implements mvcc.KeyReader.
+func (k *keyReader) GetVersion(key []byte, ts uint64) (*mvcc.Record, error) {
+	state, err := k.getState(key, true)
+	if err != nil {
+		return nil, err
+	}
+	return state.GetVersion(&k.store, ts)
+}
+
+// HasRollback implements mvcc.KeyReader.
+func (k *keyReader) HasRollback(key []byte, startTS uint64) (bool, error) {
+	state, err := k.getState(key, true)
+	if err != nil {
+		return false, err
+	}
+	return state.HasRollback(&k.store, startTS)
+}
+
+// LoadValue implements mvcc.KeyReader.
+func (k *keyReader) LoadValue(key []byte, value mvcc.Value) ([]byte, error) {
+	return mvcc.LoadValue(&k.store, k.keyspace, key, value)
+}

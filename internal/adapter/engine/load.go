@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// rangeLoad is the load of one range. Its write holds the latches of all keys.
+type rangeLoad struct {
+	region *Range
+	write  *write
+}
+
+// Load finishes the commands that an earlier owner left incomplete, and reads
+// the locks. A region must be loaded before it splits, since such a command
+// could span the split key.
+func (r *Range) Load(ctx context.Context) error {
+	if r.isLoaded.Load() {
+		return nil
+	}
+	return r.reload(ctx, false)
+}
+
+// reload joins or starts the load. It runs apart from the request, because the
+// commits of a replay must be settled.
+func (r *Range) reload(ctx context.Context, isForced bool) error {
+	w, isNew, err := r.admitLoad(isForced)
+	if w == nil {
+		return err
+	}
+	if isNew {
+		go r.engine.runLoads([]rangeLoad{{r, w}})
+	}
+	if err := r.engine.wait(ctx, w.done); err != nil {
+		return err
+	}
+	return w.err
+}
+
+// StartLoads loads ranges of this engine in the background, with one store read
+// for all. It skips those that are loaded, loading or closed. After a failure a
+// range's next command loads it again.
+func (e *Engine) StartLoads(ranges []*Range) {
+	var loads []rangeLoad
+	for _, r := range ranges {
+		if w, isNew, _ := r.admitLoad(false); isNew {
+			loads = append(loads, rangeLoad{r, w})
+		}
+	}
+	if len(loads) > 0 {
+		go e.runLoads(loads)
+	}
+}
+
+// admitLoad returns the write of the range's load, or nil if none is needed. If
+// isNew is set, the caller must run it.
+func (r *Range) admitLoad(isForced bool) (w *write, isNew bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.loading != nil || !isForced && r.isLoaded.Load() {
+		return r.loading, false, nil
+	}
+	r.loading, err = r.admitExclusive()
+	return r.loading, err == nil, err
+}
+
+func (e *Engine) runLoads(loads []rangeLoad) {
+	for _, load := range loads {
+		for _, predecessor := range load.write.predecessors {
+			<-predecessor.done
+		}
+	}
+	hasIntents, firstPages, err := e.readFirstPages(loads)
+	for index, load := range loads {
+		switch {
+		case err != nil:
+			load.finish(func(*lockTable) error { return err })
+		case hasIntents || firstPages[index].More:
+			go load.finish(load.region.replayAndScanLocks)
+		default:
+			load.finish(func(table *lockTable) error { return e.addStoredLocks(table, firstPages[index].Pairs) })
+		}
+	}
+}
+
+// readFirstPages reports whether any command is incomplete, and returns the first
+// page of each range's locks. Commands wait for this, so it takes one round trip.
+func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, firstPages []kv.Result, err error) {
+	if slices.ContainsFunc(loads, func(load rangeLoad) bool { return load.region.needsFreshVersion }) {
+		if err := e.refreshVersion(e.lifetime); err != nil {
+			return false, nil, err
+		}
+	}
+	intents := mvcc.IntentRange()
+	queries := append(make([]kv.Query, 0, 1+len(loads)), kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1})
+	for _, load := range loads {
+		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
+		queries = append(queries, kv.Query{Begin: locks.Begin, End: locks.End, ByteLimit: max(mvcc.ScanPageBytes/len(loads), 1)})
+	}
+	store := &storeAccess{engine: e, request: e.lifetime}
+	results, err := store.ReadStore(queries)
+	if err != nil {
+		return false, nil, err
+	}
+	return len(results[0].Pairs) > 0, results[1:], nil
+}
+
+// finish ends the load with the lock table that fill produces.
+func (l rangeLoad) finish(fill func(*lockTable) error) {
+	r, w := l.region, l.write
+	table := lockTable{budget: &r.engine.lockBudget, isSpilled: r.engine.config.LockTableBytes == 0}
+	if w.err = fill(&table); w.err != nil {
+		table.spill()
+	}
+	r.release(w, func() {
+		r.loading = nil
+		if w.err == nil {
+			r.locks.spill()
+			r.locks = table
+			r.isLoaded.Store(true)
+		}
+	})
+}
+
+// addStoredLocks decodes the pairs into table until it spills.
+func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
+	for _, pair := range pairs {
+		if table.isSpilled {
+			break
+		}
+		// The table outlives the store's reply, which may be one large buffer.
+		key := bytes.Clone(mvcc.UserKey(pair.Key))
+		lock, err := mvcc.DecodeLock(&storeAccess{engine: e, request: e.lifetime}, key, bytes.Clone(pair.Value))
+		if err != nil {
+			return err
+		}
+		table.setLock(key, lock)
+	}
+	return nil
+}
+
+// replayAndScanLocks finishes the range's incomplete commands, and then reads all its locks.
+func (r *Range) replayAndScanLocks(table *lockTable) error {
+	e := r.engine
+	store := &storeAccess{engine: e, request: e.lifetime}
+	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
+		if _, err := e.foreground.commitStep(step); err != nil {
+			// The waiting commands have not run, whatever became of the step.
+			return ErrNotOwner
+		}
+		return nil
+	})
+	if err != nil || table.isSpilled {
+		return err
+	}
+	return mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(pair kv.Pair) (bool, error) {
+		err := e.addStoredLocks(table, []kv.Pair{pair})
+		return !table.isSpilled, err
+	})
+}

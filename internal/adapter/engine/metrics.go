@@ -1,0 +1,31 @@
+package engine
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    "kvbridge_scheduler_commit_seconds",
+		Help:    "Duration of a group commit, retries included.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+	})
+	commandsPerCommit = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    "kvbridge_scheduler_commands_per_commit",
+		Help:    "Commands that share one store commit.",
+		Buckets: prometheus.ExponentialBuckets(1, 2, 11),
+	})
+	unknownCommitResults = newCounter("unknown_commit_results_total", "Store commits whose result had to be settled.")
+	multiStepCommands    = newCounter("multi_step_commands_total", "Commands that took several store transactions.")
+	cacheHits            = newCounter("cache_hits_total", "Head records found in the cache.")
+	cacheMisses          = newCounter("cache_misses_total", "Head records read from the store by point reads.")
+	filterHits           = newCounter("filter_hits_total", "Keys that the key filter proved absent.")
+	filterLoads          = newCounter("filter_loads_total", "Key filter segments read from the store.")
+	lockTableSpills      = newCounter("lock_table_spills_total", "Times that a region's locks did not fit in memory.")
+	garbageKeys          = newCounter("garbage_keys_total", "Keys that garbage collection has processed.")
+)
+
+func newCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "kvbridge_scheduler_" + name, Help: help})
+}

@@ -1,0 +1,41 @@
+package engine
+
+import "context"
+
+// PendingWrite is a write that has begun to commit. The zero value is a write
+// that needed no commit.
+type PendingWrite struct {
+	region *Range
+	write  *write
+}
+
+// IsZero reports whether the write needed no commit.
+func (p PendingWrite) IsZero() bool {
+	return p.write == nil
+}
+
+// Wait returns nil when the write is durable and visible.
+func (p PendingWrite) Wait() error {
+	if p.IsZero() {
+		return nil
+	}
+	return p.region.waitForOutcome(p.write)
+}
+
+// HasOutcome reports whether Wait would return without blocking.
+func (p PendingWrite) HasOutcome() bool {
+	return p.write.isReleased.Load() || p.region.engine.lease.Context().Err() != nil
+}
+
+// WaitForSignal receives from signal, or returns when the write's lease is lost.
+func (p PendingWrite) WaitForSignal(signal <-chan struct{}) {
+	_ = p.region.engine.wait(context.Background(), signal) // HasOutcome reports the lost lease.
+}
+
+// SendSignal sends to a channel of capacity 1, unless it is full or nil.
+func SendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

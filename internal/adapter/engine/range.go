@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// Range runs the commands of one region during one period in which its owner
+// and bounds do not change.
+type Range struct {
+	engine   *Engine
+	bounds   mvcc.Bounds
+	isLoaded atomic.Bool
+	// needsFreshVersion means that the engine's read version may lack a write of the predecessor.
+	needsFreshVersion bool
+	safeTS            atomic.Uint64
+	filter            keyFilter
+
+	mutex    sync.Mutex
+	isClosed bool
+	// isBroken means that a write was left unsettled, so memory may be stale.
+	isBroken   bool
+	cacheEpoch uint64
+	locks      lockTable
+	// writes holds every admitted write, latches the latest one for each key
+	// hash, and exclusive the latest one that covers all keys.
+	writes    map[*write]struct{}
+	latches   map[uint64]*write
+	exclusive *write
+	loading   *write
+}
+
+// OpenRange starts to serve bounds. It does no I/O; the first command loads the
+// range. At ownedVersion the hand-over must be committed and the fence held, and
+// max_ts must be raised from a timestamp taken after the hand-over.
+//
+// predecessor is nil, or a closed range of this engine that contains bounds and
+// whose keys had no other owner since. Its locks, cache and key filter are then kept.
+func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
+	e.versions.raiseVerified(ownedVersion)
+	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{budget: &e.lockBudget}}
+	r.filter.budget, r.needsFreshVersion = &e.filterBudget, predecessor != nil
+	if predecessor == nil || predecessor.engine != e {
+		return r
+	}
+	predecessor.mutex.Lock()
+	defer predecessor.mutex.Unlock()
+	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.isBroken || len(predecessor.writes) > 0 {
+		return r
+	}
+	r.cacheEpoch, r.locks.isSpilled = predecessor.cacheEpoch, predecessor.locks.isSpilled
+	predecessor.locks.visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
+		r.locks.setLock(entry.key, entry.lock)
+		return true
+	})
+	r.filter.takeSegments(&predecessor.filter, bounds.GetSpan(mvcc.Transactional))
+	r.safeTS.Store(predecessor.safeTS.Load())
+	r.isLoaded.Store(true)
+	return r
+}
+
+// Bounds returns the range's keys.
+func (r *Range) Bounds() mvcc.Bounds {
+	return r.bounds
+}
+
+// Engine returns the engine that the range belongs to.
+func (r *Range) Engine() *Engine {
+	return r.engine
+}
+
+// Close refuses new commands and waits until every write is settled. After an
+// error the region must not be handed over; Close can be called again.
+func (r *Range) Close(ctx context.Context) error {
+	r.mutex.Lock()
+	r.isClosed = true
+	r.mutex.Unlock()
+	return r.waitForWrites(ctx, false)
+}
+
+// Release closes the range and frees its locks. Call it after opening the successors.
+func (r *Range) Release() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = true
+	r.isLoaded.Store(false)
+	r.filter.close()
+	r.locks.spill()
+}
+
+// checkOpen returns why the range's memory cannot be used. The caller holds r.mutex.
+func (r *Range) checkOpen() error {
+	switch {
+	case r.isBroken:
+		return ErrNotOwner
+	case r.isClosed:
+		return ErrRangeClosed
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// ReadOptions describes a read.
+type ReadOptions struct {
+	Keyspace mvcc.Keyspace
+	// Timestamp is the read's timestamp. max_ts is raised to it, and the read
+	// waits for the pending writes that may commit at or before it.
+	Timestamp uint64
+	// KeepMaxTS leaves max_ts unchanged, as a stale read does.
+	KeepMaxTS bool
+	// Atomic makes each Prefetch and each page of a scan one snapshot of the
+	// store. A read needs it when its answer does not follow from the lock rules
+	// at a fixed timestamp: read committed, several keys at mvcc.MaxTimestamp,
+	// raw reads and history lookups.
+	Atomic bool
+}
+
+// maxReadAttempts bounds the repeats of a read whose values keep being replaced.
+const maxReadAttempts = 32
+
+// snapshot implements mvcc.Snapshot.
+type snapshot struct {
+	keyReader
+	// hasScanned means that a scan has read a page while the range was open.
+	hasScanned bool
+}
+
+// Read runs read on the range. It runs it again if a value is removed between
+// the reading of its record and of its content, so read must reset its outputs.
+// An error from read is returned only if the engine still holds its lease.
+func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Snapshot) error) error {
+	if err := r.Load(ctx); err != nil {
+		return err
+	}
+	e := r.engine
+	if !options.KeepMaxTS {
+		e.RaiseMaxTS(options.Timestamp)
+	}
+	for attempt := 1; ; attempt++ {
+		s := &snapshot{keyReader: keyReader{
+			store:          storeAccess{engine: e, request: ctx, valueCharge: valueCharge{limitsLoads: true}},
+			region:         r,
+			keyspace:       options.Keyspace,
+			timestamp:      options.Timestamp,
+			waitTS:         options.Timestamp,
+			bypassesMemory: options.Atomic || attempt > 1,
+		}}
+		if s.waitTS == mvcc.MaxTimestamp {
+			// This covers all present marks, and cannot starve behind later ones.
+			s.waitTS = e.GetMaxTS() + 1
+		}
+		err := s.run(read)
+		if !errors.Is(err, mvcc.ErrValueMissing) {
+			return err
+		}
+		if attempt == maxReadAttempts {
+			return fmt.Errorf("%w: %s in %d attempts", ErrUnavailable, err.Error(), attempt)
+		}
+	}
+}
+
+func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
+	defer s.store.charge.Release()
+	if err := s.store.begin(); err != nil {
+		return err
+	}
+	readErr := read(s)
+	// A store snapshot can hold a write that is durable but not yet published.
+	// The lock rules hide it from other reads; these must not return before
+	// later readers can see it too.
+	if s.store.hasRead && (s.bypassesMemory || s.hasSeenLock && s.timestamp == mvcc.MaxTimestamp) {
+		if err := s.region.waitForWrites(s.store.request, true); err != nil {
+			return err
+		}
+	}
+	if err := s.store.confirm(); err != nil {
+		return err
+	}
+	return readErr
+}

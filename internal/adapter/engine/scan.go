@@ -1,0 +1,359 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	defaultPageRows = 256
+	maxPageRows     = 8192
+	// maxPageValueBytes bounds the chunked values that one page holds.
+	maxPageValueBytes = 4 << 20
+)
+
+// iterator implements mvcc.Iterator. Each page takes its locks first and then
+// reads the store at a version that agrees with them, as a point read does.
+type iterator struct {
+	snapshot  *snapshot
+	options   mvcc.ScanOptions
+	locksOnly bool
+
+	// rest is the part of the scan that no page has covered yet.
+	rest       mvcc.Span
+	isFinished bool
+	pageRows   int
+	rows       []mvcc.Row
+
+	// With ScanOptions.ReusesRows, a page without locks stays open while its
+	// heads are decoded one at a time into state and row, which allocates nothing.
+	isPageOpen bool
+	openPage   page
+	openHeads  []kv.Pair
+	state      mvcc.KeyState
+	row        mvcc.Row
+}
+
+// page is the input of one step of a scan.
+type page struct {
+	span    mvcc.Span
+	isLast  bool
+	version kv.Version
+	locks   []keyLock
+	// needsStoreLocks means that locks must be read from the store.
+	needsStoreLocks bool
+}
+
+// Scan implements mvcc.Snapshot.
+func (s *snapshot) Scan(options mvcc.ScanOptions) mvcc.Iterator {
+	return s.newIterator(options)
+}
+
+func (s *snapshot) newIterator(options mvcc.ScanOptions) *iterator {
+	span := s.region.bounds.GetSpan(s.keyspace).Intersect(mvcc.Span{Start: options.Start, End: options.End})
+	it := &iterator{snapshot: s, options: options, rest: span, pageRows: defaultPageRows}
+	if options.ExpectedRowCount > 0 {
+		it.pageRows = min(options.ExpectedRowCount, maxPageRows)
+	}
+	return it
+}
+
+// ScanLocks implements mvcc.Snapshot.
+func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byte, lock *mvcc.Lock) bool) error {
+	it := s.newIterator(mvcc.ScanOptions{Start: options.Start, End: options.End})
+	it.locksOnly = true
+	transactions := slices.Compact(slices.Sorted(slices.Values(options.StartTimestamps)))
+	if locks, isIndexed := s.listIndexedLocks(it.rest, transactions); isIndexed {
+		slices.SortFunc(locks, func(a, b keyLock) int { return bytes.Compare(a.key, b.key) })
+		for _, item := range locks {
+			if !visit(item.key, item.lock) {
+				break
+			}
+		}
+		return nil
+	}
+	for {
+		row, err := it.Next()
+		if row == nil {
+			return err
+		}
+		if (len(transactions) == 0 || belongsToAny(row.Lock, transactions)) && !visit(row.Key, row.Lock) {
+			return nil
+		}
+	}
+}
+
+func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []keyLock, isIndexed bool) {
+	r := s.region
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(transactions) == 0 || s.bypassesMemory || r.locks.isSpilled || r.checkOpen() != nil {
+		return nil, false
+	}
+	return r.locks.listTransactionLocks(span, transactions), true
+}
+
+// Next implements mvcc.Iterator.
+func (it *iterator) Next() (*mvcc.Row, error) {
+	for len(it.rows) == 0 {
+		if it.isPageOpen {
+			if it.decodeOpenHead() {
+				return &it.row, nil
+			}
+			it.isPageOpen = false
+			if err := it.completePage(&it.openPage, it.openHeads); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if it.isFinished || it.rest.IsEmpty() {
+			return nil, nil
+		}
+		if err := it.loadPage(); err != nil {
+			return nil, err
+		}
+	}
+	row := &it.rows[0]
+	it.rows = it.rows[1:]
+	return row, nil
+}
+
+// decodeOpenHead consumes the open page's next head if it gives the row without
+// a further store read. Otherwise completePage takes that head and the rest, and
+// batches their reads.
+func (it *iterator) decodeOpenHead() bool {
+	if len(it.openHeads) == 0 || it.state.SetHead(it.openHeads[0].Value) != nil {
+		return false
+	}
+	newest := it.state.GetStoredNewest()
+	if newest == nil || !newest.IsVersion() || newest.CommitTS > it.options.Timestamp {
+		return false
+	}
+	if _, isInline := newest.Value.Bytes(); !isInline && !it.options.KeyOnly {
+		return false
+	}
+	it.row = mvcc.Row{Key: mvcc.UserKey(it.openHeads[0].Key), Newest: newest, Version: newest}
+	it.openHeads = it.openHeads[1:]
+	return true
+}
+
+// limitPage ends the page at key, which is included or left to the next page.
+func (it *iterator) limitPage(p *page, key []byte, isIncluded bool) {
+	if isIncluded != it.options.Reverse {
+		key = kv.KeyAfter(key)
+	}
+	if it.options.Reverse {
+		p.span = p.span.Intersect(mvcc.Span{Start: key})
+	} else if len(key) > 0 {
+		p.span = p.span.Intersect(mvcc.Span{End: key})
+	} else {
+		// An empty end is unbounded, so an empty page needs other bounds.
+		p.span = mvcc.Span{Start: []byte{0}, End: []byte{0}}
+	}
+	p.isLast = false
+}
+
+// viewPage takes the next page's locks from the table. The page ends before the
+// first pending write, so a scan waits only for the writes that it reaches.
+func (it *iterator) viewPage() (p page, blocker *write, err error) {
+	s := it.snapshot
+	r := s.region
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.checkOpen(); err != nil {
+		return page{}, nil, err
+	}
+	isTransactional := s.keyspace == mvcc.Transactional
+	p = page{span: it.rest, isLast: true, version: r.engine.versions.read.get(),
+		needsStoreLocks: isTransactional && (r.locks.isSpilled || s.bypassesMemory)}
+	r.locks.visit(it.rest, it.options.Reverse, func(entry *lockEntry) bool {
+		if blocker = entry.getBlocker(s.waitTS); blocker != nil {
+			it.limitPage(&p, entry.key, false)
+			return false
+		}
+		if entry.lock == nil || p.needsStoreLocks || !isTransactional {
+			return true
+		}
+		if p.locks = append(p.locks, keyLock{entry.key, entry.lock}); len(p.locks) >= it.pageRows {
+			it.limitPage(&p, entry.key, true)
+		}
+		return p.isLast
+	})
+	s.hasScanned = true
+	s.hasSeenLock = s.hasSeenLock || len(p.locks) > 0
+	return p, blocker, nil
+}
+
+// viewDetachedPage continues a scan after its region has split or moved, so that
+// frequent moves cannot starve a long scan. The scan raised max_ts while the
+// range was open, and a later owner starts from a newer timestamp. Once this
+// range's writes are settled, a fresh store snapshot therefore holds every lock
+// and record that matters at the scan's timestamp.
+func (it *iterator) viewDetachedPage() (page, error) {
+	s := it.snapshot
+	e := s.region.engine
+	if err := s.region.waitForWrites(s.store.request, false); err != nil {
+		return page{}, err
+	}
+	if err := e.refreshVersion(s.store.request); err != nil {
+		return page{}, err
+	}
+	return page{span: it.rest, isLast: true, version: e.versions.read.get(), needsStoreLocks: s.keyspace == mvcc.Transactional}, nil
+}
+
+func (it *iterator) loadPage() error {
+	s := it.snapshot
+	if err := s.store.request.Err(); err != nil {
+		return err
+	}
+	p, blocker, err := it.viewPage()
+	if errors.Is(err, ErrRangeClosed) && s.hasScanned {
+		p, err = it.viewDetachedPage()
+	}
+	if err != nil {
+		return err
+	}
+	if p.span.IsEmpty() {
+		return s.region.engine.wait(s.store.request, blocker.done)
+	}
+	heads, err := it.readPage(&p)
+	if err != nil {
+		return err
+	}
+	for len(heads) > 0 && !p.span.Contains(mvcc.UserKey(heads[len(heads)-1].Key)) {
+		heads = heads[:len(heads)-1]
+	}
+	if it.options.ReusesRows && len(p.locks) == 0 && !s.bypassesMemory {
+		it.isPageOpen, it.openPage, it.openHeads = true, p, heads
+		return nil
+	}
+	return it.completePage(&p, heads)
+}
+
+// completePage builds the rows of the page's remaining heads and moves past the page.
+func (it *iterator) completePage(p *page, heads []kv.Pair) error {
+	states, err := it.mergePage(p, heads)
+	if err != nil {
+		return err
+	}
+	if err := it.buildRows(p, states); err != nil {
+		return err
+	}
+	if it.isFinished = p.isLast; it.options.Reverse {
+		it.rest.End = p.span.Start
+		it.isFinished = it.isFinished || len(p.span.Start) == 0
+	} else {
+		it.rest.Start = p.span.End
+	}
+	return nil
+}
+
+// readPage returns the page's heads and, if needed, adds its stored locks.
+func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
+	s := it.snapshot
+	queries := make([]kv.Query, 0, 2)
+	addQuery := func(keys kv.Range) {
+		queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: it.pageRows,
+			ByteLimit: mvcc.ScanPageBytes, Reverse: it.options.Reverse})
+	}
+	if !it.locksOnly {
+		addQuery(mvcc.HeadRange(s.keyspace, p.span))
+	}
+	if p.needsStoreLocks {
+		addQuery(mvcc.LockRange(p.span))
+	}
+	if len(queries) == 0 {
+		return nil, nil
+	}
+	results, _, err := s.store.readAt(p.version, queries)
+	if err != nil {
+		return nil, err
+	}
+	for _, result := range results {
+		if result.More {
+			it.limitPage(p, mvcc.UserKey(result.Pairs[len(result.Pairs)-1].Key), true)
+		}
+	}
+	if p.needsStoreLocks {
+		for _, pair := range results[len(results)-1].Pairs {
+			key := mvcc.UserKey(pair.Key)
+			lock, err := mvcc.DecodeLock(&s.store, key, pair.Value)
+			if err != nil {
+				return nil, err
+			}
+			p.locks = append(p.locks, keyLock{key, lock})
+		}
+	}
+	if it.locksOnly {
+		return nil, nil
+	}
+	return results[0].Pairs, nil
+}
+
+// mergePage joins the heads and the locks that lie in the page, in scan order.
+func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error) {
+	locks := p.locks
+	for len(locks) > 0 && !p.span.Contains(locks[len(locks)-1].key) {
+		locks = locks[:len(locks)-1]
+	}
+	storage := make([]mvcc.KeyState, len(heads)+len(locks))
+	states := make([]*mvcc.KeyState, 0, len(storage))
+	for len(heads)+len(locks) > 0 {
+		// order is negative if the head comes first and positive if the lock does.
+		order := len(locks) - len(heads)
+		if len(heads) > 0 && len(locks) > 0 {
+			if order = bytes.Compare(mvcc.UserKey(heads[0].Key), locks[0].key); it.options.Reverse {
+				order = -order
+			}
+		}
+		state := &storage[len(states)]
+		state.Keyspace = it.snapshot.keyspace
+		if order >= 0 {
+			state.Key = locks[0].key
+			state.SetLock(locks[0].lock)
+			locks = locks[1:]
+		}
+		if order <= 0 {
+			state.Key = mvcc.UserKey(heads[0].Key)
+			if err := state.SetHead(heads[0].Value); err != nil {
+				return nil, err
+			}
+			heads = heads[1:]
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+// buildRows resolves the versions of the page, and shortens it if their values
+// are large.
+func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
+	store, ts := &it.snapshot.store, it.options.Timestamp
+	if err := mvcc.LoadVersions(store, states, ts); err != nil {
+		return err
+	}
+	it.pageRows = min(2*it.pageRows, maxPageRows)
+	if !it.options.KeyOnly {
+		count, err := mvcc.LoadVersionValues(store, states, ts, maxPageValueBytes)
+		if err != nil {
+			return err
+		}
+		if count < len(states) {
+			states, it.pageRows = states[:count], count+count/4+1
+			it.limitPage(p, states[count-1].Key, true)
+		}
+	}
+	it.rows = make([]mvcc.Row, len(states))
+	for index, state := range states {
+		version, err := state.GetVersion(store, ts)
+		if err != nil {
+			return err
+		}
+		it.rows[index] = mvcc.Row{Key: state.Key, Lock: state.GetLock(), Newest: state.GetStoredNewest(), Version: version}
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// versionTracker lets commands reuse a recent store version in place of asking
+// the store for a fresh one.
+type versionTracker struct {
+	// read covers every published write of this engine, and everything that was
+	// committed before one of its ranges was loaded.
+	read atomicVersion
+	// verified is a version at which the fence was not revoked. A commit that
+	// reads at it and conflicts on the fence cannot land after a revocation.
+	verified atomicVersion
+
+	storeContext atomic.Pointer[storeContext]
+
+	mutex sync.Mutex
+	// nextRefresh has not started yet, so a caller that joins it gets a version
+	// taken after its call.
+	nextRefresh  *sharedCall
+	isRefreshing bool
+}
+
+type atomicVersion struct {
+	value atomic.Int64
+}
+
+func (v *atomicVersion) get() kv.Version {
+	return kv.Version(v.value.Load())
+}
+
+func (v *atomicVersion) raise(version kv.Version) {
+	for {
+		if current := v.value.Load(); current >= int64(version) || v.value.CompareAndSwap(current, int64(version)) {
+			return
+		}
+	}
+}
+
+func (t *versionTracker) raiseVerified(version kv.Version) {
+	t.read.raise(version)
+	t.verified.raise(version)
+}
+
+// sharedCall is the result of work that several callers wait for.
+type sharedCall struct {
+	done chan struct{}
+	// err is set before done is closed.
+	err error
+}
+
+// storeContext bounds store reads by the lease and Config.StoreTimeout. Reads
+// share one, because a timer for each read costs more than the read.
+type storeContext struct {
+	parent, ctx context.Context
+	cancel      context.CancelFunc
+}
+
+func (e *Engine) getStoreContext() context.Context {
+	current := e.versions.storeContext.Load()
+	if current != nil && current.parent == e.lease.Context() && current.ctx.Err() == nil {
+		return current.ctx
+	}
+	return e.renewStoreContext()
+}
+
+// renewStoreContext leaves the previous context to its own timeout.
+func (e *Engine) renewStoreContext() context.Context {
+	renewed := &storeContext{parent: e.lease.Context()}
+	renewed.ctx, renewed.cancel = context.WithTimeout(renewed.parent, e.config.StoreTimeout)
+	e.versions.storeContext.Store(renewed)
+	return renewed.ctx
+}
+
+// keepVersionFresh keeps an idle engine's version inside the store's window.
+func (e *Engine) keepVersionFresh() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	var previous kv.Version
+	for {
+		select {
+		case <-e.lifetime.Done():
+			return
+		case <-ticker.C:
+		}
+		e.renewStoreContext()
+		if e.versions.verified.get() == previous {
+			e.startRefresh()
+		}
+		previous = e.versions.verified.get()
+	}
+}
+
+// refreshVersion raises the engine's versions to one taken after the call.
+func (e *Engine) refreshVersion(ctx context.Context) error {
+	call := e.startRefresh()
+	if err := e.wait(ctx, call.done); err != nil {
+		return err
+	}
+	return call.err
+}
+
+func (e *Engine) startRefresh() *sharedCall {
+	tracker := &e.versions
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if tracker.nextRefresh == nil {
+		tracker.nextRefresh = &sharedCall{done: make(chan struct{})}
+	}
+	if !tracker.isRefreshing {
+		tracker.isRefreshing = true
+		go e.runRefreshes()
+	}
+	return tracker.nextRefresh
+}
+
+func (e *Engine) runRefreshes() {
+	tracker := &e.versions
+	for {
+		tracker.mutex.Lock()
+		call := tracker.nextRefresh
+		tracker.nextRefresh, tracker.isRefreshing = nil, call != nil
+		tracker.mutex.Unlock()
+		if call == nil {
+			return
+		}
+		version, results, err := e.readFresh(e.getStoreContext(), e.makeFenceQuery())
+		if err == nil {
+			call.err = e.verifyFence(version, results[0])
+		} else {
+			call.err = e.translateReadError(err)
+		}
+		close(call.done)
+	}
+}
+
+// readFresh runs the queries at a fresh version, retrying until ctx ends.
+func (e *Engine) readFresh(ctx context.Context, queries ...kv.Query) (kv.Version, []kv.Result, error) {
+	for attempt := 0; ; attempt++ {
+		var results []kv.Result
+		version, err := e.db.GetReadVersion(ctx, kv.PriorityImmediate)
+		if err == nil {
+			results, err = e.db.Read(ctx, version, queries)
+		}
+		if !kv.IsRetryable(err) {
+			return version, results, err
+		}
+		if err := backOff(ctx, attempt); err != nil {
+			return 0, nil, err
+		}
+	}
+}
+
+func (e *Engine) makeFenceQuery() kv.Query {
+	return kv.Query{Begin: e.lease.Fence().Key}
+}
+
+// verifyFence takes the fence as it was read at version.
+func (e *Engine) verifyFence(version kv.Version, fence kv.Result) error {
+	if len(fence.Pairs) == 0 || !bytes.Equal(fence.Pairs[0].Value, e.lease.Fence().Value) {
+		e.lease.OnFenced()
+		return ErrNotOwner
+	}
+	e.versions.raiseVerified(version)
+	return nil
+}
+
+// translateReadError hides a store error, whose type must not reach a client.
+func (e *Engine) translateReadError(err error) error {
+	if errors.Is(err, context.Canceled) || e.checkLease() != nil {
+		return ErrNotOwner
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+}
+
+// backOff sleeps before retry number attempt. The first retries are immediate.
+func backOff(ctx context.Context, attempt int) error {
+	const immediateRetryCount, maxDoublingCount = 2, 6
+	if attempt < immediateRetryCount {
+		return ctx.Err()
+	}
+	return clock.Sleep(ctx, time.Millisecond<<min(attempt-immediateRetryCount, maxDoublingCount))
+}

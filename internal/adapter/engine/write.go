@@ -1,0 +1,354 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// WriteOptions describes a write.
+type WriteOptions struct {
+	Keyspace mvcc.Keyspace
+	// Keys are latched for the command. They may repeat.
+	Keys [][]byte
+	// IsBulk selects the bulk lane, which a large command uses in any case.
+	IsBulk bool
+	// IsUrgent lets a foreground write commit before Config.CommitInterval has passed.
+	IsUrgent bool
+	// BypassesCache removes the written heads from the cache instead of storing
+	// them, so that a large transaction does not evict other traffic's entries.
+	BypassesCache bool
+	// ReturnsValues makes the values that the command loads count against the reply budget.
+	ReturnsValues bool
+	// Observer may be nil.
+	Observer WriteObserver
+	// Signal, unless nil, is passed to SendSignal once a PendingWrite is settled.
+	Signal chan<- struct{}
+}
+
+// WriteObserver follows a write. Its methods run under the latches and must not block.
+type WriteObserver interface {
+	// OnPrepared is called once the rule's writes are encoded. Until then the
+	// command can still end without effect and run again.
+	OnPrepared()
+	// OnDiscarded is called instead of OnPrepared when the command ends in that way.
+	OnDiscarded()
+	// OnSettled is called when the commit of a PendingWrite has succeeded or failed.
+	OnSettled()
+}
+
+// maxForegroundBytes is the largest step that shares a commit with foreground work.
+const maxForegroundBytes = 256 << 10
+
+// writer implements mvcc.Writer.
+type writer struct {
+	keyReader
+	write    write
+	observer WriteObserver
+	// changed lists the state of each buffered change, in order.
+	changed []*mvcc.KeyState
+	// err is the first misuse of the writer.
+	err   error
+	batch mvcc.Batch
+
+	bypassesCache bool
+
+	hashBuffer    [4]uint64
+	changedBuffer [8]*mvcc.KeyState
+}
+
+// Write runs rule once under the latches of its keys and applies its writes
+// atomically. It returns nil when they are durable and visible. An error from
+// rule discards them, and is returned only if the engine still holds its lease.
+//
+// The engine keeps the keys, locks and values that rule writes.
+func (r *Range) Write(ctx context.Context, options WriteOptions, rule func(mvcc.Writer) error) error {
+	return waitForWrite(r.StartWrite(ctx, options, rule))
+}
+
+// StartWrite is Write without the wait for the commit.
+func (r *Range) StartWrite(ctx context.Context, options WriteOptions, rule func(mvcc.Writer) error) (PendingWrite, error) {
+	return r.startWrite(ctx, options, func(w *writer) error { return rule(w) })
+}
+
+func waitForWrite(pending PendingWrite, err error) error {
+	if err != nil {
+		return err
+	}
+	return pending.Wait()
+}
+
+func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(*writer) error) (pending PendingWrite, err error) {
+	if err := r.Load(ctx); err != nil {
+		return pending, err
+	}
+	w, err := r.newWriter(ctx, options)
+	if err != nil {
+		return pending, err
+	}
+	if err := r.admit(&w.write); err != nil {
+		return pending, err
+	}
+	if err := r.acquire(ctx, &w.write); err != nil {
+		return pending, err
+	}
+	isHandedOff := false
+	defer func() {
+		w.store.charge.Release()
+		if !isHandedOff {
+			r.release(&w.write, nil)
+		}
+	}()
+
+	err = w.prepare(rule)
+	if leaseErr := w.store.confirm(); leaseErr != nil {
+		err = leaseErr
+	}
+	switch {
+	case options.Observer == nil:
+	case err == nil:
+		options.Observer.OnPrepared()
+	default:
+		options.Observer.OnDiscarded()
+	}
+	if err != nil || len(w.batch.Updates) == 0 {
+		return pending, err
+	}
+	isHandedOff = true
+	if !r.engine.config.KeepPessimisticLocksInMemory || !w.publishVolatileLocks() {
+		w.commit(options)
+		pending = PendingWrite{region: r, write: &w.write}
+	}
+	return pending, nil
+}
+
+func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
+	w := &writer{keyReader: keyReader{
+		store:     storeAccess{engine: r.engine, request: ctx, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
+		region:    r,
+		keyspace:  options.Keyspace,
+		timestamp: mvcc.MaxTimestamp,
+
+		skipsCacheFill: options.BypassesCache,
+	}, bypassesCache: options.BypassesCache}
+	if err := w.addStates(options.Keys...); err != nil {
+		return nil, err
+	}
+	w.isLatched, w.observer = true, options.Observer
+	w.changed, w.write.keyHashes = w.changedBuffer[:0], w.hashBuffer[:0]
+	for _, state := range w.states {
+		w.write.keyHashes = append(w.write.keyHashes, r.engine.hashKey(state.Key))
+	}
+	return w, nil
+}
+
+// prepare runs the rule and encodes its changes.
+func (w *writer) prepare(rule func(*writer) error) error {
+	if err := w.store.begin(); err != nil {
+		return err
+	}
+	if _, err := w.viewLocks(w.states); err != nil {
+		return err
+	}
+	if err := w.load(w.states, false); err != nil {
+		return err
+	}
+	err := rule(w)
+	if err == nil {
+		err = w.encodeChanges()
+	}
+	if errors.Is(err, mvcc.ErrValueMissing) {
+		// The latches exclude the removal that explains this error for a read.
+		return fmt.Errorf("%w: %s", mvcc.ErrCorrupt, err.Error())
+	}
+	return err
+}
+
+func (w *writer) encodeChanges() error {
+	if w.err != nil || len(w.changed) == 0 {
+		return w.err
+	}
+	var withoutHead []*mvcc.KeyState
+	for _, state := range w.states {
+		if _, hasRecordChange := state.DescribeChanges(); hasRecordChange && !state.HasHeadLoaded {
+			withoutHead = append(withoutHead, state)
+		}
+	}
+	if err := w.load(withoutHead, true); err != nil {
+		return err
+	}
+	w.batch = mvcc.Batch{Format: &w.region.engine.format, Updates: make([]mvcc.KeyUpdate, 0, len(w.states))}
+	for _, state := range w.states {
+		if err := w.batch.AddKey(&w.store, state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commit starts to apply the batch. finish releases the latches when the
+// outcome is settled, even if the caller has stopped waiting.
+func (w *writer) commit(options WriteOptions) {
+	e := w.region.engine
+	w.write.isCommitting.Store(true)
+	plan := w.batch.MakePlan(w.keyspace, e.stepBytes)
+	if len(plan.Steps) > 1 {
+		go func() {
+			w.runPlan(plan)
+			SendSignal(options.Signal)
+		}()
+		return
+	}
+	request := commitRequest{step: plan.Steps[0], stepBytes: plan.Steps[0].Size(), onDone: w.finish, signal: options.Signal}
+	if options.IsBulk || request.stepBytes > maxForegroundBytes {
+		e.bulk.submit(request)
+	} else {
+		request.isUrgent = options.IsUrgent
+		e.foreground.submit(request)
+	}
+}
+
+// runPlan commits the steps of a large command in order. mvcc.Plan describes
+// what a crash between two of them leaves.
+func (w *writer) runPlan(plan mvcc.Plan) {
+	r := w.region
+	multiStepCommands.Inc()
+	if plan.HasIntent {
+		r.mutex.Lock()
+		for _, update := range w.batch.Updates {
+			r.mark(&w.write, update.Key, 0)
+		}
+		r.mutex.Unlock()
+	}
+	var version kv.Version
+	var err error
+	for index, step := range plan.Steps {
+		if version, err = r.engine.bulk.commitStep(step); err != nil {
+			if plan.HasIntent && index > 0 {
+				// The next owner completes the command if its intent was written.
+				err = fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+			}
+			break
+		}
+	}
+	w.finish(version, err)
+}
+
+// finish publishes a settled write and releases its latches.
+func (w *writer) finish(version kv.Version, err error) {
+	r := w.region
+	if w.observer != nil {
+		w.observer.OnSettled()
+	}
+	if w.write.err = err; err != nil {
+		r.releaseFailed(&w.write)
+		return
+	}
+	e := r.engine
+	// The marker can prove a commit at a version that has not passed the fence check.
+	e.versions.read.raise(version)
+	for index := range w.batch.Updates {
+		if update := &w.batch.Updates[index]; update.HasRecordChange {
+			keyHash := e.hashKey(update.Key)
+			if update.HasHeadChange && w.keyspace == mvcc.Transactional {
+				r.filter.publish(update.Key, keyHash)
+			}
+			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update, keyHash, version, !w.bypassesCache)
+		}
+	}
+	r.release(&w.write, w.publishLocks)
+}
+
+// releaseFailed ends a write with w.err set. If the write may have been applied,
+// the range's memory may be stale, so it serves nothing more.
+func (r *Range) releaseFailed(w *write) {
+	r.release(w, func() { r.isBroken = r.isBroken || errors.Is(w.err, ErrUnknownOutcome) })
+}
+
+func (w *writer) publishLocks() {
+	for _, update := range w.batch.Updates {
+		if update.HasLockChange {
+			w.region.locks.setLock(update.Key, update.Lock)
+		}
+	}
+}
+
+// publishVolatileLocks ends the write without a commit if it only adds
+// pessimistic locks and the lock table can hold them.
+func (w *writer) publishVolatileLocks() bool {
+	for _, update := range w.batch.Updates {
+		if update.HasHeadChange || update.Lock == nil || update.Lock.Type != mvcc.LockPessimistic ||
+			w.findState(update.Key).GetStoredLock() != nil {
+			return false
+		}
+	}
+	r := w.region
+	r.mutex.Lock()
+	isSpilled := r.locks.isSpilled
+	r.mutex.Unlock()
+	if !isSpilled {
+		r.release(&w.write, w.publishLocks)
+	}
+	return !isSpilled
+}
+
+func (w *writer) pushChange(key []byte, change mvcc.Change) {
+	state := w.findState(key)
+	if state == nil {
+		w.err = errKeyNotLatched
+		return
+	}
+	state.PushChange(change)
+	w.changed = append(w.changed, state)
+}
+
+// PutLock implements mvcc.Writer.
+func (w *writer) PutLock(key []byte, lock *mvcc.Lock) {
+	w.pushChange(key, mvcc.Change{IsLock: true, Lock: lock})
+}
+
+// DeleteLock implements mvcc.Writer.
+func (w *writer) DeleteLock(key []byte) {
+	w.pushChange(key, mvcc.Change{IsLock: true})
+}
+
+// PutRecord implements mvcc.Writer.
+func (w *writer) PutRecord(key []byte, record *mvcc.Record) {
+	w.pushChange(key, mvcc.Change{CommitTS: record.CommitTS, Record: record})
+}
+
+// DeleteRecord implements mvcc.Writer.
+func (w *writer) DeleteRecord(key []byte, commitTS uint64) {
+	w.pushChange(key, mvcc.Change{CommitTS: commitTS})
+}
+
+// MarkPending implements mvcc.Writer. A reader raises max_ts before it takes the
+// range's mutex, so it either raises the result or finds the mark.
+func (w *writer) MarkPending(key []byte) (maxTS uint64) {
+	r := w.region
+	if w.findState(key) == nil {
+		w.err = errKeyNotLatched
+		return r.engine.GetMaxTS()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maxTS = r.engine.GetMaxTS()
+	r.mark(&w.write, key, maxTS+1)
+	return maxTS
+}
+
+// GetSavepoint implements mvcc.Writer.
+func (w *writer) GetSavepoint() mvcc.Savepoint {
+	return mvcc.Savepoint(len(w.changed))
+}
+
+// RollBackTo implements mvcc.Writer.
+func (w *writer) RollBackTo(savepoint mvcc.Savepoint) {
+	for _, state := range w.changed[savepoint:] {
+		state.PopChange()
+	}
+	w.changed = w.changed[:savepoint]
+}

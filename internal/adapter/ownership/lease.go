@@ -1,0 +1,208 @@
+package ownership
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// heartbeatsPerLease is how many heartbeats are sent within one lease duration.
+// It also bounds the heartbeats in flight.
+const heartbeatsPerLease = 6
+
+// maxOutageRecovery is two of client-go's heartbeat intervals. One is too short:
+// a lock that is granted as the outage ends has a TTL from before the outage, and
+// its first heartbeat leaves a full interval after the grant.
+const maxOutageRecovery = 20 * time.Second
+
+// lease implements engine.Lease for one incarnation.
+//
+// A heartbeat commits only while the fence is held, and extends the lease from
+// the time before it was sent. A revoker waits longer than the lease duration
+// from the time after it saw that heartbeat, and conflicts with any later one.
+// So the lease has ended before the fence is revoked.
+type lease struct {
+	db        kv.DB
+	adapter   *topology.Adapter
+	fence     kv.Pair
+	readClock func() time.Duration
+	// lifetime ends with the incarnation, and the lease never resumes.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	// expiry is a time of readClock. expiry and active are written under mutex.
+	expiry atomic.Int64
+	active atomic.Pointer[activePeriod]
+	// recoveryEnd is a time of readClock: the end of the last lapse plus its
+	// length, or plus maxOutageRecovery if that is less. It is written before expiry.
+	recoveryEnd atomic.Int64
+	// wasFoundExpired lets Lookup notice an expiry without reading the clock.
+	wasFoundExpired atomic.Bool
+
+	mutex sync.Mutex
+	// fencedVersion is a store version at which the fence was held. Heartbeats
+	// use it as their read version, so they need no storage node.
+	fencedVersion kv.Version
+	// isEstablished is set by the first heartbeat. The time before it is no outage.
+	isEstablished bool
+	// renewed is closed and replaced at each renewal, and when an active period ends.
+	renewed chan struct{}
+}
+
+// activePeriod lasts until the lease has been expired for one lease duration.
+type activePeriod struct {
+	context context.Context
+	cancel  context.CancelFunc
+}
+
+func newLease(ctx context.Context, config *Config, adapter *topology.Adapter, fencedVersion kv.Version) *lease {
+	l := &lease{
+		db: config.DB, adapter: adapter, readClock: config.ReadClock, fencedVersion: fencedVersion, renewed: make(chan struct{}),
+		fence: kv.Pair{Key: topology.FenceKey(adapter.StoreID), Value: topology.FenceValue(adapter.Incarnation)},
+	}
+	l.lifetime, l.endLifetime = context.WithCancel(ctx)
+	l.expiry.Store(int64(l.readClock()))
+	l.startActivePeriod()
+	return l
+}
+
+// Incarnation implements engine.Lease.
+func (l *lease) Incarnation() uint64 { return l.adapter.Incarnation }
+
+// Fence implements engine.Lease.
+func (l *lease) Fence() kv.Pair { return l.fence }
+
+// IsValid implements engine.Lease.
+func (l *lease) IsValid() bool {
+	if int64(l.readClock()) < l.expiry.Load() && l.lifetime.Err() == nil {
+		return true
+	}
+	l.wasFoundExpired.Store(true)
+	return false
+}
+
+// isProbablyValid is a hint that costs no system call.
+func (l *lease) isProbablyValid() bool {
+	return !l.wasFoundExpired.Load() && l.Context().Err() == nil
+}
+
+// getRenewalSignal returns a channel that is closed when waiting for the lease
+// should end: it was renewed, or its context was cancelled.
+func (l *lease) getRenewalSignal() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.renewed
+}
+
+// signalRenewal wakes the waiters. The caller holds the mutex.
+func (l *lease) signalRenewal() {
+	close(l.renewed)
+	l.renewed = make(chan struct{})
+}
+
+// Context implements engine.Lease.
+func (l *lease) Context() context.Context { return l.active.Load().context }
+
+// OnFenced implements engine.Lease.
+func (l *lease) OnFenced() { l.endLifetime() }
+
+func (l *lease) startActivePeriod() {
+	ctx, cancel := context.WithCancel(l.lifetime)
+	l.active.Store(&activePeriod{context: ctx, cancel: cancel})
+}
+
+// runHeartbeats renews the lease until the incarnation ends. Heartbeats
+// overlap, so that one lost request does not delay the next.
+func (l *lease) runHeartbeats() {
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	ticker := time.NewTicker(l.adapter.LeaseDuration / heartbeatsPerLease)
+	defer ticker.Stop()
+	for number := uint64(1); ; number++ {
+		heartbeats.Go(func() {
+			if err := l.sendHeartbeat(number); err != nil && l.lifetime.Err() == nil {
+				heartbeatFailures.Inc()
+			}
+		})
+		select {
+		case <-l.lifetime.Done():
+		case <-ticker.C:
+		}
+		if l.endActivePeriodIfLapsed(); l.lifetime.Err() != nil {
+			return
+		}
+	}
+}
+
+func (l *lease) endActivePeriodIfLapsed() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lifetime.Err() != nil || l.readClock() > time.Duration(l.expiry.Load())+l.adapter.LeaseDuration {
+		l.active.Load().cancel()
+		l.signalRenewal()
+	}
+}
+
+func (l *lease) sendHeartbeat(number uint64) error {
+	ctx, cancel := context.WithTimeout(l.lifetime, l.adapter.LeaseDuration)
+	defer cancel()
+	l.mutex.Lock()
+	version := l.fencedVersion
+	l.mutex.Unlock()
+	err := l.commitHeartbeat(ctx, number, version)
+	if !kv.IsRetryable(err) {
+		return err
+	}
+	// A fresh read version does not conflict with an earlier revocation, so the
+	// fence's value is compared.
+	if version, err = l.db.GetReadVersion(ctx, kv.PriorityImmediate); err != nil {
+		return err
+	}
+	value, _, err := kv.ReadKey(ctx, l.db, version, l.fence.Key)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(value, l.fence.Value) {
+		l.OnFenced()
+		return errIncarnationEnded
+	}
+	return l.commitHeartbeat(ctx, number, version)
+}
+
+var errIncarnationEnded = errors.New("adapter incarnation has ended")
+
+func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersion kv.Version) error {
+	key := topology.HeartbeatKey(l.adapter.StoreID)
+	sendTime := l.readClock()
+	version, err := l.db.Commit(ctx, &kv.Commit{
+		ReadVersion:    fencedVersion,
+		ReadConflicts:  []kv.Range{kv.KeyRange(l.fence.Key)},
+		WriteConflicts: []kv.Range{kv.KeyRange(key)},
+		Mutations:      []kv.Mutation{{Key: key, Value: topology.HeartbeatValue(l.adapter.Incarnation, number)}},
+		Priority:       kv.PriorityImmediate,
+	})
+	if err != nil {
+		return err
+	}
+	heartbeatSeconds.Observe((l.readClock() - sendTime).Seconds())
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.fencedVersion = max(l.fencedVersion, version)
+	if now, expiry := l.readClock(), time.Duration(l.expiry.Load()); now > expiry && l.isEstablished {
+		l.recoveryEnd.Store(max(l.recoveryEnd.Load(), int64(now+min(now-expiry, maxOutageRecovery))))
+	}
+	l.isEstablished = true
+	l.expiry.Store(max(l.expiry.Load(), int64(sendTime+l.adapter.LeaseDuration)))
+	l.wasFoundExpired.Store(false)
+	if l.IsValid() && l.Context().Err() != nil {
+		l.startActivePeriod()
+	}
+	l.signalRenewal()
+	return nil
+}

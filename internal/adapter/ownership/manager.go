@@ -1,0 +1,311 @@
+// Package ownership is the adapter's side of region ownership. It registers the
+// process as an incarnation, holds its lease, checks requests against the
+// topology, and performs transfers, splits, merges and flashback marks.
+//
+// Invariant: while an incarnation holds its fence, nobody else changes the
+// bounds, owner or flashback mark of its regions, and it changes them only
+// after it has drained their engine.Range.
+package ownership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	// DefaultLeaseDuration is the default of Config.LeaseDuration.
+	DefaultLeaseDuration = 1200 * time.Millisecond
+	// minLeaseDuration keeps the heartbeat rate sane.
+	minLeaseDuration      = 50 * time.Millisecond
+	defaultReportInterval = 400 * time.Millisecond
+	// refreshInterval bounds the staleness of the topology when notifications are lost.
+	refreshInterval = time.Second
+	// retryDelay separates attempts after a failure of the store or placement.
+	retryDelay = 20 * time.Millisecond
+	// maxRegistrationAttempts is how often a live predecessor is waited for.
+	maxRegistrationAttempts = 3
+)
+
+// ErrAddressInUse means that a running adapter advertises the same address.
+var ErrAddressInUse = errors.New("another running adapter advertises this address")
+
+// Config configures a Manager.
+type Config struct {
+	DB kv.DB
+	// Address is the advertised address. It determines the store id.
+	Address       string
+	StatusAddress string
+	Labels        map[string]string
+	// GetTimestamp returns a timestamp allocated by placement after the call began.
+	GetTimestamp func(context.Context) (uint64, error)
+	// Engine configures the engine of every incarnation.
+	Engine engine.Config
+	// LeaseDuration is roughly the time from a failure to the failover. Zero
+	// selects DefaultLeaseDuration.
+	LeaseDuration time.Duration
+	// ReportInterval is the period of load reports. Zero selects 400 ms.
+	ReportInterval time.Duration
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// ReadClock is the monotonic clock of the lease. It defaults to
+	// bootclock.Now, which counts the time for which the machine is suspended.
+	ReadClock func() time.Duration
+	// ReadBusyTime returns the adapter's CPU time divided by its core count. If it
+	// is nil, balancing assumes that the adapter has the mean capacity.
+	ReadBusyTime func() time.Duration
+}
+
+// Manager holds the regions of one adapter process.
+type Manager struct {
+	config   Config
+	catalog  *topology.Catalog
+	monitor  *monitor
+	suspects topology.Suspects
+	// current is the newest incarnation, which may have ended.
+	current atomic.Pointer[incarnation]
+	// isStopping prevents a new registration.
+	isStopping atomic.Bool
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Start registers the adapter and returns. If an earlier process at the same
+// address holds the fence, Start waits for its lease to end. ctx bounds only
+// the registration.
+func Start(ctx context.Context, config Config) (*Manager, error) {
+	config.LeaseDuration = cmp.Or(config.LeaseDuration, DefaultLeaseDuration)
+	config.ReportInterval = cmp.Or(config.ReportInterval, defaultReportInterval)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.ReadClock == nil {
+		config.ReadClock = clock.Now
+	}
+	if config.ReadBusyTime == nil {
+		config.ReadBusyTime = func() time.Duration { return 0 }
+	}
+	if config.LeaseDuration < minLeaseDuration {
+		return nil, fmt.Errorf("lease duration %v is below the minimum of %v", config.LeaseDuration, minLeaseDuration)
+	}
+	m := &Manager{config: config}
+	m.monitor = newMonitor(m)
+	m.catalog = topology.NewCatalog(config.DB, m.monitor.onRegionsChanged)
+	adapter, version, err := m.register(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("register adapter %s: %w", config.Address, err)
+	}
+	ctx, m.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	m.current.Store(newIncarnation(ctx, m, adapter, version))
+	m.goroutines.Go(func() { m.runIncarnations(ctx) })
+	m.goroutines.Go(func() { m.runRefreshes(ctx) })
+	m.goroutines.Go(func() { m.monitor.runReports(ctx) })
+	m.goroutines.Go(func() { m.monitor.runWrittenEstimates(ctx) })
+	m.goroutines.Go(func() { m.monitor.runStaleEstimates(ctx) })
+	m.goroutines.Go(func() { m.monitor.runSizeRechecks(ctx) })
+	return m, nil
+}
+
+// register commits a new incarnation. It returns the record and a store version
+// at which the incarnation held the fence.
+func (m *Manager) register(ctx context.Context) (*topology.Adapter, kv.Version, error) {
+	for range maxRegistrationAttempts {
+		predecessor, heartbeat, err := m.waitForPredecessor(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		var adapter *topology.Adapter
+		view, err := m.catalog.Update(ctx, func(change *topology.Change) error {
+			if holder := change.Base().FindAdapter(m.config.Address); holder.HoldsFence() {
+				if predecessor == nil || holder.Incarnation != predecessor.Incarnation {
+					return topology.ErrHeartbeatChanged
+				}
+				change.Revoke(holder.StoreID, heartbeat)
+			}
+			adapter = change.Register(topology.Adapter{
+				Address: m.config.Address, StatusAddress: m.config.StatusAddress, Labels: m.config.Labels,
+				LeaseDuration: m.config.LeaseDuration, StartUnixSeconds: time.Now().Unix(),
+			})
+			return nil
+		})
+		if err != nil && !errors.Is(err, topology.ErrHeartbeatChanged) {
+			return nil, 0, err
+		}
+		if err == nil && view.IsFenceHeld(adapter.StoreID, adapter.Incarnation) {
+			registrations.Inc()
+			m.config.Logger.Info("adapter registered", "store_id", adapter.StoreID, "incarnation", adapter.Incarnation)
+			return adapter, view.StoreVersion(), nil
+		}
+	}
+	return nil, 0, ErrAddressInUse
+}
+
+// waitForPredecessor returns the incarnation that holds this address's fence,
+// if any, with a heartbeat of it that was read one revocation delay ago.
+func (m *Manager) waitForPredecessor(ctx context.Context) (*topology.Adapter, []byte, error) {
+	view, err := m.catalog.Refresh(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	predecessor := view.FindAdapter(m.config.Address)
+	if !predecessor.HoldsFence() {
+		return nil, nil, nil
+	}
+	heartbeats, err := topology.ReadHeartbeats(ctx, m.config.DB)
+	if err != nil {
+		return nil, nil, err
+	}
+	return predecessor, heartbeats[predecessor.StoreID], clock.Sleep(ctx, predecessor.RevocationDelay())
+}
+
+// runIncarnations runs the current incarnation, and replaces it when it is fenced.
+func (m *Manager) runIncarnations(ctx context.Context) {
+	for {
+		m.current.Load().run()
+		if ctx.Err() != nil || m.isStopping.Load() {
+			return
+		}
+		m.config.Logger.Warn("adapter lost its fence and registers again", "store_id", m.StoreID())
+		for {
+			adapter, version, err := m.register(ctx)
+			if err == nil {
+				m.current.Store(newIncarnation(ctx, m, adapter, version))
+				break
+			}
+			if clock.Sleep(ctx, refreshInterval) != nil {
+				return
+			}
+			m.config.Logger.Error("adapter registration failed", "error", err)
+		}
+	}
+}
+
+func (m *Manager) runRefreshes(ctx context.Context) {
+	for clock.Sleep(ctx, refreshInterval) == nil {
+		if _, err := m.catalog.Refresh(ctx); err != nil && ctx.Err() == nil {
+			m.config.Logger.Error("topology refresh failed", "error", err)
+		}
+	}
+}
+
+// Shutdown hands all regions to other adapters, releases the fence and closes
+// the manager. Regions that no adapter accepts stay with this store id. Lookup
+// keeps redirecting clients afterwards. After an error the remaining regions
+// fail over as after a crash.
+func (m *Manager) Shutdown(ctx context.Context) error {
+	m.isStopping.Store(true)
+	defer m.Close()
+	current := m.current.Load()
+	// Transitions run until the incarnation ends, so ctx ends it.
+	defer context.AfterFunc(ctx, current.lease.endLifetime)()
+	if err := current.handOverAll(); err != nil && !errors.Is(err, errIncarnationEnded) {
+		return fmt.Errorf("hand regions over: %w", cmp.Or(ctx.Err(), err))
+	}
+	// The lease must end first: nobody waits for it after the release.
+	current.lease.endLifetime()
+	_, err := m.catalog.Update(ctx, func(change *topology.Change) error {
+		if current.holdsFence(change.Base()) {
+			change.ReleaseFence(current.storeID)
+		}
+		return nil
+	})
+	return err
+}
+
+// Close stops serving at once and tells nobody, as a crash does.
+func (m *Manager) Close() {
+	m.cancel()
+	m.goroutines.Wait()
+}
+
+// StoreID returns the adapter's store id.
+func (m *Manager) StoreID() uint64 { return m.current.Load().storeID }
+
+// Topology returns the newest topology that the adapter knows.
+func (m *Manager) Topology() *topology.Topology { return m.catalog.Topology() }
+
+// Engine returns the engine of the current incarnation, or nil between incarnations.
+func (m *Manager) Engine() *engine.Engine {
+	if current := m.current.Load(); current.lease.lifetime.Err() == nil {
+		return current.engine
+	}
+	return nil
+}
+
+// IsReady reports whether the adapter holds a lease and can serve its regions.
+func (m *Manager) IsReady() bool {
+	current := m.current.Load()
+	return current.lease.IsValid() && current.synced.Load().sequence > 0 && !m.isStopping.Load()
+}
+
+// IsRecoveringFromOutage reports whether the lease has lapsed so recently that
+// clients may still be backing off. The period is as long as the lapse, up to 20 s.
+func (m *Manager) IsRecoveringFromOutage() bool {
+	lease := m.current.Load().lease
+	return !lease.IsValid() || int64(lease.readClock()) < lease.recoveryEnd.Load()
+}
+
+// IsIncarnationRevoked reports whether the incarnation is known never to write again.
+func (m *Manager) IsIncarnationRevoked(incarnation uint64) bool {
+	return m.Topology().IsIncarnationRevoked(incarnation)
+}
+
+// Owner locates a region. It can be stale by about a second.
+type Owner struct {
+	StoreID uint64
+	Address string
+	IsLocal bool
+	Region  *topology.Region
+}
+
+// GetOwnerByRegionID returns the owner of the region, if the region exists.
+func (m *Manager) GetOwnerByRegionID(id uint64) (Owner, bool) {
+	view := m.Topology()
+	return m.describeOwner(view, view.GetRegion(id))
+}
+
+// GetOwnerByKey returns the owner of the region that holds the raw key.
+func (m *Manager) GetOwnerByKey(key []byte) (Owner, bool) {
+	view := m.Topology()
+	return m.describeOwner(view, view.FindRegion(topology.EncodeKey(key)))
+}
+
+func (m *Manager) describeOwner(view *topology.Topology, record *topology.Region) (Owner, bool) {
+	if record == nil {
+		return Owner{}, false
+	}
+	storeID := record.OwnerStoreID
+	return Owner{StoreID: storeID, Address: view.GetAdapter(storeID).Address, IsLocal: storeID == m.StoreID(), Region: record}, true
+}
+
+// ListOwnedRegions returns, in key order, the owned regions that overlap the
+// raw range [start, end). An empty end is unbounded.
+func (m *Manager) ListOwnedRegions(start, end []byte) []*topology.Region {
+	return m.Topology().ListOwnedRegions(m.StoreID(), topology.EncodeKey(start), topology.EncodeKey(end))
+}
+
+// ListOpenRegions returns, in no order, the owned regions that have been used.
+func (m *Manager) ListOpenRegions() []*Region {
+	return slices.Collect(m.current.Load().openRegions.all())
+}
+
+// ListLiveAddresses returns the addresses of all adapters that hold a fence.
+func (m *Manager) ListLiveAddresses() []string {
+	var addresses []string
+	for _, adapter := range m.Topology().ListAdapters() {
+		if adapter.HoldsFence() {
+			addresses = append(addresses, adapter.Address)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,215 @@
+package ownership
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// maxSizeSplitParts bounds one split by size. Parts that are still too large
+// are split again.
+const maxSizeSplitParts = 64
+
+// SplitRegion answers TiKV's SplitRegion RPC. An error means that the outcome
+// is unknown, and must fail the transport.
+//
+// Region bounds are always memcomparable forms of non-empty keys, so the keys
+// of an is_raw_kv request are encoded too, and an empty key is dropped.
+func (m *Manager) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
+	keys := slices.SortedFunc(slices.Values(request.SplitKeys), bytes.Compare)
+	if key := request.SplitKey; len(key) > 0 {
+		keys = [][]byte{key}
+	}
+	id := request.GetContext().GetRegionId()
+	parts, err := m.splitRegion(ctx, id, keys, func(record *topology.Region) *regionError {
+		return checkSplitRequest(record, request, keys)
+	})
+	if err != nil {
+		regionErr, err := convertTransitionError(id, err)
+		if err != nil {
+			return nil, err
+		}
+		return &kvrpcpb.SplitRegionResponse{RegionError: regionErr}, nil
+	}
+	m.monitor.waitForPlacement(ctx)
+	response := &kvrpcpb.SplitRegionResponse{Regions: make([]*metapb.Region, len(parts))}
+	for index, part := range parts {
+		response.Regions[index] = part.Meta()
+	}
+	if len(parts) == 2 {
+		response.Left, response.Right = parts[0].Meta(), parts[1].Meta()
+	}
+	return response, nil
+}
+
+func checkSplitRequest(record *topology.Region, request *kvrpcpb.SplitRegionRequest, keys [][]byte) *regionError {
+	if len(keys) == 0 {
+		return newMessageError("[region %d] no split key is specified.", record.ID)
+	}
+	if epoch := request.GetContext().GetRegionEpoch(); epoch.GetVersion() != record.Version {
+		return newEpochNotMatchError(record, epoch, nil)
+	}
+	for _, key := range keys {
+		if len(key) == 0 && request.IsRawKv {
+			return newMessageError("[region %d] split key should not be empty", record.ID)
+		}
+		if !record.Contains(topology.EncodeKey(key)) {
+			return newKeyNotInRegionError(record, key)
+		}
+	}
+	return nil
+}
+
+// convertTransitionError returns a region error if the transition was certainly
+// not applied, and otherwise err.
+func convertTransitionError(id uint64, err error) (*errorpb.Error, error) {
+	var refusal *regionError
+	switch {
+	case errors.Is(err, kv.ErrUnknownResult):
+		return nil, err
+	case errors.As(err, &refusal):
+	case kv.IsInvalid(err):
+		refusal = newMessageError("change of region %d exceeds the store's limits: %v", id, err)
+	default:
+		refusal = newNotLeaderError(id, nil)
+	}
+	return refusal.report(), nil
+}
+
+// lockRegion takes the transition lock and returns the region id, opened, if
+// check passes. check must include checkOwner.
+func (m *Manager) lockRegion(ctx context.Context, id uint64, check func(*topology.Topology) *regionError) (*incarnation, *Region, func(), error) {
+	current := m.current.Load()
+	unlock, err := current.lockTransitions(ctx)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	found, refusal := m.waitForRegion(ctx, id, check)
+	if refusal == nil && m.current.Load() != current {
+		refusal = newNotLeaderError(id, nil)
+	}
+	if refusal != nil {
+		unlock()
+		return nil, nil, nil, refusal
+	}
+	return current, found, unlock, nil
+}
+
+// splitRegion splits the owned region id at the ascending raw keys, if check
+// passes. Duplicates and the region's start key are dropped.
+func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, check func(*topology.Region) *regionError) ([]*topology.Region, error) {
+	current, found, unlock, err := m.lockRegion(ctx, id, func(view *topology.Topology) *regionError {
+		if err := checkOwner(view, id, m.StoreID()); err != nil {
+			return err
+		}
+		return check(view.GetRegion(id))
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if found.Record.IsInFlashback {
+		return nil, newFlashbackInProgressError(found.Record)
+	}
+	var encodedKeys [][]byte
+	for index, key := range keys {
+		if !found.Contains(key) {
+			return nil, newKeyNotInRegionError(found.Record, key)
+		}
+		if !bytes.Equal(key, found.Start) && (index == 0 || !bytes.Equal(key, keys[index-1])) {
+			encodedKeys = append(encodedKeys, topology.EncodeKey(key))
+		}
+	}
+	if len(encodedKeys) == 0 {
+		return nil, newMessageError("no valid key found for split.")
+	}
+	// An interrupted command can span a split key, so it is finished first.
+	if err := found.Range.Load(ctx); err != nil {
+		return nil, err
+	}
+	t := newTransition(id)
+	t.splitting = found.Record
+	var parts []*topology.Region
+	err = current.runTransition("split", t, func() error {
+		return current.commitChange(func(change *topology.Change) (err error) {
+			parts, err = change.Split(id, encodedKeys)
+			return err
+		})
+	})
+	return parts, err
+}
+
+// executeSplit chooses the keys that operation asks for and splits there.
+func (m *Manager) executeSplit(ctx context.Context, operation *topology.SplitOperation, result *topology.OperationResult) error {
+	found, refusal := m.OpenRegion(ctx, operation.RegionID)
+	if refusal != nil {
+		return errors.New(refusal.Message)
+	}
+	var keys [][]byte
+	var err error
+	switch {
+	case len(operation.Keys) > 0:
+		keys, err = decodeSplitKeys(operation.Keys)
+	case operation.LoadFraction > 0:
+		keys, result.LoadFractions = chooseKeysByLoad(found, operation.LoadFraction, operation.LoadPartCount)
+	default:
+		keys, err = m.chooseKeysBySize(ctx, found, operation.PartBytes)
+	}
+	if err != nil {
+		return err
+	}
+	parts, err := m.splitRegion(ctx, operation.RegionID, keys, func(record *topology.Region) *regionError {
+		if record.Version != operation.Version {
+			return newEpochNotMatchError(record, &metapb.RegionEpoch{Version: operation.Version}, nil)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		result.RegionIDs = append(result.RegionIDs, part.ID)
+	}
+	return nil
+}
+
+func decodeSplitKeys(encodedKeys [][]byte) ([][]byte, error) {
+	keys := make([][]byte, len(encodedKeys))
+	for index, encoded := range encodedKeys {
+		var err error
+		if keys[index], err = topology.DecodeKey(encoded); err != nil {
+			return nil, fmt.Errorf("split key %d: %w", index, err)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys, nil
+}
+
+// chooseKeysBySize divides the region into parts of about partBytes, or in half
+// if partBytes is 0. A region too small for the store's size sample is halved
+// by load.
+func (m *Manager) chooseKeysBySize(ctx context.Context, found *Region, partBytes int64) ([][]byte, error) {
+	partCount := 2
+	if partBytes > 0 {
+		size, err := mvcc.EstimateSize(ctx, m.config.DB, found.Range.Bounds())
+		if err != nil {
+			return nil, err
+		}
+		partCount = int(min(max((size+partBytes/2)/partBytes, 2), maxSizeSplitParts))
+	}
+	keys, err := mvcc.FindSplitKeys(ctx, m.config.DB, found.Range.Bounds(), partCount)
+	if err == nil && len(keys) == 0 && partBytes == 0 {
+		keys, _ = chooseKeysByLoad(found, 0.5, 1)
+	}
+	return keys, err
+}

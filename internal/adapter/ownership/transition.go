@@ -1,0 +1,240 @@
+package ownership
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// transferBatchSize bounds the regions that one hand-over blocks together.
+const transferBatchSize = 512
+
+// transition is a change of owned regions in progress. From its start to its
+// end no range of those regions accepts a command.
+type transition struct {
+	regionIDs map[uint64]bool
+	// splitting is the region being split, if any. Its parts are in the
+	// topology before their ids are known here.
+	splitting *topology.Region
+	done      chan struct{}
+}
+
+// blocks reports whether record must not be opened. A nil transition blocks nothing.
+func (t *transition) blocks(record *topology.Region) bool {
+	return t != nil && (t.regionIDs[record.ID] || t.splitting != nil && t.splitting.Contains(record.StartKey))
+}
+
+func newTransition(regionIDs ...uint64) *transition {
+	t := &transition{regionIDs: make(map[uint64]bool, len(regionIDs)), done: make(chan struct{})}
+	for _, id := range regionIDs {
+		t.regionIDs[id] = true
+	}
+	return t
+}
+
+// lockTransitions waits for the other transitions. Until unlock is called, no
+// owned region changes its bounds, owner or flashback mark.
+func (i *incarnation) lockTransitions(ctx context.Context) (unlock func(), err error) {
+	if err := i.transitionLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { i.transitionLock.Release(1) }, nil
+}
+
+// runTransition drains the regions, calls commit, and then serves whatever the
+// incarnation owns of them. The caller holds the transition lock.
+//
+// It takes no context: a region can resume only once the change is settled, so
+// it runs until then or until the incarnation ends.
+func (i *incarnation) runTransition(kind string, t *transition, commit func() error) error {
+	startTime := time.Now()
+	closed := i.beginTransition(t)
+	err := i.drainRegions(closed)
+	if err == nil {
+		err = commit()
+	}
+	i.endTransition(t, closed)
+	transitionSeconds.WithLabelValues(kind).Observe(time.Since(startTime).Seconds())
+	return err
+}
+
+func (i *incarnation) beginTransition(t *transition) []*Region {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.transition = t
+	var closed []*Region
+	for id := range t.regionIDs {
+		if opened := i.openRegions.remove(id); opened != nil {
+			closed = append(closed, opened)
+		}
+	}
+	return closed
+}
+
+// drainRegions returns nil once no write to the regions can still commit. It
+// fails only when the incarnation has ended.
+func (i *incarnation) drainRegions(regions []*Region) error {
+	ctx := i.lease.lifetime
+	var drains errgroup.Group
+	for _, closing := range regions {
+		drains.Go(func() error {
+			for closing.Range.Close(ctx) != nil {
+				if clock.Sleep(ctx, retryDelay) != nil {
+					return errIncarnationEnded
+				}
+			}
+			return nil
+		})
+	}
+	return drains.Wait()
+}
+
+// endTransition reopens the parts of the closed regions that never had another
+// owner, with their locks and cache. Other regions open on first use.
+func (i *incarnation) endTransition(t *transition, closed []*Region) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	view := i.manager.Topology()
+	for _, previous := range closed {
+		for record := range view.ScanRegions(previous.Record.StartKey, previous.Record.EndKey) {
+			if i.lease.lifetime.Err() == nil && i.holdsFence(view) && isUnmovedPart(record, previous.Record) {
+				// After an error the next lookup opens the region, and reports it.
+				_, _ = i.installRegion(view, record, previous.Range)
+			}
+		}
+		previous.Range.Release()
+	}
+	i.transition = nil
+	close(t.done)
+}
+
+func isUnmovedPart(part, whole *topology.Region) bool {
+	endsInside := len(whole.EndKey) == 0 || len(part.EndKey) > 0 && bytes.Compare(part.EndKey, whole.EndKey) <= 0
+	return part.OwnerSequence == whole.OwnerSequence && whole.Contains(part.StartKey) && endsInside
+}
+
+// commitChange commits a change on the condition that the fence is held.
+func (i *incarnation) commitChange(build func(*topology.Change) error) error {
+	view, err := i.manager.catalog.Update(i.lease.lifetime, func(change *topology.Change) error {
+		if !i.holdsFence(change.Base()) {
+			i.lease.OnFenced()
+			return errIncarnationEnded
+		}
+		return build(change)
+	})
+	switch {
+	case err == nil:
+		i.manager.monitor.onChangeCommitted(view.Sequence())
+	case errors.Is(err, kv.ErrUnknownResult):
+		// The change may still commit, so its regions can never resume under this fence.
+		i.lease.endLifetime()
+	case i.lease.lifetime.Err() != nil:
+		return errIncarnationEnded
+	}
+	return err
+}
+
+// transferRegions hands each region to its destination store. It skips regions
+// that the incarnation does not own and destinations that accept none.
+func (i *incarnation) transferRegions(ctx context.Context, destinations map[uint64]uint64) error {
+	unlock, err := i.lockTransitions(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	isPossible := func(view *topology.Topology, id uint64) bool {
+		return checkOwner(view, id, i.storeID) == nil && destinations[id] != i.storeID &&
+			view.GetAdapter(destinations[id]).AcceptsRegions()
+	}
+	view := i.manager.Topology()
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(destinations)), func(id uint64) bool { return !isPossible(view, id) })
+	for len(ids) > 0 {
+		batch := ids[:min(len(ids), transferBatchSize)]
+		var handledCount int
+		err := i.runTransition("transfer", newTransition(batch...), func() error {
+			return i.commitChange(func(change *topology.Change) error {
+				for handledCount = 0; handledCount < len(batch) && !change.IsFull(); handledCount++ {
+					if id := batch[handledCount]; isPossible(change.Base(), id) {
+						change.Transfer(id, destinations[id])
+					}
+				}
+				return nil
+			})
+		})
+		if err != nil {
+			return err
+		}
+		ids = ids[handledCount:]
+	}
+	return nil
+}
+
+// handOverAll stops accepting regions and transfers all that it can. It needs
+// no placement leader.
+func (i *incarnation) handOverAll() error {
+	err := i.commitChange(func(change *topology.Change) error {
+		change.UpdateAdapter(i.storeID, func(adapter *topology.Adapter) { adapter.State = topology.AdapterStopping })
+		return nil
+	})
+	for err == nil {
+		view := i.manager.Topology()
+		costs := topology.NewSuccessorCosts(view.ListAdapters())
+		owned := view.ListOwnedRegions(i.storeID, nil, nil)
+		if len(owned) == 0 || len(costs) == 0 {
+			break
+		}
+		if !i.holdsFence(view) {
+			return errIncarnationEnded
+		}
+		// Half of what is evened out is load, busiest region first, and half is region count.
+		regionCosts, totalCost := i.manager.monitor.getRegionCosts()
+		slices.SortStableFunc(owned, func(a, b *topology.Region) int { return cmp.Compare(regionCosts[b.ID], regionCosts[a.ID]) })
+		baseCost := (1 + totalCost) / float64(len(owned))
+		// The others' loads are unknown here. One that owns regions is taken to be as
+		// busy as this adapter, so in a rolling restart the last restarted one fills up.
+		for storeID := range costs {
+			if view.GetCounts(storeID).Owned > 0 {
+				costs[storeID] = 2 * (1 + totalCost)
+			}
+		}
+		destinations := make(map[uint64]uint64, len(owned))
+		for _, record := range owned {
+			destinations[record.ID] = topology.ChooseSuccessor(record, costs)
+			costs[destinations[record.ID]] += baseCost + regionCosts[record.ID]
+		}
+		err = i.transferRegions(i.lease.lifetime, destinations)
+	}
+	return err
+}
+
+// mergeRegions merges two adjacent regions that the incarnation owns.
+func (i *incarnation) mergeRegions(ctx context.Context, sourceID, targetID uint64) error {
+	unlock, err := i.lockTransitions(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	view := i.manager.Topology()
+	for _, id := range []uint64{sourceID, targetID} {
+		if err := checkOwner(view, id, i.storeID); err != nil {
+			return err
+		}
+	}
+	if err := topology.CheckMerge(view.GetRegion(sourceID), view.GetRegion(targetID)); err != nil {
+		return fmt.Errorf("merge: %w", err)
+	}
+	return i.runTransition("merge", newTransition(sourceID, targetID), func() error {
+		return i.commitChange(func(change *topology.Change) error { return change.Merge(sourceID, targetID) })
+	})
+}

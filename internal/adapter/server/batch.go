@@ -1,0 +1,176 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/parvane/kvbridge/internal/adapter/command"
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+)
+
+const (
+	// maxResponsesPerMessage is TiKV's limit.
+	maxResponsesPerMessage = 128
+	// A stream reads no further request while it has this many unanswered
+	// commands or this many bytes of unsent responses.
+	maxUnansweredCommands = 8192
+	maxUnsentBytes        = 32 << 20
+
+	healthFeedbackInterval = time.Second
+)
+
+// batchStream is one BatchCommands stream. Its commands run concurrently, and
+// the goroutine that finds no send in progress sends all waiting responses.
+type batchStream struct {
+	service *service
+	stream  tikvpb.Tikv_BatchCommandsServer
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	inline  *command.InlineContext
+	// pending belongs to the goroutine that set isFinishing.
+	pending []pendingCall
+
+	mutex sync.Mutex
+	// progress is signalled when responses have been sent.
+	progress         sync.Cond
+	unansweredCount  int
+	unsentBytes      int
+	waitingCharge    replybudget.Unsent
+	waiting, sending tikvpb.BatchCommandsResponse
+	isSending        bool
+	isFeedbackDue    bool
+	lastFeedback     time.Time
+	newPending       []pendingCall
+	isFinishing      bool
+}
+
+// BatchCommands implements tikvpb.TikvServer.
+func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
+	b := &batchStream{service: s, stream: stream}
+	b.progress.L = &b.mutex
+	b.ctx, b.cancel = context.WithCancelCause(stream.Context())
+	b.inline = command.NewInlineContext(b.ctx)
+	go func() { b.cancel(b.receive()) }()
+	<-b.ctx.Done()
+	if err := context.Cause(b.ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// receive starts the stream's commands. At the end of the requests it waits for
+// their responses and returns io.EOF.
+func (b *batchStream) receive() error {
+	var message tikvpb.BatchCommandsRequest
+	for {
+		message = tikvpb.BatchCommandsRequest{Requests: message.Requests[:0], RequestIds: message.RequestIds[:0]}
+		if err := b.stream.RecvMsg(&message); err != nil {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			for errors.Is(err, io.EOF) && b.unansweredCount > 0 {
+				b.progress.Wait()
+			}
+			return err
+		}
+		startTime := time.Now()
+		b.service.throttle.wait(startTime)
+		// As in TiKV, a request without an id is dropped.
+		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {
+			b.reserve()
+			b.start(batchCall{stream: b, id: message.RequestIds[index], request: request, startTime: startTime})
+		}
+		clear(message.Requests)
+		b.flush()
+	}
+}
+
+func (b *batchStream) reserve() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.waiting.Responses) >= maxResponsesPerMessage {
+		b.sendWaiting()
+	}
+	for b.unansweredCount >= maxUnansweredCommands || b.unsentBytes >= maxUnsentBytes {
+		if !b.sendWaiting() {
+			b.progress.Wait()
+		}
+	}
+	b.unansweredCount++
+}
+
+// complete queues the call's response, which the caller must flush. After a
+// failure the response has no command, which client-go takes as a transport
+// failure of this request alone.
+func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
+	b := c.stream
+	if c.name != "" {
+		observeCommand(c.name, c.startTime)
+	}
+	if err := convertError(c.name, c.err); err != nil {
+		if response.Cmd = nil; status.Code(err) == codes.InvalidArgument {
+			// TiKV ends the stream for a wrong cluster id.
+			b.cancel(err)
+		}
+	}
+	size := response.Size()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waiting.RequestIds = append(b.waiting.RequestIds, c.id)
+	b.waiting.Responses = append(b.waiting.Responses, response)
+	b.unsentBytes += size
+	b.waitingCharge.Add(size)
+	b.isFeedbackDue = b.isFeedbackDue || response.GetGetHealthFeedback() != nil
+}
+
+func (b *batchStream) flush() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.sendWaiting()
+}
+
+// sendWaiting sends the waiting responses, unless there are none or another
+// goroutine is sending. The caller holds b.mutex, which is released meanwhile.
+func (b *batchStream) sendWaiting() (hasSent bool) {
+	if b.isSending || len(b.waiting.Responses) == 0 {
+		return false
+	}
+	b.isSending = true
+	for len(b.waiting.Responses) > 0 {
+		b.waiting, b.sending = b.sending, b.waiting
+		sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
+		sendingCharge := b.waitingCharge
+		b.isFeedbackDue, b.waitingCharge = false, replybudget.Unsent{}
+		b.mutex.Unlock()
+		b.send(isFeedbackDue)
+		sendingCharge.Release()
+		b.mutex.Lock()
+		b.unansweredCount -= len(b.sending.Responses)
+		b.unsentBytes -= sentBytes
+		clear(b.sending.Responses)
+		b.sending.Responses, b.sending.RequestIds = b.sending.Responses[:0], b.sending.RequestIds[:0]
+		b.progress.Signal()
+	}
+	b.isSending = false
+	return true
+}
+
+// send writes b.sending to the stream, or drops it if the stream has ended.
+func (b *batchStream) send(isFeedbackDue bool) {
+	for start := 0; start < len(b.sending.Responses) && b.ctx.Err() == nil; start += maxResponsesPerMessage {
+		end := min(start+maxResponsesPerMessage, len(b.sending.Responses))
+		message := tikvpb.BatchCommandsResponse{Responses: b.sending.Responses[start:end], RequestIds: b.sending.RequestIds[start:end]}
+		if isFeedbackDue || time.Since(b.lastFeedback) >= healthFeedbackInterval {
+			message.HealthFeedback, b.lastFeedback, isFeedbackDue = b.service.makeHealthFeedback(), time.Now(), false
+		}
+		if err := b.stream.Send(&message); err != nil {
+			b.cancel(err)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+)
+
+// generatedMessage is a message with gogo's generated marshalling.
+type generatedMessage interface {
+	Size() int
+	MarshalToSizedBuffer([]byte) (int, error)
+	Unmarshal([]byte) error
+}
+
+// codec calls the generated marshalling of kvproto's messages directly, where
+// gRPC's own codec would wrap each message by reflection and size it twice.
+type codec struct{}
+
+// Name implements encoding.CodecV2.
+func (codec) Name() string {
+	return proto.Name
+}
+
+// Marshal implements encoding.CodecV2.
+func (codec) Marshal(value any) (mem.BufferSlice, error) {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return encoding.GetCodecV2(proto.Name).Marshal(value)
+	}
+	size := message.Size()
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		buffer := make([]byte, size)
+		_, err := message.MarshalToSizedBuffer(buffer)
+		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
+	}
+	buffer, data := replybudget.NewBuffer(size)
+	_, err := message.MarshalToSizedBuffer(data)
+	return mem.BufferSlice{buffer}, err
+}
+
+// Unmarshal implements encoding.CodecV2. The generated code of requests copies
+// their bytes, so the buffer can return to the pool.
+func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return message.Unmarshal(buffer.ReadOnlyData())
+}

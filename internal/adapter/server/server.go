@@ -1,0 +1,164 @@
+// Package server serves TiKV's gRPC interface: unary RPCs, BatchCommands and
+// health checks. The commands themselves are in package command.
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/parvane/kvbridge/internal/adapter/command"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/transport"
+)
+
+// Config holds the dependencies of a Server.
+type Config struct {
+	ClusterID   uint64
+	Regions     *ownership.Manager
+	Commands    *command.Service
+	Coprocessor *coprocessor.Service
+	// Dial opens a connection to another adapter.
+	Dial func(address string) (*grpc.ClientConn, error)
+}
+
+// Server is an adapter's gRPC server.
+type Server struct {
+	*grpc.Server
+	service *service
+}
+
+// service implements tikvpb.TikvServer. The RPCs that TiKV leaves to its
+// generated stubs, and those that make it panic, answer Unimplemented.
+type service struct {
+	*command.Service
+	unimplemented
+
+	config           Config
+	peers            peerConnections
+	workers          workerPool
+	throttle         *intakeThrottle
+	feedbackSequence atomic.Uint64
+	isRefusing       atomic.Bool
+}
+
+// unimplemented puts the generated stubs one level below command.Service, whose
+// methods then take precedence.
+type unimplemented struct {
+	tikvpb.UnimplementedTikvServer
+}
+
+// New returns a server with all of an adapter's services registered.
+func New(config Config) *Server {
+	s := &service{Service: config.Commands, config: config, peers: peerConnections{dial: config.Dial}, throttle: newIntakeThrottle()}
+	// Clients ignore feedback with a lower number, so it must rise across restarts.
+	s.feedbackSequence.Store(uint64(time.Now().UnixMicro()))
+	server := grpc.NewServer(append(transport.GRPCServerOptions(),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.ChainUnaryInterceptor(s.interceptUnary),
+		grpc.ChainStreamInterceptor(interceptStream))...)
+	tikvpb.RegisterTikvServer(server, s)
+	grpc_health_v1.RegisterHealthServer(server, &healthService{regions: config.Regions})
+	config.Regions.RegisterService(server)
+	config.Commands.RegisterDeadlockService(server)
+	return &Server{Server: server, service: s}
+}
+
+// RefuseCommands makes every later command fail its transport. client-go then
+// checks the adapter's health and stops using it for all regions at once. If the
+// connection closed first, its next request would wait out a 5 s dial timeout.
+func (s *Server) RefuseCommands() {
+	s.service.isRefusing.Store(true)
+}
+
+// Close closes all connections at once.
+func (s *Server) Close() {
+	s.Stop()
+	s.service.peers.close()
+	s.service.workers.close()
+}
+
+// contextRequest is a request that names its region.
+type contextRequest interface {
+	GetContext() *kvrpcpb.Context
+}
+
+// serve runs a unary command.
+func serve[Request contextRequest, Response any](
+	ctx context.Context, s *service, name string, request Request, handle func(context.Context, Request) (Response, error),
+) (Response, error) {
+	start := time.Now()
+	response, err := invoke(ctx, s, name, request, handle)
+	observeCommand(name, start)
+	return response, convertError(name, err)
+}
+
+// invoke runs a command with the checks that all share.
+func invoke[Request contextRequest, Response any](
+	ctx context.Context, s *service, name string, request Request, handle func(context.Context, Request) (Response, error),
+) (response Response, err error) {
+	if id := request.GetContext().GetClusterId(); id != 0 && id != s.config.ClusterID {
+		return response, status.Errorf(codes.InvalidArgument, "cluster ID mismatch: request has %d, cluster is %d", id, s.config.ClusterID)
+	}
+	if s.isRefusing.Load() {
+		return response, status.Error(codes.Unavailable, "adapter is shutting down")
+	}
+	defer recoverPanic(name, &err)
+	return handle(ctx, request)
+}
+
+// failureLog logs one failure a second, since a lost lease fails every write in flight.
+var failureLog = rate.Sometimes{Interval: time.Second}
+
+// convertError returns the status with which a failed command fails its transport.
+func convertError(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	if !errors.Is(err, context.Canceled) {
+		transportFailures.Inc()
+		failureLog.Do(func() { slog.Warn("command failed its transport", "command", name, "error", err) })
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+// recoverPanic turns a panic into a transport failure, which claims nothing
+// about the command's outcome.
+func recoverPanic(name string, err *error) {
+	if reason := recover(); reason != nil {
+		transportFailures.Inc()
+		slog.Error("command panicked", "command", name, "reason", reason, "stack", string(debug.Stack()))
+		*err = status.Errorf(codes.Internal, "internal error in %s", name)
+	}
+}
+
+func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+	if request, hasContext := request.(contextRequest); hasContext {
+		return serve(ctx, s, path.Base(info.FullMethod), request, func(ctx context.Context, request contextRequest) (any, error) {
+			return handler(ctx, request)
+		})
+	}
+	defer recoverPanic(info.FullMethod, &err)
+	return handler(ctx, request)
+}
+
+func interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+	defer recoverPanic(info.FullMethod, &err)
+	return handler(service, stream)
+}

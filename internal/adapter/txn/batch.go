@@ -1,0 +1,272 @@
+// Package txn implements the rules of TiKV's transactional commands, one file a
+// command. A rule reads locks and records through an mvcc reader and adds writes
+// to a Batch. It does no I/O of its own and knows no latches, queues or clocks.
+package txn
+
+import (
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// Host gives rules the node state that lies outside the latched keys.
+type Host interface {
+	// RaiseMaxTS validates ts and makes later commit timestamps exceed it.
+	RaiseMaxTS(ts uint64) error
+	// HasRecords reports whether any key in [start, end) has a record.
+	HasRecords(start, end []byte) (bool, error)
+	// OnCommitted notes that the transaction startTS is known to be committed.
+	OnCommitted(startTS uint64)
+	// IsKnownCommitted reports whether OnCommitted was called recently for startTS.
+	IsKnownCommitted(startTS uint64) bool
+}
+
+// LockChange is the write or the removal of one key's lock.
+type LockChange struct {
+	Key []byte
+	// Lock is nil for a removal.
+	Lock *mvcc.Lock
+	// IsAcquisition is set when the key gains a holder.
+	IsAcquisition bool
+	// StartTS and CommitTS identify the releaser. CommitTS is 0 for a rollback.
+	StartTS, CommitTS uint64
+
+	// writesValue is set when the lock's value comes from this request.
+	writesValue bool
+	// replacesOwnLock is set when a prewrite found its pessimistic lock.
+	replacesOwnLock bool
+}
+
+// recordChange writes record, or removes the record at commitTS if it is nil.
+type recordChange struct {
+	key      []byte
+	record   *mvcc.Record
+	commitTS uint64
+	// writesValue is set when the record's value comes from this request.
+	writesValue bool
+}
+
+// Batch collects the writes of one command. As in TiKV, a rule does not read its
+// own writes, which decides the answer to a request that repeats a key. Commit
+// and rollback rules are the exception and see their own lock changes.
+//
+// The first failed read is kept and later reads find nothing, so rules need no
+// error check on each read. Apply must be called with the rule's result.
+type Batch struct {
+	reader mvcc.KeyReader
+	// writer is the same object as reader, or nil in a batch that is never applied.
+	writer mvcc.Writer
+	host   Host
+	region *Region
+	// keys are the latched keys.
+	keys [][]byte
+
+	err error
+	// prefetchLimit is one more than the depth to which keys were prefetched.
+	prefetchLimit mvcc.PrefetchDepth
+	locks         []LockChange
+	// appliedLockCount is the number of locks already passed to writer.
+	appliedLockCount int
+	records          []recordChange
+	// committed holds the start timestamps of the transactions found committed.
+	committed []uint64
+}
+
+// Reset prepares b for a command on the latched keys. It keeps b's buffers.
+func (b *Batch) Reset(writer mvcc.Writer, host Host, region *Region, keys [][]byte) {
+	b.discardWrites()
+	*b = Batch{
+		reader: writer, writer: writer, host: host, region: region, keys: keys,
+		locks: b.locks, records: b.records, committed: b.committed[:0],
+	}
+}
+
+// Apply passes the writes to the writer, unless a read failed, ruleErr is set or
+// TiKV's log entry for them would exceed maxEntryBytes. After an error the caller
+// must discard the writer's buffer.
+func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int) error {
+	if b.err != nil {
+		return b.err
+	} else if ruleErr != nil {
+		return ruleErr
+	}
+	if err := checkEntrySize(b.computeWriteBytes(), context, maxEntryBytes); err != nil {
+		return err
+	}
+	for _, change := range b.records {
+		if change.record != nil {
+			b.writer.PutRecord(change.key, change.record)
+		} else {
+			b.writer.DeleteRecord(change.key, change.commitTS)
+		}
+	}
+	b.applyLocks()
+	for _, startTS := range b.committed {
+		b.host.OnCommitted(startTS)
+	}
+	return nil
+}
+
+// HasRecordOrRelease reports whether the batch changes a record or releases a lock.
+func (b *Batch) HasRecordOrRelease() bool {
+	return len(b.records) > 0 || slices.ContainsFunc(b.locks, func(change LockChange) bool { return change.Lock == nil })
+}
+
+// ListLockChanges returns the lock changes in order. They are valid until Reset.
+func (b *Batch) ListLockChanges() []LockChange {
+	return b.locks
+}
+
+func (b *Batch) applyLocks() {
+	for _, change := range b.locks[b.appliedLockCount:] {
+		if change.Lock != nil {
+			b.writer.PutLock(change.Key, change.Lock)
+		} else {
+			b.writer.DeleteLock(change.Key)
+		}
+	}
+	b.appliedLockCount = len(b.locks)
+}
+
+// discardWrites is not for rules that call getCurrentLock.
+func (b *Batch) discardWrites() {
+	clear(b.locks)
+	clear(b.records)
+	b.locks, b.records = b.locks[:0], b.records[:0]
+}
+
+// prefetch loads all keys of the command at the first read that needs depth.
+func (b *Batch) prefetch(depth mvcc.PrefetchDepth) bool {
+	if b.err == nil && b.prefetchLimit <= depth {
+		b.prefetchLimit = depth + 1
+		b.err = b.reader.Prefetch(b.keys, depth)
+	}
+	return b.err == nil
+}
+
+// prefetchHistory prepares reads at or below ts on all keys of the command.
+func (b *Batch) prefetchHistory(ts uint64) {
+	if b.prefetch(mvcc.PrefetchRecords) {
+		b.err = b.reader.PrefetchHistory(ts)
+	}
+}
+
+func (b *Batch) raiseMaxTS(ts uint64) {
+	if b.err == nil {
+		b.err = b.host.RaiseMaxTS(ts)
+	}
+}
+
+// getLock is every rule's first read of key, and so checks the region.
+func (b *Batch) getLock(key []byte) (lock *mvcc.Lock) {
+	if b.err == nil && !b.region.Contains(key) {
+		b.err = b.region.newKeyOutsideRegionError()
+	}
+	if b.prefetch(mvcc.PrefetchLocks) {
+		lock, b.err = b.reader.GetLock(key)
+	}
+	return lock
+}
+
+// getCurrentLock is getLock with the batch's own lock changes applied.
+func (b *Batch) getCurrentLock(key []byte) *mvcc.Lock {
+	b.applyLocks()
+	return b.getLock(key)
+}
+
+// seekRecord returns the newest record of any type at or before ts, or nil.
+func (b *Batch) seekRecord(key []byte, ts uint64) (record *mvcc.Record) {
+	if b.prefetch(mvcc.PrefetchRecords) {
+		record, b.err = b.reader.SeekRecord(key, 0, ts)
+	}
+	return record
+}
+
+// getLiveVersion returns the Put that is visible at ts, or nil.
+func (b *Batch) getLiveVersion(key []byte, ts uint64) (version *mvcc.Record) {
+	if b.prefetch(mvcc.PrefetchRecords) {
+		version, b.err = b.reader.GetVersion(key, ts)
+	}
+	if version == nil || version.Type != mvcc.RecordPut {
+		return nil
+	}
+	return version
+}
+
+func (b *Batch) hasRollback(key []byte, startTS uint64) (found bool) {
+	if b.prefetch(mvcc.PrefetchRecords) {
+		found, b.err = b.reader.HasRollback(key, startTS)
+	}
+	return found
+}
+
+// loadReplyValue is loadValue for a value that the reply returns.
+func (b *Batch) loadReplyValue(key []byte, value mvcc.Value) []byte {
+	if b.err == nil {
+		b.err = b.reader.ReserveReply(value.Len())
+	}
+	return b.loadValue(key, value)
+}
+
+func (b *Batch) loadValue(key []byte, value mvcc.Value) (data []byte) {
+	if b.err == nil {
+		data, b.err = b.reader.LoadValue(key, value)
+	}
+	return data
+}
+
+// txnState is what the records of one key say about one transaction.
+type txnState struct {
+	isCommitted, isRolledBack bool
+	commitTS                  uint64
+	// overlapped is another transaction's commit record at the start timestamp of
+	// an undecided transaction. A rollback must not overwrite it.
+	overlapped *mvcc.Record
+}
+
+func (s txnState) isDecided() bool {
+	return s.isCommitted || s.isRolledBack
+}
+
+// findTxnState walks the records of key from the newest down to startTS.
+func (b *Batch) findTxnState(key []byte, startTS uint64) txnState {
+	record := b.seekRecord(key, mvcc.MaxTimestamp)
+	for record != nil && record.StartTS != startTS && record.CommitTS > startTS {
+		record = b.seekRecord(key, record.CommitTS-1)
+	}
+	switch {
+	case record == nil:
+		return txnState{}
+	case record.StartTS == startTS && record.Type != mvcc.RecordRollback:
+		return txnState{isCommitted: true, commitTS: record.CommitTS}
+	case record.CommitTS != startTS:
+		return txnState{}
+	case record.IsRollback():
+		return txnState{isRolledBack: true}
+	}
+	return txnState{overlapped: record}
+}
+
+// updateLock rewrites a lock without changing its holder.
+func (b *Batch) updateLock(key []byte, lock *mvcc.Lock) {
+	b.locks = append(b.locks, LockChange{Key: key, Lock: lock})
+}
+
+// releaseLock removes the transaction startTS from lock, which it must hold. A
+// shared set is released when its last member leaves.
+func (b *Batch) releaseLock(key []byte, lock *mvcc.Lock, startTS, commitTS uint64) {
+	if isShared(lock) && len(lock.Members) > 1 {
+		index, _ := findMember(lock, startTS)
+		remaining := *lock
+		remaining.Members = slices.Concat(lock.Members[:index], lock.Members[index+1:])
+		b.updateLock(key, &remaining)
+		return
+	}
+	b.locks = append(b.locks, LockChange{Key: key, StartTS: startTS, CommitTS: commitTS})
+}
+
+func (b *Batch) putRecord(key []byte, record *mvcc.Record) {
+	b.records = append(b.records, recordChange{key: key, record: record})
+}

@@ -1,0 +1,148 @@
+package txn
+
+import (
+	"bytes"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// A flashback runs while its region refuses all other writes. Preparation rolls
+// back the locks in the range and locks the first changed key, the marker. The
+// second phase restores the other changed keys in steps and commits the marker
+// last. Every step can be repeated: a restored key has its newest version at the
+// flashback's commit timestamp and is not selected again.
+
+// flashbackStepBytes bounds the values that one step copies, except for the first.
+const flashbackStepBytes = 1 << 20
+
+// FindFlashbackLocks returns the next keys, from start on, with locks to roll back.
+func FindFlashbackLocks(r *Reader, request *kvrpcpb.PrepareFlashbackToVersionRequest, start []byte) ([][]byte, error) {
+	if err := r.Region.checkSeek(request.StartKey); err != nil {
+		return nil, err
+	}
+	return FindLockedKeys(r, mvcc.ScanLocksOptions{Start: start, End: request.EndKey}, func(lock *mvcc.Lock) bool {
+		return isShared(lock) || lock.StartTS != request.StartTs
+	})
+}
+
+// RollBackFlashbackLocks rolls back all locks on keys except the flashback's own.
+func RollBackFlashbackLocks(b *Batch, flashbackStartTS uint64, keys [][]byte) error {
+	for _, key := range keys {
+		for _, member := range listMembers(b.getCurrentLock(key)) {
+			if member.StartTS == flashbackStartTS {
+				continue
+			}
+			if err := b.rollBackKey(key, member.StartTS, collapsing); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// FindFlashbackMarker returns the first key in [start, end) that changed after version.
+func FindFlashbackMarker(r *Reader, start, end []byte, version uint64) (marker []byte, found bool, err error) {
+	if err := r.Region.checkSeek(start); err != nil {
+		return nil, false, err
+	}
+	err = r.visitChangedKeys(start, end, version, func(row *mvcc.Row) bool {
+		marker, found = row.Key, true
+		return false
+	})
+	return marker, found, err
+}
+
+// visitChangedKeys calls visit, until it returns false, for each key whose latest
+// Put or Delete is newer than version.
+func (r *Reader) visitChangedKeys(start, end []byte, version uint64, visit func(*mvcc.Row) bool) error {
+	rows := scanRows(r.snapshot, ScanOptions{Start: start, End: end, KeyOnly: true}, mvcc.MaxTimestamp)
+	for {
+		row, err := rows.Next()
+		if row == nil || err != nil || (row.Version != nil && row.Version.CommitTS > version && !visit(row)) {
+			return err
+		}
+	}
+}
+
+// LockFlashbackMarker prewrites the marker's old value, unless it is locked already.
+func LockFlashbackMarker(b *Batch, request *kvrpcpb.PrepareFlashbackToVersionRequest, marker []byte) {
+	if b.getLock(marker) != nil {
+		return
+	}
+	lock := &mvcc.Lock{Type: mvcc.LockDelete, Primary: EncodeKey(marker), StartTS: request.StartTs, TxnSize: 1}
+	if old := b.getLiveVersion(marker, request.Version); old != nil {
+		lock.Type, lock.Value = mvcc.LockPut, mvcc.NewValue(b.loadValue(marker, old.Value))
+	}
+	b.updateLock(marker, lock)
+}
+
+// FindPendingFlashbackMarker returns the marker of a prepared flashback, or false
+// if there is nothing left to do.
+func FindPendingFlashbackMarker(r *Reader, request *kvrpcpb.FlashbackToVersionRequest) (marker []byte, isPending bool, err error) {
+	if request.CommitTs <= request.StartTs {
+		return nil, false, newInvalidTxnTSOError(request.StartTs, request.CommitTs)
+	}
+	marker, found, err := FindFlashbackMarker(r, request.StartKey, request.EndKey, request.Version)
+	if err != nil || !found {
+		return nil, false, err
+	}
+	isCommitted, err := r.isFlashbackCommitted(request, marker)
+	return marker, !isCommitted, err
+}
+
+// isFlashbackCommitted reports whether the marker is committed. It fails if the
+// marker is neither committed nor locked by this flashback.
+func (r *Reader) isFlashbackCommitted(request *kvrpcpb.FlashbackToVersionRequest, marker []byte) (bool, error) {
+	lock, err := r.snapshot.GetLock(marker)
+	if err != nil || (lock != nil && !isShared(lock) && lock.StartTS == request.StartTs) {
+		return false, err
+	}
+	if lock == nil {
+		record, err := r.snapshot.SeekRecord(marker, request.CommitTs, request.CommitTs)
+		if err != nil || (record != nil && record.StartTS == request.StartTs) {
+			return err == nil, err
+		}
+	}
+	return false, NewFlashbackNotPreparedError(r.Region.Record.ID)
+}
+
+// FindFlashbackKeys returns the next keys, from start on, that are not restored yet.
+func FindFlashbackKeys(r *Reader, request *kvrpcpb.FlashbackToVersionRequest, marker, start []byte) ([][]byte, error) {
+	var keys [][]byte
+	var newerTS uint64
+	err := r.visitChangedKeys(start, request.EndKey, request.Version, func(row *mvcc.Row) bool {
+		if row.Version.CommitTS > request.CommitTs {
+			newerTS = row.Version.CommitTS
+		} else if row.Version.CommitTS < request.CommitTs && !bytes.Equal(row.Key, marker) {
+			keys = append(keys, row.Key)
+		}
+		return newerTS == 0 && len(keys) < StepKeyCount
+	})
+	if err == nil && newerTS != 0 {
+		return nil, NewInvalidRequestError("flashback commit_ts %d is below the commit at %d", request.CommitTs, newerTS)
+	}
+	return keys, err
+}
+
+// RestoreKeys writes the state at the request's version as the newest version of
+// a prefix of keys, and returns the length of that prefix.
+func RestoreKeys(b *Batch, request *kvrpcpb.FlashbackToVersionRequest, keys [][]byte) (count int) {
+	b.prefetchHistory(request.Version)
+	for valueBytes := 0; count < len(keys) && valueBytes < flashbackStepBytes; count++ {
+		key := keys[count]
+		record := &mvcc.Record{Type: mvcc.RecordDelete, StartTS: request.StartTs, CommitTS: request.CommitTs}
+		if old := b.getLiveVersion(key, request.Version); old != nil {
+			record.Type, record.Value = mvcc.RecordPut, mvcc.NewValue(b.loadValue(key, old.Value))
+			valueBytes += old.Value.Len()
+		}
+		b.putRecord(key, record)
+	}
+	return count
+}
+
+// CommitFlashbackMarker ends the flashback.
+func CommitFlashbackMarker(b *Batch, request *kvrpcpb.FlashbackToVersionRequest, marker []byte) error {
+	return b.commitKey(marker, request.StartTs, request.CommitTs)
+}

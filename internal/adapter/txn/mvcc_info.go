@@ -1,0 +1,142 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// protectedRollbackValue is the short value that marks a protected Rollback in TiKV.
+const protectedRollbackValue = "p"
+
+var recordOperations = [...]kvrpcpb.Op{
+	mvcc.RecordPut:      kvrpcpb.Op_Put,
+	mvcc.RecordDelete:   kvrpcpb.Op_Del,
+	mvcc.RecordLock:     kvrpcpb.Op_Lock,
+	mvcc.RecordRollback: kvrpcpb.Op_Rollback,
+}
+
+// GetMvccInfo lists the lock, records and long values of key, newest first.
+func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
+	if !r.Region.Contains(key) {
+		return nil, r.Region.newKeyOutsideRegionError()
+	}
+	info := &kvrpcpb.MvccInfo{}
+	lock, err := r.snapshot.GetLock(key)
+	if err != nil {
+		return nil, err
+	}
+	if members := listMembers(lock); len(members) > 0 {
+		lock = members[0]
+		info.Lock = &kvrpcpb.MvccLock{Type: lockOperations[lock.Type], StartTs: lock.StartTS, Primary: lock.Primary}
+		if info.Lock.ShortValue, err = r.describeValue(info, key, lock.StartTS, lock.Value); err != nil {
+			return nil, err
+		}
+	}
+	var records []*mvcc.Record
+	if err := r.visitRecords(key, 0, func(record *mvcc.Record) bool { records = append(records, record); return true }); err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		write := &kvrpcpb.MvccWrite{Type: recordOperations[record.Type], StartTs: record.StartTS, CommitTs: record.CommitTS}
+		info.Writes = append(info.Writes, write)
+		if record.IsProtected {
+			write.ShortValue = []byte(protectedRollbackValue)
+		} else if write.ShortValue, err = r.describeValue(info, key, record.StartTS, record.Value); err != nil {
+			return nil, err
+		}
+	}
+	// TiKV stores long values by start timestamp.
+	slices.SortStableFunc(info.Values, func(a, b *kvrpcpb.MvccValue) int { return cmp.Compare(b.StartTs, a.StartTs) })
+	info.Values = slices.CompactFunc(info.Values, func(a, b *kvrpcpb.MvccValue) bool { return a.StartTs == b.StartTs })
+	return info, nil
+}
+
+// describeValue returns a short value, and adds a long one to info.
+func (r *Reader) describeValue(info *kvrpcpb.MvccInfo, key []byte, startTS uint64, value mvcc.Value) ([]byte, error) {
+	if err := r.ReserveReply(value.Len()); err != nil {
+		return nil, err
+	}
+	data, err := r.snapshot.LoadValue(key, value)
+	if len(data) <= maxShortValueBytes {
+		return data, err
+	}
+	info.Values = append(info.Values, &kvrpcpb.MvccValue{StartTs: startTS, Value: data})
+	return nil, nil
+}
+
+// visitRecords calls visit for the records of key from the newest down to minTS,
+// until it returns false.
+func (r *Reader) visitRecords(key []byte, minTS uint64, visit func(*mvcc.Record) bool) error {
+	for maxTS := mvcc.MaxTimestamp; ; {
+		record, err := r.snapshot.SeekRecord(key, minTS, maxTS)
+		if record == nil || err != nil {
+			return err
+		}
+		if !visit(record) || record.CommitTS == minTS {
+			return nil
+		}
+		maxTS = record.CommitTS - 1
+	}
+}
+
+// searchStepKeyCount bounds the keys whose records one step of FindKeyByStartTS holds.
+const searchStepKeyCount = 1024
+
+// KeySearch is the result of one step of FindKeyByStartTS.
+type KeySearch struct {
+	// Key is the key that was found or, unless IsFinished is set, the start of the next step.
+	Key                 []byte
+	IsFound, IsFinished bool
+}
+
+// FindKeyByStartTS searches from start for the first key of the region that has a
+// record of the transaction startTS.
+func FindKeyByStartTS(r *Reader, startTS uint64, start []byte) (KeySearch, error) {
+	keys, err := listKeysWrittenSince(r, startTS, start)
+	if err == nil {
+		err = r.snapshot.Prefetch(keys, mvcc.PrefetchRecords)
+	}
+	if err != nil {
+		return KeySearch{}, err
+	}
+	for _, key := range keys {
+		isFound := false
+		err := r.visitRecords(key, startTS, func(record *mvcc.Record) bool {
+			isFound = record.StartTS == startTS
+			return !isFound
+		})
+		if isFound || err != nil {
+			return KeySearch{Key: key, IsFound: true, IsFinished: true}, err
+		}
+	}
+	if len(keys) < searchStepKeyCount {
+		return KeySearch{IsFinished: true}, nil
+	}
+	return KeySearch{Key: kv.KeyAfter(keys[len(keys)-1])}, nil
+}
+
+// listKeysWrittenSince returns up to searchStepKeyCount keys from start that have
+// a record at or above startTS. It stops at one whose newest record has that start timestamp.
+func listKeysWrittenSince(r *Reader, startTS uint64, start []byte) (keys [][]byte, err error) {
+	rows := scanRows(r.snapshot, ScanOptions{Start: start, KeyOnly: true, ExpectedRowCount: searchStepKeyCount}, mvcc.MaxTimestamp)
+	for len(keys) < searchStepKeyCount {
+		row, err := rows.Next()
+		if row == nil || err != nil {
+			return keys, err
+		}
+		if row.Newest != nil && row.Newest.CommitTS >= startTS {
+			// The key would otherwise keep its whole page in memory.
+			keys = append(keys, bytes.Clone(row.Key))
+			if row.Newest.StartTS == startTS {
+				break
+			}
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,137 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// Pair is a visible row. CommitTS is 0 if the row was read from a lock.
+type Pair struct {
+	Key, Value []byte
+	CommitTS   uint64
+}
+
+// clone returns a pair that does not keep its page of the store in memory.
+func (p Pair) clone() Pair {
+	return Pair{Key: bytes.Clone(p.Key), Value: bytes.Clone(p.Value), CommitTS: p.CommitTS}
+}
+
+// Reader reads one region at a timestamp under the lock rules of a request's
+// isolation level. It is not safe for concurrent use.
+type Reader struct {
+	Region   Region
+	snapshot mvcc.Snapshot
+	ts       uint64
+	context  *kvrpcpb.Context
+	// ReadBytes is the size of the rows returned so far.
+	ReadBytes int
+}
+
+// NewReader returns a Reader of snapshot at ts.
+func NewReader(snapshot mvcc.Snapshot, region Region, context *kvrpcpb.Context, ts uint64) Reader {
+	return Reader{Region: region, snapshot: snapshot, ts: ts, context: context}
+}
+
+// Prefetch loads keys and their values for later calls of Get.
+func (r *Reader) Prefetch(keys [][]byte) error {
+	return r.snapshot.Prefetch(r.Region.SelectKeys(keys), mvcc.PrefetchValues)
+}
+
+// ReserveReply accounts for an element of the reply with byteCount bytes of
+// content. An error must fail the whole command.
+func (r *Reader) ReserveReply(byteCount int) error {
+	return r.snapshot.ReserveReply(replyElementBytes + byteCount)
+}
+
+// Get returns the row of key, if it has one.
+func (r *Reader) Get(key []byte) (Pair, bool, error) {
+	return r.get(key, false)
+}
+
+// get does not read through a committed lock if needsCommitTS is set.
+func (r *Reader) get(key []byte, needsCommitTS bool) (Pair, bool, error) {
+	level := r.context.GetIsolationLevel()
+	if !r.Region.Contains(key) {
+		if level == kvrpcpb.IsolationLevel_RC {
+			return Pair{}, false, r.Region.NewKeyNotInRegionError(encodeKeyAt(key, r.ts))
+		}
+		return Pair{}, false, r.Region.newKeyOutsideRegionError()
+	}
+	lock, err := r.snapshot.GetLock(key)
+	if err != nil {
+		return Pair{}, false, err
+	}
+	if r.isBlockedBy(key, lock) {
+		return r.readLock(key, lock, needsCommitTS, false)
+	}
+	if level == kvrpcpb.IsolationLevel_RCCheckTS {
+		newest, err := r.snapshot.SeekRecord(key, r.ts, mvcc.MaxTimestamp)
+		if err != nil {
+			return Pair{}, false, err
+		} else if newest != nil && newest.CommitTS > r.ts {
+			return Pair{}, false, r.newNewerRecordError(key, newest)
+		}
+	}
+	version, err := r.snapshot.GetVersion(key, r.ts)
+	if err != nil {
+		return Pair{}, false, err
+	}
+	return r.readVersion(key, version, false)
+}
+
+// isBlockedBy reports whether lock may hide a version that the read must see.
+func (r *Reader) isBlockedBy(key []byte, lock *mvcc.Lock) bool {
+	if lock == nil || (lock.Type != mvcc.LockPut && lock.Type != mvcc.LockDelete) {
+		return false
+	}
+	level := r.context.GetIsolationLevel()
+	switch {
+	case level == kvrpcpb.IsolationLevel_RC || slices.Contains(r.context.GetResolvedLocks(), lock.StartTS):
+		return false
+	case level == kvrpcpb.IsolationLevel_RCCheckTS:
+		return true
+	case lock.StartTS > r.ts || lock.MinCommitTS > r.ts:
+		return false
+	}
+	// A two-phase transaction whose primary key is locked has not committed, so a
+	// read of the latest version is ordered before it.
+	return r.ts != mvcc.MaxTimestamp || lock.UseAsyncCommit || !bytes.Equal(key, lock.Primary)
+}
+
+// readLock reads through a blocking lock that the client knows to be committed,
+// and reports any other.
+func (r *Reader) readLock(key []byte, lock *mvcc.Lock, needsCommitTS, isKeyOnly bool) (Pair, bool, error) {
+	switch {
+	case !needsCommitTS && slices.Contains(r.context.GetCommittedLocks(), lock.StartTS):
+		return r.readVersion(key, buildCommitRecord(lock, 0), isKeyOnly)
+	case r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS:
+		return Pair{}, false, NewConflictError(&kvrpcpb.WriteConflict{
+			StartTs: r.ts, ConflictTs: lock.StartTS, Key: key, Primary: lock.Primary, Reason: kvrpcpb.WriteConflict_RcCheckTs})
+	}
+	return Pair{}, false, NewLockedError(BuildLockInfo(key, lock))
+}
+
+func (r *Reader) readVersion(key []byte, version *mvcc.Record, isKeyOnly bool) (Pair, bool, error) {
+	if version == nil || version.Type != mvcc.RecordPut {
+		return Pair{}, false, nil
+	}
+	pair := Pair{Key: key, CommitTS: version.CommitTS}
+	var err error
+	if !isKeyOnly {
+		pair.Value, err = r.snapshot.LoadValue(key, version.Value)
+	}
+	r.ReadBytes += len(key) + len(pair.Value)
+	return pair, err == nil, err
+}
+
+// newNewerRecordError carries TiKV's storage key, not the raw key.
+func (r *Reader) newNewerRecordError(key []byte, record *mvcc.Record) error {
+	return NewConflictError(&kvrpcpb.WriteConflict{
+		StartTs: r.ts, ConflictCommitTs: record.CommitTS,
+		Key: encodeKeyAt(key, record.CommitTS), Reason: kvrpcpb.WriteConflict_RcCheckTs,
+	})
+}

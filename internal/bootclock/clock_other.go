@@ -1,8 +1,0 @@
-//go:build !linux
-
-package bootclock
-
-import "golang.org/x/sys/unix"
-
-// On macOS, CLOCK_MONOTONIC counts suspension.
-const clockID = unix.CLOCK_MONOTONIC

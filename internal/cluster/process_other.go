@@ -1,8 +1,0 @@
-//go:build !linux
-
-package cluster
-
-import "syscall"
-
-// newProcessAttributes gives a node its own process group, so that Ctrl-C reaches only the launcher.
-func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

@@ -1,0 +1,189 @@
+package mvcc
+
+import (
+	"encoding/binary"
+
+	"github.com/parvane/kvbridge/internal/base/binaryreader"
+)
+
+// maxValueBytes bounds the length that a decoder accepts for a chunked value.
+const maxValueBytes = 1 << 31
+
+func appendValue(buffer []byte, value Value) []byte {
+	if !value.isChunked() {
+		return append(binary.AppendUvarint(buffer, uint64(value.length)<<1), value.data...)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(value.length)<<1|1)
+	buffer = binary.AppendUvarint(buffer, value.chunks.Incarnation)
+	buffer = binary.AppendUvarint(buffer, value.chunks.Sequence)
+	return binary.AppendUvarint(buffer, uint64(value.chunkBytes))
+}
+
+func (d *decoder) readValue() Value {
+	header := d.ReadUvarint()
+	length := header >> 1
+	if header&1 == 0 {
+		return NewValue(d.ReadBytes(length))
+	}
+	id := ChunkID{Incarnation: d.ReadUvarint(), Sequence: d.ReadUvarint()}
+	chunkBytes := d.ReadUvarint()
+	if id.Sequence == 0 || length == 0 || length > maxValueBytes || chunkBytes == 0 || chunkBytes > maxValueBytes {
+		d.Fail()
+		return Value{}
+	}
+	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes)}
+}
+
+// Bits of a record's first byte.
+const (
+	recordTypeMask    = 0x03
+	recordIsProtected = 0x04
+	recordHasOverlap  = 0x08
+	recordHasSource   = 0x10
+	recordUnusedBits  = 0xe0
+
+	// maxRecordOverheadBytes bounds an encoded record without its inline content.
+	maxRecordOverheadBytes = 64
+)
+
+func appendRecord(buffer []byte, record *Record) []byte {
+	buffer = append(buffer, byte(record.Type)|getFlag(record.IsProtected, recordIsProtected)|
+		getFlag(record.HasOverlappedRollback, recordHasOverlap)|getFlag(record.TxnSource != 0, recordHasSource))
+	buffer = binary.BigEndian.AppendUint64(buffer, record.CommitTS)
+	buffer = binary.AppendUvarint(buffer, record.CommitTS-record.StartTS)
+	if record.TxnSource != 0 {
+		buffer = binary.AppendUvarint(buffer, record.TxnSource)
+	}
+	if record.Type == RecordPut {
+		buffer = appendValue(buffer, record.Value)
+	}
+	return buffer
+}
+
+func (d *decoder) readRecord(record *Record) {
+	flags := d.ReadUint8()
+	if flags&recordUnusedBits != 0 {
+		d.Fail()
+	}
+	*record = Record{
+		Type:                  RecordType(flags & recordTypeMask),
+		IsProtected:           flags&recordIsProtected != 0,
+		HasOverlappedRollback: flags&recordHasOverlap != 0,
+		CommitTS:              d.ReadBigEndian(),
+	}
+	record.StartTS = record.CommitTS - d.ReadUvarint()
+	if flags&recordHasSource != 0 {
+		record.TxnSource = d.ReadUvarint()
+	}
+	if record.Type == RecordPut {
+		record.Value = d.readValue()
+	}
+}
+
+func encodeRecord(record *Record) []byte {
+	return appendRecord(make([]byte, 0, 32+len(record.Value.data)), record)
+}
+
+func decodeRecord(data []byte) (*Record, error) {
+	var record Record
+	d := newDecoder(data)
+	d.readRecord(&record)
+	return &record, d.finish("record")
+}
+
+// Bits of a lock's first byte.
+const (
+	lockTypeMask       = 0x07
+	lockUsesAsync      = 0x08
+	lockHasConflict    = 0x10
+	lockIsShrinkOnly   = 0x20
+	lockHasRareFields  = 0x40
+	lockOverflowHeader = 0x80 // the whole byte; a chunked Value with the encoded lock follows
+)
+
+func appendLock(buffer []byte, lock *Lock) []byte {
+	hasRareFields := lock.Generation != 0 || lock.TxnSource != 0 || len(lock.RollbackTS) > 0
+	buffer = append(buffer, byte(lock.Type)|getFlag(lock.UseAsyncCommit, lockUsesAsync)|
+		getFlag(lock.IsLockedWithConflict, lockHasConflict)|getFlag(lock.IsShrinkOnly, lockIsShrinkOnly)|
+		getFlag(hasRareFields, lockHasRareFields))
+	buffer = binaryreader.AppendPrefixed(buffer, lock.Primary)
+	buffer = binary.BigEndian.AppendUint64(buffer, lock.StartTS)
+	for _, field := range [...]uint64{lock.TTL, lock.ForUpdateTS, lock.TxnSize, lock.MinCommitTS} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(lock.Secondaries)))
+	for _, secondary := range lock.Secondaries {
+		buffer = binaryreader.AppendPrefixed(buffer, secondary)
+	}
+	if hasRareFields {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, lock.Generation), lock.TxnSource)
+		buffer = binary.AppendUvarint(buffer, uint64(len(lock.RollbackTS)))
+		for _, ts := range lock.RollbackTS {
+			buffer = binary.AppendUvarint(buffer, ts)
+		}
+	}
+	if lock.Type == LockShared {
+		buffer = binary.AppendUvarint(buffer, uint64(len(lock.Members)))
+		for _, member := range lock.Members {
+			buffer = appendLock(buffer, member)
+		}
+	}
+	return appendValue(buffer, lock.Value)
+}
+
+func (d *decoder) readLock(maxType LockType) *Lock {
+	flags := d.ReadUint8()
+	lock := &Lock{
+		Type:                 LockType(flags & lockTypeMask),
+		UseAsyncCommit:       flags&lockUsesAsync != 0,
+		IsLockedWithConflict: flags&lockHasConflict != 0,
+		IsShrinkOnly:         flags&lockIsShrinkOnly != 0,
+		Primary:              d.ReadPrefixed(),
+		StartTS:              d.ReadBigEndian(),
+		TTL:                  d.ReadUvarint(),
+		ForUpdateTS:          d.ReadUvarint(),
+		TxnSize:              d.ReadUvarint(),
+		MinCommitTS:          d.ReadUvarint(),
+	}
+	if lock.Type > maxType || flags&lockOverflowHeader != 0 {
+		d.Fail()
+	}
+	for range d.ReadCount() {
+		lock.Secondaries = append(lock.Secondaries, d.ReadPrefixed())
+	}
+	if flags&lockHasRareFields != 0 {
+		lock.Generation = d.ReadUvarint()
+		lock.TxnSource = d.ReadUvarint()
+		for range d.ReadCount() {
+			lock.RollbackTS = append(lock.RollbackTS, d.ReadUvarint())
+		}
+	}
+	if lock.Type == LockShared {
+		for remaining := d.ReadCount(); remaining > 0 && !d.IsInvalid; remaining-- {
+			lock.Members = append(lock.Members, d.readLock(LockPessimistic))
+		}
+	}
+	lock.Value = d.readValue()
+	return lock
+}
+
+// DecodeLock decodes the stored lock of key. It reads the store only for a lock
+// that exceeds one store value. The lock aliases data.
+func DecodeLock(store StoreReader, key, data []byte) (*Lock, error) {
+	var overflow Value
+	if len(data) > 0 && data[0] == lockOverflowHeader {
+		d := newDecoder(data[1:])
+		overflow = d.readValue()
+		if err := d.finish("lock overflow"); err != nil {
+			return nil, err
+		}
+		var err error
+		if data, err = LoadValue(store, Transactional, key, overflow); err != nil {
+			return nil, err
+		}
+	}
+	d := newDecoder(data)
+	lock := d.readLock(LockShared)
+	lock.overflow = overflow
+	return lock, d.finish("lock")
+}

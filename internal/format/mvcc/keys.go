@@ -1,0 +1,155 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// The first byte of a store key selects its table. encode is the memcomparable
+// encoding, and integers are big-endian.
+const (
+	lockTable    = 'l' // key
+	historyTable = 'v' // encode(key), then ^commitTS or nothing for the garbage marker
+	intentTable  = 'i' // chunk id, keyspace, first key
+	stagingTable = 's' // attempt's chunk id, chunk prefix
+	markerTable  = 'm' // incarnation, slot
+)
+
+var (
+	headTables  = [KeyspaceCount]byte{'h', '1', '3', '5'} // key
+	chunkTables = [KeyspaceCount]byte{'c', '2', '4', '6'} // encode(key), chunk id, index
+)
+
+const (
+	timestampBytes  = 8
+	chunkIDBytes    = 16
+	chunkIndexBytes = 4
+	// maxKeyOverheadBytes is what the longest store key, a staging key, adds to encode(key).
+	maxKeyOverheadBytes = 2 * (1 + chunkIDBytes)
+)
+
+func getEncodedLength(key []byte) int {
+	return (len(key)/8 + 1) * 9
+}
+
+func makePlainKey(table byte, key []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), table), key...)
+}
+
+func makeEncodedKey(table byte, key []byte, suffixBytes int) []byte {
+	return codec.EncodeBytes(append(make([]byte, 0, 1+getEncodedLength(key)+suffixBytes), table), key)
+}
+
+func makePlainRange(table byte, span Span) kv.Range {
+	if len(span.End) == 0 {
+		return kv.Range{Begin: makePlainKey(table, span.Start), End: []byte{table + 1}}
+	}
+	return kv.Range{Begin: makePlainKey(table, span.Start), End: makePlainKey(table, span.End)}
+}
+
+func makeEncodedRange(table byte, span Span) kv.Range {
+	if len(span.End) == 0 {
+		return kv.Range{Begin: makeEncodedKey(table, span.Start, 0), End: []byte{table + 1}}
+	}
+	return kv.Range{Begin: makeEncodedKey(table, span.Start, 0), End: makeEncodedKey(table, span.End, 0)}
+}
+
+// LockKey returns the store key of key's lock.
+func LockKey(key []byte) []byte {
+	return makePlainKey(lockTable, key)
+}
+
+// HeadKey returns the store key of key's head.
+func HeadKey(keyspace Keyspace, key []byte) []byte {
+	return makePlainKey(headTables[keyspace], key)
+}
+
+// UserKey returns the user key of a lock's or a head's store key.
+func UserKey(storeKey []byte) []byte {
+	return storeKey[1:]
+}
+
+// LockRange returns the store keys of the locks in span.
+func LockRange(span Span) kv.Range {
+	return makePlainRange(lockTable, span)
+}
+
+// HeadRange returns the store keys of the heads in span.
+func HeadRange(keyspace Keyspace, span Span) kv.Range {
+	return makePlainRange(headTables[keyspace], span)
+}
+
+// IntentRange returns the store keys of all intents.
+func IntentRange() kv.Range {
+	return kv.PrefixRange([]byte{intentTable})
+}
+
+// DataRanges returns all store keys that hold data of the keys in span.
+func DataRanges(keyspace Keyspace, span Span) []kv.Range {
+	ranges := []kv.Range{HeadRange(keyspace, span), makeEncodedRange(chunkTables[keyspace], span)}
+	if keyspace == Transactional {
+		ranges = append(ranges, LockRange(span), makeEncodedRange(historyTable, span))
+	}
+	return ranges
+}
+
+func makeHistoryKey(key []byte, commitTS uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeEncodedKey(historyTable, key, timestampBytes+1), ^commitTS)
+}
+
+// makeGarbageMarkerKey returns the key by which garbage collection finds a head
+// that holds more than a Put.
+func makeGarbageMarkerKey(key []byte) []byte {
+	return makeEncodedKey(historyTable, key, 0)
+}
+
+// parseEncodedKey splits a history or chunk key into its user key and suffix.
+func parseEncodedKey(storeKey []byte) (key, suffix []byte, err error) {
+	if len(storeKey) == 0 {
+		return nil, nil, fmt.Errorf("%w: empty store key", ErrCorrupt)
+	}
+	suffix, key, err = codec.DecodeBytes(storeKey[1:], nil)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: invalid key encoding in table %q", ErrCorrupt, storeKey[0])
+	}
+	return key, suffix, nil
+}
+
+func appendChunkID(buffer []byte, id ChunkID) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, id.Incarnation), id.Sequence)
+}
+
+func makeChunkPrefix(keyspace Keyspace, key []byte, id ChunkID) []byte {
+	return appendChunkID(makeEncodedKey(chunkTables[keyspace], key, chunkIDBytes), id)
+}
+
+func makeChunkKey(prefix []byte, index int) []byte {
+	key := append(make([]byte, 0, len(prefix)+chunkIndexBytes), prefix...)
+	return binary.BigEndian.AppendUint32(key, uint32(index))
+}
+
+func makeIncarnationPrefix(table byte, incarnation uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{table}, incarnation)
+}
+
+// MarkerKey returns the key by which a commit slot settles an unknown result.
+func MarkerKey(incarnation uint64, slot int) []byte {
+	return binary.BigEndian.AppendUint16(makeIncarnationPrefix(markerTable, incarnation), uint16(slot))
+}
+
+func clearRange(keys kv.Range) kv.Mutation {
+	return kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End}
+}
+
+// ClearSpan returns the mutations that remove all data of the keys in span.
+func ClearSpan(keyspace Keyspace, span Span) []kv.Mutation {
+	var mutations []kv.Mutation
+	for _, keys := range DataRanges(keyspace, span) {
+		mutations = append(mutations, clearRange(keys))
+	}
+	return mutations
+}

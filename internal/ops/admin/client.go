@@ -1,0 +1,104 @@
+// Package admin implements the operator's commands on placement's HTTP API, the
+// adapters' status ports and TiKV's debugging RPC.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
+)
+
+const (
+	placementPrefix = "/pd/api/v1/"
+	// probeTimeout is how long a node may take to answer a request that changes nothing.
+	probeTimeout = 5 * time.Second
+	// operationTimeout exceeds placement's own limit on a request.
+	operationTimeout = 70 * time.Second
+	maxErrorBytes    = 4 << 10
+)
+
+// Client administers one cluster.
+type Client struct {
+	security   transport.Security
+	httpClient *http.Client
+	// placementAddress is the member that answered first. It forwards to the leader.
+	placementAddress string
+}
+
+// Connect finds a placement member among addresses that answers.
+func Connect(ctx context.Context, addresses []string, security transport.Security) (*Client, error) {
+	if err := security.Validate(); err != nil {
+		return nil, err
+	}
+	c := &Client{security: security, httpClient: security.NewHTTPClient(operationTimeout)}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	failures := make([]error, len(addresses))
+	finished := make(chan int, len(addresses))
+	for index, address := range addresses {
+		go func() {
+			failures[index] = c.call(ctx, http.MethodGet, address, placementPrefix+"ping", nil, nil)
+			finished <- index
+		}()
+	}
+	for range addresses {
+		if index := <-finished; failures[index] == nil {
+			c.placementAddress = addresses[index]
+			return c, nil
+		}
+	}
+	hint := "a cluster with TLS needs --ca-path, --cert-path and --key-path"
+	if security.TLSEnabled() {
+		hint = "the certificate's CA and common name must be allowed"
+	}
+	return nil, fmt.Errorf("no placement member answered at --pd %s (%s):\n%w", strings.Join(addresses, ","), hint, errors.Join(failures...))
+}
+
+// Close releases the connections.
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+}
+
+// callPlacement calls a path of PD's HTTP API.
+func (c *Client) callPlacement(ctx context.Context, method, path string, body, result any) error {
+	return c.call(ctx, method, c.placementAddress, placementPrefix+path, body, result)
+}
+
+// call sends body as JSON and decodes the response into result. Either may be nil.
+func (c *Client) call(ctx context.Context, method, address, path string, body, result any) error {
+	var encoded bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.security.URLScheme()+"://"+address+path, &encoded)
+	if err != nil {
+		return err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status alone is an error.
+		if bytes.Contains(message, []byte("ErrNotBootstrapped")) {
+			// The message is PD's, and tells the operator to start TiKV.
+			return errors.New("no adapter has registered yet")
+		}
+		return fmt.Errorf("%s answered %s: %s", address, response.Status, bytes.TrimSpace(message))
+	}
+	if result == nil {
+		return nil
+	}
+	return json.NewDecoder(response.Body).Decode(result)
+}

@@ -1,0 +1,248 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/docker/go-units"
+	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/store/standin/client"
+	"github.com/parvane/kvbridge/internal/store/standin/protocol"
+)
+
+const hotKeyCount = 10
+
+// Status is the state of a cluster. A part that could not be read is empty, and
+// Problems says why.
+type Status struct {
+	Placement   []Member        `json:"placement"`
+	Adapters    []AdapterStatus `json:"adapters"`
+	RegionCount int             `json:"region_count"`
+	// Store is nil on FoundationDB, whose health shows in each adapter's probe.
+	Store       *protocol.Status `json:"store"`
+	GCSafePoint *uint64          `json:"gc_safe_point"`
+	Locks       *Locks           `json:"locks"`
+	HotKeys     []HotKey         `json:"hot_keys"`
+	// Problems is empty for a healthy cluster.
+	Problems []string `json:"problems"`
+}
+
+// Member describes a placement member.
+type Member struct {
+	Name     string `json:"name"`
+	Address  string `json:"address"`
+	IsLeader bool   `json:"is_leader"`
+	IsReady  bool   `json:"is_ready"`
+}
+
+// AdapterStatus adds to Adapter what its status port reports.
+type AdapterStatus struct {
+	Adapter
+	// StoreLatencyMilliseconds is 0 unless the adapter has just read from the store.
+	StoreLatencyMilliseconds float64 `json:"store_latency_ms"`
+}
+
+// Locks summarizes the stored locks.
+type Locks struct {
+	Count int `json:"count"`
+	// IsComplete is false if there are more locks than were examined.
+	IsComplete bool        `json:"is_complete"`
+	Oldest     *OldestLock `json:"oldest"`
+}
+
+// OldestLock is the lock with the lowest start timestamp.
+type OldestLock struct {
+	Key        Key     `json:"key"`
+	Primary    Key     `json:"primary"`
+	StartTS    uint64  `json:"start_ts"`
+	AgeSeconds float64 `json:"age_seconds"`
+}
+
+// HotKey is a frequently requested key. The rate is estimated from samples.
+type HotKey struct {
+	Key               Key     `json:"key"`
+	RegionID          uint64  `json:"region_id"`
+	RequestsPerSecond float64 `json:"requests_per_second"`
+}
+
+// statusCollector fills a Status from concurrent requests, each of which writes its own fields.
+type statusCollector struct {
+	client *Client
+	status Status
+	// mutex guards status.Problems.
+	mutex sync.Mutex
+}
+
+// GetStatus collects as much of the status as the nodes answer.
+func (c *Client) GetStatus(ctx context.Context) Status {
+	s := &statusCollector{client: c, status: Status{Problems: []string{}, HotKeys: []HotKey{}}}
+	var group sync.WaitGroup
+	group.Go(func() { s.collectMembers(ctx) })
+	group.Go(func() { s.collectAdapters(ctx) })
+	group.Go(func() {
+		var body struct{ Count int }
+		s.fetch(ctx, "region count", c.placementAddress, placementPrefix+"regions/count", &body)
+		s.status.RegionCount = body.Count
+	})
+	group.Go(func() {
+		var body struct {
+			SafePoint *uint64 `json:"gc_safe_point"`
+		}
+		s.fetch(ctx, "GC safe point", c.placementAddress, placementPrefix+"gc/safepoint", &body)
+		s.status.GCSafePoint = body.SafePoint
+	})
+	group.Wait()
+	slices.Sort(s.status.Problems)
+	return s.status
+}
+
+func (s *statusCollector) addProblem(format string, arguments ...any) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.Problems = append(s.status.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// fetch decodes a GET into result, or records the failure as a problem with subject.
+func (s *statusCollector) fetch(ctx context.Context, subject, address, path string, result any) (isFetched bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	err := s.client.call(ctx, http.MethodGet, address, path, nil, result)
+	if err != nil {
+		s.addProblem("cannot read the %s: %v", subject, err)
+	}
+	return err == nil
+}
+
+func (s *statusCollector) collectMembers(ctx context.Context) {
+	var leader struct{ Name string }
+	var members []struct {
+		Name       string
+		ClientURLs []string `json:"client_urls"`
+		Health     bool
+	}
+	if s.fetch(ctx, "placement leader", s.client.placementAddress, placementPrefix+"leader", &leader) && leader.Name == "" {
+		s.addProblem("placement has no leader")
+	}
+	s.fetch(ctx, "placement members", s.client.placementAddress, placementPrefix+"health", &members)
+	for _, member := range members {
+		_, address, _ := strings.Cut(strings.Join(member.ClientURLs, ","), "://")
+		s.status.Placement = append(s.status.Placement, Member{member.Name, address, member.Name == leader.Name, member.Health})
+		if !member.Health {
+			s.addProblem("placement member %s is down, or its etcd has not caught up", member.Name)
+		}
+	}
+}
+
+func (s *statusCollector) collectAdapters(ctx context.Context) {
+	listContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	adapters, err := s.client.ListAdapters(listContext)
+	if err != nil {
+		s.addProblem("cannot read the adapters: %v", err)
+	}
+	reports := make([]adapter.Report, len(adapters))
+	var group sync.WaitGroup
+	for index, node := range adapters {
+		group.Go(func() { reports[index] = s.fetchReport(ctx, node) })
+	}
+	group.Wait()
+	var logAddresses []string
+	var readyStatusAddress string
+	for index, report := range reports {
+		status := AdapterStatus{Adapter: adapters[index]}
+		if report.IsReady && report.StoreError == "" {
+			status.StoreLatencyMilliseconds, readyStatusAddress = report.StoreLatency.Seconds()*1000, status.StatusAddress
+		}
+		if len(report.LogAddresses) > 0 {
+			logAddresses = report.LogAddresses
+		}
+		s.status.Adapters = append(s.status.Adapters, status)
+		for _, hot := range report.HotKeys {
+			s.status.HotKeys = append(s.status.HotKeys, HotKey{hot.Key, hot.RegionID, hot.RequestsPerSecond})
+		}
+	}
+	slices.SortStableFunc(s.status.HotKeys, func(a, b HotKey) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
+	s.status.HotKeys = s.status.HotKeys[:min(len(s.status.HotKeys), hotKeyCount)]
+	if readyStatusAddress != "" {
+		s.collectLocks(ctx, readyStatusAddress)
+	}
+	if logAddresses != nil {
+		s.collectStore(ctx, logAddresses)
+	}
+}
+
+func (s *statusCollector) fetchReport(ctx context.Context, node Adapter) (report adapter.Report) {
+	switch {
+	case node.State != "Up" && node.State != "Offline":
+		s.addProblem("adapter %s is %s", node.Address, node.State)
+	case node.StatusAddress == "":
+		// Without a status port an adapter reports nothing.
+	case !s.fetch(ctx, "report of adapter "+node.Address, node.StatusAddress, adapter.ReportPath, &report):
+	case report.StoreError != "":
+		s.addProblem("adapter %s cannot read from the store: %s", node.Address, report.StoreError)
+	case !report.IsReady:
+		s.addProblem("adapter %s has no lease or no timestamp", node.Address)
+	}
+	return report
+}
+
+func (s *statusCollector) collectLocks(ctx context.Context, statusAddress string) {
+	var report adapter.LockReport
+	if !s.fetch(ctx, "locks", statusAddress, adapter.LockReportPath, &report) {
+		return
+	}
+	s.status.Locks = &Locks{Count: report.Count, IsComplete: report.IsComplete}
+	if report.Count > 0 {
+		age := time.Since(oracle.GetTimeFromTS(report.OldestStartTS))
+		s.status.Locks.Oldest = &OldestLock{report.OldestKey, report.OldestPrimary, report.OldestStartTS, max(age, 0).Seconds()}
+	}
+}
+
+func (s *statusCollector) collectStore(ctx context.Context, logAddresses []string) {
+	status, err := s.client.getStoreStatus(ctx, logAddresses)
+	if err != nil {
+		hint := ""
+		if s.client.security.TLSEnabled() {
+			hint = "; the log nodes must allow this certificate's common name"
+		}
+		s.addProblem("cannot read the store's status: %v%s", err, hint)
+		return
+	}
+	s.status.Store = &status
+	for _, member := range status.Members {
+		if !member.IsLive {
+			s.addProblem("log node %s is down", member.Address)
+		}
+	}
+	for _, node := range status.StorageNodes {
+		if !node.IsLive && node.ShardCount > 0 {
+			s.addProblem("storage node %s is down", node.Address)
+		}
+		if node.ShardCount > 0 && node.Disk.IsBelow(protocol.DiskThrottleRatio) {
+			s.addProblem("storage node %s has %s of free disk space, so writes are slowed; at %s they are refused",
+				node.Address, units.BytesSize(float64(node.Disk.FreeBytes)), units.BytesSize(float64(node.Disk.ReservedBytes)))
+		}
+	}
+	if status.DegradedShardCount > 0 {
+		s.addProblem("%d of %d shards have fewer than three live replicas", status.DegradedShardCount, status.ShardCount)
+	}
+}
+
+func (c *Client) getStoreStatus(ctx context.Context, logAddresses []string) (protocol.Status, error) {
+	db, err := client.Open(client.Config{LogAddresses: logAddresses, Dial: c.security.Dial})
+	if err != nil {
+		return protocol.Status{}, err
+	}
+	defer db.Close()
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return db.GetStatus(ctx)
+}

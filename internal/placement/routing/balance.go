@@ -1,0 +1,245 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+)
+
+const (
+	// loadTolerance is the deviation from its target, as a share of the target,
+	// that an adapter may keep.
+	loadTolerance = 0.08
+	// A step is taken when the integral of a deviation beyond the
+	// tolerance reaches stepThreshold seconds. The deviation counts up to
+	// maxCountedDeviation, so the largest takes 0.7 s, and one of 13% about 5 s.
+	// Inside the tolerance the integral decays with a time constant of a second.
+	stepThreshold       = 0.2
+	maxCountedDeviation = 0.3
+	// After stepBurst steps, further ones need throttledFactor times the threshold,
+	// until no integral has reached the threshold for stablePeriod. Load that moves
+	// faster than it can be balanced, such as a table scan, is then left alone.
+	stepBurst       = 5
+	throttledFactor = 12
+	stablePeriod    = 8 * time.Second
+
+	// minMeasuredUtilization is the CPU utilization below which fixed costs hide
+	// an adapter's capacity.
+	minMeasuredUtilization = 0.3
+	// maxCapacityRatio bounds an adapter's capacity relative to the mean.
+	maxCapacityRatio = 2
+)
+
+// loadBalancer is the state of balancing between rounds. Router.operationLock guards it.
+type loadBalancer struct {
+	// integrals holds each adapter's signed integral of deviation, by store id.
+	integrals     map[uint64]float64
+	lastRoundTime time.Time
+	// stepCount counts the steps since the load was stable or the adapters changed.
+	stepCount int
+	// lastUnstableTime is when an integral was last at the threshold.
+	lastUnstableTime time.Time
+}
+
+// adapterLoad is the load of an adapter in units of region.Load.Cost.
+type adapterLoad struct {
+	storeID uint64
+	// target is the adapter's share of the total cost, in proportion to its capacity.
+	cost, target float64
+	utilization  float64
+}
+
+func (l *adapterLoad) getExcess() float64 { return l.cost - l.target }
+
+// getDeviation returns the signed share of the target by which the cost lies
+// outside the tolerance, or 0.
+func (l *adapterLoad) getDeviation() float64 {
+	// The square root is the standard deviation of a second's request count.
+	outside := math.Abs(l.getExcess()) - loadTolerance*l.target - math.Sqrt(l.target)
+	if outside <= 0 {
+		return 0
+	}
+	return math.Copysign(outside/l.target, l.getExcess())
+}
+
+// setTargets divides the total cost among the adapters. Capacity is cost per
+// CPU utilization, so a slower machine or a costlier mix of requests gets less.
+func setTargets(loads []*adapterLoad) {
+	capacities := map[uint64]float64{}
+	var totalCost, measuredCapacity float64
+	for _, load := range loads {
+		if totalCost += load.cost; load.utilization >= minMeasuredUtilization && load.cost > 0 {
+			capacities[load.storeID] = load.cost / load.utilization
+			measuredCapacity += capacities[load.storeID]
+		}
+	}
+	var totalWeight float64
+	for _, load := range loads {
+		load.target = 1
+		if capacity, isMeasured := capacities[load.storeID]; isMeasured {
+			load.target = min(max(capacity*float64(len(capacities))/measuredCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
+		}
+		totalWeight += load.target
+	}
+	for _, load := range loads {
+		load.target *= totalCost / totalWeight
+	}
+}
+
+// isStepDue integrates the deviations up to now, and reports whether one has
+// lasted long enough to act on.
+func (b *loadBalancer) isStepDue(loads []*adapterLoad, now time.Time, maxElapsed time.Duration) bool {
+	seconds := min(now.Sub(b.lastRoundTime), maxElapsed).Seconds()
+	integrals := make(map[uint64]float64, len(loads))
+	var lowest, highest float64
+	for _, load := range loads {
+		previous, isKnown := b.integrals[load.storeID]
+		if !isKnown || len(loads) != len(b.integrals) || now.Sub(b.lastUnstableTime) > stablePeriod {
+			b.stepCount = 0
+		}
+		deviation := min(max(load.getDeviation(), -maxCountedDeviation), maxCountedDeviation)
+		if deviation*previous < 0 {
+			previous = 0
+		} else if deviation == 0 {
+			previous *= math.Exp(-seconds)
+		}
+		integrals[load.storeID] = previous + deviation*seconds
+		lowest, highest = min(lowest, integrals[load.storeID]), max(highest, integrals[load.storeID])
+	}
+	b.integrals, b.lastRoundTime = integrals, now
+	if max(highest, -lowest) < stepThreshold {
+		return false
+	}
+	// A scan leaves each adapter below its target for longer than above it.
+	if b.lastUnstableTime = now; b.stepCount >= stepBurst && max(highest, -lowest/3) < throttledFactor*stepThreshold {
+		return false
+	}
+	for storeID := range integrals {
+		integrals[storeID] = 0
+	}
+	return true
+}
+
+// listBalancedAdapters returns the candidates, without those warming up unless all are.
+func (r *Router) listBalancedAdapters(view *topology.Topology) []*topology.Adapter {
+	candidates := r.listCandidates(view)
+	settled := topology.NewSuccessorCosts(candidates)
+	return slices.DeleteFunc(candidates, func(adapter *topology.Adapter) bool {
+		_, isSettled := settled[adapter.StoreID]
+		return !isSettled
+	})
+}
+
+// balanceLoads moves busy regions from all adapters above their targets to
+// those below, in one step.
+func (r *Router) balanceLoads(ctx context.Context) error {
+	var loads []*adapterLoad
+	for _, adapter := range r.listBalancedAdapters(r.Topology()) {
+		measured := r.stats.getLoads(adapter.StoreID)
+		if measured.reportCount < 1 {
+			return nil
+		}
+		loads = append(loads, &adapterLoad{storeID: adapter.StoreID, cost: measured.total.Cost(), utilization: measured.utilization})
+	}
+	setTargets(loads)
+	if !r.balancer.isStepDue(loads, time.Now(), r.config.ScheduleInterval) {
+		return nil
+	}
+	slices.SortStableFunc(loads, func(a, b *adapterLoad) int { return cmp.Compare(b.getExcess(), a.getExcess()) })
+	highestPercent := math.Round(100 * loads[0].cost / loads[0].target)
+	plan := &loadPlan{loads: loads, destinations: map[uint64]uint64{}}
+	var errs []error
+	var changedStoreIDs []uint64
+	for _, source := range loads {
+		if source.cost < r.config.MinBalancedLoad || !plan.needsMove(source) {
+			continue
+		}
+		plannedCount := len(plan.destinations)
+		errs = append(errs, r.planRelief(ctx, plan, source))
+		if len(plan.destinations) > plannedCount {
+			changedStoreIDs = append(changedStoreIDs, source.storeID)
+		}
+	}
+	if len(plan.destinations) > 0 {
+		r.balancer.stepCount++
+		r.config.Logger.Info("balancing load", "region_count", len(plan.destinations), "highest_load_percent", highestPercent)
+		errs = append(errs, r.transferRegions(ctx, "load", plan.destinations))
+		r.stats.restartLoads(slices.AppendSeq(changedStoreIDs, maps.Values(plan.destinations))...)
+	}
+	return errors.Join(errs...)
+}
+
+// planRelief adds the regions that source gives up to plan. It splits a region
+// only when whole regions do not suffice, because every additional region costs
+// a transaction more requests.
+func (r *Router) planRelief(ctx context.Context, plan *loadPlan, source *adapterLoad) error {
+	view, measured := r.Topology(), r.stats.getLoads(source.storeID)
+	costs := map[uint64]float64{}
+	for id, load := range measured.regions {
+		// The average lags behind a load that has just begun or is ending, as around a scan.
+		cost, lastCost := load.Cost(), measured.lastReported[id].Cost()
+		if noise := cost/4 + 4*math.Sqrt(cost); lastCost < cost-noise {
+			source.cost -= cost
+			continue
+		} else if lastCost > cost+noise {
+			source.cost, cost = source.cost+lastCost-cost, lastCost
+		}
+		if record := view.GetRegion(id); lastCost > 0 && record != nil && record.OwnerStoreID == source.storeID {
+			costs[id] = cost
+		}
+	}
+	// A region above the whole target must be split in any case, and its parts may suffice.
+	if ids := sortByCost(costs); len(ids) > 0 && costs[ids[0]] <= source.target {
+		plan.moveFittingRegions(source, costs)
+	}
+	var err error
+	if plan.needsMove(source) {
+		var partCosts map[uint64]float64
+		partCosts, err = r.splitByLoad(ctx, costs, plan.getMovableCost(source), source.getExcess())
+		plan.moveFittingRegions(source, partCosts)
+		maps.Copy(costs, partCosts)
+	}
+	if plan.needsMove(source) {
+		plan.moveFittingRegions(source, costs)
+	}
+	if plan.needsMove(source) {
+		plan.moveOversizedRegion(source, costs)
+	}
+	return err
+}
+
+// splitByLoad cuts parts of partCost, about totalCost in all, from the busiest
+// region that can be divided. It removes that region from costs, and returns the
+// costs of its parts by region id.
+func (r *Router) splitByLoad(ctx context.Context, costs map[uint64]float64, partCost, totalCost float64) (map[uint64]float64, error) {
+	// maxSplitAttempts bounds the regions tried when the busiest hold single hot keys.
+	const maxSplitAttempts = 3
+	ids := sortByCost(costs)
+	for _, id := range ids[:min(len(ids), maxSplitAttempts)] {
+		record := r.Topology().GetRegion(id)
+		if record == nil || costs[id] <= partCost {
+			continue
+		}
+		result, err := r.splitRegion(ctx, "load", record, topology.SplitOperation{
+			LoadFraction: partCost / costs[id], LoadPartCount: int(math.Round(min(totalCost, costs[id]) / partCost)),
+		})
+		if errors.Is(err, ErrInvalidOperation) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		partCosts := map[uint64]float64{}
+		for index, fraction := range result.LoadFractions {
+			partCosts[result.RegionIDs[index]] = fraction * costs[id]
+		}
+		delete(costs, id)
+		return partCosts, nil
+	}
+	return nil, nil
+}

@@ -1,0 +1,236 @@
+package routing
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+)
+
+const (
+	detectionInterval = 50 * time.Millisecond
+	// majorityDelayFactor lengthens the wait when most adapters are silent,
+	// which suggests a fault between them and the store.
+	majorityDelayFactor = 3
+)
+
+// failureDetector revokes the fence of adapters whose heartbeats have stopped.
+type failureDetector struct {
+	router       *Router
+	observations map[uint64]observation
+	lastRoundEnd time.Time
+	// isMajoritySilent is set while most adapters are suspect.
+	isMajoritySilent bool
+}
+
+// observation is a heartbeat value and the time for which it has been unchanged.
+//
+// silence never exceeds the time since the value was first read, which is what
+// makes a revocation safe. It is less where the store was unavailable, so that
+// an outage deposes nobody.
+type observation struct {
+	adapter   *topology.Adapter
+	heartbeat []byte
+	silence   time.Duration
+	// hasSeenOutage is set once the adapter was given time to reconnect.
+	hasSeenOutage bool
+}
+
+// isSuspect reports whether several heartbeats in a row are missing.
+func (o observation) isSuspect() bool { return o.silence >= o.adapter.LeaseDuration/3 }
+
+// addSilence accounts for a round that found the heartbeat unchanged, elapsed
+// after the previous successful round.
+func (o *observation) addSilence(elapsed time.Duration) {
+	if lease := o.adapter.LeaseDuration; elapsed >= max(lease*3/4, 4*detectionInterval) && !o.hasSeenOutage {
+		// After an outage the adapter gets an extra lease duration to reconnect,
+		// but only once, or a slow store would prevent every failover.
+		o.silence, o.hasSeenOutage = -lease, true
+	} else {
+		o.silence += min(elapsed, lease/4)
+	}
+}
+
+func newFailureDetector(router *Router) *failureDetector {
+	return &failureDetector{router: router}
+}
+
+func (d *failureDetector) runRound(ctx context.Context) error {
+	if err := d.observeHeartbeats(ctx); err != nil {
+		return err
+	}
+	d.updateMajoritySilence()
+	d.publishSuspects()
+	var healthy []*topology.Adapter
+	for _, observed := range d.observations {
+		if !observed.isSuspect() && observed.adapter.AcceptsRegions() {
+			healthy = append(healthy, observed.adapter)
+		}
+	}
+	if len(healthy) == 0 {
+		// Nobody could take the regions, so a revocation would only add delay.
+		return nil
+	}
+	delayFactor := 1
+	if d.isMajoritySilent {
+		delayFactor = majorityDelayFactor
+	}
+	var errs []error
+	for _, adapter := range d.router.Topology().ListAdapters() {
+		if observed, found := d.observations[adapter.StoreID]; found && observed.silence >= time.Duration(delayFactor)*observed.adapter.RevocationDelay() {
+			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, &observed, healthy))
+		} else if !adapter.HoldsFence() && d.router.Topology().GetCounts(adapter.StoreID).Owned > 0 {
+			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, nil, healthy))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// publishSuspects names the adapters whose failover is likely to follow soon.
+func (d *failureDetector) publishSuspects() {
+	var storeIDs []uint64
+	for storeID, observed := range d.observations {
+		if observed.isSuspect() && !d.isMajoritySilent {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	slices.Sort(storeIDs)
+	d.router.suspects.Set(storeIDs)
+}
+
+// updateMajoritySilence stops counting while all adapters are silent, as when the
+// store serves reads but accepts no commit. When a fault that silenced most
+// adapters ends, it gives the last ones time to follow.
+func (d *failureDetector) updateMajoritySilence() {
+	suspectCount := 0
+	for _, observed := range d.observations {
+		if observed.isSuspect() {
+			suspectCount++
+		}
+	}
+	wasMajoritySilent := d.isMajoritySilent
+	d.isMajoritySilent = 2*suspectCount > len(d.observations)
+	if suspectCount == len(d.observations) || wasMajoritySilent && !d.isMajoritySilent {
+		for storeID, observed := range d.observations {
+			observed.silence = min(observed.silence, observed.adapter.LeaseDuration/3)
+			d.observations[storeID] = observed
+		}
+	}
+}
+
+func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
+	// The topology is taken first, so each of its incarnations has written a heartbeat.
+	view := d.router.Topology()
+	heartbeats, err := topology.ReadHeartbeats(ctx, d.router.config.DB)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	observations := make(map[uint64]observation, len(heartbeats))
+	for storeID, heartbeat := range heartbeats {
+		adapter := view.GetAdapter(storeID)
+		if !adapter.HoldsFence() || !bytes.HasPrefix(heartbeat, topology.FenceValue(adapter.Incarnation)) {
+			continue
+		}
+		observed := d.observations[storeID]
+		if observed.adapter = adapter; bytes.Equal(observed.heartbeat, heartbeat) {
+			observed.addSilence(now.Sub(d.lastRoundEnd))
+		} else {
+			observed = observation{adapter: adapter, heartbeat: heartbeat}
+			d.router.stats.updateStore(storeID, func(store *storeStatistics) { store.heartbeatTime = now })
+		}
+		observations[storeID] = observed
+	}
+	d.observations, d.lastRoundEnd = observations, now
+	return nil
+}
+
+// failOver reassigns the regions of storeID to the healthy adapters, busiest
+// first. If silent is not nil, the first change also revokes its fence. One
+// change moves about two thousand regions.
+func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observation, healthy []*topology.Adapter) error {
+	startTime := time.Now()
+	orphans := sortBusiestFirst(r.Topology().ListOwnedRegions(storeID, nil, nil), r.stats.getLoads(storeID).regions)
+	destinations := r.planSuccessors(orphans, healthy)
+	for silent != nil || len(orphans) > 0 {
+		var handledCount int
+		_, err := r.catalog.Update(ctx, func(change *topology.Change) error {
+			if silent != nil && change.Base().IsFenceHeld(storeID, silent.adapter.Incarnation) {
+				change.Revoke(storeID, silent.heartbeat)
+			}
+			if change.GetAdapter(storeID).HoldsFence() {
+				// A new incarnation has registered and serves the remaining regions.
+				return topology.ErrHeartbeatChanged
+			}
+			for handledCount = 0; handledCount < len(orphans) && !change.IsFull(); handledCount++ {
+				id := orphans[handledCount].ID
+				record := change.GetRegion(id)
+				if record != nil && record.OwnerStoreID == storeID && change.GetAdapter(destinations[id]).AcceptsRegions() {
+					change.Transfer(id, destinations[id])
+				}
+			}
+			return nil
+		})
+		if errors.Is(err, topology.ErrHeartbeatChanged) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if silent != nil {
+			revocations.Inc()
+			r.config.Logger.Warn("adapter failed over", "store_id", storeID, "address", silent.adapter.Address, "region_count", len(orphans))
+		}
+		scheduledRegions.WithLabelValues("failover").Add(float64(handledCount))
+		silent, orphans = nil, orphans[handledCount:]
+	}
+	r.config.Logger.Info("regions reassigned", "store_id", storeID, "duration", time.Since(startTime))
+	r.stats.updateStore(storeID, func(store *storeStatistics) { store.loads = storeLoads{} })
+	for _, adapter := range healthy {
+		r.stats.restartLoads(adapter.StoreID)
+	}
+	return nil
+}
+
+// sortBusiestFirst returns the regions that have a load in descending order of
+// cost, and then the others in their given order.
+func sortBusiestFirst(regions []*topology.Region, loads map[uint64]topology.Load) []*topology.Region {
+	var busy, idle []*topology.Region
+	for _, record := range regions {
+		if _, isBusy := loads[record.ID]; isBusy {
+			busy = append(busy, record)
+		} else {
+			idle = append(idle, record)
+		}
+	}
+	slices.SortFunc(busy, func(a, b *topology.Region) int {
+		return cmp.Or(cmp.Compare(loads[b.ID].Cost(), loads[a.ID].Cost()), cmp.Compare(a.ID, b.ID))
+	})
+	return append(busy, idle...)
+}
+
+// planSuccessors returns a destination among candidates for each region. It
+// evens out a cost made half of load and half of region count.
+func (r *Router) planSuccessors(regions []*topology.Region, candidates []*topology.Adapter) map[uint64]uint64 {
+	view := r.Topology()
+	costs, totalCost := topology.NewSuccessorCosts(candidates), 1.0
+	for storeID := range costs {
+		costs[storeID] = r.stats.getLoads(storeID).total.Cost()
+		totalCost += costs[storeID]
+	}
+	baseCost := totalCost / float64(view.RegionCount())
+	for storeID := range costs {
+		costs[storeID] += baseCost * float64(view.GetCounts(storeID).Owned)
+	}
+	destinations := make(map[uint64]uint64, len(regions))
+	for _, record := range regions {
+		if successor := topology.ChooseSuccessor(record, costs); successor != 0 {
+			destinations[record.ID] = successor
+			costs[successor] += baseCost + r.stats.getLoads(record.OwnerStoreID).regions[record.ID].Cost()
+		}
+	}
+	return destinations
+}

@@ -1,0 +1,153 @@
+package routing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+)
+
+type cluster = ownershiptest.Cluster
+
+func listConnections(c *cluster) []*faultkv.DB {
+	connections := []*faultkv.DB{c.RouterDB}
+	for _, adapter := range c.ListAdapters() {
+		connections = append(connections, adapter.DB)
+	}
+	return connections
+}
+
+func countOwned(c *cluster, adapter *ownershiptest.Adapter) int {
+	return c.Router().Topology().GetCounts(adapter.StoreID()).Owned
+}
+
+func TestFailoverIsOneChangeAndPrefersPeers(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 5}, func(t *testing.T, c *cluster) {
+		c.SplitEvenly(1000)
+		adapters, sequence := c.ListAdapters(), c.Router().Topology().Sequence()
+		adapters[0].Kill()
+		c.WaitUntil(1600*time.Millisecond, "the regions fail over", func() bool { return countOwned(c, adapters[0]) == 0 })
+		require.Equal(t, sequence+1, c.Router().Topology().Sequence())
+		require.Equal(t, []int{500, 500}, []int{countOwned(c, adapters[1]), countOwned(c, adapters[2])})
+		status, _ := c.Router().GetStore(adapters[0].StoreID())
+		require.Equal(t, "Disconnected", status.StateName)
+	})
+}
+
+func TestFailoverLeavesThePeersWhenAllHaveFailed(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 4}, func(t *testing.T, c *cluster) {
+		c.Put("a", "1")
+		for _, adapter := range c.ListAdapters()[:3] {
+			adapter.Kill()
+		}
+		c.WaitUntil(6*time.Second, "the region fails over", func() bool { return c.GetOwner("a") == c.ListAdapters()[3] })
+		require.Equal(t, "1", c.Get("a"))
+	})
+}
+
+func TestNewLeaderFinishesInterruptedFailover(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 2}, func(t *testing.T, c *cluster) {
+		c.SplitEvenly(6000)
+		failed := c.ListAdapters()[0]
+		reply := c.RouterDB.HoldCommit(faultkv.MatchWrittenKey(topology.FenceKey(failed.StoreID())), faultkv.AfterStore)
+		failed.Kill()
+		<-reply.Reached()
+		c.RestartRouter()
+		reply.Release()
+		require.Positive(t, countOwned(c, failed))
+		c.WaitUntil(500*time.Millisecond, "the other regions fail over", func() bool { return countOwned(c, failed) == 0 })
+	})
+}
+
+func TestStoreOutageDeposesNobody(t *testing.T) {
+	outages := map[string]func(*testing.T, *cluster, time.Duration){
+		"recovery": func(t *testing.T, c *cluster, duration time.Duration) {
+			for _, db := range listConnections(c) {
+				require.NoError(t, db.StartRecovery(t.Context(), duration))
+			}
+		},
+		"the owner reconnects a second late": func(_ *testing.T, c *cluster, duration time.Duration) {
+			for _, db := range listConnections(c) {
+				db.CutOff()
+				delays := map[*faultkv.DB]time.Duration{c.RouterDB: 300 * time.Millisecond, c.GetOwner("a").DB: 1200 * time.Millisecond}
+				time.AfterFunc(duration+delays[db], db.Reconnect)
+			}
+		},
+		"commits stall but reads work": func(_ *testing.T, c *cluster, duration time.Duration) {
+			for index, db := range listConnections(c) {
+				stall := duration + time.Duration(index)*300*time.Millisecond
+				for range 200 {
+					time.AfterFunc(stall, db.HoldCommit(nil, faultkv.BeforeStore).Release)
+				}
+			}
+		},
+	}
+	for name, startOutage := range outages {
+		t.Run(name, func(t *testing.T) {
+			for _, duration := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 5 * time.Second, 20 * time.Second} {
+				ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+					c.Put("a", "1")
+					time.Sleep(time.Second)
+					sequence := c.ReadTopology().Sequence()
+					startOutage(t, c, duration)
+					time.Sleep(duration + 5*time.Second)
+					require.Equal(t, sequence, c.ReadTopology().Sequence(), "after an outage of %v", duration)
+					require.Equal(t, "1", c.Get("a"))
+				})
+			}
+		})
+	}
+}
+
+func TestSlowStoreDelaysFailoverButDoesNotPreventIt(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		failed := c.ListAdapters()[0]
+		failed.Kill()
+		for seconds := 0; countOwned(c, failed) > 0; seconds++ {
+			require.Less(t, seconds, 15, "the regions never fail over")
+			c.RouterDB.CutOff()
+			time.Sleep(time.Second)
+			c.RouterDB.Reconnect()
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
+func TestBriefSilenceOfMostAdaptersDeposesNobody(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		sequence := c.ReadTopology().Sequence()
+		for index, adapter := range c.ListAdapters()[:2] {
+			adapter.DB.CutOff()
+			time.AfterFunc(3*time.Second+time.Duration(index)*500*time.Millisecond, adapter.DB.Reconnect)
+		}
+		time.Sleep(10 * time.Second)
+		require.Equal(t, sequence, c.ReadTopology().Sequence())
+	})
+}
+
+func TestPeersOfFailedAdapterAreReplacedAfterTimeout(t *testing.T) {
+	options := ownershiptest.Options{AdapterCount: 4, IsSchedulingEnabled: true, Routing: routing.Config{DownPeerTimeout: 10 * time.Second}}
+	ownershiptest.Run(t, options, func(t *testing.T, c *cluster) {
+		failed := c.ListAdapters()[1]
+		require.ErrorIs(t, c.Router().RemoveStore(t.Context(), failed.StoreID()), routing.ErrInvalidOperation)
+		failed.Kill()
+		time.Sleep(9 * time.Second)
+		require.True(t, c.Router().Topology().FindRegion(nil).HasPeer(failed.StoreID()))
+		time.Sleep(2 * time.Second)
+		record := c.Router().Topology().FindRegion(nil)
+		require.False(t, record.HasPeer(failed.StoreID()))
+		require.Len(t, record.Peers, topology.PeerCount)
+
+		require.NoError(t, c.Router().RemoveStore(t.Context(), failed.StoreID()))
+		status, _ := c.Router().GetStore(failed.StoreID())
+		require.Equal(t, "Tombstone", status.StateName)
+		restarted, err := c.StartAdapter(failed.Address)
+		require.NoError(t, err)
+		require.NotEqual(t, failed.StoreID(), restarted.StoreID())
+	})
+}

@@ -1,0 +1,21 @@
+//go:build !fdb
+
+package connect
+
+import (
+	"context"
+	"errors"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+var errNoFoundationDB = errors.New("--fdb-cluster-file needs a build with FoundationDB support: " +
+	"install FoundationDB's client package and run `go build -tags fdb ./cmd/kvbridge` (see docs/foundationdb.md)")
+
+func (Config) validateFoundationDB() error {
+	return errNoFoundationDB
+}
+
+func (Config) openFoundationDB(context.Context) (kv.DB, error) {
+	return nil, errNoFoundationDB
+}

@@ -1,0 +1,22 @@
+//go:build fdb
+
+package connect
+
+import (
+	"context"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/fdb"
+)
+
+func (c Config) getFoundationDBConfig() fdb.Config {
+	return fdb.Config{ClusterFile: c.FDBClusterFile, ThreadCount: c.FDBClientThreads}
+}
+
+func (c Config) validateFoundationDB() error {
+	return c.getFoundationDBConfig().Validate()
+}
+
+func (c Config) openFoundationDB(ctx context.Context) (kv.DB, error) {
+	return fdb.Open(ctx, c.getFoundationDBConfig())
+}

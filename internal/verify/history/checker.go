@@ -1,0 +1,239 @@
+// Package history runs contended transactions through unchanged client-go,
+// records what is sent and answered, and checks the record.
+//
+// The work is divided into rounds. A round has its own few keys, lasts about a
+// second, and is then sealed, checked and forgotten, so memory does not grow with
+// the length of a run. Only a digest stays, against which the round's data is read
+// again later.
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tikv/client-go/v2/tikv"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
+)
+
+const (
+	clientCount  = 3
+	sessionCount = 4
+	maxLaneCount = 256
+	// A round starts transactions for roundDuration, and at most roundTransactionCount for each session.
+	roundDuration         = time.Second
+	roundTransactionCount = 20
+	// retainedRoundCount is how many later rounds a lane runs before it reads a round's data again and deletes it.
+	retainedRoundCount = 64
+	// outageTimeout bounds how long sealing and reading back wait for the cluster.
+	outageTimeout = 5 * time.Minute
+)
+
+// Config describes a run.
+type Config struct {
+	PDAddresses []string
+	Security    transport.Security
+	// LaneCount is the number of rounds that run at the same time.
+	LaneCount int
+	// DisruptionInterval, if positive, is the time between splits or moves of the rounds' regions.
+	DisruptionInterval time.Duration
+	Seed               uint64
+	// OutputDirectory, if set, receives the record of each round with a violation.
+	OutputDirectory string
+	// LosesReplies, if set, says whether client-go should now miss some replies to writes.
+	LosesReplies func() bool
+}
+
+// NewConfig returns the defaults, with a new seed.
+func NewConfig() Config {
+	return Config{LaneCount: 3, DisruptionInterval: 250 * time.Millisecond, Seed: uint64(rand.Uint32())}
+}
+
+// Checker is a running check.
+type Checker struct {
+	config     Config
+	clients    frontend.Pool
+	timestamps timestampChecker
+	// keyPrefix is unique to this run.
+	keyPrefix string
+	// rounds holds the current round of each lane.
+	rounds []atomic.Pointer[round]
+
+	stopLanes, stopBackground context.CancelFunc
+	lanes, background         sync.WaitGroup
+
+	mutex  sync.Mutex
+	report Report
+}
+
+// Start connects and starts the transactions. ctx only bounds the start.
+func Start(ctx context.Context, config Config) (*Checker, error) {
+	if config.LaneCount < 1 || config.LaneCount > maxLaneCount {
+		return nil, fmt.Errorf("--lanes is %d, expected 1 to %d", config.LaneCount, maxLaneCount)
+	}
+	c := &Checker{config: config, keyPrefix: fmt.Sprintf("history/%016x/", rand.Uint64()), rounds: make([]atomic.Pointer[round], config.LaneCount)}
+	c.report = Report{Seed: config.Seed, CommitsByProtocol: map[string]int64{}}
+	var err error
+	if c.clients, err = frontend.OpenPool(ctx, clientCount, c.connect); err != nil {
+		return nil, err
+	}
+	var laneContext, backgroundContext context.Context
+	laneContext, c.stopLanes = context.WithCancel(context.Background())
+	backgroundContext, c.stopBackground = context.WithCancel(context.Background())
+	for lane := range config.LaneCount {
+		c.lanes.Go(func() { c.runLane(laneContext, lane) })
+	}
+	for _, client := range c.clients {
+		c.background.Go(func() { c.probeTimestamps(backgroundContext, client.Store) })
+	}
+	c.background.Go(func() { c.holdSafePoint(backgroundContext) })
+	if config.DisruptionInterval > 0 {
+		c.background.Go(func() { c.disruptRegions(backgroundContext) })
+	}
+	return c, nil
+}
+
+func (c *Checker) connect(ctx context.Context) (*tikv.KVStore, error) {
+	store, err := frontend.Connect(ctx, c.config.PDAddresses)
+	if err != nil {
+		return nil, err
+	}
+	var client tikv.Client = &recordingClient{Client: store.GetTiKVClient(), checker: c}
+	if c.config.LosesReplies != nil {
+		client = NewLossyClient(client, c.config.LosesReplies)
+	}
+	store.SetTiKVClient(client)
+	return store, nil
+}
+
+// Stop finishes the running rounds, reads back the retained ones and returns the result.
+func (c *Checker) Stop() Report {
+	c.stopLanes()
+	c.lanes.Wait()
+	c.stopBackground()
+	c.background.Wait()
+	c.clients.Close()
+	return c.GetReport()
+}
+
+// GetReport returns the result so far.
+func (c *Checker) GetReport() Report {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.report.clone()
+}
+
+func (c *Checker) updateReport(update func(*Report)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.report)
+}
+
+// recordFailure counts err as a violation or as a check that could not be made. It ignores nil.
+func (c *Checker) recordFailure(err error) {
+	if err == nil {
+		return
+	}
+	c.updateReport(func(r *Report) {
+		var v *Violation
+		if errors.As(err, &v) {
+			r.ViolationCount++
+		} else {
+			r.ErrorCount++
+		}
+		if len(r.Messages) < maxMessageCount {
+			r.Messages = append(r.Messages, err.Error())
+			slog.Error("history check failed", "detail", err.Error())
+		}
+	})
+}
+
+// runLane runs one round after another until ctx ends.
+func (c *Checker) runLane(ctx context.Context, lane int) {
+	random := rand.New(rand.NewPCG(c.config.Seed, uint64(lane)))
+	store := c.clients.Get(lane).Store
+	var digests []digest
+	for index := 0; ctx.Err() == nil; index++ {
+		r := newRound(fmt.Sprintf("%s%03d/%08d/", c.keyPrefix, lane, index))
+		c.rounds[lane].Store(r)
+		c.runSessions(ctx, r, random)
+		if err := retry(func() error { return c.seal(store, r) }); err != nil {
+			c.recordFailure(fmt.Errorf("seal round %s: %w", r.prefix, err))
+			return
+		}
+		r.close()
+		if c.checkRound(r) {
+			digests = append(digests, r.getDigest())
+		}
+		if len(digests) > retainedRoundCount {
+			c.recordFailure(c.verifyAndDelete(store, digests[0]))
+			digests = slices.Delete(digests, 0, 1)
+		}
+	}
+	for _, d := range digests {
+		err := c.verifyAndDelete(store, d)
+		if c.recordFailure(err); errors.Is(err, errOutage) {
+			return
+		}
+	}
+}
+
+func (c *Checker) runSessions(ctx context.Context, r *round, random *rand.Rand) {
+	ctx, cancel := context.WithTimeout(ctx, roundDuration)
+	defer cancel()
+	var sessions sync.WaitGroup
+	for index := range sessionCount {
+		s := &session{checker: c, round: r, store: c.clients.Get(index).Store, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		sessions.Go(func() {
+			for range roundTransactionCount {
+				s.runTransaction()
+				if clock.Sleep(ctx, time.Duration(s.random.Int64N(int64(roundDuration/roundTransactionCount)))) != nil {
+					return
+				}
+			}
+		})
+	}
+	sessions.Wait()
+}
+
+// checkRound checks a closed round and reports whether it passed.
+func (c *Checker) checkRound(r *round) bool {
+	failures := slices.Concat(checkTransactions(r), checkFinalStates(r), checkLinearizability(r))
+	var location string
+	if len(failures) > 0 && c.config.OutputDirectory != "" && len(c.GetReport().Messages) < maxMessageCount {
+		path, err := r.writeRecord(c.config.OutputDirectory)
+		c.recordFailure(err)
+		location = " (record in " + path + ")"
+	}
+	for _, err := range failures {
+		c.recordFailure(fmt.Errorf("%w%s", err, location))
+	}
+	c.updateReport(func(report *Report) { report.addRound(r) })
+	return len(failures) == 0
+}
+
+var errOutage = fmt.Errorf("no success within %v", outageTimeout)
+
+// retry repeats step until it succeeds, finds a violation, or has failed for outageTimeout.
+func retry(step func() error) error {
+	const delay = 20 * time.Millisecond
+	for deadline := time.Now().Add(outageTimeout); ; time.Sleep(delay) {
+		err := step()
+		var v *Violation
+		if err == nil || errors.As(err, &v) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: %w", errOutage, err)
+		}
+	}
+}

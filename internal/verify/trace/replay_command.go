@@ -1,0 +1,197 @@
+package trace
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gogo/protobuf/proto"
+	"github.com/pingcap/kvproto/pkg/deadlock"
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/verify/model"
+)
+
+// command is a step that is being sent until the cluster gives a final answer.
+type command struct {
+	index   int
+	request proto.Message
+	current attempt
+	// lost holds the attempts whose outcome is unknown.
+	lost []attempt
+	// expected is the prediction of the first candidate, without any variation.
+	expected prediction
+}
+
+func (r *run) runCommand(ctx context.Context, index int) error {
+	step := r.section[index]
+	c := &command{index: index, request: r.mapRequest(step)}
+	backoff := newBackoff(r.options.RetryTimeout)
+	for {
+		c.current = attempt{newCall(c.request, findRegion(r.regions, r.mapRouteKey(step)), step.Routing), r.regions}
+		if step.IsBackground {
+			c.current.call.WaiterID = index + 1
+		}
+		c.expected = c.current.applyTo(r.candidates[0], model.Variation{})
+		if reason := r.findSkipReason(step, c.expected.Result); reason != "" && len(c.lost) == 0 {
+			if step.Line != 0 {
+				slog.Warn("command not sent", "line", step.Line, "op", step.Op, "reason", reason)
+			}
+			r.Stats.SkippedCount++
+			return nil
+		}
+		isFinal, err := r.sendAttempt(ctx, c)
+		if isFinal || !backoff.wait(ctx) {
+			return err
+		}
+		if err := r.refreshRegions(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// findSkipReason returns why a command must not be sent, or "".
+func (r *run) findSkipReason(step Step, expected model.Result) string {
+	switch lowest, _ := findTimestampRange(step); {
+	case expected.Unspecified != "":
+		return "TiKV's answer is unspecified: " + expected.Unspecified
+	case expected.PanicReason != "" && !r.options.SendsInvalid:
+		return "it would crash TiKV: " + expected.PanicReason
+	case lowest != 0 && lowest+r.offset <= r.safePoint:
+		return "a timestamp is at or below the safe point"
+	}
+	return ""
+}
+
+// sendAttempt reports whether its error, or lack of one, is final.
+func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err error) {
+	step, startTime := r.section[c.index], time.Now()
+	response, err := r.send(ctx, c)
+	if err == nil && response == nil {
+		r.candidates, r.Stats.CommandCount = r.enqueueInCandidates(c), r.Stats.CommandCount+1
+		return true, nil
+	}
+	// The model does not raise max_ts for these requests, but a cluster may.
+	mayRaiseMaxTS := err != nil || getRegionError(response) != nil || c.expected.PanicReason != "" ||
+		(step.Routing == RoutingFollower && getContext(c.request).GetStaleRead())
+	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
+		r.sentTS = max(r.sentTS, highest+r.offset)
+	}
+	if c.expected.PanicReason != "" && (err != nil || hasError(response)) {
+		// kvbridge answers with an error of its choice.
+		r.Stats.CommandCount++
+		return true, nil
+	}
+	if err != nil {
+		c.lost, r.Stats.UnknownCount = append(c.lost, c.current), r.Stats.UnknownCount+1
+		if len(r.waiters) > 0 || step.IsBackground {
+			return true, errAbandoned
+		}
+		return false, err
+	}
+	return r.checkResponse(ctx, c, response, startTime)
+}
+
+// send returns no response and no error for a request that has been queued.
+func (r *run) send(ctx context.Context, c *command) (proto.Message, error) {
+	call := c.current.call
+	transport := cmp.Or(r.section[c.index].Transport, r.options.Transport)
+	if c.expected.Response == nil {
+		return r.startWaiter(ctx, c, transport)
+	}
+	if _, isStoreWide := call.Request.(*kvrpcpb.UnsafeDestroyRangeRequest); isStoreWide {
+		return r.broadcast(ctx, call.Request)
+	}
+	response, err := r.cluster.Send(ctx, call.StoreID, call.Request, transport)
+	if info, isWaitInfo := response.(*kvrpcpb.GetLockWaitInfoResponse); isWaitInfo && err == nil {
+		info.Entries = slices.DeleteFunc(info.Entries, func(entry *deadlock.WaitForEntry) bool { return !bytes.HasPrefix(entry.Key, r.prefix) })
+	}
+	return response, err
+}
+
+func (r *run) checkResponse(ctx context.Context, c *command, response proto.Message, startTime time.Time) (isFinal bool, err error) {
+	endTime := time.Now()
+	matches, err := r.findMatches(ctx, c, response)
+	regionError := getRegionError(response)
+	if len(matches) == 0 && err == nil && regionError == nil && getRegionError(c.expected.Response) != nil {
+		// The request was misaddressed on purpose, but the routing may have changed.
+		if err = r.refreshRegions(ctx); err == nil {
+			c.current.regions = r.regions
+			matches, err = r.findMatches(ctx, c, response)
+		}
+	}
+	switch {
+	case err != nil:
+		return true, err
+	case len(matches) > 0:
+		return true, r.acceptMatches(ctx, matches, response)
+	case r.isStaleReadRefusal(c, regionError):
+		r.Stats.VariationCount++
+		return true, nil
+	case isRetryable(regionError):
+		r.Stats.RetryCount++
+		return false, r.newMismatch(c.index, c.expected.Response, response)
+	}
+	if lockRequest, isLock := c.request.(*kvrpcpb.PessimisticLockRequest); isLock && lockRequest.WaitTimeout >= 0 {
+		// A request that wrongly waits must not be excused by the time it took.
+		endTime = startTime
+	}
+	if r.isWaiterNearTimeout(endTime) || r.isDetectionVariation(c.expected.Response, response) ||
+		r.hasRoutingChangedSince(ctx, slices.Collect(maps.Values(r.waiters))...) {
+		return true, errAbandoned
+	}
+	return true, r.newMismatch(c.index, c.expected.Response, response)
+}
+
+// isStaleReadRefusal accepts DataIsNotReady for a stale read above the safe ts.
+func (r *run) isStaleReadRefusal(c *command, regionError *errorpb.Error) bool {
+	read, hasVersion := c.request.(interface{ GetVersion() uint64 })
+	refusal := regionError.GetDataIsNotReady()
+	return hasVersion && refusal != nil && getContext(c.request).GetStaleRead() && refusal.SafeTs < read.GetVersion()
+}
+
+// isRetryable reports whether a region error can come from a fault or from
+// routing that changed unasked. It means that the command was not applied.
+func isRetryable(regionError *errorpb.Error) bool {
+	return regionError != nil && regionError.KeyNotInRegion == nil && regionError.RaftEntryTooLarge == nil &&
+		regionError.FlashbackInProgress == nil && regionError.FlashbackNotPrepared == nil && regionError.DataIsNotReady == nil
+}
+
+func (r *run) acceptMatches(ctx context.Context, matches []prediction, response proto.Message) error {
+	r.Stats.CommandCount++
+	isAmbiguous := len(matches) > 1
+	r.candidates = r.candidates[:0]
+	for _, match := range matches {
+		r.candidates = append(r.candidates, match.state)
+	}
+	if len(matches) > maxCandidateCount || (isAmbiguous && len(r.waiters) > 0) ||
+		slices.ContainsFunc(matches, func(match prediction) bool { return match.Unspecified != "" }) {
+		return errAbandoned
+	}
+	if split, isSplit := response.(*kvrpcpb.SplitRegionResponse); isSplit {
+		return r.awaitSplit(ctx, split)
+	}
+	return r.collectReplies(ctx, matches[0].Replies, r.isWaiterNearTimeout(time.Now()))
+}
+
+func (r *run) newMismatch(index int, expected, actual proto.Message) *Mismatch {
+	mismatch := &Mismatch{Step: r.section[index], Index: index, Section: r.section, Expected: "the request waits"}
+	relativeActual := r.unmapResponse(actual)
+	mismatch.Actual = encodeMessage(relativeActual)
+	if expected != nil {
+		relativeExpected := r.unmapResponse(expected)
+		mismatch.Expected = encodeMessage(relativeExpected)
+		mismatch.Difference = cmp.Or(Compare(relativeExpected, relativeActual), Compare(expected, actual))
+	}
+	mismatch.Difference = cmp.Or(mismatch.Difference, &Difference{"response", mismatch.Expected, mismatch.Actual})
+	if len(r.candidates) > 1 {
+		mismatch.Expected += fmt.Sprintf(" (or the response in one of %d other possible states)", len(r.candidates)-1)
+	}
+	return mismatch
+}

@@ -1,0 +1,214 @@
+package trace
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/gogo/protobuf/proto"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/verify/model"
+)
+
+const maxCandidateCount = 64
+
+// attempt is one delivery of a command, with the routing that held at the time.
+type attempt struct {
+	call    model.Call
+	regions []model.Region
+}
+
+// applyTo returns a copy of state after the attempt.
+func (a attempt) applyTo(state *model.Model, variation model.Variation) prediction {
+	state = state.Clone()
+	state.SetRegions(a.regions)
+	a.call.Variation = variation
+	return prediction{state, state.Apply(a.call)}
+}
+
+type prediction struct {
+	state *model.Model
+	model.Result
+}
+
+// findMatches returns each distinct state that explains the response.
+func (r *run) findMatches(ctx context.Context, c *command, response proto.Message) ([]prediction, error) {
+	matches := r.predictMatches(c, response, nil)
+	var locks *kvrpcpb.ScanLockResponse
+	if mayHaveRaisedMaxTS(c.request, response, len(matches) > 0) {
+		if locks = r.probeLocks(ctx, c); locks == nil {
+			return nil, errAbandoned
+		}
+		raises, err := r.listRaises(ctx, c.request.(*kvrpcpb.PrewriteRequest), response.(*kvrpcpb.PrewriteResponse), locks)
+		if err != nil {
+			return nil, err
+		}
+		for _, raise := range raises {
+			matches = appendDistinct(matches, r.predictMatches(c, response, raise)...)
+		}
+	} else if len(matches) > 1 {
+		locks = r.probeLocks(ctx, c)
+	}
+	if len(matches) > 0 && len(c.lost) == 0 && (c.expected.Response == nil || r.compare(c.request, c.expected, response) != nil) {
+		r.Stats.VariationCount++
+	}
+	return filterByLocks(matches, c, locks), nil
+}
+
+// mayHaveRaisedMaxTS reports whether a prewrite may have met a higher max_ts
+// than the model's. A fallback can hide that: the response has no timestamp,
+// but the keys before the fallback got one.
+func mayHaveRaisedMaxTS(request, response proto.Message, isExplained bool) bool {
+	result, isPrewrite := response.(*kvrpcpb.PrewriteResponse)
+	if !isPrewrite || result.RegionError != nil {
+		return false
+	}
+	prewrite := request.(*kvrpcpb.PrewriteRequest)
+	isFallback := result.MinCommitTs == 0 && result.OnePcCommitTs == 0 && len(result.Errors) == 0
+	return (prewrite.UseAsyncCommit || prewrite.TryOnePc) && (isFallback || !isExplained)
+}
+
+// listRaises returns the per-key values of min_commit_ts that could explain a
+// prewrite's response and locks. Other clients and the store itself raise
+// max_ts at any time, even between two keys, but never past PD's timestamp.
+func (r *run) listRaises(ctx context.Context, request *kvrpcpb.PrewriteRequest, response *kvrpcpb.PrewriteResponse, locks *kvrpcpb.ScanLockResponse) ([]func(string) uint64, error) {
+	limit := r.sentTS
+	if !r.options.IsExact {
+		now, err := r.getTimestamp(ctx)
+		if err != nil {
+			return nil, err
+		}
+		limit = max(limit, now)
+	}
+	// A lock at or below the request's own bounds shows no computed timestamp.
+	shown, floor := map[string]uint64{}, max(request.MinCommitTs, request.StartVersion)
+	for _, info := range locks.Locks {
+		if info.LockVersion == request.StartVersion && (info.UseAsyncCommit || (!request.UseAsyncCommit && info.MinCommitTs > floor)) {
+			shown[string(info.Key)] = info.MinCommitTs
+		}
+	}
+	var raises []func(string) uint64
+	for _, otherwise := range []uint64{0, max(response.MinCommitTs, response.OnePcCommitTs), request.MaxCommitTs + 1} {
+		for _, known := range []map[string]uint64{shown, nil} {
+			raises = append(raises, func(key string) uint64 {
+				if ts := cmp.Or(known[key], otherwise); ts <= limit+1 {
+					return ts
+				}
+				return 0
+			})
+		}
+	}
+	return raises, nil
+}
+
+// newLockProbe returns a request for all locks of the command's region. It
+// changes nothing, not even max_ts.
+func newLockProbe(c *command) model.Call {
+	routed := getContext(c.current.call.Request)
+	context := &kvrpcpb.Context{RegionId: routed.RegionId, RegionEpoch: routed.RegionEpoch, Peer: routed.Peer}
+	return model.Call{Request: &kvrpcpb.ScanLockRequest{Context: context, MaxVersion: model.MaxTimestamp}, StoreID: c.current.call.StoreID}
+}
+
+// probeLocks returns nil if the cluster does not answer.
+func (r *run) probeLocks(ctx context.Context, c *command) *kvrpcpb.ScanLockResponse {
+	for range 4 {
+		call := newLockProbe(c)
+		response, err := r.cluster.Send(ctx, call.StoreID, call.Request, r.options.Transport)
+		if err == nil && !hasError(response) {
+			return response.(*kvrpcpb.ScanLockResponse)
+		}
+	}
+	return nil
+}
+
+// filterByLocks keeps the states that hold the probed locks. If none does, it
+// keeps all, and a step of the trace will show the difference.
+func filterByLocks(matches []prediction, c *command, locks *kvrpcpb.ScanLockResponse) []prediction {
+	if len(matches) < 2 || locks == nil {
+		return matches
+	}
+	remaining := slices.DeleteFunc(slices.Clone(matches), func(match prediction) bool {
+		return Compare(match.state.Apply(newLockProbe(c)).Response, locks) != nil
+	})
+	if len(remaining) == 0 {
+		return matches
+	}
+	return remaining
+}
+
+func (r *run) predictMatches(c *command, response proto.Message, raise func(string) uint64) []prediction {
+	variations := r.listVariations(c.request)
+	for index := range variations {
+		variations[index].RaiseMinCommitTS = raise
+	}
+	var states, matches []prediction
+	for _, candidate := range r.candidates {
+		states = append(states, prediction{state: candidate})
+	}
+	for _, lost := range c.lost {
+		for _, before := range states {
+			for _, variation := range variations {
+				states = appendDistinct(states, lost.applyTo(before.state, variation))
+			}
+		}
+	}
+	for _, before := range states {
+		for _, variation := range variations {
+			after := c.current.applyTo(before.state, variation)
+			after.Unspecified = cmp.Or(before.Unspecified, after.Unspecified)
+			if after.Response != nil && r.compare(c.request, after, response) == nil {
+				matches = appendDistinct(matches, after)
+			}
+		}
+	}
+	return matches
+}
+
+func (r *run) listVariations(request proto.Message) []model.Variation {
+	if r.options.IsExact {
+		return []model.Variation{{}}
+	}
+	switch request.(type) {
+	case *kvrpcpb.PrewriteRequest:
+		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}}
+	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
+		return []model.Variation{{}, {HasInMemoryLocks: true}}
+	}
+	return []model.Variation{{}}
+}
+
+// appendDistinct keeps the earlier of two states with equal data, which has the
+// lower max_ts.
+func appendDistinct(predictions []prediction, additions ...prediction) []prediction {
+	for _, addition := range additions {
+		if !slices.ContainsFunc(predictions, func(p prediction) bool { return p.state.HasEqualData(addition.state) }) {
+			predictions = append(predictions, addition)
+		}
+	}
+	return predictions
+}
+
+// compare is Compare with the variations that depend on the model's state.
+func (r *run) compare(request proto.Message, expected prediction, actual proto.Message) *Difference {
+	expectedResponse := expected.Response
+	if r.safePoint != 0 {
+		expectedResponse, actual = cloneMessage(expectedResponse), cloneMessage(actual)
+		dropGarbage(expectedResponse, r.safePoint)
+		dropGarbage(actual, r.safePoint)
+	}
+	type mvccResponse interface{ GetInfo() *kvrpcpb.MvccInfo }
+	if shown, isMvcc := actual.(mvccResponse); isMvcc && shown.GetInfo().GetLock() != nil {
+		keyed, hasKey := request.(interface{ GetKey() []byte })
+		if !hasKey {
+			keyed = actual.(*kvrpcpb.MvccGetByStartTsResponse)
+		}
+		for _, view := range expected.state.ListLockViews(keyed.GetKey()) {
+			expectedResponse = cloneMessage(expectedResponse)
+			if info := expectedResponse.(mvccResponse).GetInfo(); info != nil && view.StartTs == shown.GetInfo().Lock.StartTs {
+				info.Lock = view
+			}
+		}
+	}
+	return Compare(expectedResponse, actual)
+}

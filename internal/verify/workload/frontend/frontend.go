@@ -1,0 +1,204 @@
+// Package frontend is a stand-in for TiDB's SQL layer: it issues, through
+// unchanged client-go, the storage commands and retries of TiDB's statements.
+package frontend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/log"
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/txnkv"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/verify/workload/measure"
+)
+
+const (
+	connectTimeout = 30 * time.Second
+	// timestampBackoffMilliseconds is client-go's budget for fetching a timestamp.
+	timestampBackoffMilliseconds = 15000
+)
+
+// Frontend is one SQL node, with its own connections, region cache and timestamp stream.
+type Frontend struct {
+	Store *tikv.KVStore
+	// UseCoprocessor sends range reads as DAG requests in place of scans.
+	UseCoprocessor bool
+	// LockWaitTimeout is how long a statement waits for locks before it fails.
+	LockWaitTimeout time.Duration
+
+	// maxCommitTS is the greatest commit timestamp acknowledged to any front end of the pool.
+	maxCommitTS *atomic.Uint64
+	// activeStartTS holds the start timestamps of the running Execute calls.
+	activeMutex   sync.Mutex
+	activeStartTS map[uint64]struct{}
+}
+
+// Pool is the front ends of one process.
+type Pool []*Frontend
+
+// ConfigureClients sets client-go's process-wide TLS settings and request origin, and sends its log
+// to standard error, from logLevel up.
+func ConfigureClients(security transport.Security, logLevel zapcore.Level) {
+	config.UpdateGlobal(func(global *config.Config) {
+		global.Security = config.NewSecurity(security.CAPath, security.CertPath, security.KeyPath, nil)
+	})
+	tikvrpc.SetDefaultRequestOrigin(kvrpcpb.RequestOrigin_RequestOriginTiDB)
+	level := zap.NewAtomicLevelAt(logLevel)
+	core := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, level)
+	sampled := zapcore.NewSamplerWithOptions(core, time.Second, 3, 0)
+	log.ReplaceGlobals(zap.New(sampled), &log.ZapProperties{Core: sampled, Syncer: os.Stderr, Level: level})
+}
+
+// Connect opens one client with client-go's default settings.
+func Connect(ctx context.Context, pdAddresses []string) (*tikv.KVStore, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	type result struct {
+		client *txnkv.Client
+		err    error
+	}
+	defer time.AfterFunc(connectTimeout/10, func() { slog.Warn("waiting for a placement leader", "pd", pdAddresses) }).Stop()
+	// NewClient takes no context and retries for 100 s.
+	results := make(chan result)
+	go func() {
+		client, err := txnkv.NewClient(pdAddresses)
+		select {
+		case results <- result{client, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = client.Close()
+			}
+		}
+	}()
+	select {
+	case r := <-results:
+		if r.err != nil {
+			return nil, fmt.Errorf("connect to --pd %s: %w", strings.Join(pdAddresses, ","), r.err)
+		}
+		return r.client.KVStore, nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("no placement leader answered at --pd %s within %v: %w", strings.Join(pdAddresses, ","), connectTimeout, ctx.Err())
+	}
+}
+
+// OpenPool opens count front ends, each on its own result of connect.
+func OpenPool(ctx context.Context, count int, connect func(context.Context) (*tikv.KVStore, error)) (Pool, error) {
+	pool, failures := make(Pool, count), make([]error, count)
+	maxCommitTS := new(atomic.Uint64)
+	var group sync.WaitGroup
+	for i := range pool {
+		pool[i] = &Frontend{LockWaitTimeout: DefaultLockWaitTimeout, maxCommitTS: maxCommitTS, activeStartTS: map[uint64]struct{}{}}
+		group.Go(func() { pool[i].Store, failures[i] = connect(ctx) })
+	}
+	group.Wait()
+	for _, err := range failures {
+		if err != nil {
+			pool.Close()
+			return nil, err
+		}
+	}
+	return pool, nil
+}
+
+// Close waits for the commits of secondary keys and closes the clients.
+func (p Pool) Close() {
+	var group sync.WaitGroup
+	for _, f := range p {
+		if f.Store != nil {
+			group.Go(func() { _ = f.Store.Close() })
+		}
+	}
+	group.Wait()
+}
+
+// Get returns the front end at index modulo the pool's size.
+func (p Pool) Get(index int) *Frontend { return p[index%len(p)] }
+
+// GetMinStartTS returns the start timestamp of the oldest running Execute call,
+// or the maximum value. As in TiDB, the GC safe point must stay below it.
+func (p Pool) GetMinStartTS() uint64 {
+	minimum := uint64(math.MaxUint64)
+	for _, f := range p {
+		f.activeMutex.Lock()
+		for startTS := range f.activeStartTS {
+			minimum = min(minimum, startTS)
+		}
+		f.activeMutex.Unlock()
+	}
+	return minimum
+}
+
+func (f *Frontend) setActive(startTS uint64, isActive bool) {
+	f.activeMutex.Lock()
+	defer f.activeMutex.Unlock()
+	if isActive {
+		f.activeStartTS[startTS] = struct{}{}
+	} else {
+		delete(f.activeStartTS, startTS)
+	}
+}
+
+// GetTimestamp fetches a timestamp and checks real-time order: it must not be
+// below the timestamp of any commit acknowledged before the call.
+func (f *Frontend) GetTimestamp(ctx context.Context) (uint64, error) {
+	acknowledged := f.maxCommitTS.Load()
+	timestamp, err := f.Store.GetTimestampWithRetry(tikv.NewBackofferWithVars(ctx, timestampBackoffMilliseconds, nil), oracle.GlobalTxnScope)
+	if err == nil && timestamp < acknowledged {
+		return 0, measure.Violationf("timestamp %d was issued after a commit at %d was acknowledged", timestamp, acknowledged)
+	}
+	return timestamp, err
+}
+
+func (f *Frontend) observeCommit(commitTS uint64) {
+	for {
+		current := f.maxCommitTS.Load()
+		if commitTS <= current || f.maxCommitTS.CompareAndSwap(current, commitTS) {
+			return
+		}
+	}
+}
+
+// retryTimeout bounds how long Retry outlasts an outage.
+const retryTimeout = 2 * time.Minute
+
+// ErrPermanent marks an error that Retry returns at once.
+var ErrPermanent = errors.New("cannot continue")
+
+// Retry repeats an idempotent step of the set-up or of a check until it
+// succeeds, finds a violation, or has failed for two minutes. Measured
+// transactions never use it.
+func Retry(ctx context.Context, step func() error) error {
+	var deadline time.Time
+	for delay := 10 * time.Millisecond; ; delay = min(2*delay, time.Second) {
+		err := step()
+		if err == nil || measure.IsViolation(err) || errors.Is(err, ErrPermanent) {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(retryTimeout)
+		}
+		if time.Now().After(deadline) {
+			return err
+		}
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
