@@ -23,16 +23,16 @@ func (q *compactionQueue) Schedule(pebble.CompactionGrantHandle) bool {
 
 func TestCompactionsStartOnlyAfterOpenAndWithinTheLimit(t *testing.T) {
 	scheduler, queue := &compactionScheduler{}, &compactionQueue{waitingCount: 4}
-	engine.Register(2, queue)
-	isGranted, _ := engine.TrySchedule()
+	scheduler.Register(2, queue)
+	isGranted, _ := scheduler.TrySchedule()
 	require.False(t, isGranted)
 
 	scheduler.grantWaiting()
 	require.Equal(t, 2, queue.waitingCount)
-	engine.Done()
+	scheduler.Done()
 	require.Equal(t, 1, queue.waitingCount)
 
-	engine.Unregister()
-	engine.Done()
+	scheduler.Unregister()
+	scheduler.Done()
 	require.Equal(t, 1, queue.waitingCount)
 }
