@@ -59,6 +59,15 @@ type Config struct {
 	// MaintenanceInterval is the period of the safe timestamp's advance and of
 	// the poll for a new garbage collection safe point.
 	MaintenanceInterval time.Duration
+
+	// The fields below are set by the simulation, and are nil in production.
+
+	// Placement replaces the client of PlacementAddresses. The node closes it.
+	Placement pd.Client
+	// Dial replaces Security.DialGRPC for connections to other nodes.
+	Dial func(address string) (*grpc.ClientConn, error)
+	// ReadClock replaces the monotonic clock of the lease.
+	ReadClock func() time.Duration
 }
 
 // Node is a running adapter.
@@ -95,12 +104,14 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 
 	security := config.Security
-	// The client's own TLS would read the CA file only once, so its dialer does the handshake.
-	n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses, pd.SecurityOption{},
-		opt.WithGRPCDialOptions(security.GRPCDialer()))
-	if err != nil {
-		n.placement = nil
-		return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
+	if n.placement = config.Placement; n.placement == nil {
+		// The client's own TLS would read the CA file only once, so its dialer does the handshake.
+		n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses, pd.SecurityOption{},
+			opt.WithGRPCDialOptions(security.GRPCDialer()))
+		if err != nil {
+			n.placement = nil
+			return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
+		}
 	}
 	if config.CheckClusterID != nil {
 		if err := config.CheckClusterID(ctx, n.placement.GetClusterID(ctx)); err != nil {
@@ -110,11 +121,15 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
+		ReadClock: config.ReadClock,
 	})
 	if err != nil {
 		return nil, err
 	}
-	dial := func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address) }
+	dial := config.Dial
+	if dial == nil {
+		dial = func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address) }
+	}
 	n.commands, err = command.NewService(command.Config{
 		Regions: n.regions, GetTimestamp: n.getTimestamp, Dial: dial, MaxEntryBytes: config.MaxEntryBytes,
 	})
