@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 )
@@ -63,6 +64,8 @@ type taskLimiter struct {
 	unusedBytes int64
 	checkCount  int
 	hasSlot     bool
+	// waitTime is the time spent waiting for one of the longTaskSlots.
+	waitTime time.Duration
 }
 
 func (l *taskLimiter) ReserveMemory(byteCount int) error {
@@ -78,11 +81,13 @@ func (l *taskLimiter) ReserveMemory(byteCount int) error {
 
 func (l *taskLimiter) CheckInterrupt() error {
 	if l.checkCount++; l.checkCount == shortTaskCheckCount {
+		startTime := time.Now()
 		select {
 		case l.budget.shared.longTaskSlots <- struct{}{}:
 			l.hasSlot = true
 		case <-l.ctx.Done():
 		}
+		l.waitTime = time.Since(startTime)
 	}
 	if err := l.ctx.Err(); err != nil {
 		return &scan.AbortError{Cause: err}

@@ -1,6 +1,8 @@
 package coprocessor
 
 import (
+	"time"
+
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -32,7 +34,7 @@ var (
 	})
 )
 
-func recordTask(kind requestKind, response *coprocessor.Response, source *scan.Source) {
+func recordTask(kind requestKind, response *coprocessor.Response, source *scan.Source, elapsed time.Duration) {
 	result := "ok"
 	switch {
 	case response.RegionError != nil:
@@ -42,6 +44,6 @@ func recordTask(kind requestKind, response *coprocessor.Response, source *scan.S
 	case response.OtherError != "":
 		result = "other_error"
 	}
-	taskDurations.WithLabelValues(kindNames[kind], result).Observe(float64(response.ExecDetailsV2.TimeDetailV2.ProcessWallTimeNs) / 1e9)
+	taskDurations.WithLabelValues(kindNames[kind], result).Observe(elapsed.Seconds())
 	scannedRowCounter.Add(float64(source.RowCount))
 }

@@ -178,8 +178,9 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 	}
 	if len(responses) > 0 {
 		last := responses[len(responses)-1]
-		attachExecutionDetails(last, source, time.Since(startTime))
-		recordTask(t.query.kind, last, source)
+		elapsed := time.Since(startTime)
+		attachExecutionDetails(last, source, elapsed-limiter.waitTime, limiter.waitTime)
+		recordTask(t.query.kind, last, source, elapsed)
 	}
 	return responses, nil
 }
@@ -235,13 +236,22 @@ func describeKeyError(keyError *kvrpcpb.KeyError) string {
 	return cmp.Or(keyError.Abort, keyError.String())
 }
 
-func attachExecutionDetails(response *coprocessor.Response, source *scan.Source, elapsed time.Duration) {
-	// TiDB's slow log and resource control read these fields.
-	timeDetail := &kvrpcpb.TimeDetail{ProcessWallTimeMs: uint64(elapsed.Milliseconds())}
-	response.ExecDetails = &kvrpcpb.ExecDetails{TimeDetail: timeDetail}
+// attachExecutionDetails sets the fields that TiDB's slow log and resource control
+// read. Resource control charges processTime as CPU time, and waitTime not at all.
+func attachExecutionDetails(response *coprocessor.Response, source *scan.Source, processTime, waitTime time.Duration) {
+	timeDetail := &kvrpcpb.TimeDetail{
+		ProcessWallTimeMs: uint64(processTime.Milliseconds()), KvReadWallTimeMs: uint64(processTime.Milliseconds()),
+		WaitWallTimeMs: uint64(waitTime.Milliseconds()),
+	}
+	response.ExecDetails = &kvrpcpb.ExecDetails{TimeDetail: timeDetail, ScanDetail: &kvrpcpb.ScanDetail{
+		Write: &kvrpcpb.ScanInfo{Processed: int64(source.RowCount), Total: int64(source.RowCount)},
+		Lock:  &kvrpcpb.ScanInfo{}, Data: &kvrpcpb.ScanInfo{},
+	}}
 	response.ExecDetailsV2 = &kvrpcpb.ExecDetailsV2{
-		TimeDetail:   timeDetail,
-		TimeDetailV2: &kvrpcpb.TimeDetailV2{ProcessWallTimeNs: uint64(elapsed)},
+		TimeDetail: timeDetail,
+		TimeDetailV2: &kvrpcpb.TimeDetailV2{
+			ProcessWallTimeNs: uint64(processTime), KvReadWallTimeNs: uint64(processTime), WaitWallTimeNs: uint64(waitTime),
+		},
 		ScanDetailV2: &kvrpcpb.ScanDetailV2{
 			ProcessedVersions: source.RowCount, TotalVersions: source.RowCount, ProcessedVersionsSize: source.ByteCount,
 		},

@@ -3,6 +3,7 @@ package coprocessor_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -255,4 +256,42 @@ func FuzzRequest(f *testing.F) {
 		require.NotContains(t, response.OtherError, "internal error")
 		require.Zero(t, service.GetReservedBytes())
 	})
+}
+
+// The sample is a hundredth of 100,000 rows, and the memory a hundredth of the default.
+func TestAnalyzeOfWideRowsFitsTheMemoryLimit(t *testing.T) {
+	const rowCount, columnCount = 1000, 141
+	var columns []plan.Column
+	for index := range columnCount {
+		columns = append(columns, plan.Column{ID: int64(index + 1), Type: intType})
+	}
+	table := plantest.NewTable(columns, slices.Repeat([][]string{slices.Repeat([]string{"1000000000000"}, columnCount)}, rowCount)...)
+	for _, analyzeType := range []tipb.AnalyzeType{tipb.AnalyzeType_TypeFullSampling, tipb.AnalyzeType_TypeColumn} {
+		request := &tipb.AnalyzeReq{Tp: analyzeType, ColReq: &tipb.AnalyzeColumnsReq{
+			ColumnsInfo: plan.NewColumnInfos(columns...), SampleSize: rowCount, SketchSize: 100,
+		}}
+		response := send(t, newService(2<<30/100, table),
+			&wire.Request{Tp: coprocessor.RequestTypeAnalyze, Data: marshal(t, request), StartTs: 1, Ranges: plantest.GetTableRange()})
+		require.Empty(t, response.OtherError)
+		var result tipb.AnalyzeColumnsResp
+		require.NoError(t, result.Unmarshal(response.Data))
+		if analyzeType == tipb.AnalyzeType_TypeColumn {
+			require.Len(t, result.Collectors[columnCount-1].Samples, rowCount)
+		} else {
+			require.Len(t, result.RowCollector.Samples, rowCount)
+			require.Len(t, result.RowCollector.Samples[0].Row, columnCount)
+		}
+	}
+}
+
+func TestExecutionDetailsCountEncodedKeysAndValues(t *testing.T) {
+	const rowCount, encodedKeySize = 10, 27
+	table, expectedBytes := newNumberTable(rowCount), 0
+	for _, pair := range table.Pairs {
+		expectedBytes += encodedKeySize + len(pair.Value)
+	}
+	response := send(t, newService(0, table), newDAGRequest(t, plan.NewDAG(2, numberScan)))
+	require.EqualValues(t, rowCount, response.ExecDetails.ScanDetail.GetWrite().GetProcessed())
+	require.EqualValues(t, rowCount, response.ExecDetailsV2.ScanDetailV2.ProcessedVersions)
+	require.EqualValues(t, expectedBytes, response.ExecDetailsV2.ScanDetailV2.ProcessedVersionsSize)
 }

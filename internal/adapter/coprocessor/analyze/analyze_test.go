@@ -64,11 +64,14 @@ func TestHistogramMergesAsTiKV(t *testing.T) {
 	require.Equal(t, &tipb.Bucket{Count: 7, LowerBound: encodeVarint(0), UpperBound: encodeVarint(3), Repeats: 4, Ndv: new(int64)}, built.message.Buckets[0])
 }
 
-func collect[Result Message](t *testing.T, snapshot *plantest.Snapshot, request *tipb.AnalyzeReq) Result {
+// collect returns the reply as a client decodes it.
+func collect[Result any](t *testing.T, snapshot *plantest.Snapshot, request *tipb.AnalyzeReq) *Result {
 	message, err := CollectStatistics(request, snapshot.NewSource())
 	require.NoError(t, err)
-	result, isExpectedType := message.(Result)
-	require.True(t, isExpectedType)
+	data, err := message.Marshal()
+	require.NoError(t, err)
+	result := new(Result)
+	require.NoError(t, any(result).(interface{ Unmarshal([]byte) error }).Unmarshal(data))
 	return result
 }
 
@@ -86,12 +89,12 @@ func TestAnalyzeIndex(t *testing.T) {
 		snapshot.Pairs = append(snapshot.Pairs, scan.Pair{Key: key})
 	}
 	options := &tipb.AnalyzeIndexReq{BucketSize: 4, NumColumns: 2, SketchSize: 100, CmsketchDepth: new(int32(4)), CmsketchWidth: new(int32(32))}
-	result := collect[*tipb.AnalyzeIndexResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeIndex, IdxReq: options})
+	result := collect[tipb.AnalyzeIndexResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeIndex, IdxReq: options})
 	require.EqualValues(t, 7, result.Hist.Ndv)
 	require.EqualValues(t, 14, sumCounters(result.Cms), "each column prefix counts")
 
 	options.NumColumns, options.Version, options.TopNSize = 1, new(int32(2)), new(int32(2))
-	result = collect[*tipb.AnalyzeIndexResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeIndex, IdxReq: options})
+	result = collect[tipb.AnalyzeIndexResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeIndex, IdxReq: options})
 	require.EqualValues(t, 4, result.Hist.Ndv)
 	require.EqualValues(t, 1, result.Hist.Buckets[0].GetNdv())
 	require.Len(t, result.Collector.FmSketch.Hashset, 4)
@@ -118,7 +121,7 @@ func newColumnsRequest() (*plantest.Snapshot, *tipb.AnalyzeColumnsReq) {
 
 func TestAnalyzeColumns(t *testing.T) {
 	snapshot, options := newColumnsRequest()
-	result := collect[*tipb.AnalyzeColumnsResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeColumn, ColReq: options})
+	result := collect[tipb.AnalyzeColumnsResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeColumn, ColReq: options})
 	require.EqualValues(t, 1000, result.PkHist.Ndv)
 	text, number := result.Collectors[0], result.Collectors[1]
 	require.Equal(t, []int64{750, 250, 2250}, []int64{text.Count, text.NullCount, text.GetTotalSize()})
@@ -135,10 +138,10 @@ func TestAnalyzeClusteredHandle(t *testing.T) {
 		snapshot.Pairs[index].Key = codec.AppendIntDatum(codec.EncodeRecordPrefix(plantest.TableID), int64(index), false)
 	}
 	options.ColumnsInfo[0].PkHandle, options.PrimaryColumnIds = false, []int64{1}
-	mixed := collect[*tipb.AnalyzeMixedResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeMixed, ColReq: options})
+	mixed := collect[tipb.AnalyzeMixedResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeMixed, ColReq: options})
 	require.Len(t, mixed.ColumnsResp.Collectors, 3)
 	require.EqualValues(t, 1000, mixed.IndexResp.Hist.Ndv)
-	alone := collect[*tipb.AnalyzeIndexResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeCommonHandle, IdxReq: &tipb.AnalyzeIndexReq{
+	alone := collect[tipb.AnalyzeIndexResp](t, snapshot, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeCommonHandle, IdxReq: &tipb.AnalyzeIndexReq{
 		BucketSize: 4, NumColumns: 1, SketchSize: 2000, CmsketchDepth: options.CmsketchDepth, CmsketchWidth: options.CmsketchWidth,
 	}})
 	require.Equal(t, alone, mixed.IndexResp)
@@ -148,7 +151,7 @@ func TestFullSampling(t *testing.T) {
 	snapshot, options := newColumnsRequest()
 	options.ColumnGroups = []*tipb.AnalyzeColumnGroup{{ColumnOffsets: []int64{1}}, {ColumnOffsets: []int64{1, 2}}}
 	request := &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeFullSampling, ColReq: options}
-	result := collect[*tipb.AnalyzeColumnsResp](t, snapshot, request).RowCollector
+	result := collect[tipb.AnalyzeColumnsResp](t, snapshot, request).RowCollector
 	require.EqualValues(t, 1000, result.Count)
 	require.Equal(t, []int64{0, 250, 0, 250, 0}, result.NullCounts)
 	require.Equal(t, []int64{8000, 1500, 8000, 1500, 9500}, result.TotalSize)
@@ -162,7 +165,7 @@ func TestFullSampling(t *testing.T) {
 	}), "the reservoir replaces early rows")
 
 	options.SampleSize, options.SampleRate = 0, new(0.5)
-	require.InDelta(t, 500, len(collect[*tipb.AnalyzeColumnsResp](t, snapshot, request).RowCollector.Samples), 150)
+	require.InDelta(t, 500, len(collect[tipb.AnalyzeColumnsResp](t, snapshot, request).RowCollector.Samples), 150)
 }
 
 func TestChecksum(t *testing.T) {

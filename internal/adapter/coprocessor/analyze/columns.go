@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -21,7 +22,16 @@ type columnCollector struct {
 	frequencies frequencySketch
 	distinct    *distinctSketch
 	datum       []byte
+	samples     []sampledDatum
 }
+
+type sampledDatum struct {
+	datum     []byte
+	rowNumber int64
+}
+
+// sampleOverheadBytes is the memory of a sampledDatum apart from its content.
+const sampleOverheadBytes = 32
 
 // analyzeColumns implements statistics version 1. A leading integer handle gets
 // a histogram, and every other column a sample and sketches.
@@ -50,7 +60,7 @@ func analyzeColumns(request *tipb.AnalyzeColumnsReq, source *scan.Source, includ
 			return nil, err
 		}
 	}
-	err = reader.visitRows(func() (err error) {
+	err = reader.visitRows(func(*scan.Pair) (err error) {
 		if firstColumn == 1 {
 			err = handleHistogram.insert(reader.datums[0])
 		}
@@ -64,8 +74,7 @@ func analyzeColumns(request *tipb.AnalyzeColumnsReq, source *scan.Source, includ
 	})
 	result := &tipb.AnalyzeMixedResp{ColumnsResp: &tipb.AnalyzeColumnsResp{PkHist: &handleHistogram.message}}
 	for index := range collectors {
-		collectors[index].result.FmSketch = collectors[index].distinct.toMessage()
-		result.ColumnsResp.Collectors = append(result.ColumnsResp.Collectors, &collectors[index].result)
+		result.ColumnsResp.Collectors = append(result.ColumnsResp.Collectors, collectors[index].toMessage())
 	}
 	if clusteredHandle != nil {
 		result.IndexResp = clusteredHandle.toMessage()
@@ -110,13 +119,25 @@ func (c *columnCollector) insert(reader *rowReader, column int) error {
 	if err := c.distinct.insert(c.datum); err != nil {
 		return err
 	}
-	if c.result.Count <= c.sampleLimit {
-		c.result.Samples = append(c.result.Samples, bytes.Clone(c.datum))
-		return c.limiter.ReserveMemory(2*len(c.datum) + sliceOverheadBytes)
+	index, growth := c.result.Count-1, 0
+	if index < c.sampleLimit {
+		c.samples, growth = append(c.samples, sampledDatum{}), sampleOverheadBytes
+	} else if index = rand.Int64N(c.result.Count); index >= c.sampleLimit {
+		return nil
 	}
-	if index := rand.Int64N(c.result.Count); index < c.sampleLimit {
-		// Samples stay in row order, from which TiDB derives the column's correlation.
-		c.result.Samples = append(slices.Delete(c.result.Samples, int(index), int(index)+1), bytes.Clone(c.datum))
+	sample := &c.samples[index]
+	previousCapacity := cap(sample.datum)
+	sample.datum, sample.rowNumber = append(sample.datum[:0], c.datum...), c.result.Count
+	return c.limiter.ReserveMemory(growth + 2*(cap(sample.datum)-previousCapacity))
+}
+
+func (c *columnCollector) toMessage() *tipb.SampleCollector {
+	// Samples are in row order, from which TiDB derives the column's correlation.
+	slices.SortFunc(c.samples, func(left, right sampledDatum) int { return cmp.Compare(left.rowNumber, right.rowNumber) })
+	c.result.Samples = make([][]byte, len(c.samples))
+	for index, sample := range c.samples {
+		c.result.Samples[index] = sample.datum
 	}
-	return nil
+	c.result.FmSketch, c.samples = c.distinct.toMessage(), nil
+	return &c.result
 }

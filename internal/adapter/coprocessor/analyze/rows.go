@@ -52,23 +52,30 @@ func newRowReader(request *tipb.AnalyzeColumnsReq, source *scan.Source) (*rowRea
 func (r *rowReader) isNull(index int) bool { return r.datums[index][0] == codec.FlagNull }
 
 // visitRows calls visit after loading each row.
-func (r *rowReader) visitRows(visit func() error) error {
+func (r *rowReader) visitRows(visit func(pair *scan.Pair) error) error {
 	scanner := r.source.NewScanner(scan.Options{KeyOnly: r.decoder.IsKeyOnly}, r.allowsPoints)
 	return scanner.VisitPairs(func(pair *scan.Pair) error {
-		if err := r.decoder.Decode(r.row, pair.Key, pair.Value, pair.CommitTS); err != nil {
+		if err := r.loadRow(pair); err != nil {
 			return err
 		}
-		for index := range r.row {
-			previousCapacity := cap(r.datums[index]) + cap(r.sortKeys[index])
-			if err := r.loadColumn(index); err != nil {
-				return err
-			}
-			if err := r.source.Limiter.ReserveMemory(cap(r.datums[index]) + cap(r.sortKeys[index]) - previousCapacity); err != nil {
-				return err
-			}
-		}
-		return visit()
+		return visit(pair)
 	})
+}
+
+func (r *rowReader) loadRow(pair *scan.Pair) error {
+	if err := r.decoder.Decode(r.row, pair.Key, pair.Value, pair.CommitTS); err != nil {
+		return err
+	}
+	for index := range r.row {
+		previousCapacity := cap(r.datums[index]) + cap(r.sortKeys[index])
+		if err := r.loadColumn(index); err != nil {
+			return err
+		}
+		if err := r.source.Limiter.ReserveMemory(cap(r.datums[index]) + cap(r.sortKeys[index]) - previousCapacity); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *rowReader) loadColumn(index int) (err error) {

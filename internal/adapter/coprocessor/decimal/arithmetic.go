@@ -5,9 +5,11 @@ import "math/big"
 const (
 	// maxNarrowScale is the largest scale at which every 128-bit coefficient
 	// fits the capacity: four fraction words and five integer words.
-	maxNarrowScale = 4 * digitsPerWord
-	// maxProductScale is the count of fraction digits that a product keeps.
-	maxProductScale = MaxScale + 1
+	maxNarrowScale        = 4 * digitsPerWord
+	maxNarrowIntegerWords = 5
+	// A product shows maxVisibleProductScale fraction digits, and keeps the rest of their last word.
+	maxVisibleProductScale = MaxScale + 1
+	maxProductScale        = 4 * digitsPerWord
 )
 
 // fitCapacity drops the fraction words that exceed the capacity.
@@ -26,51 +28,74 @@ func fitCapacity(magnitude *big.Int, scale int, isNegative bool) (Decimal, Statu
 // Add returns d + other.
 func (d Decimal) Add(other Decimal) (Decimal, Status) {
 	sum, status := addCoefficients(d, other)
-	if sum.IsZero() && !d.IsZero() {
+	if sum.IsZero() && d.isNegative != other.isNegative && status == Exact {
 		// Operands that cancel give a zero without stored fraction digits.
-		sum.scale = 0
+		sum.scale, sum.allocatedDigits = 0, 0
 	}
 	sum.displayScale = max(d.displayScale, other.displayScale)
-	return sum, status
+	return sum.withVisibleScale(max(d.Scale(), other.Scale())), status
 }
 
 // Subtract returns d - other.
 func (d Decimal) Subtract(other Decimal) (Decimal, Status) {
-	difference, status := d.Add(other.Negate())
-	if difference.IsZero() {
-		difference.scale = 0
-	}
-	return difference, status
+	// The sign of a zero operand is inverted too: it selects the rules of a subtraction.
+	other.isNegative = !other.isNegative
+	return d.Add(other)
 }
 
 func addCoefficients(left, right Decimal) (Decimal, Status) {
 	scale := int(max(left.scale, right.scale))
-	if leftNarrow, rightNarrow, ok := alignNarrow(left, right, scale); ok && scale <= maxNarrowScale {
-		if left.isNegative != right.isNegative {
-			if leftNarrow.compare(rightNarrow) >= 0 {
-				return fromNarrow(leftNarrow.subtract(rightNarrow), scale, left.isNegative), Exact
-			}
-			return fromNarrow(rightNarrow.subtract(leftNarrow), scale, right.isNegative), Exact
+	isSubtraction := left.isNegative != right.isNegative
+	// A difference has the significant words of the larger operand, and a sum its stored words.
+	integerWords := countWords(int(max(left.allocatedDigits, right.allocatedDigits)))
+	if isSubtraction {
+		integerWords = countWords(max(left.CountIntegerDigits(), right.CountIntegerDigits()))
+	}
+	if leftNarrow, rightNarrow, ok := alignNarrow(left, right, scale); ok && scale <= maxNarrowScale && integerWords <= maxNarrowIntegerWords {
+		sum, fits := leftNarrow.add(rightNarrow)
+		isNegative := left.isNegative
+		if isSubtraction && leftNarrow.compare(rightNarrow) >= 0 {
+			sum = leftNarrow.subtract(rightNarrow)
+		} else if isSubtraction {
+			sum, isNegative = rightNarrow.subtract(leftNarrow), right.isNegative
 		}
-		if sum, fits := leftNarrow.add(rightNarrow); fits {
-			return fromNarrow(sum, scale, left.isNegative), Exact
+		if fits {
+			return fromNarrow(sum, scale, isNegative).withAllocatedDigits(integerWords * digitsPerWord), Exact
 		}
+	}
+	if !isSubtraction {
+		integerWords = countSumWords(left, right)
+	} else if compareMagnitudes(left, right) == 0 {
+		return Decimal{}, Exact
+	}
+	if integerWords > wordCapacity {
+		return GetMaximum(MaxPrecision, 0, left.isNegative), Overflow
 	}
 	// The operands lose their excess fraction words before the addition.
-	integerWords := countWords(max(left.CountIntegerDigits(), right.CountIntegerDigits()))
 	keptScale := min(scale, (wordCapacity-integerWords)*digitsPerWord)
 	sum := left.getMagnitude(keptScale)
-	if left.isNegative == right.isNegative {
-		sum.Add(sum, right.getMagnitude(keptScale))
-	} else {
+	if isSubtraction {
 		sum.Sub(sum, right.getMagnitude(keptScale))
+	} else {
+		sum.Add(sum, right.getMagnitude(keptScale))
 	}
 	isNegative := left.isNegative != (sum.Sign() < 0)
-	result, status := fitCapacity(sum.Abs(sum), keptScale, isNegative)
+	result := fromBig(sum.Abs(sum), keptScale, isNegative).withAllocatedDigits(integerWords * digitsPerWord)
 	if keptScale < scale {
-		status = max(status, Truncated)
+		return result, Truncated
 	}
-	return result, status
+	return result, Exact
+}
+
+// countSumWords returns the integer words of a sum of magnitudes. It includes a
+// word for the carry whenever the leading words alone do not exclude one.
+func countSumWords(left, right Decimal) int {
+	wordCount := countWords(max(left.countStoredIntegerDigits(), right.countStoredIntegerDigits()))
+	leadingScale := (1 - wordCount) * digitsPerWord
+	if left.getMagnitude(leadingScale).Uint64()+right.getMagnitude(leadingScale).Uint64()+1 >= powersOfTen[digitsPerWord] {
+		wordCount++
+	}
+	return wordCount
 }
 
 // Multiply returns d * other.
@@ -81,29 +106,34 @@ func (d Decimal) Multiply(other Decimal) (Decimal, Status) {
 		return Decimal{}, status
 	}
 	product.displayScale = uint8(min(int(d.displayScale)+int(other.displayScale), MaxScale))
-	return product, status
+	// A product keeps one integer word unless neither operand has any.
+	if d.allocatedDigits > 0 || other.allocatedDigits > 0 || d.countStoredIntegerDigits()+other.countStoredIntegerDigits() > 0 {
+		product.allocatedDigits = digitsPerWord
+	}
+	return product.withVisibleScale(min(d.Scale()+other.Scale(), maxVisibleProductScale)), status
 }
 
 func multiplyCoefficients(left, right Decimal, isNegative bool) (Decimal, Status) {
 	scale := int(left.scale) + int(right.scale)
-	if left.wide == nil && right.wide == nil && right.narrow.high == 0 && scale <= maxProductScale {
+	if left.wide == nil && right.wide == nil && right.narrow.high == 0 && scale <= maxProductScale-digitsPerWord &&
+		max(left.allocatedDigits, right.allocatedDigits) <= 2*digitsPerWord && left.narrow.high == 0 {
 		if product, fits := left.narrow.multiply(right.narrow.low); fits {
 			return fromNarrow(product, scale, isNegative), Exact
 		}
 	}
-	freeWords := wordCapacity - countWords(left.CountIntegerDigits()+right.CountIntegerDigits())
+	freeWords := wordCapacity - countWords(left.countStoredIntegerDigits()+right.countStoredIntegerDigits())
 	if freeWords < 0 {
 		return GetMaximum(MaxPrecision, 0, isNegative), Overflow
 	}
 	// The operands share the loss of excess fraction words; the longer fraction
-	// takes the odd word.
+	// takes the odd word. An operand without enough fraction words loses integer words.
 	if countWords(int(left.scale)) > countWords(int(right.scale)) {
 		left, right = right, left
 	}
 	shortWords, longWords := countWords(int(left.scale)), countWords(int(right.scale))
 	status := Exact
 	if excess := shortWords + longWords - freeWords; excess > 0 {
-		shortWords = max(shortWords-excess/2, 0)
+		shortWords -= excess / 2
 		longWords = freeWords - shortWords
 		status = Truncated
 	}
@@ -123,29 +153,50 @@ func (d Decimal) Divide(divisor Decimal, scaleIncrement int) (Decimal, Status) {
 	}
 	words := max(
 		countWords(int(d.scale))+countWords(int(divisor.scale)),
-		countWords(int(d.scale)+int(divisor.scale)+scaleIncrement))
-	scale := min(words, wordCapacity+1) * digitsPerWord
-	quotient, status := divideCoefficients(d, divisor, scale)
+		countWords(d.Scale()+divisor.Scale()+scaleIncrement))
+	integerWords, status := countQuotientWords(d, divisor), Exact
+	if integerWords+words > wordCapacity {
+		words, status = wordCapacity-integerWords, Truncated
+	}
+	quotient := divideCoefficients(d, divisor, words*digitsPerWord)
+	if integerWords > wordCapacity {
+		integerWords, status = wordCapacity, Overflow
+	}
+	quotient.allocatedDigits = uint8(integerWords * digitsPerWord)
 	quotient.displayScale = uint8(displayScale)
 	return quotient, status
 }
 
-func divideCoefficients(dividend, divisor Decimal, scale int) (Decimal, Status) {
+// countQuotientWords estimates the integer words from the leading words of nonzero operands.
+func countQuotientWords(dividend, divisor Decimal) int {
+	dividendWord, dividendPosition := dividend.getLeadingWord()
+	divisorWord, divisorPosition := divisor.getLeadingWord()
+	if dividendWord >= divisorWord {
+		dividendPosition++
+	}
+	return max(dividendPosition-divisorPosition, 0)
+}
+
+// divideCoefficients keeps only the leading digits of the quotient if scale is negative.
+func divideCoefficients(dividend, divisor Decimal, scale int) Decimal {
 	isNegative := dividend.isNegative != divisor.isNegative
 	dividendScale := scale + int(divisor.scale)
-	if dividend.wide == nil && divisor.wide == nil && divisor.narrow.high == 0 && scale <= maxNarrowScale {
+	if dividend.wide == nil && divisor.wide == nil && divisor.narrow.high == 0 && scale >= int(dividend.scale) {
 		if scaled, fits := dividend.narrow.multiplyByPowerOfTen(dividendScale - int(dividend.scale)); fits {
 			quotient, _ := scaled.divide(divisor.narrow.low)
-			return fromNarrow(quotient, scale, isNegative), Exact
+			return fromNarrow(quotient, scale, isNegative)
 		}
 	}
 	quotient := dividend.getMagnitude(dividendScale)
 	quotient.Quo(quotient, divisor.getMagnitude(int(divisor.scale)))
-	return fitCapacity(quotient, scale, isNegative)
+	return fromBig(quotient, max(scale, 0), isNegative)
 }
 
 // Remainder returns d MOD divisor, which has the sign of d. The divisor must not be zero.
 func (d Decimal) Remainder(divisor Decimal) (Decimal, Status) {
+	if d.IsZero() {
+		return fromNarrow(uint128{}, int(max(d.displayScale, divisor.displayScale)), false), Exact
+	}
 	scale := int(max(d.scale, divisor.scale))
 	var remainder Decimal
 	status := Exact
@@ -157,7 +208,8 @@ func (d Decimal) Remainder(divisor Decimal) (Decimal, Status) {
 		remainder, status = fitCapacity(magnitude.Rem(magnitude, divisor.getMagnitude(scale)), scale, d.isNegative)
 	}
 	remainder.displayScale = max(d.displayScale, divisor.displayScale)
-	return remainder, status
+	remainder.allocatedDigits = uint8(min(countWords(remainder.CountIntegerDigits())*digitsPerWord, divisor.countStoredIntegerDigits()))
+	return remainder.withVisibleScale(max(d.Scale(), divisor.Scale())), status
 }
 
 // RoundingMode selects the direction of Round.
@@ -168,26 +220,48 @@ const (
 	HalfAwayFromZero RoundingMode = iota
 	// TowardZero drops the excess digits.
 	TowardZero
+	// AwayFromZero increases the magnitude if any excess digit is not zero.
+	AwayFromZero
 )
 
-// Round returns d with min(scale, MaxScale) fraction digits. The scale must not be negative.
+// Round returns d with min(scale, MaxScale) fraction digits. A negative scale
+// rounds to a multiple of 10^-scale.
 func (d Decimal) Round(scale int, mode RoundingMode) (Decimal, Status) {
-	scale = min(scale, MaxScale)
+	scale = max(min(scale, MaxScale), -2*MaxPrecision)
+	integerWords, status := countWords(d.countStoredIntegerDigits()), Exact
+	if integerWords+countWords(scale) > wordCapacity {
+		scale, status = (wordCapacity-integerWords)*digitsPerWord, Truncated
+	}
+	rounded, carryStatus := d.roundCoefficient(scale, mode)
+	rounded.allocatedDigits = uint8(max(integerWords*digitsPerWord, rounded.CountIntegerDigits()))
+	if rounded.IsZero() && scale < d.Scale() {
+		return rounded.withAllocatedDigits(1), Exact
+	}
+	return rounded, max(status, carryStatus)
+}
+
+func (d Decimal) roundCoefficient(scale int, mode RoundingMode) (Decimal, Status) {
 	dropped := int(d.scale) - scale
-	if d.wide == nil && dropped <= 0 {
+	switch {
+	case d.wide != nil || scale < 0 || dropped > maxUint64Exponent:
+	case dropped <= 0:
 		if magnitude, fits := d.narrow.multiplyByPowerOfTen(-dropped); fits {
 			return fromNarrow(magnitude, scale, d.isNegative), Exact
 		}
-	} else if d.wide == nil && dropped <= maxUint64Exponent {
+	default:
 		magnitude, remainder := d.narrow.divide(powersOfTen[dropped])
-		if mode == HalfAwayFromZero && remainder >= powersOfTen[dropped]/2 {
+		if (mode == HalfAwayFromZero && remainder >= powersOfTen[dropped]/2) || (mode == AwayFromZero && remainder > 0) {
 			magnitude, _ = magnitude.add(uint128{low: 1})
 		}
 		return fromNarrow(magnitude, scale, d.isNegative), Exact
 	}
-	magnitude := d.getMagnitude(scale + 1)
-	if mode == HalfAwayFromZero {
-		magnitude.Add(magnitude, big.NewInt(5))
+	magnitude := d.getMagnitude(max(scale, int(d.scale)))
+	if dropped > 0 {
+		unit, remainder := getPowerOfTen(dropped), new(big.Int)
+		magnitude.QuoRem(magnitude, unit, remainder)
+		if (mode == HalfAwayFromZero && remainder.Lsh(remainder, 1).Cmp(unit) >= 0) || (mode == AwayFromZero && remainder.Sign() > 0) {
+			magnitude.Add(magnitude, big.NewInt(1))
+		}
 	}
-	return fitCapacity(shiftDigits(magnitude, -1), scale, d.isNegative)
+	return fitCapacity(shiftDigits(magnitude, max(-scale, 0)), max(scale, 0), d.isNegative)
 }

@@ -56,6 +56,7 @@ func Decode(data []byte) (Decimal, error) {
 	}
 	var digits accumulator
 	signBit := byte(0x80)
+	zeroDigits := 0 // MySQL does not store leading integer groups that are zero.
 	for position := 0; position < precision; {
 		digitCount := getGroupDigits(position, precision-scale, precision)
 		var group uint64
@@ -66,11 +67,14 @@ func Decode(data []byte) (Decimal, error) {
 		if group >= powersOfTen[digitCount] {
 			return Decimal{}, ErrEncoding
 		}
+		if group == 0 && position == zeroDigits && position < precision-scale {
+			zeroDigits += digitCount
+		}
 		digits.appendDigits(group, digitCount)
 		data = data[groupSizes[digitCount]:]
 		position += digitCount
 	}
-	return digits.toDecimal(scale, isNegative), nil
+	return digits.toDecimal(scale, isNegative).withAllocatedDigits(precision - scale - zeroDigits), nil
 }
 
 // AppendBinary appends d with its own precision and scale.
@@ -80,6 +84,7 @@ func (d Decimal) AppendBinary(output []byte) []byte {
 
 // AppendBinaryWithPrecision appends d with at least minimumPrecision digits.
 func (d Decimal) AppendBinaryWithPrecision(output []byte, minimumPrecision int) []byte {
+	d = d.dropHiddenDigits()
 	var buffer digitBuffer
 	digits := d.appendCoefficient(buffer[:0], max(minimumPrecision, int(d.scale)))
 	output = append(output, byte(len(digits)), d.scale)
@@ -117,7 +122,7 @@ func (d Decimal) AppendChunk(output []byte) []byte {
 	if d.isNegative {
 		sign = 1
 	}
-	output = append(output, byte(integerDigits), d.scale, d.displayScale, sign)
+	output = append(output, byte(integerDigits), byte(d.Scale()), d.displayScale, sign)
 	var buffer digitBuffer
 	digits := d.appendCoefficient(buffer[:0], countWords(integerDigits)*digitsPerWord+int(d.scale))
 	for range wordCapacity {

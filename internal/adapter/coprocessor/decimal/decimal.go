@@ -43,6 +43,13 @@ type Decimal struct {
 	// displayScale is the count of fraction digits that SQL shows. It differs
 	// from scale after a division, which computes whole words.
 	displayScale uint8
+	// hiddenDigits is the count of fraction digits, included in scale, that a
+	// product has after its 31st. They take part in arithmetic and comparisons, but
+	// not in the text or the binary encoding.
+	hiddenDigits uint8
+	// allocatedDigits is a lower bound of the integer digits that MySQL stores,
+	// which can include leading zeros. See countStoredIntegerDigits.
+	allocatedDigits uint8
 	// isNegative is never set for zero.
 	isNegative bool
 }
@@ -50,14 +57,14 @@ type Decimal struct {
 // FromInt returns value as a decimal.
 func FromInt(value int64) Decimal {
 	if value < 0 {
-		return Decimal{narrow: uint128{low: -uint64(value)}, isNegative: true}
+		return Decimal{narrow: uint128{low: -uint64(value)}, allocatedDigits: digitsPerWord, isNegative: true}
 	}
 	return FromUint(uint64(value))
 }
 
 // FromUint returns value as a decimal.
 func FromUint(value uint64) Decimal {
-	return Decimal{narrow: uint128{low: value}}
+	return Decimal{narrow: uint128{low: value}, allocatedDigits: digitsPerWord}
 }
 
 // FromFloat returns the shortest decimal that converts back to value.
@@ -72,7 +79,7 @@ func FromFloat(value float64) (result Decimal, isExact bool) {
 func GetMaximum(precision, scale int, isNegative bool) Decimal {
 	integerDigits := min(precision-scale, MaxPrecision)
 	scale = min(scale, MaxPrecision-countWords(integerDigits)*digitsPerWord)
-	return fromBig(new(big.Int).Sub(getPowerOfTen(integerDigits+scale), big.NewInt(1)), scale, isNegative)
+	return fromBig(new(big.Int).Sub(getPowerOfTen(integerDigits+scale), big.NewInt(1)), scale, isNegative).withAllocatedDigits(integerDigits)
 }
 
 func fromNarrow(magnitude uint128, scale int, isNegative bool) Decimal {
@@ -137,8 +144,57 @@ func (d Decimal) CountIntegerDigits() int {
 	return max(d.narrow.countDigits()-int(d.scale), 0)
 }
 
-// Scale returns the count of stored fraction digits.
-func (d Decimal) Scale() int { return int(d.scale) }
+// Scale returns the count of fraction digits in the text and the binary encoding.
+func (d Decimal) Scale() int { return int(d.scale - d.hiddenDigits) }
+
+// countStoredIntegerDigits returns the integer digits that count against the
+// capacity. An integer part that outgrows allocatedDigits grows by whole words.
+func (d Decimal) countStoredIntegerDigits() int {
+	if count := d.CountIntegerDigits(); count > int(d.allocatedDigits) {
+		return countWords(count) * digitsPerWord
+	}
+	if d.allocatedDigits == 0 && d.scale == 0 {
+		return 1
+	}
+	return int(d.allocatedDigits)
+}
+
+func (d Decimal) withAllocatedDigits(count int) Decimal {
+	d.allocatedDigits = uint8(count)
+	return d
+}
+
+// withVisibleScale hides the fraction digits after the first visibleScale.
+func (d Decimal) withVisibleScale(visibleScale int) Decimal {
+	d.hiddenDigits = uint8(max(int(d.scale)-visibleScale, 0))
+	return d
+}
+
+func (d Decimal) dropHiddenDigits() Decimal {
+	if d.hiddenDigits == 0 {
+		return d
+	}
+	return fromBig(d.getMagnitude(d.Scale()), d.Scale(), d.isNegative)
+}
+
+// getLeadingWord returns the most significant word of a nonzero value and its
+// position: 1 is the word before the point, and 0 the word after it.
+func (d Decimal) getLeadingWord() (word uint64, position int) {
+	digitCount := d.narrow.countDigits()
+	if d.wide != nil {
+		digitCount = countBigDigits(d.wide)
+	}
+	position = countWords(digitCount-int(d.scale)+2*MaxPrecision) - 2*wordCapacity
+	scale := (1 - position) * digitsPerWord
+	switch dropped := int(d.scale) - scale; {
+	case d.wide != nil || d.narrow.high != 0:
+		return d.getMagnitude(scale).Uint64(), position
+	case dropped < 0:
+		return d.narrow.low * powersOfTen[-dropped], position
+	default:
+		return d.narrow.low / powersOfTen[dropped], position
+	}
+}
 
 // IsZero reports whether d is 0.
 func (d Decimal) IsZero() bool { return d.wide == nil && d.narrow.isZero() }
@@ -226,7 +282,7 @@ func (d Decimal) ToUint() (uint64, Status) {
 // ToFloat returns the nearest float64.
 func (d Decimal) ToFloat() float64 {
 	// Both operands are exact in this range, so the quotient is correctly rounded.
-	if d.wide == nil && d.narrow.high == 0 && d.narrow.low < 1<<53 && d.scale <= 22 {
+	if d.wide == nil && d.narrow.high == 0 && d.narrow.low < 1<<53 && d.scale <= 22 && d.hiddenDigits == 0 {
 		value := float64(d.narrow.low) / math.Pow10(int(d.scale))
 		if d.isNegative {
 			return -value

@@ -163,3 +163,15 @@ func FuzzDecodeAndParse(f *testing.F) {
 		}
 	})
 }
+
+func TestProductKeepsItsFourthFractionWord(t *testing.T) {
+	left, right := parseExact(t, "1.123456789012345678"), parseExact(t, "2.987654321098765432")
+	product, _ := left.Multiply(right)
+	exact := new(big.Rat).Mul(toRational(left), toRational(right)).FloatString(36)
+	require.Zero(t, product.Compare(parseExact(t, exact)))
+	require.Equal(t, exact[:2+31], formatStored(product))
+	quotient, _ := product.Divide(right, 4)
+	require.Zero(t, quotient.Compare(left))
+	difference, _ := product.Subtract(parseExact(t, exact))
+	require.True(t, difference.IsZero())
+}

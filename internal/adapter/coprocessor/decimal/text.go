@@ -37,7 +37,7 @@ func Parse(text []byte) (Decimal, Status, error) {
 			digits.appendDigits(uint64(digit-'0'), 1)
 		}
 	}
-	value := digits.toDecimal(len(fraction), isNegative)
+	value := digits.toDecimal(len(fraction), isNegative).withAllocatedDigits(len(integer))
 	if len(rest) > 0 && (rest[0] == 'e' || rest[0] == 'E') {
 		return applyExponent(value, status, rest[1:])
 	}
@@ -81,7 +81,7 @@ func applyExponent(value Decimal, status Status, text []byte) (Decimal, Status, 
 		return Decimal{}, Truncated, nil
 	}
 	shifted, shiftStatus := shiftPoint(value, int(exponent))
-	return shifted, max(status, shiftStatus), nil
+	return shifted.withAllocatedDigits(shifted.CountIntegerDigits()), max(status, shiftStatus), nil
 }
 
 // shiftPoint returns value * 10^exponent without trailing fraction zeros.
@@ -164,8 +164,12 @@ func (d Decimal) appendCoefficient(output []byte, minimumCount int) []byte {
 	return append(output, buffer[start:]...)
 }
 
-// AppendText appends d with all its stored fraction digits.
+// AppendText appends d with Scale fraction digits.
 func (d Decimal) AppendText(output []byte) []byte {
+	return d.dropHiddenDigits().appendAllDigits(output)
+}
+
+func (d Decimal) appendAllDigits(output []byte) []byte {
 	if d.isNegative {
 		output = append(output, '-')
 	}
@@ -181,7 +185,7 @@ func (d Decimal) AppendText(output []byte) []byte {
 
 // AppendCanonicalText appends text that is equal exactly for equal values.
 func (d Decimal) AppendCanonicalText(output []byte) []byte {
-	output = d.AppendText(output)
+	output = d.appendAllDigits(output)
 	if d.scale > 0 {
 		output = bytes.TrimSuffix(bytes.TrimRight(output, "0"), []byte("."))
 	}

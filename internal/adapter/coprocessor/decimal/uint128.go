@@ -82,11 +82,9 @@ func (u uint128) countDigits() int {
 		u, _ = u.divide(powersOfTen[maxUint64Exponent])
 		count += maxUint64Exponent
 	}
-	for _, power := range powersOfTen {
-		if u.low < power {
-			break
-		}
-		count++
+	estimate := bits.Len64(u.low) * 1233 >> 12 // 1233/4096 approximates log10(2).
+	if u.low >= powersOfTen[estimate] {
+		estimate++
 	}
-	return count
+	return count + estimate
 }

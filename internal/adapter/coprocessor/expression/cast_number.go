@@ -21,9 +21,9 @@ func (c *cast) convertToInt(result, operand *value) (err error) {
 	case stringKind:
 		result.Int, err = c.convertStringToInt(operand.Bytes)
 	case timeKind:
-		rounded, isValid := c.context.RoundTime(operand.GetTime(), 0)
-		if !isValid {
-			return sqltype.NewDatetimeError(operand.GetTime().String())
+		rounded, roundingError := c.context.RoundTime(operand.GetTime(), 0)
+		if roundingError != nil {
+			return roundingError
 		}
 		result.Int, err = strconv.ParseInt(string(c.formatNumber(&value{Int: int64(rounded)})), 10, 64)
 	default:

@@ -37,20 +37,7 @@ func (c *cast) convertToTime(result, operand *value) error {
 		text = operand.Bytes
 		converted, isValid = c.context.ParseTime(text, code, c.fsp)
 	default:
-		var unrounded sqltype.Time
-		if c.sourceKind == durationKind {
-			unrounded, isValid = c.addDurationToCurrentDate(operand.GetDuration())
-		} else if source := operand.GetTime(); code == sqltype.TypeTimestamp && source.GetTypeCode() != code {
-			return errors.New("can not convert datetime/date to timestamp")
-		} else {
-			unrounded, isValid = sqltype.NewTime(source.GetFields(), code, source.GetFSP()), true
-		}
-		if isValid {
-			converted, isValid = c.context.RoundTime(unrounded, c.fsp)
-		}
-		if !isValid {
-			text = unrounded.AppendText(nil)
-		}
+		return c.convertTemporalToTime(result, operand)
 	}
 	if result.Int, result.IsNull = int64(converted), !isValid; isValid {
 		return nil
@@ -58,11 +45,35 @@ func (c *cast) convertToTime(result, operand *value) error {
 	return c.context.HandleInvalidTime(sqltype.NewDatetimeError(string(text)))
 }
 
+func (c *cast) convertTemporalToTime(result, operand *value) (err error) {
+	var converted sqltype.Time
+	var invalid *sqltype.Error
+	if c.sourceKind == durationKind {
+		converted, invalid = addDurationToCurrentDate(c.context, operand.GetDuration(), c.target.Code)
+	} else if converted, err = changeTimeType(operand.GetTime(), c.target.Code); err != nil {
+		return err
+	}
+	if invalid == nil {
+		converted, invalid = c.context.RoundTime(converted, c.fsp)
+	}
+	if result.Int, result.IsNull = int64(converted), invalid != nil; result.IsNull {
+		return c.context.HandleInvalidTime(invalid)
+	}
+	return nil
+}
+
+func changeTimeType(source sqltype.Time, code uint8) (sqltype.Time, error) {
+	if code == sqltype.TypeTimestamp && source.GetTypeCode() != code {
+		return 0, errors.New("can not convert datetime/date to timestamp")
+	}
+	return sqltype.NewTime(source.GetFields(), code, source.GetFSP()), nil
+}
+
 // addDurationToCurrentDate uses the date in UTC, as TiKV does.
-func (c *cast) addDurationToCurrentDate(duration sqltype.Duration) (result sqltype.Time, isValid bool) {
-	midnight := c.context.GetCurrentTime().UTC().Truncate(24 * time.Hour)
+func addDurationToCurrentDate(context *sqltype.Context, duration sqltype.Duration, code uint8) (sqltype.Time, *sqltype.Error) {
+	midnight := context.GetCurrentTime().UTC().Truncate(24 * time.Hour)
 	fields := sqltype.GetTimeFields(midnight.Add(time.Duration(duration.Nanoseconds)))
-	return c.context.ValidateTime(fields, c.target.Code, int(duration.FSP))
+	return context.NewValidTime(fields, code, int(duration.FSP))
 }
 
 func (c *cast) convertYearToTime(result *value, year int64) error {

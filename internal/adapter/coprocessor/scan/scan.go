@@ -72,7 +72,8 @@ type Source struct {
 	Limiter  Limiter
 	// Ranges are in ascending order.
 	Ranges []*coprocessor.KeyRange
-	// RowCount and ByteCount total the pairs that scanners have returned.
+	// RowCount and ByteCount total the pairs that scanners have returned. As in
+	// TiKV, a key counts with the size of its memcomparable encoding.
 	RowCount, ByteCount uint64
 }
 
@@ -161,7 +162,7 @@ func (s *Scanner) Next() (*Pair, error) {
 			s.lastKey = s.pair.Key
 			s.rangeRowCounts[len(s.rangeRowCounts)-1]++
 			s.source.RowCount++
-			s.source.ByteCount += uint64(len(s.pair.Key) + len(s.pair.Value))
+			s.source.ByteCount += uint64((len(s.pair.Key)/8+1)*9 + len(s.pair.Value))
 			return &s.pair, nil
 		}
 	}

@@ -87,7 +87,8 @@ func GetTimeFields(instant time.Time) TimeFields {
 	return TimeFields{year, int(month), day, hour, minute, second, instant.Nanosecond() / 1000}
 }
 
-func countDaysInMonth(year, month int) int {
+// CountDaysInMonth returns 31 for a month outside 1 to 12.
+func CountDaysInMonth(year, month int) int {
 	switch month {
 	case 4, 6, 9, 11:
 		return 30
@@ -106,7 +107,7 @@ func (f TimeFields) hasValidClock() bool {
 
 // toInstant returns the earliest instant whose wall clock in location shows f.
 func (f TimeFields) toInstant(location *time.Location) (instant time.Time, exists bool) {
-	if f.Month < 1 || f.Month > 12 || f.Day < 1 || f.Day > countDaysInMonth(f.Year, f.Month) || !f.hasValidClock() {
+	if f.Month < 1 || f.Month > 12 || f.Day < 1 || f.Day > CountDaysInMonth(f.Year, f.Month) || !f.hasValidClock() {
 		return time.Time{}, false
 	}
 	wallClock := time.Date(f.Year, time.Month(f.Month), f.Day, f.Hour, f.Minute, f.Second, f.Microsecond*1000, time.UTC)
@@ -153,9 +154,9 @@ func (c *Context) isTimeInRange(fields TimeFields, code uint8) bool {
 	}
 	lastDay := 31
 	if !c.hasMode(ModeAllowInvalidDates) {
-		lastDay = countDaysInMonth(fields.Year, fields.Month)
+		lastDay = CountDaysInMonth(fields.Year, fields.Month)
 	}
-	return fields.Year <= 9999 && fields.Month <= 12 && fields.Day <= lastDay && fields.hasValidClock()
+	return uint(fields.Year) <= 9999 && fields.Month <= 12 && fields.Day <= lastDay && fields.hasValidClock()
 }
 
 // UnpackTime decodes the stored form of a time. A stored TIMESTAMP is in UTC.
@@ -200,50 +201,61 @@ func (c *Context) PackTime(t Time) (uint64, error) {
 		uint64(fields.Minute)<<30 | uint64(fields.Second)<<24 | uint64(fields.Microsecond), nil
 }
 
-// carryMicroseconds propagates a Microsecond of one million. It fails when the
-// carry reaches a date with a zero component or a component that is out of range.
+// carryMicroseconds propagates a Microsecond of one million. As in TiKV, every
+// other component that is past its range then carries too, so February 30 becomes
+// a day in March. It fails when a carry reaches a date component that is zero or
+// a component that is already past its range.
 func (f *TimeFields) carryMicroseconds() bool {
 	if f.Microsecond < microsecondsPerSecond {
 		return true
 	}
-	if f.Hour > 23 || f.Minute > 59 || f.Second > 59 {
-		return false
+	components := [...]struct {
+		value          *int
+		minimum, count int
+	}{
+		{&f.Microsecond, 0, microsecondsPerSecond}, {&f.Second, 0, 60}, {&f.Minute, 0, 60}, {&f.Hour, 0, 24},
+		{&f.Day, 1, CountDaysInMonth(f.Year, f.Month)}, {&f.Month, 1, 12}, {&f.Year, 1, math.MaxUint32},
 	}
-	f.Microsecond = 0
-	seconds := f.Hour*3600 + f.Minute*60 + f.Second + 1
-	f.Hour, f.Minute, f.Second = seconds/3600%24, seconds/60%60, seconds%60
-	if seconds < secondsPerDay {
-		return true
-	}
-	lastDay := countDaysInMonth(f.Year, f.Month)
-	switch {
-	case f.Day == 0 || f.Day > lastDay:
-		return false
-	case f.Day < lastDay:
-		f.Day++
-	case f.Month == 0 || f.Month > 12 || (f.Month == 12 && f.Year == 0):
-		return false
-	default:
-		f.Year, f.Month, f.Day = f.Year+f.Month/12, f.Month%12+1, 1
+	for index, next := range components[1:] {
+		if current := components[index]; *current.value >= current.minimum+current.count {
+			if *next.value < next.minimum || *next.value > next.count {
+				return false
+			}
+			*current.value -= current.count
+			*next.value++
+		}
 	}
 	return true
 }
 
 // RoundTime returns t with fsp fractional-second digits.
-func (c *Context) RoundTime(t Time, fsp int) (result Time, isValid bool) {
+func (c *Context) RoundTime(t Time, fsp int) (Time, *Error) {
 	code, fields := t.GetTypeCode(), t.GetFields()
 	if code == TypeDate || t.IsZero() {
-		return t, true
+		return t, nil
 	}
 	if fsp > t.GetFSP() {
-		return NewTime(fields, code, fsp), true
+		return NewTime(fields, code, fsp), nil
 	}
 	step := powersOfTen[MaxFSP-fsp]
 	fields.Microsecond = (fields.Microsecond + step/2) / step * step
 	if !fields.carryMicroseconds() {
-		fields = TimeFields{}
+		return c.NewValidTime(TimeFields{}, code, fsp)
 	}
-	return c.ValidateTime(fields, code, fsp)
+	result, isValid := c.ValidateTime(fields, code, fsp)
+	if !isValid {
+		return 0, NewDatetimeError(t.String())
+	}
+	return result, nil
+}
+
+// NewValidTime is ValidateTime with an error that shows fields.
+func (c *Context) NewValidTime(fields TimeFields, code uint8, fsp int) (Time, *Error) {
+	result, isValid := c.ValidateTime(fields, code, fsp)
+	if !isValid {
+		return 0, NewDatetimeError(NewTime(fields, code, fsp).String())
+	}
+	return result, nil
 }
 
 // GetTimeOfDay returns the clock part of t, rounded to its FSP.

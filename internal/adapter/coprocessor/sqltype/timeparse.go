@@ -2,6 +2,7 @@ package sqltype
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"strconv"
 	"time"
@@ -155,6 +156,9 @@ func (t *timeTokens) getFields(fsp int) (fields TimeFields, isValid bool) {
 		parseDigits(components[3]), parseDigits(components[4]), parseDigits(components[5]),
 		parseFraction(fraction, fsp),
 	}
+	if max(fields.Year, fields.Month, fields.Day, fields.Hour, fields.Minute, fields.Second) > math.MaxUint32 {
+		return fields, false
+	}
 	if len(components[0]) == 2 && (t.count <= 2 || fields != TimeFields{}) {
 		fields.Year = expandTwoDigitYear(fields.Year)
 	}
@@ -204,8 +208,9 @@ func (c *Context) ConvertIntToTime(number int64, code uint8, fsp int) (result Ti
 	default:
 		return 0, false
 	}
+	date := int(uint32(number / 1e6)) // TiKV keeps 32 bits.
 	return c.ValidateTime(TimeFields{
-		Year: int(number / 1e10), Month: int(number / 1e8 % 100), Day: int(number / 1e6 % 100),
+		Year: date / 1e4, Month: date / 100 % 100, Day: date % 100,
 		Hour: int(number / 1e4 % 100), Minute: int(number / 100 % 100), Second: int(number % 100),
 	}, code, fsp)
 }
@@ -215,7 +220,7 @@ func (c *Context) ConvertIntToTime(number int64, code uint8, fsp int) (result Ti
 func (c *Context) ConvertNumberToTime(text []byte, code uint8, fsp int) (result Time, isValid bool) {
 	integer, fraction, _ := bytes.Cut(text, []byte("."))
 	number, err := strconv.ParseUint(string(integer), 10, 63)
-	if err != nil {
+	if err != nil && (errors.Is(err, strconv.ErrSyntax) || c.HandleOverflow(NewOverflowError("BIGINT", string(integer))) != nil) {
 		return 0, false
 	}
 	if result, isValid = c.ConvertIntToTime(int64(number), code, fsp); !isValid {
