@@ -79,7 +79,7 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 	}
 	// The model does not raise max_ts for these requests, but a cluster may.
 	mayRaiseMaxTS := err != nil || getRegionError(response) != nil || c.expected.PanicReason != "" ||
-		(step.Routing == RoutingFollower && getContext(c.request).GetStaleRead())
+		getContext(c.request).GetStaleRead()
 	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
 		r.sentTS = max(r.sentTS, highest+r.offset)
 	}
