@@ -20,6 +20,8 @@ const (
 	codeTimedOut           = 1031
 	codeIncompatibleClient = 2125
 
+	// statusKey is answered by the cluster controller, which contacts every process.
+	statusKey = "\xff\xff/status/json"
 	// healthKey is answered by a proxy from the ratekeeper's last report.
 	healthKey          = "\xff\xff/metrics/health/aggregate"
 	healthPollInterval = 100 * time.Millisecond
@@ -146,15 +148,28 @@ func (db *DB) pollHealth() {
 	}
 }
 
-// readKeyWithTimeout reads a special key, which needs no read version.
-func (db *DB) readKeyWithTimeout(key string, timeout time.Duration) (value []byte, err error) {
+func (db *DB) readKeyWithTimeout(key string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(db.lifetime, timeout)
 	defer cancel()
+	return db.readSpecialKey(ctx, key)
+}
+
+// readSpecialKey reads a key that starts with "\xff\xff", which needs no read version.
+func (db *DB) readSpecialKey(ctx context.Context, key string) (value []byte, err error) {
 	err = db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
 		value, err = transaction.Get(binding.Key(key)).Get()
 		return err
 	})
 	return value, err
+}
+
+// ReadHealth implements kv.HealthReporter.
+func (db *DB) ReadHealth(ctx context.Context) (kv.Health, error) {
+	document, err := db.readSpecialKey(ctx, statusKey)
+	if err != nil {
+		return kv.Health{}, fmt.Errorf("read FoundationDB's status: %w", err)
+	}
+	return decodeStatus(document)
 }
 
 // Limits implements kv.DB.

@@ -140,3 +140,8 @@ func (db *prefixDB) GetSplitPoints(ctx context.Context, keys kv.Range, partBytes
 func (db *prefixDB) Limits() kv.Limits {
 	return db.limits
 }
+
+// Unwrap implements kv.Wrapper.
+func (db *prefixDB) Unwrap() kv.DB {
+	return db.DB
+}
