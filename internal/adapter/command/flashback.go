@@ -9,7 +9,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // KvPrepareFlashbackToVersion closes the region to other commands, rolls back the
@@ -27,25 +26,25 @@ func (s *Service) KvPrepareFlashbackToVersion(
 
 func (s *Service) prepareFlashback(ctx context.Context, request *kvrpcpb.PrepareFlashbackToVersionRequest) error {
 	err := s.runFlashbackSteps(ctx, request.Context, request.StartKey,
-		func(reader *txn.Reader, start []byte) ([][]byte, error) {
+		func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
 			return txn.FindFlashbackLocks(reader, request, start)
 		},
 		func(batch *txn.Batch, keys [][]byte) (int, error) {
-			return len(keys), txn.RollBackFlashbackLocks(batch, request.StartTs, keys)
+			return txn.RollBackFlashbackLocks(batch, request.StartTs, keys)
 		})
 	if err != nil {
 		return err
 	}
 	var marker []byte
 	var found bool
-	err = s.readInFlashback(ctx, request.Context, func(reader *txn.Reader) (err error) {
+	err = s.read(ctx, newFlashbackRead(request.Context), func(reader *txn.Reader) (err error) {
 		marker, found, err = txn.FindFlashbackMarker(reader, request.StartKey, request.EndKey, request.Version)
 		return err
 	})
 	if err != nil || !found {
 		return err
 	}
-	return s.writeInFlashback(ctx, request.Context, [][]byte{marker}, func(batch *txn.Batch) error {
+	return s.write(ctx, newFlashbackWrite(request.Context, marker), func(batch *txn.Batch) error {
 		txn.LockFlashbackMarker(batch, request, marker)
 		return nil
 	})
@@ -66,7 +65,7 @@ func (s *Service) KvFlashbackToVersion(ctx context.Context, request *kvrpcpb.Fla
 func (s *Service) restoreRange(ctx context.Context, request *kvrpcpb.FlashbackToVersionRequest) error {
 	var marker []byte
 	var isPending bool
-	err := s.readInFlashback(ctx, request.Context, func(reader *txn.Reader) (err error) {
+	err := s.read(ctx, newFlashbackRead(request.Context), func(reader *txn.Reader) (err error) {
 		marker, isPending, err = txn.FindPendingFlashbackMarker(reader, request)
 		return err
 	})
@@ -74,7 +73,7 @@ func (s *Service) restoreRange(ctx context.Context, request *kvrpcpb.FlashbackTo
 		return err
 	}
 	err = s.runFlashbackSteps(ctx, request.Context, marker,
-		func(reader *txn.Reader, start []byte) ([][]byte, error) {
+		func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
 			return txn.FindFlashbackKeys(reader, request, marker, start)
 		},
 		func(batch *txn.Batch, keys [][]byte) (int, error) {
@@ -83,46 +82,26 @@ func (s *Service) restoreRange(ctx context.Context, request *kvrpcpb.FlashbackTo
 	if err != nil {
 		return err
 	}
-	return s.writeInFlashback(ctx, request.Context, [][]byte{marker}, func(batch *txn.Batch) error {
+	return s.write(ctx, newFlashbackWrite(request.Context, marker), func(batch *txn.Batch) error {
 		return txn.CommitFlashbackMarker(batch, request, marker)
 	})
 }
 
-// runFlashbackSteps alternates between findKeys and rule, which returns how many
-// of the keys it handled, until no key is left.
 func (s *Service) runFlashbackSteps(
 	ctx context.Context, request *kvrpcpb.Context, start []byte,
-	findKeys func(reader *txn.Reader, start []byte) ([][]byte, error),
-	rule func(batch *txn.Batch, keys [][]byte) (int, error),
+	findKeys func(reader *txn.Reader, start []byte) ([][]byte, bool, error), rule stepRule,
 ) error {
-	for {
-		var keys [][]byte
-		err := s.readInFlashback(ctx, request, func(reader *txn.Reader) (err error) {
-			keys, err = findKeys(reader, start)
-			return err
-		})
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		var count int
-		err = s.writeInFlashback(ctx, request, keys, func(batch *txn.Batch) (err error) {
-			count, err = rule(batch, keys)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		start = kv.KeyAfter(keys[count-1])
+	return s.runSteps(ctx, steppedCommand{
+		read: newFlashbackRead(request), write: newFlashbackWrite(request), start: start, findKeys: findKeys, rule: rule})
+}
+
+func newFlashbackRead(request *kvrpcpb.Context) readCommand {
+	return readCommand{
+		context: request, lookup: ownership.LookupOptions{IsFlashback: true},
+		options: engine.ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMaxTS: true},
 	}
 }
 
-func (s *Service) readInFlashback(ctx context.Context, request *kvrpcpb.Context, rule func(*txn.Reader) error) error {
-	return s.read(ctx, readCommand{
-		context: request, lookup: ownership.LookupOptions{IsFlashback: true},
-		options: engine.ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMaxTS: true},
-	}, rule)
-}
-
-func (s *Service) writeInFlashback(ctx context.Context, request *kvrpcpb.Context, keys [][]byte, rule func(*txn.Batch) error) error {
-	return s.write(ctx, writeCommand{context: request, keys: keys, class: classBulk, isFlashback: true}, rule)
+func newFlashbackWrite(request *kvrpcpb.Context, keys ...[]byte) writeCommand {
+	return writeCommand{context: request, keys: keys, class: classBulk, isFlashback: true}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // KvResolveLock commits or rolls back locks: atomically on the request's keys, or
@@ -52,7 +51,7 @@ func (s *Service) resolveRegion(ctx context.Context, id resolverID, request *kvr
 		context:         request.Context,
 		startTimestamps: slices.Collect(maps.Keys(resolutions)),
 		isSelected:      func(*mvcc.Lock) bool { return len(resolutions) > 0 },
-		rule:            func(batch *txn.Batch, keys [][]byte) error { return txn.ResolveLocks(batch, resolutions, keys) },
+		rule:            func(batch *txn.Batch, keys [][]byte) (int, error) { return txn.ResolveLocks(batch, resolutions, keys) },
 	})
 }
 
@@ -61,14 +60,15 @@ func (s *Service) resolveRegion(ctx context.Context, id resolverID, request *kvr
 func (s *Service) KVPessimisticRollback(
 	ctx context.Context, request *kvrpcpb.PessimisticRollbackRequest,
 ) (*kvrpcpb.PessimisticRollbackResponse, error) {
-	rule := func(batch *txn.Batch, keys [][]byte) error {
+	rule := func(batch *txn.Batch, keys [][]byte) (int, error) {
 		txn.PessimisticRollback(batch, request, keys)
-		return nil
+		return len(keys), nil
 	}
 	var err error
 	if len(request.Keys) > 0 {
 		err = s.write(ctx, newFinishCommand(request.Context, request.Keys...), func(batch *txn.Batch) error {
-			return rule(batch, request.Keys)
+			txn.PessimisticRollback(batch, request, request.Keys)
+			return nil
 		})
 	} else {
 		err = s.sweepLocks(ctx, lockSweep{
@@ -85,32 +85,17 @@ type lockSweep struct {
 	context         *kvrpcpb.Context
 	startTimestamps []uint64
 	isSelected      func(*mvcc.Lock) bool
-	rule            func(batch *txn.Batch, keys [][]byte) error
+	rule            stepRule
 }
 
-// sweepLocks alternates between finding up to txn.StepKeyCount locks and applying
-// the rule to them. Each step is atomic and repeats the region check. A failure
-// leaves the earlier steps applied, and a repeat continues from there.
 func (s *Service) sweepLocks(ctx context.Context, sweep lockSweep) error {
-	scan := mvcc.ScanLocksOptions{StartTimestamps: sweep.startTimestamps}
 	read := readCommand{context: sweep.context, options: engine.ReadOptions{KeepMaxTS: true}}
-	for {
-		var keys [][]byte
-		err := s.read(ctx, read, func(reader *txn.Reader) (err error) {
-			keys, err = txn.FindLockedKeys(reader, scan, sweep.isSelected)
-			return err
-		})
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		err = s.write(ctx, writeCommand{context: sweep.context, keys: keys, class: classBulk}, func(batch *txn.Batch) error {
-			return sweep.rule(batch, keys)
-		})
-		if err != nil || len(keys) < txn.StepKeyCount {
-			return err
-		}
-		scan.Start = kv.KeyAfter(keys[len(keys)-1])
-	}
+	return s.runSteps(ctx, steppedCommand{
+		read: read, write: writeCommand{context: sweep.context, class: classBulk}, rule: sweep.rule,
+		findKeys: func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
+			return txn.FindLockedKeys(reader, mvcc.ScanLocksOptions{Start: start, StartTimestamps: sweep.startTimestamps}, sweep.isSelected)
+		},
+	})
 }
 
 type resolverID struct {

@@ -35,6 +35,8 @@ type LockChange struct {
 
 	// writesValue is set when the lock's value comes from this request.
 	writesValue bool
+	// removesValue is set when a rollback removes a value that TiKV stores outside the lock.
+	removesValue bool
 	// replacesOwnLock is set when a prewrite found its pessimistic lock.
 	replacesOwnLock bool
 }
@@ -72,6 +74,29 @@ type Batch struct {
 	records          []recordChange
 	// committed holds the start timestamps of the transactions found committed.
 	committed []uint64
+	// spansEntries is set when TiKV divides the writes among several small log entries.
+	spansEntries bool
+
+	// A request can repeat a key any number of times. These maps keep the results
+	// whose cost depends on the stored state, so that a repeat costs constant time.
+	searches   map[recordSearch]*mvcc.Record
+	editedSets map[*mvcc.Lock]*mvcc.Lock
+}
+
+// position is the length of each list of a Batch at one time.
+type position struct {
+	lockCount, recordCount, committedCount int
+}
+
+func (b *Batch) getPosition() position {
+	return position{len(b.locks), len(b.records), len(b.committed)}
+}
+
+// truncate discards the writes after end. It is not for rules that call getCurrentLock.
+func (b *Batch) truncate(end position) {
+	clear(b.locks[end.lockCount:])
+	clear(b.records[end.recordCount:])
+	b.locks, b.records, b.committed = b.locks[:end.lockCount], b.records[:end.recordCount], b.committed[:end.committedCount]
 }
 
 // Reset prepares b for a command on the latched keys. It keeps b's buffers.
@@ -79,7 +104,7 @@ func (b *Batch) Reset(writer mvcc.Writer, host Host, region *Region, keys [][]by
 	b.discardWrites()
 	*b = Batch{
 		reader: writer, writer: writer, host: host, region: region, keys: keys,
-		locks: b.locks, records: b.records, committed: b.committed[:0],
+		locks: b.locks, records: b.records, committed: b.committed,
 	}
 }
 
@@ -92,8 +117,10 @@ func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int
 	} else if ruleErr != nil {
 		return ruleErr
 	}
-	if err := checkEntrySize(b.computeWriteBytes(), context, maxEntryBytes); err != nil {
-		return err
+	if !b.spansEntries {
+		if err := checkEntrySize(b.measureWrites(position{}, computeRequestBytes), context, maxEntryBytes); err != nil {
+			return err
+		}
 	}
 	for _, change := range b.records {
 		if change.record != nil {
@@ -130,11 +157,8 @@ func (b *Batch) applyLocks() {
 	b.appliedLockCount = len(b.locks)
 }
 
-// discardWrites is not for rules that call getCurrentLock.
 func (b *Batch) discardWrites() {
-	clear(b.locks)
-	clear(b.records)
-	b.locks, b.records = b.locks[:0], b.records[:0]
+	b.truncate(position{})
 }
 
 // prefetch loads all keys of the command at the first read that needs depth.
@@ -204,10 +228,14 @@ func (b *Batch) hasRollback(key []byte, startTS uint64) (found bool) {
 
 // loadReplyValue is loadValue for a value that the reply returns.
 func (b *Batch) loadReplyValue(key []byte, value mvcc.Value) []byte {
-	if b.err == nil {
-		b.err = b.reader.ReserveReply(value.Len())
-	}
+	b.reserveReply(value.Len())
 	return b.loadValue(key, value)
+}
+
+func (b *Batch) reserveReply(byteCount int) {
+	if b.err == nil {
+		b.err = b.reader.ReserveReply(byteCount)
+	}
 }
 
 func (b *Batch) loadValue(key []byte, value mvcc.Value) (data []byte) {
@@ -217,41 +245,28 @@ func (b *Batch) loadValue(key []byte, value mvcc.Value) (data []byte) {
 	return data
 }
 
-// txnState is what the records of one key say about one transaction.
-type txnState struct {
-	isCommitted, isRolledBack bool
-	commitTS                  uint64
-	// overlapped is another transaction's commit record at the start timestamp of
-	// an undecided transaction. A rollback must not overwrite it.
-	overlapped *mvcc.Record
-}
-
-func (s txnState) isDecided() bool {
-	return s.isCommitted || s.isRolledBack
-}
-
-// findTxnState walks the records of key from the newest down to startTS.
-func (b *Batch) findTxnState(key []byte, startTS uint64) txnState {
-	record := b.seekRecord(key, mvcc.MaxTimestamp)
-	for record != nil && record.StartTS != startTS && record.CommitTS > startTS {
-		record = b.seekRecord(key, record.CommitTS-1)
-	}
-	switch {
-	case record == nil:
-		return txnState{}
-	case record.StartTS == startTS && record.Type != mvcc.RecordRollback:
-		return txnState{isCommitted: true, commitTS: record.CommitTS}
-	case record.CommitTS != startTS:
-		return txnState{}
-	case record.IsRollback():
-		return txnState{isRolledBack: true}
-	}
-	return txnState{overlapped: record}
-}
-
 // updateLock rewrites a lock without changing its holder.
 func (b *Batch) updateLock(key []byte, lock *mvcc.Lock) {
 	b.locks = append(b.locks, LockChange{Key: key, Lock: lock})
+}
+
+// setMember returns a copy of set, which may be nil, with member added or replaced.
+// All calls of one command are for the same transaction.
+func (b *Batch) setMember(set, member *mvcc.Lock) *mvcc.Lock {
+	if set == nil {
+		return &mvcc.Lock{Type: mvcc.LockShared, Members: []*mvcc.Lock{member}}
+	}
+	edited := b.editedSets[set]
+	if edited == nil {
+		edited = &mvcc.Lock{Type: mvcc.LockShared, IsShrinkOnly: set.IsShrinkOnly, Members: slices.Clone(set.Members)}
+		setLazily(&b.editedSets, set, edited)
+	}
+	if index, found := findMember(edited, member.StartTS); found {
+		edited.Members[index] = member
+	} else {
+		edited.Members = slices.Insert(edited.Members, index, member)
+	}
+	return edited
 }
 
 // releaseLock removes the transaction startTS from lock, which it must hold. A
@@ -269,4 +284,12 @@ func (b *Batch) releaseLock(key []byte, lock *mvcc.Lock, startTS, commitTS uint6
 
 func (b *Batch) putRecord(key []byte, record *mvcc.Record) {
 	b.records = append(b.records, recordChange{key: key, record: record})
+}
+
+// setLazily sets a key of a map that is allocated at its first use.
+func setLazily[K comparable, V any](entries *map[K]V, key K, value V) {
+	if *entries == nil {
+		*entries = make(map[K]V)
+	}
+	(*entries)[key] = value
 }

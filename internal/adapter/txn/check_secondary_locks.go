@@ -17,7 +17,9 @@ func CheckSecondaryLocks(b *Batch, request *kvrpcpb.CheckSecondaryLocksRequest) 
 			commitTS, err := b.decideSecondary(key, lock, request.StartVersion)
 			return &kvrpcpb.CheckSecondaryLocksResponse{CommitTs: commitTS}, err
 		}
-		response.Locks = append(response.Locks, BuildLockInfo(key, lock))
+		info := BuildLockInfo(key, lock)
+		response.Locks = append(response.Locks, info)
+		b.reserveReply(computeLockInfoBytes(info))
 	}
 	return response, nil
 }

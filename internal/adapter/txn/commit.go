@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"slices"
-
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -30,13 +28,17 @@ func (b *Batch) commitKeys(keys [][]byte, startTS, commitTS uint64) error {
 // because a note only adds checks to later prewrites, and necessary because one
 // of them can be next in line for the latch.
 func (b *Batch) noteCommitted(startTS uint64) {
-	if !slices.Contains(b.committed, startTS) {
+	if count := len(b.committed); count == 0 || b.committed[count-1] != startTS {
 		b.committed = append(b.committed, startTS)
 	}
 }
 
 func (b *Batch) commitKey(key []byte, startTS, commitTS uint64) error {
-	lock := b.getCurrentLock(key)
+	return b.commitLock(key, b.getCurrentLock(key), startTS, commitTS)
+}
+
+// commitLock takes the current lock of key, which may be nil or foreign.
+func (b *Batch) commitLock(key []byte, lock *mvcc.Lock, startTS, commitTS uint64) error {
 	own := findOwnLock(lock, startTS)
 	switch {
 	case own == nil:

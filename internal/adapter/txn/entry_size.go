@@ -17,7 +17,7 @@ const (
 	timestampBytes     = 8
 	// fixedFieldBytes is a one-byte tag and a 64-bit number.
 	fixedFieldBytes = 9
-	// maxHeaderBytes bounds the entry's header.
+	// maxHeaderBytes bounds the entry's header without its resource group name.
 	maxHeaderBytes = 128
 )
 
@@ -34,12 +34,13 @@ func GetEncodedKeyLength(key []byte) int {
 }
 
 func checkEntrySize(writeBytes int, context *kvrpcpb.Context, maxEntryBytes int) error {
-	if writeBytes == 0 || writeBytes+maxHeaderBytes <= maxEntryBytes {
+	group := context.GetResourceControlContext().GetResourceGroupName()
+	if writeBytes == 0 || writeBytes+maxHeaderBytes+len(group) <= maxEntryBytes {
 		return nil
 	}
 	header := raft_cmdpb.RaftRequestHeader{
 		RegionId: context.GetRegionId(), Peer: context.GetPeer(), RegionEpoch: context.GetRegionEpoch(),
-		Term: context.GetTerm(), SyncLog: context.GetSyncLog(), ReplicaRead: context.GetReplicaRead(),
+		Term: context.GetTerm(), SyncLog: context.GetSyncLog(), ReplicaRead: context.GetReplicaRead(), ResourceGroupName: group,
 	}
 	if size := writeBytes + computeFieldBytes(header.Size()); size > maxEntryBytes {
 		return newEntryTooLargeError(context.GetRegionId(), size)
@@ -47,22 +48,33 @@ func checkEntrySize(writeBytes int, context *kvrpcpb.Context, maxEntryBytes int)
 	return nil
 }
 
-func (b *Batch) computeWriteBytes() int {
+// measureWrites sums measure over the puts and deletes that TiKV makes for the writes from start on.
+func (b *Batch) measureWrites(start position, measure func(family string, keyBytes, valueBytes int) int) int {
 	size := 0
-	for index := range b.locks {
+	var sizes lockSizer
+	for index := start.lockCount; index < len(b.locks); index++ {
 		change := &b.locks[index]
-		size += computeRequestBytes(lockFamily, GetEncodedKeyLength(change.Key), computeLockBytes(change.Lock))
-		if change.writesValue {
-			size += computeLongValueBytes(change.Key, change.Lock.Value)
+		keyBytes := GetEncodedKeyLength(change.Key)
+		size += measure(lockFamily, keyBytes, sizes.computeLockBytes(change.Lock))
+		if change.writesValue && change.Lock.Value.Len() > maxShortValueBytes {
+			size += measure(defaultFamily, keyBytes+timestampBytes, change.Lock.Value.Len())
+		} else if change.removesValue {
+			size += measure(defaultFamily, keyBytes+timestampBytes, 0)
 		}
 	}
-	for _, change := range b.records {
-		size += computeRequestBytes(writeFamily, GetEncodedKeyLength(change.key)+timestampBytes, computeRecordBytes(change.record))
-		if change.writesValue {
-			size += computeLongValueBytes(change.key, change.record.Value)
+	for _, change := range b.records[start.recordCount:] {
+		keyBytes := GetEncodedKeyLength(change.key) + timestampBytes
+		size += measure(writeFamily, keyBytes, computeRecordBytes(change.record))
+		if change.writesValue && change.record.Value.Len() > maxShortValueBytes {
+			size += measure(defaultFamily, keyBytes, change.record.Value.Len())
 		}
 	}
 	return size
+}
+
+// computeModificationBytes returns the size of one put or delete toward stepBytes.
+func computeModificationBytes(family string, keyBytes, valueBytes int) int {
+	return len(family) + keyBytes + valueBytes
 }
 
 // computeRequestBytes returns the size of one put or delete in an entry.
@@ -85,13 +97,6 @@ func computeCompactBytes(length int) int {
 	return protowire.SizeVarint(protowire.EncodeZigZag(int64(length))) + length
 }
 
-func computeLongValueBytes(key []byte, value mvcc.Value) int {
-	if value.Len() <= maxShortValueBytes {
-		return 0
-	}
-	return computeRequestBytes(defaultFamily, GetEncodedKeyLength(key)+timestampBytes, value.Len())
-}
-
 func computeShortValueBytes(value mvcc.Value) int {
 	if value.Len() > maxShortValueBytes {
 		return 0
@@ -99,16 +104,50 @@ func computeShortValueBytes(value mvcc.Value) int {
 	return 2 + value.Len()
 }
 
-func computeLockBytes(lock *mvcc.Lock) int {
+// lockSizer keeps the sizes of member and secondary lists, which all writes of a
+// repeated key share.
+type lockSizer struct {
+	sets        map[*mvcc.Lock]int
+	secondaries map[*[]byte]int
+}
+
+func (s *lockSizer) computeSetBytes(set *mvcc.Lock) int {
+	size, found := s.sets[set]
+	if found {
+		return size
+	}
+	if size = 2 + protowire.SizeVarint(uint64(len(set.Members))); set.IsShrinkOnly {
+		size += 2
+	}
+	for _, member := range set.Members {
+		size += computeCompactBytes(s.computeLockBytes(member))
+	}
+	setLazily(&s.sets, set, size)
+	return size
+}
+
+func (s *lockSizer) computeSecondariesBytes(secondaries [][]byte) int {
+	// client-go sends fewer secondaries than this.
+	const minCachedCount = 256
+	isCached := len(secondaries) >= minCachedCount
+	if isCached && s.secondaries[&secondaries[0]] != 0 {
+		return s.secondaries[&secondaries[0]]
+	}
+	size := 1 + protowire.SizeVarint(uint64(len(secondaries)))
+	for _, secondary := range secondaries {
+		size += computeCompactBytes(len(secondary))
+	}
+	if isCached {
+		setLazily(&s.secondaries, &secondaries[0], size)
+	}
+	return size
+}
+
+func (s *lockSizer) computeLockBytes(lock *mvcc.Lock) int {
 	if lock == nil {
 		return 0
-	}
-	if isShared(lock) {
-		size := 2 + protowire.SizeVarint(uint64(len(lock.Members)))
-		for _, member := range lock.Members {
-			size += computeCompactBytes(computeLockBytes(member))
-		}
-		return size
+	} else if isShared(lock) {
+		return s.computeSetBytes(lock)
 	}
 	size := 1 + computeCompactBytes(len(lock.Primary)) + protowire.SizeVarint(lock.StartTS) + protowire.SizeVarint(lock.TTL)
 	if lock.Type == mvcc.LockPut {
@@ -120,10 +159,10 @@ func computeLockBytes(lock *mvcc.Lock) int {
 		}
 	}
 	if lock.UseAsyncCommit {
-		size += 1 + protowire.SizeVarint(uint64(len(lock.Secondaries)))
-		for _, secondary := range lock.Secondaries {
-			size += computeCompactBytes(len(secondary))
-		}
+		size += s.computeSecondariesBytes(lock.Secondaries)
+	}
+	if lock.IsLockedWithConflict {
+		size++
 	}
 	if count := len(lock.RollbackTS); count > 0 {
 		size += 1 + protowire.SizeVarint(uint64(count)) + timestampBytes*count
@@ -140,6 +179,10 @@ func computeRecordBytes(record *mvcc.Record) int {
 		size += computeShortValueBytes(record.Value)
 	} else if record.IsProtected {
 		size += 2 + len(protectedRollbackValue)
+	}
+	if record.HasOverlappedRollback {
+		// The flag and the gc_fence.
+		size += 1 + fixedFieldBytes
 	}
 	return size
 }

@@ -28,6 +28,14 @@ type KeyError struct {
 
 func (e *KeyError) Error() string { return e.kind }
 
+// toError converts a nil pointer to a nil error.
+func (e *KeyError) toError() error {
+	if e == nil {
+		return nil
+	}
+	return e
+}
+
 // RegionError tells the client that the command was not applied and how to retry.
 type RegionError struct {
 	Wire *errorpb.Error

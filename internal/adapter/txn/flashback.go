@@ -14,32 +14,25 @@ import (
 // last. Every step can be repeated: a restored key has its newest version at the
 // flashback's commit timestamp and is not selected again.
 
-// flashbackStepBytes bounds the values that one step copies, except for the first.
-const flashbackStepBytes = 1 << 20
-
 // FindFlashbackLocks returns the next keys, from start on, with locks to roll back.
-func FindFlashbackLocks(r *Reader, request *kvrpcpb.PrepareFlashbackToVersionRequest, start []byte) ([][]byte, error) {
+func FindFlashbackLocks(r *Reader, request *kvrpcpb.PrepareFlashbackToVersionRequest, start []byte) (keys [][]byte, hasMore bool, err error) {
 	if err := r.Region.checkSeek(request.StartKey); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	return FindLockedKeys(r, mvcc.ScanLocksOptions{Start: start, End: request.EndKey}, func(lock *mvcc.Lock) bool {
 		return isShared(lock) || lock.StartTS != request.StartTs
 	})
 }
 
-// RollBackFlashbackLocks rolls back all locks on keys except the flashback's own.
-func RollBackFlashbackLocks(b *Batch, flashbackStartTS uint64, keys [][]byte) error {
-	for _, key := range keys {
-		for _, member := range listMembers(b.getCurrentLock(key)) {
-			if member.StartTS == flashbackStartTS {
-				continue
-			}
-			if err := b.rollBackKey(key, member.StartTS, collapsing); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+// RollBackFlashbackLocks rolls back all locks except the flashback's own on a
+// prefix of keys, and returns the length of that prefix.
+func RollBackFlashbackLocks(b *Batch, flashbackStartTS uint64, keys [][]byte) (keyCount int, err error) {
+	return b.releaseInSteps(keys, lockRelease{
+		isSelected: func(startTS uint64) bool { return startTS != flashbackStartTS },
+		release: func(key []byte, lock *mvcc.Lock, startTS uint64) error {
+			return b.rollBackLock(key, lock, startTS, collapsing).toError()
+		},
+	})
 }
 
 // FindFlashbackMarker returns the first key in [start, end) that changed after version.
@@ -75,7 +68,7 @@ func LockFlashbackMarker(b *Batch, request *kvrpcpb.PrepareFlashbackToVersionReq
 	if old := b.getLiveVersion(marker, request.Version); old != nil {
 		lock.Type, lock.Value = mvcc.LockPut, mvcc.NewValue(b.loadValue(marker, old.Value))
 	}
-	b.updateLock(marker, lock)
+	b.locks = append(b.locks, LockChange{Key: marker, Lock: lock, writesValue: true})
 }
 
 // FindPendingFlashbackMarker returns the marker of a prepared flashback, or false
@@ -109,10 +102,9 @@ func (r *Reader) isFlashbackCommitted(request *kvrpcpb.FlashbackToVersionRequest
 }
 
 // FindFlashbackKeys returns the next keys, from start on, that are not restored yet.
-func FindFlashbackKeys(r *Reader, request *kvrpcpb.FlashbackToVersionRequest, marker, start []byte) ([][]byte, error) {
-	var keys [][]byte
+func FindFlashbackKeys(r *Reader, request *kvrpcpb.FlashbackToVersionRequest, marker, start []byte) (keys [][]byte, hasMore bool, err error) {
 	var newerTS uint64
-	err := r.visitChangedKeys(start, request.EndKey, request.Version, func(row *mvcc.Row) bool {
+	err = r.visitChangedKeys(start, request.EndKey, request.Version, func(row *mvcc.Row) bool {
 		if row.Version.CommitTS > request.CommitTs {
 			newerTS = row.Version.CommitTS
 		} else if row.Version.CommitTS < request.CommitTs && !bytes.Equal(row.Key, marker) {
@@ -121,16 +113,17 @@ func FindFlashbackKeys(r *Reader, request *kvrpcpb.FlashbackToVersionRequest, ma
 		return newerTS == 0 && len(keys) < StepKeyCount
 	})
 	if err == nil && newerTS != 0 {
-		return nil, NewInvalidRequestError("flashback commit_ts %d is below the commit at %d", request.CommitTs, newerTS)
+		return nil, false, NewInvalidRequestError("flashback commit_ts %d is below the commit at %d", request.CommitTs, newerTS)
 	}
-	return keys, err
+	return keys, len(keys) == StepKeyCount, err
 }
 
 // RestoreKeys writes the state at the request's version as the newest version of
 // a prefix of keys, and returns the length of that prefix.
 func RestoreKeys(b *Batch, request *kvrpcpb.FlashbackToVersionRequest, keys [][]byte) (count int) {
+	b.spansEntries = true
 	b.prefetchHistory(request.Version)
-	for valueBytes := 0; count < len(keys) && valueBytes < flashbackStepBytes; count++ {
+	for valueBytes := 0; count < len(keys) && valueBytes < sweepBatchBytes; count++ {
 		key := keys[count]
 		record := &mvcc.Record{Type: mvcc.RecordDelete, StartTS: request.StartTs, CommitTS: request.CommitTs}
 		if old := b.getLiveVersion(key, request.Version); old != nil {

@@ -41,6 +41,11 @@ func BuildLockInfo(key []byte, lock *mvcc.Lock) *kvrpcpb.LockInfo {
 	}
 }
 
+// computeLockInfoBytes estimates the memory of info in a reply.
+func computeLockInfoBytes(info *kvrpcpb.LockInfo) int {
+	return (1+len(info.SharedLockInfos))*replyElementBytes + info.Size()
+}
+
 func isShared(lock *mvcc.Lock) bool {
 	return lock != nil && lock.Type == mvcc.LockShared
 }
@@ -74,20 +79,6 @@ func findMember(set *mvcc.Lock, startTS uint64) (int, bool) {
 	return slices.BinarySearchFunc(set.Members, startTS, func(member *mvcc.Lock, ts uint64) int {
 		return cmp.Compare(member.StartTS, ts)
 	})
-}
-
-// setMember returns a copy of set, which may be nil, with member added or replaced.
-func setMember(set, member *mvcc.Lock) *mvcc.Lock {
-	result := &mvcc.Lock{Type: mvcc.LockShared}
-	if set != nil {
-		result.IsShrinkOnly, result.Members = set.IsShrinkOnly, slices.Clone(set.Members)
-	}
-	if index, found := findMember(result, member.StartTS); found {
-		result.Members[index] = member
-	} else {
-		result.Members = slices.Insert(result.Members, index, member)
-	}
-	return result
 }
 
 // isExpired compares physical times only. The server's own clock never expires

@@ -20,7 +20,7 @@ var ruleBugs = []ruleBug{
 	{"read ignores min_commit_ts", "reader.go", "lock.StartTS > r.ts || lock.MinCommitTS > r.ts", "lock.StartTS > r.ts"},
 	{"read passes lock at its own timestamp", "reader.go", "case lock.StartTS > r.ts", "case lock.StartTS >= r.ts"},
 	{"latest read passes async primary", "reader.go", "|| lock.UseAsyncCommit ||", "||"},
-	{"read through committed lock despite need_commit_ts", "reader.go", "case !needsCommitTS && slices", "case slices"},
+	{"read through committed lock despite need_commit_ts", "reader.go", "case !needsCommitTS && r.", "case r."},
 	{"scan samples from the second row", "scan.go", "rowCount%step == 0", "(rowCount+1)%step == 0"},
 	{"commit accepts timestamp below min_commit_ts", "commit.go", "case commitTS < own.MinCommitTS:", "case commitTS+1 < own.MinCommitTS:"},
 	{"commit of pessimistic lock writes a record", "commit.go", "case own.Type == mvcc.LockPessimistic:", "case own.Type == mvcc.LockShared:"},

@@ -143,7 +143,7 @@ func (a *lockAttempt) run() (result lockResult, blocking *mvcc.Lock, err error) 
 	case own != nil && a.isShared:
 		// TiKV reads nothing for a member, which is told that the key is absent.
 		if request.ForUpdateTs > own.ForUpdateTS {
-			a.updateLock(a.key, setMember(lock, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict)))
+			a.updateLock(a.key, a.setMember(lock, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict)))
 		}
 	case own != nil:
 		result, err = a.reacquire(own)
@@ -186,7 +186,7 @@ func (a *lockAttempt) acquire(set *mvcc.Lock) (lockResult, error) {
 	}
 	lock := a.buildLock(max(request.ForUpdateTs, result.conflictTS), result.conflictTS != 0)
 	if a.isShared {
-		lock = setMember(set, lock)
+		lock = a.setMember(set, lock)
 	}
 	a.locks = append(a.locks, LockChange{Key: a.key, Lock: lock, IsAcquisition: set == nil})
 	return result, nil

@@ -9,8 +9,16 @@ import (
 // PessimisticRollback removes the transaction's pessimistic locks on keys, up to
 // the request's for_update_ts. It leaves no record.
 func PessimisticRollback(b *Batch, request *kvrpcpb.PessimisticRollbackRequest, keys [][]byte) {
+	// changes holds the index of each shared set's change, so that a repeated key copies no set.
+	var changes map[*mvcc.Lock]int
 	for _, key := range keys {
-		if lock := b.getLock(key); IsPessimisticRollbackTarget(request, lock) {
+		lock := b.getLock(key)
+		if index, isRepeated := changes[lock]; isRepeated {
+			b.locks = append(b.locks, LockChange{Key: key, Lock: b.locks[index].Lock, StartTS: request.StartVersion})
+		} else if IsPessimisticRollbackTarget(request, lock) {
+			if isShared(lock) {
+				setLazily(&changes, lock, len(b.locks))
+			}
 			b.releaseLock(key, lock, request.StartVersion, 0)
 		}
 	}

@@ -134,6 +134,7 @@ func (p *prewriter) prewriteMutations() error {
 			p.addMinCommitTS(minCommitTS)
 		case err.Wire.Locked != nil:
 			p.lockErrors = append(p.lockErrors, &err.Wire)
+			p.reserveReply(computeLockInfoBytes(err.Wire.Locked))
 		case err.Wire.AssertionFailed == nil:
 			return err
 		case assertionError == nil:

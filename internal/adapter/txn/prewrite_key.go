@@ -170,7 +170,12 @@ func (k *keyPrewrite) checkRecords(isPrewritten bool) (err *KeyError) {
 // returns the newest record that is not a newer foreign Rollback.
 func (k *keyPrewrite) checkConstraints() (*mvcc.Record, *KeyError) {
 	startTS := k.request.StartVersion
-	for record := k.seekRecord(k.key, mvcc.MaxTimestamp); record != nil; record = k.seekRecord(k.key, record.CommitTS-1) {
+	// A pessimistic transaction ignores the Rollback records above its timestamps.
+	ignoredAboveTS := mvcc.MaxTimestamp
+	if k.isPessimistic() && k.action != kvrpcpb.PrewriteRequest_DO_CONSTRAINT_CHECK {
+		ignoredAboveTS = max(startTS, k.request.ForUpdateTs)
+	}
+	for record := k.searchRecords(k.key, searchPastRollbacks, ignoredAboveTS); record != nil; record = k.seekRecord(k.key, record.CommitTS-1) {
 		switch {
 		case record.CommitTS == startTS && record.IsRollback():
 			return nil, k.newConflictError(record, kvrpcpb.WriteConflict_SelfRolledBack)
@@ -267,7 +272,7 @@ func (k *keyPrewrite) writeLock() (minCommitTS uint64, isTooLarge bool, err *Key
 	if k.generation > 0 || minCommitTS != 0 {
 		return 0, false, NewInvalidRequestError("shared lock prewrite is incompatible with flush, async commit and one-phase commit")
 	}
-	k.updateLock(k.key, setMember(k.lock, lock))
+	k.updateLock(k.key, k.setMember(k.lock, lock))
 	return 0, isTooLarge, nil
 }
 

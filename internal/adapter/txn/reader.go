@@ -27,13 +27,33 @@ type Reader struct {
 	snapshot mvcc.Snapshot
 	ts       uint64
 	context  *kvrpcpb.Context
+
+	resolvedLocks, committedLocks timestampSet
 	// ReadBytes is the size of the rows returned so far.
 	ReadBytes int
 }
 
 // NewReader returns a Reader of snapshot at ts.
 func NewReader(snapshot mvcc.Snapshot, region Region, context *kvrpcpb.Context, ts uint64) Reader {
-	return Reader{Region: region, snapshot: snapshot, ts: ts, context: context}
+	return Reader{
+		Region: region, snapshot: snapshot, ts: ts, context: context,
+		resolvedLocks: timestampSet{timestamps: context.GetResolvedLocks()}, committedLocks: timestampSet{timestamps: context.GetCommittedLocks()},
+	}
+}
+
+// timestampSet is a list from a request. Its first lookup replaces it with a sorted copy.
+type timestampSet struct {
+	timestamps []uint64
+	isSorted   bool
+}
+
+func (s *timestampSet) contains(ts uint64) bool {
+	if !s.isSorted && !slices.IsSorted(s.timestamps) {
+		s.timestamps = slices.Sorted(slices.Values(s.timestamps))
+	}
+	s.isSorted = true
+	_, found := slices.BinarySearch(s.timestamps, ts)
+	return found
 }
 
 // Prefetch loads keys and their values for later calls of Get.
@@ -90,7 +110,7 @@ func (r *Reader) isBlockedBy(key []byte, lock *mvcc.Lock) bool {
 	}
 	level := r.context.GetIsolationLevel()
 	switch {
-	case level == kvrpcpb.IsolationLevel_RC || slices.Contains(r.context.GetResolvedLocks(), lock.StartTS):
+	case level == kvrpcpb.IsolationLevel_RC || r.resolvedLocks.contains(lock.StartTS):
 		return false
 	case level == kvrpcpb.IsolationLevel_RCCheckTS:
 		return true
@@ -106,7 +126,7 @@ func (r *Reader) isBlockedBy(key []byte, lock *mvcc.Lock) bool {
 // and reports any other.
 func (r *Reader) readLock(key []byte, lock *mvcc.Lock, needsCommitTS, isKeyOnly bool) (Pair, bool, error) {
 	switch {
-	case !needsCommitTS && slices.Contains(r.context.GetCommittedLocks(), lock.StartTS):
+	case !needsCommitTS && r.committedLocks.contains(lock.StartTS):
 		return r.readVersion(key, buildCommitRecord(lock, 0), isKeyOnly)
 	case r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS:
 		return Pair{}, false, NewConflictError(&kvrpcpb.WriteConflict{

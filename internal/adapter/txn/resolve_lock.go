@@ -2,6 +2,8 @@ package txn
 
 import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // ResolveKeys commits or rolls back the transaction on the request's keys.
@@ -27,28 +29,26 @@ func NewResolutions(request *kvrpcpb.ResolveLockRequest) Resolutions {
 	return resolutions
 }
 
-// ResolveLocks is one step of a region-wide resolution. A key whose lock went
-// away since the scan is skipped, as if the scan had run later, so a repeated
-// step reads no record.
-func ResolveLocks(b *Batch, resolutions Resolutions, keys [][]byte) error {
-	for _, key := range keys {
-		for _, member := range listMembers(b.getCurrentLock(key)) {
-			if commitTS, found := resolutions[member.StartTS]; found {
-				if err := b.resolveLock(key, member.StartTS, commitTS); err != nil {
-					return err
+// ResolveLocks resolves the locks on a prefix of keys and returns its length. A key
+// whose lock went away since the scan is skipped, as if the scan had run later, so
+// a repeated step reads no record.
+func ResolveLocks(b *Batch, resolutions Resolutions, keys [][]byte) (keyCount int, err error) {
+	prefetchedTS := mvcc.MaxTimestamp
+	return b.releaseInSteps(keys, lockRelease{
+		isSelected: func(startTS uint64) bool { _, found := resolutions[startTS]; return found },
+		release: func(key []byte, lock *mvcc.Lock, startTS uint64) error {
+			commitTS := resolutions[startTS]
+			if commitTS == 0 {
+				if startTS < prefetchedTS {
+					prefetchedTS = startTS
+					b.prefetchHistory(startTS)
 				}
+				return b.rollBackLock(key, lock, startTS, collapsing).toError()
+			} else if commitTS <= startTS {
+				return newInvalidTxnTSOError(startTS, commitTS)
 			}
-		}
-	}
-	return nil
-}
-
-func (b *Batch) resolveLock(key []byte, startTS, commitTS uint64) error {
-	switch {
-	case commitTS == 0:
-		return b.rollBackKeys([][]byte{key}, startTS)
-	case commitTS <= startTS:
-		return newInvalidTxnTSOError(startTS, commitTS)
-	}
-	return b.commitKeys([][]byte{key}, startTS, commitTS)
+			b.noteCommitted(startTS)
+			return b.commitLock(key, lock, startTS, commitTS)
+		},
+	})
 }

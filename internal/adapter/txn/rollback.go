@@ -71,6 +71,7 @@ func (b *Batch) rollBackLock(key []byte, lock *mvcc.Lock, startTS uint64, mode r
 		}
 	}
 	b.releaseLock(key, lock, startTS, 0)
+	b.locks[len(b.locks)-1].removesValue = !state.isRolledBack && lock.Value.Len() > maxShortValueBytes
 	return nil
 }
 

@@ -39,28 +39,9 @@ func ScanLock(r *Reader, request *kvrpcpb.ScanLockRequest) ([]*kvrpcpb.LockInfo,
 			lock = &mvcc.Lock{Type: mvcc.LockShared, Members: lock.Members[:count]}
 		}
 		info := BuildLockInfo(key, lock)
-		infos, reserveErr = append(infos, info), r.ReserveReply(count*replyElementBytes+info.Size())
+		infos, reserveErr = append(infos, info), r.ReserveReply(computeLockInfoBytes(info))
 		remaining -= count
 		return remaining > 0 && reserveErr == nil
 	})
 	return infos, cmp.Or(err, reserveErr)
-}
-
-// StepKeyCount bounds the keys that one step of a region-wide command latches.
-const StepKeyCount = 256
-
-// FindLockedKeys returns the keys for one step of a region-wide command: the
-// first ones whose lock satisfies isSelected.
-func FindLockedKeys(r *Reader, options mvcc.ScanLocksOptions, isSelected func(*mvcc.Lock) bool) ([][]byte, error) {
-	if isEmptyRange(options.Start, options.End) {
-		return nil, nil
-	}
-	var keys [][]byte
-	err := r.snapshot.ScanLocks(options, func(key []byte, lock *mvcc.Lock) bool {
-		if isSelected(lock) {
-			keys = append(keys, key)
-		}
-		return len(keys) < StepKeyCount
-	})
-	return keys, err
 }
