@@ -1,0 +1,3 @@
+package example
+
+func getMaximum(a, b int) int { return max(a, b) }
