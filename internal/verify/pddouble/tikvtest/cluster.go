@@ -1,0 +1,63 @@
+// Package tikvtest runs `tikv-reference cluster` for tests.
+package tikvtest
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+)
+
+// The port blocks lie between those of launcher.AnyBasePort and Linux's ephemeral ports.
+const (
+	firstPort, endPort = 32000, 32750
+	portBlockSize      = 25
+
+	pollInterval = 50 * time.Millisecond
+)
+
+// Start runs three TiKV nodes until the test ends, and passes flags to `tikv-reference
+// cluster`. It skips the test unless tikv-server is on PATH.
+func Start(t testing.TB, flags ...string) launcher.Info {
+	t.Helper()
+	if _, err := exec.LookPath("tikv-server"); err != nil {
+		t.Skip("tikv-server is not on PATH")
+	}
+	directory := t.TempDir()
+	binary, dataDirectory := filepath.Join(directory, "tikv-reference"), filepath.Join(directory, "cluster")
+	output, err := exec.Command("go", "build", "-o", binary, "github.com/parvane/kvbridge/cmd/tikv-reference").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	process := &launcher.Node{NodeInfo: launcher.NodeInfo{
+		Name: "tikv-reference", LogFile: filepath.Join(directory, "cluster.log"),
+		Argv: append([]string{binary, "cluster", "--data-dir", dataDirectory, "--base-port", strconv.Itoa(reservePorts(t))}, flags...),
+	}}
+	require.NoError(t, process.Start())
+	t.Cleanup(process.Stop)
+	// The command exits at its own start timeout.
+	for ; ; time.Sleep(pollInterval) {
+		if info, err := launcher.ReadInfo(dataDirectory); err == nil {
+			return info
+		} else if !process.IsRunning() {
+			t.Fatalf("tikv-reference ended:\n%s", process.ReadLogTail())
+		}
+	}
+}
+
+// reservePorts holds the last port of a block until the test ends, and returns the first.
+func reservePorts(t testing.TB) int {
+	for port := firstPort; port < endPort; port += portBlockSize {
+		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+portBlockSize-1)); err == nil {
+			t.Cleanup(func() { _ = listener.Close() })
+			return port
+		}
+	}
+	t.Fatalf("all port blocks from %d to %d are reserved", firstPort, endPort)
+	return 0
+}
