@@ -34,13 +34,30 @@ func (d *decoder) readValue() Value {
 	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes)}
 }
 
+// appendLastChange appends nothing for an unknown reference.
+func appendLastChange(buffer []byte, lastChange LastChange) []byte {
+	if lastChange.VersionCount == 0 {
+		return buffer
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, lastChange.CommitTS), lastChange.VersionCount)
+}
+
+func (d *decoder) readLastChange() LastChange {
+	lastChange := LastChange{CommitTS: d.ReadUvarint(), VersionCount: d.ReadUvarint()}
+	if lastChange.VersionCount == 0 {
+		d.Fail()
+	}
+	return lastChange
+}
+
 // Bits of a record's first byte.
 const (
-	recordTypeMask    = 0x03
-	recordIsProtected = 0x04
-	recordHasOverlap  = 0x08
-	recordHasSource   = 0x10
-	recordUnusedBits  = 0xe0
+	recordTypeMask      = 0x03
+	recordIsProtected   = 0x04
+	recordHasOverlap    = 0x08
+	recordHasSource     = 0x10
+	recordHasLastChange = 0x20
+	recordUnusedBits    = 0xc0
 
 	// maxRecordOverheadBytes bounds an encoded record without its inline content.
 	maxRecordOverheadBytes = 64
@@ -48,12 +65,14 @@ const (
 
 func appendRecord(buffer []byte, record *Record) []byte {
 	buffer = append(buffer, byte(record.Type)|getFlag(record.IsProtected, recordIsProtected)|
-		getFlag(record.HasOverlappedRollback, recordHasOverlap)|getFlag(record.TxnSource != 0, recordHasSource))
+		getFlag(record.HasOverlappedRollback, recordHasOverlap)|getFlag(record.TxnSource != 0, recordHasSource)|
+		getFlag(record.LastChange.VersionCount != 0, recordHasLastChange))
 	buffer = binary.BigEndian.AppendUint64(buffer, record.CommitTS)
 	buffer = binary.AppendUvarint(buffer, record.CommitTS-record.StartTS)
 	if record.TxnSource != 0 {
 		buffer = binary.AppendUvarint(buffer, record.TxnSource)
 	}
+	buffer = appendLastChange(buffer, record.LastChange)
 	if record.Type == RecordPut {
 		buffer = appendValue(buffer, record.Value)
 	}
@@ -74,6 +93,9 @@ func (d *decoder) readRecord(record *Record) {
 	record.StartTS = record.CommitTS - d.ReadUvarint()
 	if flags&recordHasSource != 0 {
 		record.TxnSource = d.ReadUvarint()
+	}
+	if flags&recordHasLastChange != 0 {
+		record.LastChange = d.readLastChange()
 	}
 	if record.Type == RecordPut {
 		record.Value = d.readValue()
@@ -96,7 +118,8 @@ const (
 	lockTypeMask       = 0x07
 	lockUsesAsync      = 0x08
 	lockHasConflict    = 0x10
-	lockIsShrinkOnly   = 0x20
+	lockIsShrinkOnly   = 0x20 // in a LockShared
+	lockHasLastChange  = 0x20 // in the other types
 	lockHasRareFields  = 0x40
 	lockOverflowHeader = 0x80 // the whole byte; a chunked Value with the encoded lock follows
 )
@@ -105,7 +128,7 @@ func appendLock(buffer []byte, lock *Lock) []byte {
 	hasRareFields := lock.Generation != 0 || lock.TxnSource != 0 || len(lock.RollbackTS) > 0
 	buffer = append(buffer, byte(lock.Type)|getFlag(lock.UseAsyncCommit, lockUsesAsync)|
 		getFlag(lock.IsLockedWithConflict, lockHasConflict)|getFlag(lock.IsShrinkOnly, lockIsShrinkOnly)|
-		getFlag(hasRareFields, lockHasRareFields))
+		getFlag(lock.LastChange.VersionCount != 0, lockHasLastChange)|getFlag(hasRareFields, lockHasRareFields))
 	buffer = binaryreader.AppendPrefixed(buffer, lock.Primary)
 	buffer = binary.BigEndian.AppendUint64(buffer, lock.StartTS)
 	for _, field := range [...]uint64{lock.TTL, lock.ForUpdateTS, lock.TxnSize, lock.MinCommitTS} {
@@ -115,6 +138,7 @@ func appendLock(buffer []byte, lock *Lock) []byte {
 	for _, secondary := range lock.Secondaries {
 		buffer = binaryreader.AppendPrefixed(buffer, secondary)
 	}
+	buffer = appendLastChange(buffer, lock.LastChange)
 	if hasRareFields {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, lock.Generation), lock.TxnSource)
 		buffer = binary.AppendUvarint(buffer, uint64(len(lock.RollbackTS)))
@@ -137,7 +161,7 @@ func (d *decoder) readLock(maxType LockType) *Lock {
 		Type:                 LockType(flags & lockTypeMask),
 		UseAsyncCommit:       flags&lockUsesAsync != 0,
 		IsLockedWithConflict: flags&lockHasConflict != 0,
-		IsShrinkOnly:         flags&lockIsShrinkOnly != 0,
+		IsShrinkOnly:         flags&lockIsShrinkOnly != 0 && LockType(flags&lockTypeMask) == LockShared,
 		Primary:              d.ReadPrefixed(),
 		StartTS:              d.ReadBigEndian(),
 		TTL:                  d.ReadUvarint(),
@@ -150,6 +174,9 @@ func (d *decoder) readLock(maxType LockType) *Lock {
 	}
 	for range d.ReadCount() {
 		lock.Secondaries = append(lock.Secondaries, d.ReadPrefixed())
+	}
+	if flags&lockHasLastChange != 0 && lock.Type != LockShared {
+		lock.LastChange = d.readLastChange()
 	}
 	if flags&lockHasRareFields != 0 {
 		lock.Generation = d.ReadUvarint()

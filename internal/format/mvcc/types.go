@@ -56,6 +56,8 @@ type Lock struct {
 	RollbackTS  []uint64
 	// Value is the value of a LockPut.
 	Value Value
+	// LastChange applies to a LockLock and a LockPessimistic.
+	LastChange LastChange
 	// Members are the locks of a LockShared set. They have no values or members.
 	Members []*Lock
 
@@ -86,6 +88,15 @@ type Record struct {
 	TxnSource uint64
 	// Value is the value of a RecordPut.
 	Value Value
+	// LastChange applies to a RecordLock.
+	LastChange LastChange
+}
+
+// LastChange is TiKV's reference to the newest Put or Delete at the time a lock was
+// taken. VersionCount is the estimated distance to it in records, or 0 if the
+// reference is unknown. CommitTS is 0 if the key had no row.
+type LastChange struct {
+	CommitTS, VersionCount uint64
 }
 
 // IsVersion reports whether the record is a Put or a Delete.
