@@ -65,7 +65,7 @@ func init() {
 	flags.StringVar((*string)(&engine.OwnershipCheck), "ownership-check", string(engine.OwnershipCheck),
 		"how a read proves ownership: lease, shared or each-command")
 	flags.BoolVar(&engine.KeepPessimisticLocksInMemory, "in-memory-pessimistic-locks", false,
-		"grant pessimistic locks without a store commit; a change of owner then loses them")
+		"answer pessimistic locks before they are durable; a crash then loses the newest ones")
 	config.Security.AddFlags(flags)
 	options.store.AddFlags(flags)
 	rootCommand.AddCommand(adapterCommand)

@@ -125,7 +125,7 @@ func (e *execution) start(command *writeCommand, startTime time.Time, rule func(
 	}
 	keys := e.region.SelectKeys(command.keys)
 	options := engine.WriteOptions{
-		Keys: keys, IsBulk: command.class == classBulk, IsUrgent: command.isUrgent,
+		Keys: keys, IsBulk: command.class == classBulk, SkipsCommitInterval: command.isUrgent,
 		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues, Observer: e,
 	}
 	if e.inline != nil {
@@ -238,11 +238,14 @@ func (e *execution) OnCommitted(startTS uint64) {
 
 // OnSettled implements engine.WriteObserver. PendingWrite.Finish would release
 // the permit late, or never, for a client that does not read its responses.
-func (e *execution) OnSettled() {
+func (e *execution) OnSettled(error) {
 	if e.inline != nil {
 		e.service.admission.releasePermit(e.permit)
 	}
 }
+
+// OnCompleted implements engine.WriteObserver.
+func (e *execution) OnCompleted(error) {}
 
 // OnPrepared notes the committed transactions. An earlier note would make the
 // second run of a one-phase prewrite pass for a retry.

@@ -6,7 +6,7 @@ import (
 )
 
 // Config selects the engine's mechanisms and bounds. No setting changes an
-// answer, except KeepPessimisticLocksInMemory after a change of owner.
+// answer, except KeepPessimisticLocksInMemory after a crash.
 type Config struct {
 	// CommitsInFlight is how many foreground store commits may overlap.
 	CommitsInFlight int
@@ -27,11 +27,10 @@ type Config struct {
 	InlineValueBytes int
 	// OwnershipCheck selects how a command learns that this engine still owns its keys.
 	OwnershipCheck OwnershipCheck
-	// KeepPessimisticLocksInMemory grants pessimistic locks without a store
-	// commit, as TiKV does by default. It saves one commit for each lock. It is
-	// off because such a lock is lost when its region changes owner, which can
-	// fail the transaction and breaks trace replay. Turn it on only if clients
-	// retry such transactions. See journal/pessimistic-lock-durability.md.
+	// KeepPessimisticLocksInMemory answers a pessimistic lock before it is durable,
+	// as TiKV does by default, which saves the lock's wait for a commit. It is off
+	// because a crash then loses the newest locks, which can fail their transactions.
+	// Turn it on only if clients retry those. See journal/pessimistic-lock-durability.md.
 	KeepPessimisticLocksInMemory bool
 	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
 	StoreTimeout time.Duration

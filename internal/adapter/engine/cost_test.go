@@ -56,6 +56,10 @@ func TestScanCostDoesNotDependOnVersionCount(t *testing.T) {
 }
 
 func TestWaitingWritesShareOneCommitAndPassBulkWork(t *testing.T) {
+	synctest.Test(t, testWaitingWritesShareOneCommit)
+}
+
+func testWaitingWritesShareOneCommit(t *testing.T) {
 	config := newTestConfig()
 	config.CommitInterval = time.Hour
 	o := startOwner(t, memkv.New(), config)
@@ -67,12 +71,7 @@ func TestWaitingWritesShareOneCommitAndPassBulkWork(t *testing.T) {
 			receive(t, hold.Reached())
 		}
 	}
-	lane := o.engine.foreground
-	require.Eventually(t, func() bool {
-		lane.mutex.Lock()
-		defer lane.mutex.Unlock()
-		return len(lane.queue) == len(results)-1
-	}, testTimeout, time.Millisecond)
+	synctest.Wait()
 	bulkHold := o.faults.HoldCommit(func(commit *kv.Commit) bool { return commit.Priority == kv.PriorityBatch }, faultkv.BeforeStore)
 	bulk := startAsync(func() error { return o.put("large", 10, string(make([]byte, 2*maxForegroundBytes))) })
 	receive(t, bulkHold.Reached())
@@ -101,9 +100,11 @@ func TestOneUrgentWriteInEachIntervalPassesTheCommitInFlight(t *testing.T) {
 		config.CommitInterval = time.Hour
 		o := startOwner(t, memkv.New(), config)
 		hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
-		start := func(key string, isUrgent bool) <-chan error {
+		start := func(key string, skipsCommitInterval bool) <-chan error {
 			defer synctest.Wait()
-			return startAsync(func() error { return o.putWithOptions(WriteOptions{IsUrgent: isUrgent}, key, 10, "value") })
+			return startAsync(func() error {
+				return o.putWithOptions(WriteOptions{SkipsCommitInterval: skipsCommitInterval}, key, 10, "value")
+			})
 		}
 		held, ordinary := start("held", false), start("ordinary", false)
 		require.Equal(t, "absent", o.getAt("ordinary", 10))
@@ -159,20 +160,6 @@ func TestGarbageCollectionReadsEachHistoryOnce(t *testing.T) {
 		require.NoError(t, o.CollectGarbage(t.Context(), safePoint))
 		require.Equal(t, expectedQueryCount, queryCount)
 		require.Equal(t, 2*keyCount+longHistoryLength, o.checkStore().RecordCount)
-	}
-}
-
-func TestInMemoryPessimisticLockCostsNoCommitAndIsLostAtFailover(t *testing.T) {
-	config := newTestConfig()
-	config.KeepPessimisticLocksInMemory = true
-	o := startOwner(t, memkv.New(), config)
-	require.NoError(t, o.write("key", func(w mvcc.Writer, key []byte) { w.PutLock(key, &mvcc.Lock{Type: mvcc.LockPessimistic}) }))
-	require.Zero(t, o.faults.GetStats().CommitCount)
-	for _, expected := range [][]string{{"key"}, nil} {
-		locked, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10}, func() {})
-		require.NoError(t, err)
-		require.Equal(t, expected, locked)
-		o = o.failOver()
 	}
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -33,7 +34,7 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 	}
 	w.isCommitting.Store(true)
 	step := mvcc.Step(mvcc.ClearSpan(keyspace, span))
-	e.foreground.submit(commitRequest{step: step, stepBytes: step.Size(), onDone: func(version kv.Version, err error) {
+	e.foreground.Submit(groupcommit.Request{Step: step, Bytes: step.Size(), OnDone: func(version kv.Version, err error) {
 		if w.err = err; err != nil {
 			r.releaseFailed(w)
 			return
@@ -42,7 +43,7 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		r.release(w, func() {
 			r.cacheEpoch = e.lastID.Add(1)
 			if keyspace == mvcc.Transactional {
-				r.locks.removeLocks(span)
+				r.locks.RemoveLocks(span)
 			}
 		})
 	}})

@@ -17,6 +17,9 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -31,6 +34,8 @@ var (
 	ErrUnavailable = errors.New("store is unavailable")
 	// ErrKeyOutOfRange means that a key lies outside the region.
 	ErrKeyOutOfRange = errors.New("key is outside the region")
+	// ErrWouldBlock means that a command with the NoWait option had to wait.
+	ErrWouldBlock = errors.New("command would block")
 	// ErrUnknownOutcome means that the command may be applied, now or later.
 	ErrUnknownOutcome = errors.New("outcome of the write is unknown")
 )
@@ -67,9 +72,10 @@ type Engine struct {
 	cancel   context.CancelFunc
 
 	versions         versionTracker
-	foreground, bulk *lane
-	cache            *headCache
-	lockBudget       lockBudget
+	foreground, bulk *groupcommit.Queue
+	slotCount        int
+	cache            *cache.Heads
+	lockBudget       locktable.Budget
 	filterBudget     filterBudget
 
 	maxTS atomic.Uint64
@@ -89,16 +95,16 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		config:    config,
 		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
 		hashSeed:  maphash.MakeSeed(),
-		cache:     newHeadCache(config.CacheBytes),
+		cache:     cache.New(config.CacheBytes),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.format = mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
 		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastID.Add(1)}
 	}}
-	e.lockBudget.limitBytes = int64(config.LockTableBytes)
+	e.lockBudget.LimitBytes = int64(config.LockTableBytes)
 	e.filterBudget.limitBytes = int64(config.CacheBytes / filterBudgetDivisor)
-	e.foreground = newLane(e, kv.PriorityDefault, 0, config.CommitsInFlight)
-	e.bulk = newLane(e, kv.PriorityBatch, config.CommitsInFlight, config.BulkCommitsInFlight)
+	e.foreground = e.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
+	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
 	go e.keepVersionFresh()
 	return e
 }
@@ -106,7 +112,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 // Close stops the engine. Writes in flight end with ErrUnknownOutcome.
 func (e *Engine) Close() {
 	e.cancel()
-	e.cache.close()
+	e.cache.Close()
 }
 
 // RaiseMaxTS makes every later async or one-phase commit take a timestamp above

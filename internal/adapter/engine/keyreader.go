@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -29,6 +30,8 @@ type keyReader struct {
 	skipsCacheFill bool
 	hasSeenLock    bool
 	cacheEpoch     uint64
+
+	filterHitCount, cacheHitCount, cacheMissCount int
 
 	states []*mvcc.KeyState
 	index  map[string]*mvcc.KeyState
@@ -120,7 +123,7 @@ func (k *keyReader) viewLocks(states []*mvcc.KeyState) (kv.Version, error) {
 			return version, nil
 		}
 		r.mutex.Unlock()
-		if err := r.engine.wait(k.store.request, blocker.done); err != nil {
+		if err := k.store.waitForWrite(blocker); err != nil {
 			return 0, err
 		}
 	}
@@ -131,8 +134,8 @@ func (k *keyReader) findBlocker(states []*mvcc.KeyState) *write {
 		return nil
 	}
 	for _, state := range states {
-		if entry := k.region.locks.get(state.Key); entry != nil && !state.HasLockLoaded {
-			if blocker := entry.getBlocker(k.waitTS); blocker != nil {
+		if entry := k.region.locks.Get(state.Key); entry != nil && !state.HasLockLoaded {
+			if blocker := entry.GetBlocker(k.waitTS); blocker != nil {
 				return blocker
 			}
 		}
@@ -147,11 +150,11 @@ func (k *keyReader) copyLocks(states []*mvcc.KeyState) {
 		case state.HasLockLoaded:
 		case k.keyspace != mvcc.Transactional:
 			state.SetLock(nil)
-		case table.isSpilled || k.bypassesMemory:
+		case table.IsSpilled || k.bypassesMemory:
 		default:
 			var lock *mvcc.Lock
-			if entry := table.get(state.Key); entry != nil {
-				lock = entry.lock
+			if entry := table.Get(state.Key); entry != nil {
+				lock = entry.Lock
 			}
 			// A write may move the lock's value, so it needs the stored copy.
 			if lock == nil || !k.isLatched || !lock.Value.IsOmitted() {
@@ -208,22 +211,35 @@ func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
 	return k.loadFromStore(version, missing, queries)
 }
 
+// countLookups updates the metrics, unless err means that the command will run again.
+func (k *keyReader) countLookups(err error) {
+	if !errors.Is(err, ErrWouldBlock) {
+		addCount(filterHits, k.filterHitCount)
+		addCount(cacheHits, k.cacheHitCount)
+		addCount(cacheMisses, k.cacheMissCount)
+	}
+}
+
+func (k *keyReader) getCacheScope() cache.Scope {
+	return cache.Scope{Epoch: k.cacheEpoch, Keyspace: k.keyspace}
+}
+
 // findHead returns the head of key if memory has it, or knows that it is absent.
 func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
 	e := k.region.engine
 	if k.keyspace == mvcc.Transactional && k.region.filter.isAbsent(key, e.hashKey(key)) {
-		filterHits.Inc()
+		k.filterHitCount++
 		return nil, true
 	}
-	if head, isKnown = e.cache.get(cacheScope{k.cacheEpoch, k.keyspace}, key); isKnown {
-		cacheHits.Inc()
+	if head, isKnown = e.cache.Get(k.getCacheScope(), key); isKnown {
+		k.cacheHitCount++
 	}
 	return head, isKnown
 }
 
 func (k *keyReader) loadFromStore(version kv.Version, states []*mvcc.KeyState, queries []kv.Query) error {
 	e := k.region.engine
-	cacheMisses.Add(float64(len(states)))
+	k.cacheMissCount += len(states)
 	results, version, err := k.store.readAt(version, queries)
 	if err != nil {
 		return err
@@ -241,7 +257,7 @@ func (k *keyReader) loadFromStore(version kv.Version, states []*mvcc.KeyState, q
 			return err
 		}
 		if !k.bypassesMemory && !k.skipsCacheFill {
-			e.cache.fill(cacheScope{k.cacheEpoch, k.keyspace}, state.Key, e.hashKey(state.Key), head, version)
+			e.cache.Fill(k.getCacheScope(), state.Key, e.hashKey(state.Key), head, uint64(version))
 			if head == nil && k.keyspace == mvcc.Transactional {
 				k.region.recordAbsentRead(state.Key)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -125,7 +126,7 @@ func TestScanOutlivesVersionWindowAndRegion(t *testing.T) {
 
 func TestLockTableSpillsForLargeTransactionAndRecovers(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
-	keys := makeKeys(maxLocksPerTransaction + 1)
+	keys := makeKeys(locktable.MaxLocksPerTransaction + 1)
 	changeAll := func(change func(mvcc.Writer, []byte)) {
 		require.NoError(t, o.Write(t.Context(), WriteOptions{Keys: keys}, func(w mvcc.Writer) error {
 			for _, key := range keys {
@@ -136,12 +137,12 @@ func TestLockTableSpillsForLargeTransactionAndRecovers(t *testing.T) {
 		require.NoError(t, o.RestoreLockTable(t.Context()))
 	}
 	changeAll(func(w mvcc.Writer, key []byte) { w.PutLock(key, &mvcc.Lock{StartTS: 5}) })
-	require.True(t, o.locks.isSpilled)
+	require.True(t, o.locks.IsSpilled)
 	require.Zero(t, o.engine.GetLockTableBytes())
 	locked, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10}, func() {})
 	require.NoError(t, err)
 	require.Len(t, locked, len(keys))
 
 	changeAll(mvcc.Writer.DeleteLock)
-	require.False(t, o.locks.isSpilled)
+	require.False(t, o.locks.IsSpilled)
 }

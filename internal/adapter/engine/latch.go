@@ -24,12 +24,15 @@ type write struct {
 }
 
 // admit requests the latches of w.keyHashes.
-func (r *Range) admit(w *write) error {
+func (r *Range) admit(w *write, noWait bool) error {
 	w.done = make(chan struct{})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
 		return ErrRangeClosed
+	}
+	if noWait && (r.exclusive != nil || slices.ContainsFunc(w.keyHashes, func(keyHash uint64) bool { return r.latches[keyHash] != nil })) {
+		return ErrWouldBlock
 	}
 	if r.latches == nil {
 		r.latches = map[uint64]*write{}
@@ -91,8 +94,7 @@ func (r *Range) release(w *write, publish func()) {
 		publish()
 	}
 	for _, entry := range w.marks {
-		entry.pending = nil
-		r.locks.removeIfUnused(entry)
+		r.locks.ClearPending(entry)
 	}
 	for _, keyHash := range w.keyHashes {
 		if r.latches[keyHash] == w {
@@ -114,15 +116,11 @@ func (r *Range) release(w *write, publish func()) {
 // latch map, because a map never shrinks.
 const maxRetainedLatches = 64
 
-// mark makes reads of key at or above ts wait for w. The caller holds r.mutex.
-func (r *Range) mark(w *write, key []byte, ts uint64) {
-	entry := r.locks.getOrAdd(key)
-	if entry.pending == w {
-		entry.pendingTS = min(entry.pendingTS, ts)
-		return
+// markPending makes reads of key at or above ts wait for w. The caller holds r.mutex.
+func (r *Range) markPending(w *write, key []byte, ts uint64) {
+	if entry := r.locks.MarkPending(key, w, ts); entry != nil {
+		w.marks = append(w.marks, entry)
 	}
-	entry.pending, entry.pendingTS = w, ts
-	w.marks = append(w.marks, entry)
 }
 
 // listWrites returns the writes in progress, or only those that are committing.

@@ -19,8 +19,14 @@ type rangeLoad struct {
 // the locks. A region must be loaded before it splits, since such a command
 // could span the split key.
 func (r *Range) Load(ctx context.Context) error {
+	return r.ensureLoaded(ctx, false)
+}
+
+func (r *Range) ensureLoaded(ctx context.Context, noWait bool) error {
 	if r.isLoaded.Load() {
 		return nil
+	} else if noWait {
+		return ErrWouldBlock
 	}
 	return r.reload(ctx, false)
 }
@@ -78,11 +84,11 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 	for index, load := range loads {
 		switch {
 		case err != nil:
-			load.finish(func(*lockTable) error { return err })
+			load.installLocks(func(*lockTable) error { return err })
 		case hasIntents || firstPages[index].More:
-			go load.finish(load.region.replayAndScanLocks)
+			go load.installLocks(load.region.replayAndScanLocks)
 		default:
-			load.finish(func(table *lockTable) error { return e.addStoredLocks(table, firstPages[index].Pairs) })
+			load.installLocks(func(table *lockTable) error { return e.addStoredLocks(table, firstPages[index].Pairs) })
 		}
 	}
 }
@@ -109,17 +115,17 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, firstPages 
 	return len(results[0].Pairs) > 0, results[1:], nil
 }
 
-// finish ends the load with the lock table that fill produces.
-func (l rangeLoad) finish(fill func(*lockTable) error) {
+// installLocks ends the load with the lock table that fill produces.
+func (l rangeLoad) installLocks(fill func(*lockTable) error) {
 	r, w := l.region, l.write
-	table := lockTable{budget: &r.engine.lockBudget, isSpilled: r.engine.config.LockTableBytes == 0}
+	table := lockTable{Budget: &r.engine.lockBudget, IsSpilled: r.engine.config.LockTableBytes == 0}
 	if w.err = fill(&table); w.err != nil {
-		table.spill()
+		table.Spill()
 	}
 	r.release(w, func() {
 		r.loading = nil
 		if w.err == nil {
-			r.locks.spill()
+			r.locks.Spill()
 			r.locks = table
 			r.isLoaded.Store(true)
 		}
@@ -129,7 +135,7 @@ func (l rangeLoad) finish(fill func(*lockTable) error) {
 // addStoredLocks decodes the pairs into table until it spills.
 func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
 	for _, pair := range pairs {
-		if table.isSpilled {
+		if table.IsSpilled {
 			break
 		}
 		// The table outlives the store's reply, which may be one large buffer.
@@ -138,7 +144,7 @@ func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
 		if err != nil {
 			return err
 		}
-		table.setLock(key, lock)
+		table.SetLock(key, lock)
 	}
 	return nil
 }
@@ -148,17 +154,17 @@ func (r *Range) replayAndScanLocks(table *lockTable) error {
 	e := r.engine
 	store := &storeAccess{engine: e, request: e.lifetime}
 	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
-		if _, err := e.foreground.commitStep(step); err != nil {
+		if _, err := e.foreground.Commit(step); err != nil {
 			// The waiting commands have not run, whatever became of the step.
 			return ErrNotOwner
 		}
 		return nil
 	})
-	if err != nil || table.isSpilled {
+	if err != nil || table.IsSpilled {
 		return err
 	}
 	return mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(pair kv.Pair) (bool, error) {
 		err := e.addStoredLocks(table, []kv.Pair{pair})
-		return !table.isSpilled, err
+		return !table.IsSpilled, err
 	})
 }

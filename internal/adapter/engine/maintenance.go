@@ -45,10 +45,13 @@ func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint6
 	for keys, isFirstPass := candidates.Keys, true; err == nil && len(keys) > 0; isFirstPass = false {
 		garbageKeys.Add(float64(len(keys)))
 		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
-			w.skipsCacheFill, w.changed = true, w.states
+			w.skipsCacheFill = true
 			err := w.load(w.states, true)
 			if err == nil && isFirstPass && w.cacheEpoch == epoch {
-				err = candidates.SupplyHistories(w.states, func(key []byte) bool { return e.cache.isUnchangedSince(e.hashKey(key), version) })
+				err = candidates.SupplyHistories(w.states, func(key []byte) (isUnchanged bool) {
+					e.cache.RunIfUnchanged(e.hashKey(key), uint64(version), func() { isUnchanged = true })
+					return isUnchanged
+				})
 			}
 			if err == nil {
 				keys, err = mvcc.RemoveGarbage(&w.store, w.states, safePoint)
@@ -76,7 +79,7 @@ func (e *Engine) CollectAbandoned(ctx context.Context, isRevoked func(incarnatio
 		return false
 	}
 	commit := func(step mvcc.Step) error {
-		_, err := e.bulk.commitStep(step)
+		_, err := e.bulk.Commit(step)
 		return err
 	}
 	if err := mvcc.CollectAbandoned(store, noteRevoked, e.stepBytes, commit); err != nil || len(revoked) == 0 {
@@ -133,7 +136,7 @@ func getSafeTSBound(lock *mvcc.Lock) uint64 {
 // RestoreLockTable reads a spilled lock table back once few locks remain.
 func (r *Range) RestoreLockTable(ctx context.Context) error {
 	r.mutex.Lock()
-	isSpilled := r.locks.isSpilled
+	isSpilled := r.locks.IsSpilled
 	r.mutex.Unlock()
 	if !isSpilled || r.engine.config.LockTableBytes == 0 {
 		return nil
@@ -152,5 +155,5 @@ func (r *Range) RestoreLockTable(ctx context.Context) error {
 
 // GetLockTableBytes returns the estimated memory of the engine's lock tables.
 func (e *Engine) GetLockTableBytes() int64 {
-	return e.lockBudget.usedBytes.Load()
+	return e.lockBudget.GetUsedBytes()
 }

@@ -22,10 +22,16 @@ var (
 	cacheMisses          = newCounter("cache_misses_total", "Head records read from the store by point reads.")
 	filterHits           = newCounter("filter_hits_total", "Keys that the key filter proved absent.")
 	filterLoads          = newCounter("filter_loads_total", "Key filter segments read from the store.")
-	lockTableSpills      = newCounter("lock_table_spills_total", "Times that a region's locks did not fit in memory.")
 	garbageKeys          = newCounter("garbage_keys_total", "Keys that garbage collection has processed.")
 )
 
 func newCounter(name, help string) prometheus.Counter {
 	return promauto.NewCounter(prometheus.CounterOpts{Name: "kvbridge_scheduler_" + name, Help: help})
+}
+
+// addCount skips a zero, which would still contend for the counter's cache line.
+func addCount(counter prometheus.Counter, count int) {
+	if count > 0 {
+		counter.Add(float64(count))
+	}
 }

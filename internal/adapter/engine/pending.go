@@ -1,6 +1,10 @@
 package engine
 
-import "context"
+import (
+	"context"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+)
 
 // PendingWrite is a write that has begun to commit. The zero value is a write
 // that needed no commit.
@@ -34,8 +38,5 @@ func (p PendingWrite) WaitForSignal(signal <-chan struct{}) {
 
 // SendSignal sends to a channel of capacity 1, unless it is full or nil.
 func SendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	groupcommit.SendSignal(signal)
 }

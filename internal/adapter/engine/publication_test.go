@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,16 +43,13 @@ func TestLockIsRemovedAfterCachePublication(t *testing.T) {
 	receive(t, hold.Reached())
 
 	// The stripe's mutex stops the write at its publication to the cache.
-	stripe := &o.engine.cache.stripes[o.engine.hashKey([]byte("key"))%cacheStripeCount]
-	func() {
-		stripe.mutex.Lock()
-		defer stripe.mutex.Unlock()
+	o.engine.cache.RunIfUnchanged(o.engine.hashKey([]byte("key")), math.MaxUint64, func() {
 		hold.Release()
 		requireBlocked(t, written)
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		require.NotNil(t, o.locks.get([]byte("key")), "the lock was removed before the cache had the new head")
-	}()
+		require.NotNil(t, o.locks.Get([]byte("key")), "the lock was removed before the cache had the new head")
+	})
 
 	require.NoError(t, receive(t, written))
 	require.Equal(t, "new", o.getAt("key", 20))

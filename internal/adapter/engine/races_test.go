@@ -249,9 +249,10 @@ func TestReadRepeatsWhenValueIsReplaced(t *testing.T) {
 // discardObserver calls onDiscarded and ignores the other events.
 type discardObserver struct{ onDiscarded func() }
 
-func (discardObserver) OnPrepared()    {}
-func (discardObserver) OnSettled()     {}
-func (d discardObserver) OnDiscarded() { d.onDiscarded() }
+func (discardObserver) OnPrepared()       {}
+func (discardObserver) OnSettled(error)   {}
+func (discardObserver) OnCompleted(error) {}
+func (d discardObserver) OnDiscarded()    { d.onDiscarded() }
 
 // A discarded release returns its waiters to their queue. A release that ran before that would miss them.
 func TestDiscardedWriteIsReportedUnderItsLatches(t *testing.T) {

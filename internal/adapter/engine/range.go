@@ -5,8 +5,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+type (
+	lockTable = locktable.Table[write]
+	lockEntry = locktable.Entry[write]
 )
 
 // Range runs the commands of one region during one period in which its owner
@@ -22,10 +28,10 @@ type Range struct {
 
 	mutex    sync.Mutex
 	isClosed bool
-	// isBroken means that a write was left unsettled, so memory may be stale.
-	isBroken   bool
-	cacheEpoch uint64
-	locks      lockTable
+	// hasUnknownOutcome means that a write was left unsettled, so memory may be stale.
+	hasUnknownOutcome bool
+	cacheEpoch        uint64
+	locks             lockTable
 	// writes holds every admitted write, latches the latest one for each key
 	// hash, and exclusive the latest one that covers all keys.
 	writes    map[*write]struct{}
@@ -42,19 +48,19 @@ type Range struct {
 // whose keys had no other owner since. Its locks, cache and key filter are then kept.
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
 	e.versions.raiseVerified(ownedVersion)
-	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{budget: &e.lockBudget}}
+	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
 	r.filter.budget, r.needsFreshVersion = &e.filterBudget, predecessor != nil
 	if predecessor == nil || predecessor.engine != e {
 		return r
 	}
 	predecessor.mutex.Lock()
 	defer predecessor.mutex.Unlock()
-	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.isBroken || len(predecessor.writes) > 0 {
+	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || len(predecessor.writes) > 0 {
 		return r
 	}
-	r.cacheEpoch, r.locks.isSpilled = predecessor.cacheEpoch, predecessor.locks.isSpilled
-	predecessor.locks.visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
-		r.locks.setLock(entry.key, entry.lock)
+	r.cacheEpoch, r.locks.IsSpilled = predecessor.cacheEpoch, predecessor.locks.IsSpilled
+	predecessor.locks.Visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
+		r.locks.SetLock(entry.Key, entry.Lock)
 		return true
 	})
 	r.filter.takeSegments(&predecessor.filter, bounds.GetSpan(mvcc.Transactional))
@@ -82,6 +88,13 @@ func (r *Range) Close(ctx context.Context) error {
 	return r.waitForWrites(ctx, false)
 }
 
+// Reopen reverts a Close, while the region has not changed.
+func (r *Range) Reopen() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = false
+}
+
 // Release closes the range and frees its locks. Call it after opening the successors.
 func (r *Range) Release() {
 	r.mutex.Lock()
@@ -89,13 +102,13 @@ func (r *Range) Release() {
 	r.isClosed = true
 	r.isLoaded.Store(false)
 	r.filter.close()
-	r.locks.spill()
+	r.locks.Spill()
 }
 
 // checkOpen returns why the range's memory cannot be used. The caller holds r.mutex.
 func (r *Range) checkOpen() error {
 	switch {
-	case r.isBroken:
+	case r.hasUnknownOutcome:
 		return ErrNotOwner
 	case r.isClosed:
 		return ErrRangeClosed

@@ -21,6 +21,8 @@ type ReadOptions struct {
 	// at a fixed timestamp: read committed, several keys at mvcc.MaxTimestamp,
 	// raw reads and history lookups.
 	Atomic bool
+	// NoWait ends the read with ErrWouldBlock where it would wait.
+	NoWait bool
 }
 
 // maxReadAttempts bounds the repeats of a read whose values keep being replaced.
@@ -37,7 +39,7 @@ type snapshot struct {
 // the reading of its record and of its content, so read must reset its outputs.
 // An error from read is returned only if the engine still holds its lease.
 func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Snapshot) error) error {
-	if err := r.Load(ctx); err != nil {
+	if err := r.ensureLoaded(ctx, options.NoWait); err != nil {
 		return err
 	}
 	e := r.engine
@@ -46,7 +48,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	}
 	for attempt := 1; ; attempt++ {
 		s := &snapshot{keyReader: keyReader{
-			store:          storeAccess{engine: e, request: ctx, valueCharge: valueCharge{limitsLoads: true}},
+			store:          storeAccess{engine: e, request: ctx, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
 			region:         r,
 			keyspace:       options.Keyspace,
 			timestamp:      options.Timestamp,
@@ -73,6 +75,7 @@ func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
 		return err
 	}
 	readErr := read(s)
+	s.countLookups(readErr)
 	// A store snapshot can hold a write that is durable but not yet published.
 	// The lock rules hide it from other reads; these must not return before
 	// later readers can see it too.
@@ -81,7 +84,7 @@ func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
 			return err
 		}
 	}
-	if err := s.store.confirm(); err != nil {
+	if err := s.store.verifyOwnership(); err != nil {
 		return err
 	}
 	return readErr

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -43,7 +44,7 @@ type page struct {
 	span    mvcc.Span
 	isLast  bool
 	version kv.Version
-	locks   []keyLock
+	locks   []locktable.KeyLock
 	// needsStoreLocks means that locks must be read from the store.
 	needsStoreLocks bool
 }
@@ -68,9 +69,9 @@ func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byt
 	it.locksOnly = true
 	transactions := slices.Compact(slices.Sorted(slices.Values(options.StartTimestamps)))
 	if locks, isIndexed := s.listIndexedLocks(it.rest, transactions); isIndexed {
-		slices.SortFunc(locks, func(a, b keyLock) int { return bytes.Compare(a.key, b.key) })
+		slices.SortFunc(locks, func(a, b locktable.KeyLock) int { return bytes.Compare(a.Key, b.Key) })
 		for _, item := range locks {
-			if !visit(item.key, item.lock) {
+			if !visit(item.Key, item.Lock) {
 				break
 			}
 		}
@@ -81,20 +82,20 @@ func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byt
 		if row == nil {
 			return err
 		}
-		if (len(transactions) == 0 || belongsToAny(row.Lock, transactions)) && !visit(row.Key, row.Lock) {
+		if (len(transactions) == 0 || locktable.BelongsToAny(row.Lock, transactions)) && !visit(row.Key, row.Lock) {
 			return nil
 		}
 	}
 }
 
-func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []keyLock, isIndexed bool) {
+func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []locktable.KeyLock, isIndexed bool) {
 	r := s.region
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(transactions) == 0 || s.bypassesMemory || r.locks.isSpilled || r.checkOpen() != nil {
+	if len(transactions) == 0 || s.bypassesMemory || r.locks.IsSpilled || r.checkOpen() != nil {
 		return nil, false
 	}
-	return r.locks.listTransactionLocks(span, transactions), true
+	return r.locks.ListTransactionLocks(span, transactions), true
 }
 
 // Next implements mvcc.Iterator.
@@ -169,17 +170,17 @@ func (it *iterator) viewPage() (p page, blocker *write, err error) {
 	}
 	isTransactional := s.keyspace == mvcc.Transactional
 	p = page{span: it.rest, isLast: true, version: r.engine.versions.read.get(),
-		needsStoreLocks: isTransactional && (r.locks.isSpilled || s.bypassesMemory)}
-	r.locks.visit(it.rest, it.options.Reverse, func(entry *lockEntry) bool {
-		if blocker = entry.getBlocker(s.waitTS); blocker != nil {
-			it.limitPage(&p, entry.key, false)
+		needsStoreLocks: isTransactional && (r.locks.IsSpilled || s.bypassesMemory)}
+	r.locks.Visit(it.rest, it.options.Reverse, func(entry *lockEntry) bool {
+		if blocker = entry.GetBlocker(s.waitTS); blocker != nil {
+			it.limitPage(&p, entry.Key, false)
 			return false
 		}
-		if entry.lock == nil || p.needsStoreLocks || !isTransactional {
+		if entry.Lock == nil || p.needsStoreLocks || !isTransactional {
 			return true
 		}
-		if p.locks = append(p.locks, keyLock{entry.key, entry.lock}); len(p.locks) >= it.pageRows {
-			it.limitPage(&p, entry.key, true)
+		if p.locks = append(p.locks, locktable.KeyLock{Key: entry.Key, Lock: entry.Lock}); len(p.locks) >= it.pageRows {
+			it.limitPage(&p, entry.Key, true)
 		}
 		return p.isLast
 	})
@@ -218,7 +219,7 @@ func (it *iterator) loadPage() error {
 		return err
 	}
 	if p.span.IsEmpty() {
-		return s.region.engine.wait(s.store.request, blocker.done)
+		return s.store.waitForWrite(blocker)
 	}
 	heads, err := it.readPage(&p)
 	if err != nil {
@@ -285,7 +286,7 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 			if err != nil {
 				return nil, err
 			}
-			p.locks = append(p.locks, keyLock{key, lock})
+			p.locks = append(p.locks, locktable.KeyLock{Key: key, Lock: lock})
 		}
 	}
 	if it.locksOnly {
@@ -297,7 +298,7 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 // mergePage joins the heads and the locks that lie in the page, in scan order.
 func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error) {
 	locks := p.locks
-	for len(locks) > 0 && !p.span.Contains(locks[len(locks)-1].key) {
+	for len(locks) > 0 && !p.span.Contains(locks[len(locks)-1].Key) {
 		locks = locks[:len(locks)-1]
 	}
 	storage := make([]mvcc.KeyState, len(heads)+len(locks))
@@ -306,15 +307,15 @@ func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error
 		// order is negative if the head comes first and positive if the lock does.
 		order := len(locks) - len(heads)
 		if len(heads) > 0 && len(locks) > 0 {
-			if order = bytes.Compare(mvcc.UserKey(heads[0].Key), locks[0].key); it.options.Reverse {
+			if order = bytes.Compare(mvcc.UserKey(heads[0].Key), locks[0].Key); it.options.Reverse {
 				order = -order
 			}
 		}
 		state := &storage[len(states)]
 		state.Keyspace = it.snapshot.keyspace
 		if order >= 0 {
-			state.Key = locks[0].key
-			state.SetLock(locks[0].lock)
+			state.Key = locks[0].Key
+			state.SetLock(locks[0].Lock)
 			locks = locks[1:]
 		}
 		if order <= 0 {

@@ -13,6 +13,7 @@ type storeAccess struct {
 	valueCharge
 	engine  *Engine
 	request context.Context
+	noWait  bool
 	// needsFenceRead means that the next read must also verify the fence.
 	needsFenceRead bool
 	hasRead        bool
@@ -21,6 +22,9 @@ type storeAccess struct {
 // begin starts the ownership check that Config.OwnershipCheck selects.
 func (s *storeAccess) begin() error {
 	e := s.engine
+	if s.noWait && e.config.OwnershipCheck != CheckLease {
+		return ErrWouldBlock
+	}
 	switch e.config.OwnershipCheck {
 	case CheckShared:
 		return e.refreshVersion(s.request)
@@ -45,14 +49,22 @@ func (s *storeAccess) begin() error {
 	}
 }
 
-// confirm returns nil if the engine owned its regions during all earlier reads.
-func (s *storeAccess) confirm() error {
+// verifyOwnership returns nil if the engine owned its regions during all earlier reads.
+func (s *storeAccess) verifyOwnership() error {
 	if s.needsFenceRead {
 		if _, err := s.ReadStore(nil); err != nil {
 			return err
 		}
 	}
 	return s.engine.checkLease()
+}
+
+// waitForWrite blocks until w has released its latches.
+func (s *storeAccess) waitForWrite(w *write) error {
+	if s.noWait {
+		return ErrWouldBlock
+	}
+	return s.engine.wait(s.request, w.done)
 }
 
 // ReadStore implements mvcc.StoreReader. It uses the engine's latest version,
@@ -64,7 +76,9 @@ func (s *storeAccess) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 
 // readAt reads at version or, if that is not available, at a later one, which it returns.
 func (s *storeAccess) readAt(version kv.Version, queries []kv.Query) ([]kv.Result, kv.Version, error) {
-	if err := s.request.Err(); err != nil {
+	if s.noWait {
+		return nil, 0, ErrWouldBlock
+	} else if err := s.request.Err(); err != nil {
 		return nil, 0, err
 	}
 	e, queryCount := s.engine, len(queries)

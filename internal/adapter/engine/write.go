@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -16,8 +18,10 @@ type WriteOptions struct {
 	Keys [][]byte
 	// IsBulk selects the bulk lane, which a large command uses in any case.
 	IsBulk bool
-	// IsUrgent lets a foreground write commit before Config.CommitInterval has passed.
-	IsUrgent bool
+	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
+	SkipsCommitInterval bool
+	// NoWait ends the command with ErrWouldBlock where it would wait for anything but its commit.
+	NoWait bool
 	// BypassesCache removes the written heads from the cache instead of storing
 	// them, so that a large transaction does not evict other traffic's entries.
 	BypassesCache bool
@@ -29,15 +33,18 @@ type WriteOptions struct {
 	Signal chan<- struct{}
 }
 
-// WriteObserver follows a write. Its methods run under the latches and must not block.
+// WriteObserver follows a write. Its methods must not block, and all but
+// OnCompleted run under the latches.
 type WriteObserver interface {
 	// OnPrepared is called once the rule's writes are encoded. Until then the
 	// command can still end without effect and run again.
 	OnPrepared()
 	// OnDiscarded is called instead of OnPrepared when the command ends in that way.
 	OnDiscarded()
-	// OnSettled is called when the commit of a PendingWrite has succeeded or failed.
-	OnSettled()
+	// OnSettled is called with the outcome of a PendingWrite's commit, before it is published.
+	OnSettled(err error)
+	// OnCompleted follows OnSettled once the latches are released, before WriteOptions.Signal.
+	OnCompleted(err error)
 }
 
 // maxForegroundBytes is the largest step that shares a commit with foreground work.
@@ -48,16 +55,17 @@ type writer struct {
 	keyReader
 	write    write
 	observer WriteObserver
-	// changed lists the state of each buffered change, in order.
-	changed []*mvcc.KeyState
+	// undoLog has an element for each buffered change, in order.
+	undoLog []mvcc.Undo
 	// err is the first misuse of the writer.
 	err   error
 	batch mvcc.Batch
+	plan  mvcc.Plan
 
 	bypassesCache bool
 
-	hashBuffer    [4]uint64
-	changedBuffer [8]*mvcc.KeyState
+	hashBuffer [4]uint64
+	undoBuffer [4]mvcc.Undo
 }
 
 // Write runs rule once under the latches of its keys and applies its writes
@@ -82,14 +90,14 @@ func waitForWrite(pending PendingWrite, err error) error {
 }
 
 func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(*writer) error) (pending PendingWrite, err error) {
-	if err := r.Load(ctx); err != nil {
+	if err := r.ensureLoaded(ctx, options.NoWait); err != nil {
 		return pending, err
 	}
 	w, err := r.newWriter(ctx, options)
 	if err != nil {
 		return pending, err
 	}
-	if err := r.admit(&w.write); err != nil {
+	if err := r.admit(&w.write, options.NoWait); err != nil {
 		return pending, err
 	}
 	if err := r.acquire(ctx, &w.write); err != nil {
@@ -104,7 +112,8 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 	}()
 
 	err = w.prepare(rule)
-	if leaseErr := w.store.confirm(); leaseErr != nil {
+	w.countLookups(err)
+	if leaseErr := w.store.verifyOwnership(); leaseErr != nil {
 		err = leaseErr
 	}
 	switch {
@@ -118,16 +127,18 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 		return pending, err
 	}
 	isHandedOff = true
-	if !r.engine.config.KeepPessimisticLocksInMemory || !w.publishVolatileLocks() {
-		w.commit(options)
+	if r.engine.config.KeepPessimisticLocksInMemory && w.publishLocksEarly() {
+		w.observer = nil
+	} else {
 		pending = PendingWrite{region: r, write: &w.write}
 	}
+	w.commit(options)
 	return pending, nil
 }
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
 	w := &writer{keyReader: keyReader{
-		store:     storeAccess{engine: r.engine, request: ctx, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
+		store:     storeAccess{engine: r.engine, request: ctx, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,
@@ -138,7 +149,7 @@ func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, e
 		return nil, err
 	}
 	w.isLatched, w.observer = true, options.Observer
-	w.changed, w.write.keyHashes = w.changedBuffer[:0], w.hashBuffer[:0]
+	w.undoLog, w.write.keyHashes = w.undoBuffer[:0], w.hashBuffer[:0]
 	for _, state := range w.states {
 		w.write.keyHashes = append(w.write.keyHashes, r.engine.hashKey(state.Key))
 	}
@@ -168,7 +179,7 @@ func (w *writer) prepare(rule func(*writer) error) error {
 }
 
 func (w *writer) encodeChanges() error {
-	if w.err != nil || len(w.changed) == 0 {
+	if w.err != nil || !slices.ContainsFunc(w.states, (*mvcc.KeyState).HasChanges) {
 		return w.err
 	}
 	var withoutHead []*mvcc.KeyState
@@ -186,15 +197,23 @@ func (w *writer) encodeChanges() error {
 			return err
 		}
 	}
+	e := w.region.engine
+	w.plan = w.batch.MakePlan(w.keyspace, e.stepBytes)
+	for _, step := range w.plan.Steps {
+		// The store would refuse the whole group.
+		if err := e.format.Limits.ValidateCommit(&kv.Commit{Mutations: step}); err != nil {
+			return fmt.Errorf("%w: %s", mvcc.ErrKeyTooLarge, err.Error())
+		}
+	}
 	return nil
 }
 
-// commit starts to apply the batch. finish releases the latches when the
+// commit starts to apply the batch. complete releases the latches when the
 // outcome is settled, even if the caller has stopped waiting.
 func (w *writer) commit(options WriteOptions) {
 	e := w.region.engine
 	w.write.isCommitting.Store(true)
-	plan := w.batch.MakePlan(w.keyspace, e.stepBytes)
+	plan := w.plan
 	if len(plan.Steps) > 1 {
 		go func() {
 			w.runPlan(plan)
@@ -202,12 +221,12 @@ func (w *writer) commit(options WriteOptions) {
 		}()
 		return
 	}
-	request := commitRequest{step: plan.Steps[0], stepBytes: plan.Steps[0].Size(), onDone: w.finish, signal: options.Signal}
-	if options.IsBulk || request.stepBytes > maxForegroundBytes {
-		e.bulk.submit(request)
+	request := groupcommit.Request{Step: plan.Steps[0], Bytes: plan.Steps[0].Size(), OnDone: w.complete, Signal: options.Signal}
+	if options.IsBulk || request.Bytes > maxForegroundBytes {
+		e.bulk.Submit(request)
 	} else {
-		request.isUrgent = options.IsUrgent
-		e.foreground.submit(request)
+		request.SkipsCommitInterval = options.SkipsCommitInterval
+		e.foreground.Submit(request)
 	}
 }
 
@@ -219,14 +238,14 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 	if plan.HasIntent {
 		r.mutex.Lock()
 		for _, update := range w.batch.Updates {
-			r.mark(&w.write, update.Key, 0)
+			r.markPending(&w.write, update.Key, 0)
 		}
 		r.mutex.Unlock()
 	}
 	var version kv.Version
 	var err error
 	for index, step := range plan.Steps {
-		if version, err = r.engine.bulk.commitStep(step); err != nil {
+		if version, err = r.engine.bulk.Commit(step); err != nil {
 			if plan.HasIntent && index > 0 {
 				// The next owner completes the command if its intent was written.
 				err = fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
@@ -234,14 +253,15 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 			break
 		}
 	}
-	w.finish(version, err)
+	w.complete(version, err)
 }
 
-// finish publishes a settled write and releases its latches.
-func (w *writer) finish(version kv.Version, err error) {
+// complete publishes a settled write and releases its latches.
+func (w *writer) complete(version kv.Version, err error) {
 	r := w.region
 	if w.observer != nil {
-		w.observer.OnSettled()
+		w.observer.OnSettled(err)
+		defer w.observer.OnCompleted(err)
 	}
 	if w.write.err = err; err != nil {
 		r.releaseFailed(&w.write)
@@ -256,7 +276,7 @@ func (w *writer) finish(version kv.Version, err error) {
 			if update.HasHeadChange && w.keyspace == mvcc.Transactional {
 				r.filter.publish(update.Key, keyHash)
 			}
-			e.cache.publish(cacheScope{w.cacheEpoch, w.keyspace}, update, keyHash, version, !w.bypassesCache)
+			e.cache.Publish(w.getCacheScope(), update, keyHash, uint64(version), !w.bypassesCache)
 		}
 	}
 	r.release(&w.write, w.publishLocks)
@@ -265,20 +285,20 @@ func (w *writer) finish(version kv.Version, err error) {
 // releaseFailed ends a write with w.err set. If the write may have been applied,
 // the range's memory may be stale, so it serves nothing more.
 func (r *Range) releaseFailed(w *write) {
-	r.release(w, func() { r.isBroken = r.isBroken || errors.Is(w.err, ErrUnknownOutcome) })
+	r.release(w, func() { r.hasUnknownOutcome = r.hasUnknownOutcome || errors.Is(w.err, ErrUnknownOutcome) })
 }
 
 func (w *writer) publishLocks() {
 	for _, update := range w.batch.Updates {
 		if update.HasLockChange {
-			w.region.locks.setLock(update.Key, update.Lock)
+			w.region.locks.SetLock(update.Key, update.Lock)
 		}
 	}
 }
 
-// publishVolatileLocks ends the write without a commit if it only adds
-// pessimistic locks and the lock table can hold them.
-func (w *writer) publishVolatileLocks() bool {
+// publishLocksEarly publishes the write before its commit if it only adds
+// pessimistic locks and the lock table can hold them. The latches stay held.
+func (w *writer) publishLocksEarly() bool {
 	for _, update := range w.batch.Updates {
 		if update.HasHeadChange || update.Lock == nil || update.Lock.Type != mvcc.LockPessimistic ||
 			w.findState(update.Key).GetStoredLock() != nil {
@@ -287,68 +307,7 @@ func (w *writer) publishVolatileLocks() bool {
 	}
 	r := w.region
 	r.mutex.Lock()
-	isSpilled := r.locks.isSpilled
-	r.mutex.Unlock()
-	if !isSpilled {
-		r.release(&w.write, w.publishLocks)
-	}
-	return !isSpilled
-}
-
-func (w *writer) pushChange(key []byte, change mvcc.Change) {
-	state := w.findState(key)
-	if state == nil {
-		w.err = errKeyNotLatched
-		return
-	}
-	state.PushChange(change)
-	w.changed = append(w.changed, state)
-}
-
-// PutLock implements mvcc.Writer.
-func (w *writer) PutLock(key []byte, lock *mvcc.Lock) {
-	w.pushChange(key, mvcc.Change{IsLock: true, Lock: lock})
-}
-
-// DeleteLock implements mvcc.Writer.
-func (w *writer) DeleteLock(key []byte) {
-	w.pushChange(key, mvcc.Change{IsLock: true})
-}
-
-// PutRecord implements mvcc.Writer.
-func (w *writer) PutRecord(key []byte, record *mvcc.Record) {
-	w.pushChange(key, mvcc.Change{CommitTS: record.CommitTS, Record: record})
-}
-
-// DeleteRecord implements mvcc.Writer.
-func (w *writer) DeleteRecord(key []byte, commitTS uint64) {
-	w.pushChange(key, mvcc.Change{CommitTS: commitTS})
-}
-
-// MarkPending implements mvcc.Writer. A reader raises max_ts before it takes the
-// range's mutex, so it either raises the result or finds the mark.
-func (w *writer) MarkPending(key []byte) (maxTS uint64) {
-	r := w.region
-	if w.findState(key) == nil {
-		w.err = errKeyNotLatched
-		return r.engine.GetMaxTS()
-	}
-	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maxTS = r.engine.GetMaxTS()
-	r.mark(&w.write, key, maxTS+1)
-	return maxTS
-}
-
-// GetSavepoint implements mvcc.Writer.
-func (w *writer) GetSavepoint() mvcc.Savepoint {
-	return mvcc.Savepoint(len(w.changed))
-}
-
-// RollBackTo implements mvcc.Writer.
-func (w *writer) RollBackTo(savepoint mvcc.Savepoint) {
-	for _, state := range w.changed[savepoint:] {
-		state.PopChange()
-	}
-	w.changed = w.changed[:savepoint]
+	w.publishLocks()
+	return !r.locks.IsSpilled
 }

@@ -16,6 +16,9 @@ var (
 		Name: "kvbridge_ownership_heartbeat_seconds", Help: "Commit latency of lease renewals.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 	})
+	drainTimeouts = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_ownership_drain_timeouts_total", Help: "Transfers, splits and merges abandoned because a region's writes did not settle.",
+	})
 	ownedRegions = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "kvbridge_ownership_regions", Help: "Regions that the adapter owns.",
 	})

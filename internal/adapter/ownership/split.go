@@ -133,6 +133,9 @@ func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, che
 	if len(encodedKeys) == 0 {
 		return nil, newMessageError("no valid key found for split.")
 	}
+	if err := topology.CheckSplitSize(m.config.DB.Limits(), encodedKeys); err != nil {
+		return nil, err
+	}
 	// An interrupted command can span a split key, so it is finished first.
 	if err := found.Range.Load(ctx); err != nil {
 		return nil, err

@@ -20,6 +20,12 @@ import (
 // transferBatchSize bounds the regions that one hand-over blocks together.
 const transferBatchSize = 512
 
+// drainTimeout bounds the wait of a transition for the writes of its regions. It
+// exceeds a FoundationDB recovery.
+const drainTimeout = 10 * time.Second
+
+var errDrainTimeout = fmt.Errorf("writes of the region did not settle within %v", drainTimeout)
+
 // transition is a change of owned regions in progress. From its start to its
 // end no range of those regions accepts a command.
 type transition struct {
@@ -64,7 +70,13 @@ func (i *incarnation) runTransition(kind string, t *transition, commit func() er
 	if err == nil {
 		err = commit()
 	}
-	i.endTransition(t, closed)
+	if errors.Is(err, errDrainTimeout) {
+		drainTimeouts.Inc()
+		i.manager.config.Logger.Error("region change was abandoned", "kind", kind, "region_id", closed[0].ID, "region_count", len(closed), "error", err)
+		i.abortTransition(t, closed)
+	} else {
+		i.endTransition(t, closed)
+	}
 	transitionSeconds.WithLabelValues(kind).Observe(time.Since(startTime).Seconds())
 	return err
 }
@@ -83,21 +95,38 @@ func (i *incarnation) beginTransition(t *transition) []*Region {
 }
 
 // drainRegions returns nil once no write to the regions can still commit. It
-// fails only when the incarnation has ended.
+// fails after drainTimeout, or when the incarnation has ended.
 func (i *incarnation) drainRegions(regions []*Region) error {
-	ctx := i.lease.lifetime
+	ctx, cancel := context.WithTimeout(i.lease.lifetime, drainTimeout)
+	defer cancel()
 	var drains errgroup.Group
 	for _, closing := range regions {
-		drains.Go(func() error {
-			for closing.Range.Close(ctx) != nil {
-				if clock.Sleep(ctx, retryDelay) != nil {
-					return errIncarnationEnded
-				}
+		drains.Go(func() (err error) {
+			for err == nil && closing.Range.Close(ctx) != nil {
+				err = clock.Sleep(ctx, retryDelay)
 			}
-			return nil
+			return err
 		})
 	}
-	return drains.Wait()
+	switch {
+	case drains.Wait() == nil:
+		return nil
+	case i.lease.lifetime.Err() != nil:
+		return errIncarnationEnded
+	}
+	return errDrainTimeout
+}
+
+// abortTransition resumes the closed regions unchanged, with their writes in progress.
+func (i *incarnation) abortTransition(t *transition, closed []*Region) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, previous := range closed {
+		previous.Range.Reopen()
+		i.openRegions.put(previous)
+	}
+	i.transition = nil
+	close(t.done)
 }
 
 // endTransition reopens the parts of the closed regions that never had another

@@ -71,6 +71,12 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 		return nil
 	}
 	if getEncodedLength(state.Key)+maxKeyOverheadBytes > b.Format.Limits.KeyBytes {
+		// A rollback record only refuses a later lock, which this key can never get.
+		if !slices.ContainsFunc(state.changes, func(change Change) bool {
+			return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback
+		}) {
+			return nil
+		}
 		return fmt.Errorf("%w: %d bytes", ErrKeyTooLarge, len(state.Key))
 	}
 	if b.mutations == nil {
@@ -174,7 +180,7 @@ func (e *keyEncoder) encodeLockChange() *Lock {
 // the history, so that each record is in exactly one of the two.
 func (e *keyEncoder) encodeRecordChanges(update *KeyUpdate) error {
 	state := e.state
-	changes := e.retainFinalChanges()
+	changes := e.retainRecordChanges()
 	old := &state.head
 	head := Head{history: old.history, rollbacks: old.rollbacks}
 	var err error
@@ -216,13 +222,12 @@ func (e *keyEncoder) encodeRecordChanges(update *KeyUpdate) error {
 	return nil
 }
 
-// retainFinalChanges returns the latest record change for each timestamp, after
-// giving each its stored value.
-func (e *keyEncoder) retainFinalChanges() []*Change {
+// retainRecordChanges returns the record changes, after giving each its stored value.
+func (e *keyEncoder) retainRecordChanges() []*Change {
 	changes := make([]*Change, 0, len(e.state.changes))
 	for index := range e.state.changes {
 		change := &e.state.changes[index]
-		if change.IsLock || e.state.seekChange(change.CommitTS, change.CommitTS) != change {
+		if change.IsLock {
 			continue
 		}
 		if change.Record != nil {

@@ -38,14 +38,40 @@ func (k *KeyState) SetHead(data []byte) (err error) {
 	return err
 }
 
-// PushChange buffers a write.
-func (k *KeyState) PushChange(change Change) {
-	k.changes = append(k.changes, change)
+// Undo reverts one PushChange. Later ones on its key must be reverted first.
+type Undo struct {
+	state *KeyState
+	index int
+	// replaced is nil if the change was appended.
+	replaced *Change
 }
 
-// PopChange discards the latest buffered write.
-func (k *KeyState) PopChange() {
-	k.changes = k.changes[:len(k.changes)-1]
+// PushChange buffers a write. It replaces an earlier one to the same lock or
+// record, so that a key repeated in a request costs constant time.
+func (k *KeyState) PushChange(change Change) Undo {
+	for index := range k.changes {
+		if other := &k.changes[index]; other.IsLock == change.IsLock && other.CommitTS == change.CommitTS {
+			replaced := *other
+			*other = change
+			return Undo{state: k, index: index, replaced: &replaced}
+		}
+	}
+	k.changes = append(k.changes, change)
+	return Undo{state: k, index: len(k.changes) - 1}
+}
+
+// Apply reverts the change.
+func (u Undo) Apply() {
+	if u.replaced != nil {
+		u.state.changes[u.index] = *u.replaced
+	} else {
+		u.state.changes = u.state.changes[:u.index]
+	}
+}
+
+// HasChanges reports whether any write is buffered.
+func (k *KeyState) HasChanges() bool {
+	return len(k.changes) > 0
 }
 
 // DescribeChanges reports whether the lock and the records have buffered writes.

@@ -205,6 +205,21 @@ func (c *Change) Split(id uint64, keys [][]byte) ([]*Region, error) {
 	return parts, nil
 }
 
+// CheckSplitSize refuses a split at keys whose records certainly exceed one store
+// transaction, without building them.
+func CheckSplitSize(limits kv.Limits, keys [][]byte) error {
+	// Each key bounds two records, and each record is written twice.
+	const keyCopyCount, minRecordBytes = 4, 80
+	byteCount := 0
+	for _, key := range keys {
+		byteCount += keyCopyCount*len(key) + minRecordBytes
+	}
+	if byteCount > limits.TransactionBytes {
+		return fmt.Errorf("%w: %d split keys need %d bytes, limit %d", kv.ErrTransactionTooLarge, len(keys), byteCount, limits.TransactionBytes)
+	}
+	return nil
+}
+
 // CheckMerge returns the reason why the regions cannot merge even under one
 // owner, or nil.
 func CheckMerge(source, target *Region) error {
