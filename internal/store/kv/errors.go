@@ -15,6 +15,10 @@ var (
 	// ErrThrottled (1042, 1051, 1078 and others) means that the store refused
 	// the request because of overload. The commit was not applied.
 	ErrThrottled = errors.New("store is overloaded")
+	// ErrRefused (1038, 2125, 2130 and others) means that the store refuses the
+	// request until an operator acts, as with a locked database or a client
+	// library of another version. The commit was not applied.
+	ErrRefused = errors.New("store refuses requests")
 	// ErrUnknownResult (1021, 1031, 1039) means that the commit may have been
 	// applied. Callers must also assume that it can still be applied later.
 	ErrUnknownResult = errors.New("store commit result is unknown")
@@ -36,7 +40,7 @@ var (
 // fresh read version.
 func IsRetryable(err error) bool {
 	return errors.Is(err, ErrConflict) || errors.Is(err, ErrTooOld) ||
-		errors.Is(err, ErrFutureVersion) || errors.Is(err, ErrThrottled)
+		errors.Is(err, ErrFutureVersion) || errors.Is(err, ErrThrottled) || errors.Is(err, ErrRefused)
 }
 
 // IsInvalid reports whether the request violates the contract, so that it was

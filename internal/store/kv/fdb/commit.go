@@ -73,7 +73,8 @@ func (db *DB) sendCommit(ctx context.Context, commit *kv.Commit) (kv.Version, er
 		return 0, err
 	}
 	// The library copies the arguments, so the goroutine does not use commit.
-	fillErr := fillTransaction(transaction, commit)
+	// The priority applies to the read version with which the library aborts a commit whose reply is lost.
+	fillErr := errors.Join(db.setPriority(transaction, commit.Priority), fillTransaction(transaction, commit))
 	samples, priority := sampleWrites(commit.Mutations, rand.IntN(sampleIntervalBytes)), commit.Priority
 	results := make(chan commitResult, 1)
 	go func() {

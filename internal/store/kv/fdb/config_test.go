@@ -2,12 +2,14 @@ package fdb
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -54,4 +56,21 @@ func TestErrorConversion(t *testing.T) {
 	require.ErrorIs(t, convertReadError(1007, cause), kv.ErrTooOld)
 	require.True(t, kv.IsRetryable(convertReadError(codeClusterVersionChanged, cause)))
 	require.Equal(t, cause, convertReadError(4100, cause))
+}
+
+func TestPersistentErrorsAreLoggedWithRemedy(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	cause := errors.New("library error")
+	for _, code := range []int{1038, 2125, 2130, 6000} {
+		var output strings.Builder
+		slog.SetDefault(slog.New(slog.NewTextHandler(&output, nil)))
+		persistentErrorLog = &rate.Sometimes{First: 1}
+
+		commitErr, readErr := convertCommitError(code, cause), convertReadError(code, cause)
+		require.Equal(t, code != codePermissionDenied, kv.IsNotCommitted(commitErr), "code %d", code)
+		require.NotErrorIs(t, commitErr, kv.ErrThrottled)
+		require.ErrorIs(t, readErr, kv.ErrRefused)
+		require.ErrorContains(t, commitErr, remediesByCode[code])
+		require.Equal(t, 1, strings.Count(output.String(), remediesByCode[code]), output.String())
+	}
 }

@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	codeTimedOut           = 1031
-	codeIncompatibleClient = 2125
+	codeTimedOut = 1031
 
 	// statusKey is answered by the cluster controller, which contacts every process.
 	statusKey = "\xff\xff/status/json"

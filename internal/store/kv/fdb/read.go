@@ -47,18 +47,22 @@ func (db *DB) runReadOnly(ctx context.Context, run func(binding.Transaction) err
 func (db *DB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
 	var version int64
 	err := db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
-		switch priority {
-		case kv.PriorityBatch:
-			err = transaction.Options().SetPriorityBatch()
-		case kv.PriorityImmediate:
-			err = transaction.Options().SetPrioritySystemImmediate()
-		}
-		if err == nil {
+		if err = db.setPriority(transaction, priority); err == nil {
 			version, err = transaction.GetReadVersion().Get()
 		}
 		return err
 	})
 	return kv.Version(version), err
+}
+
+func (db *DB) setPriority(transaction binding.Transaction, priority kv.Priority) error {
+	switch db.throttle.getLibraryPriority(priority) {
+	case kv.PriorityBatch:
+		return transaction.Options().SetPriorityBatch()
+	case kv.PriorityImmediate:
+		return transaction.Options().SetPrioritySystemImmediate()
+	}
+	return nil
 }
 
 // pendingQuery is a query in flight. value is nil for a range read.

@@ -67,15 +67,19 @@ func (b band) getPressure(value float64) float64 {
 	return (value - b.low) / (b.high - b.low)
 }
 
-// thresholds end where the ratekeeper's defaults start to delay read versions
-// of the same priority.
+// thresholds assume the ratekeeper's default targets: 1,000 MB for a storage
+// queue and 2,400 MB for a log queue.
+//
+// Every logQueue band starts well above 1,500 MB. While one storage server is
+// down or behind, a log keeps that much in memory and spills the rest to disk, at
+// any load. Only a longer queue shows that a log cannot keep up.
 type thresholds struct {
 	storageQueue, logQueue band
 }
 
 var (
-	defaultThresholds = thresholds{storageQueue: band{400e6, 900e6}, logQueue: band{1000e6, 2000e6}}
-	batchThresholds   = thresholds{storageQueue: band{200e6, 650e6}, logQueue: band{500e6, 1100e6}}
+	defaultThresholds = thresholds{storageQueue: band{400e6, 900e6}, logQueue: band{2000e6, 2400e6}}
+	batchThresholds   = thresholds{storageQueue: band{200e6, 650e6}, logQueue: band{1750e6, 2150e6}}
 )
 
 // getRate returns the byte rate that state allows, from 0 to infinity.
@@ -112,6 +116,9 @@ func newThrottle() throttle {
 }
 
 func (t throttle) setHealth(state health) {
+	if state == (health{}) {
+		return // a new proxy reports zeros until the ratekeeper has answered it
+	}
 	defaultRate, batchRate := defaultThresholds.getRate(state), batchThresholds.getRate(state)
 	t.defaultLimiter.setRate(defaultRate)
 	t.batchLimiter.setRate(batchRate)
@@ -128,6 +135,16 @@ func (t throttle) admitCommit(ctx context.Context, priority kv.Priority, size in
 		return nil
 	}
 	return t.getLimiter(priority).waitForBytes(ctx, size)
+}
+
+// getLibraryPriority returns the priority that FoundationDB is told. The
+// ratekeeper refuses batch priority for as long as a log spills, so bulk work
+// has it only while the throttle has stopped bulk commits too.
+func (t throttle) getLibraryPriority(priority kv.Priority) kv.Priority {
+	if priority == kv.PriorityBatch && !t.batchLimiter.isStopped() {
+		return kv.PriorityDefault
+	}
+	return priority
 }
 
 // addUnreadableBytes changes the use of priority's window by delta.
@@ -166,6 +183,12 @@ func (l *limiter) setRate(rate float64) {
 	defer l.mutex.Unlock()
 	l.refillBalance()
 	l.rate = rate
+}
+
+func (l *limiter) isStopped() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.rate == 0
 }
 
 // refillBalance requires the mutex.

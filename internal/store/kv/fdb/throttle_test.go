@@ -17,7 +17,7 @@ func TestRateFollowsEverySignal(t *testing.T) {
 	require.Equal(t, health{StorageQueueBytes: 2000, LogQueueBytes: 300, TransactionRate: 1e6}, idle)
 	require.True(t, math.IsInf(batchThresholds.getRate(idle), 1))
 	for _, document := range []string{
-		`{"limiting_storage_queue":900e6}`, `{"worst_log_queue":2000e6}`, `{"tps_limit":0}`,
+		`{"limiting_storage_queue":900e6}`, `{"worst_log_queue":2400e6}`, `{"tps_limit":0}`,
 	} {
 		state, err := decodeHealth([]byte(document))
 		require.NoError(t, err)
@@ -41,6 +41,34 @@ func TestPrioritiesAreRefusedInOrder(t *testing.T) {
 		time.AfterFunc(time.Second, func() { commitThrottle.setHealth(health{TransactionRate: 100}) })
 		require.NoError(t, commitThrottle.admitCommit(t.Context(), kv.PriorityDefault, 100), "a waiting commit follows the new rate")
 	})
+}
+
+func TestNormalClusterStatesDelayNoCommit(t *testing.T) {
+	for name, state := range map[string]health{
+		"logs spill for a lost storage server":  {StorageQueueBytes: 150e6, LogQueueBytes: 1500e6, TransactionRate: 1e4},
+		"logs spill during a large transaction": {StorageQueueBytes: 150e6, LogQueueBytes: 1700e6, TransactionRate: 1e4},
+		"one storage server is behind":          {StorageQueueBytes: 150e6, LogQueueBytes: 900e6, TransactionRate: 1e4},
+		"a new proxy has no report":             {},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			commitThrottle, startTime := newThrottle(), time.Now()
+			commitThrottle.setHealth(state)
+			for range 200 {
+				require.NoError(t, commitThrottle.admitCommit(t.Context(), kv.PriorityDefault, 1e6), name)
+				require.NoError(t, commitThrottle.admitCommit(t.Context(), kv.PriorityBatch, 1e6), name)
+			}
+			require.Zero(t, time.Since(startTime), name)
+			require.Equal(t, kv.PriorityDefault, commitThrottle.getLibraryPriority(kv.PriorityBatch), name)
+		})
+	}
+}
+
+func TestLibraryPriorityUnderOverload(t *testing.T) {
+	commitThrottle := newThrottle()
+	commitThrottle.setHealth(health{StorageQueueBytes: 1000e6, TransactionRate: 100})
+	for _, priority := range []kv.Priority{kv.PriorityDefault, kv.PriorityBatch, kv.PriorityImmediate} {
+		require.Equal(t, priority, commitThrottle.getLibraryPriority(priority))
+	}
 }
 
 func TestUnreadableBytesBlockOnlyTheirPriority(t *testing.T) {
