@@ -1,15 +1,38 @@
 #!/usr/bin/env bash
-# A disposable FoundationDB cluster on loopback: Redwood, double redundancy, 12 processes.
-# fdbserver and fdbcli must be on PATH.
+# A disposable FoundationDB cluster on loopback. fdbserver and fdbcli must be on PATH.
 #
-#   start DIR BASE_PORT   starts 3 log, 4 storage and 5 stateless processes; writes DIR/fdb.cluster
+#   start DIR BASE_PORT   starts log, storage and stateless processes on consecutive ports; writes DIR/fdb.cluster
 #   stop DIR              kills the processes; the data stays in DIR
 #   restart DIR PORT      starts one process again after it was killed
+#   flags                 prints the layout's flags of fdbserver
 #
-# DIR/PORT.pid holds the id of each process.
+# DIR/PORT.pid holds the id of each process, and DIR/PORT.class its class. `start` reads:
+#
+#   FDB_LAYOUT            double (default): two copies; 3 log, 4 storage and 5 stateless processes
+#                         stock: three copies; 3 log, 6 storage and 5 stateless processes
+#   FDB_PROCESS_COUNTS    "LOG STORAGE STATELESS", in place of the layout's
+#   FDB_ENGINE            storage engine (default ssd-redwood-1)
+#   FDB_SERVER_FLAGS      extra flags of each fdbserver
 set -euo pipefail
-if [ $# -lt 2 ]; then
-  sed -n '2,9s/^# \?//p' "$0" >&2
+# Redwood's default cleanup window lets each storage file grow by gigabytes beyond its data.
+layout_flags="--cache-memory 1GiB --knob-redwood-remap-cleanup-window-bytes 268435456"
+case ${FDB_LAYOUT:-double} in
+double) redundancy=double process_counts="3 4 5" ;;
+stock) redundancy=triple process_counts="3 6 5" ;;
+*) echo "unknown FDB_LAYOUT $FDB_LAYOUT, expected double or stock" >&2 && exit 2 ;;
+esac
+
+print_server_flags() {
+  # The default reserve of 5% would stop the cluster on a large disk that is mostly in use.
+  echo "--maxlogssize 20MiB --knob-min-available-space-ratio 0.01 --knob-min-available-space-ratio-safety-buffer 0.005" \
+    "$layout_flags ${FDB_SERVER_FLAGS:-}"
+}
+
+if [ "${1:-}" = flags ]; then
+  print_server_flags
+  exit
+elif [ $# -lt 2 ]; then
+  sed -n '2,/^set /s/^# \?//p' "$0" >&2
   exit 2
 fi
 mkdir -p "$2"
@@ -22,34 +45,39 @@ is_running() {
 } 2>/dev/null
 
 start_process() {
-  local port=$1 index=$(($1 - $(cat "$directory/base_port"))) class=stateless
-  if ((index < 3)); then class=log; elif ((index < 7)); then class=storage; fi
+  local port=$1 server_flags
+  read -ra server_flags <"$directory/server_flags"
   mkdir -p "$directory/$port" "$directory/logs"
-  # The default reserve of 5% would stop the cluster on a large disk that is mostly in use.
-  # Redwood's default cleanup window lets each storage file grow by gigabytes beyond its data.
   setsid fdbserver --cluster-file "$cluster_file" --public-address "127.0.0.1:$port" --listen-address "127.0.0.1:$port" \
-    --class "$class" --datadir "$directory/$port" --logdir "$directory/logs" --maxlogssize 20MiB --cache-memory 1GiB \
-    --locality-zoneid "zone$port" --locality-machineid "machine$port" \
-    --knob-min-available-space-ratio 0.01 --knob-min-available-space-ratio-safety-buffer 0.005 \
-    --knob-redwood-remap-cleanup-window-bytes 268435456 \
+    --class "$(<"$directory/$port.class")" --datadir "$directory/$port" --logdir "$directory/logs" \
+    --locality-zoneid "zone$port" --locality-machineid "machine$port" "${server_flags[@]}" \
     </dev/null >>"$directory/logs/$port.out" 2>&1 &
   echo $! >"$directory/$port.pid"
 }
 
+start_cluster() {
+  local port=$1 class index
+  local -A counts
+  read -r 'counts[log]' 'counts[storage]' 'counts[stateless]' <<<"${FDB_PROCESS_COUNTS:-$process_counts}"
+  print_server_flags >"$directory/server_flags"
+  echo "test:c$RANDOM$RANDOM@127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))" >"$cluster_file"
+  for class in log storage stateless; do
+    for ((index = 0; index < counts[$class]; index++, port++)); do
+      echo "$class" >"$directory/$port.class"
+      start_process "$port"
+    done
+  done
+  fdbcli -C "$cluster_file" --timeout 60 >/dev/null --exec \
+    "configure new $redundancy ${FDB_ENGINE:-ssd-redwood-1} logs=${counts[log]} commit_proxies=1 grv_proxies=1 resolvers=1; getversion"
+}
+
 case $1 in
 start)
-  base_port=${3:?start needs BASE_PORT}
   if [ -e "$cluster_file" ]; then
     echo "$directory already holds a cluster" >&2
     exit 1
   fi
-  echo "$base_port" >"$directory/base_port"
-  echo "test:c$RANDOM$RANDOM@127.0.0.1:$base_port,127.0.0.1:$((base_port + 1)),127.0.0.1:$((base_port + 2))" >"$cluster_file"
-  for port in $(seq "$base_port" $((base_port + 11))); do
-    start_process "$port"
-  done
-  fdbcli -C "$cluster_file" --timeout 60 >/dev/null \
-    --exec 'configure new double ssd-redwood-1 logs=3 commit_proxies=1 grv_proxies=1 resolvers=1; getversion'
+  start_cluster "${3:?start needs BASE_PORT}"
   ;;
 stop)
   for path in "$directory"/*.pid; do

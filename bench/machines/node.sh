@@ -2,6 +2,8 @@
 # Runs one machine's part of a cluster. Run it on every machine with the same hosts file.
 #
 #   node.sh HOSTS_FILE HOST start [FLAG...]   start this machine's server in the background
+#   node.sh HOSTS_FILE HOST configure [SETTING...]
+#                                             create the FoundationDB database; once, on any machine
 #   node.sh HOSTS_FILE HOST wait              wait until the server is ready
 #   node.sh HOSTS_FILE HOST stop [SIGNAL]     signal the server (default TERM) and wait for its exit
 #   node.sh HOSTS_FILE HOST load NAME RATE [FLAG...]
@@ -13,10 +15,15 @@
 # adapter or load. CORE_COUNT confines the server to that many cores. Servers listen on
 # all interfaces without TLS, so use a private network.
 #
+# For FoundationDB, replace the log and storage lines by "HOST ROLE [PROCESS_COUNT]" with the
+# roles fdb-log and fdb-storage (at least three machines each) and fdb-stateless. Start those
+# machines, run `configure`, and then start the others. fdbserver and fdbcli must be on PATH.
+#
 #   KVBRIDGE            the binary (default: kvbridge on PATH)
 #   DATA_DIRECTORY      the server's data (default ./data)
 #   OUTPUT_DIRECTORY    logs, reports and samples (default ./output)
-#   FDB_CLUSTER_FILE    use FoundationDB instead of log and storage machines
+#   FDB_CLUSTER_FILE    use an existing FoundationDB instead of machines in HOSTS_FILE
+#   FDB_LAYOUT, FDB_ENGINE, FDB_SERVER_FLAGS   see ../foundationdb-cluster.sh
 #   FRONTENDS           front ends on each load machine (default 4)
 set -euo pipefail
 if [ $# -lt 3 ]; then
@@ -25,6 +32,8 @@ if [ $# -lt 3 ]; then
 fi
 hosts_file=$1 host=$2 action=$3
 shift 3
+script_directory=$(dirname "$0")
+source "$script_directory/foundationdb.sh"
 kvbridge=${KVBRIDGE:-kvbridge}
 data_directory=${DATA_DIRECTORY:-data}
 output_directory=${OUTPUT_DIRECTORY:-output}
@@ -34,7 +43,16 @@ server_port=4500 peer_port=4501 status_port=4502
 read_hosts() { sed -e '1s/^\xef\xbb\xbf//' -e 's/\r$//' -e 's/#.*//' "$hosts_file"; }
 list_hosts() { read_hosts | awk -v role="$1" '$2 == role { print $1 }'; }
 list_addresses() { list_hosts "$1" | sed "s/\$/:$server_port/" | paste -sd,; }
-is_running() { [ -f "$pid_file" ] && grep -qsF -- "$host:$server_port" "/proc/$(<"$pid_file")/cmdline"; }
+
+# list_server_pids omits an id in the pid file that now belongs to another program.
+list_server_pids() {
+  local pid
+  [ -f "$pid_file" ] || return 0
+  while read -r pid; do
+    if grep -qsF -e "$host:$server_port" -e "$data_directory/logs" "/proc/$pid/cmdline"; then echo "$pid"; fi
+  done <"$pid_file"
+}
+is_running() { [ -n "$(list_server_pids)" ]; }
 
 start_server() {
   local store=(--log-addresses "$(list_addresses log)") flags launcher=()
@@ -49,6 +67,10 @@ start_server() {
     flags=(--data-dir "$data_directory" --name "$host" --peer-listen "0.0.0.0:$peer_port" "${store[@]}"
       --initial-cluster "$(list_hosts placement | sed "s/.*/&=&:$peer_port/" | paste -sd,)")
     ;;
+  fdb-log | fdb-storage | fdb-stateless)
+    is_running || start_fdb_processes "$@"
+    return
+    ;;
   *) return ;;
   esac
   if is_running; then
@@ -62,18 +84,28 @@ start_server() {
   echo $! >"$pid_file"
 }
 
+is_ready() {
+  case $role in
+  load) ;;
+  fdb-*) is_running && is_database_available ;;
+  *) curl -fs -o /dev/null --max-time 2 "http://$host:$status_port/ready" ;;
+  esac
+}
+
 wait_until_ready() {
-  until [ "$role" = load ] || curl -fs -o /dev/null --max-time 2 "http://$host:$status_port/ready"; do
+  until is_ready; do
     sleep 0.2
     is_running || { tail -n 3 "$output_directory/server.log" >&2; return 1; }
   done
 }
 
 stop_server() {
-  if is_running; then
-    kill "-${1:-TERM}" "$(<"$pid_file")"
+  local pids
+  mapfile -t pids < <(list_server_pids)
+  if [ ${#pids[@]} -gt 0 ]; then
+    kill "-${1:-TERM}" "${pids[@]}"
     # An exiting process loses its command line before it closes its ports.
-    while kill -0 "$(<"$pid_file")" 2>/dev/null; do sleep 0.05; done
+    while kill -0 "${pids[@]}" 2>/dev/null; do sleep 0.05; done
   fi
 }
 
@@ -91,7 +123,7 @@ run_load() {
 # read, disk write, received and sent bytes, received and sent packets, and stolen ticks.
 read_counters() {
   awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8 }' /proc/stat
-  if is_running; then awk '{ print $14 + $15 }' "/proc/$(<"$pid_file")/stat"; else echo 0; fi
+  list_server_pids | xargs -I{} cat /proc/{}/stat | awk '{ ticks += $14 + $15 } END { print ticks + 0 }'
   awk '$1 == "pgpgin" || $1 == "pgpgout" { printf "%.0f\n", $2 * 1024 }' /proc/vmstat
   local interface
   interface=$(ip -o route get "$(getent ahostsv4 "$(read_hosts | awk -v host="$host" 'NF && $1 != host { print $1; exit }')" |
@@ -116,9 +148,17 @@ sample_usage() {
 
 read -r role core_count < <(read_hosts | awk -v host="$host" '$1 == host { print $2, $3 }') ||
   { echo "host $host is not in $hosts_file" >&2; exit 2; }
+if [[ $role == fdb-* ]]; then
+  process_count=$core_count core_count=
+fi
+if [ -z "${FDB_CLUSTER_FILE:-}" ] && [ -n "$(list_hosts fdb-log)" ]; then
+  FDB_CLUSTER_FILE=$output_directory/fdb.cluster
+  [ -f "$FDB_CLUSTER_FILE" ] || write_cluster_file
+fi
 mkdir -p "$output_directory"
 case $action in
 start) start_server "$@" ;;
+configure) configure_database "$@" ;;
 wait) wait_until_ready ;;
 stop) stop_server "$@" ;;
 load) run_load "$@" ;;

@@ -17,11 +17,11 @@ find "$directory" -mindepth 2 -name "$name.usage" -exec cat {} + | awk -F '[ =]'
     }
   }
   END {
-    printf "%-10s %8s %5s", "sum/max", "machines", "cores"
+    printf "%-13s %8s %5s", "sum/max", "machines", "cores"
     for (field = 6; field in titles; field += 2) printf " %13s", titles[field]
     print ""
     for (role in count) {
-      printf "%-10s %8d %5d", role, count[role], cores[role]
+      printf "%-13s %8d %5d", role, count[role], cores[role]
       for (field = 6; field in titles; field += 2) printf " %13s", sprintf("%.1f/%.1f", sum[role, field], highest[role, field])
       print ""
     }
