@@ -167,14 +167,14 @@ func (s *lockSizer) computeLockBytes(lock *mvcc.Lock) int {
 	if count := len(lock.RollbackTS); count > 0 {
 		size += 1 + protowire.SizeVarint(uint64(count)) + timestampBytes*count
 	}
-	return size + computeTxnSourceBytes(lock.TxnSource)
+	return size + computeTxnSourceBytes(lock.TxnSource) + computeLastChangeBytes(lock.LastChange)
 }
 
 func computeRecordBytes(record *mvcc.Record) int {
 	if record == nil {
 		return 0
 	}
-	size := 1 + protowire.SizeVarint(record.StartTS) + computeTxnSourceBytes(record.TxnSource)
+	size := 1 + protowire.SizeVarint(record.StartTS) + computeTxnSourceBytes(record.TxnSource) + computeLastChangeBytes(record.LastChange)
 	if record.Type == mvcc.RecordPut {
 		size += computeShortValueBytes(record.Value)
 	} else if record.IsProtected {
@@ -192,4 +192,11 @@ func computeTxnSourceBytes(source uint64) int {
 		return 0
 	}
 	return 1 + protowire.SizeVarint(source)
+}
+
+func computeLastChangeBytes(lastChange mvcc.LastChange) int {
+	if lastChange.VersionCount == 0 {
+		return 0
+	}
+	return fixedFieldBytes + protowire.SizeVarint(lastChange.VersionCount)
 }

@@ -90,7 +90,7 @@ func isExpired(lock *mvcc.Lock, currentTS uint64) bool {
 // buildCommitRecord returns the record that commits a prewrite lock.
 func buildCommitRecord(lock *mvcc.Lock, commitTS uint64) *mvcc.Record {
 	record := &mvcc.Record{
-		Type: mvcc.RecordLock, StartTS: lock.StartTS, CommitTS: commitTS, TxnSource: lock.TxnSource,
+		Type: mvcc.RecordLock, StartTS: lock.StartTS, CommitTS: commitTS, TxnSource: lock.TxnSource, LastChange: lock.LastChange,
 		// The record replaces the Rollback of a transaction that started at commitTS.
 		HasOverlappedRollback: slices.Contains(lock.RollbackTS, commitTS),
 	}

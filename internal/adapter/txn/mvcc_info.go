@@ -33,7 +33,10 @@ func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
 	}
 	if members := listMembers(lock); len(members) > 0 {
 		lock = members[0]
-		info.Lock = &kvrpcpb.MvccLock{Type: lockOperations[lock.Type], StartTs: lock.StartTS, Primary: lock.Primary}
+		info.Lock = &kvrpcpb.MvccLock{
+			Type: lockOperations[lock.Type], StartTs: lock.StartTS, Primary: lock.Primary,
+			LastChangeTs: lock.LastChange.CommitTS, VersionsToLastChange: lock.LastChange.VersionCount,
+		}
 		if info.Lock.ShortValue, err = r.describeValue(info, key, lock.StartTS, lock.Value); err != nil {
 			return nil, err
 		}

@@ -143,7 +143,7 @@ func (a *lockAttempt) run() (result lockResult, blocking *mvcc.Lock, err error) 
 	case own != nil && a.isShared:
 		// TiKV reads nothing for a member, which is told that the key is absent.
 		if request.ForUpdateTs > own.ForUpdateTS {
-			a.updateLock(a.key, a.setMember(lock, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict)))
+			a.updateLock(a.key, a.setMember(lock, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict, own.LastChange)))
 		}
 	case own != nil:
 		result, err = a.reacquire(own)
@@ -184,7 +184,7 @@ func (a *lockAttempt) acquire(set *mvcc.Lock) (lockResult, error) {
 	case isSkipped:
 		return result, nil
 	}
-	lock := a.buildLock(max(request.ForUpdateTs, result.conflictTS), result.conflictTS != 0)
+	lock := a.buildLock(max(request.ForUpdateTs, result.conflictTS), result.conflictTS != 0, a.findLastChange(a.key))
 	if a.isShared {
 		lock = a.setMember(set, lock)
 	}
@@ -210,7 +210,7 @@ func (a *lockAttempt) reacquire(own *mvcc.Lock) (lockResult, error) {
 		return result, newAlreadyExistError(a.key)
 	}
 	if request.ForUpdateTs > own.ForUpdateTS {
-		a.updateLock(a.key, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict))
+		a.updateLock(a.key, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict, own.LastChange))
 	}
 	return result, nil
 }
@@ -231,11 +231,11 @@ func (a *lockAttempt) readVersion(ts uint64, result *lockResult) *mvcc.Record {
 	return version
 }
 
-func (a *lockAttempt) buildLock(forUpdateTS uint64, isLockedWithConflict bool) *mvcc.Lock {
+func (a *lockAttempt) buildLock(forUpdateTS uint64, isLockedWithConflict bool, lastChange mvcc.LastChange) *mvcc.Lock {
 	return &mvcc.Lock{
 		Type: mvcc.LockPessimistic, Primary: a.request.PrimaryLock, StartTS: a.request.StartVersion,
 		TTL: a.request.LockTtl, ForUpdateTS: forUpdateTS, MinCommitTS: a.request.MinCommitTs,
-		IsLockedWithConflict: isLockedWithConflict,
+		IsLockedWithConflict: isLockedWithConflict, LastChange: lastChange,
 	}
 }
 

@@ -235,8 +235,9 @@ func (k *keyPrewrite) checkAssertion(newest *mvcc.Record, isLoaded bool) *KeyErr
 	return newAssertionError(failure)
 }
 
-// checkSpanIsEmpty reports whether the key span of a bulk load has no record. On
-// an empty span only a Fast assertion can fail, so nothing else needs this scan.
+// checkSpanIsEmpty reports whether the key span of a bulk load has no record. An
+// empty span changes only a Fast assertion and a lock's LastChange, so nothing else
+// needs this scan.
 func (p *prewriter) checkSpanIsEmpty() bool {
 	if !p.isSpanChecked && p.err == nil {
 		var hasRecords bool
@@ -288,6 +289,8 @@ func (k *keyPrewrite) buildLock() *mvcc.Lock {
 		lock.Type, lock.Value = mvcc.LockPut, mvcc.NewValue(k.mutation.Value)
 	case kvrpcpb.Op_Del:
 		lock.Type = mvcc.LockDelete
+	default:
+		lock.LastChange = k.selectLastChange()
 	}
 	if k.own != nil && k.own.Type == mvcc.LockPessimistic {
 		// Heartbeats and readers may have raised these on the pessimistic lock.
@@ -296,4 +299,18 @@ func (k *keyPrewrite) buildLock() *mvcc.Lock {
 		lock.ForUpdateTS = max(lock.ForUpdateTS, k.own.ForUpdateTS)
 	}
 	return lock
+}
+
+// selectLastChange computes a new reference only where TiKV reads the key's newest record.
+func (k *keyPrewrite) selectLastChange() mvcc.LastChange {
+	isAmended := k.lock == nil && k.expectsPessimisticLock()
+	if isAmended || !k.skipsConstraintCheck() {
+		if lastChange := k.findLastChange(k.key); lastChange != noLastChange || !k.isBulkLoad || !k.checkSpanIsEmpty() {
+			return lastChange
+		}
+	}
+	if k.own != nil {
+		return k.own.LastChange
+	}
+	return mvcc.LastChange{}
 }

@@ -1,0 +1,45 @@
+package txn
+
+import "github.com/parvane/kvbridge/internal/format/mvcc"
+
+// TiKV uses a Lock record's reference to the last change to skip records when it
+// reads. Here the head record serves that purpose, and the reference only appears
+// in MvccGetByKey and in entry sizes.
+
+const (
+	// minSkippedVersionCount is the distance from which TiKV follows a reference instead of walking.
+	minSkippedVersionCount = 8
+	// maxCountedVersions bounds the records that one lock reads for its estimate. TiKV has no bound.
+	maxCountedVersions = 64
+)
+
+// noLastChange is the reference of a key without a row.
+var noLastChange = mvcc.LastChange{VersionCount: 1}
+
+// findLastChange returns the reference for a new lock on key.
+func (b *Batch) findLastChange(key []byte) mvcc.LastChange {
+	newest := b.seekRecord(key, mvcc.MaxTimestamp)
+	switch {
+	case newest == nil || newest.LastChange == noLastChange:
+		return noLastChange
+	case newest.IsVersion():
+		return mvcc.LastChange{CommitTS: newest.CommitTS, VersionCount: 1}
+	case newest.LastChange.VersionCount > 0:
+		return mvcc.LastChange{CommitTS: newest.LastChange.CommitTS, VersionCount: newest.LastChange.VersionCount + 1}
+	}
+	version := b.getLiveVersion(key, mvcc.MaxTimestamp)
+	if version == nil {
+		return noLastChange
+	}
+	lastChange := mvcc.LastChange{CommitTS: version.CommitTS, VersionCount: 1}
+	for record := newest; record != nil && record.LastChange.VersionCount < minSkippedVersionCount && lastChange.VersionCount < maxCountedVersions; {
+		if record.LastChange == noLastChange {
+			return noLastChange
+		}
+		if lastChange.VersionCount++; record.CommitTS-1 == version.CommitTS {
+			break
+		}
+		record, b.err = b.reader.SeekRecord(key, version.CommitTS+1, record.CommitTS-1)
+	}
+	return lastChange
+}
