@@ -1,14 +1,9 @@
 package txn
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/parvane/kvbridge/internal/verify/mutation"
 )
 
 // ruleBug replaces the only occurrence of original in a file of this package.
@@ -45,45 +40,13 @@ var ruleBugs = []ruleBug{
 	{"secondary check leaves unprotected rollback", "check_secondary_locks.go", "state, true)", "state, false)"},
 }
 
-// TestDifferentialRunCatchesRuleBugs compiles each bug into the adapter with an
-// overlay and expects the differential test to report a mismatch. That takes
-// minutes, so without KVBRIDGE_MUTATION_TEST=1 it only checks that each bug applies.
+// TestDifferentialRunCatchesRuleBugs expects the differential test to report a mismatch for each bug.
 func TestDifferentialRunCatchesRuleBugs(t *testing.T) {
-	isEnabled := os.Getenv("KVBRIDGE_MUTATION_TEST") != ""
-	if isEnabled {
-		output, err := runDifferentialTest(t, "")
-		require.NoError(t, err, "the run without a bug failed: %s", output)
-	}
+	var bugs []mutation.Bug
 	for _, bug := range ruleBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			source, err := os.ReadFile(bug.file)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.original))
-			if !isEnabled {
-				return
-			}
-			t.Parallel()
-			overlayPath := writeOverlay(t, bug.file, strings.Replace(string(source), bug.original, bug.replacement, 1))
-			output, err := runDifferentialTest(t, overlayPath)
-			require.Error(t, err, "the differential test passed")
-			require.Contains(t, string(output), "mismatch at")
-		})
+		bugs = append(bugs, mutation.Bug{Name: bug.name, File: bug.file, Original: bug.original, Replacement: bug.replacement})
 	}
-}
-
-func runDifferentialTest(t *testing.T, overlayPath string) ([]byte, error) {
-	return exec.CommandContext(t.Context(), "go", "test", "-overlay="+overlayPath, "-vet=off", "-count=1", "-failfast",
-		"../command", "-run", "TestRulesMatchModel", "-shrink-time", "0s").CombinedOutput()
-}
-
-func writeOverlay(t *testing.T, file, content string) (overlayPath string) {
-	originalPath, err := filepath.Abs(file)
-	require.NoError(t, err)
-	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, file), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: mutatedPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(mutatedPath, []byte(content), 0o600))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
+	mutation.Suite{
+		TestDirectory: "../command", Test: "TestRulesMatchModel", Arguments: []string{"-shrink-time", "0s"}, Expected: "mismatch at.*", IsSlow: true,
+	}.Run(t, bugs)
 }
