@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/parvane/kvbridge/internal/verify/mutation"
@@ -98,4 +99,19 @@ func TestCheckerCatchesBugs(t *testing.T) {
 		// In this package's directory, ReserveCores would wait for the lock that this process holds.
 		UsesTemporaryDirectory: true,
 	}.Run(t, bugs)
+}
+
+// TestSimulationCatchesBugs expects the simulation to report a violation for each bug of the adapter.
+func TestSimulationCatchesBugs(t *testing.T) {
+	var adapterBugs []mutation.Bug
+	for _, bug := range bugs {
+		if strings.HasPrefix(bug.File, "adapter/") || strings.HasPrefix(bug.File, "format/") {
+			bug.Test, bug.Expected = "TestSimulation", `seed \d+: simulation failed: violation of .*`
+			adapterBugs = append(adapterBugs, bug)
+		}
+	}
+	mutation.Suite{
+		SourceDirectory: "../../internal", TestDirectory: "../../internal/verify/simulation",
+		Arguments: []string{"-seeds=600", "-test.cpu=4", "-output-directory=" + t.TempDir()},
+	}.Run(t, adapterBugs)
 }

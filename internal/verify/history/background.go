@@ -18,7 +18,7 @@ const operationTimeout = 5 * time.Second
 
 // holdSafePoint keeps garbage collection, and its lock resolution, away from the running rounds.
 func (c *Checker) holdSafePoint(ctx context.Context) {
-	const interval, margin = 5 * time.Second, 10 * time.Second
+	interval, margin := c.config.SafePointMargin/2, c.config.SafePointMargin
 	update := func(ttl time.Duration, safePoint uint64) {
 		ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 		defer cancel()
@@ -26,7 +26,7 @@ func (c *Checker) holdSafePoint(ctx context.Context) {
 		_, _ = c.clients[0].Store.GetPDClient().UpdateServiceGCSafePoint(ctx, "kvbridge-"+c.keyPrefix[len("history/"):len(c.keyPrefix)-1], int64(ttl.Seconds()), safePoint)
 	}
 	defer update(0, 0)
-	for delay := time.Second; clock.Sleep(ctx, delay) == nil; delay = interval {
+	for delay := min(time.Second, interval); clock.Sleep(ctx, delay) == nil; delay = interval {
 		safePoint := c.timestamps.getFloor().issued
 		for lane := range c.rounds {
 			if r := c.rounds[lane].Load(); r != nil {

@@ -32,8 +32,6 @@ const (
 	// A round starts transactions for roundDuration, and at most roundTransactionCount for each session.
 	roundDuration         = time.Second
 	roundTransactionCount = 20
-	// retainedRoundCount is how many later rounds a lane runs before it reads a round's data again and deletes it.
-	retainedRoundCount = 64
 	// outageTimeout bounds how long sealing and reading back wait for the cluster.
 	outageTimeout = 5 * time.Minute
 )
@@ -42,6 +40,8 @@ const (
 type Config struct {
 	PDAddresses []string
 	Security    transport.Security
+	// Connect, if set, opens each client in place of a connection to PDAddresses.
+	Connect func(context.Context) (*tikv.KVStore, error)
 	// LaneCount is the number of rounds that run at the same time.
 	LaneCount int
 	// DisruptionInterval, if positive, is the time between splits or moves of the rounds' regions.
@@ -51,11 +51,18 @@ type Config struct {
 	OutputDirectory string
 	// LosesReplies, if set, says whether client-go should now miss some replies to writes.
 	LosesReplies func() bool
+	// RetainedRoundCount is how many later rounds a lane runs before it reads a round's data again and deletes it.
+	RetainedRoundCount int
+	// SafePointMargin is how far the run's service safe point stays below its oldest running round.
+	SafePointMargin time.Duration
 }
 
 // NewConfig returns the defaults, with a new seed.
 func NewConfig() Config {
-	return Config{LaneCount: 3, DisruptionInterval: 250 * time.Millisecond, Seed: uint64(rand.Uint32())}
+	return Config{
+		LaneCount: 3, DisruptionInterval: 250 * time.Millisecond, Seed: uint64(rand.Uint32()),
+		RetainedRoundCount: 64, SafePointMargin: 10 * time.Second,
+	}
 }
 
 // Checker is a running check.
@@ -80,6 +87,9 @@ func Start(ctx context.Context, config Config) (*Checker, error) {
 	if config.LaneCount < 1 || config.LaneCount > maxLaneCount {
 		return nil, fmt.Errorf("--lanes is %d, expected 1 to %d", config.LaneCount, maxLaneCount)
 	}
+	if config.Connect == nil {
+		config.Connect = func(ctx context.Context) (*tikv.KVStore, error) { return frontend.Connect(ctx, config.PDAddresses) }
+	}
 	c := &Checker{config: config, keyPrefix: fmt.Sprintf("history/%016x/", rand.Uint64()), rounds: make([]atomic.Pointer[round], config.LaneCount)}
 	c.report = Report{Seed: config.Seed, CommitsByProtocol: map[string]int64{}}
 	var err error
@@ -103,7 +113,7 @@ func Start(ctx context.Context, config Config) (*Checker, error) {
 }
 
 func (c *Checker) connect(ctx context.Context) (*tikv.KVStore, error) {
-	store, err := frontend.Connect(ctx, c.config.PDAddresses)
+	store, err := c.config.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -130,6 +140,16 @@ func (c *Checker) GetReport() Report {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.report.clone()
+}
+
+// ListActiveKeys returns the keys of the running rounds.
+func (c *Checker) ListActiveKeys() (keys []string) {
+	for lane := range c.rounds {
+		if r := c.rounds[lane].Load(); r != nil {
+			keys = append(keys, r.keys...)
+		}
+	}
+	return keys
 }
 
 func (c *Checker) updateReport(update func(*Report)) {
@@ -174,7 +194,7 @@ func (c *Checker) runLane(ctx context.Context, lane int) {
 		if c.checkRound(r) {
 			digests = append(digests, r.getDigest())
 		}
-		if len(digests) > retainedRoundCount {
+		if len(digests) > c.config.RetainedRoundCount {
 			c.recordFailure(c.verifyAndDelete(store, digests[0]))
 			digests = slices.Delete(digests, 0, 1)
 		}

@@ -65,9 +65,6 @@ type Suite struct {
 	UsesTemporaryDirectory bool
 	// IsSlow marks tests that take too long for CI, which then only compiles the bugs.
 	IsSlow bool
-	// FindBug, if set, replaces the run of Bug.Test. It returns the failure that
-	// the test binary showed, or "".
-	FindBug func(t *testing.T, binary string) string
 }
 
 // Run checks each bug in a subtest.
@@ -127,9 +124,6 @@ func runGoCommand(t *testing.T, directory string, arguments ...string) {
 // findBug returns the first match of the expected failure in the test's output, or "". It
 // does not wait for the exit, since a test can retry for minutes on data that a bug has corrupted.
 func (s Suite) findBug(t *testing.T, binary string, bug Bug) string {
-	if s.FindBug != nil {
-		return s.FindBug(t, binary)
-	}
 	pattern := regexp.MustCompile(cmp.Or(bug.Expected, s.Expected, anyFailure))
 	arguments := append([]string{"-test.v", "-test.run=^" + cmp.Or(bug.Test, s.Test) + "$"}, s.Arguments...)
 	command := exec.CommandContext(t.Context(), binary, arguments...)

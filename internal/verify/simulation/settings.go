@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+)
+
+// settings are the parameters of one run. None of them may change an answer.
+type settings struct {
+	adapterCount        int
+	engine              engine.Config
+	maintenanceInterval time.Duration
+	routing             routing.Config
+	storeLimits         kv.Limits
+	// storeFaults applies to every connection to the store, each with its own Seed.
+	storeFaults faultkv.Faults
+
+	// maxNetworkLatency bounds the one-way delay of a client's message and of a timestamp.
+	maxNetworkLatency time.Duration
+	// unaryProbability is the share of requests that are sent as unary RPCs, and so bypass the inline path.
+	unaryProbability float64
+	losesReplies     bool
+
+	// laneCount is the number of concurrent rounds of the history checker.
+	laneCount  int
+	tableCount int
+	// maxTableThinkTime bounds the pause between two operations of a table's writer or reader.
+	maxTableThinkTime time.Duration
+
+	// One goroutine for each schedule injects its faults, one at a time.
+	schedules []faultSchedule
+}
+
+// drawSettings draws every parameter of a run. A new setting of the adapter belongs here.
+func drawSettings(random *rand.Rand) settings {
+	const ms = time.Millisecond
+	s := settings{
+		adapterCount: choose(random, 2, 3, 3, 4),
+		// With a long interval, only the fence stops the late commit of a deposed adapter.
+		maintenanceInterval: choose(random, 100*ms, 300*ms, time.Second, 3*time.Second),
+		maxNetworkLatency:   choose(random, ms/10, ms, ms, 5*ms),
+		unaryProbability:    choose(random, 0, 0, 0.2, 1),
+		losesReplies:        random.IntN(4) == 0,
+		laneCount:           choose(random, 1, 1, 2),
+		tableCount:          choose(random, 0, 1, 1, 2),
+		maxTableThinkTime:   choose(random, 50*ms, 200*ms),
+	}
+
+	s.engine = engine.DefaultConfig()
+	s.engine.CommitsInFlight = choose(random, 1, 2, 8, 8)
+	s.engine.BulkCommitsInFlight = choose(random, 1, 2)
+	s.engine.CommitInterval = choose(random, 0, s.engine.CommitInterval, 10*ms)
+	s.engine.MaxCommandsPerCommit = choose(random, 1, 3, 4096, 4096)
+	s.engine.CacheBytes = choose(random, 0, 4<<10, 64<<10, 1<<20, 1<<20)
+	s.engine.LockTableBytes = choose(random, 0, 1<<10, 8<<10, 1<<20, 1<<20)
+	s.engine.InlineValueBytes = choose(random, 0, 64, 4<<10, 4<<10)
+	s.engine.OwnershipCheck = choose(random, engine.CheckLease, engine.CheckLease, engine.CheckLease, engine.CheckShared)
+	s.engine.StoreTimeout = choose(random, time.Second, s.engine.StoreTimeout)
+	if random.IntN(16) == 0 {
+		s.engine = engine.DirectMappingConfig()
+	}
+
+	s.storeLimits = choose(random, kv.Limits{}, kv.Limits{ValueBytes: 2000, TransactionBytes: 60_000}, kv.Limits{ValueBytes: 1000, TransactionBytes: 12_000})
+	s.storeLimits.VersionWindow = choose[kv.Version](random, 0, 0, kv.VersionsPerSecond)
+	if random.IntN(3) > 0 {
+		s.storeFaults = faultkv.NewAllFaults(0)
+		s.storeFaults.MaxLateDelay = choose(random, 5*ms, 100*ms, 3*time.Second)
+		s.storeFaults.Recovery = choose(random, 0, s.storeFaults.Recovery)
+	}
+	s.storeFaults.MaxReadVersionLatency = choose(random, ms/10, 2*ms)
+	s.storeFaults.MaxReadLatency = choose(random, ms/10, ms, 10*ms)
+	s.storeFaults.MaxCommitLatency = choose(random, ms/5, 4*ms, 4*ms, 15*ms)
+
+	if random.IntN(4) == 0 {
+		// The router then splits, merges and balances the workloads' regions by itself.
+		s.routing = routing.Config{SplitBytes: 64 << 10, MergeDelay: time.Second, MinBalancedLoad: 20}
+	}
+	s.schedules = []faultSchedule{
+		{regionChanges, choose(random, 30*ms, 100*ms, 400*ms, 2*time.Second)},
+		{drawSubset(random, regionChanges), time.Second},
+		{drawSubset(random, storeDelays), choose(random, 100*ms, time.Second)},
+	}
+	for range choose(random, 0, 1, 1, 1, 2) {
+		s.schedules = append(s.schedules, faultSchedule{drawSubset(random, outages), choose(random, time.Second, 3*time.Second)})
+	}
+	return s
+}
