@@ -15,16 +15,20 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/store/connect"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
 	mebibyte = 1 << 20
 	// handOverTimeout bounds the hand-over of regions at SIGTERM.
 	handOverTimeout = 10 * time.Second
+	// placementWaitTimeout is as long as the PD client tries to connect.
+	placementWaitTimeout  = 100 * time.Second
+	placementPollInterval = 20 * time.Millisecond
 )
 
 type adapterOptions struct {
@@ -102,11 +106,17 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	if config.StatusAddress, err = getAdvertisedStatusAddress(config.AdvertiseAddress, status.Address()); err != nil {
 		return err
 	}
-	if config.DB, err = options.store.Open(ctx, config.Security); err != nil {
+	store, err := options.store.OpenForNode(ctx, config.Security, func(ctx context.Context) error { return refuseCreation(ctx, config) })
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, config.DB.Close()) }()
-	config.CheckClusterID = func(ctx context.Context, clusterID uint64) error { return checkClusterID(ctx, config.DB, clusterID) }
+	defer func() { err = errors.Join(err, store.Close()) }()
+	ctx, stop := store.WithCancelOnRollback(ctx)
+	defer stop()
+	config.DB = store
+	config.CheckClusterID = func(ctx context.Context, clusterID uint64) error {
+		return checkClusterID(ctx, config, store, clusterID)
+	}
 	node, err := adapter.Start(ctx, config)
 	if err != nil {
 		return err
@@ -115,6 +125,10 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	node.RegisterStatusHandlers(status)
 	slog.Info("adapter is listening", "address", node.Address())
 	err = node.Wait(ctx)
+	if store.Err() != nil {
+		node.Close()
+		return err
+	}
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
 	defer cancel()
 	if shutdownErr := node.Shutdown(shutdownContext); shutdownErr != nil {
@@ -136,13 +150,40 @@ func (o *adapterOptions) validateSizes() error {
 
 // checkClusterID refuses a store that is not placement's. The adapter would
 // otherwise create regions of its own there, and answer from the wrong data.
-func checkClusterID(ctx context.Context, db kv.DB, placementClusterID uint64) error {
-	storeClusterID, err := coordinator.ReadClusterID(ctx, db)
-	if err == nil && storeClusterID != placementClusterID {
-		err = fmt.Errorf("the store does not hold cluster %d, which --pd serves: "+
-			"set --key-prefix and --log-addresses or --fdb-cluster-file as on the placement members", placementClusterID)
+func checkClusterID(ctx context.Context, config adapter.Config, store *connect.NodeStore, placementClusterID uint64) error {
+	storeClusterID, err := coordinator.ReadClusterID(ctx, store)
+	if err != nil {
+		return err
+	}
+	if storeClusterID != placementClusterID {
+		return newWrongStoreError(placementClusterID)
+	}
+	err = placement.CheckNotCopy(ctx, store, config.Security, placementClusterID, config.PlacementAddresses)
+	if errors.Is(err, placement.ErrStoreIsCopy) {
+		return blockRestoredStore(ctx, store, err)
 	}
 	return err
+}
+
+func newWrongStoreError(placementClusterID uint64) error {
+	return fmt.Errorf("the store does not hold cluster %d, which --pd serves: "+
+		"set --key-prefix and --log-addresses or --fdb-cluster-file as on the placement members", placementClusterID)
+}
+
+// refuseCreation returns an error once placement runs, by when its store holds a
+// cluster. An adapter must not write to an unused prefix, which a restore may be about to fill.
+func refuseCreation(ctx context.Context, config adapter.Config) error {
+	slog.Info("the store holds no cluster; waiting for placement", "pd", config.PlacementAddresses)
+	ctx, cancel := context.WithTimeout(ctx, placementWaitTimeout)
+	defer cancel()
+	for {
+		if clusterID := placement.ProbeClusterID(ctx, config.Security, config.PlacementAddresses); clusterID != 0 {
+			return newWrongStoreError(clusterID)
+		}
+		if err := clock.Sleep(ctx, placementPollInterval); err != nil {
+			return fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
+		}
+	}
 }
 
 // getAdvertisedStatusAddress returns the status port on the advertised host.

@@ -8,14 +8,19 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/parvane/kvbridge/internal/base/statusserver"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement"
+	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/store/connect"
 )
+
+// blockTimeout bounds the write that blocks a restored store.
+const blockTimeout = 5 * time.Second
 
 type placementOptions struct {
 	name, dataDirectory             string
@@ -75,6 +80,7 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 	config := placement.Config{
 		Name:                 options.name,
 		MemberNames:          slices.Sorted(maps.Keys(peerAddresses)),
+		InitialPeerAddresses: peerAddresses,
 		DataDirectory:        options.dataDirectory,
 		AdvertiseAddress:     options.advertise,
 		PeerAdvertiseAddress: peerAddresses[options.name],
@@ -85,18 +91,32 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, status.Close()) }()
+	// The probe precedes Listen, so that members that start together refuse each other's at once.
+	if config.ExpectedCluster, err = placement.FindExpectedCluster(ctx, config); err != nil {
+		return err
+	}
 	if config.Listener, err = options.security.Listen(options.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	if config.PeerListener, err = options.security.Listen(options.peerListen); err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
-	if config.DB, err = options.store.Open(ctx, options.security); err != nil {
+	store, err := options.store.OpenForNode(ctx, options.security, func(context.Context) error { return config.ExpectedCluster.Check(0) })
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, config.DB.Close()) }()
+	defer func() { err = errors.Join(err, store.Close()) }()
+	ctx, cancel := store.WithCancelOnRollback(ctx)
+	defer cancel()
+	config.DB = store
 	node, err := placement.Start(ctx, config)
-	if err != nil {
+	switch {
+	case errors.Is(err, placement.ErrStoreIsCopy):
+		return blockRestoredStore(ctx, store, err)
+	case errors.Is(err, election.ErrLeaseRolledBack):
+		// The store is not blocked, so that one misplaced directory cannot stop a running cluster.
+		return fmt.Errorf("%w: %w", err, connect.ErrRestored)
+	case err != nil:
 		return err
 	}
 	status.SetReadyCheck(node.CheckReady)
@@ -105,5 +125,15 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 	case <-ctx.Done():
 	case <-node.Done():
 	}
-	return node.Close()
+	if err = node.Close(); errors.Is(err, election.ErrLeaseRolledBack) {
+		return blockRestoredStore(ctx, store, err)
+	}
+	return err
+}
+
+// blockRestoredStore records evidence in the store, so that the refusal outlasts this process.
+func blockRestoredStore(ctx context.Context, store *connect.NodeStore, evidence error) error {
+	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+	defer cancel()
+	return errors.Join(fmt.Errorf("%w: %w", evidence, connect.ErrRestored), store.BlockNodes(ctx, evidence.Error()))
 }

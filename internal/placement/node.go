@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
@@ -38,9 +39,14 @@ type Config struct {
 	Name string
 	// MemberNames lists all members, this one included. It is fixed at the
 	// cluster's first start. Empty means that this is the only member.
-	MemberNames   []string
-	DataDirectory string
-	DB            kv.DB
+	MemberNames []string
+	// InitialPeerAddresses holds the HOST:PORT of the members' peer ports by name.
+	// They serve only to detect a wrong store, and may be missing or outdated.
+	InitialPeerAddresses map[string]string
+	// ExpectedCluster comes from FindExpectedCluster.
+	ExpectedCluster ExpectedCluster
+	DataDirectory   string
+	DB              kv.DB
 	// Listener and PeerListener come from Security.Listen. The node closes them,
 	// also if Start fails.
 	Listener, PeerListener net.Listener
@@ -87,7 +93,16 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		done:        make(chan struct{}),
 	}
 	tasks, taskCtx := errgroup.WithContext(taskCtx)
-	tasks.Go(func() error { return member.Elector.Run(taskCtx) })
+	tasks.Go(func() error {
+		if err := waitForMajority(taskCtx, config, member); err != nil && taskCtx.Err() == nil {
+			return err
+		}
+		return member.Elector.Run(taskCtx)
+	})
+	tasks.Go(func() error {
+		runWatermarkUpdates(taskCtx, config.DataDirectory, member)
+		return nil
+	})
 	tasks.Go(func() error { return member.Etcd.Run(taskCtx) })
 	go func() {
 		node.err = tasks.Wait()
@@ -107,10 +122,6 @@ func (c *Config) setDefaults() {
 		c.GetWallTime = time.Now
 	}
 	c.Routing.DB, c.Routing.Logger = c.DB, c.Logger
-	if c.Routing.Dial == nil {
-		security := c.Security
-		c.Routing.Dial = func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address) }
-	}
 }
 
 func (c *Config) validate() error {
@@ -130,11 +141,19 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	if err := checkStore(ctx, config); err != nil {
+		return nil, err
+	}
 	identity, err := coordinator.LoadIdentity(ctx, config.DB)
 	if err != nil {
 		return nil, fmt.Errorf("load the cluster ID from the store: %w", err)
 	}
 	security := config.Security
+	if config.Routing.Dial == nil {
+		config.Routing.Dial = func(address string) (*grpc.ClientConn, error) {
+			return security.DialGRPC(address, clusterid.NewDialOption(identity.ClusterID))
+		}
+	}
 	etcd, err := etcdmember.Open(ctx, etcdmember.Config{
 		DB:            config.DB,
 		ClusterID:     identity.ClusterID,

@@ -35,10 +35,20 @@ const (
 	identityCell = record.Cell[Identity]("identity")
 )
 
-// Identity is fixed at the cluster's first start.
+// Identity is fixed at the cluster's first start, and replaced after a restore.
 type Identity struct {
 	ClusterID    uint64    `json:"cluster_id"`
 	CreationTime time.Time `json:"creation_time"`
+}
+
+// NewIdentity returns an identity with a random, non-zero ClusterID.
+func NewIdentity() Identity {
+	return Identity{ClusterID: rand.Uint64()>>1 | 1, CreationTime: time.Now().UTC()}
+}
+
+// SetIdentity replaces the stored identity.
+func SetIdentity(transaction *kv.Transaction, identity Identity) error {
+	return identityCell.Set(transaction, identity)
 }
 
 // ReadClusterID returns the ID of the cluster in db, or 0 if placement has never run on it.
@@ -51,7 +61,7 @@ func ReadClusterID(ctx context.Context, db kv.DB) (uint64, error) {
 func LoadIdentity(ctx context.Context, db kv.DB) (Identity, error) {
 	return identityCell.Update(ctx, db, func(identity *Identity) error {
 		if identity.ClusterID == 0 {
-			*identity = Identity{ClusterID: rand.Uint64()>>1 | 1, CreationTime: time.Now().UTC()}
+			*identity = NewIdentity()
 		}
 		return nil
 	})

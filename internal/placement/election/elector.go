@@ -82,6 +82,8 @@ type Elector struct {
 	view     atomic.Pointer[leaderView]
 	// isRetired keeps a member that is shutting down from being elected.
 	isRetired atomic.Bool
+	// leaseSequence is observed.Sequence.
+	leaseSequence atomic.Uint64
 
 	// mutex serializes steps and resignations, and guards the fields below.
 	mutex    sync.Mutex
@@ -117,16 +119,16 @@ func (e *Elector) GetLeaderName() string {
 	return view.name
 }
 
-// Run takes part in the election until ctx ends or the lease record is invalid.
+// Run takes part in the election until ctx ends or the lease record is invalid or rolled back.
 // A current term stays open, for Resign or Abandon to end.
 func (e *Elector) Run(ctx context.Context) error {
 	wasFailing := false
-	for {
+	for ctx.Err() == nil {
 		err := e.step(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, record.ErrInvalidFormat):
+		case errors.Is(err, record.ErrInvalidFormat) || errors.Is(err, ErrLeaseRolledBack):
 			return err
 		case err != nil:
 			leaseErrorCounter.Inc()
@@ -140,6 +142,7 @@ func (e *Elector) Run(ctx context.Context) error {
 		case <-time.After(e.getStepInterval(err)):
 		}
 	}
+	return nil
 }
 
 func (e *Elector) getStepInterval(stepErr error) time.Duration {
@@ -172,6 +175,9 @@ func (e *Elector) pollLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if current.Sequence < e.observed.Sequence {
+		return NewRollbackError(current.Sequence, e.observed.Sequence)
+	}
 	now := e.config.Clock.GetMonotonicTime()
 	if current == e.observed {
 		e.unchangedDuration += min(now-e.pollTime, maxPollCredit)
@@ -188,6 +194,7 @@ func (e *Elector) pollLease(ctx context.Context) error {
 
 func (e *Elector) observeLease(current lease, now time.Duration) {
 	e.observed, e.unchangedDuration = current, 0
+	e.leaseSequence.Store(current.Sequence)
 	view := &leaderView{changeTime: now}
 	if current.Holder != 0 {
 		view.name = current.Name

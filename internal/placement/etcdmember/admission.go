@@ -23,6 +23,8 @@ const (
 // names IDs, never members, so that a delayed request cannot remove the ID under
 // which its sender has joined since.
 type admissionRequest struct {
+	// ClusterID is 0 in the requests of release 0.1.0.
+	ClusterID  uint64             `json:"cluster_id,omitempty"`
 	Generation uint64             `json:"generation"`
 	RemoveID   uint64             `json:"remove_id,omitempty"`
 	Learner    *membership.Member `json:"learner,omitempty"`
@@ -51,6 +53,10 @@ func (m *Member) serveAdmission(current *server, writer http.ResponseWriter, htt
 	var request admissionRequest
 	if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxAdmissionBytes)).Decode(&request); err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if request.ClusterID != 0 && request.ClusterID != m.config.ClusterID {
+		http.Error(writer, fmt.Sprintf("member belongs to cluster %d, not %d", m.config.ClusterID, request.ClusterID), http.StatusPreconditionFailed)
 		return
 	}
 	// Raft silently drops a membership change while another is pending.
@@ -92,6 +98,7 @@ func (s *server) changeMembership(ctx context.Context, request admissionRequest)
 // requestAdmission sends request to every running member and returns the answer
 // of etcd's leader. The others refuse, or hang if they are frozen or cut off.
 func (m *Member) requestAdmission(ctx context.Context, request admissionRequest) (*admissionResponse, error) {
+	request.ClusterID = m.config.ClusterID
 	body, err := json.Marshal(request)
 	if err != nil {
 		return nil, err

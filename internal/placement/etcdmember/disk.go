@@ -60,18 +60,36 @@ func openDisk(directory string, clusterID uint64, name string, logger *zap.Logge
 	return opened, nil
 }
 
-func (d *disk) loadManifest(expected manifest) error {
-	encoded, err := os.ReadFile(filepath.Join(d.directory, manifestFileName))
+// readManifest returns the zero value if directory has no manifest.
+func readManifest(directory string) (stored manifest, err error) {
+	encoded, err := os.ReadFile(filepath.Join(directory, manifestFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return d.saveManifest(expected)
+		return stored, nil
+	} else if err != nil {
+		return stored, err
 	}
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return stored, fmt.Errorf("%s is corrupt: %w", manifestFileName, err)
+	}
+	return stored, nil
+}
+
+// ReadDirectoryClusterID returns the ID of the cluster that a data directory
+// belongs to, or 0 if no member has used it.
+func ReadDirectoryClusterID(directory string) (uint64, error) {
+	stored, err := readManifest(directory)
 	if err != nil {
+		return 0, fmt.Errorf("data directory %s: %w", directory, err)
+	}
+	return stored.ClusterID, nil
+}
+
+func (d *disk) loadManifest(expected manifest) (err error) {
+	switch d.manifest, err = readManifest(d.directory); {
+	case err != nil:
 		return err
-	}
-	if err := json.Unmarshal(encoded, &d.manifest); err != nil {
-		return fmt.Errorf("%s is corrupt: %w", manifestFileName, err)
-	}
-	switch {
+	case d.manifest == manifest{}:
+		return d.saveManifest(expected)
 	case d.manifest.ClusterID != expected.ClusterID:
 		return fmt.Errorf("belongs to cluster %d, but the store holds cluster %d", d.manifest.ClusterID, expected.ClusterID)
 	case d.manifest.Name != expected.Name:

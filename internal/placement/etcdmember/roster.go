@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const rosterCell = record.Cell[roster]("members")
@@ -180,6 +181,17 @@ func (m *Member) ListPeers(ctx context.Context) []Peer {
 		}
 	}
 	return peers
+}
+
+// ReadPeers returns the members that have ever started on db, in name order.
+func ReadPeers(ctx context.Context, db kv.DB) ([]Peer, error) {
+	current, err := rosterCell.Load(ctx, db)
+	return current.listPeers(), err
+}
+
+// ClearMembership removes all members, so that the next ones seed an empty etcd.
+func ClearMembership(transaction *kv.Transaction) {
+	rosterCell.Clear(transaction)
 }
 
 func (r *roster) listPeers() []Peer {

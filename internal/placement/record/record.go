@@ -43,6 +43,11 @@ func (c Cell[T]) Set(tx *kv.Transaction, value T) error {
 	return nil
 }
 
+// Clear removes the record.
+func (c Cell[T]) Clear(tx *kv.Transaction) {
+	tx.Clear([]byte(keyPrefix + c))
+}
+
 // Load returns the record at a fresh read version.
 func (c Cell[T]) Load(ctx context.Context, db kv.DB) (value T, err error) {
 	err = Transact(ctx, db, func(tx *kv.Transaction) error {

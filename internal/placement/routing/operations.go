@@ -53,7 +53,7 @@ func findRegion(view *topology.Topology, id uint64) (*topology.Region, error) {
 }
 
 func findAdapter(view *topology.Topology, storeID uint64) (*topology.Adapter, error) {
-	if adapter := view.GetAdapter(storeID); adapter != nil && adapter.State != topology.AdapterRemoved {
+	if adapter := view.GetAdapter(storeID); adapter != nil && !isTombstone(adapter) {
 		return adapter, nil
 	}
 	return nil, fmt.Errorf("%w: %d", ErrStoreNotFound, storeID)

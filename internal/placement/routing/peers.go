@@ -29,7 +29,7 @@ func (r *Router) repairPeers(ctx context.Context) error {
 	isDue, peerCount := false, 0
 	for _, adapter := range view.ListAdapters() {
 		storeID, counts := adapter.StoreID, view.GetCounts(adapter.StoreID)
-		plan.retired[storeID] = adapter.State == topology.AdapterRemoved || adapter.IsDraining ||
+		plan.retired[storeID] = isTombstone(adapter) || adapter.IsDraining ||
 			!adapter.HoldsFence() && r.stats.getSilence(storeID) >= r.config.DownPeerTimeout
 		isDue = isDue || counts.Peers > counts.Owned && (plan.retired[storeID] || counts.Peers > plan.peerLimit)
 		peerCount += counts.Peers

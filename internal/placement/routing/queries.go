@@ -44,8 +44,26 @@ func (r *Router) buildRoute(view *topology.Topology, record *topology.Region) (R
 	return route, true
 }
 
-// IsBootstrapped reports whether an adapter has registered, so that regions exist.
-func (r *Router) IsBootstrapped() bool { return r.GetRegionCount() > 0 }
+// IsBootstrapped reports whether an adapter has registered, so that regions
+// exist, and after a restore whether all regions have left the retired adapters.
+func (r *Router) IsBootstrapped() bool {
+	if r.isBootstrapped.Load() {
+		return true
+	}
+	view := r.Topology()
+	hasRetiredOwner := slices.ContainsFunc(view.ListAdapters(), func(adapter *topology.Adapter) bool {
+		return adapter.IsRetired() && view.GetCounts(adapter.StoreID).Owned > 0
+	})
+	if view.RegionCount() == 0 || hasRetiredOwner {
+		return false
+	}
+	r.isBootstrapped.Store(true)
+	return true
+}
+
+func isTombstone(adapter *topology.Adapter) bool {
+	return adapter.State == topology.AdapterRemoved || adapter.IsRetired()
+}
 
 // IsSchedulingPaused reports the setting of SetSchedulingPaused.
 func (r *Router) IsSchedulingPaused() bool { return r.Topology().IsSchedulingPaused() }
@@ -168,7 +186,7 @@ func (r *Router) buildStoreStatus(view *topology.Topology, adapter *topology.Ada
 		Interval: &pdpb.TimeInterval{StartTimestamp: endSeconds - 1, EndTimestamp: endSeconds},
 	}
 	switch {
-	case adapter.State == topology.AdapterRemoved:
+	case isTombstone(adapter):
 		status.Meta.State, status.Meta.NodeState, status.StateName = metapb.StoreState_Tombstone, metapb.NodeState_Removed, "Tombstone"
 	case adapter.IsDraining:
 		status.Meta.State, status.Meta.NodeState, status.StateName = metapb.StoreState_Offline, metapb.NodeState_Removing, "Offline"

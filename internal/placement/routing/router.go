@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -65,6 +66,9 @@ func (c *Config) setDefaults() {
 
 // Router serves one term of a placement leader.
 type Router struct {
+	// isBootstrapped caches a true result of IsBootstrapped.
+	isBootstrapped atomic.Bool
+
 	config   Config
 	catalog  *topology.Catalog
 	stats    *statistics

@@ -5,8 +5,6 @@ package connect
 import (
 	"context"
 	"errors"
-
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 var errNoFoundationDB = errors.New("--fdb-cluster-file needs a build with FoundationDB support: " +
@@ -16,6 +14,6 @@ func (Config) validateFoundationDB() error {
 	return errNoFoundationDB
 }
 
-func (Config) openFoundationDB(context.Context) (kv.DB, error) {
+func (Config) openFoundationDB(context.Context) (BackEnd, error) {
 	return nil, errNoFoundationDB
 }

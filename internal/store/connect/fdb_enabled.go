@@ -5,7 +5,6 @@ package connect
 import (
 	"context"
 
-	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/fdb"
 )
 
@@ -17,6 +16,6 @@ func (c Config) validateFoundationDB() error {
 	return c.getFoundationDBConfig().Validate()
 }
 
-func (c Config) openFoundationDB(ctx context.Context) (kv.DB, error) {
+func (c Config) openFoundationDB(ctx context.Context) (BackEnd, error) {
 	return fdb.Open(ctx, c.getFoundationDBConfig())
 }

@@ -94,25 +94,30 @@ func validateKeyPrefix(prefix string) error {
 // Open connects to the store and calls Attach. It waits for the stand-in store
 // until ctx ends, and fails if FoundationDB is unreachable. security applies to
 // the stand-in store; FoundationDB has its own TLS settings.
+// It does not check the store's Binding; nodes use OpenForNode.
 func (c Config) Open(ctx context.Context, security transport.Security) (kv.DB, error) {
+	return openWith(ctx, c, security, func(backEnd BackEnd) (kv.DB, error) { return attach(ctx, backEnd, c.KeyPrefix, c.MustExist) })
+}
+
+// openWith connects to the back end, and closes it again if attachView fails.
+func openWith[View any](ctx context.Context, c Config, security transport.Security, attachView func(BackEnd) (View, error)) (view View, err error) {
 	if err := errors.Join(c.Validate(), security.Validate()); err != nil {
-		return nil, err
+		return view, err
 	}
-	store, err := c.openBackEnd(ctx, security)
+	backEnd, err := c.openBackEnd(ctx, security)
 	if err != nil {
-		return nil, err
+		return view, err
 	}
 	done := make(chan struct{})
 	defer close(done)
 	go c.logUntilDone(done)
-	db, err := attach(ctx, store, c.KeyPrefix, c.MustExist)
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
+	if view, err = attachView(backEnd); err != nil {
+		err = errors.Join(err, backEnd.Close())
 	}
-	return db, nil
+	return view, err
 }
 
-func (c Config) openBackEnd(ctx context.Context, security transport.Security) (kv.DB, error) {
+func (c Config) openBackEnd(ctx context.Context, security transport.Security) (BackEnd, error) {
 	if c.FDBClusterFile != "" {
 		return c.openFoundationDB(ctx)
 	}

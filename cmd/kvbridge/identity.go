@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/restore"
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
+	"github.com/parvane/kvbridge/internal/store/connect"
+)
+
+const identityTimeout = 2 * time.Minute
+
+func init() {
+	command := &cobra.Command{Use: "identity", Short: "Show or change which cluster the stored data belongs to"}
+	command.AddCommand(
+		newIdentityCommand("show", "Print the cluster ID and the store's location; fail if nodes would refuse the data", showIdentity),
+		newIdentityCommand("reset", "Make restored or copied data a cluster of its own", resetIdentity),
+		newIdentityCommand("confirm-move", "Keep the identity of a store whose addresses all changed while no node ran", confirmMove))
+	rootCommand.AddCommand(command)
+}
+
+func newIdentityCommand(name, summary string, run func(context.Context, *connect.LocatedStore) error) *cobra.Command {
+	var config connect.Config
+	var security transport.Security
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), identityTimeout)
+			defer cancel()
+			store, err := config.OpenLocated(ctx, security)
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			return run(ctx, store)
+		},
+	}
+	config.AddFlags(command.Flags())
+	security.AddClientFlags(command.Flags())
+	return command
+}
+
+func showIdentity(ctx context.Context, store *connect.LocatedStore) error {
+	clusterID, err := coordinator.ReadClusterID(ctx, store)
+	if err != nil {
+		return err
+	}
+	binding, actual, err := store.LoadBinding(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("cluster_id=%d store=%s addresses=%s key_prefix=%q\n", clusterID, actual.InstanceID, strings.Join(actual.Addresses, ","), actual.KeyPrefix)
+	return binding.CheckLocation(actual)
+}
+
+func resetIdentity(ctx context.Context, store *connect.LocatedStore) error {
+	if _, err := restore.ResetIdentity(ctx, store); err != nil {
+		return err
+	}
+	fmt.Println("Start the placement members with empty data directories, then the adapters, then the SQL layer.")
+	return showIdentity(ctx, store)
+}
+
+func confirmMove(ctx context.Context, store *connect.LocatedStore) error {
+	if err := store.ConfirmMove(ctx); err != nil {
+		return err
+	}
+	return showIdentity(ctx, store)
+}

@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
+	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	watermarkFileName = "watermark.json"
+	watermarkInterval = time.Second
+)
+
+// watermark is a state that the store has reached. It is kept in the data
+// directory, whose format version covers it, so that a member notices a restore
+// that took place while all nodes were stopped.
+type watermark struct {
+	ClusterID     uint64 `json:"cluster_id"`
+	LeaseSequence uint64 `json:"lease_sequence"`
+}
+
+// loadWatermark returns the zero value if directory has none.
+func loadWatermark(directory string) (saved watermark, err error) {
+	path := filepath.Join(directory, watermarkFileName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return saved, nil
+	} else if err != nil {
+		return saved, err
+	}
+	if err := json.Unmarshal(encoded, &saved); err != nil {
+		return saved, fmt.Errorf("%s is corrupt: %w", path, err)
+	}
+	return saved, nil
+}
+
+func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64) error {
+	progress, err := election.ReadProgress(ctx, db)
+	if err == nil && w.ClusterID == clusterID && progress.Sequence < w.LeaseSequence {
+		err = election.NewRollbackError(progress.Sequence, w.LeaseSequence)
+	}
+	return err
+}
+
+// runWatermarkUpdates saves the watermark every watermarkInterval, and when ctx ends.
+func runWatermarkUpdates(ctx context.Context, directory string, member *coordinator.Coordinator) {
+	var savedSequence uint64
+	wasFailing := false
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(watermarkInterval):
+		}
+		sequence := member.Elector.GetLeaseSequence()
+		if sequence <= savedSequence {
+			continue
+		}
+		encoded, err := json.Marshal(watermark{ClusterID: member.ClusterID, LeaseSequence: sequence})
+		if err == nil {
+			err = datadir.WriteFileAtomically(filepath.Join(directory, watermarkFileName), encoded)
+		}
+		if err != nil && !wasFailing {
+			member.Logger.Warn("cannot save the store's watermark", "error", err)
+		}
+		savedSequence, wasFailing = sequence, err != nil
+	}
+}

@@ -1,0 +1,90 @@
+package connect
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	// bindingKey, below the key prefix, holds bindingFormat and a Binding in JSON.
+	bindingKey    = "Qb"
+	bindingFormat = 1
+)
+
+var (
+	// ErrRestored means that nodes must not use the data under its present identity.
+	ErrRestored = errors.New("the data was restored or copied; give it a new identity with `kvbridge identity reset` (see docs/backup.md)")
+	// ErrMoved accompanies ErrRestored if only the store's addresses differ.
+	ErrMoved = errors.New("if the store was moved and no other copy of it exists, run `kvbridge identity confirm-move` instead")
+)
+
+// Location identifies where data is stored. The store reports it, so a copy of
+// the data does not carry it along.
+type Location struct {
+	// InstanceID is the store's own cluster ID, which a copy of its disks keeps.
+	InstanceID string `json:"instance_id"`
+	// Addresses are FoundationDB's coordinators or the stand-in's log nodes.
+	Addresses []string `json:"addresses"`
+	KeyPrefix []byte   `json:"key_prefix"`
+}
+
+// Binding is the stored record that ties a cluster's data to one location.
+type Binding struct {
+	Location
+	// ResetTime is when the data last got a new identity; zero if never.
+	ResetTime time.Time `json:"reset_time,omitzero"`
+	// BlockReason, unless it is empty, is why no node may start before a reset.
+	BlockReason string `json:"block_reason,omitempty"`
+}
+
+// CheckLocation returns nil if nodes may use the data at actual, and otherwise
+// an error that matches ErrRestored.
+func (b Binding) CheckLocation(actual Location) error {
+	switch {
+	case b.BlockReason != "":
+		return fmt.Errorf("%s: %w", b.BlockReason, ErrRestored)
+	case b.InstanceID != actual.InstanceID:
+		return fmt.Errorf("the data belongs to store %s, and this is store %s: %w", b.InstanceID, actual.InstanceID, ErrRestored)
+	case !bytes.Equal(b.KeyPrefix, actual.KeyPrefix):
+		return fmt.Errorf("the data belongs under --key-prefix %q: %w", b.KeyPrefix, ErrRestored)
+	case !slices.ContainsFunc(b.Addresses, func(address string) bool { return slices.Contains(actual.Addresses, address) }):
+		return fmt.Errorf("the store was at %v and is now at %v: %w; %w", b.Addresses, actual.Addresses, ErrRestored, ErrMoved)
+	}
+	return nil
+}
+
+// readBinding returns the stored binding. Data without one, which is new or from
+// release 0.1.0, belongs to actual.
+func readBinding(ctx context.Context, transaction *kv.Transaction, actual Location) (Binding, error) {
+	encoded, found, err := transaction.Get(ctx, []byte(bindingKey))
+	if err != nil || !found {
+		return Binding{Location: actual}, err
+	}
+	return decodeBinding(encoded)
+}
+
+func decodeBinding(encoded []byte) (binding Binding, err error) {
+	document, hasFormat := bytes.CutPrefix(encoded, []byte{bindingFormat})
+	if !hasFormat {
+		return binding, fmt.Errorf("%w (key %q does not have format %d)", ErrNewerFormat, bindingKey, bindingFormat)
+	}
+	if err := json.Unmarshal(document, &binding); err != nil {
+		return binding, fmt.Errorf("key %q is corrupt: %w", bindingKey, err)
+	}
+	return binding, nil
+}
+
+func writeBinding(transaction *kv.Transaction, binding Binding) error {
+	document, err := json.Marshal(binding)
+	if err == nil {
+		transaction.Set([]byte(bindingKey), append([]byte{bindingFormat}, document...))
+	}
+	return err
+}
