@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,8 @@ import (
 var (
 	commandCount = flag.Int("commands", 200_000, "number of generated commands to compare, over all variants")
 	firstSeed    = flag.Uint64("first-seed", 1, "lowest generator seed")
+
+	refusedDeviations = flag.String("refuse", "", fmt.Sprint("comma-separated deviations that count as differences, of ", trace.AllDeviations))
 )
 
 const (
@@ -63,6 +66,9 @@ type variant struct {
 	isShared bool
 	// restartsAdapters kills or stops an adapter every second.
 	restartsAdapters bool
+	// isTiKV runs `tikv-reference cluster` with tikvFlags in place of adapters.
+	isTiKV    bool
+	tikvFlags string
 }
 
 func (v variant) isExact() bool { return !v.hasStoreFaults && !v.isShared && !v.restartsAdapters }
@@ -111,14 +117,28 @@ func (v variant) startCluster(t *testing.T, seed uint64) (*testcluster.Cluster, 
 	for index, store := range faultyStores {
 		store.SetFaults(faultkv.NewErrorFaults(seed + uint64(index)))
 	}
-	remote, err := trace.Connect(t.Context(), cluster.PlacementAddresses(), transport.Security{})
+	return cluster, connect(t, cluster.PlacementAddresses())
+}
+
+func connect(t *testing.T, pdAddresses []string) *trace.RemoteCluster {
+	remote, err := trace.Connect(t.Context(), pdAddresses, transport.Security{})
 	require.NoError(t, err)
 	t.Cleanup(remote.Close)
-	return cluster, remote
+	return remote
 }
 
 func (v variant) newReplayer(remote *trace.RemoteCluster) *trace.Replayer {
-	return trace.NewReplayer(remote, trace.Options{IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: true})
+	options := trace.Options{
+		IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: !v.isTiKV, RefusedDeviations: strings.Split(*refusedDeviations, ","),
+	}
+	if v.isTiKV {
+		options.RefusedDeviations = trace.AllDeviations
+	}
+	return trace.NewReplayer(remote, options)
+}
+
+func (v variant) getGeneratorOptions() trace.GeneratorOptions {
+	return trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: !v.isTiKV}
 }
 
 // replay returns an error that holds the shrunk trace of a mismatch.
@@ -154,7 +174,7 @@ func (v variant) compareGenerated(t *testing.T, seed uint64, quota int) trace.St
 func (v variant) runReplayers(
 	t *testing.T, remote *trace.RemoteCluster, replayerCount int, seed uint64, quota int, disrupt func(isDone <-chan struct{}),
 ) trace.Stats {
-	options := trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: true}
+	options := v.getGeneratorOptions()
 	var replayers []*trace.Replayer
 	for range replayerCount {
 		replayers = append(replayers, v.newReplayer(remote))
@@ -223,8 +243,7 @@ func runGenerated(t *testing.T, variants []variant) {
 	}
 	t.Cleanup(func() {
 		t.Logf("seeds %d to %d: %v", *firstSeed, seed-1, total)
-		// Sections that are cut short must stay the exception.
-		require.LessOrEqual(t, total.AbandonedCount, 5+total.CommandCount/3000)
+		requireFewAbandoned(t, total)
 	})
 }
 
@@ -233,25 +252,41 @@ func TestGeneratedTraces(t *testing.T) {
 	runGenerated(t, variants)
 }
 
-func runScenarios(t *testing.T, v variant) {
+func requireFewAbandoned(t *testing.T, stats trace.Stats) {
+	require.LessOrEqual(t, stats.AbandonedCount, 5+stats.CommandCount/3000, "sections that are cut short must stay the exception")
+}
+
+func readTrace(t *testing.T, path string) trace.Trace {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	steps, err := trace.Parse(file)
+	require.NoError(t, errors.Join(err, file.Close()), path)
+	return steps
+}
+
+func readScenarios(t *testing.T) (sections []trace.Trace) {
 	paths, err := filepath.Glob("../../internal/verify/model/testdata/*.jsonl")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	_, remote := v.startCluster(t, *firstSeed)
-	replayer := v.newReplayer(remote)
 	for _, path := range paths {
-		file, err := os.Open(path)
-		require.NoError(t, err)
-		steps, err := trace.Parse(file)
-		require.NoError(t, errors.Join(err, file.Close()))
-		for _, section := range steps.SplitSections() {
-			if err := replay(t.Context(), replayer, section); err != nil {
-				t.Errorf("%s: %v", filepath.Base(path), err)
-			}
+		sections = append(sections, readTrace(t, path).SplitSections()...)
+	}
+	return sections
+}
+
+func replayScenarios(t *testing.T, replayer *trace.Replayer) trace.Stats {
+	for _, section := range readScenarios(t) {
+		if err := replay(t.Context(), replayer, section); err != nil {
+			t.Error(err)
 		}
 	}
 	t.Log(replayer.Stats)
-	require.Zero(t, replayer.Stats.SkippedCount)
+	return replayer.Stats
+}
+
+func runScenarios(t *testing.T, v variant) {
+	_, remote := v.startCluster(t, *firstSeed)
+	require.Zero(t, replayScenarios(t, v.newReplayer(remote)).SkippedCount)
 }
 
 // TestScenarios runs the scenarios of TiKV's tests and bug reports.

@@ -4,11 +4,6 @@ import (
 	"flag"
 	"strings"
 	"testing"
-
-	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/base/transport"
-	"github.com/parvane/kvbridge/internal/verify/trace"
 )
 
 var (
@@ -22,10 +17,8 @@ func TestRunningCluster(t *testing.T) {
 	if *pdAddresses == "" {
 		t.Skip("-pd is not set")
 	}
-	remote, err := trace.Connect(t.Context(), strings.Split(*pdAddresses, ","), transport.Security{})
-	require.NoError(t, err)
-	defer remote.Close()
+	remote := connect(t, strings.Split(*pdAddresses, ","))
 	stats := variant{isShared: true}.runReplayers(t, remote, *replayerCount, *firstSeed, *commandCount, func(<-chan struct{}) {})
 	t.Log(stats)
-	require.LessOrEqual(t, stats.AbandonedCount, 5+stats.CommandCount/3000)
+	requireFewAbandoned(t, stats)
 }

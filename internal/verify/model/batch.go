@@ -3,27 +3,19 @@ package model
 import (
 	"slices"
 
-	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-)
-
-const (
-	// MaxEntryBytes bounds what one command may write.
-	MaxEntryBytes = 8 << 20
-	// maxShortValueBytes is the longest value that TiKV stores inside a record.
-	maxShortValueBytes = 255
-	maxEncodedKeyBytes = 8192
-	// entryOverheadBytes bounds the framing of one write in a Raft entry.
-	entryOverheadBytes = 128
 )
 
 // batch holds a command's writes until apply.
 type batch struct {
 	changes map[string]keyState
-	// entryBytes is a lower bound of the size of the Raft entry.
-	entryBytes, writeCount int
-	releases               []release
-	newlyLockedKeys        []string
+	// entryBytes is the size of the Raft entry without its header.
+	entryBytes int
+	// stepBytes counts toward maxStepBytes.
+	stepBytes       int
+	isOnePhase      bool
+	releases        []release
+	newlyLockedKeys []string
 }
 
 // release says which transaction freed a key; commitTS is 0 without a commit.
@@ -35,7 +27,7 @@ type release struct {
 // load reads a key from the snapshot, which does not show the batch.
 func (e *execution) load(key string) (keyState, *failure) {
 	if !e.region.contains(encodeKey(key)) {
-		return keyState{}, newAbort("key is outside the region")
+		return keyState{}, e.region.newOutsideAbort(encodeKey(key))
 	}
 	return e.keys[key], nil
 }
@@ -48,27 +40,33 @@ func (e *execution) getPending(key string) keyState {
 	return e.keys[key]
 }
 
-func (e *execution) setPending(key string, state keyState, valueBytes int) {
+func (e *execution) setPending(key string, state keyState) {
 	if e.changes == nil {
 		e.changes = map[string]keyState{}
 	}
 	e.changes[key] = state
-	e.entryBytes += len(key) + valueBytes
-	e.writeCount++
 }
 
 func (e *execution) putLocks(key string, locks lockSet) {
-	valueBytes := 0
-	for _, member := range locks.members {
-		valueBytes += len(member.primary)
-		for _, secondary := range member.secondaries {
-			valueBytes += len(secondary)
-		}
-	}
-	if locks.isEmpty() {
+	if locks.stored = nil; locks.isEmpty() {
 		locks = lockSet{}
 	}
-	e.setPending(key, keyState{locks, e.getPending(key).records}, valueBytes)
+	e.stepBytes += countIf(!locks.isShared, e.countWrite(lockFamily, measureKey(key), locks.measure()))
+	state := e.getPending(key)
+	state.locks = locks
+	e.setPending(key, state)
+}
+
+// putLongValue writes, or with isDeleted removes, the value of l if TiKV stores it apart.
+func (e *execution) putLongValue(key string, l lock, isDeleted bool) {
+	if len(l.value) <= maxShortValueBytes {
+		return
+	}
+	if isDeleted {
+		l.value = ""
+	}
+	e.stepBytes += e.countWrite(defaultFamily, measureKey(key)+timestampBytes, len(l.value))
+	e.setPending(key, e.getPending(key).replaceLongValue(l.startTS, l.value))
 }
 
 // putNewLocks is putLocks for a key that changes hands, which waiters notice.
@@ -89,7 +87,8 @@ func (e *execution) unlock(key string, locks lockSet, startTS, commitTS uint64) 
 func (e *execution) deleteRecord(key string, commitTS uint64) {
 	state := e.getPending(key)
 	state.records = slices.DeleteFunc(slices.Clone(state.records), func(r record) bool { return r.commitTS == commitTS })
-	e.setPending(key, state, 0)
+	e.stepBytes += e.countWrite(writeFamily, measureKey(key)+timestampBytes, 0)
+	e.setPending(key, state)
 }
 
 // putRecord replaces any record at the same commit timestamp.
@@ -99,7 +98,11 @@ func (e *execution) putRecord(key string, r record) {
 		state.records[:len(state.records)-len(state.records.sliceAt(r.commitTS))],
 		history{r},
 		slices.DeleteFunc(slices.Clone(state.records), func(old record) bool { return old.commitTS >= r.commitTS }))
-	e.setPending(key, state, 0)
+	// TiKV adds a GC fence when it flags a record that already exists.
+	isRewrite := slices.ContainsFunc(e.keys[key].records, func(old record) bool { return old.commitTS == r.commitTS && old.startTS == r.startTS })
+	fenceBytes := countIf(r.hasOverlappedRollback && isRewrite, taggedNumberBytes)
+	e.stepBytes += e.countWrite(writeFamily, measureKey(key)+timestampBytes, r.measure()+fenceBytes)
+	e.setPending(key, state)
 }
 
 // putCommit turns a lock into its commit record.
@@ -118,28 +121,14 @@ func (e *execution) putCommit(key string, l lock, commitTS uint64) {
 		e.result.Unspecified = "a commit timestamp does not exceed its start timestamp"
 	}
 	e.putRecord(key, record{
-		kind: l.kind, startTS: l.startTS, commitTS: commitTS, value: l.value,
+		kind: l.kind, startTS: l.startTS, commitTS: commitTS, value: l.value, txnSource: l.txnSource, lastChange: l.lastChange,
 		hasOverlappedRollback: slices.Contains(l.rollbackTimestamps, commitTS),
 	})
 }
 
-// checkEntrySize refuses a batch that exceeds the size of one Raft entry.
-func (e *execution) checkEntrySize() *failure {
-	if e.entryBytes > MaxEntryBytes {
-		return &failure{regionError: &errorpb.Error{
-			Message:           "raft entry is too large",
-			RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: e.region.Meta.GetId(), EntrySize: uint64(e.entryBytes)},
-		}}
-	}
-	if e.entryBytes+e.entryBytes/1024+(e.writeCount+1)*entryOverheadBytes > MaxEntryBytes {
-		e.result.Unspecified = "the write is within the framing overhead of the entry size limit"
-	}
-	return nil
-}
-
 // apply publishes the batch and then serves the waiters that it affects.
 func (e *execution) apply() *failure {
-	if err := e.checkEntrySize(); err != nil {
+	if err := e.checkEntrySize(true); err != nil {
 		return err
 	}
 	applied := e.batch
@@ -154,4 +143,10 @@ func (e *execution) apply() *failure {
 		e.wakeWaiters(released)
 	}
 	return nil
+}
+
+// applyInSteps is apply for the writes that TiKV divides into small Raft entries.
+func (e *execution) applyInSteps() *failure {
+	e.entryBytes = 0
+	return e.apply()
 }

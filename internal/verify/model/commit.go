@@ -6,18 +6,12 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
-// A region-wide ResolveLock is atomic only within these bounds.
-const (
-	resolveBatchLockCount = 256
-	resolveBatchBytes     = 32 << 10
-)
-
 func (e *execution) commit(request *kvrpcpb.CommitRequest, response *kvrpcpb.CommitResponse) *failure {
 	if err := e.beginWrite(len(request.Keys)); err != nil {
 		return err
 	}
 	if request.CommitVersion <= request.StartVersion {
-		return newAbort("InvalidTxnTso")
+		return newInvalidTxnTSO(request.StartVersion, request.CommitVersion)
 	}
 	response.CommitVersion = request.CommitVersion
 	return e.finishKeys(request.Keys, request.StartVersion, request.CommitVersion)
@@ -37,10 +31,11 @@ func (e *execution) finishKeys(keys [][]byte, startTS, commitTS uint64) *failure
 			return err
 		}
 	}
-	if commitTS != 0 {
+	err := e.apply()
+	if err == nil && commitTS != 0 {
 		e.cacheStatus(startTS, true)
 	}
-	return e.apply()
+	return err
 }
 
 // finishKey sees the locks that the same command has already removed, but not
@@ -57,7 +52,7 @@ func (e *execution) finishKey(key string, startTS, commitTS uint64) *failure {
 	own, hasOwn := locks.findMember(startTS)
 	switch {
 	case !hasOwn && state.records.findOutcome(startTS).commitTS == 0:
-		return &failure{keyError: &kvrpcpb.KeyError{Retryable: "TxnLockNotFound"}}
+		return &failure{keyError: &kvrpcpb.KeyError{Retryable: formatOutcomeError("TxnLockNotFound", startTS, commitTS, key)}}
 	case !hasOwn:
 	case commitTS < own.minCommitTS:
 		return &failure{keyError: &kvrpcpb.KeyError{CommitTsExpired: &kvrpcpb.CommitTsExpired{
@@ -102,7 +97,7 @@ func (e *execution) rollBackKey(key string, startTS uint64, isProtective bool) *
 	found := e.keys[key].records.findOutcome(startTS)
 	switch {
 	case found.commitTS != 0:
-		return newAbort("Committed")
+		return &failure{keyError: &kvrpcpb.KeyError{Abort: formatOutcomeError("Committed", startTS, found.commitTS, key)}}
 	case found.isDecided:
 	case isProtective:
 		e.protectMissingLock(key, locks, startTS, found)
@@ -122,6 +117,7 @@ func (e *execution) rollBackLock(key string, locks lockSet, own lock, collapses 
 		if locks.isShared && key == own.primary {
 			return newPanic("a shared lock on its own primary key is rolled back")
 		}
+		e.putLongValue(key, own, true)
 		e.putRollback(key, own.startTS, key == own.primary || own.generation > 0, found)
 		if collapses {
 			e.collapseRollback(key, own.startTS)
@@ -165,64 +161,4 @@ func (e *execution) markRollbackOnLock(key string, locks lockSet, startTS uint64
 		l.rollbackTimestamps = append(slices.Clip(l.rollbackTimestamps), startTS)
 		e.putLocks(key, newExclusiveSet(l))
 	}
-}
-
-func (e *execution) resolveLock(request *kvrpcpb.ResolveLockRequest, _ *kvrpcpb.ResolveLockResponse) *failure {
-	if len(request.Keys) > 0 && request.StartVersion == 0 {
-		return newPanic("ResolveLock has keys but no start_version")
-	}
-	if err := e.checkRegion(access{}); err != nil {
-		return err
-	}
-	if len(request.Keys) > 0 {
-		return e.finishKeys(request.Keys, request.StartVersion, request.CommitVersion)
-	}
-	commitTimestamps := map[uint64]uint64{request.StartVersion: request.CommitVersion}
-	if request.StartVersion == 0 {
-		clear(commitTimestamps)
-		for _, info := range request.TxnInfos {
-			commitTimestamps[info.Txn] = info.Status
-		}
-	}
-	err := e.resolveRegion(commitTimestamps)
-	if err != nil && (e.writeCount >= resolveBatchLockCount || e.entryBytes+e.writeCount*2*maxShortValueBytes >= resolveBatchBytes) {
-		e.result.Unspecified = "a command of several batches fails after partial progress"
-	}
-	return err
-}
-
-func (e *execution) resolveRegion(commitTimestamps map[uint64]uint64) *failure {
-	var committed []uint64
-	for _, key := range e.listRegionKeys("", "") {
-		for _, l := range e.getStoredLocks(key).members {
-			commitTS, isListed := commitTimestamps[l.startTS]
-			if !isListed {
-				continue
-			}
-			if commitTS != 0 && commitTS <= l.startTS {
-				return newAbort("InvalidTxnTso")
-			}
-			if err := e.finishKey(key, l.startTS, commitTS); err != nil {
-				return err
-			}
-			if commitTS != 0 {
-				committed = append(committed, l.startTS)
-			}
-		}
-	}
-	for _, startTS := range committed {
-		e.cacheStatus(startTS, true)
-	}
-	// Each batch is far below the entry size limit.
-	e.entryBytes, e.writeCount = 0, 0
-	return e.apply()
-}
-
-// getStoredLocks returns the locks that a scan of TiKV's lock column family finds.
-func (e *execution) getStoredLocks(key string) lockSet {
-	locks := e.keys[key].locks
-	if l, isLocked := locks.getExclusive(); isLocked && l.isPessimistic() && e.call.Variation.HasInMemoryLocks {
-		return lockSet{}
-	}
-	return locks
 }

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"cmp"
+	"fmt"
 	"reflect"
 
 	"github.com/gogo/protobuf/proto"
@@ -12,12 +14,43 @@ import (
 type failure struct {
 	keyError    *kvrpcpb.KeyError
 	regionError *errorpb.Error
+	// text replaces keyError.Abort in a response whose error is a string.
+	text        string
 	panicReason string
 }
 
-// newAbort takes the names in TiKV's error text: the variant, then any reason.
-func newAbort(names string) *failure {
-	return &failure{keyError: &kvrpcpb.KeyError{Abort: names}}
+func newAbort(l layer, format string, arguments ...any) *failure {
+	return &failure{keyError: &kvrpcpb.KeyError{Abort: l.formatError(format, arguments...)}}
+}
+
+// withText sets the text for a response whose error is a string.
+func (f *failure) withText(format string, arguments ...any) *failure {
+	f.text = fmt.Sprintf(format, arguments...)
+	return f
+}
+
+// newOtherAbort is an error without a type, which starts with its source location.
+func newOtherAbort(l layer, format string, arguments ...any) *failure {
+	return newAbort(l, `Other("`+Wildcard+format+`")`, arguments...)
+}
+
+// newKeyAbort is an error whose fields are start_ts, key and then furtherFields.
+func newKeyAbort(name string, startTS uint64, key, furtherFields string) *failure {
+	return newAbort(mvccLayer, "%s { start_ts: TimeStamp(%d), key: %s%s }", name, startTS, formatBytes(key), furtherFields)
+}
+
+func newInvalidTxnTSO(startTS, commitTS uint64) *failure {
+	return newAbort(txnLayer, "InvalidTxnTso { start_ts: TimeStamp(%d), commit_ts: TimeStamp(%d) }", startTS, commitTS).
+		withText("Invalid transaction tso with start_ts:%d, commit_ts:%d", startTS, commitTS)
+}
+
+func newKeyTooLarge(size int) *failure {
+	return newAbort(storageLayer, "KeyTooLarge { size: %d, limit: %d }", size, maxEncodedKeyBytes).
+		withText("max key size exceeded, size: %d, limit: %d", size, maxEncodedKeyBytes)
+}
+
+func formatOutcomeError(name string, startTS, commitTS uint64, key string) string {
+	return mvccLayer.formatError("%s { start_ts: TimeStamp(%d), commit_ts: TimeStamp(%d), key: %s }", name, startTS, commitTS, formatBytes(key))
 }
 
 func newPanic(reason string) *failure {
@@ -34,7 +67,9 @@ func newLocked(info *kvrpcpb.LockInfo) *failure {
 
 func newConflict(reason kvrpcpb.WriteConflict_Reason, startTS uint64, key, primary string, other record) *failure {
 	return &failure{keyError: &kvrpcpb.KeyError{
-		Retryable: "WriteConflict",
+		Retryable: mvccLayer.formatError(
+			"WriteConflict { start_ts: TimeStamp(%d), conflict_start_ts: TimeStamp(%d), conflict_commit_ts: TimeStamp(%d), key: %s, primary: %s, reason: %s }",
+			startTS, other.startTS, other.commitTS, formatBytes(key), formatBytes(primary), reason),
 		Conflict: &kvrpcpb.WriteConflict{
 			StartTs: startTS, ConflictTs: other.startTS, ConflictCommitTs: other.commitTS,
 			Key: []byte(key), Primary: []byte(primary), Reason: reason,
@@ -57,7 +92,7 @@ func newPrimaryMismatch(info *kvrpcpb.LockInfo) *failure {
 // toKeyError is for the places where TiKV has no room for a region error.
 func (f *failure) toKeyError() *kvrpcpb.KeyError {
 	if f.regionError != nil {
-		return &kvrpcpb.KeyError{Abort: f.regionError.Message}
+		return &kvrpcpb.KeyError{Abort: Wildcard + f.regionError.Message + Wildcard}
 	}
 	return f.keyError
 }
@@ -70,7 +105,7 @@ func (f *failure) writeTo(response proto.Message) {
 		return
 	}
 	if field := fields.FieldByName("Error"); field.Kind() == reflect.String {
-		field.SetString(f.keyError.Abort)
+		field.SetString(cmp.Or(f.text, f.keyError.Abort))
 	} else if field.IsValid() {
 		field.Set(reflect.ValueOf(f.keyError))
 	}

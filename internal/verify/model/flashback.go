@@ -1,9 +1,13 @@
 package model
 
 import (
+	"fmt"
+
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
+
+const partialPanicReason = "TiKV panics after an earlier step of the command"
 
 // checkConfVersion is the extra check for setting or clearing a flashback mark.
 func (e *execution) checkConfVersion() *failure {
@@ -44,7 +48,9 @@ func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionR
 	// The mark stays even if the rest fails.
 	e.flashbackMarks[e.region.Meta.GetId()] = request.StartTs
 	for _, key := range e.listRegionKeys("", "") {
-		e.storeKey(key, keyState{e.getStoredLocks(key), e.keys[key].records})
+		state := e.keys[key]
+		state.locks = e.getStoredLocks(key)
+		e.storeKey(key, state)
 	}
 	if err := e.region.checkSeek(encodeKey(string(request.StartKey))); err != nil {
 		return err
@@ -54,14 +60,16 @@ func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionR
 	}
 	if changed := e.listChangedKeys(request.StartKey, request.EndKey, request.Version); len(changed) > 0 {
 		if key := changed[0]; e.getPending(key).locks.isEmpty() {
-			e.putLocks(key, newExclusiveSet(e.newRestoringLock(key, request.Version, request.StartTs)))
+			marker := e.newRestoringLock(key, request.Version, request.StartTs)
+			e.putLongValue(key, marker, false)
+			e.putLocks(key, newExclusiveSet(marker))
 		}
 	}
 	// A flashback wakes no waiter, and tells none about its marker lock.
 	if e.releases = nil; len(e.waiters) > 0 {
 		e.result.Unspecified = "a flashback starts while requests wait for locks"
 	}
-	return e.apply()
+	return e.applyInSteps()
 }
 
 func (e *execution) rollBackRange(request *kvrpcpb.PrepareFlashbackToVersionRequest) *failure {
@@ -73,7 +81,7 @@ func (e *execution) rollBackRange(request *kvrpcpb.PrepareFlashbackToVersionRequ
 					e.result.Unspecified = "a flashback shares its start_ts with a transaction"
 				}
 			} else if err := e.rollBackLock(key, e.getPending(key).locks, l, true); err != nil {
-				e.result.Unspecified = "a command of several batches fails after partial progress"
+				e.result.Unspecified = partialPanicReason
 				return err
 			}
 		}
@@ -86,7 +94,7 @@ func (e *execution) flashback(request *kvrpcpb.FlashbackToVersionRequest, _ *kvr
 		return err
 	}
 	if request.CommitTs <= request.StartTs {
-		return newAbort("InvalidTxnTso")
+		return newInvalidTxnTSO(request.StartTs, request.CommitTs)
 	}
 	if err := e.region.checkSeek(encodeKey(string(request.StartKey))); err != nil {
 		return err
@@ -111,7 +119,6 @@ func (e *execution) restoreKeys(changed []string, request *kvrpcpb.FlashbackToVe
 	}
 	marker, isLocked := first.locks.getExclusive()
 	notPrepared := &failure{regionError: &errorpb.Error{
-		Message:              "the flashback is not prepared",
 		FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: e.region.Meta.GetId()},
 	}}
 	if !isLocked || marker.startTS != request.StartTs {
@@ -121,18 +128,21 @@ func (e *execution) restoreKeys(changed []string, request *kvrpcpb.FlashbackToVe
 		change, _ := e.keys[key].records.findChange()
 		switch {
 		case change.commitTS > request.CommitTs || marker.isPessimistic():
-			e.result.Unspecified = "a command of several batches fails after partial progress"
+			e.result.Unspecified = partialPanicReason
 			return newPanic("a flashback commits beneath an existing version, or commits a pessimistic lock")
 		case index == 0:
 			e.putCommit(key, marker, request.CommitTs)
 			e.putLocks(key, lockSet{})
 		case change.commitTS < request.CommitTs:
-			e.putCommit(key, e.newRestoringLock(key, request.Version, request.StartTs), request.CommitTs)
+			restoring := e.newRestoringLock(key, request.Version, request.StartTs)
+			e.putLongValue(key, restoring, false)
+			e.putCommit(key, restoring, request.CommitTs)
 		}
 	}
 	// Only the write itself is checked against the region's mark.
 	if !e.IsInFlashback(e.region.Meta.GetId()) {
+		notPrepared.regionError.Message = fmt.Sprintf("region %d not prepared the flashback", e.region.Meta.GetId())
 		return notPrepared
 	}
-	return e.apply()
+	return e.applyInSteps()
 }

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -38,8 +37,9 @@ func (e *execution) unsafeDestroyRange(request *kvrpcpb.UnsafeDestroyRangeReques
 func (e *execution) destroyKeys(start, end string) {
 	for _, key := range e.listKeys(start, end) {
 		remaining := keyState{}
-		if e.getStoredLocks(key).isEmpty() {
+		if e.hasInMemoryLock(key) {
 			remaining.locks = e.keys[key].locks
+			remaining.locks.stored = &lockSet{}
 		}
 		e.storeKey(key, remaining)
 	}
@@ -80,27 +80,25 @@ func (m *Model) ListLockViews(key []byte) []*kvrpcpb.MvccLock {
 
 func (s keyState) toMvccInfo() *kvrpcpb.MvccInfo {
 	info := &kvrpcpb.MvccInfo{}
-	// storeValue returns a short value, and lists a long one under its start_ts.
-	storeValue := func(startTS uint64, value string) []byte {
-		if len(value) <= maxShortValueBytes {
-			return []byte(value)
-		}
-		if !slices.ContainsFunc(info.Values, func(v *kvrpcpb.MvccValue) bool { return v.StartTs == startTS }) {
-			info.Values = append(info.Values, &kvrpcpb.MvccValue{StartTs: startTS, Value: []byte(value)})
-		}
-		return nil
+	getShortValue := func(value string) []byte {
+		return []byte(value[:countIf(len(value) <= maxShortValueBytes, len(value))])
 	}
 	if !s.locks.isEmpty() {
 		l := s.locks.members[0]
-		info.Lock = &kvrpcpb.MvccLock{Type: l.kind, StartTs: l.startTS, Primary: []byte(l.primary), ShortValue: storeValue(l.startTS, l.value)}
+		info.Lock = &kvrpcpb.MvccLock{
+			Type: l.kind, StartTs: l.startTS, Primary: []byte(l.primary), ShortValue: getShortValue(l.value),
+			LastChangeTs: l.lastChange.commitTS, VersionsToLastChange: l.lastChange.versionCount,
+		}
 	}
 	for _, r := range s.records {
-		write := &kvrpcpb.MvccWrite{Type: r.kind, StartTs: r.startTS, CommitTs: r.commitTS, ShortValue: storeValue(r.startTS, r.value)}
+		write := &kvrpcpb.MvccWrite{Type: r.kind, StartTs: r.startTS, CommitTs: r.commitTS, ShortValue: getShortValue(r.value)}
 		if r.isProtected {
 			write.ShortValue = []byte("p")
 		}
 		info.Writes = append(info.Writes, write)
 	}
-	slices.SortFunc(info.Values, func(a, b *kvrpcpb.MvccValue) int { return cmp.Compare(b.StartTs, a.StartTs) })
+	for _, v := range s.longValues {
+		info.Values = append(info.Values, &kvrpcpb.MvccValue{StartTs: v.startTS, Value: []byte(v.value)})
+	}
 	return info
 }

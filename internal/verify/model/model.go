@@ -3,7 +3,8 @@
 // comes out. It shares no rule code with the adapter.
 //
 // The model leaves out what only concurrency or storage layout can show:
-// in-memory locks of running prewrites, last_change pointers and GC fences.
+// in-memory locks of running prewrites, and reads through stale last_change
+// pointers or GC fences.
 // Result.Unspecified marks the requests for which that could change an answer.
 package model
 
@@ -228,7 +229,7 @@ func (e *execution) checkMaxTS(ts uint64, isExact bool) *failure {
 		limit = e.currentTS
 	}
 	if e.currentTS != 0 && ts != MaxTimestamp && ts > limit {
-		return newMessageError("invalid max_ts update")
+		return newMessageError(fmt.Sprintf("invalid max_ts update: %d exceeds the limit %s", ts, Wildcard))
 	}
 	return nil
 }
@@ -243,7 +244,9 @@ func (e *execution) updateMaxTS(ts uint64, isExact bool) *failure {
 
 func (e *execution) checkAPIVersion() *failure {
 	if e.context.ApiVersion != kvrpcpb.APIVersion_V1 {
-		return newAbort("ApiVersionNotMatched")
+		// The wildcard is TiKV's internal name of the command, which depends on how it was batched.
+		return newAbort(storageLayer, "ApiVersionNotMatched { cmd: %s, storage_api_version: V1, req_api_version: %s }", Wildcard, e.context.ApiVersion).
+			withText("Api version in request does not match with TiKV storage, cmd: %s, storage: V1, request: %s", Wildcard, e.context.ApiVersion)
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"cmp"
+
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
@@ -20,7 +22,7 @@ func (e *execution) pessimisticLock(request *kvrpcpb.PessimisticLockRequest, res
 		return err
 	}
 	if isForced(request) && len(request.Mutations) > 1 {
-		return newAbort("WakeUpModeForceLock takes one key")
+		return newOtherAbort(txnLayer, "multiple keys in a single request with allowed_lock_with_conflict set is not allowed")
 	}
 	for _, m := range request.Mutations {
 		result, err := e.lockKey(request, m)
@@ -38,6 +40,7 @@ func (e *execution) pessimisticLock(request *kvrpcpb.PessimisticLockRequest, res
 			response.NotFounds = append(response.NotFounds, !result.Existence)
 		}
 	}
+	e.keepLocksInMemory()
 	return e.apply()
 }
 
@@ -47,8 +50,8 @@ func (e *execution) handleBlockedKey(request *kvrpcpb.PessimisticLockRequest, m 
 	if locks.isShared && !locks.isShrinkOnly {
 		// The first exclusive request closes the set to newcomers and does not wait.
 		locks.isShrinkOnly = true
-		e.storeKey(key, keyState{locks, e.keys[key].records})
-		return newLocked(locks.toInfo(key))
+		e.putLocks(key, locks)
+		return cmp.Or(e.apply(), newLocked(locks.toInfo(key)))
 	}
 	w := waiter{id: e.call.WaiterID, storeID: e.call.StoreID, request: request, mutation: m, holder: locks.toInfo(key)}
 	err := newLocked(w.holder)
@@ -67,7 +70,7 @@ func (e *execution) handleBlockedKey(request *kvrpcpb.PessimisticLockRequest, m 
 // lockKey returns the key's result in the shape of WakeUpModeForceLock.
 func (e *execution) lockKey(request *kvrpcpb.PessimisticLockRequest, m *kvrpcpb.Mutation) (*kvrpcpb.PessimisticLockKeyResult, *failure) {
 	if request.LockOnlyIfExists && !request.ReturnValues {
-		return nil, newAbort("LockIfExistsFailed")
+		return nil, newKeyAbort("LockIfExistsFailed", request.StartVersion, string(m.Key), "")
 	}
 	if m.Assertion == kvrpcpb.Assertion_NotExist || request.ReturnValues || request.CheckExistence {
 		if err := e.updateMaxTS(request.ForUpdateTs, false); err != nil {
@@ -91,10 +94,10 @@ func (e *execution) lockKey(request *kvrpcpb.PessimisticLockRequest, m *kvrpcpb.
 	case !hasOwn:
 		return e.acquireLock(request, m, requested)
 	case !state.locks.isShared && !own.isPessimistic():
-		return nil, newAbort("LockTypeNotMatch")
+		return nil, newKeyAbort("LockTypeNotMatch", own.startTS, key, ", pessimistic: false")
 	}
 	if requested.forUpdateTS > own.forUpdateTS {
-		requested.hadConflict = own.hadConflict
+		requested.hadConflict, requested.lastChange = own.hadConflict, own.lastChange
 		e.putLocks(key, state.locks.replaceMember(requested))
 	}
 	if state.locks.isShared {
@@ -136,13 +139,13 @@ func (e *execution) acquireLock(request *kvrpcpb.PessimisticLockRequest, m *kvrp
 	case conflict != nil && !isForced(request):
 		return nil, conflict
 	case len(atStart) > 0 && atStart[0].rollsBack(l.startTS):
-		return nil, newAbort("PessimisticLockRolledBack")
+		return nil, newKeyAbort("PessimisticLockRolledBack", l.startTS, key, "")
 	case conflict != nil && (violatesAssertion || skipsLock):
 		return nil, conflict
 	case violatesAssertion:
 		return nil, newAlreadyExist(key)
 	case !skipsLock:
-		state.locks.isShared = isSharedOp(m)
+		state.locks.isShared, l.lastChange = isSharedOp(m), state.records.computeLastChange()
 		if state.locks.isEmpty() {
 			e.putNewLocks(key, state.locks.replaceMember(l))
 		} else {

@@ -30,6 +30,9 @@ type prewriter struct {
 	onePhaseLocks []onePhaseLock
 	minCommitTS   uint64
 	lockErrors    []*kvrpcpb.KeyError
+	// raisedTS is the highest result of Variation.RaiseMinCommitTS so far. It does not raise
+	// max_ts, because after a lost response nothing shows which store has chosen it.
+	raisedTS uint64
 }
 
 type onePhaseLock struct {
@@ -62,7 +65,7 @@ func (e *execution) prewrite(request *kvrpcpb.PrewriteRequest, response *kvrpcpb
 		execution: e,
 		template: lock{
 			primary: string(request.PrimaryLock), startTS: request.StartVersion, forUpdateTS: request.ForUpdateTs,
-			minCommitTS: request.MinCommitTs, ttl: request.LockTtl, txnSize: request.TxnSize,
+			minCommitTS: request.MinCommitTs, ttl: request.LockTtl, txnSize: request.TxnSize, txnSource: e.context.TxnSource,
 		},
 		assertionLevel: request.AssertionLevel, maxCommitTS: request.MaxCommitTs, secondaries: toStrings(request.Secondaries),
 		skipsConstraintCheck: request.SkipConstraintCheck, usesAsyncCommit: request.UseAsyncCommit, usesOnePhase: request.TryOnePc,
@@ -87,13 +90,13 @@ func (e *execution) flush(request *kvrpcpb.FlushRequest, response *kvrpcpb.Flush
 		return err
 	}
 	if request.Generation == 0 {
-		return newAbort("generation must be greater than 0")
+		return newOtherAbort(txnLayer, "generation should be greater than 0 for Flush requests")
 	}
 	p := &prewriter{
 		execution: e,
 		template: lock{
 			primary: string(request.PrimaryKey), startTS: request.StartTs, minCommitTS: request.StartTs + 1,
-			ttl: request.LockTtl, txnSize: MaxTimestamp, generation: request.Generation,
+			ttl: request.LockTtl, txnSize: MaxTimestamp, generation: request.Generation, txnSource: e.context.TxnSource,
 		},
 		assertionLevel: request.AssertionLevel,
 	}
@@ -126,8 +129,8 @@ func (e *execution) beginLocking(mutations []*kvrpcpb.Mutation) *failure {
 		return err
 	}
 	for _, m := range mutations {
-		if len(encodeKey(string(m.Key))) > maxEncodedKeyBytes {
-			return newAbort("KeyTooLarge")
+		if size := measureKey(string(m.Key)); size > maxEncodedKeyBytes {
+			return newKeyTooLarge(size)
 		}
 	}
 	return e.beginWrite(len(mutations))
@@ -140,7 +143,8 @@ func (p *prewriter) computesCommitTS() bool { return p.usesAsyncCommit || p.uses
 func (p *prewriter) preparePessimistic(mutations []mutation, constraints []*kvrpcpb.PrewriteRequest_ForUpdateTSConstraint) *failure {
 	for _, constraint := range constraints {
 		if int(constraint.Index) >= len(mutations) {
-			return newAbort("a for_update_ts constraint has no mutation")
+			return newOtherAbort(txnLayer, "prewrite request invalid: for_update_ts constraint set for index %d while %d mutations were given",
+				constraint.Index, len(mutations))
 		}
 		mutations[constraint.Index].expectedForUpdateTS = &constraint.ExpectedForUpdateTs
 	}
@@ -199,7 +203,7 @@ func (p *prewriter) prewriteKeys(mutations []mutation) *failure {
 func (p *prewriter) mayBeCausedByOwnCommit(err *failure) bool {
 	return err != nil && (err.keyError.GetLocked() != nil ||
 		err.keyError.GetConflict().GetConflictCommitTs() > p.template.startTS ||
-		strings.HasPrefix(err.keyError.GetAbort(), pessimisticLockNotFound))
+		strings.Contains(err.keyError.GetAbort(), pessimisticLockNotFound))
 }
 
 // fallBackToTwoPhase leaves the earlier keys their async flag and min_commit_ts.
@@ -231,6 +235,7 @@ func (p *prewriter) finish(response *kvrpcpb.PrewriteResponse) *failure {
 			p.unlock(pending.key, lockSet{}, pending.lock.startTS, p.minCommitTS)
 		}
 	}
+	p.isOnePhase = p.usesOnePhase
 	err := p.apply()
 	if err == nil && p.usesOnePhase {
 		response.OnePcCommitTs = p.minCommitTS

@@ -19,7 +19,7 @@ func (m mutation) requiresAbsence() bool {
 // have exceeded max_commit_ts.
 func (p *prewriter) prewriteKey(m mutation) (minCommitTS uint64, isTooLate bool, err *failure) {
 	if m.Op == kvrpcpb.Op_CheckNotExists && p.isPessimistic() {
-		return 0, false, newAbort("CheckNotExists in a pessimistic prewrite")
+		return 0, false, newOtherAbort(mvccLayer, "cannot handle checkNotExists in pessimistic prewrite")
 	}
 	if m.requiresAbsence() {
 		if err := p.updateMaxTS(p.template.startTS, false); err != nil {
@@ -60,15 +60,15 @@ func (p *prewriter) checkOwnership(m mutation, locks lockSet) *failure {
 	own, hasOwn := locks.findMember(p.template.startTS)
 	switch {
 	case isSharedOp && !hasOwn && (locks.isShared || (locks.isEmpty() && m.action == doPessimisticCheck)):
-		return newAbort(pessimisticLockNotFound + " LockMissingAmendFail")
+		return p.newLockNotFound(m, "LockMissingAmendFail")
 	case locks.isEmpty():
 		return nil
 	case locks.isShared && hasOwn && !isSharedOp:
-		return newAbort("a shared lock needs the op SharedLock")
+		return newOtherAbort(mvccLayer, "use Op::SharedLock to prewrite on a shared lock")
 	case locks.isShared != isSharedOp:
 		return newLocked(locks.toInfo(key))
 	case !hasOwn && m.action == doPessimisticCheck:
-		return newAbort(pessimisticLockNotFound + " LockTsMismatch")
+		return p.newLockNotFound(m, "LockTsMismatch")
 	case !hasOwn:
 		info := locks.toInfo(key)
 		if p.isPessimistic() {
@@ -77,11 +77,22 @@ func (p *prewriter) checkOwnership(m mutation, locks lockSet) *failure {
 		}
 		return newLocked(info)
 	case own.isPessimistic() && !p.isPessimistic():
-		return newAbort("LockTypeNotMatch")
+		return newKeyAbort("LockTypeNotMatch", own.startTS, key, ", pessimistic: true")
 	case own.isPessimistic() && m.expectedForUpdateTS != nil && *m.expectedForUpdateTS != own.forUpdateTS:
-		return newAbort(pessimisticLockNotFound + " LockForUpdateTsMismatch")
+		return p.newLockNotFound(m, "LockForUpdateTsMismatch")
 	}
 	return nil
+}
+
+func (p *prewriter) newLockNotFound(m mutation, reason string) *failure {
+	return newKeyAbort(pessimisticLockNotFound, p.template.startTS, string(m.Key), ", reason: "+reason)
+}
+
+func (p *prewriter) checksConstraints(m mutation) bool {
+	if p.isPessimistic() {
+		return m.action == doConstraintCheck || (m.action == skipPessimisticCheck && p.isRetry)
+	}
+	return !p.skipsConstraintCheck
 }
 
 // checkRecords replaces a lost pessimistic lock if that is safe, and runs the
@@ -89,12 +100,9 @@ func (p *prewriter) checkOwnership(m mutation, locks lockSet) *failure {
 func (p *prewriter) checkRecords(m mutation, records history, hasOwnLock, isRepeatedFlush bool) *failure {
 	isAmended := !hasOwnLock && m.action == doPessimisticCheck
 	if isAmended && len(records) > 0 && records[0].commitTS >= p.template.startTS {
-		return newAbort(pessimisticLockNotFound + " LockMissingAmendFail")
+		return p.newLockNotFound(m, "LockMissingAmendFail")
 	}
-	checksConstraints := !p.skipsConstraintCheck
-	if p.isPessimistic() {
-		checksConstraints = m.action == doConstraintCheck || (m.action == skipPessimisticCheck && p.isRetry)
-	}
+	checksConstraints := p.checksConstraints(m)
 	remaining, constraintErr := p.checkConstraints(m, records)
 	if checksConstraints && constraintErr != nil {
 		return constraintErr
@@ -141,7 +149,7 @@ func (p *prewriter) checkConstraints(m mutation, records history) (history, *fai
 			if newest.kind == kvrpcpb.Op_Rollback {
 				continue
 			}
-			return nil, newAbort(pessimisticLockNotFound + " NonLockKeyConflict")
+			return nil, p.newLockNotFound(m, "NonLockKeyConflict")
 		}
 		break
 	}
@@ -165,18 +173,24 @@ func (p *prewriter) buildLock(m mutation, locks lockSet) (l lock, hadPessimistic
 	if hadPessimisticLock = hasOwn && own.isPessimistic(); hadPessimisticLock {
 		l.ttl, l.minCommitTS, l.forUpdateTS = max(l.ttl, own.ttl), max(l.minCommitTS, own.minCommitTS), max(l.forUpdateTS, own.forUpdateTS)
 	}
+	if l.kind == kvrpcpb.Op_Lock {
+		// A prewrite that reads no record keeps the pointer of its previous lock, if any.
+		if l.lastChange = own.lastChange; p.checksConstraints(m) || (!hasOwn && m.action == doPessimisticCheck) {
+			l.lastChange = p.keys[string(m.Key)].records.computeLastChange()
+		}
+	}
 	return l, hadPessimisticLock
 }
 
 func (p *prewriter) writeLock(m mutation, locks lockSet) (minCommitTS uint64, isTooLate bool, err *failure) {
 	key := string(m.Key)
 	l, hadPessimisticLock := p.buildLock(m, locks)
-	p.entryBytes += len(l.value)
+	p.putLongValue(key, l, false)
 	if p.computesCommitTS() {
 		minCommitTS = max(l.minCommitTS, max(p.maxTimestamps[p.call.StoreID], l.startTS, p.template.forUpdateTS)+1)
-		if raise := p.call.Variation.RaiseMinCommitTS; raise != nil && raise(key) > minCommitTS {
-			minCommitTS = raise(key)
-			p.RaiseMaxTS(p.call.StoreID, minCommitTS-1)
+		if raise := p.call.Variation.RaiseMinCommitTS; raise != nil {
+			p.raisedTS = max(p.raisedTS, raise(key))
+			minCommitTS = max(minCommitTS, p.raisedTS)
 		}
 		if isTooLate = p.maxCommitTS != 0 && minCommitTS > p.maxCommitTS; isTooLate {
 			minCommitTS = 0
@@ -188,8 +202,12 @@ func (p *prewriter) writeLock(m mutation, locks lockSet) (minCommitTS uint64, is
 		l.secondaries = p.secondaries
 	}
 	switch {
-	case locks.isShared && (l.generation > 0 || minCommitTS != 0):
-		return 0, false, newAbort("a shared lock needs a plain two-phase prewrite")
+	case locks.isShared && l.generation > 0:
+		return 0, false, newOtherAbort(mvccLayer, "shared lock prewrite does not support non-zero generation, generation: %d", l.generation)
+	case locks.isShared && minCommitTS != 0 && p.usesOnePhase:
+		return 0, false, newOtherAbort(mvccLayer, "shared lock prewrite is incompatible with one-phase commit")
+	case locks.isShared && minCommitTS != 0:
+		return 0, false, newOtherAbort(mvccLayer, "shared lock prewrite cannot use async-commit, falling back to 2PC")
 	case locks.isShared:
 		p.putLocks(key, locks.replaceMember(l))
 	case p.usesOnePhase && !isTooLate:

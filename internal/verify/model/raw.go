@@ -14,8 +14,8 @@ import (
 type rawKey struct{ columnFamily, key string }
 
 func parseColumnFamily(name string) (string, *failure) {
-	if name = cmp.Or(name, "default"); name != "default" && name != "lock" && name != "write" {
-		return "", newAbort("InvalidCf")
+	if name = cmp.Or(name, defaultFamily); name != defaultFamily && name != lockFamily && name != writeFamily {
+		return "", newAbort(storageLayer, "InvalidCf(%q)", name).withText("invalid cf name: %s", name)
 	}
 	return name, nil
 }
@@ -32,7 +32,7 @@ func (e *execution) beginRawRead(columnFamily string) (string, *failure) {
 
 func (e *execution) loadRaw(columnFamily string, key []byte) (value string, exists bool, err *failure) {
 	if !e.region.contains(string(key)) {
-		return "", false, newAbort("key is outside the region")
+		return "", false, e.region.newOutsideAbort(string(key))
 	}
 	value, exists = e.rawKeys[rawKey{columnFamily, string(key)}]
 	return value, exists, nil
@@ -128,7 +128,7 @@ func (e *execution) rawBatchScan(request *kvrpcpb.RawBatchScanRequest, response 
 			ends[index] = string(request.Ranges[index+1].StartKey)
 		}
 		if ends[index] != "" && (start == ends[index] || (start > ends[index]) != request.Reverse) {
-			return newAbort("invalid key ranges")
+			return newOtherAbort(storageLayer, "Invalid KeyRanges")
 		}
 	}
 	for index, keys := range request.Ranges {
@@ -173,15 +173,16 @@ func (e *execution) beginRawWrite(write rawWrite) (string, *failure) {
 		return "", err
 	}
 	columnFamily, err := parseColumnFamily(write.columnFamily)
+	longKeyIndex := slices.IndexFunc(write.pairs, func(p *kvrpcpb.KvPair) bool { return len(p.Key) > maxEncodedKeyBytes })
 	switch {
 	case err != nil:
 		return "", err
-	case !write.isAtomic && slices.ContainsFunc(write.pairs, func(p *kvrpcpb.KvPair) bool { return len(p.Key) > maxEncodedKeyBytes }):
-		return "", newAbort("KeyTooLarge")
+	case !write.isAtomic && longKeyIndex >= 0:
+		return "", newKeyTooLarge(len(write.pairs[longKeyIndex].Key))
 	case slices.ContainsFunc(write.ttls, func(ttl uint64) bool { return ttl != 0 }):
-		return "", newAbort("TtlNotEnabled")
+		return "", newAbort(storageLayer, "TtlNotEnabled").withText("ttl is not enabled, but get put request with ttl")
 	case !write.isAtomic && len(write.pairs) == 0:
-		return "", newAbort("EmptyRequest")
+		return "", newAbort(engineLayer, "EmptyRequest").withText("an empty request")
 	}
 	return columnFamily, e.beginWrite(len(write.pairs))
 }
@@ -196,10 +197,9 @@ func (e *execution) writeRaw(write rawWrite) *failure {
 		write.pairs = write.pairs[:min(len(write.pairs), len(write.ttls))]
 	}
 	for _, pair := range write.pairs {
-		e.entryBytes += len(pair.Key) + len(pair.Value)
-		e.writeCount++
+		e.countWrite(columnFamily, len(pair.Key), len(pair.Value))
 	}
-	if err := e.checkEntrySize(); err != nil {
+	if err := e.checkEntrySize(write.isAtomic); err != nil {
 		return err
 	}
 	for _, pair := range write.pairs {

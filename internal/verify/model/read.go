@@ -167,7 +167,9 @@ func (e *execution) listScanKeys(request *kvrpcpb.ScanRequest) ([]string, *failu
 	}
 	if hasLower && encodeKey(lower) < e.region.getStart() ||
 		hasUpper && e.region.getEnd() != "" && encodeKey(upper) > e.region.getEnd() {
-		return nil, newAbort("InvalidReqRange")
+		return nil, newAbort(txnLayer, "InvalidReqRange { start: %s, end: %s, lower_bound: %s, upper_bound: %s }",
+			formatOptionalBytes(encodeKey(lower), hasLower), formatOptionalBytes(encodeKey(upper), hasUpper),
+			formatOptionalBytes(e.region.getStart(), true), formatOptionalBytes(e.region.getEnd(), true))
 	}
 	if request.Limit == 0 {
 		return nil, nil
@@ -205,7 +207,8 @@ func (e *execution) bufferBatchGet(request *kvrpcpb.BufferBatchGetRequest, respo
 	return nil
 }
 
-// scanLock counts each member of a shared set toward the limit.
+// scanLock counts each member of a shared set toward the limit, unless it
+// finds an in-memory lock. Then it counts keys.
 func (e *execution) scanLock(request *kvrpcpb.ScanLockRequest, response *kvrpcpb.ScanLockResponse) *failure {
 	if err := e.checkMaxTS(request.MaxVersion, true); err != nil {
 		return err
@@ -217,10 +220,16 @@ func (e *execution) scanLock(request *kvrpcpb.ScanLockRequest, response *kvrpcpb
 	if err := e.region.checkSeek(encodeKey(string(request.StartKey))); err != nil && len(request.StartKey) > 0 {
 		return err
 	}
-	lockCount := uint32(0)
-	for _, key := range e.listRegionKeys(string(request.StartKey), string(request.EndKey)) {
+	keys, lockCount := e.listRegionKeys(string(request.StartKey), string(request.EndKey)), uint32(0)
+	countsKeys := slices.ContainsFunc(keys, func(key string) bool {
+		return e.hasInMemoryLock(key) && e.keys[key].locks.members[0].startTS <= request.MaxVersion
+	})
+	for _, key := range keys {
+		if request.Limit > 0 && len(response.Locks) == int(request.Limit) {
+			break
+		}
 		locks := e.keys[key].locks.filterMembers(func(l lock) bool { return l.startTS <= request.MaxVersion })
-		if request.Limit > 0 {
+		if request.Limit > 0 && !countsKeys {
 			locks.members = locks.members[:min(len(locks.members), int(request.Limit-lockCount))]
 		}
 		if !locks.isEmpty() {

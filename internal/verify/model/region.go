@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -19,7 +20,10 @@ type Region struct {
 // SetRegions replaces the routing, as leader moves, merges and splits do. The
 // regions are in key order, need not cover every key and must not be modified
 // afterwards. Flashback marks stay with their region IDs.
-func (m *Model) SetRegions(regions []Region) { m.regions = regions }
+func (m *Model) SetRegions(regions []Region) {
+	m.storeMovedLocks(regions)
+	m.regions = regions
+}
 
 // GetRegions returns the regions in key order. Do not modify them.
 func (m *Model) GetRegions() []Region { return m.regions }
@@ -62,11 +66,16 @@ func (r Region) getEnd() string { return string(r.Meta.GetEndKey()) }
 
 func (r Region) newKeyNotInRegion(encodedKey string) *failure {
 	return &failure{regionError: &errorpb.Error{
-		Message: "key is not in the region",
+		Message: fmt.Sprintf("key %X is not in region key range [%X, %X) for region %d", encodedKey, r.Meta.StartKey, r.Meta.EndKey, r.Meta.Id),
 		KeyNotInRegion: &errorpb.KeyNotInRegion{
 			Key: []byte(encodedKey), RegionId: r.Meta.Id, StartKey: r.Meta.StartKey, EndKey: r.Meta.EndKey,
 		},
 	}}
+}
+
+// newOutsideAbort is the error of a point lookup outside the region, which TiKV does not report as a region error.
+func (r Region) newOutsideAbort(encodedKey string) *failure {
+	return &failure{keyError: r.newKeyNotInRegion(encodedKey).toKeyError()}
 }
 
 // checkSeek refuses to position an iterator outside the region. The end key
@@ -82,7 +91,7 @@ func (r Region) checkSeek(encodedKey string) *failure {
 func (r Region) checkDeletion(start, end string) *failure {
 	switch {
 	case end != "" && start >= end:
-		return newMessageError("invalid delete range command")
+		return newMessageError(Wildcard + "invalid delete range command" + Wildcard)
 	case !r.contains(start):
 		return r.newKeyNotInRegion(start)
 	case r.getEnd() != "" && (end == "" || end > r.getEnd()):
@@ -120,7 +129,7 @@ func (e *execution) checkRouting(access access) *failure {
 	requested := e.context.GetPeer()
 	if requested.GetStoreId() != e.call.StoreID {
 		return &failure{regionError: &errorpb.Error{
-			Message:       "store ID does not match",
+			Message:       fmt.Sprintf("to store id %d, mine %d", requested.GetStoreId(), e.call.StoreID),
 			StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: requested.GetStoreId(), ActualStoreId: e.call.StoreID},
 		}}
 	}
@@ -130,7 +139,7 @@ func (e *execution) checkRouting(access access) *failure {
 	}
 	if peer.Id != requested.GetId() {
 		return &failure{regionError: &errorpb.Error{
-			Message:        "peer ID does not match",
+			Message:        fmt.Sprintf("mismatch peer id %d != %d", requested.GetId(), peer.Id),
 			MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: requested.GetId(), StorePeerId: peer.Id},
 		}}
 	}
@@ -148,7 +157,7 @@ func (e *execution) findPeer() (*metapb.Peer, *failure) {
 		}
 	}
 	return nil, &failure{regionError: &errorpb.Error{
-		Message:        "region not found",
+		Message:        fmt.Sprintf("region %d %s", e.context.RegionId, Wildcard),
 		RegionNotFound: &errorpb.RegionNotFound{RegionId: e.context.RegionId},
 	}}
 }
@@ -156,7 +165,7 @@ func (e *execution) findPeer() (*metapb.Peer, *failure) {
 func (e *execution) checkLeaderAndVersion(allowsFollower bool) *failure {
 	if !allowsFollower && e.region.Leader.GetStoreId() != e.call.StoreID {
 		return &failure{regionError: &errorpb.Error{
-			Message:   "peer is not the leader",
+			Message:   fmt.Sprintf("peer is not leader for region %d, leader may Some(id: %d store_id: %d)", e.region.Meta.Id, e.region.Leader.GetId(), e.region.Leader.GetStoreId()),
 			NotLeader: &errorpb.NotLeader{RegionId: e.region.Meta.Id, Leader: e.region.Leader},
 		}}
 	}
@@ -168,9 +177,11 @@ func (e *execution) checkLeaderAndVersion(allowsFollower bool) *failure {
 
 // newEpochNotMatch lists only the current region; TiKV may add left neighbours.
 func (e *execution) newEpochNotMatch() *failure {
+	current := *e.region.Meta
+	current.FlashbackStartTs, current.IsInFlashback = e.flashbackMarks[current.Id]
 	return &failure{regionError: &errorpb.Error{
-		Message:       "epoch does not match",
-		EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: []*metapb.Region{e.region.Meta}},
+		Message:       "EpochNotMatch " + Wildcard,
+		EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: []*metapb.Region{&current}},
 	}}
 }
 
@@ -178,7 +189,7 @@ func (e *execution) checkFlashbackMark(readTS uint64) *failure {
 	regionID := e.region.Meta.GetId()
 	if markTS, isMarked := e.flashbackMarks[regionID]; isMarked && (readTS == 0 || readTS >= markTS) {
 		return &failure{regionError: &errorpb.Error{
-			Message:             "region is in a flashback",
+			Message:             fmt.Sprintf("region %d is in the flashback progress with start_ts %d", regionID, markTS),
 			FlashbackInProgress: &errorpb.FlashbackInProgress{RegionId: regionID, FlashbackStartTs: markTS},
 		}}
 	}
@@ -221,7 +232,7 @@ func (e *execution) checkSplit(request *kvrpcpb.SplitRegionRequest) ([]string, *
 	}
 	err := e.checkLeaderAndVersion(false)
 	if len(splitKeys) == 0 && (err == nil || err.regionError.NotLeader == nil) {
-		return nil, newMessageError("no split key is specified")
+		return nil, newMessageError(Wildcard + "no split key is specified" + Wildcard)
 	} else if err != nil {
 		return nil, err
 	}
@@ -233,7 +244,7 @@ func (e *execution) checkSplit(request *kvrpcpb.SplitRegionRequest) ([]string, *
 	slices.Sort(splitKeys)
 	for _, key := range splitKeys {
 		if key == "" {
-			return nil, newMessageError("a split key is empty")
+			return nil, newMessageError(Wildcard + "split key should not be empty" + Wildcard)
 		} else if !e.region.contains(key) {
 			return nil, e.region.newKeyNotInRegion(key)
 		}
@@ -243,7 +254,7 @@ func (e *execution) checkSplit(request *kvrpcpb.SplitRegionRequest) ([]string, *
 	}
 	splitKeys = slices.DeleteFunc(slices.Compact(splitKeys), func(key string) bool { return key == e.region.getStart() })
 	if len(splitKeys) == 0 {
-		return nil, newMessageError("no valid key found for split")
+		return nil, newMessageError(Wildcard + "no valid key found for split" + Wildcard)
 	}
 	return splitKeys, nil
 }

@@ -15,6 +15,8 @@ type lock struct {
 	startTS, forUpdateTS, minCommitTS uint64
 	ttl, txnSize, generation          uint64
 	usesAsyncCommit, hadConflict      bool
+	txnSource                         uint64
+	lastChange                        lastChange
 	// secondaries and rollbackTimestamps are never modified in place.
 	secondaries        []string
 	rollbackTimestamps []uint64
@@ -44,7 +46,7 @@ func (l lock) equal(other lock) bool {
 	return l.kind == other.kind && l.primary == other.primary && l.value == other.value &&
 		l.startTS == other.startTS && l.forUpdateTS == other.forUpdateTS && l.minCommitTS == other.minCommitTS &&
 		l.ttl == other.ttl && l.txnSize == other.txnSize && l.generation == other.generation &&
-		l.usesAsyncCommit == other.usesAsyncCommit && l.hadConflict == other.hadConflict &&
+		l.usesAsyncCommit == other.usesAsyncCommit && l.hadConflict == other.hadConflict && l.txnSource == other.txnSource && l.lastChange == other.lastChange &&
 		slices.Equal(l.secondaries, other.secondaries) && slices.Equal(l.rollbackTimestamps, other.rollbackTimestamps)
 }
 
@@ -53,6 +55,8 @@ type lockSet struct {
 	// members is ordered by startTS. It has at most one entry unless isShared.
 	members                []lock
 	isShared, isShrinkOnly bool
+	// stored is set if members may be in memory only, and is what lies beneath them on disk.
+	stored *lockSet
 }
 
 func newExclusiveSet(l lock) lockSet { return lockSet{members: []lock{l}} }
@@ -104,6 +108,8 @@ type record struct {
 	kind              kvrpcpb.Op
 	startTS, commitTS uint64
 	value             string
+	txnSource         uint64
+	lastChange        lastChange
 	// isProtected keeps a Rollback from being collapsed.
 	isProtected bool
 	// hasOverlappedRollback makes a commit record also stand for the rollback of
@@ -173,6 +179,28 @@ func (h history) findOutcome(startTS uint64) outcome {
 type keyState struct {
 	locks   lockSet
 	records history
+	// longValues is TiKV's default column family, newest first. Only MvccGetByKey
+	// reads it, because locks and records hold their values too.
+	longValues []longValue
+}
+
+type longValue struct {
+	startTS uint64
+	value   string
+}
+
+func isShortPut(kind kvrpcpb.Op, value string) bool {
+	return kind == kvrpcpb.Op_Put && len(value) <= maxShortValueBytes
+}
+
+// replaceLongValue deletes the value of startTS if value is empty.
+func (s keyState) replaceLongValue(startTS uint64, value string) keyState {
+	s.longValues = slices.DeleteFunc(slices.Clone(s.longValues), func(v longValue) bool { return v.startTS == startTS })
+	if value != "" {
+		s.longValues = append(s.longValues, longValue{startTS, value})
+		slices.SortFunc(s.longValues, func(a, b longValue) int { return cmp.Compare(b.startTS, a.startTS) })
+	}
+	return s
 }
 
 func (s keyState) equal(other keyState) bool {
@@ -181,7 +209,7 @@ func (s keyState) equal(other keyState) bool {
 }
 
 func (m *Model) storeKey(key string, state keyState) {
-	if state.locks.isEmpty() && len(state.records) == 0 {
+	if state.locks.isEmpty() && len(state.records) == 0 && len(state.longValues) == 0 {
 		delete(m.keys, key)
 	} else {
 		m.keys[key] = state

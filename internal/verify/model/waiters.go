@@ -181,6 +181,7 @@ func (e *execution) resumeWaiter(w waiter) {
 		result, err = resumed.lockKey(w.request, w.mutation)
 	}
 	if err == nil {
+		resumed.keepLocksInMemory()
 		err = resumed.apply()
 	}
 	if err == nil {

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/deadlock"
@@ -29,18 +28,44 @@ func (d *Difference) String() string {
 	return fmt.Sprintf("%s: expected %.300s, got %.300s", d.Path, d.Expected, d.Actual)
 }
 
-// errorNames are the words of TiKV's error texts that a client may match.
-var errorNames = []string{
-	"ApiVersionNotMatched", "Committed", "InvalidReqRange", "InvalidTxnTso", "KeyTooLarge", "LockForUpdateTsMismatch",
-	"LockIfExistsFailed", "LockMissingAmendFail", "LockTsMismatch", "LockTypeNotMatch", "NonLockKeyConflict",
-	"PessimisticLockNotFound", "PessimisticLockRolledBack", "TxnLockNotFound", "WriteConflict",
-}
-
-// Compare returns the first difference between the model's response and a
-// cluster's, or nil. It ignores the fields that vary in TiKV itself; timestamps
+// Compare returns the first difference between the model's response and
+// kvbridge's, or nil. It ignores the fields that vary in TiKV itself; timestamps
 // that follow from max_ts are compared exactly.
 func Compare(expected, actual proto.Message) *Difference {
-	return findDifference(reflect.ValueOf(normalize(expected)), reflect.ValueOf(normalize(actual)), field{}, "")
+	return compareResponses(expected, actual, nil)
+}
+
+func compareResponses(expected, actual proto.Message, refusedDeviations []string) *Difference {
+	expected, actual = alignResponses(expected, actual, refusedDeviations)
+	return findDifference(reflect.ValueOf(expected), reflect.ValueOf(actual), field{}, "")
+}
+
+type mvccResponse interface{ GetInfo() *kvrpcpb.MvccInfo }
+
+// alignResponses returns copies that are equal if the responses agree.
+func alignResponses(expected, actual proto.Message, refusedDeviations []string) (alignedExpected, alignedActual proto.Message) {
+	expected, actual = normalize(expected, refusedDeviations), normalize(actual, refusedDeviations)
+	patterns := listTexts(expected)
+	for index, text := range listTexts(actual) {
+		if index < len(patterns) && model.MatchText(patterns[index].String(), text.String()) {
+			text.Set(patterns[index])
+		}
+	}
+	expectedMvcc, isMvcc := expected.(mvccResponse)
+	if actualMvcc, _ := actual.(mvccResponse); isMvcc && actualMvcc != nil && expectedMvcc.GetInfo() != nil {
+		dropOrphanValues(expectedMvcc.GetInfo(), actualMvcc.GetInfo().GetValues())
+	}
+	return expected, actual
+}
+
+func listTexts(response proto.Message) []reflect.Value {
+	var texts []reflect.Value
+	visitValues(reflect.ValueOf(response), field{}, func(value reflect.Value, _ field) {
+		if value.Kind() == reflect.String && value.Len() > 0 {
+			texts = append(texts, value)
+		}
+	})
+	return texts
 }
 
 func findDifference(expected, actual reflect.Value, f field, path string) *Difference {
@@ -78,16 +103,20 @@ func findDifference(expected, actual reflect.Value, f field, path string) *Diffe
 
 // normalize returns a copy in which every varying field is reduced to the part
 // that must agree.
-func normalize(response proto.Message) proto.Message {
+func normalize(response proto.Message, refusedDeviations []string) proto.Message {
 	response = cloneMessage(response)
 	fields := reflect.ValueOf(response).Elem()
 	if details := fields.FieldByName("ExecDetailsV2"); details.IsValid() {
 		details.SetZero()
 	}
-	if text := fields.FieldByName("Error"); text.Kind() == reflect.String && text.Len() > 0 {
-		text.SetString("error")
-	}
-	visitMessages(reflect.ValueOf(response), normalizeMessage)
+	visitMessages(reflect.ValueOf(response), func(message any) {
+		normalizeMessage(message)
+		for name, reduce := range deviations {
+			if !slices.Contains(refusedDeviations, name) {
+				reduce(message)
+			}
+		}
+	})
 	return response
 }
 
@@ -108,8 +137,6 @@ func visitMessages(value reflect.Value, visit func(any)) {
 
 func normalizeMessage(message any) {
 	switch m := message.(type) {
-	case *kvrpcpb.KeyError:
-		m.Abort, m.Retryable = reduceErrorText(m.Abort), reduceErrorText(m.Retryable)
 	case *kvrpcpb.LockInfo:
 		m.DurationToLastUpdateMs = min(m.DurationToLastUpdateMs, 1)
 		slices.SortFunc(m.SharedLockInfos, func(a, b *kvrpcpb.LockInfo) int { return cmp.Compare(a.LockVersion, b.LockVersion) })
@@ -117,30 +144,13 @@ func normalizeMessage(message any) {
 		slices.SortFunc(m.Entries, func(a, b *deadlock.WaitForEntry) int { return cmp.Compare(a.Txn, b.Txn) })
 	case *deadlock.WaitForEntry:
 		m.WaitTime = 0
-	case *kvrpcpb.MvccInfo:
-		normalizeMvccInfo(m)
 	case *kvrpcpb.SplitRegionResponse:
 		normalizeSplit(m)
 	case *metapb.Region:
-		// The replayer follows flashback marks through FlashbackInProgress.
-		m.IsInFlashback, m.FlashbackStartTs = false, 0
 		slices.SortFunc(m.Peers, func(a, b *metapb.Peer) int { return cmp.Compare(a.StoreId, b.StoreId) })
-	case *errorpb.Error:
-		m.Message = ""
 	case *errorpb.EpochNotMatch:
 		m.CurrentRegions = dropLeftNeighbours(m.CurrentRegions)
-	case *errorpb.RaftEntryTooLarge:
-		m.EntrySize = min(m.EntrySize, model.MaxEntryBytes+1)
 	}
-}
-
-func reduceErrorText(text string) string {
-	if text == "" {
-		return ""
-	}
-	words := strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
-	names := slices.DeleteFunc(slices.Clone(errorNames), func(name string) bool { return !slices.Contains(words, name) })
-	return cmp.Or(strings.Join(names, " "), "error")
 }
 
 // dropLeftNeighbours keeps the current region, and any other that is not
@@ -155,17 +165,15 @@ func dropLeftNeighbours(regions []*metapb.Region) []*metapb.Region {
 	})
 }
 
-// normalizeMvccInfo drops the lock's read shortcut, and long values that
-// nothing refers to, which TiKV leaves behind when a flush replaces a value.
-func normalizeMvccInfo(info *kvrpcpb.MvccInfo) {
-	if info.Lock != nil {
-		info.Lock.LastChangeTs, info.Lock.VersionsToLastChange = 0, 0
-	}
+// dropOrphanValues drops the long values that nothing refers to, unless kept has
+// one with the same start_ts. TiKV leaks them, as when a flush replaces a value.
+func dropOrphanValues(info *kvrpcpb.MvccInfo, kept []*kvrpcpb.MvccValue) {
 	info.Values = slices.DeleteFunc(info.Values, func(value *kvrpcpb.MvccValue) bool {
 		isOwner := func(kind kvrpcpb.Op, startTS uint64, shortValue []byte) bool {
 			return kind == kvrpcpb.Op_Put && startTS == value.StartTs && len(shortValue) == 0
 		}
 		return !isOwner(info.Lock.GetType(), info.Lock.GetStartTs(), info.Lock.GetShortValue()) &&
+			!slices.ContainsFunc(kept, func(v *kvrpcpb.MvccValue) bool { return v.StartTs == value.StartTs }) &&
 			!slices.ContainsFunc(info.Writes, func(w *kvrpcpb.MvccWrite) bool { return isOwner(w.Type, w.StartTs, w.ShortValue) })
 	})
 }
@@ -206,6 +214,10 @@ func dropGarbage(response proto.Message, safePoint uint64) {
 				hasSeenChange = hasSeenChange || w.Type == kvrpcpb.Op_Put || w.Type == kvrpcpb.Op_Del
 				return !isLive
 			})
+			dropOrphanValues(m, nil)
+			if m.Lock != nil && m.Lock.LastChangeTs <= safePoint {
+				m.Lock.LastChangeTs, m.Lock.VersionsToLastChange = 0, 0
+			}
 		}
 	})
 }
@@ -231,7 +243,7 @@ func hasError(response proto.Message) bool {
 }
 
 // checkExpectation compares the fields that expect lists. An error field that
-// it does not list must be absent, and a listed error text must be contained.
+// it does not list must be absent, and each word of a listed text must be contained.
 func checkExpectation(expect map[string]any, response proto.Message) *Difference {
 	expected := reflect.New(reflect.TypeOf(response).Elem())
 	if err := decodeMessage(expect, expected.Interface(), "expect"); err != nil {
@@ -246,7 +258,8 @@ func checkExpectation(expect map[string]any, response proto.Message) *Difference
 func maskFields(tree any, value reflect.Value) {
 	switch tree := tree.(type) {
 	case string:
-		if value.Kind() == reflect.String && value.Len() > 0 && tree != "" && strings.Contains(value.String(), tree) {
+		isMissing := func(word string) bool { return !strings.Contains(value.String(), word) }
+		if value.Kind() == reflect.String && value.Len() > 0 && tree != "" && !slices.ContainsFunc(strings.Fields(tree), isMissing) {
 			value.SetString(tree)
 		}
 	case []any:

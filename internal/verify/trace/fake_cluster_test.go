@@ -63,6 +63,16 @@ func (c *fakeCluster) TransferLeader(_ context.Context, regionID, _ uint64) erro
 	return nil
 }
 
+func (c *fakeCluster) MergeRegions(_ context.Context, sourceID, targetID uint64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	regions := c.state.GetRegions()
+	index := slices.IndexFunc(regions, func(r model.Region) bool { return r.Meta.Id == sourceID || r.Meta.Id == targetID })
+	source := regions[slices.IndexFunc(regions, func(r model.Region) bool { return r.Meta.Id == sourceID })]
+	c.state.SetRegions(slices.Concat(regions[:index], mergeRegions(regions[index:index+2], source), regions[index+2:]))
+	return nil
+}
+
 func (c *fakeCluster) moveLeader(regionID uint64) {
 	regions := c.state.GetRegions()
 	if index := slices.IndexFunc(regions, func(r model.Region) bool { return r.Meta.Id == regionID }); index >= 0 {
@@ -140,7 +150,11 @@ func (c *fakeCluster) deliver(storeID uint64, request proto.Message) (proto.Mess
 		c.waiters = append(c.waiters, make(chan proto.Message, 1))
 		call.WaiterID = len(c.waiters)
 	}
+	before := c.state.Clone()
 	result := c.state.Apply(call)
+	if result.PanicReason != "" {
+		c.state = before
+	}
 	c.publishReplies(result.Replies)
 	if result.Response == nil {
 		return nil, c.waiters[call.WaiterID-1], nil

@@ -6,6 +6,7 @@ package trace
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	OpBegin = "begin"
 	// OpTransferLeader moves the leader of the routed region to its next peer.
 	OpTransferLeader = "transfer_leader"
+	// OpMergeRegion merges the routed region into its right neighbour, or the last region into its left one.
+	OpMergeRegion = "merge_region"
 	// OpSafePoint raises the garbage collection safe point.
 	OpSafePoint = "safe_point"
 	// OpAwait lets every background request that still waits time out.
@@ -49,6 +52,8 @@ type Step struct {
 	Request proto.Message
 	// Expect holds response fields as decoded JSON, or is nil.
 	Expect map[string]any
+	// Answer is the whole recorded response of a cluster, or nil.
+	Answer proto.Message
 	// Route is a key of the addressed region; nil means the request's first key.
 	Route []byte
 	// Routing is empty, or the mistake to make in addressing the region.
@@ -102,8 +107,12 @@ func (t Trace) CountCommands() int {
 	return count
 }
 
-// Parse reads a trace. An error names the first broken line and its cause.
+// Parse reads a trace, plain or compressed with gzip. An error names the first broken line and its cause.
 func Parse(reader io.Reader) (Trace, error) {
+	reader, err := decompress(reader)
+	if err != nil {
+		return nil, fmt.Errorf("line 1: %w", err)
+	}
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(nil, maxLineBytes)
 	var trace Trace
@@ -129,6 +138,17 @@ func Parse(reader io.Reader) (Trace, error) {
 	return trace, nil
 }
 
+func decompress(reader io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReader(reader)
+	magic, err := buffered.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if string(magic) == "\x1f\x8b" {
+		return gzip.NewReader(buffered)
+	}
+	return buffered, nil
+}
+
 // stepFields is the part of a line that the message codec can handle.
 type stepFields struct {
 	Op         string `protobuf:"name=op"`
@@ -146,8 +166,8 @@ func parseStep(line []byte) (Step, error) {
 	if err != nil {
 		return Step{}, err
 	}
-	request, expect := object["request"], object["expect"]
-	maps.DeleteFunc(object, func(name string, _ any) bool { return name == "request" || name == "expect" })
+	request, expect, answer := object["request"], object["expect"], object["answer"]
+	maps.DeleteFunc(object, func(name string, _ any) bool { return name == "request" || name == "expect" || name == "answer" })
 	var fields stepFields
 	if err := decodeMessage(object, &fields, ""); err != nil {
 		return Step{}, err
@@ -159,7 +179,7 @@ func parseStep(line []byte) (Step, error) {
 	if fields.Format > formatVersion {
 		return Step{}, fmt.Errorf("format %d is newer than the supported format %d", fields.Format, formatVersion)
 	}
-	if err := step.decodeCommand(request, expect); err != nil {
+	if err := step.decodeCommand(request, expect, answer); err != nil {
 		return Step{}, err
 	}
 	return step, step.validate()
@@ -179,19 +199,25 @@ func parseObject(line []byte) (map[string]any, error) {
 	return object, nil
 }
 
-func (s *Step) decodeCommand(request, expect any) error {
+func (s *Step) decodeCommand(request, expect, answer any) error {
 	index := slices.IndexFunc(model.Commands, func(command model.Command) bool { return command.Name == s.Op })
 	switch {
 	case s.Op == "":
 		return errors.New(`missing field "op"`)
-	case index < 0 && !slices.Contains([]string{OpBegin, OpTransferLeader, OpSafePoint, OpAwait}, s.Op):
+	case index < 0 && !slices.Contains([]string{OpBegin, OpTransferLeader, OpMergeRegion, OpSafePoint, OpAwait}, s.Op):
 		return fmt.Errorf("unknown op %q", s.Op)
-	case index < 0 && (request != nil || expect != nil):
-		return fmt.Errorf(`op %q takes no "request" or "expect"`, s.Op)
+	case index < 0 && (request != nil || expect != nil || answer != nil):
+		return fmt.Errorf(`op %q takes no "request", "expect" or "answer"`, s.Op)
 	case index < 0:
 		return nil
 	case request == nil:
 		return fmt.Errorf(`op %q needs the field "request"`, s.Op)
+	}
+	if answer != nil {
+		s.Answer = model.Commands[index].NewResponse()
+		if err := decodeMessage(answer, s.Answer, "answer"); err != nil {
+			return err
+		}
 	}
 	s.Request = model.Commands[index].NewRequest()
 	if err := decodeMessage(request, s.Request, "request"); err != nil || expect == nil {
@@ -230,6 +256,9 @@ func (s Step) String() string {
 	}
 	if s.Expect != nil {
 		line += `,"expect":` + encodeJSON(s.Expect)
+	}
+	if s.Answer != nil {
+		line += `,"answer":` + encodeMessage(s.Answer)
 	}
 	return line + "}"
 }

@@ -21,6 +21,9 @@ type GeneratorOptions struct {
 	HasSafePoints bool
 	// HasInvalidRequests adds requests that crash TiKV.
 	HasInvalidRequests bool
+	// StressesLimits gives an odd seed very long keys, and an even seed a scenario
+	// of tens of megabytes. Consecutive even seeds take the scenarios in turn.
+	StressesLimits bool
 }
 
 // generator builds a trace while it runs it on the model, so that it can aim
@@ -43,6 +46,8 @@ type generator struct {
 	// waitStepCount counts the steps since requests began to wait.
 	waitStepCount int
 	valueCount    int
+	// volumeRound is the number of lower seeds with the same volume scenario.
+	volumeRound uint64
 	profile
 }
 
@@ -68,6 +73,12 @@ func Generate(seed uint64, options GeneratorOptions) Trace {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), options: options, sim: newSimulator(), now: 1<<logicalBits + 8}
 	g.chooseProfile()
 	g.emit(Step{Op: OpBegin, Note: fmt.Sprintf("seed %d", seed)})
+	if count := uint64(len(volumeScenarios)); options.StressesLimits && seed%2 == 0 {
+		g.isRaw, g.volumeRound, options.StepCount = false, seed/2/count, 0
+		volumeScenarios[seed/2%count](g)
+	} else if options.StressesLimits {
+		g.addLongKeys()
+	}
 	for len(g.trace) < options.StepCount {
 		if g.isRaw {
 			g.emitRawCommand()
@@ -134,7 +145,7 @@ func (g *generator) emitNext() {
 	case g.waitStepCount > 0 && g.chance(10):
 		g.emit(Step{Op: "get_lock_wait_info", Request: &kvrpcpb.GetLockWaitInfoRequest{}, Route: g.pickKey()})
 	case roll < 1 && len(g.sim.ListWaiters()) == 0:
-		g.emitMotif()
+		g.emitScenario()
 	case roll < 52:
 		g.emitTransactionStep()
 	case roll < 66:

@@ -84,9 +84,11 @@ func (g *generator) emitAdministration() {
 		request.SplitKeys = request.SplitKeys[:min(len(request.SplitKeys), 3)]
 		request.SplitKey = pickIf(g, 15, g.pickKey())
 		step := NewStep(request)
-		step.Routing = pickIf(g, 20, pick(g, RoutingStaleEpoch, RoutingFollower, RoutingUnknownRegion, RoutingWrongConfVersion))
+		step.Routing = pickIf(g, 20, pick(g, routings...))
 		step.Route = pickIf(g, 10, g.pickKey())
 		g.emit(step)
+	case roll < 28 && len(g.sim.GetRegions()) > 1 && g.flashback == nil:
+		g.emit(Step{Op: OpMergeRegion, Route: g.pickKey()})
 	case roll < 40 && g.changesRegions && g.flashback == nil:
 		g.emit(Step{Op: OpTransferLeader, Route: g.pickKey()})
 	case roll < 48 && len(g.sim.GetRegions()) > 1:

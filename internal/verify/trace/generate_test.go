@@ -34,7 +34,7 @@ func listResponseKinds(step Step, response proto.Message) []string {
 			kinds = append(kinds, step.Op+"."+f.name)
 		}
 	}
-	visitMessages(reflect.ValueOf(normalize(response)), func(message any) {
+	visitMessages(reflect.ValueOf(normalize(response, nil)), func(message any) {
 		fields := reflect.ValueOf(message).Elem()
 		for _, f := range listFields(fields.Type()) {
 			name, value := fields.Type().Name()+"."+f.name, fields.Field(f.index)

@@ -94,15 +94,17 @@ func keepsEmptyKey(request proto.Message, fieldName string) bool {
 	return fieldName == "end_key" || fieldName == "split_key"
 }
 
+func (m mapping) unmapTimestamp(ts uint64) uint64 {
+	if isRelative(ts) && isRelative(ts-m.offset) {
+		return ts - m.offset
+	}
+	return ts
+}
+
 // unmapResponse makes a response readable beside its trace.
 func (m mapping) unmapResponse(response proto.Message) proto.Message {
 	response = cloneMessage(response)
-	visitTimestamps(response, func(ts uint64) uint64 {
-		if isRelative(ts) && isRelative(ts-m.offset) {
-			return ts - m.offset
-		}
-		return ts
-	})
+	visitTimestamps(response, m.unmapTimestamp)
 	visitValues(reflect.ValueOf(response), field{}, func(value reflect.Value, _ field) {
 		if isBytes(value) {
 			value.SetBytes(bytes.TrimPrefix(value.Bytes(), m.prefix))

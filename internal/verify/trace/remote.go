@@ -144,7 +144,15 @@ func (c *RemoteCluster) SetSafePoint(ctx context.Context, ts uint64) error {
 
 // TransferLeader implements Cluster with an operator of PD's HTTP API.
 func (c *RemoteCluster) TransferLeader(ctx context.Context, regionID, storeID uint64) error {
-	body := fmt.Appendf(nil, `{"name":"transfer-leader","region_id":%d,"to_store_id":%d}`, regionID, storeID)
+	return c.addOperator(ctx, fmt.Appendf(nil, `{"name":"transfer-leader","region_id":%d,"to_store_id":%d}`, regionID, storeID))
+}
+
+// MergeRegions implements regionMerger with an operator of PD's HTTP API.
+func (c *RemoteCluster) MergeRegions(ctx context.Context, sourceID, targetID uint64) error {
+	return c.addOperator(ctx, fmt.Appendf(nil, `{"name":"merge-region","source_region_id":%d,"target_region_id":%d}`, sourceID, targetID))
+}
+
+func (c *RemoteCluster) addOperator(ctx context.Context, body []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.pd.GetLeaderURL()+"/pd/api/v1/operators", bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -156,7 +164,7 @@ func (c *RemoteCluster) TransferLeader(ctx context.Context, regionID, storeID ui
 	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, 1024))
 	if response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("transfer-leader: %s: %s", response.Status, bytes.TrimSpace(text))
+		err = fmt.Errorf("operator %s: %s: %s", body, response.Status, bytes.TrimSpace(text))
 	}
 	return errors.Join(err, response.Body.Close())
 }

@@ -43,6 +43,10 @@ type Options struct {
 	// ahead of PD's, so the trace alone determines max_ts, and no variation in
 	// commit timestamps, the status cache or lock storage is accepted.
 	IsExact bool
+	// RefusedDeviations names those of AllDeviations that count as differences.
+	RefusedDeviations []string
+	// Record, if set, receives the answer of each step that has one, by its index in the section. It needs IsExact.
+	Record func(index int, answer proto.Message)
 }
 
 // Stats counts what a Replayer did.
@@ -59,6 +63,8 @@ type Stats struct {
 	// AbandonedCount counts sections that were cut short because a lock wait
 	// raced with its timeout or too many states had become possible.
 	AbandonedCount int
+	// AnswerCount counts the responses that were also compared with a recorded answer.
+	AnswerCount int
 }
 
 // Add accumulates other.
@@ -69,6 +75,7 @@ func (s *Stats) Add(other Stats) {
 	s.UnknownCount += other.UnknownCount
 	s.VariationCount += other.VariationCount
 	s.AbandonedCount += other.AbandonedCount
+	s.AnswerCount += other.AnswerCount
 }
 
 func (s Stats) String() string {
@@ -129,6 +136,9 @@ type run struct {
 	safePoint uint64
 	// sentTS is the highest timestamp that may have raised max_ts unknown to the model.
 	sentTS uint64
+	// hasRaisedCommitTS is set once the cluster has chosen a higher commit timestamp
+	// than the trace determines. Recorded answers do not apply afterwards.
+	hasRaisedCommitTS bool
 }
 
 func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error) {
@@ -177,6 +187,8 @@ func (r *run) runStep(ctx context.Context, index int) error {
 		return nil
 	case OpTransferLeader:
 		return r.transferLeader(ctx, step)
+	case OpMergeRegion:
+		return r.mergeRegion(ctx, step)
 	case OpSafePoint:
 		r.safePoint = max(r.safePoint, step.TS+r.offset)
 		for _, candidate := range r.candidates {

@@ -130,7 +130,7 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 	case err != nil:
 		return true, err
 	case len(matches) > 0:
-		return true, r.acceptMatches(ctx, matches, response)
+		return true, cmp.Or(r.checkAnswer(c.index, c.expected.Response, response), r.acceptMatches(ctx, matches, response))
 	case r.isStaleReadRefusal(c, regionError):
 		r.Stats.VariationCount++
 		return true, nil
@@ -187,7 +187,7 @@ func (r *run) newMismatch(index int, expected, actual proto.Message) *Mismatch {
 	if expected != nil {
 		relativeExpected := r.unmapResponse(expected)
 		mismatch.Expected = encodeMessage(relativeExpected)
-		mismatch.Difference = cmp.Or(Compare(relativeExpected, relativeActual), Compare(expected, actual))
+		mismatch.Difference = cmp.Or(r.compareFields(relativeExpected, relativeActual), r.compareFields(expected, actual))
 	}
 	mismatch.Difference = cmp.Or(mismatch.Difference, &Difference{"response", mismatch.Expected, mismatch.Actual})
 	if len(r.candidates) > 1 {

@@ -36,7 +36,7 @@ type prediction struct {
 func (r *run) findMatches(ctx context.Context, c *command, response proto.Message) ([]prediction, error) {
 	matches := r.predictMatches(c, response, nil)
 	var locks *kvrpcpb.ScanLockResponse
-	if mayHaveRaisedMaxTS(c.request, response, len(matches) > 0) {
+	if r.mayHaveRaisedMaxTS(c.request, response, len(matches) > 0) {
 		if locks = r.probeLocks(ctx, c); locks == nil {
 			return nil, errAbandoned
 		}
@@ -52,21 +52,26 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 	}
 	if len(matches) > 0 && len(c.lost) == 0 && (c.expected.Response == nil || r.compare(c.request, c.expected, response) != nil) {
 		r.Stats.VariationCount++
+		r.hasRaisedCommitTS = r.hasRaisedCommitTS || r.section[c.index].Op == "prewrite"
 	}
 	return filterByLocks(matches, c, locks), nil
 }
 
 // mayHaveRaisedMaxTS reports whether a prewrite may have met a higher max_ts
 // than the model's. A fallback can hide that: the response has no timestamp,
-// but the keys before the fallback got one.
-func mayHaveRaisedMaxTS(request, response proto.Message, isExplained bool) bool {
+// but the keys before the fallback got one. So can a repeated key, whose lock
+// may supply the response's timestamp.
+func (r *run) mayHaveRaisedMaxTS(request, response proto.Message, isExplained bool) bool {
 	result, isPrewrite := response.(*kvrpcpb.PrewriteResponse)
 	if !isPrewrite || result.RegionError != nil {
 		return false
 	}
 	prewrite := request.(*kvrpcpb.PrewriteRequest)
 	isFallback := result.MinCommitTs == 0 && result.OnePcCommitTs == 0 && len(result.Errors) == 0
-	return (prewrite.UseAsyncCommit || prewrite.TryOnePc) && (isFallback || !isExplained)
+	isFromOwnLock := result.MinCommitTs != 0 && len(prewrite.Mutations) > 1 && slices.ContainsFunc(r.candidates[0].ListLocks(), func(l *kvrpcpb.LockInfo) bool {
+		return l.LockVersion == prewrite.StartVersion && l.MinCommitTs == result.MinCommitTs
+	})
+	return (prewrite.UseAsyncCommit || prewrite.TryOnePc) && (isFallback || isFromOwnLock || !isExplained)
 }
 
 // listRaises returns the per-key values of min_commit_ts that could explain a
@@ -106,7 +111,7 @@ func (r *run) listRaises(ctx context.Context, request *kvrpcpb.PrewriteRequest, 
 // changes nothing, not even max_ts.
 func newLockProbe(c *command) model.Call {
 	routed := getContext(c.current.call.Request)
-	context := &kvrpcpb.Context{RegionId: routed.RegionId, RegionEpoch: routed.RegionEpoch, Peer: routed.Peer}
+	context := &kvrpcpb.Context{RegionId: routed.GetRegionId(), RegionEpoch: routed.GetRegionEpoch(), Peer: routed.GetPeer()}
 	return model.Call{Request: &kvrpcpb.ScanLockRequest{Context: context, MaxVersion: model.MaxTimestamp}, StoreID: c.current.call.StoreID}
 }
 
@@ -172,7 +177,8 @@ func (r *run) listVariations(request proto.Message) []model.Variation {
 	switch request.(type) {
 	case *kvrpcpb.PrewriteRequest:
 		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}}
-	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
+	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.ScanLockRequest,
+		*kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
 		return []model.Variation{{}, {HasInMemoryLocks: true}}
 	}
 	return []model.Variation{{}}
@@ -197,7 +203,6 @@ func (r *run) compare(request proto.Message, expected prediction, actual proto.M
 		dropGarbage(expectedResponse, r.safePoint)
 		dropGarbage(actual, r.safePoint)
 	}
-	type mvccResponse interface{ GetInfo() *kvrpcpb.MvccInfo }
 	if shown, isMvcc := actual.(mvccResponse); isMvcc && shown.GetInfo().GetLock() != nil {
 		keyed, hasKey := request.(interface{ GetKey() []byte })
 		if !hasKey {
@@ -210,5 +215,9 @@ func (r *run) compare(request proto.Message, expected prediction, actual proto.M
 			}
 		}
 	}
-	return Compare(expectedResponse, actual)
+	return r.compareFields(expectedResponse, actual)
+}
+
+func (r *run) compareFields(expected, actual proto.Message) *Difference {
+	return compareResponses(expected, actual, r.options.RefusedDeviations)
 }

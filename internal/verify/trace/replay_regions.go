@@ -62,6 +62,9 @@ func (r *run) loadOrSplitRegions(ctx context.Context) error {
 		return errors.New("PD's regions do not cover the key range")
 	}
 	r.regions = regions
+	for _, candidate := range r.candidates {
+		candidate.SetRegions(regions)
+	}
 	return nil
 }
 
@@ -108,6 +111,30 @@ func (r *run) transferLeader(ctx context.Context, step Step) error {
 			return err
 		}
 		return errors.Join(fmt.Errorf("the leader of region %d has not moved", current.Meta.Id), startErr)
+	})
+}
+
+// regionMerger is a Cluster that can merge regions. On any other, merge_region does nothing.
+type regionMerger interface {
+	// MergeRegions only has to start the merge.
+	MergeRegions(ctx context.Context, sourceID, targetID uint64) error
+}
+
+// mergeRegion ends when the bound between the routed region and its target is gone.
+func (r *run) mergeRegion(ctx context.Context, step Step) error {
+	merger, canMerge := r.cluster.(regionMerger)
+	if !canMerge || len(r.regions) < 2 || slices.ContainsFunc(r.regions, func(region model.Region) bool { return r.candidates[0].IsInFlashback(region.Meta.Id) }) {
+		return nil
+	}
+	source := findRegion(r.regions, r.mapRouteKey(step))
+	sourceKey, targetKey := source.Meta.StartKey, findMergeTarget(r.regions, source).Meta.StartKey
+	return r.retry(ctx, func() error {
+		err := r.loadRegions(ctx)
+		sourceID, targetID := findRegion(r.regions, sourceKey).Meta.Id, findRegion(r.regions, targetKey).Meta.Id
+		if err != nil || sourceID == targetID {
+			return err
+		}
+		return errors.Join(fmt.Errorf("region %d has not merged into region %d", sourceID, targetID), merger.MergeRegions(ctx, sourceID, targetID))
 	})
 }
 

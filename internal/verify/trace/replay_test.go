@@ -78,13 +78,13 @@ func findMismatch(t *testing.T, replayer *Replayer) *Mismatch {
 // The invariants that excuse a variation must not excuse these bugs.
 func TestReplayRejectsBugsUnderFaults(t *testing.T) {
 	for name, cluster := range map[string]*fakeCluster{
-		"commit timestamp at or below a served read": {changeRequest: changeMessage(func(r *kvrpcpb.GetRequest) { r.Context.StaleRead = true })},
+		"commit timestamp at or below a served read": {changeRequest: changeMessage(func(r *kvrpcpb.GetRequest) { ensureContext(r).StaleRead = true })},
 		"commit timestamp ahead of PD": {changeRequest: changeMessage(func(r *kvrpcpb.PrewriteRequest) {
 			if r.TryOnePc {
 				r.MinCommitTs = r.StartVersion + 1_000_000<<logicalBits
 			}
 		})},
-		"retry flag ignored": {changeRequest: changeMessage(func(r *kvrpcpb.PrewriteRequest) { r.Context.IsRetryRequest = false })},
+		"retry flag ignored": {changeRequest: changeMessage(func(r *kvrpcpb.PrewriteRequest) { ensureContext(r).IsRetryRequest = false })},
 		"acknowledged commit drops a key": {changeRequest: changeMessage(func(r *kvrpcpb.CommitRequest) {
 			r.Keys = r.Keys[:min(len(r.Keys), 1)]
 		})},

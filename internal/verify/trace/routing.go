@@ -24,11 +24,16 @@ const (
 	RoutingWrongStore       Routing = "wrong_store"
 	RoutingWrongPeer        Routing = "wrong_peer"
 	RoutingUnknownRegion    Routing = "unknown_region"
+	RoutingNoPeer           Routing = "no_peer"
+	RoutingNoEpoch          Routing = "no_epoch"
+	RoutingNoRegionID       Routing = "no_region_id"
+	RoutingNoContext        Routing = "no_context"
 )
 
 var routings = []Routing{
 	RoutingStaleEpoch, RoutingFutureEpoch, RoutingWrongConfVersion, RoutingFollower,
 	RoutingWrongStore, RoutingWrongPeer, RoutingUnknownRegion,
+	RoutingNoPeer, RoutingNoEpoch, RoutingNoRegionID, RoutingNoContext,
 }
 
 // unusedID is above every ID that a cluster allocates.
@@ -73,6 +78,16 @@ func getNextPeer(region model.Region) *metapb.Peer {
 	return peers[(slices.IndexFunc(peers, func(p *metapb.Peer) bool { return p.Id == region.Leader.Id })+1)%len(peers)]
 }
 
+// findMergeTarget returns the right neighbour of source, or the left one of the
+// last region. There must be at least two regions.
+func findMergeTarget(regions []model.Region, source model.Region) model.Region {
+	index := slices.Index(regions, source)
+	if index == len(regions)-1 {
+		return regions[index-1]
+	}
+	return regions[index+1]
+}
+
 // newCall addresses a copy of request to region.
 func newCall(request proto.Message, region model.Region, routing Routing) model.Call {
 	copied := reflect.New(reflect.TypeOf(request).Elem())
@@ -100,6 +115,18 @@ func newCall(request proto.Message, region model.Region, routing Routing) model.
 		peer.Id = unusedID
 	case RoutingUnknownRegion:
 		context.RegionId = unusedID
+	case RoutingNoPeer:
+		context.Peer = nil
+	case RoutingNoEpoch:
+		context.RegionEpoch = nil
+	case RoutingNoRegionID:
+		context.RegionId = 0
+	case RoutingNoContext:
+		// An exact replay needs request_origin for its future timestamps.
+		if context = (kvrpcpb.Context{RequestOrigin: context.RequestOrigin}); context.Size() == 0 {
+			setContext(call.Request, nil)
+			return call
+		}
 	}
 	setContext(call.Request, &context)
 	return call

@@ -106,7 +106,7 @@ func (r *Replayer) ShrinkMismatch(ctx context.Context, mismatch *Mismatch) (Trac
 	}
 	section := slices.Clone(mismatch.Section)
 	for index := range section {
-		section[index].Line, section[index].Expect = 0, nil
+		section[index].Line, section[index].Expect, section[index].Answer = 0, nil, nil
 	}
 	if truncated := section[:min(mismatch.Index+1, len(section))]; isFailing(truncated) {
 		section = truncated

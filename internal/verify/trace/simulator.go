@@ -66,6 +66,8 @@ func (s simulator) apply(step Step, index int) model.Result {
 	case OpBegin:
 	case OpTransferLeader:
 		s.SetRegions(replaceLeader(s.GetRegions(), s.findStepRegion(step)))
+	case OpMergeRegion:
+		s.SetRegions(mergeRegions(s.GetRegions(), s.findStepRegion(step)))
 	case OpSafePoint:
 		s.CollectGarbage(step.TS)
 	case OpAwait:
@@ -84,6 +86,18 @@ func replaceLeader(regions []model.Region, moved model.Region) []model.Region {
 	regions = slices.Clone(regions)
 	regions[slices.Index(regions, moved)].Leader = getNextPeer(moved)
 	return regions
+}
+
+func mergeRegions(regions []model.Region, source model.Region) []model.Region {
+	if len(regions) < 2 {
+		return regions
+	}
+	target := findMergeTarget(regions, source)
+	index, merged := min(slices.Index(regions, source), slices.Index(regions, target)), *target.Meta
+	merged.StartKey, merged.EndKey = regions[index].Meta.StartKey, regions[index+1].Meta.EndKey
+	// Preparing the merge raises the source's version once more.
+	merged.RegionEpoch = &metapb.RegionEpoch{ConfVer: merged.RegionEpoch.ConfVer, Version: max(merged.RegionEpoch.Version, source.Meta.RegionEpoch.Version+1) + 1}
+	return slices.Concat(regions[:index], []model.Region{{Meta: &merged, Leader: target.Leader}}, regions[index+2:])
 }
 
 // Simulate runs a trace on the model alone, checks every "expect" and calls

@@ -1,0 +1,180 @@
+package trace
+
+import (
+	"fmt"
+
+	"github.com/gogo/protobuf/proto"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+// A scenario is a short sequence that independent random steps almost never form.
+// Each one closes a gap that mutating the rules has shown.
+type scenario struct {
+	*generator
+	key []byte
+}
+
+func (g *generator) emitScenario() {
+	s := scenario{g, g.pickKey()}
+	if len(g.sim.ListLockViews(s.key)) > 0 {
+		s.key = fmt.Appendf(nil, "m%d", len(g.trace))
+	}
+	scenarios := []func(){s.overlapRollback, s.repeatForcedLock, s.resendIndexPrewrite, s.assertBeneathRollback, s.stackLockRecords}
+	if g.waitPercent > 0 {
+		scenarios = []func(){s.handOverToWaiters}
+	}
+	pick(g, scenarios...)()
+	s.emitRequest(&kvrpcpb.MvccGetByKeyRequest{Key: s.key})
+}
+
+// emitRequest leaves a step out at times, which gives the scenario's near misses.
+func (s scenario) emitRequest(request proto.Message) proto.Message {
+	if s.chance(4) {
+		return nil
+	}
+	step := NewStep(request)
+	step.Route = s.key
+	if lockRequest, isLock := request.(*kvrpcpb.PessimisticLockRequest); isLock {
+		step.IsBackground = lockRequest.WaitTimeout == 0
+	}
+	return s.emit(step).Response
+}
+
+func (s scenario) newPrewrite(startTS uint64, op kvrpcpb.Op) *kvrpcpb.PrewriteRequest {
+	mutation := &kvrpcpb.Mutation{Op: op, Key: s.key, Value: fmt.Appendf(nil, "m%d", len(s.trace))}
+	return &kvrpcpb.PrewriteRequest{StartVersion: startTS, PrimaryLock: s.key, Mutations: []*kvrpcpb.Mutation{mutation}}
+}
+
+// newIndexPrewrite is a pessimistic transaction's prewrite of a key that it has not locked.
+func (s scenario) newIndexPrewrite(startTS uint64) *kvrpcpb.PrewriteRequest {
+	request := s.newPrewrite(startTS, kvrpcpb.Op_Put)
+	request.ForUpdateTs, request.PessimisticActions = startTS, make([]kvrpcpb.PrewriteRequest_PessimisticAction, 1)
+	return request
+}
+
+func (s scenario) newLock(key []byte, startTS, forUpdateTS uint64, forcePercent int) *kvrpcpb.PessimisticLockRequest {
+	return &kvrpcpb.PessimisticLockRequest{
+		StartVersion: startTS, ForUpdateTs: forUpdateTS, PrimaryLock: key, WaitTimeout: -1,
+		Mutations:  []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_PessimisticLock, Key: key}},
+		WakeUpMode: pickIf(s.generator, forcePercent, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock),
+	}
+}
+
+func (s scenario) commit(startTS, commitTS uint64) uint64 {
+	s.emitRequest(&kvrpcpb.CommitRequest{StartVersion: startTS, CommitVersion: commitTS, Keys: [][]byte{s.key}})
+	return commitTS
+}
+
+func (s scenario) write(op kvrpcpb.Op) (commitTS uint64) {
+	startTS := s.nextTS()
+	s.emitRequest(s.newPrewrite(startTS, op))
+	return s.commit(startTS, s.nextTS())
+}
+
+// checkStatus uses any of the commands that roll back a missing lock.
+func (s scenario) checkStatus(startTS uint64) {
+	s.emitRequest(pick[proto.Message](s.generator,
+		&kvrpcpb.CleanupRequest{Key: s.key, StartVersion: startTS},
+		&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: s.key, LockTs: startTS, RollbackIfNotExist: true},
+		&kvrpcpb.CheckSecondaryLocksRequest{Keys: [][]byte{s.key}, StartVersion: startTS},
+		&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{s.key}, StartVersion: startTS}))
+}
+
+// overlapRollback rolls back a transaction at the timestamp at which a running
+// async commit then commits.
+func (s scenario) overlapRollback() {
+	prewrite := s.newPrewrite(s.nextTS(), kvrpcpb.Op_Put)
+	prewrite.UseAsyncCommit, prewrite.MinCommitTs = s.chance(85), s.nextTS()
+	s.emitRequest(prewrite)
+	ts := s.remember(s.now + pick[uint64](s.generator, 0, 0, 1))
+	s.checkStatus(ts)
+	s.commit(prewrite.StartVersion, ts)
+	s.emitRequest(pick[proto.Message](s.generator, s.newPrewrite(ts, kvrpcpb.Op_Put), s.newLock(s.key, ts, ts, 0),
+		&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: s.key, LockTs: ts}))
+	s.emitRequest(&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{s.key}, StartVersion: ts})
+}
+
+// repeatForcedLock repeats a request below the for_update_ts of its own lock.
+func (s scenario) repeatForcedLock() {
+	startTS := s.nextTS()
+	commitTS := s.write(pick(s.generator, kvrpcpb.Op_Put, kvrpcpb.Op_Put, kvrpcpb.Op_Del))
+	s.emitRequest(s.newLock(s.key, startTS, pick(s.generator, startTS, s.nextTS()), 100))
+	repeat := s.newLock(s.key, startTS, pick(s.generator, startTS, commitTS-1, commitTS), 85)
+	repeat.Mutations[0].Assertion, repeat.ReturnValues = pickIf(s.generator, 70, kvrpcpb.Assertion_NotExist), s.chance(50)
+	s.emitRequest(repeat)
+	s.emitRequest(&kvrpcpb.PessimisticRollbackRequest{Keys: [][]byte{s.key}, StartVersion: startTS, ForUpdateTs: s.nextTS()})
+}
+
+// resendIndexPrewrite repeats a committed prewrite without the retry flag, so
+// that only the status cache of the current leader can stop it.
+func (s scenario) resendIndexPrewrite() {
+	prewrite := s.newIndexPrewrite(s.nextTS())
+	startTS := prewrite.StartVersion
+	s.emitRequest(prewrite)
+	commitTS := s.commit(startTS, s.nextTS())
+	if s.changesRegions && s.flashback == nil {
+		s.emit(Step{Op: OpTransferLeader, Route: s.key})
+	}
+	if s.chance(30) {
+		status := &kvrpcpb.TxnStatus{StartTs: startTS, CommitTs: pickIf(s.generator, 60, commitTS), RolledBack: s.chance(40)}
+		s.emitRequest(&kvrpcpb.BroadcastTxnStatusRequest{TxnStatus: []*kvrpcpb.TxnStatus{status}})
+	}
+	s.checkStatus(startTS)
+	s.emitRequest(prewrite)
+	s.emitRequest(&kvrpcpb.ScanLockRequest{MaxVersion: startTS})
+	s.commit(startTS, s.nextTS())
+}
+
+// assertBeneathRollback makes a retried prewrite step over a newer rollback.
+func (s scenario) assertBeneathRollback() {
+	s.write(pick(s.generator, kvrpcpb.Op_Put, kvrpcpb.Op_Del, kvrpcpb.Op_Del, kvrpcpb.Op_Lock))
+	prewrite := s.newIndexPrewrite(s.nextTS())
+	s.checkStatus(s.nextTS())
+	prewrite.Context = &kvrpcpb.Context{IsRetryRequest: s.chance(70)}
+	prewrite.AssertionLevel, prewrite.Mutations[0].Assertion = kvrpcpb.AssertionLevel(1+s.IntN(2)), kvrpcpb.Assertion(1+s.IntN(2))
+	s.emitRequest(prewrite)
+	s.commit(prewrite.StartVersion, s.nextTS())
+}
+
+// handOverToWaiters queues several transactions on a key and passes it on. The
+// new holder then asks for a key of one that still waits, which is a deadlock
+// only if that waiter's edge has followed the hand-over.
+func (s scenario) handOverToWaiters() {
+	holderTS, firstTS, secondTS := s.nextTS(), s.nextTS(), s.nextTS()
+	otherKey := append(s.key[:len(s.key):len(s.key)], "+"...)
+	s.emitRequest(s.newLock(s.key, holderTS, holderTS, 0))
+	s.emitRequest(s.newLock(otherKey, secondTS, secondTS, 0))
+	wait := func(key []byte, startTS uint64, forcePercent int) {
+		request := s.newLock(key, startTS, s.nextTS(), forcePercent)
+		request.WaitTimeout, request.IsFirstLock = 0, s.chance(10)
+		s.emitRequest(request)
+	}
+	wait(s.key, secondTS, 60)
+	wait(s.key, firstTS, 90)
+	s.emitRequest(&kvrpcpb.PessimisticRollbackRequest{Keys: [][]byte{s.key}, StartVersion: holderTS, ForUpdateTs: holderTS})
+	s.emitRequest(&kvrpcpb.GetLockWaitInfoRequest{})
+	wait(otherKey, firstTS, 50)
+	if s.chance(2) {
+		s.emit(Step{Op: OpAwait})
+	}
+	s.drainWaiters()
+	for _, startTS := range []uint64{firstTS, secondTS} {
+		s.emitRequest(&kvrpcpb.PessimisticRollbackRequest{StartVersion: startTS, ForUpdateTs: s.now})
+	}
+}
+
+// stackLockRecords buries the key's value beneath more Lock and Rollback records
+// than TiKV steps over before it follows last_change_ts.
+func (s scenario) stackLockRecords() {
+	s.write(pick(s.generator, kvrpcpb.Op_Put, kvrpcpb.Op_Put, kvrpcpb.Op_Del))
+	for range pick(s.generator, 2, 8, 12) {
+		s.write(kvrpcpb.Op_Lock)
+		if s.chance(25) {
+			s.checkStatus(s.nextTS())
+		}
+	}
+	startTS := s.nextTS()
+	s.emitRequest(pick[proto.Message](s.generator, s.newLock(s.key, startTS, startTS, 0), s.newPrewrite(startTS, kvrpcpb.Op_Lock)))
+	s.emitRequest(&kvrpcpb.MvccGetByKeyRequest{Key: s.key})
+	s.commit(startTS, s.nextTS())
+}
