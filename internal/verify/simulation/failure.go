@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"runtime/pprof"
 	"time"
 )
@@ -34,6 +35,19 @@ func requireNoError(description string, err error) {
 	if err != nil {
 		failRun("%s: %v", description, err)
 	}
+}
+
+// logMonitor writes the nodes' log to standard output. It fails the run on a recovered
+// panic or on corruption, which a client sees only as a transport error and retries.
+type logMonitor struct{}
+
+var defectPattern = regexp.MustCompile(`panicked|corrupt`)
+
+func (logMonitor) Write(line []byte) (int, error) {
+	if defectPattern.Match(line) {
+		failRun("violation of an internal invariant: %s", line)
+	}
+	return os.Stdout.Write(line)
 }
 
 // requireCompletion fails the run unless operation returns within livenessTimeout.

@@ -41,10 +41,11 @@ var (
 		{"merge", (*injection).mergeRegions},
 		{"move", (*injection).moveRegion},
 	}
-	storeDelays = []fault{
+	requestFaults = []fault{
 		{"slow_reads", (*injection).delayReads},
 		{"slow_commit", (*injection).delayCommit},
 		{"late_commit", (*injection).timeOutCommit},
+		{"connection_reset", (*injection).resetConnections},
 	}
 	outages = []fault{
 		{"crash", (*injection).crashOwner},
@@ -156,6 +157,13 @@ func (i *injection) delayCommit() bool {
 
 func (i *injection) timeOutCommit() bool {
 	defer i.owner.db.TimeOutCommit(nil).Release()
+	i.sleepUpTo(500 * time.Millisecond)
+	return true
+}
+
+// resetConnections cancels the owner's running commands and region changes.
+func (i *injection) resetConnections() bool {
+	i.owner.listener.resetConnections()
 	i.sleepUpTo(500 * time.Millisecond)
 	return true
 }

@@ -86,17 +86,27 @@ func (n *network) dialPipe(ctx context.Context, address string) (net.Conn, error
 type listener struct {
 	address     string
 	connections chan net.Conn
-	partition   partition
-	lifetime    context.Context
-	cancel      context.CancelFunc
+	// accepted is the set of net.Conn that Accept has returned since resetConnections.
+	accepted  sync.Map
+	partition partition
+	lifetime  context.Context
+	cancel    context.CancelFunc
 }
 
 func (l *listener) Accept() (net.Conn, error) {
 	select {
 	case connection := <-l.connections:
+		l.accepted.Store(connection, nil)
 		return connection, nil
 	case <-l.lifetime.Done():
 		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) resetConnections() {
+	for connection := range l.accepted.Range {
+		l.accepted.Delete(connection)
+		_ = connection.(net.Conn).Close() // Closing a pipe cannot fail.
 	}
 }
 

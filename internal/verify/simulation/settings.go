@@ -83,7 +83,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.schedules = []faultSchedule{
 		{regionChanges, choose(random, 30*ms, 100*ms, 400*ms, 2*time.Second)},
 		{drawSubset(random, regionChanges), time.Second},
-		{drawSubset(random, storeDelays), choose(random, 100*ms, time.Second)},
+		{drawSubset(random, requestFaults), choose(random, 100*ms, time.Second)},
 	}
 	for range choose(random, 0, 1, 1, 1, 2) {
 		s.schedules = append(s.schedules, faultSchedule{drawSubset(random, outages), choose(random, time.Second, 3*time.Second)})

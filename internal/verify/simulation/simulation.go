@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,6 +32,8 @@ const (
 	faultDuration = 10 * time.Second
 	// gcLifetime is the least age of a collected version.
 	gcLifetime = time.Second
+	// storedDataCheckInterval is the period of the check during the faults. Every snapshot of the store must pass it.
+	storedDataCheckInterval = 900 * time.Millisecond
 	// stallTimeout is the real time for which virtual time may stand still.
 	stallTimeout    = 2 * time.Minute
 	monitorInterval = 20 * time.Millisecond
@@ -57,7 +58,7 @@ type simulation struct {
 //
 // historyDirectory, if not empty, receives the record of a round with a violation.
 func Run(t *testing.T, seed uint64, historyDirectory string) map[string]int64 {
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stdout, nil)))
+	slog.SetDefault(slog.New(slog.NewTextHandler(logMonitor{}, nil)))
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	// With a timeout of 0, client-go's health check opens no socket. See publishLiveness.
 	tikv.SetStoreLivenessTimeout(0)
@@ -133,6 +134,11 @@ func (s *simulation) runFaults(random *rand.Rand) {
 		workloads.Go(func() { reader.runReader(ctx) })
 	}
 	workloads.Go(func() { s.runGarbageCollection(ctx) })
+	workloads.Go(func() {
+		for clock.Sleep(ctx, storedDataCheckInterval) == nil {
+			s.verifyStoredData()
+		}
+	})
 	for _, schedule := range s.settings.schedules {
 		scheduleRandom := forkRandom(random)
 		schedules.Go(func() { s.runSchedule(ctx, schedule, scheduleRandom) })

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -17,7 +18,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const countsPrefix = "simulation counts: "
+const (
+	countsPrefix = "simulation counts: "
+	// minSeedCountForAllFaults is the seed count from which every kind of fault must have occurred.
+	minSeedCountForAllFaults = 200
+)
 
 var (
 	seedCount       = flag.Uint64("seeds", 16, "number of seeds; a single run prints its log and stays in this process")
@@ -56,6 +61,14 @@ func TestSimulation(t *testing.T) {
 	})
 	t.Log(totals)
 	require.Positive(t, totals["transactions"])
+	if *seedCount >= minSeedCountForAllFaults && !t.Failed() {
+		for _, fault := range slices.Concat(regionChanges, requestFaults, outages) {
+			require.Positive(t, totals[fault.name], "fault %s never took effect", fault.name)
+		}
+		for _, name := range []string{"table_reads", "table_writes", "range_deletions", "safe_points"} {
+			require.Positive(t, totals[name], "count of %s", name)
+		}
+	}
 }
 
 type seedResult struct {
