@@ -16,6 +16,8 @@ import (
 	"github.com/parvane/kvbridge/internal/base/clock"
 )
 
+const maxSlowRequestDelay = 250 * time.Millisecond
+
 // rpcClient is client-go's transport over the simulated network. It replaces the
 // library's own, which cannot be given a dialer.
 type rpcClient struct {
@@ -41,7 +43,11 @@ func (c *cluster) connectClient(context.Context) (*tikv.KVStore, error) {
 func (c *rpcClient) SendRequest(ctx context.Context, address string, request *tikvrpc.Request, timeout time.Duration) (response *tikvrpc.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := clock.Sleep(ctx, drawDuration(c.random, c.settings.maxNetworkLatency)); err != nil {
+	maxDelay := c.settings.maxNetworkLatency
+	if c.random.Float64() < c.settings.slowRequestProbability {
+		maxDelay = maxSlowRequestDelay
+	}
+	if err := clock.Sleep(ctx, drawDuration(c.random, maxDelay)); err != nil {
 		return nil, err
 	}
 	connection := c.connections[address]

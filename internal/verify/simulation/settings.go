@@ -22,6 +22,8 @@ type settings struct {
 
 	// maxNetworkLatency bounds the one-way delay of a client's message and of a timestamp.
 	maxNetworkLatency time.Duration
+	// slowRequestProbability is the share of requests that are delayed by up to maxSlowRequestDelay.
+	slowRequestProbability float64
 	// unaryProbability is the share of requests that are sent as unary RPCs, and so bypass the inline path.
 	unaryProbability float64
 	losesReplies     bool
@@ -42,13 +44,14 @@ func drawSettings(random *rand.Rand) settings {
 	s := settings{
 		adapterCount: choose(random, 2, 3, 3, 4),
 		// With a long interval, only the fence stops the late commit of a deposed adapter.
-		maintenanceInterval: choose(random, 100*ms, 300*ms, time.Second, 3*time.Second),
-		maxNetworkLatency:   choose(random, ms/10, ms, ms, 5*ms),
-		unaryProbability:    choose(random, 0, 0, 0.2, 1),
-		losesReplies:        random.IntN(4) == 0,
-		laneCount:           choose(random, 1, 1, 2),
-		tableCount:          choose(random, 0, 1, 1, 2),
-		maxTableThinkTime:   choose(random, 50*ms, 200*ms),
+		maintenanceInterval:    choose(random, 100*ms, 300*ms, time.Second, 3*time.Second),
+		maxNetworkLatency:      choose(random, ms/10, ms, ms, 5*ms),
+		slowRequestProbability: choose(random, 0, 0.01, 0.1),
+		unaryProbability:       choose(random, 0, 0, 0.2, 1),
+		losesReplies:           random.IntN(4) == 0,
+		laneCount:              choose(random, 1, 1, 2),
+		tableCount:             choose(random, 0, 1, 1, 2),
+		maxTableThinkTime:      choose(random, 50*ms, 200*ms),
 	}
 
 	s.engine = engine.DefaultConfig()

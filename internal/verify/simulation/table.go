@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -25,6 +26,9 @@ type table struct {
 	mutex sync.Mutex
 	// rows holds the versions of each row index, oldest first.
 	rows [][]rowVersion
+	// provisionalReads were accepted while a write ran. endWrite checks them again.
+	provisionalReads []tableRead
+	isWriting        bool
 	// deletionSequence is incremented at the start and at the end of a range deletion.
 	deletionSequence int
 }
@@ -49,13 +53,15 @@ func (t *table) addRows(rowCount int) (firstIndex int) {
 func (t *table) beginWrite(values map[int]string, startTS uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.isWriting = true
 	for rowIndex, value := range values {
 		t.rows[rowIndex] = append(t.rows[rowIndex], rowVersion{value, startTS + 1, maxTimestamp})
 	}
 }
 
 // endWrite records that the write committed at commitTS, or possibly earlier unless isExact.
-func (t *table) endWrite(values map[int]string, commitTS uint64, isExact bool) {
+// It returns the violations of the reads that overlapped the write.
+func (t *table) endWrite(values map[int]string, commitTS uint64, isExact bool) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for rowIndex := range values {
@@ -64,6 +70,11 @@ func (t *table) endWrite(values map[int]string, commitTS uint64, isExact bool) {
 			version.minCommitTS = commitTS
 		}
 	}
+	for _, read := range t.provisionalReads {
+		err = errors.Join(err, t.compareRows(read))
+	}
+	t.provisionalReads, t.isWriting = nil, false
+	return err
 }
 
 // beginDeletion removes all versions of the rows in [startIndex, endIndex).
@@ -104,6 +115,14 @@ func (t *table) checkRead(read tableRead) (isChecked bool, err error) {
 	if read.deletionSequence != t.deletionSequence || read.deletionSequence%2 == 1 {
 		return false, nil
 	}
+	if t.isWriting {
+		t.provisionalReads = append(t.provisionalReads, read)
+	}
+	return true, t.compareRows(read)
+}
+
+// compareRows requires t.mutex.
+func (t *table) compareRows(read tableRead) error {
 	foundCount := 0
 	for rowIndex := read.startIndex; rowIndex < read.endIndex; rowIndex++ {
 		key := t.formatKey(rowIndex)
@@ -120,13 +139,13 @@ func (t *table) checkRead(read tableRead) (isChecked bool, err error) {
 			}
 		}
 		if !isAllowed {
-			return true, fmt.Errorf("key %s at %d is %.40q (%d bytes), expected %.40q (%d bytes)", key, read.timestamp, actual, len(actual), expected, len(expected))
+			return fmt.Errorf("key %s at %d is %.40q (%d bytes), expected %.40q (%d bytes)", key, read.timestamp, actual, len(actual), expected, len(expected))
 		}
 	}
 	if foundCount != len(read.values) {
-		return true, fmt.Errorf("a read of rows %d to %d of %s returned %d keys outside that range", read.startIndex, read.endIndex-1, t.prefix, len(read.values)-foundCount)
+		return fmt.Errorf("a read of rows %d to %d of %s returned %d keys outside that range", read.startIndex, read.endIndex-1, t.prefix, len(read.values)-foundCount)
 	}
-	return true, nil
+	return nil
 }
 
 // listCommitTimestamps returns the commit timestamps of a row's finished writes.

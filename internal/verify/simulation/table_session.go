@@ -136,7 +136,9 @@ func (s *tableSession) writeRows(values map[int]string, isPessimistic bool, asse
 			return err
 		}
 		// After a lost reply and a split, client-go repeats a one-phase commit with two phases and reports a later timestamp.
-		s.table.endWrite(values, transaction.TxnProbe{KVTxn: txn}.GetCommitTS(), attemptCount == 1 && !triesOnePhase)
+		probe := transaction.TxnProbe{KVTxn: txn}
+		isExact := attemptCount == 1 && (!triesOnePhase || probe.GetCommitter().IsOnePC())
+		requireNoError("violation of snapshot read", s.table.endWrite(values, probe.GetCommitTS(), isExact))
 		return nil
 	})
 	s.simulation.addCount("table_writes", 1)
@@ -201,7 +203,7 @@ func (s *tableSession) verifyRows(startIndex, endIndex int, timestamp uint64) {
 	read := tableRead{startIndex: startIndex, endIndex: endIndex, timestamp: timestamp, deletionSequence: s.table.getDeletionSequence()}
 	retryUntilSuccess("read rows of "+s.table.prefix, func(context.Context) error {
 		read.values = map[string]string{}
-		return choose(s.random, s.getRows, s.scanRows)(s.client.GetSnapshot(timestamp), read)
+		return choose(s.random, s.getRows, s.scanRows)(s.openSnapshot(timestamp), read)
 	})
 	if timestamp < s.simulation.cluster.placement.getGCSafePoint() {
 		return // The versions may have been collected during the read.
@@ -210,6 +212,20 @@ func (s *tableSession) verifyRows(startIndex, endIndex int, timestamp uint64) {
 	if requireNoError("violation of snapshot read", err); isChecked {
 		s.simulation.addCount("table_reads", 1)
 	}
+}
+
+// openSnapshot returns a snapshot that reads from the owner, from a follower, or by stale reads.
+func (s *tableSession) openSnapshot(timestamp uint64) *txnsnapshot.KVSnapshot {
+	snapshot := s.client.GetSnapshot(timestamp)
+	switch s.random.IntN(5) {
+	case 0:
+		snapshot.SetReplicaRead(tikvkv.ReplicaReadFollower)
+	case 1:
+		// The pause lets the safe timestamp pass a new timestamp.
+		time.Sleep(drawDuration(s.random, maxSlowRequestDelay))
+		snapshot.SetIsStalenessReadOnly(true)
+	}
+	return snapshot
 }
 
 // getRows fills read.values by a Get or a BatchGet.
