@@ -14,6 +14,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
+	"github.com/parvane/kvbridge/internal/store/health"
 )
 
 const healthTimeout = time.Second
@@ -32,6 +33,7 @@ func (h *handler) registerCluster() {
 	h.handleLocally("GET /members", func(ctx context.Context, _ call) (any, error) { return h.node.GetMembers(ctx), nil })
 	h.handleLocally("GET /leader", func(ctx context.Context, _ call) (any, error) { return h.node.GetMembers(ctx).Leader, nil })
 	h.handleLocally("GET /health", h.getHealth)
+	h.handleLocally("GET /"+health.ReportPath, func(ctx context.Context, _ call) (any, error) { return health.ReadReport(ctx, h.node.DB), nil })
 	h.handleOnLeader("POST /leader/resign", h.resignLeader)
 	h.handleOnLeader("POST /leader/transfer/{name}", h.transferLeader)
 

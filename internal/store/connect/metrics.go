@@ -51,6 +51,7 @@ var errorLabels = []struct {
 	{kv.ErrTooOld, "too_old"},
 	{kv.ErrFutureVersion, "future_version"},
 	{kv.ErrThrottled, "throttled"},
+	{kv.ErrRefused, "refused"},
 	{kv.ErrClosed, "closed"},
 	{context.Canceled, "canceled"},
 	{context.DeadlineExceeded, "timeout"},
