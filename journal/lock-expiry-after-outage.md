@@ -42,3 +42,14 @@ by the transactions that began at its start. With a probe that commits directly,
 The first whole second after each outage carried three to five times the offered rate. The slowest transaction is 1.2 to 1.8 s
 behind the store while that backlog drains, and was up to 4.1 s behind at a load average of 200. So placement and the leases were
 left as they are. The timeline has a resolution of 1 s, and the rate was only 300 a second.
+
+## Timestamp outages
+
+A frozen placement leader stops timestamps for 3 to 4 s while the store and all leases are fine. A prewritten transaction then cannot get its
+commit timestamp, its 3 s lock expires, and once in 14 freezes a waiter rolled it back. Each adapter now fetches a timestamp every 200 ms and
+treats a gap of 1 s as an outage, with the same delay of rollbacks. The delay is twice the gap, because each client finds the new leader
+through its own 3 s timeouts.
+
+A client can find the new leader before the adapter does, so the delay must also apply while the gap is open. But an adapter that alone is cut
+off from placement would then never expire a lock. So a gap of more than 20 s earns one delay of 20 s, from the first check that arrives.
+This was tested in virtual time only; the original failure was too rare to show a difference in a few real freezes.

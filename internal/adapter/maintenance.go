@@ -13,18 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
-	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/safets"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 const (
-	// regionsPerInterval stretches the safe timestamp's period on an adapter with
-	// more open regions, so that its cost stays constant.
-	regionsPerInterval = 2000
-	// regionsPerBurst spreads that cost over the period, so that it delays no command.
-	regionsPerBurst   = 100
-	safeTSConcurrency = 8
+	aggregatedRegionsPerInterval = 20_000
 	// garbageConcurrency is how many regions are collected at a time.
 	garbageConcurrency = 2
 	// abandonedIntervalCount is the period of the search for abandoned chunks, in intervals.
@@ -45,7 +40,20 @@ var (
 func (n *Node) startMaintenance(ctx context.Context) {
 	interval := n.config.MaintenanceInterval
 	collector := &garbageCollector{node: n}
-	n.repeat(ctx, "advance the safe timestamp", interval, n.advanceSafeTS)
+	reporter := &safets.Reporter{
+		DB: n.config.DB, Regions: n.regions, GetTimestamp: n.getTimestamp, GetMinCommitTS: n.commands.GetBroadcastMinCommitTS, Interval: interval,
+	}
+	aggregator := &safets.Aggregator{DB: n.config.DB, RefreshTopology: n.regions.RefreshTopology}
+	n.repeat(ctx, "report the safe timestamp", interval, reporter.Report)
+	n.repeat(ctx, "aggregate the safe timestamps", interval/2, func(ctx context.Context) error {
+		if owner, _ := n.regions.GetOwnerByKey(nil); !owner.IsLocal {
+			return nil
+		}
+		// A round visits every region, so its period grows with their count.
+		pause := interval * time.Duration(n.regions.Topology().RegionCount()/aggregatedRegionsPerInterval)
+		return errors.Join(aggregator.Aggregate(ctx), clock.Sleep(ctx, pause))
+	})
+	n.repeat(ctx, "restore spilled lock tables", interval, n.restoreLockTables)
 	n.repeat(ctx, "collect garbage", interval, collector.collect)
 	n.repeat(ctx, "collect abandoned chunks", abandonedIntervalCount*interval, n.collectAbandoned)
 }
@@ -75,23 +83,12 @@ func runConcurrently[Item any](items []Item, concurrency int, task func(Item) er
 	return group.Wait()
 }
 
-func (n *Node) advanceSafeTS(ctx context.Context) error {
+func (n *Node) restoreLockTables(ctx context.Context) (err error) {
 	if engine := n.regions.Engine(); engine != nil {
 		lockTableBytes.Set(float64(engine.GetLockTableBytes()))
 	}
-	now, err := n.getTimestamp(ctx)
-	if err != nil {
-		return err
-	}
-	regions := n.listMaintainedRegions(ctx)
-	for index := 0; index < len(regions) && ctx.Err() == nil; index += regionsPerBurst {
-		if index > 0 {
-			_ = clock.Sleep(ctx, n.config.MaintenanceInterval*regionsPerBurst/regionsPerInterval) // The loop checks ctx.
-		}
-		burst := regions[index:min(index+regionsPerBurst, len(regions))]
-		err = cmp.Or(err, runConcurrently(burst, safeTSConcurrency, func(open *ownership.Region) error {
-			return errors.Join(open.Range.RestoreLockTable(ctx), open.Range.AdvanceSafeTS(ctx, now))
-		}))
+	for _, open := range n.regions.ListOpenRegions() {
+		err = cmp.Or(err, open.Range.RestoreLockTable(ctx))
 	}
 	return err
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	pingcaplog "github.com/pingcap/log"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/oracle"
@@ -117,20 +115,6 @@ func (h *harness) failOver() int {
 	return leaderIndex
 }
 
-// safeTSServer is the one TiKV method that placement calls.
-type safeTSServer struct {
-	tikvpb.UnimplementedTikvServer
-	storeID uint64
-}
-
-func getExpectedSafeTS(storeID uint64) uint64 {
-	return 1000 + storeID
-}
-
-func (s *safeTSServer) GetStoreSafeTS(context.Context, *kvrpcpb.StoreSafeTSRequest) (*kvrpcpb.StoreSafeTSResponse, error) {
-	return &kvrpcpb.StoreSafeTSResponse{SafeTs: getExpectedSafeTS(s.storeID)}, nil
-}
-
 // startAdapters starts three region owners and pauses scheduling, so that
 // regions change only as a test asks. It returns the store IDs.
 func (h *harness) startAdapters() (storeIDs []uint64) {
@@ -144,7 +128,6 @@ func (h *harness) startAdapters() (storeIDs []uint64) {
 		require.NoError(h.t, err)
 		server := grpc.NewServer(transport.GRPCServerOptions()...)
 		manager.RegisterService(server)
-		tikvpb.RegisterTikvServer(server, &safeTSServer{storeID: manager.StoreID()})
 		go func() { _ = server.Serve(listener) }()
 		h.t.Cleanup(func() {
 			server.Stop()

@@ -123,13 +123,15 @@ func checkHTTPQueries(t *testing.T, h *harness, regionIDs, storeIDs []uint64) {
 	require.EqualValues(t, 4, store.Status.RegionCount)
 
 	ownerID := h.getRegion("a").Leader.StoreId
+	const safeTS = uint64(1000)
+	require.NoError(t, topology.RaiseClusterSafeTS(h.ctx, h.db, safeTS))
 	minimum, byStoreID, err := h.http.GetMinResolvedTSByStoresIDs(h.ctx, []uint64{ownerID})
 	require.NoError(t, err)
-	require.Equal(t, map[uint64]uint64{ownerID: getExpectedSafeTS(ownerID)}, byStoreID)
-	require.Equal(t, getExpectedSafeTS(ownerID), minimum)
+	require.Equal(t, map[uint64]uint64{ownerID: safeTS}, byStoreID)
+	require.Equal(t, safeTS, minimum)
 	clusterMinimum, _, err := h.http.GetMinResolvedTSByStoresIDs(h.ctx, nil)
 	require.NoError(t, err)
-	require.True(t, 0 < clusterMinimum && clusterMinimum <= minimum)
+	require.Equal(t, safeTS, clusterMinimum)
 
 	version, err := h.http.GetClusterVersion(h.ctx)
 	require.NoError(t, err)

@@ -35,6 +35,8 @@ type writeCommand struct {
 	bypassesCache bool
 	// isUrgent is the result of isLateInTransaction.
 	isUrgent bool
+	// onDiscarded, unless nil, runs under the latches after a run without effect.
+	onDiscarded func()
 }
 
 // execution is one run of a write command in one region. It implements txn.Host.
@@ -46,9 +48,10 @@ type execution struct {
 	batch   txn.Batch
 	write   engine.PendingWrite
 	// inline is ctx, or nil. OnSettled then releases permit.
-	inline   *InlineContext
-	permit   permit
-	isPooled bool
+	inline      *InlineContext
+	permit      permit
+	isPooled    bool
+	onDiscarded func()
 
 	// committed holds the start timestamps for the status cache.
 	committed []uint64
@@ -90,6 +93,7 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 		e := executionPool.Get().(*execution)
 		e.service, e.ctx, e.owned, e.region = s, ctx, region, viewRegion(region, mvcc.Transactional)
 		e.inline, e.permit, e.isPooled = inline, permit, len(command.keys) <= maxPooledKeyCount
+		e.onDiscarded = command.onDiscarded
 		err := e.start(&command, startTime, rule)
 		if inline != nil && !e.write.IsZero() {
 			inline.pending = (*PendingWrite)(e)
@@ -259,6 +263,9 @@ func (e *execution) OnPrepared() {
 func (e *execution) OnDiscarded() {
 	e.endNotifications(errDiscarded)
 	e.wakeUps = nil
+	if e.onDiscarded != nil {
+		e.onDiscarded()
+	}
 }
 
 // IsKnownCommitted implements txn.Host.

@@ -45,6 +45,8 @@ type fixture struct {
 	store   *countingStore
 	context *kvrpcpb.Context
 	lastTS  atomic.Uint64
+	// isPlacementFrozen makes the adapter's requests for a timestamp time out.
+	isPlacementFrozen atomic.Bool
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -55,7 +57,13 @@ func newFixture(t testing.TB) *fixture {
 func newFixtureWithOwnership(t testing.TB, config ownership.Config) *fixture {
 	f := &fixture{t: t, ctx: t.Context(), store: &countingStore{DB: config.DB}}
 	f.lastTS.Store(oracle.ComposeTS(1_000_000, 0))
-	getTimestamp := func(context.Context) (uint64, error) { return f.allocateTS(), nil }
+	getTimestamp := func(ctx context.Context) (uint64, error) {
+		if f.isPlacementFrozen.Load() {
+			<-ctx.Done()
+			return 0, ctx.Err()
+		}
+		return f.allocateTS(), nil
+	}
 	regions, err := ownership.Start(f.ctx, ownership.Config{
 		DB: f.store, Address: "127.0.0.1:1", GetTimestamp: getTimestamp, Engine: engine.DefaultConfig(),
 		LeaseDuration: config.LeaseDuration, ReadClock: config.ReadClock, Logger: slog.New(slog.DiscardHandler),

@@ -60,6 +60,8 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 	}
 	l.command.returnsValues = l.request.ReturnValues
 	l.command.isUrgent = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
+	// Once the latch is free, a release could grant the lock to a request that then fails.
+	l.command.onDiscarded = l.cancelWaiter
 	// A waiter holds no latch and no admission budget.
 	for err = l.attempt(ctx); err == nil && l.waiter != nil; {
 		waiter := l.waiter
@@ -85,8 +87,6 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 func (l *lockRequest) attempt(ctx context.Context) error {
 	isResumed := l.isBlocked
 	err := l.service.write(ctx, l.command, func(batch *txn.Batch) (err error) {
-		// A run in a region that changed may have left a waiter.
-		l.cancelWaiter()
 		var blocker *txn.Blocker
 		if isResumed {
 			var result *kvrpcpb.PessimisticLockKeyResult

@@ -155,9 +155,10 @@ func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, re
 	return nil
 }
 
-// GetStoreSafeTS returns the least non-zero safe timestamp of the owned regions in
-// the request's range, whose keys are memcomparable.
-func (s *Service) GetStoreSafeTS(_ context.Context, request *kvrpcpb.StoreSafeTSRequest) (*kvrpcpb.StoreSafeTSResponse, error) {
+// GetStoreSafeTS returns the cluster's safe timestamp if this adapter is a peer of
+// a region in the request's range, whose keys are memcomparable.
+func (s *Service) GetStoreSafeTS(ctx context.Context, request *kvrpcpb.StoreSafeTSRequest) (*kvrpcpb.StoreSafeTSResponse, error) {
 	keys := mvcc.Span{Start: request.KeyRange.GetStartKey(), End: request.KeyRange.GetEndKey()}
-	return &kvrpcpb.StoreSafeTSResponse{SafeTs: s.config.Regions.GetMinSafeTS(keys)}, nil
+	safeTS, err := s.config.Regions.ReadSafeTS(ctx, keys)
+	return &kvrpcpb.StoreSafeTSResponse{SafeTs: safeTS}, err
 }

@@ -2,7 +2,9 @@ package command
 
 import (
 	"context"
+	"time"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
@@ -51,18 +53,37 @@ func (s *Service) readAt(
 	if err := txn.CheckAPIVersion(request, name); err != nil {
 		return err
 	}
-	if !request.GetStaleRead() {
-		if err := s.timestamps.validate(ctx, ts, maxTimestampDrift); err != nil {
-			return err
-		}
+	if request.GetStaleRead() && !s.CanServeStaleRead(ctx, ts) {
+		return s.refuseStaleRead(ctx, request, ts)
+	}
+	if err := s.timestamps.validate(ctx, ts, maxTimestampDrift); err != nil {
+		return err
 	}
 	// Without locks or a fixed timestamp, only one store snapshot keeps several
 	// keys consistent with each other.
 	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
 	return s.read(ctx, readCommand{
 		context: request, keys: keys, lookup: ownership.LookupOptions{Key: firstKey, ReadTS: ts},
-		options: engine.ReadOptions{Timestamp: ts, KeepMaxTS: request.GetStaleRead(), Atomic: ignoresLocks && len(keys) != 1},
+		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1},
 	}, rule)
+}
+
+// CanServeStaleRead reports whether a stale read at ts may run as an ordinary read.
+// It must raise max_ts, or a delayed one-phase commit could land below it. A ts from
+// the future must not, or later commits would be invisible at fresh timestamps.
+func (s *Service) CanServeStaleRead(ctx context.Context, ts uint64) bool {
+	return ts == mvcc.MaxTimestamp || s.timestamps.isIssued(ctx, ts)
+}
+
+// refuseStaleRead returns DataIsNotReady, after the region checks that apply to any peer.
+func (s *Service) refuseStaleRead(ctx context.Context, request *kvrpcpb.Context, ts uint64) error {
+	regions := s.config.Regions
+	if _, regionError := regions.Lookup(ctx, request, ownership.LookupOptions{ReadTS: ts}); regionError != nil && regionError.NotLeader == nil {
+		return &txn.RegionError{Wire: regionError}
+	}
+	safeTS, _ := regions.ReadSafeTS(ctx, mvcc.Span{}) // 0 is a valid answer.
+	return &txn.RegionError{Wire: &errorpb.Error{DataIsNotReady: &errorpb.DataIsNotReady{
+		RegionId: request.RegionId, PeerId: request.Peer.GetId(), SafeTs: min(safeTS, ts-1)}}}
 }
 
 func getFirstKey(keys [][]byte) []byte {
@@ -82,8 +103,15 @@ func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts
 // KvGet reads one key.
 func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (response *kvrpcpb.GetResponse, err error) {
 	err = s.readAt(ctx, "get", request.Context, request.Version, request.Key, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
-		response, err = txn.Get(reader, request)
-		return err
+		startTime := time.Now()
+		if response, err = txn.Get(reader, request); err != nil {
+			return err
+		}
+		details := newReadDetails(startTime)
+		if response.ExecDetailsV2 = &details.details; !response.NotFound {
+			details.addRow(request.Key, response.Value)
+		}
+		return nil
 	})
 	if err != nil {
 		response = &kvrpcpb.GetResponse{}
@@ -94,14 +122,25 @@ func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (respo
 
 // KvBatchGet reads several keys.
 func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
+	var details *readDetails
 	pairs, err := s.claims.readOnceResolved(ctx, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
 		err = s.readAt(ctx, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+			startTime := time.Now()
 			pairs, err = txn.BatchGet(reader, request)
+			details = newReadDetails(startTime)
 			return err
 		})
 		return pairs, err
 	})
 	response := &kvrpcpb.BatchGetResponse{Pairs: selectPairs(pairs, err)}
+	if err == nil {
+		response.ExecDetailsV2 = &details.details
+		for _, pair := range pairs {
+			if pair.Error == nil {
+				details.addRow(pair.Key, pair.Value)
+			}
+		}
+	}
 	response.RegionError, response.Error, err = txn.SplitError(err)
 	return response, err
 }

@@ -56,14 +56,15 @@ type Config struct {
 type Service struct {
 	config      Config
 	admission   *admission
-	timestamps  timestampValidator
+	timestamps  timestampTracker
 	statusCache statusCache
+	pipelined   pipelinedTable
 	waits       *lockwait.Manager
 	resolvers   resolverTable
 	claims      *claimTable
 
-	stopDetector context.CancelFunc
-	detector     sync.WaitGroup
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
 }
 
 // NewService returns a running Service.
@@ -75,9 +76,10 @@ func NewService(config Config) (*Service, error) {
 		return nil, fmt.Errorf("maximum entry size %d is outside 1 to %d bytes", config.MaxEntryBytes, LargestMaxEntryBytes)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, admission: newAdmission(), waits: lockwait.NewManager(), claims: newClaimTable(), stopDetector: cancel}
+	s := &Service{config: config, admission: newAdmission(), waits: lockwait.NewManager(), claims: newClaimTable(), stopBackground: cancel}
 	s.timestamps.getTimestamp = config.GetTimestamp
-	s.detector.Go(func() {
+	s.background.Go(func() { s.timestamps.runProbes(ctx) })
+	s.background.Go(func() {
 		s.waits.RunDetectorClient(ctx, lockwait.DetectorConfig{Locate: s.locateDetector, Dial: config.Dial})
 	})
 	return s, nil
@@ -90,8 +92,8 @@ func (s *Service) RegisterDeadlockService(server *grpc.Server) {
 
 // Close stops the background work.
 func (s *Service) Close() {
-	s.stopDetector()
-	s.detector.Wait()
+	s.stopBackground()
+	s.background.Wait()
 }
 
 func (s *Service) locateDetector() lockwait.DetectorLocation {

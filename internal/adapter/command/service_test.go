@@ -147,7 +147,8 @@ func TestMalformedRequestsGetAnswers(t *testing.T) {
 	for range 300 {
 		for method, function := range service.Methods() {
 			// A split or a flashback mark would turn all later answers into region errors.
-			if function.Type().NumIn() != 2 || method.Name == "SplitRegion" || method.Name == "KvPrepareFlashbackToVersion" {
+			isRPC := function.Type().NumIn() == 2 && function.Type().NumOut() == 2
+			if !isRPC || method.Name == "SplitRegion" || method.Name == "KvPrepareFlashbackToVersion" {
 				continue
 			}
 			request := reflect.New(function.Type().In(1)).Elem()

@@ -84,7 +84,7 @@ func (s *Service) checkStatus(ctx context.Context, command writeCommand, rule fu
 	for {
 		err := s.write(ctx, command, func(batch *txn.Batch) error {
 			err := rule(batch)
-			if err == nil && batch.HasRecordOrRelease() && s.config.Regions.IsRecoveringFromOutage() {
+			if err == nil && batch.HasRecordOrRelease() && s.isRecoveringFromOutage() {
 				return errRollbackDeferred
 			}
 			return err

@@ -1,11 +1,8 @@
 package command
 
 import (
-	"context"
 	"sync"
 	"time"
-
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
 const (
@@ -59,14 +56,4 @@ func (c *statusCache) isCommitted(startTS uint64) bool {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	return shard.current[startTS] || shard.previous[startTS]
-}
-
-// BroadcastTxnStatus adds the outcomes of pipelined transactions to the status cache.
-func (s *Service) BroadcastTxnStatus(_ context.Context, request *kvrpcpb.BroadcastTxnStatusRequest) (*kvrpcpb.BroadcastTxnStatusResponse, error) {
-	for _, status := range request.TxnStatus {
-		if status.GetRolledBack() || status.GetCommitTs() != 0 {
-			s.statusCache.add(status.StartTs, !status.RolledBack)
-		}
-	}
-	return &kvrpcpb.BroadcastTxnStatusResponse{}, nil
 }

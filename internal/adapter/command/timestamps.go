@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,25 +10,42 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 const (
 	// maxTimestampDrift is how far a request may raise max_ts ahead of placement.
 	maxTimestampDrift = 60 * time.Second
-	// timestampTimeout bounds the wait for placement's confirmation.
+	// timestampTimeout bounds one request to placement.
 	timestampTimeout = 2 * time.Second
+	// timestampProbeInterval is the period at which placement is asked for a timestamp.
+	timestampProbeInterval = 200 * time.Millisecond
+	// minTimestampOutage is the time without a timestamp that counts as an outage.
+	// It is a third of client-go's shortest lock TTL.
+	minTimestampOutage = time.Second
+	// maxTimestampRecovery bounds the time that clients get to resume after an
+	// outage. It is two of client-go's heartbeat intervals.
+	maxTimestampRecovery = 20 * time.Second
 )
 
-// timestampValidator refuses timestamps from the future. One of them in max_ts
-// would give later async commits a timestamp that no reader reaches.
-type timestampValidator struct {
+// timestampTracker follows placement's timestamps. It refuses those from the
+// future, since one of them in max_ts would give later async commits a timestamp
+// that no reader reaches, and it notices when placement issues none.
+type timestampTracker struct {
 	getTimestamp func(ctx context.Context) (uint64, error)
-	// latest is the greatest timestamp fetched from placement.
+	// latest is the greatest timestamp fetched from placement. It is written under mutex.
 	latest atomic.Uint64
-	// failureTime is the end of the last fetch if that failed, and otherwise nil.
-	failureTime atomic.Pointer[time.Time]
-	isProbing   atomic.Bool
+
+	mutex sync.Mutex
+	// fetchTime is the end of the last successful fetch.
+	fetchTime time.Time
+	// hasFailed is set from a failed fetch until a successful one.
+	hasFailed bool
+	// recoveryEnd is when clients have had time to resume after the last outage.
+	recoveryEnd time.Time
+	// isRecoveryAssumed means that recoveryEnd was set during the present outage.
+	isRecoveryAssumed bool
 }
 
 // getAllowedDrift returns the drift for the commands that take their timestamps
@@ -39,46 +57,115 @@ func getAllowedDrift(request *kvrpcpb.Context) time.Duration {
 	return 0
 }
 
-// validate asks placement only if ts exceeds the known limit. As in TiKV, ts is
-// accepted when placement does not answer. After a failure, requests stop waiting
-// for placement and one probe at a time looks for its return.
-func (v *timestampValidator) validate(ctx context.Context, ts uint64, drift time.Duration) error {
-	allowance := oracle.ComposeTS(drift.Milliseconds(), 0)
-	if ts <= v.latest.Load()+allowance || ts == mvcc.MaxTimestamp {
+func addDuration(ts uint64, duration time.Duration) uint64 {
+	return ts + oracle.ComposeTS(duration.Milliseconds(), 0)
+}
+
+// runProbes fetches timestamps until ctx ends.
+func (t *timestampTracker) runProbes(ctx context.Context) {
+	for t.fetchLatest(ctx); clock.Sleep(ctx, timestampProbeInterval) == nil; {
+		t.fetchLatest(ctx)
+	}
+}
+
+// isKnownValid reports whether validate would accept ts without asking placement.
+func (t *timestampTracker) isKnownValid(ts uint64, drift time.Duration) bool {
+	return ts <= addDuration(t.latest.Load(), drift) || ts == mvcc.MaxTimestamp
+}
+
+// validate refuses a ts that is more than drift ahead of placement. While placement
+// does not answer, the limit is extrapolated from its last timestamp, with
+// maxTimestampDrift for the error of that estimate.
+func (t *timestampTracker) validate(ctx context.Context, ts uint64, drift time.Duration) error {
+	if t.isKnownValid(ts, drift) {
 		return nil
 	}
-	if failureTime := v.failureTime.Load(); failureTime != nil && time.Since(*failureTime) < 2*timestampTimeout {
-		if v.isProbing.CompareAndSwap(false, true) {
-			go func() {
-				defer v.isProbing.Store(false)
-				v.fetchLatest(context.WithoutCancel(ctx))
-			}()
+	if !t.refresh(ctx) {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		return nil
+		drift = maxTimestampDrift + t.getAge()
 	}
-	if !v.fetchLatest(ctx) {
-		return ctx.Err()
-	}
-	if limit := v.latest.Load() + allowance; ts > limit {
+	if limit := addDuration(t.latest.Load(), drift); ts > limit {
 		return txn.NewMessageError("invalid max_ts update: %d exceeds the limit %d", ts, limit)
 	}
 	return nil
 }
 
+// isIssued reports whether every timestamp that placement issues from now on is known to exceed ts.
+func (t *timestampTracker) isIssued(ctx context.Context, ts uint64) bool {
+	return ts <= t.latest.Load() || t.refresh(ctx) && ts <= t.latest.Load()
+}
+
+// refresh reports whether latest is now current. After a failure, requests do not
+// wait for placement until a probe has succeeded.
+func (t *timestampTracker) refresh(ctx context.Context) bool {
+	t.mutex.Lock()
+	hasFailed := t.hasFailed
+	t.mutex.Unlock()
+	return !hasFailed && t.fetchLatest(ctx)
+}
+
 // fetchLatest reports whether placement answered.
-func (v *timestampValidator) fetchLatest(ctx context.Context) bool {
+func (t *timestampTracker) fetchLatest(ctx context.Context) bool {
 	timeoutContext, cancel := context.WithTimeout(ctx, timestampTimeout)
 	defer cancel()
-	now, err := v.getTimestamp(timeoutContext)
-	if err != nil {
-		if ctx.Err() == nil {
-			v.failureTime.Store(new(time.Now()))
-		}
+	ts, err := t.getTimestamp(timeoutContext)
+	if err != nil && ctx.Err() != nil {
 		return false
 	}
-	for latest := v.latest.Load(); latest < now && !v.latest.CompareAndSwap(latest, now); {
-		latest = v.latest.Load()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.hasFailed = err != nil; t.hasFailed {
+		return false
 	}
-	v.failureTime.Store(nil)
+	now := time.Now()
+	if outage := now.Sub(t.fetchTime); outage >= minTimestampOutage && !t.fetchTime.IsZero() {
+		// Each client finds the new leader by its own timeouts and backoff.
+		t.extendRecovery(now.Add(min(2*outage, maxTimestampRecovery)))
+	}
+	t.latest.Store(max(t.latest.Load(), ts))
+	t.fetchTime, t.isRecoveryAssumed = now, false
 	return true
+}
+
+// getAge returns the time since the last successful fetch, or 0 before the first.
+func (t *timestampTracker) getAge() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.fetchTime.IsZero() {
+		return 0
+	}
+	return time.Since(t.fetchTime)
+}
+
+// extendRecovery requires t.mutex.
+func (t *timestampTracker) extendRecovery(end time.Time) {
+	if end.After(t.recoveryEnd) {
+		t.recoveryEnd = end
+	}
+}
+
+// isRecoveringFromOutage reports whether live clients may still lack the timestamp
+// that a commit or a heartbeat needs.
+func (t *timestampTracker) isRecoveringFromOutage() bool {
+	outage := t.getAge()
+	if minTimestampOutage <= outage && outage < maxTimestampRecovery {
+		return true
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if outage >= maxTimestampRecovery && !t.isRecoveryAssumed {
+		// The caller has a timestamp, so the outage has just ended or concerns only
+		// this adapter. One recovery period covers the first case and ends the second.
+		t.isRecoveryAssumed = true
+		t.extendRecovery(time.Now().Add(maxTimestampRecovery))
+	}
+	return time.Now().Before(t.recoveryEnd)
+}
+
+// isRecoveringFromOutage reports whether a lock may have expired only because its
+// client could reach no store or get no timestamp.
+func (s *Service) isRecoveringFromOutage() bool {
+	return s.config.Regions.IsRecoveringFromOutage() || s.timestamps.isRecoveringFromOutage()
 }

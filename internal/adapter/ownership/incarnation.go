@@ -34,7 +34,6 @@ type incarnation struct {
 	transition *transition
 	// openRegions holds the owned regions that have been used and are not in transition.
 	openRegions regionTable
-	safeTSCache safeTSCache
 }
 
 // syncPoint states that max_ts is above every read that earlier owners served

@@ -1,53 +1,30 @@
 package ownership
 
 import (
-	"sync"
+	"context"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
-// safeTSLifetimePerRegion is how long each open region extends the reuse of the
-// minimum over all keys. Every client polls it, and this keeps the cost of
-// computing it below 1% of a core for any number of clients and regions.
-const safeTSLifetimePerRegion = 200 * time.Microsecond
+// safeTSReadTimeout is the period at which client-go asks for the safe timestamp.
+const safeTSReadTimeout = 2 * time.Second
 
-type safeTSCache struct {
-	mutex  sync.Mutex
-	safeTS uint64
-	expiry time.Time
+// ReadSafeTS returns the cluster's safe timestamp, or 0 if the adapter is a peer
+// of no region that overlaps the memcomparable keys.
+func (m *Manager) ReadSafeTS(ctx context.Context, keys mvcc.Span) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, safeTSReadTimeout)
+	defer cancel()
+	for record := range m.Topology().ScanRegions(keys.Start, keys.End) {
+		if record.HasPeer(m.StoreID()) {
+			return topology.ReadClusterSafeTS(ctx, m.config.DB)
+		}
+	}
+	return 0, nil
 }
 
-// GetMinSafeTS returns the least non-zero safe timestamp of the open regions that
-// overlap the memcomparable keys, or 0. For all keys it can be an earlier result.
-func (m *Manager) GetMinSafeTS(keys mvcc.Span) uint64 {
-	current := m.current.Load()
-	if len(keys.Start) > 0 || len(keys.End) > 0 {
-		safeTS, _ := current.computeMinSafeTS(func(opened *Region) bool {
-			return !keys.Intersect(mvcc.Span{Start: opened.Record.StartKey, End: opened.Record.EndKey}).IsEmpty()
-		})
-		return safeTS
-	}
-	cache := &current.safeTSCache
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if !time.Now().Before(cache.expiry) {
-		safeTS, regionCount := current.computeMinSafeTS(func(*Region) bool { return true })
-		cache.safeTS, cache.expiry = safeTS, time.Now().Add(time.Duration(regionCount)*safeTSLifetimePerRegion)
-	}
-	return cache.safeTS
-}
-
-func (i *incarnation) computeMinSafeTS(isSelected func(*Region) bool) (minimum uint64, regionCount int) {
-	// A region that no command has opened has no safe timestamp yet.
-	for opened := range i.openRegions.all() {
-		if !isSelected(opened) {
-			continue
-		}
-		if safeTS := opened.Range.GetSafeTS(); safeTS != 0 && (minimum == 0 || safeTS < minimum) {
-			minimum = safeTS
-		}
-		regionCount++
-	}
-	return minimum, regionCount
+// RefreshTopology returns a topology with at least the given committed sequence number.
+func (m *Manager) RefreshTopology(ctx context.Context, sequence uint64) (*topology.Topology, error) {
+	return m.catalog.RefreshTo(ctx, sequence)
 }

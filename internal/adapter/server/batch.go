@@ -111,7 +111,10 @@ func (b *batchStream) reserve() {
 func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 	b := c.stream
 	if c.name != "" {
-		observeCommand(c.name, c.startTime)
+		elapsed := time.Since(c.startTime)
+		if observeCommand(c.name, elapsed); c.err == nil {
+			setTotalTime(c.result, elapsed)
+		}
 	}
 	if err := convertError(c.name, c.err); err != nil {
 		if response.Cmd = nil; status.Code(err) == codes.InvalidArgument {

@@ -22,7 +22,9 @@ type batchCall struct {
 	// dispatch sets these.
 	ctx  context.Context
 	name string
-	err  error
+	// result is the response inside its BatchCommands wrapper.
+	result any
+	err    error
 }
 
 func run[Request contextRequest, Response any](
@@ -30,6 +32,7 @@ func run[Request contextRequest, Response any](
 ) (response *Response) {
 	c.name = name
 	response, c.err = invoke(c.ctx, c.stream.service, name, request, handle)
+	c.result = response
 	return response
 }
 

@@ -4,77 +4,80 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 )
 
-// forwardTimeout is client-go's longest timeout for a read.
-const forwardTimeout = time.Minute
+const (
+	// forwardTimeout is client-go's longest timeout for a read.
+	forwardTimeout = time.Minute
+	// maxForwardAttempts bounds the owners that one read is sent to.
+	maxForwardAttempts = 3
+)
 
-// peerConnections holds one connection for each adapter that was forwarded to.
-type peerConnections struct {
-	dial        func(address string) (*grpc.ClientConn, error)
-	mutex       sync.Mutex
-	connections map[string]*grpc.ClientConn
+// canForwardStaleRead reports whether the owner may run the request as an ordinary read.
+func (s *service) canForwardStaleRead(ctx context.Context, request any) bool {
+	switch request := request.(type) {
+	case interface{ GetVersion() uint64 }:
+		return s.CanServeStaleRead(ctx, request.GetVersion())
+	case *coprocessor.Request:
+		// Without start_ts, the timestamp is inside the query, which only its owner parses.
+		return request.StartTs != 0 && s.CanServeStaleRead(ctx, request.StartTs)
+	}
+	return true // A raw read has no timestamp.
 }
 
-func (p *peerConnections) getClient(address string) (tikvpb.TikvClient, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	connection := p.connections[address]
-	if connection == nil {
-		var err error
-		if connection, err = p.dial(address); err != nil {
-			return nil, err
-		}
-		if p.connections == nil {
-			p.connections = map[string]*grpc.ClientConn{}
-		}
-		p.connections[address] = connection
-	}
-	return tikvpb.NewTikvClient(connection), nil
-}
-
-func (p *peerConnections) close() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, connection := range p.connections {
-		_ = connection.Close() // It fails only if the connection is closed already.
-	}
-}
-
-// routeToOwner rewrites a replica read or stale read that was sent to a follower
-// into an ordinary read for the region's owner, and returns the owner's client.
-// For any other request it returns nil. A follower holds no data, and the
-// rewritten request is never forwarded again.
-func (s *service) routeToOwner(request *kvrpcpb.Context) tikvpb.TikvClient {
-	if !request.GetReplicaRead() && !request.GetStaleRead() {
-		return nil
-	}
+// findRemoteOwner returns the owner of the region if request addresses this adapter as a follower.
+func (s *service) findRemoteOwner(request *kvrpcpb.Context) (ownership.Owner, bool) {
 	regions := s.config.Regions
 	owner, isKnown := regions.GetOwnerByRegionID(request.RegionId)
-	isRequestedPeer := func(peer *metapb.Peer) bool {
-		return peer.StoreId == regions.StoreID() && peer.StoreId == request.Peer.GetStoreId() && peer.Id == request.Peer.GetId()
+	if !isKnown || owner.IsLocal || request.Peer.GetStoreId() != regions.StoreID() {
+		return owner, false
 	}
-	if !isKnown || owner.IsLocal || !slices.ContainsFunc(owner.Region.Meta().Peers, isRequestedPeer) {
-		return nil
+	peer, isPeer := owner.Region.FindPeer(regions.StoreID())
+	return owner, isPeer && peer.ID == request.Peer.GetId()
+}
+
+// forwardRead passes a replica read or stale read that was sent to a follower to
+// the region's owner, since a follower holds no data. While send runs, request is
+// an ordinary read for that owner, which is never forwarded again. If send fails
+// and the region has another owner by then, it runs again. forwardRead reports
+// whether a send succeeded; otherwise the request must be answered locally.
+func (s *service) forwardRead(ctx context.Context, request contextRequest, send func(context.Context, tikvpb.TikvClient) error) bool {
+	header := request.GetContext()
+	if header.StaleRead && !s.canForwardStaleRead(ctx, request) {
+		return false
 	}
-	client, err := s.peers.getClient(owner.Address)
-	if err != nil {
-		return nil
+	original := *header
+	var failedStoreID uint64
+	for range maxForwardAttempts {
+		owner, isRemote := s.findRemoteOwner(header)
+		if !isRemote || owner.StoreID == failedStoreID {
+			break
+		}
+		forwardedReads.Inc()
+		header.Peer, header.ReplicaRead, header.StaleRead = owner.Region.Leader(), false, false
+		err := s.callAdapter(ctx, owner.StoreID, func(ctx context.Context, connection *grpc.ClientConn) error {
+			ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+			defer cancel()
+			return send(ctx, tikvpb.NewTikvClient(connection))
+		})
+		if *header, failedStoreID = original, owner.StoreID; err == nil {
+			return true
+		}
 	}
-	forwardedReads.Inc()
-	request.Peer, request.ReplicaRead, request.StaleRead = owner.Region.Leader(), false, false
-	return client
+	return false
+}
+
+func allowsFollower(request *kvrpcpb.Context) bool {
+	return request.GetReplicaRead() || request.GetStaleRead()
 }
 
 // serveRead answers a read here or at the region's owner. If the owner cannot
@@ -85,38 +88,51 @@ func serveRead[Request contextRequest, Response any](
 	local func(context.Context, Request) (*Response, error),
 	remote func(tikvpb.TikvClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
-	peer := request.GetContext().GetPeer()
-	if client := s.routeToOwner(request.GetContext()); client != nil {
-		forwardContext, cancel := context.WithTimeout(ctx, forwardTimeout)
-		defer cancel()
-		if response, err := remote(client, forwardContext, request); err == nil && !replybudget.IsExhausted() {
+	if allowsFollower(request.GetContext()) {
+		var response *Response
+		isForwarded := s.forwardRead(ctx, request, func(ctx context.Context, client tikvpb.TikvClient) (err error) {
+			response, err = remote(client, ctx, request)
+			return err
+		})
+		if isForwarded && !replybudget.IsExhausted() {
 			return response, nil
 		}
-		request.GetContext().Peer = peer
 	}
 	return local(ctx, request)
 }
 
 // CoprocessorStream implements tikvpb.TikvServer.
 func (s *service) CoprocessorStream(request *coprocessor.Request, stream tikvpb.Tikv_CoprocessorStreamServer) error {
-	_, err := serve(stream.Context(), s, "CoprocessorStream", request, func(ctx context.Context, request *coprocessor.Request) (any, error) {
-		client := s.routeToOwner(request.Context)
-		if client == nil {
-			return nil, s.config.Coprocessor.CoprocessorStream(request, stream)
-		}
-		responses, err := client.CoprocessorStream(ctx, request)
-		for err == nil {
-			var response *coprocessor.Response
-			if response, err = responses.Recv(); err == nil {
-				err = stream.Send(response)
+	_, err := serve(stream.Context(), s, "CoprocessorStream", request, func(ctx context.Context, request *coprocessor.Request) (_ any, streamErr error) {
+		if allowsFollower(request.Context) && s.forwardRead(ctx, request, func(ctx context.Context, client tikvpb.TikvClient) error {
+			var sentCount int
+			if sentCount, streamErr = relayCoprocessorStream(ctx, client, request, stream); sentCount > 0 {
+				return nil // Another attempt would repeat rows, so streamErr goes to the client.
 			}
+			return streamErr
+		}) {
+			return nil, streamErr
 		}
-		if errors.Is(err, io.EOF) {
-			return nil, nil
-		}
-		return nil, err
+		return nil, s.config.Coprocessor.CoprocessorStream(request, stream)
 	})
 	return err
+}
+
+func relayCoprocessorStream(
+	ctx context.Context, client tikvpb.TikvClient, request *coprocessor.Request, stream tikvpb.Tikv_CoprocessorStreamServer,
+) (sentCount int, err error) {
+	responses, err := client.CoprocessorStream(ctx, request)
+	for err == nil {
+		var response *coprocessor.Response
+		if response, err = responses.Recv(); err == nil {
+			sentCount++
+			err = stream.Send(response)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return sentCount, err
 }
 
 // Coprocessor implements tikvpb.TikvServer.

@@ -22,6 +22,10 @@ var (
 		Name: "kvbridge_server_transport_failures_total",
 		Help: "Commands that got no answer because of an unknown outcome or an internal error.",
 	})
+	proxiedCalls = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_server_proxied_calls_total",
+		Help: "RPCs and streams passed to the adapter that their tikv-forwarded-host metadata names.",
+	})
 	forwardedReads = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "kvbridge_server_forwarded_reads_total",
 		Help: "Replica reads and stale reads sent on to their region's owner.",
@@ -31,10 +35,10 @@ var (
 // commandObservers caches commandSeconds by name, since its own lookup takes a lock.
 var commandObservers sync.Map
 
-func observeCommand(name string, start time.Time) {
+func observeCommand(name string, elapsed time.Duration) {
 	observer, isFound := commandObservers.Load(name)
 	if !isFound {
 		observer, _ = commandObservers.LoadOrStore(name, commandSeconds.WithLabelValues(name))
 	}
-	observer.(prometheus.Observer).Observe(time.Since(start).Seconds())
+	observer.(prometheus.Observer).Observe(elapsed.Seconds())
 }

@@ -69,7 +69,7 @@ func New(config Config) *Server {
 	server := grpc.NewServer(append(transport.GRPCServerOptions(),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ChainUnaryInterceptor(s.interceptUnary),
-		grpc.ChainStreamInterceptor(interceptStream))...)
+		grpc.ChainStreamInterceptor(s.interceptStream))...)
 	tikvpb.RegisterTikvServer(server, s)
 	grpc_health_v1.RegisterHealthServer(server, &healthService{regions: config.Regions})
 	config.Regions.RegisterService(server)
@@ -102,7 +102,10 @@ func serve[Request contextRequest, Response any](
 ) (Response, error) {
 	start := time.Now()
 	response, err := invoke(ctx, s, name, request, handle)
-	observeCommand(name, start)
+	elapsed := time.Since(start)
+	if observeCommand(name, elapsed); err == nil {
+		setTotalTime(response, elapsed)
+	}
 	return response, convertError(name, err)
 }
 
@@ -149,6 +152,11 @@ func recoverPanic(name string, err *error) {
 }
 
 func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+	if target, err := s.findProxyTarget(ctx, info.FullMethod); err != nil {
+		return nil, err
+	} else if target != nil {
+		return s.proxyUnary(ctx, target, info.FullMethod, request)
+	}
 	if request, hasContext := request.(contextRequest); hasContext {
 		return serve(ctx, s, path.Base(info.FullMethod), request, func(ctx context.Context, request contextRequest) (any, error) {
 			return handler(ctx, request)
@@ -158,7 +166,12 @@ func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.Un
 	return handler(ctx, request)
 }
 
-func interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+func (s *service) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 	defer recoverPanic(info.FullMethod, &err)
+	if target, err := s.findProxyTarget(stream.Context(), info.FullMethod); err != nil {
+		return err
+	} else if target != nil {
+		return s.proxyStream(stream, target, info.FullMethod)
+	}
 	return handler(service, stream)
 }

@@ -174,7 +174,8 @@ func TestInlineWriteIsAnsweredOnlyWithItsOutcome(t *testing.T) {
 			require.True(t, receive(3).GetGet().GetNotFound())
 			if isApplied {
 				hold.Release()
-				require.Equal(t, &kvrpcpb.PrewriteResponse{}, receive(2).GetPrewrite())
+				response := receive(2).GetPrewrite()
+				require.Equal(t, &kvrpcpb.PrewriteResponse{ExecDetailsV2: response.GetExecDetailsV2()}, response)
 			} else {
 				f.store.CutOff()
 				require.Nil(t, receive(2).Cmd)

@@ -31,7 +31,6 @@ type Leadership struct {
 	router       *routing.Router
 	routerLoaded chan struct{}
 	pauseMutex   sync.Mutex
-	safeTSCache  safeTSCache
 }
 
 // startLeadership makes timestamps available at once and routing once loaded.

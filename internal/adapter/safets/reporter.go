@@ -1,0 +1,198 @@
+// Package safets advances the cluster's safe timestamp: a timestamp at or below
+// which no transaction can commit any more.
+//
+// Each adapter's Reporter stores a bound for the regions that it owns. One
+// adapter's Aggregator combines the reports and raises the stored value, which all
+// adapters and placement serve. See journal/safe-timestamp.md.
+package safets
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	// regionsPerInterval stretches the period of an adapter with more regions, so
+	// that the cost stays constant.
+	regionsPerInterval = 2000
+	// regionsPerBurst spreads that cost over the period, so that it delays no command.
+	regionsPerBurst = 100
+	scanConcurrency = 8
+	// maxPassCount bounds the passes over regions that changed during the previous pass.
+	maxPassCount = 4
+
+	// A scan continues beyond longScanLockCount locks only while it can advance the
+	// region by minLongScanAdvance, which a pipelined transaction's heartbeat allows.
+	longScanLockCount  = 16 << 10
+	minLongScanAdvance = 5 * time.Second
+	// longScanPauseFactor bounds the share of time in such scans to 1/(1+factor).
+	longScanPauseFactor = 4
+)
+
+// Reporter computes and stores the safe timestamp of one adapter's regions.
+type Reporter struct {
+	DB      kv.DB
+	Regions *ownership.Manager
+	// GetTimestamp returns a fresh timestamp from placement.
+	GetTimestamp func(context.Context) (uint64, error)
+	// GetMinCommitTS returns the min_commit_ts that the pipelined transaction
+	// startTS has broadcast, or 0.
+	GetMinCommitTS func(startTS uint64) uint64
+	// Interval is the period at which Report is called.
+	Interval time.Duration
+
+	// previous holds the results of the last complete round.
+	previous map[regionEpoch]uint64
+	// longScanTime is a time.Duration for which the next round has yet to pause.
+	longScanTime atomic.Int64
+}
+
+// regionEpoch identifies a key range.
+type regionEpoch struct {
+	id, version uint64
+}
+
+func getEpoch(record *topology.Region) regionEpoch {
+	return regionEpoch{record.ID, record.Version}
+}
+
+// Report scans the locks of all owned regions and stores the result. Calls must not overlap.
+func (r *Reporter) Report(ctx context.Context) error {
+	if err := clock.Sleep(ctx, longScanPauseFactor*time.Duration(r.longScanTime.Swap(0))); err != nil {
+		return err
+	}
+	now, err := r.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	results := make(map[regionEpoch]uint64, len(r.previous))
+	for range maxPassCount {
+		view, storeID := r.Regions.Topology(), r.Regions.StoreID()
+		owned := view.ListOwnedRegions(storeID, nil, nil)
+		if err = r.scanRegions(ctx, owned, now, results); errors.Is(err, engine.ErrRangeClosed) {
+			continue
+		} else if err != nil {
+			break
+		}
+		report := topology.SafeTSReport{Sequence: view.Sequence(), SafeTS: now}
+		for _, record := range owned {
+			report.SafeTS = min(report.SafeTS, results[getEpoch(record)])
+		}
+		r.previous = results
+		return topology.WriteSafeTSReport(ctx, r.DB, storeID, report)
+	}
+	return err
+}
+
+// scanRegions adds the records that results lacks. If some have changed, it scans
+// the others and returns engine.ErrRangeClosed.
+func (r *Reporter) scanRegions(ctx context.Context, records []*topology.Region, now uint64, results map[regionEpoch]uint64) (changeErr error) {
+	missing := slices.DeleteFunc(slices.Clone(records), func(record *topology.Region) bool {
+		_, isScanned := results[getEpoch(record)]
+		return isScanned
+	})
+	for burst := range slices.Chunk(missing, regionsPerBurst) {
+		if err := r.scanBurst(ctx, burst, now, results); errors.Is(err, engine.ErrRangeClosed) {
+			changeErr = err
+		} else if err != nil {
+			return err
+		}
+		if len(burst) == regionsPerBurst {
+			if err := clock.Sleep(ctx, r.Interval*regionsPerBurst/regionsPerInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return changeErr
+}
+
+func (r *Reporter) scanBurst(ctx context.Context, records []*topology.Region, now uint64, results map[regionEpoch]uint64) (err error) {
+	var regions []*ownership.Region
+	var ranges []*engine.Range
+	current := r.Regions.Engine()
+	for _, record := range records {
+		if !r.Regions.IsReady() {
+			return engine.ErrNotOwner
+		}
+		region, regionError := r.Regions.OpenRegion(ctx, record.ID)
+		if regionError != nil || region.Record.Version != record.Version || region.Range.Engine() != current {
+			err = engine.ErrRangeClosed
+			continue
+		}
+		regions, ranges = append(regions, region), append(ranges, region.Range)
+	}
+	if len(ranges) > 0 {
+		current.StartLoads(ranges)
+	}
+	bounds, scanErrors := make([]uint64, len(regions)), make([]error, len(regions))
+	var scans errgroup.Group
+	scans.SetLimit(scanConcurrency)
+	for index, region := range regions {
+		scans.Go(func() error {
+			bounds[index], scanErrors[index] = r.scanRegion(ctx, region, now)
+			return scanErrors[index]
+		})
+	}
+	err = errors.Join(err, scans.Wait())
+	for index, region := range regions {
+		if scanErrors[index] == nil {
+			results[getEpoch(region.Record)] = bounds[index]
+		}
+	}
+	return err
+}
+
+// scanRegion returns a safe timestamp of the region, at most now.
+//
+// A lock commits above its getLockBound. A later async or one-phase prewrite
+// commits above max_ts, which the read raises to now, and a later two-phase commit
+// takes its timestamp after its prewrite. A later owner starts from a later max_ts.
+func (r *Reporter) scanRegion(ctx context.Context, region *ownership.Region, now uint64) (safeTS uint64, err error) {
+	previous := r.previous[getEpoch(region.Record)]
+	var longScanStart time.Time
+	err = region.Range.Read(ctx, engine.ReadOptions{Timestamp: now}, func(snapshot mvcc.Snapshot) error {
+		safeTS = now
+		lockCount, floor := 0, previous
+		return snapshot.ScanLocks(mvcc.ScanLocksOptions{}, func(_ []byte, lock *mvcc.Lock) bool {
+			if lockCount++; lockCount == longScanLockCount {
+				longScanStart, floor = time.Now(), previous+oracle.ComposeTS(minLongScanAdvance.Milliseconds(), 0)
+			}
+			if safeTS = min(safeTS, r.getLockBound(lock)); safeTS <= floor {
+				safeTS = previous
+				return false
+			}
+			return true
+		})
+	})
+	if !longScanStart.IsZero() {
+		r.longScanTime.Add(int64(time.Since(longScanStart)))
+	}
+	return safeTS, err
+}
+
+// getLockBound returns a timestamp below that of any version that lock can become.
+func (r *Reporter) getLockBound(lock *mvcc.Lock) uint64 {
+	if lock.Type != mvcc.LockPut && lock.Type != mvcc.LockDelete {
+		return math.MaxUint64
+	}
+	if lock.Generation > 0 {
+		if minCommitTS := max(lock.MinCommitTS, r.GetMinCommitTS(lock.StartTS)); minCommitTS > lock.StartTS {
+			return minCommitTS - 1
+		}
+	}
+	return lock.StartTS
+}
