@@ -106,7 +106,8 @@ func (s *Server) planPeerChange(r *region) *pdpb.ChangePeer {
 	if len(peers) < ReplicaCount {
 		for _, storeID := range s.listLiveStores() {
 			if r.findPeer(storeID) == nil {
-				return &pdpb.ChangePeer{ChangeType: eraftpb.ConfChangeType_AddLearnerNode, Peer: &metapb.Peer{Id: s.state.allocateID(), StoreId: storeID}}
+				learner := &metapb.Peer{Id: s.state.allocateID(), StoreId: storeID, Role: metapb.PeerRole_Learner}
+				return &pdpb.ChangePeer{ChangeType: eraftpb.ConfChangeType_AddLearnerNode, Peer: learner}
 			}
 		}
 	}

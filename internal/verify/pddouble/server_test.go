@@ -113,7 +113,7 @@ func TestReplicasAreAddedThroughLearners(t *testing.T) {
 	report(1, nil)
 	learner := (<-commands).ChangePeer
 	require.Equal(t, eraftpb.ConfChangeType_AddLearnerNode, learner.ChangeType)
-	learner.Peer.Role = metapb.PeerRole_Learner
+	require.Equal(t, metapb.PeerRole_Learner, learner.Peer.Role)
 	report(2, learner.Peer, learner.Peer)
 	require.Empty(t, commands)
 	report(2, learner.Peer)
