@@ -19,11 +19,13 @@ import (
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 
+	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/server"
+	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -128,10 +130,12 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 	dial := config.Dial
 	if dial == nil {
-		dial = func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address) }
+		identity := clusterid.NewDialOption(n.placement.GetClusterID(ctx))
+		dial = func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address, identity) }
 	}
+	changes := &changefeed.Registry{}
 	n.commands, err = command.NewService(command.Config{
-		Regions: n.regions, GetTimestamp: n.getTimestamp, Dial: dial, MaxEntryBytes: config.MaxEntryBytes,
+		Regions: n.regions, Changes: changes, GetTimestamp: n.getTimestamp, Dial: dial, MaxEntryBytes: config.MaxEntryBytes,
 	})
 	if err != nil {
 		return nil, err
@@ -140,6 +144,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		ClusterID: n.placement.GetClusterID(ctx), Regions: n.regions, Commands: n.commands,
 		Coprocessor: coprocessor.NewService(coprocessor.Config{Reader: n.commands}), Dial: dial,
 	})
+	changefeed.RegisterService(n.server, changefeed.Config{Registry: changes, Regions: n.regions, GetTimestamp: n.getTimestamp})
 	n.goroutines.Go(func() {
 		defer close(n.stopped)
 		n.serveErr = n.server.Serve(config.Listener)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
@@ -46,6 +47,7 @@ type execution struct {
 	owned   *ownership.Region
 	region  txn.Region
 	batch   txn.Batch
+	writer  changefeed.Writer
 	write   engine.PendingWrite
 	// inline is ctx, or nil. OnSettled then releases permit.
 	inline      *InlineContext
@@ -139,7 +141,8 @@ func (e *execution) start(command *writeCommand, startTime time.Time, rule func(
 		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(startTime).Milliseconds()) >= limit {
 			return txn.NewDeadlineError()
 		}
-		e.batch.Reset(writer, e, &e.region, keys)
+		e.writer = changefeed.Writer{Writer: writer, Registry: e.service.config.Changes, Range: e.owned.Range}
+		e.batch.Reset(&e.writer, e, &e.region, keys)
 		if err := e.batch.Apply(rule(&e.batch), command.context, e.service.config.MaxEntryBytes); err != nil {
 			return err
 		}

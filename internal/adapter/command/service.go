@@ -20,6 +20,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc"
 
+	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
@@ -43,6 +44,8 @@ const (
 // Config holds the dependencies and limits of a Service.
 type Config struct {
 	Regions *ownership.Manager
+	// Changes, if set, receives the keys that commits change.
+	Changes *changefeed.Registry
 	// GetTimestamp returns a fresh timestamp from placement.
 	GetTimestamp func(ctx context.Context) (uint64, error)
 	// Dial opens a connection to another adapter. The Service closes it.

@@ -162,16 +162,3 @@ func TestGarbageCollectionReadsEachHistoryOnce(t *testing.T) {
 		require.Equal(t, 2*keyCount+longHistoryLength, o.checkStore().RecordCount)
 	}
 }
-
-func TestSafeTSStopsAtPrewrittenLock(t *testing.T) {
-	o := startOwner(t, memkv.New(), newTestConfig())
-	for key, lock := range map[string]*mvcc.Lock{"a": {Type: mvcc.LockPessimistic, StartTS: 5}, "b": {Type: mvcc.LockPut, StartTS: 50}} {
-		require.NoError(t, o.write(key, func(w mvcc.Writer, key []byte) { w.PutLock(key, lock) }))
-	}
-	require.NoError(t, o.AdvanceSafeTS(t.Context(), 100))
-	require.EqualValues(t, 50, o.GetSafeTS())
-	require.NoError(t, o.write("b", mvcc.Writer.DeleteLock))
-	require.NoError(t, o.AdvanceSafeTS(t.Context(), 200))
-	require.EqualValues(t, 200, o.GetSafeTS())
-	require.EqualValues(t, 200, o.engine.GetMaxTS())
-}

@@ -2,15 +2,12 @@ package engine
 
 import (
 	"context"
-	"math"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
-	// maxSafeTSLocks is the lock count above which a safe timestamp stays unchanged.
-	maxSafeTSLocks = 16 << 10
 	// maxReloadLocks is the lock count up to which a spilled table is read back.
 	maxReloadLocks = 1024
 )
@@ -89,48 +86,6 @@ func (e *Engine) CollectAbandoned(ctx context.Context, isRevoked func(incarnatio
 		return err
 	}
 	return mvcc.CollectAbandoned(store, func(incarnation uint64) bool { return revoked[incarnation] }, e.stepBytes, commit)
-}
-
-// GetSafeTS returns a timestamp at or below which nothing can commit in the
-// range any more. It is 0 until AdvanceSafeTS has succeeded.
-func (r *Range) GetSafeTS() uint64 {
-	return r.safeTS.Load()
-}
-
-// AdvanceSafeTS moves the safe timestamp toward now, a timestamp from placement.
-// Only one goroutine may call it.
-//
-// A prewritten lock commits above its start timestamp. A later async or
-// one-phase prewrite commits above max_ts, which is raised to now, and a later
-// two-phase commit takes its timestamp after its prewrite.
-func (r *Range) AdvanceSafeTS(ctx context.Context, now uint64) error {
-	var safeTS uint64
-	err := r.Read(ctx, ReadOptions{Timestamp: now}, func(snapshot mvcc.Snapshot) error {
-		safeTS = now
-		lockCount := 0
-		return snapshot.ScanLocks(mvcc.ScanLocksOptions{}, func(_ []byte, lock *mvcc.Lock) bool {
-			if lockCount++; lockCount > maxSafeTSLocks {
-				safeTS = 0
-			}
-			safeTS = min(safeTS, getSafeTSBound(lock))
-			return safeTS > r.safeTS.Load()
-		})
-	})
-	if err == nil && safeTS > r.safeTS.Load() {
-		r.safeTS.Store(safeTS)
-	}
-	return err
-}
-
-func getSafeTSBound(lock *mvcc.Lock) uint64 {
-	switch {
-	case lock.Type != mvcc.LockPut && lock.Type != mvcc.LockDelete:
-		return math.MaxUint64
-	case lock.Generation > 0 && lock.MinCommitTS > lock.StartTS:
-		return lock.MinCommitTS - 1
-	default:
-		return lock.StartTS
-	}
 }
 
 // RestoreLockTable reads a spilled lock table back once few locks remain.

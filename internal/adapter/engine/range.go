@@ -23,7 +23,6 @@ type Range struct {
 	isLoaded atomic.Bool
 	// needsFreshVersion means that the engine's read version may lack a write of the predecessor.
 	needsFreshVersion bool
-	safeTS            atomic.Uint64
 	filter            keyFilter
 
 	mutex    sync.Mutex
@@ -64,7 +63,6 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 		return true
 	})
 	r.filter.takeSegments(&predecessor.filter, bounds.GetSpan(mvcc.Transactional))
-	r.safeTS.Store(predecessor.safeTS.Load())
 	r.isLoaded.Store(true)
 	return r
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
@@ -66,7 +67,7 @@ func New(config Config) *Server {
 	s := &service{Service: config.Commands, config: config, peers: peerConnections{dial: config.Dial}, throttle: newIntakeThrottle()}
 	// Clients ignore feedback with a lower number, so it must rise across restarts.
 	s.feedbackSequence.Store(uint64(time.Now().UnixMicro()))
-	server := grpc.NewServer(append(transport.GRPCServerOptions(),
+	server := grpc.NewServer(append(append(transport.GRPCServerOptions(), clusterid.NewServerOptions(config.ClusterID)...),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ChainUnaryInterceptor(s.interceptUnary),
 		grpc.ChainStreamInterceptor(s.interceptStream))...)
