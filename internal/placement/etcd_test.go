@@ -1,7 +1,9 @@
 package placement_test
 
 import (
+	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -17,25 +19,37 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 )
 
+type recordingWatcher struct {
+	clientv3.Watcher
+	wasCalled atomic.Bool
+}
+
+func (w *recordingWatcher) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	w.wasCalled.Store(true)
+	return w.Watcher.Watch(ctx, key, options...)
+}
+
 // Each member is killed in turn, and then all at once, under one owner election
 // and one watch of the kind that TiDB keeps.
 func TestEtcdRecipesSurviveFailures(t *testing.T) {
 	h := startHarness(t, placementtest.Options{MemberCount: 3})
 	client := h.newEtcdClient()
-	campaign := func(name string) (*concurrency.Session, chan error) {
-		session, err := concurrency.NewSession(h.newEtcdClient(), concurrency.WithTTL(90), concurrency.WithContext(h.ctx))
+	campaign := func(client *clientv3.Client, name string) (*concurrency.Session, chan error) {
+		session, err := concurrency.NewSession(client, concurrency.WithTTL(90), concurrency.WithContext(h.ctx))
 		require.NoError(t, err)
 		elected := make(chan error, 1)
 		go func() { elected <- concurrency.NewElection(session, "/tidb/ddl/fg/owner").Campaign(h.ctx, name) }()
 		return session, elected
 	}
-	owner, ownerElected := campaign("first")
+	owner, ownerElected := campaign(h.newEtcdClient(), "first")
 	require.NoError(t, <-ownerElected)
-	_, successorElected := campaign("second")
-	require.Eventually(t, func() bool {
-		candidates, err := client.Get(h.ctx, "/tidb/ddl/fg/owner", clientv3.WithPrefix())
-		return err == nil && candidates.Count == 2
-	}, testTimeout, pollInterval)
+	successorClient := h.newEtcdClient()
+	watcher := &recordingWatcher{Watcher: successorClient.Watcher}
+	successorClient.Watcher = watcher
+	_, successorElected := campaign(successorClient, "second")
+	// The candidate's key is visible before the reply to its write has left. A kill
+	// in between fails the campaign with an unknown result, as on any etcd.
+	require.Eventually(t, watcher.wasCalled.Load, testTimeout, pollInterval)
 	updates := client.Watch(h.ctx, "/version", clientv3.WithRev(1))
 
 	for round, victims := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
@@ -54,7 +68,12 @@ func TestEtcdRecipesSurviveFailures(t *testing.T) {
 		events := (<-updates).Events
 		require.Len(t, events, 1)
 		require.Equal(t, fmt.Sprint(round), string(events[0].Kv.Value))
-		require.Empty(t, successorElected)
+		select {
+		case err := <-successorElected:
+			require.NoError(t, err, "the second campaign failed in round %d", round)
+			t.Fatalf("two owners in round %d", round)
+		default:
+		}
 	}
 	require.NoError(t, owner.Close())
 	require.NoError(t, <-successorElected)
