@@ -65,12 +65,7 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 	}
 	d.updateMajoritySilence()
 	d.publishSuspects()
-	var healthy []*topology.Adapter
-	for _, observed := range d.observations {
-		if !observed.isSuspect() && observed.adapter.AcceptsRegions() {
-			healthy = append(healthy, observed.adapter)
-		}
-	}
+	healthy := d.listSuccessors()
 	if len(healthy) == 0 {
 		// Nobody could take the regions, so a revocation would only add delay.
 		return nil
@@ -88,6 +83,25 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// listSuccessors returns the healthy adapters that accept regions or, if there
+// are none, the healthy ones that are drained.
+func (d *failureDetector) listSuccessors() []*topology.Adapter {
+	var accepting, drained []*topology.Adapter
+	for _, observed := range d.observations {
+		switch {
+		case observed.isSuspect():
+		case observed.adapter.AcceptsRegions():
+			accepting = append(accepting, observed.adapter)
+		case observed.adapter.State == topology.AdapterRunning:
+			drained = append(drained, observed.adapter)
+		}
+	}
+	if len(accepting) == 0 {
+		return drained
+	}
+	return accepting
 }
 
 // publishSuspects names the adapters whose failover is likely to follow soon.
@@ -168,8 +182,8 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observati
 			}
 			for handledCount = 0; handledCount < len(orphans) && !change.IsFull(); handledCount++ {
 				id := orphans[handledCount].ID
-				record := change.GetRegion(id)
-				if record != nil && record.OwnerStoreID == storeID && change.GetAdapter(destinations[id]).AcceptsRegions() {
+				record, successor := change.GetRegion(id), change.GetAdapter(destinations[id])
+				if record != nil && record.OwnerStoreID == storeID && successor != nil && successor.State == topology.AdapterRunning {
 					change.Transfer(id, destinations[id])
 				}
 			}
@@ -217,6 +231,12 @@ func sortBusiestFirst(regions []*topology.Region, loads map[uint64]topology.Load
 func (r *Router) planSuccessors(regions []*topology.Region, candidates []*topology.Adapter) map[uint64]uint64 {
 	view := r.Topology()
 	costs, totalCost := topology.NewSuccessorCosts(candidates), 1.0
+	if len(costs) == 0 {
+		// All candidates are drained.
+		for _, adapter := range candidates {
+			costs[adapter.StoreID] = 0
+		}
+	}
 	for storeID := range costs {
 		costs[storeID] = r.stats.getLoads(storeID).total.Cost()
 		totalCost += costs[storeID]

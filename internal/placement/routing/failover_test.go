@@ -151,3 +151,23 @@ func TestPeersOfFailedAdapterAreReplacedAfterTimeout(t *testing.T) {
 		require.NotEqual(t, failed.StoreID(), restarted.StoreID())
 	})
 }
+
+func TestDrainedAdapterServesOnlyWhileNoOtherCan(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		c.Put("a", "1")
+		adapters := c.ListAdapters()
+		for _, drained := range adapters[:2] {
+			require.NoError(t, c.Router().DrainStore(t.Context(), drained.StoreID()))
+		}
+		adapters[2].Kill()
+		c.WaitUntil(1600*time.Millisecond, "the region fails over", func() bool { return countOwned(c, adapters[2]) == 0 })
+		require.Equal(t, "1", c.Get("a"))
+
+		resumed := adapters[0]
+		if c.GetOwner("a") == resumed {
+			resumed = adapters[1]
+		}
+		require.NoError(t, c.Router().ResumeStore(t.Context(), resumed.StoreID()))
+		c.WaitUntil(2*time.Second, "the drain continues", func() bool { return c.GetOwner("a") == resumed })
+	})
+}

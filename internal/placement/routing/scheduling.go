@@ -40,11 +40,12 @@ func (r *Router) listCandidates(view *topology.Topology) []*topology.Adapter {
 }
 
 // continueDrains finishes the drains that an error or a leader change interrupted.
+// A drained adapter keeps the regions that failed over to it until another accepts them.
 func (r *Router) continueDrains(ctx context.Context) error {
 	view := r.Topology()
 	var errs []error
 	for _, adapter := range view.ListAdapters() {
-		if adapter.IsDraining && view.GetCounts(adapter.StoreID).Owned > 0 {
+		if adapter.IsDraining && view.GetCounts(adapter.StoreID).Owned > 0 && len(r.listCandidates(view)) > 0 {
 			errs = append(errs, r.evictRegions(ctx, adapter.StoreID))
 		}
 	}
