@@ -91,14 +91,14 @@ func checkStore(ctx context.Context, config Config) error {
 	}
 	// Members that restart together would wait for each other's probes to time out.
 	isRestart := saved.ClusterID == clusterID && slices.ContainsFunc(peers, func(peer etcdmember.Peer) bool {
-		return peer.Name == config.Name && trimScheme(peer.ClientURL) == config.AdvertiseAddress
+		return peer.Name == config.Name && etcdmember.TrimScheme(peer.ClientURL) == config.AdvertiseAddress
 	})
 	if isRestart {
 		return nil
 	}
 	var addresses []string
 	for _, peer := range peers {
-		if address := trimScheme(peer.ClientURL); address != config.AdvertiseAddress {
+		if address := etcdmember.TrimScheme(peer.ClientURL); address != config.AdvertiseAddress {
 			addresses = append(addresses, address)
 		}
 	}

@@ -154,16 +154,25 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 			return security.DialGRPC(address, clusterid.NewDialOption(identity.ClusterID))
 		}
 	}
+	peerAddress, err := choosePeerAddress(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	var outdatedPeerAddress string
+	if peerAddress != config.PeerAdvertiseAddress {
+		outdatedPeerAddress = config.PeerAdvertiseAddress
+	}
 	etcd, err := etcdmember.Open(ctx, etcdmember.Config{
-		DB:            config.DB,
-		ClusterID:     identity.ClusterID,
-		Name:          config.Name,
-		MemberNames:   config.MemberNames,
-		DataDirectory: config.DataDirectory,
-		ClientURL:     security.URLScheme() + "://" + config.AdvertiseAddress,
-		PeerURL:       security.URLScheme() + "://" + config.PeerAdvertiseAddress,
-		Security:      security,
-		Logger:        config.Logger,
+		DB:                  config.DB,
+		ClusterID:           identity.ClusterID,
+		Name:                config.Name,
+		MemberNames:         config.MemberNames,
+		DataDirectory:       config.DataDirectory,
+		ClientURL:           security.URLScheme() + "://" + config.AdvertiseAddress,
+		PeerURL:             security.URLScheme() + "://" + peerAddress,
+		OutdatedPeerAddress: outdatedPeerAddress,
+		Security:            security,
+		Logger:              config.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -9,13 +9,13 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 )
 
 const (
@@ -117,15 +117,9 @@ func fetchClientAddresses(ctx context.Context, security transport.Security, peer
 	for _, member := range members {
 		if slices.Contains(member.PeerURLs, peerURL) {
 			for _, url := range member.ClientURLs {
-				addresses = append(addresses, trimScheme(url))
+				addresses = append(addresses, etcdmember.TrimScheme(url))
 			}
 		}
 	}
 	return addresses, err
-}
-
-// trimScheme returns the HOST:PORT of a member's URL.
-func trimScheme(url string) string {
-	_, address, _ := strings.Cut(url, "://")
-	return address
 }

@@ -70,6 +70,8 @@ type Config struct {
 	MemberNames        []string
 	DataDirectory      string
 	ClientURL, PeerURL string
+	// OutdatedPeerAddress, if set, is the configured address that PeerURL replaces.
+	OutdatedPeerAddress string
 	// Security applies to the connections to other members' peer ports.
 	Security transport.Security
 	Logger   *slog.Logger
@@ -268,7 +270,7 @@ func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*serv
 
 // superviseServer brings the server into service and returns once it must stop.
 func (m *Member) superviseServer(ctx context.Context, current *server) error {
-	quorumTime := time.Now()
+	quorumTime, logTime := time.Now(), time.Now()
 	for {
 		members, err := m.loadRoster(ctx)
 		if isPermanent(err) {
@@ -283,6 +285,10 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 		} else if err == nil && members.hasStoppedMember() && time.Since(quorumTime) > quorumTimeout {
 			// A stopped member never resumes its ID, so the quorum may be gone for good.
 			return errQuorumLost
+		} else if time.Since(quorumTime) > waitLogInterval && time.Since(logTime) > waitLogInterval {
+			logTime = time.Now()
+			m.config.Logger.Warn("etcd has no quorum; the other members must run, and reach this one at its address in --initial-cluster",
+				"peer_url", m.config.PeerURL)
 		}
 		if err == nil && m.shouldReloadAuthorities(ctx, current, members) {
 			return errAuthoritiesChanged

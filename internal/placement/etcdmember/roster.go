@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -42,6 +43,8 @@ type roster struct {
 type rosterEntry struct {
 	ClientURL string `json:"client_url"`
 	PeerURL   string `json:"peer_url"`
+	// OutdatedPeerAddress is Config.OutdatedPeerAddress.
+	OutdatedPeerAddress string `json:"outdated_peer_address,omitempty"`
 	// Incarnation identifies the last process that started with this name.
 	Incarnation uint64 `json:"incarnation"`
 	// IsRunning is set before the member starts etcd and cleared after etcd has
@@ -88,7 +91,8 @@ func (m *Member) register(ctx context.Context, position logPosition) error {
 			return fmt.Errorf("initial cluster names the members %v, but the store records %v", names, r.listNames())
 		}
 		r.Entries[m.config.Name] = rosterEntry{
-			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, Incarnation: m.incarnation, Position: position,
+			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, OutdatedPeerAddress: m.config.OutdatedPeerAddress,
+			Incarnation: m.incarnation, Position: position,
 		}
 		return nil
 	})
@@ -168,6 +172,14 @@ func (m *Member) loadRoster(ctx context.Context) (*roster, error) {
 // Peer is a placement member and its addresses.
 type Peer struct {
 	Name, ClientURL, PeerURL string
+	// OutdatedPeerAddress is Config.OutdatedPeerAddress as of the member's last start.
+	OutdatedPeerAddress string
+}
+
+// TrimScheme returns the HOST:PORT of a member's URL.
+func TrimScheme(url string) string {
+	_, address, _ := strings.Cut(url, "://")
+	return address
 }
 
 // ListPeers returns the members that have ever started, this one included, in
@@ -198,7 +210,7 @@ func (r *roster) listPeers() []Peer {
 	var peers []Peer
 	for _, name := range r.listNames() {
 		if entry := r.Entries[name]; entry.Incarnation != 0 {
-			peers = append(peers, Peer{Name: name, ClientURL: entry.ClientURL, PeerURL: entry.PeerURL})
+			peers = append(peers, Peer{Name: name, ClientURL: entry.ClientURL, PeerURL: entry.PeerURL, OutdatedPeerAddress: entry.OutdatedPeerAddress})
 		}
 	}
 	return peers
