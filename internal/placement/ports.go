@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/soheilhy/cmux"
@@ -33,16 +34,19 @@ type ports struct {
 	peerListener net.Listener
 	splitter     cmux.CMux
 	grpcServer   *grpc.Server
+	forwarder    *pdgrpc.Forwarder
 	httpServer   *http.Server
 	peerServer   *http.Server
 }
 
 func servePorts(config Config, member *coordinator.Coordinator) *ports {
+	forwarder := pdgrpc.NewForwarder(member, config.Security)
 	served := &ports{
+		forwarder:    forwarder,
 		listener:     config.Listener,
 		peerListener: config.PeerListener,
 		splitter:     cmux.New(config.Listener),
-		grpcServer: grpc.NewServer(append(transport.GRPCServerOptions(),
+		grpcServer: grpc.NewServer(append(slices.Concat(transport.GRPCServerOptions(), forwarder.GetServerOptions()),
 			grpc.MaxRecvMsgSize(maxMessageBytes), grpc.UnknownServiceHandler(member.Etcd.ForwardStream))...),
 		httpServer: newHTTPServer(pdhttp.NewHandler(member, config.Security), config.Logger),
 		peerServer: newHTTPServer(member.Etcd, config.Logger),
@@ -74,6 +78,7 @@ func (p *ports) closeClientPort() {
 	p.splitter.Close()
 	_ = p.httpServer.Close()
 	p.grpcServer.Stop()
+	p.forwarder.Close()
 }
 
 func (p *ports) closePeerPort() {

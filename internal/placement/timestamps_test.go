@@ -87,12 +87,12 @@ func TestErrorsHavePDShapes(t *testing.T) {
 	_, err = leader.PutStore(h.ctx, &pdpb.PutStoreRequest{Header: header})
 	require.Equal(t, codes.Unimplemented, status.Code(err))
 
-	for _, count := range []uint32{0, 1 << 18} {
+	for count, expected := range map[uint32]string{0: "tso count should be positive", 1 << 18: "maximum number of retries exceeded"} {
 		stream, err := leader.Tso(h.ctx)
 		require.NoError(t, err)
 		require.NoError(t, stream.Send(&pdpb.TsoRequest{Header: header, Count: count}))
 		_, err = stream.Recv()
-		require.ErrorContains(t, err, "tso count should be positive")
+		require.ErrorContains(t, err, expected)
 	}
 }
 

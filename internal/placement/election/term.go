@@ -12,6 +12,8 @@ const (
 	logicalBits = 18
 	// MaxCount is the largest number of timestamps in one allocation.
 	MaxCount = 1<<logicalBits - 1
+	// MaxPhysical bounds AdvancePast at the year 2200, below the overflow of a timeline.
+	MaxPhysical = 7_258_118_400_000
 	// renewalWaitTimeout bounds how long a request waits for a lapsed lease. It
 	// is below the 3 s after which PD clients abandon a call.
 	renewalWaitTimeout = 2 * time.Second
@@ -85,6 +87,20 @@ func (t *Term) Allocate(ctx context.Context, count uint32) (Timestamp, error) {
 	return timestamp, nil
 }
 
+// AdvancePast makes the physical part of every later timestamp, of any term,
+// exceed physical, which must not exceed MaxPhysical.
+func (t *Term) AdvancePast(ctx context.Context, physical int64) error {
+	t.mutex.Lock()
+	now, target := t.clock.GetMonotonicTime(), time.Duration(physical+1)*time.Millisecond
+	if t.timeline.getPhysical(now) < target {
+		t.timeline = timeline{anchorTime: now, anchorPhysical: target}
+	}
+	t.mutex.Unlock()
+	// An allocation waits until the new bound is persisted.
+	_, err := t.Allocate(ctx, 1)
+	return err
+}
+
 // ConfirmLease returns nil if no later term had started at some instant of the
 // call. State that was read before the call is then not older than a successor's.
 func (t *Term) ConfirmLease(ctx context.Context) error {
@@ -137,12 +153,12 @@ type grant struct {
 	bound     int64
 }
 
-// prepareGrant steers the timeline and returns the grant to persist next.
+// prepareGrant slews the timeline and returns the grant to persist next.
 func (t *Term) prepareGrant() grant {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.clock.GetMonotonicTime()
-	t.timeline = t.timeline.steer(now, t.clock.GetWallTime())
+	t.timeline = t.timeline.slewClock(now, t.clock.GetWallTime())
 	wallOffsetGauge.Set(t.timeline.wallOffset.Seconds())
 	physical := t.timeline.anchorPhysical.Milliseconds()
 	return grant{startTime: now, physical: physical, bound: physical + boundLead.Milliseconds()}

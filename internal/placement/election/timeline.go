@@ -35,8 +35,8 @@ func (t timeline) getPhysical(now time.Duration) time.Duration {
 	return t.anchorPhysical + elapsed + min(max(t.wallOffset, -maxCorrection), maxCorrection)
 }
 
-// steer returns a timeline that continues t at now and slews towards wallTime.
-func (t timeline) steer(now time.Duration, wallTime time.Time) timeline {
+// slewClock returns a timeline that continues t at now and slews towards wallTime.
+func (t timeline) slewClock(now time.Duration, wallTime time.Time) timeline {
 	physical := t.getPhysical(now)
 	return timeline{
 		anchorTime:     now,

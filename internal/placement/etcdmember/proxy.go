@@ -2,8 +2,6 @@ package etcdmember
 
 import (
 	"context"
-	"errors"
-	"io"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -11,9 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/placement/grpcproxy"
 )
 
 // forwardedMethodPrefixes lists the etcd methods that clients may call. Changes
@@ -72,12 +70,7 @@ func (m *Member) ForwardStream(_ any, downstream grpc.ServerStream) error {
 	if err != nil {
 		return errNotServing
 	}
-	go func() {
-		// If the client has failed, ctx ends; if etcd has, the copy below reports it.
-		_ = copyMessages(upstream, downstream)
-		_ = upstream.CloseSend()
-	}()
-	return copyMessages(downstream, upstream)
+	return grpcproxy.CopyStreams(downstream, upstream)
 }
 
 func isForwarded(method string) bool {
@@ -87,24 +80,4 @@ func isForwarded(method string) bool {
 		}
 	}
 	return false
-}
-
-type messageStream interface {
-	SendMsg(message any) error
-	RecvMsg(message any) error
-}
-
-func copyMessages(destination, source messageStream) error {
-	for {
-		// An Empty keeps every field as an unknown one and marshals it unchanged.
-		var message emptypb.Empty
-		if err := source.RecvMsg(&message); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := destination.SendMsg(&message); err != nil {
-			return err
-		}
-	}
 }

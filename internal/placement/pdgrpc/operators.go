@@ -2,9 +2,9 @@ package pdgrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -22,35 +22,53 @@ func (s *pdService) ScatterRegion(ctx context.Context, request *pdpb.ScatterRegi
 		return &pdpb.ScatterRegionResponse{Header: header}, err
 	}
 	if len(request.RegionsId) > 0 {
-		percentage, failedIDs := scatterRegions(ctx, router, request.RegionsId)
-		return &pdpb.ScatterRegionResponse{Header: header, FinishedPercentage: percentage, FailedRegionsId: failedIDs}, nil
+		percentage, failedIDs, err := scatterRegions(ctx, router, request.RegionsId)
+		return &pdpb.ScatterRegionResponse{Header: header, FinishedPercentage: percentage, FailedRegionsId: failedIDs}, err
 	}
-	regionID := request.RegionId
-	err = router.ScatterRegions(ctx, []uint64{regionID})
+	err = router.ScatterRegions(ctx, []uint64{cmp.Or(request.RegionId, request.Region.GetId())})
 	if errors.Is(err, routing.ErrRegionNotFound) {
-		header = s.newErrorHeader(pdpb.ErrorType_REGION_NOT_FOUND, fmt.Sprintf("region %d not found", regionID))
-		return &pdpb.ScatterRegionResponse{Header: header}, nil
+		// PD does not fill in the placeholder.
+		return &pdpb.ScatterRegionResponse{Header: s.newErrorHeader(pdpb.ErrorType_REGION_NOT_FOUND, "region %d not found")}, nil
 	}
 	return &pdpb.ScatterRegionResponse{Header: header, FinishedPercentage: 100}, convertError(err)
 }
 
-func scatterRegions(ctx context.Context, router *termRouter, regionIDs []uint64) (percentage uint64, failedIDs []uint64) {
-	if router.ScatterRegions(ctx, regionIDs) != nil {
+// scatterRegions fails, in PD's words, only if none of the regions exists.
+func scatterRegions(ctx context.Context, router *termRouter, regionIDs []uint64) (percentage uint64, failedIDs []uint64, err error) {
+	if err := router.Refresh(ctx); err != nil {
+		return 0, nil, convertError(err)
+	}
+	var knownIDs []uint64
+	distinctIDs := slices.Compact(slices.Sorted(slices.Values(regionIDs)))
+	for _, id := range distinctIDs {
+		if _, exists := router.GetRegionByID(id); exists {
+			knownIDs = append(knownIDs, id)
+		} else {
+			failedIDs = append(failedIDs, id)
+		}
+	}
+	if len(knownIDs) == 0 && len(regionIDs) == 1 {
+		return 0, nil, routing.ErrRegionNotFound
+	} else if len(knownIDs) == 0 {
+		return 0, nil, errors.New("empty region")
+	}
+	if router.ScatterRegions(ctx, knownIDs) != nil {
 		// The error does not say which regions failed.
-		for _, id := range regionIDs {
+		for _, id := range knownIDs {
 			if ctx.Err() != nil || router.ScatterRegions(ctx, []uint64{id}) != nil {
 				failedIDs = append(failedIDs, id)
 			}
 		}
 	}
-	return computePercentage(len(regionIDs)-len(failedIDs), len(regionIDs)), failedIDs
+	return computeFinishedPercentage(len(failedIDs), len(distinctIDs)), failedIDs, nil
 }
 
-func computePercentage(finishedCount, totalCount int) uint64 {
+// computeFinishedPercentage rounds up, and returns 0 for no work, as PD does.
+func computeFinishedPercentage(failedCount, totalCount int) uint64 {
 	if totalCount == 0 {
-		return 100
+		return 0
 	}
-	return uint64(100 * finishedCount / totalCount)
+	return uint64(100 - 100*failedCount/totalCount)
 }
 
 // GetOperator finds no operator, because every operation ends within its own
@@ -83,18 +101,28 @@ func (s *pdService) SplitAndScatterRegions(
 		return response, err
 	}
 	response.SplitFinishedPercentage, response.RegionsId = splitRegions(ctx, router, request.SplitKeys, request.RetryLimit)
-	response.ScatterFinishedPercentage, _ = scatterRegions(ctx, router, response.RegionsId)
-	return response, nil
+	response.ScatterFinishedPercentage, _, err = scatterRegions(ctx, router, response.RegionsId)
+	return response, err
 }
 
+// splitRegions counts a key that already starts a region as failed, as PD does.
 func splitRegions(ctx context.Context, router *termRouter, keys [][]byte, retryLimit uint64) (percentage uint64, regionIDs []uint64) {
+	locateKey := func(key []byte) (regionID uint64, isBoundary bool) {
+		route, exists := router.GetRegion(key)
+		return route.Region.GetId(), exists && bytes.Equal(route.Region.StartKey, key)
+	}
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
+	keyCount := len(keys)
+	keys = slices.DeleteFunc(keys, func(key []byte) bool {
+		_, isBoundary := locateKey(key)
+		return isBoundary
+	})
 	for range 1 + min(retryLimit, maxSplitRetryCount) {
 		keysByRegionID := make(map[uint64][][]byte)
 		for _, key := range keys {
-			if route, exists := router.GetRegion(key); exists && !bytes.Equal(route.Region.StartKey, key) {
-				keysByRegionID[route.Region.Id] = append(keysByRegionID[route.Region.Id], key)
+			if id, isBoundary := locateKey(key); !isBoundary {
+				keysByRegionID[id] = append(keysByRegionID[id], key)
 			}
 		}
 		for regionID, regionKeys := range keysByRegionID {
@@ -103,19 +131,23 @@ func splitRegions(ctx context.Context, router *termRouter, keys [][]byte, retryL
 		}
 	}
 	for _, key := range keys {
-		if route, exists := router.GetRegion(key); exists && bytes.Equal(route.Region.StartKey, key) {
-			regionIDs = append(regionIDs, route.Region.Id)
+		if id, isBoundary := locateKey(key); isBoundary {
+			regionIDs = append(regionIDs, id)
 		}
 	}
-	return computePercentage(len(regionIDs), len(keys)), regionIDs
+	return computeFinishedPercentage(keyCount-len(regionIDs), keyCount), regionIDs
 }
 
-// AllocID returns an ID from the sequence of region, peer and store IDs.
+// AllocID returns an ID from the sequence of region, peer and store IDs. It needs no adapter.
 func (s *pdService) AllocID(ctx context.Context, request *pdpb.AllocIDRequest) (*pdpb.AllocIDResponse, error) {
-	router, header, err := s.getRouter(ctx, request.Header)
-	if router == nil {
-		return &pdpb.AllocIDResponse{Header: header}, err
+	leadership, err := s.getLeadership(request.Header)
+	if err != nil {
+		return nil, err
+	}
+	router, err := leadership.GetRouter(ctx)
+	if err != nil {
+		return nil, convertError(err)
 	}
 	id, err := router.AllocateID(ctx)
-	return &pdpb.AllocIDResponse{Header: header, Id: id}, convertError(err)
+	return &pdpb.AllocIDResponse{Header: s.header, Id: id}, convertError(err)
 }

@@ -52,10 +52,17 @@ func (s *pdService) getLeadership(header *pdpb.RequestHeader) (*coordinator.Lead
 	if err != nil {
 		return nil, errNotLeader
 	}
-	if header.GetClusterId() != s.node.ClusterID {
-		return nil, status.Errorf(codes.FailedPrecondition, "mismatch cluster id, need %d but got %d", s.node.ClusterID, header.GetClusterId())
+	if err := s.checkClusterID(header); err != nil {
+		return nil, err
 	}
 	return leadership, nil
+}
+
+func (s *pdService) checkClusterID(header *pdpb.RequestHeader) error {
+	if header.GetClusterId() != s.node.ClusterID {
+		return status.Errorf(codes.FailedPrecondition, "mismatch cluster id, need %d but got %d", s.node.ClusterID, header.GetClusterId())
+	}
+	return nil
 }
 
 func (s *pdService) newErrorHeader(errorType pdpb.ErrorType, message string) *pdpb.ResponseHeader {

@@ -3,6 +3,7 @@ package pdgrpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -34,7 +35,7 @@ func (s *pdService) Tso(stream pdpb.PD_TsoServer) error {
 		} else if err != nil {
 			return err
 		}
-		timestamp, err := s.allocateTimestamps(ctx, request.Header, request.Count)
+		timestamp, err := s.serveTsoRequest(ctx, &request)
 		if err != nil {
 			return err
 		}
@@ -47,12 +48,37 @@ func (s *pdService) Tso(stream pdpb.PD_TsoServer) error {
 	}
 }
 
-func (s *pdService) allocateTimestamps(ctx context.Context, header *pdpb.RequestHeader, count uint32) (election.Timestamp, error) {
+// serveTsoRequest makes PD's checks of a stream, whose order and errors differ from a unary call's.
+func (s *pdService) serveTsoRequest(ctx context.Context, request *pdpb.TsoRequest) (timestamp election.Timestamp, err error) {
+	const errorPrefix = "[PD:tso:ErrGenerateTimestamp]generate timestamp failed, "
+	if err := s.checkClusterID(request.Header); err != nil {
+		return timestamp, err
+	}
+	if location := request.DcLocation; location != "" && location != "global" {
+		return timestamp, fmt.Errorf("[PD:tso:ErrGetAllocator]get allocator failed, %.256s allocator not found, generate timestamp failed", location)
+	}
+	leadership, err := s.node.GetLeadership()
+	switch {
+	case err != nil:
+	case request.Count == 0:
+		err = errors.New(errorPrefix + "tso count should be positive")
+	case request.Count > election.MaxCount:
+		err = errors.New(errorPrefix + "generate global tso maximum number of retries exceeded")
+	default:
+		timestamp, err = leadership.Allocate(ctx, request.Count)
+	}
+	if errors.Is(err, election.ErrNotLeader) {
+		err = errors.New(errorPrefix + "requested pd is not leader of cluster")
+	}
+	return timestamp, convertError(err)
+}
+
+func (s *pdService) allocateTimestamp(ctx context.Context, header *pdpb.RequestHeader) (election.Timestamp, error) {
 	leadership, err := s.getLeadership(header)
 	if err != nil {
 		return election.Timestamp{}, err
 	}
-	timestamp, err := leadership.Allocate(ctx, count)
+	timestamp, err := leadership.Allocate(ctx, 1)
 	return timestamp, convertError(err)
 }
 
@@ -62,7 +88,7 @@ func convertTimestamp(timestamp election.Timestamp) *pdpb.Timestamp {
 
 // GetMinTS returns a fresh timestamp, since there is only one allocator.
 func (s *pdService) GetMinTS(ctx context.Context, request *pdpb.GetMinTSRequest) (*pdpb.GetMinTSResponse, error) {
-	timestamp, err := s.allocateTimestamps(ctx, request.Header, 1)
+	timestamp, err := s.allocateTimestamp(ctx, request.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +117,7 @@ func (s *pdService) UpdateGCSafePoint(ctx context.Context, request *pdpb.UpdateG
 func (s *pdService) UpdateServiceGCSafePoint(
 	ctx context.Context, request *pdpb.UpdateServiceGCSafePointRequest,
 ) (*pdpb.UpdateServiceGCSafePointResponse, error) {
-	now, err := s.allocateTimestamps(ctx, request.Header, 1)
+	now, err := s.allocateTimestamp(ctx, request.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +139,7 @@ func (s *pdService) GetExternalTimestamp(ctx context.Context, request *pdpb.GetE
 
 // SetExternalTimestamp accepts a value above the current one and not in the future.
 func (s *pdService) SetExternalTimestamp(ctx context.Context, request *pdpb.SetExternalTimestampRequest) (*pdpb.SetExternalTimestampResponse, error) {
-	now, err := s.allocateTimestamps(ctx, request.Header, 1)
+	now, err := s.allocateTimestamp(ctx, request.Header)
 	if err != nil {
 		return nil, err
 	}

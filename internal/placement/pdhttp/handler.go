@@ -95,6 +95,7 @@ type handler struct {
 func NewHandler(node *coordinator.Coordinator, security transport.Security) http.Handler {
 	h := &handler{node: node, client: security.NewHTTPClient(requestTimeout), mux: http.NewServeMux()}
 	h.registerCluster()
+	h.registerAdmin()
 	h.registerStores()
 	h.registerRegions()
 	h.registerScheduling()

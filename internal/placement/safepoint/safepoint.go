@@ -98,11 +98,14 @@ func UpdateService(ctx context.Context, db kv.DB, id string, safePoint uint64, t
 		if ttlSeconds <= 0 {
 			delete(services, id)
 			serviceTable.Delete(tx, id)
-		} else if safePoint >= findMinimum(services).SafePoint {
-			services[id] = update
-			err = storeService(tx, update, len(services))
 		}
-		minimum = findMinimum(services)
+		if minimum, err = resolveMinimum(tx, services); err != nil || ttlSeconds <= 0 || safePoint < minimum.SafePoint {
+			return err
+		}
+		services[id] = update
+		if err = storeService(tx, update, len(services)); err == nil && id == minimum.ID {
+			minimum, err = resolveMinimum(tx, services)
+		}
 		return err
 	})
 	return minimum, err
@@ -122,11 +125,7 @@ func loadLiveServices(ctx context.Context, tx *kv.Transaction, nowSeconds int64)
 			services[service.ID] = service
 		}
 	}
-	if _, exists := services[gcWorkerID]; exists {
-		return services, nil
-	}
-	services[gcWorkerID] = Service{ID: gcWorkerID, ExpiredAt: math.MaxInt64}
-	return services, serviceTable.Set(tx, gcWorkerID, services[gcWorkerID])
+	return services, nil
 }
 
 func storeService(tx *kv.Transaction, service Service, serviceCount int) error {
@@ -141,13 +140,18 @@ func storeService(tx *kv.Transaction, service Service, serviceCount int) error {
 	return serviceTable.Set(tx, service.ID, service)
 }
 
-// findMinimum returns the service with the lowest safe point; ties go to the lowest ID.
-func findMinimum(services map[string]Service) Service {
-	var minimum Service
-	for index, id := range slices.Sorted(maps.Keys(services)) {
-		if index == 0 || services[id].SafePoint < minimum.SafePoint {
+// resolveMinimum returns the service with the lowest safe point; ties go to the
+// lowest ID. If none is below math.MaxUint64, it sets gcWorkerID's to 0, as PD does.
+func resolveMinimum(tx *kv.Transaction, services map[string]Service) (Service, error) {
+	minimum := Service{SafePoint: math.MaxUint64}
+	for _, id := range slices.Sorted(maps.Keys(services)) {
+		if services[id].SafePoint < minimum.SafePoint {
 			minimum = services[id]
 		}
 	}
-	return minimum
+	if minimum.SafePoint < math.MaxUint64 {
+		return minimum, nil
+	}
+	services[gcWorkerID] = Service{ID: gcWorkerID, ExpiredAt: math.MaxInt64}
+	return services[gcWorkerID], serviceTable.Set(tx, gcWorkerID, services[gcWorkerID])
 }
