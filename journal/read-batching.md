@@ -30,6 +30,6 @@ In four pairs of 3 s windows, the mean read took 2.3, 2.4, 3.4 and 3.9 ms with i
 
 ## Raw system calls
 
-A fifth of a store node's CPU time is missing from its profile. Part of it is the runtime's monitor thread, which an ordinary system call wakes in an idle process. Sockets never block, so `internal/rawsocket` calls the kernel without telling the runtime. The wake-up itself was 2.2% of a storage node's profile. The whole effect was below the noise: in alternating windows the log used 177, 173 and 179 µs a transaction with raw calls, and 173 and 166 without.
+A fifth of a store node's CPU time is missing from its profile. Part of it is the runtime's monitor thread, which an ordinary system call wakes in an idle process. Sockets never block, so `internal/rawsocket` calls the kernel without telling the runtime. The wake-up itself was 2.2% of a storage node's profile. The whole effect was below the noise: in alternating windows the log used 177, 173 and 179 µs a transaction with raw calls, and 173 and 166 without. The package was later deleted for that reason.
 
 Reno instead of the machine's BBR congestion control gave mean commits of 2.8 and 3.4 ms against 3.2 and 3.8 ms, also within the noise. It is not set.

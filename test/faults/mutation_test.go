@@ -29,7 +29,7 @@ var bugs = []mutation.Bug{
 	{
 		Name: "unknown commit reported as a region error", File: "adapter/command/service.go",
 		Original:    "case errors.Is(err, engine.ErrUnknownOutcome):\n\t\treturn err",
-		Replacement: "case errors.Is(err, engine.ErrUnknownOutcome):\n\t\treturn txn.NewUnavailableError(regionID, \"unknown\")",
+		Replacement: "case errors.Is(err, engine.ErrUnknownOutcome):\n\t\treturn regionerror.NewUnavailable(regionID, \"unknown\")",
 		Test:        "TestCommitReplyIsLostUntilDeposition",
 	},
 	{
@@ -52,14 +52,14 @@ var bugs = []mutation.Bug{
 	},
 	{
 		Name: "inline write is answered before its commit", File: "adapter/server/inline.go",
-		Original:    "b.addPending(pendingCall{batchCall: call, response: response, write: write})",
-		Replacement: "call.complete(response); go write.Finish()",
+		Original:    "b.addPending(inline)",
+		Replacement: "inline.complete(inline.response)",
 		Test:        "TestCommitArrivesAfterDeposition",
 	},
 	{
-		Name: "unknown inline outcome is reported as success", File: "adapter/command/inline.go",
-		Original:    "return false, err",
-		Replacement: "return true, nil",
+		Name: "unknown inline outcome is reported as success", File: "adapter/server/inline.go",
+		Original:    "c.err = err",
+		Replacement: "c.err = nil",
 		Test:        "TestCommitArrivesAfterDeposition",
 	},
 	{

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"testing"
@@ -10,16 +11,32 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 )
+
+// These sizes fill any window, and any budget.
+const (
+	windowFillingBytes = 32 << 20
+	budgetFillingBytes = 256 << 20
+)
+
+func (f *fixture) holdPermit(class admission.Class, byteCount int) admission.Permit {
+	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+	defer cancel()
+	permit, err := f.admission.Admit(ctx, class, nil, byteCount)
+	require.NoError(f.t, err)
+	return permit
+}
 
 func TestBulkWritesBeyondTheWindowWaitWithoutLatches(t *testing.T) {
 	for _, isBusy := range []bool{true, false} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			if isBusy {
-				require.NoError(t, f.admission.acquire(classRead, busyForegroundBytes))
+				f.holdPermit(admission.Read, 1<<20)
 			}
 			const commandCount = 4
-			keyCount := int(classes[classBulk].windowSize / keyCost / 3)
+			const keyCount = 341 // a third of the window
 			keys, gate := buildKeys(commandCount*keyCount), make(chan struct{})
 			f.store.gate.Store(&gate)
 			var group errgroup.Group
@@ -42,8 +59,8 @@ func TestBulkWritesBeyondTheWindowWaitWithoutLatches(t *testing.T) {
 			close(gate)
 			require.NoError(t, group.Wait())
 			require.Equal(t, map[string]int{"locked": len(keys)}, f.countValues(f.allocateTS()))
-			require.Zero(t, f.admission.usedBytes[classBulk].Load())
-			require.True(t, f.admission.windows[classBulk].capacity.TryAcquire(classes[classBulk].windowSize))
+			require.Zero(t, f.admission.GetUsedBytes(admission.Bulk))
+			f.holdPermit(admission.Bulk, windowFillingBytes)
 		})
 	}
 }
@@ -61,19 +78,19 @@ func TestOnlyLargeBatchGetsWaitForTheReadWindow(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := buildKeys(bulkKeyCount)
 		f.putKeys("value", keys...)
-		require.True(t, f.admission.windows[classBulkRead].capacity.TryAcquire(classes[classBulkRead].windowSize))
+		permit := f.holdPermit(admission.BulkRead, windowFillingBytes)
 		small, large := f.startBatchGet(f.allocateTS(), keys[1:]), f.startBatchGet(f.allocateTS(), keys)
 		require.Len(t, small, 1)
 		require.Empty(t, large)
-		require.Zero(t, f.admission.getForegroundBytes(), "a waiting bulk read must not use the budget of small reads")
-		f.admission.windows[classBulkRead].release(classes[classBulkRead].windowSize)
+		require.Zero(t, f.admission.GetUsedBytes(admission.Read), "a waiting bulk read must not use the budget of small reads")
+		permit.Release()
 		require.Len(t, (<-large).Pairs, len(keys))
 	})
 }
 
 func TestRetriedSmallPrewriteIsNotBulkWork(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		require.True(t, f.admission.windows[classBulk].capacity.TryAcquire(classes[classBulk].windowSize))
+		f.holdPermit(admission.Bulk, windowFillingBytes)
 		for index, test := range []struct {
 			txnSize    uint64
 			valueBytes int

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 )
 
 const (
@@ -71,7 +73,7 @@ func newClaimTable() *claimTable {
 // readOnceResolved calls read, and again each time that it has waited for another
 // client to resolve the expired locks in read's result.
 func (t *claimTable) readOnceResolved(
-	ctx context.Context, request *kvrpcpb.Context, ts uint64, read func() ([]*kvrpcpb.KvPair, error),
+	ctx context.Context, options Options, request *kvrpcpb.Context, ts uint64, read func() ([]*kvrpcpb.KvPair, error),
 ) ([]*kvrpcpb.KvPair, error) {
 	var timeout <-chan time.Time
 	for {
@@ -80,9 +82,8 @@ func (t *claimTable) readOnceResolved(
 		if err != nil || len(expired) == 0 {
 			return pairs, err
 		}
-		// An InlineContext must give up before it makes a claim.
-		if err := ctx.Err(); err != nil {
-			return nil, err
+		if options.NoWait {
+			return nil, engine.ErrWouldBlock
 		}
 		c, isOwn := t.claimOrFind(request.GetRegionId(), expired)
 		if c == nil {

@@ -10,6 +10,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 )
 
 // startBatchGet returns once the request waits or has its response.
@@ -167,17 +169,12 @@ func TestInlineReadMakesNoClaim(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys, _ := f.abandonTransactions("key", minClaimTransactionCount, regionWideTxnSize)
 		ts := f.advanceTS(4 * time.Second)
-		inline := NewInlineContext(f.ctx)
 		var pairs []*kvrpcpb.KvPair
 		for _, key := range keys {
 			pairs = append(pairs, (<-f.startBatchGet(ts, [][]byte{key})).Pairs...)
 		}
-		// A select chooses at random, so one attempt could pass without the rule.
-		for range 20 {
-			_, _ = f.claims.readOnceResolved(inline, f.context, ts, func() ([]*kvrpcpb.KvPair, error) { return pairs, nil })
-			_, wouldBlock := inline.TakeOutcome()
-			require.True(t, wouldBlock)
-			f.requireNoClaims()
-		}
+		_, err := f.claims.readOnceResolved(f.ctx, Options{NoWait: true}, f.context, ts, func() ([]*kvrpcpb.KvPair, error) { return pairs, nil })
+		require.ErrorIs(t, err, engine.ErrWouldBlock)
+		f.requireNoClaims()
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -151,17 +152,22 @@ func TestFullBudgetRefusesOnlyItsOwnClass(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
 		startTS := f.prewriteKeys("value", key)
-		for _, class := range []commandClass{classWrite, classBulk} {
-			require.NoError(t, f.admission.acquire(class, classes[class].budgetBytes))
-		}
+		keys := buildKeys(bulkKeyCount)
+		largeStartTS := f.prewriteKeys("value", keys...)
+		permit := f.holdPermit(admission.Write, budgetFillingBytes)
+		// The first permit holds the window for a second, and the next waits with the whole budget.
+		time.AfterFunc(time.Second, f.holdPermit(admission.Bulk, windowFillingBytes).Release)
+		go func() { f.holdPermit(admission.Bulk, budgetFillingBytes).Release() }()
+		synctest.Wait()
 		response, err := f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), nil, []byte("other")))
 		require.NoError(t, err)
 		require.NotNil(t, response.RegionError.GetServerIsBusy())
 		f.commitKeys(startTS, key)
+		f.commitKeys(largeStartTS, keys...)
 
-		f.admission.release(classWrite, classes[classWrite].budgetBytes)
+		permit.Release()
 		f.prewriteKeys("value", []byte("other"))
-		require.Zero(t, f.admission.usedBytes[classWrite].Load())
+		require.Zero(t, f.admission.GetUsedBytes(admission.Write))
 	})
 }
 
@@ -180,5 +186,19 @@ func TestWriteQueuedPastItsDeadlineIsNotApplied(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "deadline is exceeded", response.RegionError.GetServerIsBusy().GetReason())
 		require.Equal(t, map[string]int{"first": 1}, f.countValues(f.allocateTS()))
+	})
+}
+
+// In TiKV a resumed request that fails releases no lock, and so wakes no further waiter.
+func TestFailedGrantWakesNoFurtherWaiter(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("unique")
+		holder := f.prewriteKeys("value", key)
+		first := f.buildLockRequest(key, fairMode)
+		first.Mutations[0].Assertion = kvrpcpb.Assertion_NotExist
+		firstResponse, secondResponse := f.startLockRequest(first), f.startLockRequest(f.buildLockRequest(key, fairMode))
+		f.commitKeys(holder, key)
+		require.Nil(t, (<-firstResponse).Errors[0].Locked)
+		require.Equal(t, holder, (<-secondResponse).Errors[0].Locked.GetLockVersion())
 	})
 }

@@ -8,10 +8,12 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -19,12 +21,13 @@ import (
 // maxPooledKeyCount is the largest command whose buffers are reused.
 const maxPooledKeyCount = 256
 
-// writeCommand describes a transactional write to Service.write.
+// writeCommand describes a transactional write.
 type writeCommand struct {
+	Options
 	context    *kvrpcpb.Context
 	keys       [][]byte
 	valueBytes int
-	class      commandClass
+	class      admission.Class
 	// lockTS, unless 0, raises max_ts before the rule runs. It is a timestamp that
 	// the client took from a lock.
 	lockTS uint64
@@ -34,244 +37,214 @@ type writeCommand struct {
 	returnsValues bool
 	// bypassesCache keeps the written rows out of the cache.
 	bypassesCache bool
-	// isUrgent is the result of isLateInTransaction.
-	isUrgent bool
-	// onDiscarded, unless nil, runs under the latches after a run without effect.
-	onDiscarded func()
+	// skipsCommitInterval is the result of isLateInTransaction.
+	skipsCommitInterval bool
 }
 
-// execution is one run of a write command in one region. It implements txn.Host.
-type execution struct {
-	service *Service
-	ctx     context.Context
-	owned   *ownership.Region
-	region  txn.Region
-	batch   txn.Batch
-	writer  changefeed.Writer
-	write   engine.PendingWrite
-	// inline is ctx, or nil. OnSettled then releases permit.
-	inline      *InlineContext
-	permit      permit
-	isPooled    bool
-	onDiscarded func()
+// writeRule adds a command's writes to batch. A lock request that is blocked also
+// returns the wait to begin.
+type writeRule func(batch *txn.Batch) (*lockWait, error)
 
-	// committed holds the start timestamps for the status cache.
-	committed []uint64
-	// wakeUps and acquisitions take effect when the write is durable.
-	wakeUps      []*lockwait.WakeUp
-	acquisitions []*lockwait.Acquisition
+// lockWait asks for waiter to be enqueued behind holder.
+type lockWait struct {
+	waiter *lockwait.Waiter
+	holder *kvrpcpb.LockInfo
 }
 
-var errDiscarded = errors.New("the write was discarded")
-
-var executionPool = sync.Pool{New: func() any { return new(execution) }}
-
-// write runs rule under the latches of the command's keys and makes its writes
-// durable. It runs rule again if the region changed and nothing was applied.
+// write is startWrite for a command without Options whose rule is never blocked.
 func (s *Service) write(ctx context.Context, command writeCommand, rule func(*txn.Batch) error) error {
+	_, err := s.startWrite(ctx, command, func(batch *txn.Batch) (*lockWait, error) { return nil, rule(batch) })
+	return err
+}
+
+// startWrite runs rule under the latches of the command's keys and makes its writes
+// durable. It runs rule again after a run that applied nothing and has no answer.
+// It returns a Completion only if command.NoWait is set and a commit has begun.
+func (s *Service) startWrite(ctx context.Context, command writeCommand, rule writeRule) (pending *Completion, err error) {
 	if len(command.keys) == 0 {
-		return txn.NewInvalidRequestError("write command has no keys")
-	}
-	inline, _ := ctx.(*InlineContext)
-	if inline != nil && command.class == classBulk {
-		return inline.Err()
+		return nil, txn.NewInvalidRequestError("write command has no keys")
 	}
 	var startTime time.Time
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()
 	}
-	permit, err := s.admission.admit(ctx, command.class, command.keys, command.valueBytes)
+	permit, err := s.admitCommand(ctx, command.Options, command.class, command.keys, command.valueBytes)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	e := executionPool.Get().(*execution)
+	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, ctx, command, startTime, &s.statusCache
 	defer func() {
-		if inline == nil || inline.pending == nil {
-			s.admission.releasePermit(permit)
+		if e.recycle(); pending == nil {
+			permit.Release()
 		}
 	}()
 	lookup := ownership.LookupOptions{
-		Key: command.keys[0], WriteBytes: computeWriteBytes(command.keys, command.valueBytes), IsFlashback: command.isFlashback}
-	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
-		e := executionPool.Get().(*execution)
-		e.service, e.ctx, e.owned, e.region = s, ctx, region, viewRegion(region, mvcc.Transactional)
-		e.inline, e.permit, e.isPooled = inline, permit, len(command.keys) <= maxPooledKeyCount
-		e.onDiscarded = command.onDiscarded
-		err := e.start(&command, startTime, rule)
-		if inline != nil && !e.write.IsZero() {
-			inline.pending = (*PendingWrite)(e)
-			return nil
+		Key: command.keys[0], WriteBytes: admission.ComputeRequestBytes(command.keys, command.valueBytes), IsFlashback: command.isFlashback}
+	err = s.runWithOptions(ctx, command.Options, command.context, lookup, func(region *ownership.Region) error {
+		e.owned, e.region = region, viewRegion(region, mvcc.Transactional)
+		for {
+			e.completion = &Completion{service: s, permit: permit, ownsPermit: command.NoWait}
+			err := e.start(rule)
+			if span, needsSpan := errors.AsType[*txn.SpanUnknownError](err); needsSpan {
+				if err = e.scanSpan(span); err == nil {
+					continue
+				}
+			}
+			if err != nil {
+				return err
+			} else if command.NoWait && !e.completion.write.IsZero() {
+				pending = e.completion
+				return nil
+			}
+			return e.completion.Wait()
 		}
-		return e.finish(err)
 	})
+	return pending, err
 }
 
-// finish waits for the commit, unless start has returned err, and recycles e.
-func (e *execution) finish(err error) error {
-	if err == nil {
-		err = e.write.Wait()
-	}
-	e.endNotifications(err)
-	// After an unknown outcome OnSettled may still be called.
-	if e.isPooled && !errors.Is(err, engine.ErrUnknownOutcome) {
-		e.batch.Reset(nil, nil, nil, nil)
-		*e = execution{batch: e.batch, committed: e.committed[:0]}
+// execution is the working state of one call of startWrite.
+type execution struct {
+	service   *Service
+	ctx       context.Context
+	command   writeCommand
+	startTime time.Time
+	inputs    txn.Inputs
+
+	// The remaining fields belong to the current run of the rule.
+	owned      *ownership.Region
+	region     txn.Region
+	writer     changefeed.Writer
+	batch      txn.Batch
+	completion *Completion
+}
+
+var executionPool = sync.Pool{New: func() any { return new(execution) }}
+
+func (e *execution) recycle() {
+	if len(e.command.keys) <= maxPooledKeyCount {
+		e.batch.Reset(nil, txn.Inputs{}, nil, nil)
+		*e = execution{batch: e.batch}
 		executionPool.Put(e)
 	}
-	return err
 }
 
-func (e *execution) start(command *writeCommand, startTime time.Time, rule func(*txn.Batch) error) (err error) {
+// start runs rule once and begins the commit of its writes.
+func (e *execution) start(rule writeRule) (err error) {
+	command, completion := &e.command, e.completion
 	if command.isFlashback && !e.region.Record.IsInFlashback {
-		return txn.NewFlashbackNotPreparedError(e.owned.ID)
+		return regionerror.NewFlashbackNotPrepared(e.owned.ID)
 	}
-	if command.lockTS != 0 {
-		if err := e.raiseMaxTS(command.lockTS, getAllowedDrift(command.context)); err != nil {
-			return err
-		}
+	if err := e.raiseMaxTS(command.lockTS, getAllowedDrift(command.context)); err != nil {
+		return err
 	}
 	keys := e.region.SelectKeys(command.keys)
 	options := engine.WriteOptions{
-		Keys: keys, IsBulk: command.class == classBulk, SkipsCommitInterval: command.isUrgent,
-		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues, Observer: e,
+		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval,
+		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues,
+		NoWait: command.NoWait, Signal: command.Signal, Observer: completion,
 	}
-	if e.inline != nil {
-		options.Signal = e.inline.signal
-	}
-	e.write, err = e.owned.Range.StartWrite(e.ctx, options, func(writer mvcc.Writer) error {
-		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(startTime).Milliseconds()) >= limit {
-			return txn.NewDeadlineError()
+	completion.write, err = e.owned.Range.StartWrite(e.ctx, options, func(writer mvcc.Writer) error {
+		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(e.startTime).Milliseconds()) >= limit {
+			return regionerror.NewDeadlineExceeded()
 		}
 		e.writer = changefeed.Writer{Writer: writer, Registry: e.service.config.Changes, Range: e.owned.Range}
-		e.batch.Reset(&e.writer, e, &e.region, keys)
-		if err := e.batch.Apply(rule(&e.batch), command.context, e.service.config.MaxEntryBytes); err != nil {
+		e.batch.Reset(&e.writer, e.inputs, &e.region, keys)
+		wait, err := rule(&e.batch)
+		effects, err := e.applyBatch(&e.batch, err, command.context)
+		if err != nil {
 			return err
 		}
-		if e.service.waits.HasWaiters() && !command.isFlashback {
-			e.beginNotifications(writer, e.batch.ListLockChanges())
+		completion.committed = effects.Committed
+		if wait != nil {
+			if e.service.waits.Enqueue(wait.waiter, wait.holder) != nil {
+				return regionerror.NewBusy()
+			}
+			completion.waiter = wait.waiter
 		}
-		if e.inline != nil && e.inline.wouldBlock.Load() {
-			// A grant needs the store. Without it a newcomer could overtake the waiter.
-			return e.inline.Err()
+		if command.isFlashback || !e.service.waits.HasWaiters() {
+			return nil
 		}
-		return nil
+		return e.takeWaiters(effects.LockChanges)
 	})
 	return err
 }
 
-// beginNotifications takes the waiters that changes wake. It runs under the latches.
-func (e *execution) beginNotifications(writer mvcc.Writer, changes []txn.LockChange) {
-	waits := e.service.waits
-	for _, change := range changes {
-		if change.IsAcquisition {
-			buildLock := func() *kvrpcpb.LockInfo { return txn.BuildLockInfo(change.Key, change.Lock) }
-			if acquisition := waits.BeginAcquisition(change.Key, buildLock); acquisition != nil {
-				e.acquisitions = append(e.acquisitions, acquisition)
-			}
-		} else if change.Lock == nil {
-			release := lockwait.Release{StartTS: change.StartTS, CommitTS: change.CommitTS}
-			if wakeUp := waits.BeginWakeUp(change.Key, release); wakeUp != nil {
-				e.wakeUps = append(e.wakeUps, wakeUp)
-				e.grantLock(writer, wakeUp)
-			}
-		}
+// applyBatch raises max_ts for a rule that returned ruleErr, and passes its writes to the engine.
+func (e *execution) applyBatch(batch *txn.Batch, ruleErr error, request *kvrpcpb.Context) (txn.Effects, error) {
+	effects := batch.GetEffects()
+	if err := e.raiseMaxTS(effects.MaxTS, maxTimestampDrift); err != nil {
+		return effects, err
 	}
-}
-
-// grantLock runs the request of a fair waiter after the release and in the same
-// write. No newcomer can overtake it, and the hand-over costs one store commit.
-// If the request has no definite answer here, the waiter runs it again itself.
-func (e *execution) grantLock(writer mvcc.Writer, wakeUp *lockwait.WakeUp) {
-	waiter := wakeUp.GetFairWaiter()
-	if waiter == nil {
-		return
-	}
-	var batch txn.Batch
-	batch.Reset(writer, e, &e.region, [][]byte{waiter.Mutation.Key})
-	result, blocker, err := txn.ResumePessimisticLock(&batch, waiter.Request)
-	err = batch.Apply(err, waiter.Request.Context, e.service.config.MaxEntryBytes)
-	if _, keyError, _ := txn.SplitError(err); keyError != nil {
-		wakeUp.SetResult(nil, err)
-	} else if err == nil && blocker == nil {
-		wakeUp.SetResult(result, nil)
-		e.beginNotifications(writer, batch.ListLockChanges())
-	}
-}
-
-// endNotifications tells the waiters the outcome of the write.
-func (e *execution) endNotifications(err error) {
-	for _, wakeUp := range e.wakeUps {
-		switch {
-		case err == nil:
-			wakeUp.Complete()
-		case errors.Is(err, engine.ErrUnknownOutcome):
-			wakeUp.Fail(err)
-		default:
-			wakeUp.Abort()
-		}
-	}
-	if err == nil {
-		for _, acquisition := range e.acquisitions {
-			acquisition.Complete()
-		}
-	}
+	return effects, batch.Apply(ruleErr, request, e.service.config.MaxEntryBytes)
 }
 
 func (e *execution) raiseMaxTS(ts uint64, drift time.Duration) error {
-	err := e.service.timestamps.validate(e.ctx, ts, drift)
+	if ts == 0 {
+		return nil
+	}
+	err := e.service.validateTimestamp(e.ctx, e.command.Options, ts, drift)
 	if err == nil {
 		e.owned.Range.Engine().RaiseMaxTS(ts)
 	}
 	return err
 }
 
-// RaiseMaxTS implements txn.Host.
-func (e *execution) RaiseMaxTS(ts uint64) error {
-	return e.raiseMaxTS(ts, maxTimestampDrift)
-}
-
-// HasRecords implements txn.Host.
-func (e *execution) HasRecords(start, end []byte) (found bool, err error) {
-	err = e.owned.Range.Read(e.ctx, engine.ReadOptions{KeepMaxTS: true}, func(snapshot mvcc.Snapshot) (err error) {
-		found, err = txn.HasRecords(snapshot, start, end)
+// scanSpan answers a rule's question in e.inputs. It must hold no latch: a scan
+// that meets a split waits for all writes of the region.
+func (e *execution) scanSpan(span *txn.SpanUnknownError) error {
+	var hasRecords bool
+	err := e.owned.Range.Read(e.ctx, engine.ReadOptions{KeepMaxTS: true, NoWait: e.command.NoWait}, func(snapshot mvcc.Snapshot) (err error) {
+		hasRecords, err = txn.HasRecords(snapshot, span.Start, span.End)
 		return err
 	})
-	return found, err
+	e.inputs.IsSpanKnown, e.inputs.IsSpanEmpty = err == nil, !hasRecords
+	return err
 }
 
-// OnCommitted implements txn.Host.
-func (e *execution) OnCommitted(startTS uint64) {
-	e.committed = append(e.committed, startTS)
-}
-
-// OnSettled implements engine.WriteObserver. PendingWrite.Finish would release
-// the permit late, or never, for a client that does not read its responses.
-func (e *execution) OnSettled(error) {
-	if e.inline != nil {
-		e.service.admission.releasePermit(e.permit)
+// takeWaiters adds the waiters that changes concern to e.completion. It runs under the latches.
+func (e *execution) takeWaiters(changes []txn.LockChange) error {
+	waits, completion := e.service.waits, e.completion
+	for _, change := range changes {
+		if change.IsAcquisition {
+			buildLock := func() *kvrpcpb.LockInfo { return txn.BuildLockInfo(change.Key, change.Lock) }
+			if acquisition := waits.BeginAcquisition(change.Key, buildLock); acquisition != nil {
+				completion.acquisitions = append(completion.acquisitions, acquisition)
+			}
+		} else if change.Lock == nil {
+			release := lockwait.Release{StartTS: change.StartTS, CommitTS: change.CommitTS}
+			if wakeUp := waits.BeginWakeUp(change.Key, release); wakeUp != nil {
+				completion.wakeUps = append(completion.wakeUps, wakeUp)
+				if err := e.grantLock(wakeUp); err != nil {
+					return err
+				}
+			}
+		}
 	}
+	return nil
 }
 
-// OnCompleted implements engine.WriteObserver.
-func (e *execution) OnCompleted(error) {}
-
-// OnPrepared notes the committed transactions. An earlier note would make the
-// second run of a one-phase prewrite pass for a retry.
-func (e *execution) OnPrepared() {
-	for _, startTS := range e.committed {
-		e.service.statusCache.add(startTS, true)
+// grantLock runs the request of a fair waiter after the release and in the same
+// write. No newcomer can overtake it, and the hand-over costs one store commit.
+// If the request has no definite answer here, the waiter runs it again itself.
+// The only error is engine.ErrWouldBlock, which must fail the release too.
+func (e *execution) grantLock(wakeUp *lockwait.WakeUp) error {
+	waiter := wakeUp.GetFairWaiter()
+	if waiter == nil {
+		return nil
 	}
-}
-
-// OnDiscarded returns the waiters to their queues before the next release can run.
-func (e *execution) OnDiscarded() {
-	e.endNotifications(errDiscarded)
-	e.wakeUps = nil
-	if e.onDiscarded != nil {
-		e.onDiscarded()
+	var batch txn.Batch
+	batch.Reset(&e.writer, e.inputs, &e.region, [][]byte{waiter.Mutation.Key})
+	result, blocker, err := txn.ResumePessimisticLock(&batch, waiter.Request)
+	effects, err := e.applyBatch(&batch, err, waiter.Request.Context)
+	switch _, keyError, _ := txn.SplitError(err); {
+	case errors.Is(err, engine.ErrWouldBlock):
+		return err
+	case keyError != nil:
+		wakeUp.SetResult(nil, err)
+	case err == nil && blocker == nil:
+		wakeUp.SetResult(result, nil)
+		return e.takeWaiters(effects.LockChanges)
 	}
-}
-
-// IsKnownCommitted implements txn.Host.
-func (e *execution) IsKnownCommitted(startTS uint64) bool {
-	return e.service.statusCache.isCommitted(startTS)
+	return nil
 }

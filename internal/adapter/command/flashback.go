@@ -5,6 +5,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
@@ -103,5 +104,5 @@ func newFlashbackRead(request *kvrpcpb.Context) readCommand {
 }
 
 func newFlashbackWrite(request *kvrpcpb.Context, keys ...[]byte) writeCommand {
-	return writeCommand{context: request, keys: keys, class: classBulk, isFlashback: true}
+	return writeCommand{context: request, keys: keys, class: admission.Bulk, isFlashback: true}
 }

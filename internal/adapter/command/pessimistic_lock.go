@@ -7,18 +7,20 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/oracle"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
-// urgentTransactionAge is the age from which a transaction's writes are urgent.
-const urgentTransactionAge = 100 * time.Millisecond
+// lateTransactionAge is the age from which a transaction's writes skip the commit interval.
+const lateTransactionAge = 100 * time.Millisecond
 
-// isLateInTransaction reports whether ts is urgentTransactionAge or more after
+// isLateInTransaction reports whether ts is lateTransactionAge or more after
 // startTS. Such a transaction has probably waited for a lock that others now wait
 // for, on any adapter, so each of its commits delays a whole queue.
 func isLateInTransaction(startTS, ts uint64) bool {
-	return oracle.ExtractPhysical(ts)-oracle.ExtractPhysical(startTS) >= urgentTransactionAge.Milliseconds()
+	return oracle.ExtractPhysical(ts)-oracle.ExtractPhysical(startTS) >= lateTransactionAge.Milliseconds()
 }
 
 // lockRequest is the state of a KvPessimisticLock call across its waits.
@@ -27,8 +29,9 @@ type lockRequest struct {
 	request *kvrpcpb.PessimisticLockRequest
 	command writeCommand
 
-	response *kvrpcpb.PessimisticLockResponse
-	// waiter is set while the request is enqueued.
+	response   *kvrpcpb.PessimisticLockResponse
+	completion *Completion
+	// waiter is enqueued if the last attempt succeeded and it is not nil.
 	waiter *lockwait.Waiter
 	// deadline is set by the first wait and bounds all of them.
 	deadline time.Time
@@ -38,20 +41,28 @@ type lockRequest struct {
 
 // KvPessimisticLock locks keys, and waits for a blocked one as the request allows.
 func (s *Service) KvPessimisticLock(ctx context.Context, request *kvrpcpb.PessimisticLockRequest) (*kvrpcpb.PessimisticLockResponse, error) {
+	response, _, err := s.StartPessimisticLock(ctx, request, Options{})
+	return response, err
+}
+
+// StartPessimisticLock is KvPessimisticLock with options.
+func (s *Service) StartPessimisticLock(
+	ctx context.Context, request *kvrpcpb.PessimisticLockRequest, options Options,
+) (*kvrpcpb.PessimisticLockResponse, *Completion, error) {
 	l := lockRequest{service: s, request: request}
-	err := l.run(ctx)
+	err := l.run(ctx, options)
 	if err == nil {
-		return l.response, nil
+		return l.response, l.completion, nil
 	}
 	response := &kvrpcpb.PessimisticLockResponse{}
 	if l.isBlocked && txn.IsFair(request) {
 		response.Results = []*kvrpcpb.PessimisticLockKeyResult{{Type: kvrpcpb.PessimisticLockKeyResultType_LockResultFailed}}
 	}
 	response.RegionError, response.Errors, err = splitErrorList(err)
-	return response, err
+	return response, nil, err
 }
 
-func (l *lockRequest) run(ctx context.Context) (err error) {
+func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
 	if err := txn.ValidateLockMutations(l.request.Mutations); err != nil {
 		return err
 	}
@@ -59,9 +70,8 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 		return err
 	}
 	l.command.returnsValues = l.request.ReturnValues
-	l.command.isUrgent = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
-	// Once the latch is free, a release could grant the lock to a request that then fails.
-	l.command.onDiscarded = l.cancelWaiter
+	l.command.skipsCommitInterval = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
+	l.command.Options = options
 	// A waiter holds no latch and no admission budget.
 	for err = l.attempt(ctx); err == nil && l.waiter != nil; {
 		waiter := l.waiter
@@ -84,9 +94,10 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 }
 
 // attempt runs the request once. It sets either the response or the waiter.
-func (l *lockRequest) attempt(ctx context.Context) error {
+func (l *lockRequest) attempt(ctx context.Context) (err error) {
 	isResumed := l.isBlocked
-	err := l.service.write(ctx, l.command, func(batch *txn.Batch) (err error) {
+	l.completion, err = l.service.startWrite(ctx, l.command, func(batch *txn.Batch) (_ *lockWait, err error) {
+		l.waiter = nil
 		var blocker *txn.Blocker
 		if isResumed {
 			var result *kvrpcpb.PessimisticLockKeyResult
@@ -96,24 +107,22 @@ func (l *lockRequest) attempt(ctx context.Context) error {
 			l.response, blocker, err = txn.PessimisticLock(batch, l.request)
 		}
 		if l.isBlocked = isResumed || blocker != nil; blocker != nil {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return l.enqueue(blocker)
+			return l.buildWait(ctx, blocker)
 		}
-		return err
+		return nil, err
 	})
-	if err != nil {
-		l.cancelWaiter()
-	}
 	return err
 }
 
-// enqueue runs under the latch of the blocked key.
-func (l *lockRequest) enqueue(blocker *txn.Blocker) error {
+// buildWait sets l.waiter, unless the request may not wait.
+func (l *lockRequest) buildWait(ctx context.Context, blocker *txn.Blocker) (*lockWait, error) {
 	timeoutMillis := l.request.WaitTimeout
 	if timeoutMillis < 0 {
-		return txn.NewLockedError(blocker.Lock)
+		return nil, txn.NewLockedError(blocker.Lock)
+	} else if l.command.NoWait {
+		return nil, engine.ErrWouldBlock
+	} else if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	if l.deadline.IsZero() {
 		timeout := lockwait.MaxWaitDuration
@@ -122,19 +131,8 @@ func (l *lockRequest) enqueue(blocker *txn.Blocker) error {
 		}
 		l.deadline = time.Now().Add(timeout)
 	}
-	waiter := &lockwait.Waiter{Request: l.request, Mutation: blocker.Mutation, Deadline: l.deadline}
-	if l.service.waits.Enqueue(waiter, blocker.Lock) != nil {
-		return txn.NewBusyError()
-	}
-	l.waiter = waiter
-	return nil
-}
-
-func (l *lockRequest) cancelWaiter() {
-	if l.waiter != nil {
-		l.service.waits.Cancel(l.waiter)
-		l.waiter = nil
-	}
+	l.waiter = &lockwait.Waiter{Request: l.request, Mutation: blocker.Mutation, Deadline: l.deadline, Share: admission.GetWaiterShare(ctx)}
+	return &lockWait{waiter: l.waiter, holder: blocker.Lock}, nil
 }
 
 func (l *lockRequest) setKeyResult(result *kvrpcpb.PessimisticLockKeyResult) {

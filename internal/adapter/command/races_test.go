@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
@@ -62,5 +65,33 @@ func TestRegionErrorMeansThatLockWasNotGranted(t *testing.T) {
 		history, err := f.MvccGetByKey(f.ctx, &kvrpcpb.MvccGetByKeyRequest{Context: f.buildContext(key), Key: key})
 		require.NoError(t, err)
 		require.Nil(t, history.Info.Lock)
+	})
+}
+
+func TestSpanScanOfPrewriteDoesNotBlockSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := faultkv.Wrap(memkv.New())
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		// Another transaction's lock in the span makes the scan take a second page.
+		f.prewriteKeys("other", []byte("key000000a"))
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), buildKeys(13)...)
+		request.AssertionLevel, request.Mutations[0].Assertion = kvrpcpb.AssertionLevel_Fast, kvrpcpb.Assertion_Exist
+		hold := store.HoldRead(func(queries []kv.Query) bool {
+			return queries[0].End != nil && queries[0].Limit == 1 && bytes.Contains(queries[0].Begin, []byte("key0"))
+		}, faultkv.AfterStore)
+		ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+		defer cancel()
+		responses := make(chan *kvrpcpb.PrewriteResponse, 1)
+		go func() {
+			response, _ := f.KvPrewrite(ctx, request)
+			responses <- response
+		}()
+		synctest.Wait()
+		require.True(t, isClosed(hold.Reached()))
+		time.AfterFunc(time.Millisecond, hold.Release)
+		startTime := time.Now()
+		f.splitAt([]byte("m"))
+		require.NotNil(t, (<-responses).GetRegionError().GetEpochNotMatch())
+		require.Less(t, time.Since(startTime), time.Second)
 	})
 }

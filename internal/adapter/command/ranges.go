@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -41,7 +42,7 @@ func checkDeletedRange(owned *ownership.Region, start, end []byte) error {
 	region := viewRegion(owned, mvcc.Raw)
 	switch {
 	case len(end) > 0 && bytes.Compare(start, end) >= 0:
-		return txn.NewMessageError("invalid delete range command: start_key is not below end_key")
+		return regionerror.NewMessage("invalid delete range command: start_key is not below end_key")
 	case !region.Contains(start):
 		return region.NewKeyNotInRegionError(start)
 	case region.IsPastEnd(end) || (len(end) == 0 && len(region.End) > 0):
@@ -102,7 +103,7 @@ func (d *rangeDestroyer) destroyFirstRegion(ctx context.Context, start, end []by
 	regions := d.service.config.Regions
 	owner, found := regions.GetOwnerByKey(start)
 	if !found {
-		return nil, txn.NewMessageError("the range has no known owner")
+		return nil, regionerror.NewMessage("the range has no known owner")
 	}
 	record := owner.Region
 	_, regionEnd, err := record.DecodeBounds()

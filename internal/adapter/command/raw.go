@@ -7,6 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
@@ -168,13 +169,13 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 		return err
 	}
 	command.MaxEntryBytes = s.config.MaxEntryBytes
-	valueBytes := computeWriteBytes(command.Values, 0)
-	permit, err := s.admission.admit(ctx, classWrite, command.Keys, valueBytes)
+	valueBytes := admission.ComputeRequestBytes(command.Values, 0)
+	permit, err := s.admission.Admit(ctx, admission.Write, command.Keys, valueBytes)
 	if err != nil {
 		return err
 	}
-	defer s.admission.releasePermit(permit)
-	lookup := ownership.LookupOptions{WriteBytes: computeWriteBytes(command.Keys, valueBytes)}
+	defer permit.Release()
+	lookup := ownership.LookupOptions{WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes)}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
 		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}

@@ -4,11 +4,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -17,9 +18,10 @@ import (
 type readCommand struct {
 	context *kvrpcpb.Context
 	// keys are the keys of a point read, for admission.
-	keys    [][]byte
-	class   commandClass
-	lookup  ownership.LookupOptions
+	keys   [][]byte
+	class  admission.Class
+	lookup ownership.LookupOptions
+	// options.NoWait applies to all steps of the command.
 	options engine.ReadOptions
 }
 
@@ -27,14 +29,15 @@ type readCommand struct {
 // than once; only the last run's outputs count, and only without an error.
 func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) error {
 	if len(command.keys) >= bulkKeyCount {
-		command.class = classBulkRead
+		command.class = admission.BulkRead
 	}
-	permit, err := s.admission.admit(ctx, command.class, command.keys, 0)
+	options := Options{NoWait: command.options.NoWait}
+	permit, err := s.admitCommand(ctx, options, command.class, command.keys, 0)
 	if err != nil {
 		return err
 	}
-	defer s.admission.releasePermit(permit)
-	return s.runInRegion(ctx, command.context, command.lookup, func(region *ownership.Region) error {
+	defer permit.Release()
+	return s.runWithOptions(ctx, options, command.context, command.lookup, func(region *ownership.Region) error {
 		return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
 			reader := txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
 			err := rule(&reader)
@@ -47,16 +50,18 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 // readAt is read for the commands that read at a timestamp under the lock rules.
 // keys are the keys of a point read.
 func (s *Service) readAt(
-	ctx context.Context, name string, request *kvrpcpb.Context, ts uint64,
+	ctx context.Context, options Options, name string, request *kvrpcpb.Context, ts uint64,
 	firstKey []byte, keys [][]byte, rule func(*txn.Reader) error,
 ) error {
 	if err := txn.CheckAPIVersion(request, name); err != nil {
 		return err
 	}
-	if request.GetStaleRead() && !s.CanServeStaleRead(ctx, ts) {
+	if request.GetStaleRead() && options.NoWait {
+		return engine.ErrWouldBlock
+	} else if request.GetStaleRead() && !s.CanServeStaleRead(ctx, ts) {
 		return s.refuseStaleRead(ctx, request, ts)
 	}
-	if err := s.timestamps.validate(ctx, ts, maxTimestampDrift); err != nil {
+	if err := s.validateTimestamp(ctx, options, ts, maxTimestampDrift); err != nil {
 		return err
 	}
 	// Without locks or a fixed timestamp, only one store snapshot keeps several
@@ -64,7 +69,7 @@ func (s *Service) readAt(
 	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
 	return s.read(ctx, readCommand{
 		context: request, keys: keys, lookup: ownership.LookupOptions{Key: firstKey, ReadTS: ts},
-		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1},
+		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, NoWait: options.NoWait},
 	}, rule)
 }
 
@@ -82,8 +87,7 @@ func (s *Service) refuseStaleRead(ctx context.Context, request *kvrpcpb.Context,
 		return &txn.RegionError{Wire: regionError}
 	}
 	safeTS, _ := regions.ReadSafeTS(ctx, mvcc.Span{}) // 0 is a valid answer.
-	return &txn.RegionError{Wire: &errorpb.Error{DataIsNotReady: &errorpb.DataIsNotReady{
-		RegionId: request.RegionId, PeerId: request.Peer.GetId(), SafeTs: min(safeTS, ts-1)}}}
+	return regionerror.NewDataIsNotReady(request.RegionId, request.Peer.GetId(), min(safeTS, ts-1))
 }
 
 func getFirstKey(keys [][]byte) []byte {
@@ -97,12 +101,18 @@ func getFirstKey(keys [][]byte) []byte {
 // It can run read more than once, so read must reset its outputs. txn.SplitError
 // gives the wire form of the error.
 func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error {
-	return s.readAt(ctx, "scan", request, ts, nil, nil, read)
+	return s.readAt(ctx, Options{}, "scan", request, ts, nil, nil, read)
 }
 
 // KvGet reads one key.
-func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (response *kvrpcpb.GetResponse, err error) {
-	err = s.readAt(ctx, "get", request.Context, request.Version, request.Key, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
+func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
+	response, _, err := s.StartGet(ctx, request, Options{})
+	return response, err
+}
+
+// StartGet is KvGet with options. Its Completion is nil.
+func (s *Service) StartGet(ctx context.Context, request *kvrpcpb.GetRequest, options Options) (response *kvrpcpb.GetResponse, _ *Completion, err error) {
+	err = s.readAt(ctx, options, "get", request.Context, request.Version, request.Key, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		if response, err = txn.Get(reader, request); err != nil {
 			return err
@@ -117,14 +127,20 @@ func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (respo
 		response = &kvrpcpb.GetResponse{}
 		response.RegionError, response.Error, err = txn.SplitError(err)
 	}
-	return response, err
+	return response, nil, err
 }
 
 // KvBatchGet reads several keys.
 func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
+	response, _, err := s.StartBatchGet(ctx, request, Options{})
+	return response, err
+}
+
+// StartBatchGet is KvBatchGet with options. Its Completion is nil.
+func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest, options Options) (*kvrpcpb.BatchGetResponse, *Completion, error) {
 	var details *readDetails
-	pairs, err := s.claims.readOnceResolved(ctx, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
-		err = s.readAt(ctx, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+	pairs, err := s.claims.readOnceResolved(ctx, options, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
+		err = s.readAt(ctx, options, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
 			startTime := time.Now()
 			pairs, err = txn.BatchGet(reader, request)
 			details = newReadDetails(startTime)
@@ -142,13 +158,13 @@ func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetReque
 		}
 	}
 	response.RegionError, response.Error, err = txn.SplitError(err)
-	return response, err
+	return response, nil, err
 }
 
 // KvBufferBatchGet reads the values that a pipelined transaction has flushed.
 func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
 	response := &kvrpcpb.BufferBatchGetResponse{}
-	err := s.readAt(ctx, "buffer_batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, Options{}, "buffer_batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
 		return err
 	})
@@ -162,7 +178,7 @@ func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferB
 // KvScan reads a range.
 func (s *Service) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
 	response := &kvrpcpb.ScanResponse{}
-	err := s.readAt(ctx, "scan", request.Context, request.Version, request.StartKey, nil, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, Options{}, "scan", request.Context, request.Version, request.StartKey, nil, func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.Scan(reader, request)
 		return err
 	})

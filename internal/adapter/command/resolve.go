@@ -8,6 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -32,7 +33,7 @@ func (s *Service) resolveKeys(ctx context.Context, request *kvrpcpb.ResolveLockR
 	}
 	command := newFinishCommand(request.Context, request.Keys...)
 	if len(request.Keys) >= regionWideTxnSize {
-		command.class = classBulk
+		command.class = admission.BulkFinish
 	}
 	return s.write(ctx, command, func(batch *txn.Batch) error { return txn.ResolveKeys(batch, request) })
 }
@@ -91,7 +92,7 @@ type lockSweep struct {
 func (s *Service) sweepLocks(ctx context.Context, sweep lockSweep) error {
 	read := readCommand{context: sweep.context, options: engine.ReadOptions{KeepMaxTS: true}}
 	return s.runSteps(ctx, steppedCommand{
-		read: read, write: writeCommand{context: sweep.context, class: classBulk}, rule: sweep.rule,
+		read: read, write: writeCommand{context: sweep.context, class: admission.BulkFinish}, rule: sweep.rule,
 		findKeys: func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
 			return txn.FindLockedKeys(reader, mvcc.ScanLocksOptions{Start: start, StartTimestamps: sweep.startTimestamps}, sweep.isSelected)
 		},

@@ -15,10 +15,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
-	"github.com/pingcap/kvproto/pkg/deadlock"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/adapter/admission"
+	"github.com/parvane/kvbridge/internal/adapter/deadlock"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 
 	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
@@ -58,7 +62,7 @@ type Config struct {
 // Service implements the storage RPCs of one adapter.
 type Service struct {
 	config      Config
-	admission   *admission
+	admission   *admission.Controller
 	timestamps  timestampTracker
 	statusCache statusCache
 	pipelined   pipelinedTable
@@ -79,18 +83,18 @@ func NewService(config Config) (*Service, error) {
 		return nil, fmt.Errorf("maximum entry size %d is outside 1 to %d bytes", config.MaxEntryBytes, LargestMaxEntryBytes)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, admission: newAdmission(), waits: lockwait.NewManager(), claims: newClaimTable(), stopBackground: cancel}
+	s := &Service{config: config, admission: admission.NewController(), waits: lockwait.NewManager(), claims: newClaimTable(), stopBackground: cancel}
 	s.timestamps.getTimestamp = config.GetTimestamp
 	s.background.Go(func() { s.timestamps.runProbes(ctx) })
 	s.background.Go(func() {
-		s.waits.RunDetectorClient(ctx, lockwait.DetectorConfig{Locate: s.locateDetector, Dial: config.Dial})
+		s.waits.Detector.RunClient(ctx, deadlock.Config{Locate: s.locateDetector, Dial: config.Dial})
 	})
 	return s, nil
 }
 
 // RegisterDeadlockService adds kvproto's deadlock service to the adapter's server.
 func (s *Service) RegisterDeadlockService(server *grpc.Server) {
-	deadlock.RegisterDeadlockServer(server, s.waits)
+	s.waits.Detector.RegisterService(server)
 }
 
 // Close stops the background work.
@@ -99,9 +103,9 @@ func (s *Service) Close() {
 	s.background.Wait()
 }
 
-func (s *Service) locateDetector() lockwait.DetectorLocation {
+func (s *Service) locateDetector() deadlock.Location {
 	owner, _ := s.config.Regions.GetOwnerByKey(nil)
-	return lockwait.DetectorLocation{IsLocal: owner.IsLocal, Address: owner.Address}
+	return deadlock.Location{IsLocal: owner.IsLocal, Address: owner.Address}
 }
 
 // runInRegion calls run with the request's region, again if the region changed
@@ -124,6 +128,42 @@ func (s *Service) runInRegion(
 	}
 }
 
+// runWithOptions is runInRegion, or with options.NoWait a single attempt in an open region.
+func (s *Service) runWithOptions(
+	ctx context.Context, options Options, request *kvrpcpb.Context, lookup ownership.LookupOptions, run func(*ownership.Region) error,
+) error {
+	if !options.NoWait {
+		return s.runInRegion(ctx, request, lookup, run)
+	}
+	region := s.config.Regions.FindOpenRegion(request)
+	if region == nil {
+		return engine.ErrWouldBlock
+	}
+	err := run(region)
+	if err != nil {
+		if errors.Is(err, engine.ErrWouldBlock) || isRegionChange(err) {
+			return engine.ErrWouldBlock
+		}
+		err = convertEngineError(err, region.ID)
+	}
+	s.config.Regions.RecordRequest(region, lookup)
+	return err
+}
+
+func (s *Service) admitCommand(ctx context.Context, options Options, class admission.Class, keys [][]byte, valueBytes int) (admission.Permit, error) {
+	if options.NoWait && class.IsBulk() {
+		return admission.Permit{}, engine.ErrWouldBlock
+	}
+	return s.admission.Admit(ctx, class, keys, valueBytes)
+}
+
+func (s *Service) validateTimestamp(ctx context.Context, options Options, ts uint64, drift time.Duration) error {
+	if options.NoWait && !s.timestamps.isKnownValid(ts, drift) {
+		return engine.ErrWouldBlock
+	}
+	return s.timestamps.validate(ctx, ts, drift)
+}
+
 func isRegionChange(err error) bool {
 	return errors.Is(err, engine.ErrRangeClosed) || errors.Is(err, engine.ErrNotOwner)
 }
@@ -136,13 +176,13 @@ func convertEngineError(err error, regionID uint64) error {
 	case errors.Is(err, engine.ErrUnknownOutcome):
 		return err
 	case isRegionChange(err):
-		return txn.NewUnavailableError(regionID, "region is changing its owner or bounds")
+		return regionerror.NewUnavailable(regionID, "region is changing its owner or bounds")
 	case errors.Is(err, engine.ErrUnavailable):
-		return txn.NewUnavailableError(regionID, "store is unavailable")
+		return regionerror.NewUnavailable(regionID, "store is unavailable")
 	case errors.Is(err, replybudget.ErrExhausted):
-		return txn.NewUnavailableError(regionID, err.Error())
+		return regionerror.NewUnavailable(regionID, err.Error())
 	case errors.Is(err, replybudget.ErrTooLarge):
-		return txn.NewReplyTooLargeError(regionID, err.Error())
+		return regionerror.NewReplyTooLarge(regionID, err.Error())
 	case errors.Is(err, mvcc.ErrKeyTooLarge):
 		return txn.NewInvalidRequestError("KeyTooLarge: %v", err)
 	}

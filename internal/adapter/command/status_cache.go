@@ -51,7 +51,8 @@ func (c *statusCache) add(startTS uint64, isCommitted bool) {
 	shard.current[startTS] = isCommitted
 }
 
-func (c *statusCache) isCommitted(startTS uint64) bool {
+// IsKnownCommitted implements txn.Inputs.Commits.
+func (c *statusCache) IsKnownCommitted(startTS uint64) bool {
 	shard := c.getShard(startTS)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

@@ -9,7 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/oracle"
 
-	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -87,7 +87,7 @@ func (t *timestampTracker) validate(ctx context.Context, ts uint64, drift time.D
 		drift = maxTimestampDrift + t.getAge()
 	}
 	if limit := addDuration(t.latest.Load(), drift); ts > limit {
-		return txn.NewMessageError("invalid max_ts update: %d exceeds the limit %d", ts, limit)
+		return regionerror.NewMessage("invalid max_ts update: %d exceeds the limit %d", ts, limit)
 	}
 	return nil
 }

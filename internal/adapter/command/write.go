@@ -6,6 +6,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
@@ -23,16 +24,16 @@ const (
 
 // newFinishCommand describes a command that ends or prolongs the locks on keys.
 func newFinishCommand(request *kvrpcpb.Context, keys ...[]byte) writeCommand {
-	command := writeCommand{context: request, keys: keys, class: classFinish}
+	command := writeCommand{context: request, keys: keys, class: admission.Finish}
 	if len(keys) >= bulkKeyCount {
-		command.class, command.bypassesCache = classBulk, true
+		command.class, command.bypassesCache = admission.BulkFinish, true
 	}
 	return command
 }
 
 // newLockingCommand validates and describes a command that creates locks.
 func newLockingCommand(name string, request *kvrpcpb.Context, mutations []*kvrpcpb.Mutation) (writeCommand, error) {
-	command := writeCommand{context: request, keys: make([][]byte, len(mutations)), class: classWrite}
+	command := writeCommand{context: request, keys: make([][]byte, len(mutations)), class: admission.Write}
 	if err := txn.CheckAPIVersion(request, name); err != nil {
 		return command, err
 	}
@@ -44,39 +45,49 @@ func newLockingCommand(name string, request *kvrpcpb.Context, mutations []*kvrpc
 		command.valueBytes += len(mutation.Value)
 	}
 	if len(mutations) >= bulkKeyCount || command.valueBytes >= bulkValueBytes {
-		command.class = classBulk
+		command.class = admission.Bulk
 	}
 	return command, nil
 }
 
 // KvPrewrite locks keys with their new values, or commits them in one phase.
 func (s *Service) KvPrewrite(ctx context.Context, request *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
-	response, err := s.prewrite(ctx, request)
+	response, _, err := s.StartPrewrite(ctx, request, Options{})
+	return response, err
+}
+
+// StartPrewrite is KvPrewrite with options.
+func (s *Service) StartPrewrite(
+	ctx context.Context, request *kvrpcpb.PrewriteRequest, options Options,
+) (*kvrpcpb.PrewriteResponse, *Completion, error) {
+	var response *kvrpcpb.PrewriteResponse
+	var completion *Completion
+	command, err := newPrewriteCommand(request)
+	if err == nil {
+		command.Options = options
+		completion, err = s.startWrite(ctx, command, func(batch *txn.Batch) (_ *lockWait, err error) {
+			response, err = txn.Prewrite(batch, request)
+			return nil, err
+		})
+	}
 	if err != nil {
 		response = &kvrpcpb.PrewriteResponse{}
 		response.RegionError, response.Errors, err = splitErrorList(err)
 	}
-	return response, err
+	return response, completion, err
 }
 
-func (s *Service) prewrite(ctx context.Context, request *kvrpcpb.PrewriteRequest) (response *kvrpcpb.PrewriteResponse, err error) {
+func newPrewriteCommand(request *kvrpcpb.PrewriteRequest) (writeCommand, error) {
 	mutations := txn.ListPrewriteMutations(request)
 	if err := txn.ValidatePrewriteMutations(mutations); err != nil {
-		return nil, err
+		return writeCommand{}, err
 	}
 	command, err := newLockingCommand("prewrite", request.Context, mutations)
-	if err != nil {
-		return nil, err
-	}
-	command.isUrgent = isLateInTransaction(request.StartVersion, request.ForUpdateTs)
+	command.skipsCommitInterval = isLateInTransaction(request.StartVersion, request.ForUpdateTs)
 	if isPartOfLargeTransaction(request, command) {
-		command.class = classBulk
+		command.class = admission.Bulk
 	}
-	err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
-		response, err = txn.Prewrite(batch, request)
-		return err
-	})
-	return response, err
+	return command, err
 }
 
 // isPartOfLargeTransaction reports whether a prewrite is one of many. After a
@@ -84,7 +95,7 @@ func (s *Service) prewrite(ctx context.Context, request *kvrpcpb.PrewriteRequest
 // then only a full batch is evidence.
 func isPartOfLargeTransaction(request *kvrpcpb.PrewriteRequest, command writeCommand) bool {
 	if request.TxnSize == math.MaxUint64 {
-		return len(command.keys) > 1 && computeWriteBytes(command.keys, command.valueBytes) >= clientBatchBytes
+		return len(command.keys) > 1 && admission.ComputeRequestBytes(command.keys, command.valueBytes) >= clientBatchBytes
 	}
 	return request.TxnSize >= bulkTxnSize
 }
@@ -98,7 +109,7 @@ func (s *Service) KvFlush(ctx context.Context, request *kvrpcpb.FlushRequest) (*
 		command, err = newLockingCommand("flush", request.Context, request.Mutations)
 	}
 	if err == nil {
-		command.class = classBulk
+		command.class = admission.Bulk
 		err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
 			response.Errors, err = txn.Flush(batch, request)
 			return err
@@ -112,16 +123,25 @@ func (s *Service) KvFlush(ctx context.Context, request *kvrpcpb.FlushRequest) (*
 
 // KvCommit commits a transaction's keys.
 func (s *Service) KvCommit(ctx context.Context, request *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
+	response, _, err := s.StartCommit(ctx, request, Options{})
+	return response, err
+}
+
+// StartCommit is KvCommit with options.
+func (s *Service) StartCommit(
+	ctx context.Context, request *kvrpcpb.CommitRequest, options Options,
+) (*kvrpcpb.CommitResponse, *Completion, error) {
 	command := newFinishCommand(request.Context, request.Keys...)
-	command.isUrgent = isLateInTransaction(request.StartVersion, request.CommitVersion)
-	err := s.write(ctx, command, func(batch *txn.Batch) error {
-		return txn.Commit(batch, request)
+	command.skipsCommitInterval = isLateInTransaction(request.StartVersion, request.CommitVersion)
+	command.Options = options
+	completion, err := s.startWrite(ctx, command, func(batch *txn.Batch) (*lockWait, error) {
+		return nil, txn.Commit(batch, request)
 	})
 	if err == nil {
-		return &kvrpcpb.CommitResponse{CommitVersion: request.CommitVersion}, nil
+		return &kvrpcpb.CommitResponse{CommitVersion: request.CommitVersion}, completion, nil
 	}
 	regionError, keyError, err := txn.SplitError(err)
-	return &kvrpcpb.CommitResponse{RegionError: regionError, Error: keyError}, err
+	return &kvrpcpb.CommitResponse{RegionError: regionError, Error: keyError}, nil, err
 }
 
 // KvBatchRollback rolls back a transaction's keys.

@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
-	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
@@ -203,7 +203,7 @@ func evaluateGuarded(t task, source *scan.Source) (responses []*coprocessor.Resp
 type requestError struct{ error }
 
 func newBusyError(message, reason string) error {
-	return &txn.RegionError{Wire: &errorpb.Error{Message: message, ServerIsBusy: &errorpb.ServerIsBusy{Reason: reason}}}
+	return regionerror.NewServerIsBusy(message, reason)
 }
 
 const memoryQuotaMessage = "Coprocessor task canceled due to exceeding memory quota"

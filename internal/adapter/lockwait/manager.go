@@ -1,5 +1,5 @@
-// Package lockwait holds the queues of blocked pessimistic lock requests and
-// the cluster's deadlock detector. Waiting uses memory only.
+// Package lockwait holds the queues of blocked pessimistic lock requests.
+// Waiting uses memory only.
 //
 // Callers hold the key's latch around Enqueue, BeginAcquisition and BeginWakeUp.
 // A release therefore never passes a request that has seen the lock but is not
@@ -11,20 +11,22 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dgryski/go-farm"
-	"github.com/pingcap/kvproto/pkg/deadlock"
+	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parvane/kvbridge/internal/adapter/deadlock"
+	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
 const (
-	// MaxWaitDuration is TiKV's wait-for-lock-timeout. Clients wait longer by
+	// MaxWaitDuration is TiKV's wait-for-lock-timeout, 1 s. Clients wait longer by
 	// repeating the request.
-	MaxWaitDuration = time.Second
+	MaxWaitDuration = deadlock.EdgeLifetime
 	// wakeUpDelay is TiKV's wake-up-delay-duration: the time that a woken
 	// normal-mode waiter has to retry before the waiters behind it are woken.
 	wakeUpDelay = 20 * time.Millisecond
@@ -32,7 +34,7 @@ const (
 	maxWaiterCount = 100_000
 )
 
-// ErrTooManyWaiters means that the node already holds its maximum of waiters.
+// ErrTooManyWaiters means that the node, or the client's share of it, is at its limit.
 var ErrTooManyWaiters = errors.New("lock wait queues are full")
 
 var (
@@ -40,9 +42,6 @@ var (
 		Name: "kvbridge_lockwait_waiters", Help: "Pessimistic lock requests that are waiting."})
 	deadlockCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "kvbridge_lockwait_deadlocks_total", Help: "Waiters that failed because they closed a cycle."})
-	droppedRequestCounter = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "kvbridge_lockwait_dropped_detector_requests_total",
-		Help: "Wait-for graph updates dropped because a queue or the graph was full."})
 )
 
 // keyQueue holds the waiters of one key. The holder is stored once, so that a
@@ -69,11 +68,10 @@ type keyQueue struct {
 
 // Manager holds the lock wait queues of one adapter.
 type Manager struct {
-	waiterCount atomic.Int64
-	// detectorRequests is drained by RunDetectorClient. Updates are dropped when
-	// it is full; the affected waiters time out and register again.
-	detectorRequests chan *deadlock.DeadlockRequest
-	graph            *waitGraph
+	// Detector learns of every wait that can be part of a cycle.
+	Detector *deadlock.Detector
+	// slots counts the waiters.
+	slots fairshare.Budget
 
 	mutex    sync.Mutex
 	queues   map[string]*keyQueue
@@ -81,18 +79,16 @@ type Manager struct {
 }
 
 // NewManager returns an empty Manager. Deadlocks are detected only while
-// RunDetectorClient runs.
+// Detector.RunClient runs.
 func NewManager() *Manager {
-	return &Manager{
-		detectorRequests: make(chan *deadlock.DeadlockRequest, 16384),
-		graph:            newWaitGraph(),
-		queues:           make(map[string]*keyQueue),
-	}
+	m := &Manager{slots: fairshare.Budget{Capacity: maxWaiterCount}, queues: make(map[string]*keyQueue)}
+	m.Detector = deadlock.NewDetector(m)
+	return m
 }
 
 // HasWaiters reports whether any key has a waiter.
 func (m *Manager) HasWaiters() bool {
-	return m.waiterCount.Load() > 0
+	return m.slots.GetUsed() > 0
 }
 
 // Enqueue adds waiter behind lock. The caller must then call Wait or Cancel.
@@ -103,7 +99,7 @@ func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.waiterCount.Load() >= maxWaiterCount {
+	if !m.slots.TryAcquire(waiter.Share, 1) {
 		return ErrTooManyWaiters
 	}
 	queue := m.queues[string(waiter.Mutation.Key)]
@@ -115,7 +111,6 @@ func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
 	m.setHolder(queue, lock, m.sequence)
 	waiter.arrival = m.sequence
 	heap.Push(&queue.waiters, waiter)
-	m.waiterCount.Add(1)
 	waiterGauge.Inc()
 
 	m.addEdge(queue, waiter, lock)
@@ -128,7 +123,7 @@ func (m *Manager) addEdge(queue *keyQueue, waiter *Waiter, lock *kvrpcpb.LockInf
 	if !waiter.hasEdge && !waiter.Request.IsFirstLock && lock.LockType != kvrpcpb.Op_SharedLock {
 		waiter.hasEdge = true
 		queue.edgeCount++
-		m.sendToDetector(waiter.buildDetectRequest(lock.LockVersion))
+		m.Detector.SendUpdate(waiter.buildDetectRequest(lock.LockVersion))
 	}
 }
 
@@ -174,7 +169,7 @@ func (m *Manager) interrupt(waiter *Waiter, outcome Outcome) {
 	if outcome.Kind == TimedOut {
 		outcome.Lock = queue.buildTimeoutLock(waiter)
 	}
-	m.finish(queue, waiter, outcome)
+	m.endWait(queue, waiter, outcome)
 }
 
 // getHolder returns the latest holder that waiter knows.
@@ -194,14 +189,14 @@ func (q *keyQueue) buildTimeoutLock(waiter *Waiter) *kvrpcpb.LockInfo {
 	return &lock
 }
 
-// finish delivers outcome to a waiter that is no longer in the heap.
-func (m *Manager) finish(queue *keyQueue, waiter *Waiter, outcome Outcome) {
+// endWait delivers outcome to a waiter that is no longer in the heap.
+func (m *Manager) endWait(queue *keyQueue, waiter *Waiter, outcome Outcome) {
 	if waiter.hasEdge {
 		waiter.hasEdge = false
 		queue.edgeCount--
-		m.sendToDetector(&deadlock.DeadlockRequest{
-			Tp: deadlock.DeadlockRequestType_CleanUpWaitFor,
-			Entry: deadlock.WaitForEntry{
+		m.Detector.SendUpdate(&deadlockpb.DeadlockRequest{
+			Tp: deadlockpb.DeadlockRequestType_CleanUpWaitFor,
+			Entry: deadlockpb.WaitForEntry{
 				Txn: waiter.Request.StartVersion, WaitForTxn: queue.holder.LockVersion, KeyHash: waiter.keyHash},
 		})
 	}
@@ -211,7 +206,7 @@ func (m *Manager) finish(queue *keyQueue, waiter *Waiter, outcome Outcome) {
 		}
 		delete(m.queues, string(waiter.Mutation.Key))
 	}
-	m.waiterCount.Add(-1)
+	m.slots.Release(waiter.Share, 1)
 	waiterGauge.Dec()
 	waiter.outcome <- outcome
 }
@@ -258,8 +253,8 @@ func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence ui
 		return
 	}
 	if queue.edgeCount > 0 {
-		m.sendToDetector(&deadlock.DeadlockRequest{ReplaceLocksByKeys: &deadlock.ReplaceLocksByKeysRequest{
-			Items: []*deadlock.ReplaceLockByKeyItem{{
+		m.Detector.SendUpdate(&deadlockpb.DeadlockRequest{ReplaceLocksByKeys: &deadlockpb.ReplaceLocksByKeysRequest{
+			Items: []*deadlockpb.ReplaceLockByKeyItem{{
 				KeyHash:   farm.Fingerprint64(lock.Key),
 				OldLockTs: queue.holder.LockVersion,
 				NewLockTs: lock.LockVersion,
@@ -277,12 +272,22 @@ func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence ui
 }
 
 // ListWaits returns one entry for each queued waiter, in no fixed order.
-func (m *Manager) ListWaits() (entries []*deadlock.WaitForEntry) {
+func (m *Manager) ListWaits() (entries []*deadlockpb.WaitForEntry) {
 	m.visitWaiters(func(waiter *Waiter, holderTS uint64) {
 		entry := waiter.buildEntry(holderTS)
 		entries = append(entries, &entry)
 	})
 	return entries
+}
+
+// ListEdges implements deadlock.Waits.
+func (m *Manager) ListEdges() (requests []*deadlockpb.DeadlockRequest) {
+	m.visitWaiters(func(waiter *Waiter, holderTS uint64) {
+		if waiter.hasEdge {
+			requests = append(requests, waiter.buildDetectRequest(holderTS))
+		}
+	})
+	return requests
 }
 
 func (m *Manager) visitWaiters(visit func(waiter *Waiter, holderTS uint64)) {
@@ -295,9 +300,9 @@ func (m *Manager) visitWaiters(visit func(waiter *Waiter, holderTS uint64)) {
 	}
 }
 
-// onDeadlock fails the waiter that closed a cycle, if it still waits for the
+// OnDeadlock fails the waiter that closed a cycle, if it still waits for the
 // same holder.
-func (m *Manager) onDeadlock(response *deadlock.DeadlockResponse) {
+func (m *Manager) OnDeadlock(response *deadlockpb.DeadlockResponse) {
 	victim := response.Entry
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -322,12 +327,4 @@ func (m *Manager) onDeadlock(response *deadlock.DeadlockResponse) {
 		DeadlockKeyHash: response.DeadlockKeyHash,
 		WaitChain:       append(response.WaitChain, &victim),
 	}})
-}
-
-func (m *Manager) sendToDetector(request *deadlock.DeadlockRequest) {
-	select {
-	case m.detectorRequests <- request:
-	default:
-		droppedRequestCounter.Inc()
-	}
 }

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/dgryski/go-farm"
-	"github.com/pingcap/kvproto/pkg/deadlock"
+	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/parvane/kvbridge/internal/adapter/deadlock"
 )
 
 const (
@@ -116,11 +118,11 @@ func TestTimeoutDuringGrantFollowsTheCommit(t *testing.T) {
 	}
 }
 
-func startDetectorClient(t *testing.T, m *Manager, locate func() DetectorLocation) {
+func startDetectorClient(t *testing.T, m *Manager, locate func() deadlock.Location) {
 	var group sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	group.Go(func() {
-		m.RunDetectorClient(ctx, DetectorConfig{Locate: locate, Dial: func(address string) (*grpc.ClientConn, error) {
+		m.Detector.RunClient(ctx, deadlock.Config{Locate: locate, Dial: func(address string) (*grpc.ClientConn, error) {
 			return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		}})
 	})
@@ -130,15 +132,15 @@ func startDetectorClient(t *testing.T, m *Manager, locate func() DetectorLocatio
 func TestDeadlockReportsChainAndHeldKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewManager()
-		startDetectorClient(t, m, func() DetectorLocation { return DetectorLocation{IsLocal: true} })
+		startDetectorClient(t, m, func() deadlock.Location { return deadlock.Location{IsLocal: true} })
 		synctest.Wait()
 		first := enqueueWaiter(t, m, "b", 1, 2, normalMode)
 		second := enqueueWaiter(t, m, "c", 2, 3, normalMode)
 		victim := enqueueWaiter(t, m, "a", 3, 1, normalMode)
-		chain := []deadlock.WaitForEntry{first.buildEntry(2), second.buildEntry(3), victim.buildEntry(1)}
+		chain := []deadlockpb.WaitForEntry{first.buildEntry(2), second.buildEntry(3), victim.buildEntry(1)}
 		require.Equal(t, &kvrpcpb.Deadlock{
 			LockTs: 1, LockKey: []byte("a"), DeadlockKeyHash: farm.Fingerprint64([]byte("c")),
-			WaitChain: []*deadlock.WaitForEntry{&chain[0], &chain[1], &chain[2]},
+			WaitChain: []*deadlockpb.WaitForEntry{&chain[0], &chain[1], &chain[2]},
 		}, m.Wait(t.Context(), victim).Deadlock)
 		require.Len(t, m.ListWaits(), 2)
 	})
@@ -147,7 +149,7 @@ func TestDeadlockReportsChainAndHeldKey(t *testing.T) {
 func TestHolderChangeClosesCycle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewManager()
-		startDetectorClient(t, m, func() DetectorLocation { return DetectorLocation{IsLocal: true} })
+		startDetectorClient(t, m, func() deadlock.Location { return deadlock.Location{IsLocal: true} })
 		synctest.Wait()
 		enqueueWaiter(t, m, "b", 2, 3, fairMode)
 		victim := enqueueWaiter(t, m, "a", 3, 1, fairMode)
@@ -160,17 +162,6 @@ func TestHolderChangeClosesCycle(t *testing.T) {
 	})
 }
 
-func TestGraphForgetsExpiredEdges(t *testing.T) {
-	graph, now := newWaitGraph(), time.Now()
-	forward := &deadlock.DeadlockRequest{Entry: deadlock.WaitForEntry{Txn: 1, WaitForTxn: 2, KeyHash: 1}}
-	backward := &deadlock.DeadlockRequest{Entry: deadlock.WaitForEntry{Txn: 2, WaitForTxn: 1, KeyHash: 2}}
-	require.Empty(t, graph.apply(forward, now))
-	require.Len(t, graph.apply(backward, now), 1)
-	require.Empty(t, graph.apply(backward, now.Add(edgeLifetime)))
-	require.Equal(t, 1, graph.edgeCount)
-	require.Len(t, graph.locks, 1)
-}
-
 func TestCycleIsFoundAfterDetectorMoves(t *testing.T) {
 	// The first location accepts connections and never answers, as a frozen node does.
 	frozenListener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -179,7 +170,7 @@ func TestCycleIsFoundAfterDetectorMoves(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	deadlock.RegisterDeadlockServer(server, NewManager())
+	NewManager().Detector.RegisterService(server)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 
@@ -188,11 +179,11 @@ func TestCycleIsFoundAfterDetectorMoves(t *testing.T) {
 	outcomes := make(chan Outcome, 2)
 	for index, key := range []string{"a", "b"} {
 		m := NewManager()
-		startDetectorClient(t, m, func() DetectorLocation { return DetectorLocation{Address: address.Load().(string)} })
+		startDetectorClient(t, m, func() deadlock.Location { return deadlock.Location{Address: address.Load().(string)} })
 		waiter := enqueueWaiter(t, m, key, uint64(1+index), uint64(2-index), fairMode)
 		go func() { outcomes <- m.Wait(t.Context(), waiter) }()
 	}
-	time.Sleep(2 * detectorPollInterval)
+	time.Sleep(200 * time.Millisecond)
 	address.Store(listener.Addr().String())
 	require.Equal(t, Deadlocked, (<-outcomes).Kind)
 }

@@ -3,8 +3,10 @@ package lockwait
 import (
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/deadlock"
+	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
 // OutcomeKind says why a wait ended.
@@ -48,6 +50,8 @@ type Waiter struct {
 	// Mutation is the entry of Request whose key is blocked.
 	Mutation *kvrpcpb.Mutation
 	Deadline time.Time
+	// Share, unless nil, counts the waiters of the request's client.
+	Share *fairshare.Share
 
 	outcome chan Outcome
 
@@ -77,8 +81,8 @@ func (w *Waiter) isShared() bool {
 	return w.Mutation.Op == kvrpcpb.Op_SharedPessimisticLock
 }
 
-func (w *Waiter) buildEntry(holderTS uint64) deadlock.WaitForEntry {
-	return deadlock.WaitForEntry{
+func (w *Waiter) buildEntry(holderTS uint64) deadlockpb.WaitForEntry {
+	return deadlockpb.WaitForEntry{
 		Txn:              w.Request.StartVersion,
 		WaitForTxn:       holderTS,
 		KeyHash:          w.keyHash,
@@ -87,10 +91,10 @@ func (w *Waiter) buildEntry(holderTS uint64) deadlock.WaitForEntry {
 	}
 }
 
-func (w *Waiter) buildDetectRequest(holderTS uint64) *deadlock.DeadlockRequest {
-	request := &deadlock.DeadlockRequest{Tp: deadlock.DeadlockRequestType_Detect, Entry: w.buildEntry(holderTS)}
+func (w *Waiter) buildDetectRequest(holderTS uint64) *deadlockpb.DeadlockRequest {
+	request := &deadlockpb.DeadlockRequest{Tp: deadlockpb.DeadlockRequestType_Detect, Entry: w.buildEntry(holderTS)}
 	if w.IsFair() {
-		request.ReplaceLocksByKeys = &deadlock.ReplaceLocksByKeysRequest{}
+		request.ReplaceLocksByKeys = &deadlockpb.ReplaceLocksByKeysRequest{}
 	}
 	return request
 }

@@ -72,7 +72,7 @@ func (w *WakeUp) Complete() {
 			hasNormalWaiter = true
 		}
 		queue.wakingCount--
-		m.finish(queue, waiter, outcome)
+		m.endWait(queue, waiter, outcome)
 	}
 	if hasNormalWaiter && len(queue.waiters) > 0 {
 		queue.delaySequence = max(queue.delaySequence, w.sequence)
@@ -102,7 +102,7 @@ func (w *WakeUp) Fail(err error) {
 	defer m.mutex.Unlock()
 	for _, waiter := range w.waiters {
 		queue.wakingCount--
-		m.finish(queue, waiter, Outcome{Kind: Canceled, Err: err})
+		m.endWait(queue, waiter, Outcome{Kind: Canceled, Err: err})
 	}
 }
 
@@ -124,9 +124,9 @@ func (m *Manager) wakeUpDelayed(queue *keyQueue) {
 	for len(queue.waiters) > 0 && queue.waiters[0].arrival < queue.delaySequence {
 		waiter := heap.Pop(&queue.waiters).(*Waiter)
 		if waiter.IsFair() {
-			m.finish(queue, waiter, Outcome{Kind: Resumed})
+			m.endWait(queue, waiter, Outcome{Kind: Resumed})
 			return
 		}
-		m.finish(queue, waiter, Outcome{Kind: Released, Release: queue.lastRelease})
+		m.endWait(queue, waiter, Outcome{Kind: Released, Release: queue.lastRelease})
 	}
 }

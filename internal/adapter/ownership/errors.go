@@ -1,19 +1,18 @@
 package ownership
 
 import (
-	"fmt"
-
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/util/codec"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 // wireError lets regionError embed the message and still have an Error method.
 type wireError = errorpb.Error
 
-// regionError is a refusal in TiKV's form. It always means "not applied".
+// regionError is an error of package regionerror with what Lookup needs to know about it.
 type regionError struct {
 	wireError
 	// kind is the metric label.
@@ -35,78 +34,41 @@ func (e *regionError) report() *errorpb.Error {
 }
 
 func newMessageError(format string, arguments ...any) *regionError {
-	return &regionError{kind: "other", wireError: wireError{Message: fmt.Sprintf(format, arguments...)}}
+	return &regionError{kind: "other", wireError: *regionerror.NewMessage(format, arguments...).Wire}
 }
 
 func newStoreNotMatchError(requestStoreID, actualStoreID uint64) *regionError {
-	return &regionError{kind: "store_not_match", wireError: wireError{
-		Message:       fmt.Sprintf("to store id %d, mine %d", requestStoreID, actualStoreID),
-		StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: requestStoreID, ActualStoreId: actualStoreID},
-	}}
+	return &regionError{kind: "store_not_match", wireError: *regionerror.NewStoreNotMatch(requestStoreID, actualStoreID).Wire}
 }
 
 func newRegionNotFoundError(id uint64) *regionError {
-	return &regionError{kind: "region_not_found", wireError: wireError{
-		Message:        fmt.Sprintf("region %d not found", id),
-		RegionNotFound: &errorpb.RegionNotFound{RegionId: id},
-	}}
+	return &regionError{kind: "region_not_found", wireError: *regionerror.NewRegionNotFound(id).Wire}
 }
 
 func newMismatchPeerIDError(requestPeerID, storePeerID uint64) *regionError {
-	return &regionError{kind: "mismatch_peer_id", dependsOnPeers: true, wireError: wireError{
-		Message:        fmt.Sprintf("mismatch peer id %d != %d", requestPeerID, storePeerID),
-		MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: requestPeerID, StorePeerId: storePeerID},
-	}}
+	return &regionError{kind: "mismatch_peer_id", dependsOnPeers: true, wireError: *regionerror.NewMismatchPeerID(requestPeerID, storePeerID).Wire}
 }
 
-// newNotLeaderError redirects the client to leader. With a nil leader the
-// client backs off and tries another peer.
 func newNotLeaderError(id uint64, leader *metapb.Peer) *regionError {
-	hint := "None"
-	if leader != nil {
-		hint = fmt.Sprintf("Some(id: %d store_id: %d)", leader.Id, leader.StoreId)
-	}
-	return &regionError{kind: "not_leader", wireError: wireError{
-		Message:   fmt.Sprintf("peer is not leader for region %d, leader may %s", id, hint),
-		NotLeader: &errorpb.NotLeader{RegionId: id, Leader: leader},
-	}}
+	return &regionError{kind: "not_leader", wireError: *regionerror.NewNotLeader(id, leader).Wire}
 }
 
 func newStaleCommandError() *regionError {
-	return &regionError{kind: "stale_command", wireError: wireError{Message: "stale command", StaleCommand: &errorpb.StaleCommand{}}}
+	return &regionError{kind: "stale_command", wireError: *regionerror.NewStaleCommand().Wire}
 }
 
 func newEpochNotMatchError(record *topology.Region, request *metapb.RegionEpoch, siblings []*topology.Region) *regionError {
-	currentRegions := []*metapb.Region{record.Meta()}
-	for _, sibling := range siblings {
-		currentRegions = append(currentRegions, sibling.Meta())
-	}
-	return &regionError{kind: "epoch_not_match", wireError: wireError{
-		Message: fmt.Sprintf("EpochNotMatch current epoch of region %d is conf_ver: %d version: %d, but you sent conf_ver: %d version: %d",
-			record.ID, record.ConfVersion, record.Version, request.GetConfVer(), request.GetVersion()),
-		EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: currentRegions},
-	}}
+	return &regionError{kind: "epoch_not_match", wireError: *regionerror.NewEpochNotMatch(record, request, siblings).Wire}
 }
 
 func newFlashbackInProgressError(record *topology.Region) *regionError {
-	return &regionError{kind: "flashback_in_progress", wireError: wireError{
-		Message:             fmt.Sprintf("region %d is in the flashback progress with start_ts %d", record.ID, record.FlashbackStartTS),
-		FlashbackInProgress: &errorpb.FlashbackInProgress{RegionId: record.ID, FlashbackStartTs: record.FlashbackStartTS},
-	}}
+	return &regionError{kind: "flashback_in_progress", wireError: *regionerror.NewFlashbackInProgress(record).Wire}
 }
 
 func newMaxTimestampNotSyncedError(id uint64) *regionError {
-	return &regionError{kind: "max_timestamp_not_synced", wireError: wireError{
-		Message:               fmt.Sprintf("max timestamp of region %d is not synced with placement", id),
-		MaxTimestampNotSynced: &errorpb.MaxTimestampNotSynced{},
-	}}
+	return &regionError{kind: "max_timestamp_not_synced", wireError: *regionerror.NewMaxTimestampNotSynced(id).Wire}
 }
 
 func newKeyNotInRegionError(record *topology.Region, rawKey []byte) *regionError {
-	return &regionError{kind: "key_not_in_region", wireError: wireError{
-		Message: fmt.Sprintf("key is not in region key range for region %d", record.ID),
-		KeyNotInRegion: &errorpb.KeyNotInRegion{
-			Key: codec.EncodeBytes(nil, rawKey), RegionId: record.ID, StartKey: record.StartKey, EndKey: record.EndKey,
-		},
-	}}
+	return &regionError{kind: "key_not_in_region", wireError: *regionerror.NewKeyNotInRegion(record, codec.EncodeBytes(nil, rawKey)).Wire}
 }

@@ -78,13 +78,8 @@ type LookupOptions struct {
 // an open region and a current request it takes no lock and allocates nothing.
 // It waits up to lookupTimeout for a region that is changing.
 func (m *Manager) Lookup(ctx context.Context, request *kvrpcpb.Context, options LookupOptions) (*Region, *errorpb.Error) {
-	current := m.current.Load()
-	found := current.getOpenRegion(request.GetRegionId())
-	if found == nil || !isCurrentRequest(found, current.storeID, request) || !current.lease.isProbablyValid() {
-		if ctx.Err() != nil {
-			// Nobody gets this answer, so it is not counted: an inline command runs again on a worker.
-			return nil, &newNotLeaderError(request.GetRegionId(), nil).wireError
-		}
+	found := m.FindOpenRegion(request)
+	if found == nil {
 		var err *regionError
 		if found, err = m.lookUpSlowly(ctx, request, options); err != nil {
 			if err.NotLeader != nil {
@@ -92,10 +87,9 @@ func (m *Manager) Lookup(ctx context.Context, request *kvrpcpb.Context, options 
 			}
 			return nil, err.report()
 		}
-		current.prefetchNeighbors(found)
+		m.current.Load().prefetchNeighbors(found)
 	}
-	found.usage.recordRequest(options.Key, options.WriteBytes)
-	m.monitor.markActive(found)
+	m.RecordRequest(found, options)
 	return found, nil
 }
 

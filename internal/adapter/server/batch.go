@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 )
 
@@ -33,7 +32,8 @@ type batchStream struct {
 	stream  tikvpb.Tikv_BatchCommandsServer
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	inline  *command.InlineContext
+	// signal announces the outcome of a pending call's write.
+	signal chan struct{}
 	// pending belongs to the goroutine that set isFinishing.
 	pending []pendingCall
 
@@ -53,10 +53,9 @@ type batchStream struct {
 
 // BatchCommands implements tikvpb.TikvServer.
 func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
-	b := &batchStream{service: s, stream: stream}
+	b := &batchStream{service: s, stream: stream, signal: make(chan struct{}, 1)}
 	b.progress.L = &b.mutex
 	b.ctx, b.cancel = context.WithCancelCause(stream.Context())
-	b.inline = command.NewInlineContext(b.ctx)
 	go func() { b.cancel(b.receive()) }()
 	<-b.ctx.Done()
 	if err := context.Cause(b.ctx); !errors.Is(err, io.EOF) {

@@ -20,7 +20,6 @@ type batchCall struct {
 	startTime time.Time
 
 	// dispatch sets these.
-	ctx  context.Context
 	name string
 	// result is the response inside its BatchCommands wrapper.
 	result any
@@ -31,14 +30,13 @@ func run[Request contextRequest, Response any](
 	c *batchCall, name string, request Request, handle func(context.Context, Request) (*Response, error),
 ) (response *Response) {
 	c.name = name
-	response, c.err = invoke(c.ctx, c.stream.service, name, request, handle)
+	response, c.err = invoke(c.stream.ctx, c.stream.service, name, request, handle)
 	c.result = response
 	return response
 }
 
 // dispatch runs the call's command. The response has no command if the request had none.
-func (c *batchCall) dispatch(ctx context.Context) *tikvpb.BatchCommandsResponse_Response {
-	c.ctx = ctx
+func (c *batchCall) dispatch() *tikvpb.BatchCommandsResponse_Response {
 	s, response := c.stream.service, &tikvpb.BatchCommandsResponse_Response{}
 	switch command := c.request.GetCmd().(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Get:

@@ -1,10 +1,13 @@
 package server
 
 import (
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"context"
+	"errors"
+
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/parvane/kvbridge/internal/adapter/command"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 )
 
 const (
@@ -17,53 +20,78 @@ const (
 // pendingCall is an inline write whose response waits for its commit.
 type pendingCall struct {
 	batchCall
-	response *tikvpb.BatchCommandsResponse_Response
-	write    *command.PendingWrite
+	response   *tikvpb.BatchCommandsResponse_Response
+	completion *command.Completion
 }
 
-func canRunInline(request *tikvpb.BatchCommandsRequest_Request) bool {
-	isLocal := func(request *kvrpcpb.Context) bool { return !request.GetReplicaRead() && !request.GetStaleRead() }
-	switch command := request.GetCmd().(type) {
+// startInline runs a command with command.Options.NoWait.
+func startInline[Request contextRequest, Response any](
+	c *pendingCall, name string, request Request,
+	start func(*command.Service, context.Context, Request, command.Options) (*Response, *command.Completion, error),
+) *Response {
+	return run(&c.batchCall, name, request, func(ctx context.Context, request Request) (response *Response, err error) {
+		if allowsFollower(request.GetContext()) {
+			return nil, engine.ErrWouldBlock
+		}
+		response, c.completion, err = start(c.stream.service.Service, ctx, request, command.Options{NoWait: true, Signal: c.stream.signal})
+		return response, err
+	})
+}
+
+// dispatchInline runs the call's command if that needs no wait other than for its
+// commit, and reports whether it did.
+func (c *pendingCall) dispatchInline() bool {
+	var response tikvpb.BatchCommandsResponse_Response
+	switch request := c.request.GetCmd().(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Get:
-		return isLocal(command.Get.GetContext())
+		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Get{
+			Get: startInline(c, "KvGet", request.Get, (*command.Service).StartGet)}
 	case *tikvpb.BatchCommandsRequest_Request_BatchGet:
-		return isLocal(command.BatchGet.GetContext()) && len(command.BatchGet.GetKeys()) <= maxInlineReadKeys
-	case *tikvpb.BatchCommandsRequest_Request_PessimisticLock,
-		*tikvpb.BatchCommandsRequest_Request_Prewrite,
-		*tikvpb.BatchCommandsRequest_Request_Commit:
-		return true
+		if len(request.BatchGet.GetKeys()) > maxInlineReadKeys {
+			return false
+		}
+		response.Cmd = &tikvpb.BatchCommandsResponse_Response_BatchGet{
+			BatchGet: startInline(c, "KvBatchGet", request.BatchGet, (*command.Service).StartBatchGet)}
+	case *tikvpb.BatchCommandsRequest_Request_PessimisticLock:
+		response.Cmd = &tikvpb.BatchCommandsResponse_Response_PessimisticLock{
+			PessimisticLock: startInline(c, "KvPessimisticLock", request.PessimisticLock, (*command.Service).StartPessimisticLock)}
+	case *tikvpb.BatchCommandsRequest_Request_Prewrite:
+		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Prewrite{
+			Prewrite: startInline(c, "KvPrewrite", request.Prewrite, (*command.Service).StartPrewrite)}
+	case *tikvpb.BatchCommandsRequest_Request_Commit:
+		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Commit{
+			Commit: startInline(c, "KvCommit", request.Commit, (*command.Service).StartCommit)}
 	}
-	return false
+	if response.Cmd == nil || errors.Is(c.err, engine.ErrWouldBlock) {
+		return false
+	}
+	c.response = new(response)
+	return true
 }
 
-// start runs a command on the stream's goroutine if it needs no wait other than
-// for its commit, and otherwise on a worker. The caller must flush the stream.
+// start runs a command on the stream's goroutine if possible, and otherwise on a
+// worker. The caller must flush the stream.
 func (b *batchStream) start(call batchCall) {
-	if canRunInline(call.request) {
-		response := call.dispatch(b.inline)
-		write, wouldBlock := b.inline.TakeOutcome()
-		if write != nil {
-			b.addPending(pendingCall{batchCall: call, response: response, write: write})
-			return
-		}
-		if !wouldBlock {
-			call.complete(response)
-			return
-		}
+	switch inline := (pendingCall{batchCall: call}); {
+	case !inline.dispatchInline():
+		b.startWorker(call)
+	case inline.completion != nil:
+		b.addPending(inline)
+	default:
+		inline.complete(inline.response)
 	}
-	b.startWorker(call)
 }
 
 func (b *batchStream) startWorker(call batchCall) {
 	b.service.workers.start(func() {
-		call.complete(call.dispatch(b.ctx))
+		call.complete(call.dispatch())
 		b.flush()
 	})
 }
 
 func (b *batchStream) addPending(call pendingCall) {
 	b.mutex.Lock()
-	if call.write.NotifiesWaiters() || len(b.newPending) >= maxUncollectedCalls {
+	if len(b.newPending) >= maxUncollectedCalls {
 		b.mutex.Unlock()
 		b.finishOnWorker(call)
 		return
@@ -71,21 +99,21 @@ func (b *batchStream) addPending(call pendingCall) {
 	b.newPending = append(b.newPending, call)
 	wasFinishing := b.isFinishing
 	b.isFinishing = true
-	hasMissedSignal := call.write.CanFinish()
+	hasMissedSignal := call.completion.HasOutcome()
 	b.mutex.Unlock()
 	if hasMissedSignal {
-		b.inline.Signal()
+		engine.SendSignal(b.signal)
 	}
 	if !wasFinishing {
 		b.service.workers.start(b.finishPending)
 	}
 }
 
-// finishOnWorker keeps lock waits and memory independent of finishPending, which
-// blocks while this client does not read.
+// finishOnWorker frees the request without finishPending, which blocks
+// while this client does not read.
 func (b *batchStream) finishOnWorker(call pendingCall) {
 	b.service.workers.start(func() {
-		call.finish()
+		call.completeWrite()
 		b.flush()
 	})
 }
@@ -96,8 +124,8 @@ func (b *batchStream) finishPending() {
 	for b.collectPending() {
 		remaining := b.pending[:0]
 		for _, call := range b.pending {
-			if call.write.CanFinish() {
-				call.finish()
+			if call.completion.HasOutcome() {
+				call.completeWrite()
 			} else {
 				remaining = append(remaining, call)
 			}
@@ -105,7 +133,7 @@ func (b *batchStream) finishPending() {
 		clear(b.pending[len(remaining):])
 		b.pending = remaining
 		if b.flush(); len(remaining) > 0 {
-			b.inline.WaitForProgress(remaining[0].write)
+			remaining[0].completion.WaitForSignal(b.signal)
 		}
 	}
 }
@@ -120,9 +148,11 @@ func (b *batchStream) collectPending() bool {
 	return b.isFinishing
 }
 
-func (c *pendingCall) finish() {
-	isApplied, err := c.write.Finish()
-	if !isApplied && err == nil {
+// completeWrite waits for the outcome and queues the response. A write that was
+// not applied runs again on a worker.
+func (c *pendingCall) completeWrite() {
+	err := c.completion.Wait()
+	if err != nil && !errors.Is(err, engine.ErrUnknownOutcome) {
 		c.stream.startWorker(c.batchCall)
 		return
 	}

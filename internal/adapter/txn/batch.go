@@ -11,18 +11,6 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
-// Host gives rules the node state that lies outside the latched keys.
-type Host interface {
-	// RaiseMaxTS validates ts and makes later commit timestamps exceed it.
-	RaiseMaxTS(ts uint64) error
-	// HasRecords reports whether any key in [start, end) has a record.
-	HasRecords(start, end []byte) (bool, error)
-	// OnCommitted notes that the transaction startTS is known to be committed.
-	OnCommitted(startTS uint64)
-	// IsKnownCommitted reports whether OnCommitted was called recently for startTS.
-	IsKnownCommitted(startTS uint64) bool
-}
-
 // LockChange is the write or the removal of one key's lock.
 type LockChange struct {
 	Key []byte
@@ -60,7 +48,7 @@ type Batch struct {
 	reader mvcc.KeyReader
 	// writer is the same object as reader, or nil in a batch that is never applied.
 	writer mvcc.Writer
-	host   Host
+	inputs Inputs
 	region *Region
 	// keys are the latched keys.
 	keys [][]byte
@@ -74,6 +62,8 @@ type Batch struct {
 	records          []recordChange
 	// committed holds the start timestamps of the transactions found committed.
 	committed []uint64
+	// maxTS is Effects.MaxTS.
+	maxTS uint64
 	// spansEntries is set when TiKV divides the writes among several small log entries.
 	spansEntries bool
 
@@ -100,10 +90,10 @@ func (b *Batch) truncate(end position) {
 }
 
 // Reset prepares b for a command on the latched keys. It keeps b's buffers.
-func (b *Batch) Reset(writer mvcc.Writer, host Host, region *Region, keys [][]byte) {
+func (b *Batch) Reset(writer mvcc.Writer, inputs Inputs, region *Region, keys [][]byte) {
 	b.discardWrites()
 	*b = Batch{
-		reader: writer, writer: writer, host: host, region: region, keys: keys,
+		reader: writer, writer: writer, inputs: inputs, region: region, keys: keys,
 		locks: b.locks, records: b.records, committed: b.committed,
 	}
 }
@@ -130,20 +120,12 @@ func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int
 		}
 	}
 	b.applyLocks()
-	for _, startTS := range b.committed {
-		b.host.OnCommitted(startTS)
-	}
 	return nil
 }
 
 // HasRecordOrRelease reports whether the batch changes a record or releases a lock.
 func (b *Batch) HasRecordOrRelease() bool {
 	return len(b.records) > 0 || slices.ContainsFunc(b.locks, func(change LockChange) bool { return change.Lock == nil })
-}
-
-// ListLockChanges returns the lock changes in order. They are valid until Reset.
-func (b *Batch) ListLockChanges() []LockChange {
-	return b.locks
 }
 
 func (b *Batch) applyLocks() {
@@ -179,7 +161,7 @@ func (b *Batch) prefetchHistory(ts uint64) {
 
 func (b *Batch) raiseMaxTS(ts uint64) {
 	if b.err == nil {
-		b.err = b.host.RaiseMaxTS(ts)
+		b.maxTS = max(b.maxTS, ts)
 	}
 }
 

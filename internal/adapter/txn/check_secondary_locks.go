@@ -3,6 +3,7 @@ package txn
 import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -31,7 +32,7 @@ func (b *Batch) decideSecondary(key []byte, lock *mvcc.Lock, startTS uint64) (co
 	if lock != nil && !isShared(lock) && lock.StartTS == startTS {
 		if state.isDecided() && !lock.IsLockedWithConflict {
 			// TiKV panics here. client-go would take a key error for a rollback.
-			return 0, NewMessageError("transaction %d has both a pessimistic lock and a record on one key", startTS)
+			return 0, regionerror.NewMessage("transaction %d has both a pessimistic lock and a record on one key", startTS)
 		}
 		b.releaseLock(key, lock, startTS, 0)
 		lock = nil

@@ -5,6 +5,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/raft_cmdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -43,7 +44,7 @@ func checkEntrySize(writeBytes int, context *kvrpcpb.Context, maxEntryBytes int)
 		Term: context.GetTerm(), SyncLog: context.GetSyncLog(), ReplicaRead: context.GetReplicaRead(), ResourceGroupName: group,
 	}
 	if size := writeBytes + computeFieldBytes(header.Size()); size > maxEntryBytes {
-		return newEntryTooLargeError(context.GetRegionId(), size)
+		return regionerror.NewEntryTooLarge(context.GetRegionId(), size)
 	}
 	return nil
 }

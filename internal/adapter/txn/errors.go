@@ -10,9 +10,11 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 )
 
-// This file defines the wire form of every error. The texts of retryable and
+// This file defines the wire form of every key error. The texts of retryable and
 // abort errors keep TiKV's variant names and nesting, because the SQL layer may
 // match them. They contain keys, so Error never returns them.
 
@@ -37,11 +39,7 @@ func (e *KeyError) toError() error {
 }
 
 // RegionError tells the client that the command was not applied and how to retry.
-type RegionError struct {
-	Wire *errorpb.Error
-}
-
-func (e *RegionError) Error() string { return "region error: " + e.Wire.GetMessage() }
+type RegionError = regionerror.Error
 
 // SplitError returns err in the one of its three results that carries it. The
 // last is an error that has no wire form and must fail the transport.
@@ -202,53 +200,7 @@ func (r *Region) newInvalidRangeError(start, end []byte) *KeyError {
 // NewKeyNotInRegionError reports wireKey, which is in the form of the region's
 // wire bounds.
 func (r *Region) NewKeyNotInRegionError(wireKey []byte) *RegionError {
-	return &RegionError{Wire: &errorpb.Error{
-		Message: fmt.Sprintf("key is not in region %d", r.Record.ID),
-		KeyNotInRegion: &errorpb.KeyNotInRegion{
-			Key: wireKey, RegionId: r.Record.ID, StartKey: r.Record.StartKey, EndKey: r.Record.EndKey},
-	}}
-}
-
-func newEntryTooLargeError(regionID uint64, size int) *RegionError {
-	return &RegionError{Wire: &errorpb.Error{
-		Message:           fmt.Sprintf("raft entry is too large, region %d, entry size %d", regionID, size),
-		RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: regionID, EntrySize: uint64(size)},
-	}}
-}
-
-// NewReplyTooLargeError has the one form that client-go returns to the caller of
-// every command. Its raw client would take a key error for an empty row.
-func NewReplyTooLargeError(regionID uint64, message string) *RegionError {
-	return &RegionError{Wire: &errorpb.Error{Message: message, RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: regionID}}}
-}
-
-// NewFlashbackNotPreparedError refuses a flashback that was not prepared.
-func NewFlashbackNotPreparedError(regionID uint64) *RegionError {
-	return &RegionError{Wire: &errorpb.Error{FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: regionID}}}
-}
-
-// NewBusyError makes client-go sleep for at least a second, outside its retry budget.
-func NewBusyError() *RegionError {
-	return &RegionError{Wire: &errorpb.Error{ServerIsBusy: &errorpb.ServerIsBusy{Reason: "scheduler is busy"}}}
-}
-
-// NewDeadlineError reports that max_execution_duration_ms passed. client-go
-// matches both strings.
-func NewDeadlineError() *RegionError {
-	return &RegionError{Wire: &errorpb.Error{
-		Message: "Deadline is exceeded", ServerIsBusy: &errorpb.ServerIsBusy{Reason: "deadline is exceeded"}}}
-}
-
-// NewUnavailableError makes client-go retry after 2 to 500 ms without dropping
-// its routing or marking the adapter as slow.
-func NewUnavailableError(regionID uint64, reason string) *RegionError {
-	return &RegionError{Wire: &errorpb.Error{
-		Message: reason, ReadIndexNotReady: &errorpb.ReadIndexNotReady{RegionId: regionID, Reason: reason}}}
-}
-
-// NewMessageError returns a region error that has only a message.
-func NewMessageError(format string, arguments ...any) *RegionError {
-	return &RegionError{Wire: &errorpb.Error{Message: fmt.Sprintf(format, arguments...)}}
+	return regionerror.NewKeyNotInRegion(r.Record, wireKey)
 }
 
 // ConvertToAbort returns the form that a region error takes in a field that

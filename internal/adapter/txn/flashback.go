@@ -5,6 +5,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -98,7 +99,7 @@ func (r *Reader) isFlashbackCommitted(request *kvrpcpb.FlashbackToVersionRequest
 			return err == nil, err
 		}
 	}
-	return false, NewFlashbackNotPreparedError(r.Region.Record.ID)
+	return false, regionerror.NewFlashbackNotPrepared(r.Region.Record.ID)
 }
 
 // FindFlashbackKeys returns the next keys, from start on, that are not restored yet.

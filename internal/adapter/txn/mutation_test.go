@@ -30,7 +30,7 @@ var ruleBugs = []ruleBug{
 	{"for_update_ts constraint accepts newer lock", "prewrite_key.go", "expected != k.own.ForUpdateTS", "expected > k.own.ForUpdateTS"},
 	{"prewrite lowers TTL", "prewrite_key.go", "lock.TTL = max(lock.TTL, k.own.TTL)", ""},
 	{"flush of equal generation overwrites", "prewrite_key.go", "k.own.Generation >= k.generation", "k.own.Generation > k.generation"},
-	{"status cache is not consulted", "prewrite.go", " || p.host.IsKnownCommitted(request.StartVersion)", ""},
+	{"status cache is not consulted", "prewrite.go", " || p.inputs.Commits.IsKnownCommitted(request.StartVersion)", ""},
 	{"blocked prewrite writes other keys", "prewrite.go", "> 0 {\n\t\tb.discardWrites()", "> 0 {\n\t\t_ = b"},
 	{"pessimistic lock ignores own rollback", "pessimistic_lock.go", "newest.CommitTS >= request.StartVersion && a.hasRollback", "newest.CommitTS == request.StartVersion && a.hasRollback"},
 	{"forced lock keeps requested for_update_ts", "pessimistic_lock.go", "a.buildLock(max(request.ForUpdateTs, result.conflictTS),", "a.buildLock(request.ForUpdateTs,"},

@@ -105,7 +105,7 @@ func (p *prewriter) prepare() error {
 		return p.region.checkSeek(p.mutations[0].Key)
 	}
 	// A duplicate that arrives after the commit must not lock index keys again.
-	p.isRetry = request.Context.GetIsRetryRequest() || p.host.IsKnownCommitted(request.StartVersion)
+	p.isRetry = request.Context.GetIsRetryRequest() || p.inputs.Commits.IsKnownCommitted(request.StartVersion)
 	if len(request.ForUpdateTsConstraints) > 0 {
 		p.expectedForUpdateTS = make(map[uint32]uint64, len(request.ForUpdateTsConstraints))
 	}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -239,10 +240,12 @@ func (k *keyPrewrite) checkAssertion(newest *mvcc.Record, isLoaded bool) *KeyErr
 // empty span changes only a Fast assertion and a lock's LastChange, so nothing else
 // needs this scan.
 func (p *prewriter) checkSpanIsEmpty() bool {
-	if !p.isSpanChecked && p.err == nil {
-		var hasRecords bool
-		hasRecords, p.err = p.host.HasRecords(p.mutations[0].Key, kv.KeyAfter(p.mutations[len(p.mutations)-1].Key))
-		p.isSpanChecked, p.isSpanEmpty = true, !hasRecords
+	if p.err == nil && !p.inputs.IsSpanKnown {
+		p.err = &SpanUnknownError{Start: p.mutations[0].Key, End: kv.KeyAfter(p.mutations[len(p.mutations)-1].Key), regionID: p.region.Record.ID}
+	} else if p.err == nil && !p.isSpanChecked {
+		// One of the request's own keys may have been written since the scan.
+		hasRecord := func(key []byte) bool { return p.seekRecord(key, mvcc.MaxTimestamp) != nil }
+		p.isSpanChecked, p.isSpanEmpty = true, p.inputs.IsSpanEmpty && !slices.ContainsFunc(p.keys, hasRecord)
 	}
 	return p.isSpanEmpty
 }

@@ -3,8 +3,6 @@ package transport
 import (
 	"net"
 	"sync"
-
-	"github.com/parvane/kvbridge/internal/base/rawsocket"
 )
 
 // boundedListener stops accepting while its connections are at the bound. Unlike
@@ -31,7 +29,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		<-l.slots
 		return nil, err
 	}
-	return &boundedConnection{Conn: rawsocket.Wrap(connection), releaseSlot: sync.OnceFunc(func() { <-l.slots })}, nil
+	return &boundedConnection{TCPConn: connection, releaseSlot: sync.OnceFunc(func() { <-l.slots })}, nil
 }
 
 func (l *boundedListener) Close() error {
@@ -40,11 +38,11 @@ func (l *boundedListener) Close() error {
 }
 
 type boundedConnection struct {
-	*rawsocket.Conn
+	*net.TCPConn
 	releaseSlot func()
 }
 
 func (c *boundedConnection) Close() error {
 	defer c.releaseSlot()
-	return c.Conn.Close()
+	return c.TCPConn.Close()
 }

@@ -13,8 +13,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-
-	"github.com/parvane/kvbridge/internal/base/rawsocket"
+	"syscall"
 )
 
 const (
@@ -57,7 +56,7 @@ type Frame struct {
 type Conn struct {
 	socket net.Conn
 	// rawSocket is nil under TLS, where only the writer goroutine writes.
-	rawSocket     nonBlockingWriter
+	rawSocket     syscall.RawConn
 	reader        *bufio.Reader
 	receivedBytes atomic.Uint64
 
@@ -73,9 +72,6 @@ type Conn struct {
 	closed      chan struct{}
 }
 
-// nonBlockingWriter is implemented by *rawsocket.Conn and its wrappers.
-type nonBlockingWriter interface{ TryWrite(buffer []byte) int }
-
 type socketReader struct{ conn *Conn }
 
 func (r socketReader) Read(buffer []byte) (int, error) {
@@ -85,9 +81,6 @@ func (r socketReader) Read(buffer []byte) (int, error) {
 }
 
 func newConn(socket net.Conn) *Conn {
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		socket = rawsocket.Wrap(tcp)
-	}
 	conn := &Conn{
 		socket:      socket,
 		writeSignal: make(chan struct{}, 1),
@@ -95,7 +88,9 @@ func newConn(socket net.Conn) *Conn {
 		closed:      make(chan struct{}),
 	}
 	conn.reader = bufio.NewReaderSize(socketReader{conn}, readBufferBytes)
-	conn.rawSocket, _ = socket.(nonBlockingWriter)
+	if tcp, isTCP := socket.(syscall.Conn); isTCP {
+		conn.rawSocket, _ = tcp.SyscallConn() // After an error it is nil.
+	}
 	go conn.runWriter()
 	return conn
 }
@@ -196,7 +191,7 @@ func (c *Conn) Flush() {
 	buffer := c.takeQueue()
 	c.mutex.Unlock()
 
-	written := c.rawSocket.TryWrite(buffer)
+	written := c.tryWrite(buffer)
 
 	c.mutex.Lock()
 	if written < len(buffer) {
@@ -210,6 +205,16 @@ func (c *Conn) Flush() {
 	if hasMore {
 		c.writeSignal <- struct{}{}
 	}
+}
+
+// tryWrite writes the prefix of buffer that the kernel accepts at once, and returns
+// its length. It ignores errors, which the writer goroutine meets again.
+func (c *Conn) tryWrite(buffer []byte) (count int) {
+	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
+		count, _ = syscall.Write(int(descriptor), buffer)
+		return true
+	})
+	return max(count, 0)
 }
 
 // FlushAsync lets the writer goroutine send the queue, so that frames enqueued

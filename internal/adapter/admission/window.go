@@ -1,4 +1,4 @@
-package command
+package admission
 
 import (
 	"context"
@@ -29,36 +29,40 @@ var bulkWaitSeconds = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "kvbridge_command_bulk_wait_seconds_total", Help: "Time that bulk commands have waited for their window.",
 })
 
-// bulkWindow bounds the cost of the bulk commands that run, from before they take
+// window bounds the cost of the bulk commands that run, from before they take
 // latches until their writes are durable. A foreground command therefore queues
 // behind at most one window of bulk work in the adapter, the log and storage
-// together, and bulk work slows down when any of them does. Commands start in
-// order of arrival. One that costs more than the window runs alone.
-type bulkWindow struct {
-	size      int64
-	admission *admission
-	// queueHead is held by the first waiting command, so that its weight reflects
-	// the foreground's present load and not the load at its arrival.
-	queueHead, capacity *semaphore.Weighted
-	startTime           time.Time
+// together, and bulk work slows down when any of them does. Commands of a class start
+// in order of arrival. One that costs more than the window runs alone.
+type window struct {
+	size       int64
+	controller *Controller
+	capacity   *semaphore.Weighted
+	startTime  time.Time
 	// busyUntil is a duration since startTime.
 	busyUntil atomic.Int64
 }
 
-func newBulkWindow(size int64, admission *admission) *bulkWindow {
-	return &bulkWindow{
-		size: size, admission: admission, startTime: time.Now(),
-		queueHead: semaphore.NewWeighted(1), capacity: semaphore.NewWeighted(size),
-	}
+func newWindow(size int64, controller *Controller) *window {
+	return &window{size: size, controller: controller, capacity: semaphore.NewWeighted(size), startTime: time.Now()}
+}
+
+// windowQueue holds the commands of one class that wait for a window. The queues
+// of one window take turns.
+type windowQueue struct {
+	*window
+	// head is held by the first waiting command, so that its weight reflects the
+	// foreground's present load and not the load at its arrival.
+	head *semaphore.Weighted
 }
 
 // acquire waits until a command on keys may run. The caller must release weight.
-func (w *bulkWindow) acquire(ctx context.Context, keys [][]byte, valueBytes int) (weight int64, err error) {
+func (w *windowQueue) acquire(ctx context.Context, keys [][]byte, valueBytes int) (weight int64, err error) {
 	arrival := time.Now()
-	if err := w.queueHead.Acquire(ctx, 1); err != nil {
+	if err := w.head.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
-	defer w.queueHead.Release(1)
+	defer w.head.Release(1)
 	weight = computeCost(keys, valueBytes)
 	if !w.isForegroundBusy() {
 		weight /= idleWindowFactor
@@ -71,19 +75,15 @@ func (w *bulkWindow) acquire(ctx context.Context, keys [][]byte, valueBytes int)
 
 func computeCost(keys [][]byte, valueBytes int) int64 {
 	if valueBytes == 0 {
-		return int64(storedKeyCost*len(keys) + computeWriteBytes(keys, 0))
+		return int64(storedKeyCost*len(keys) + ComputeRequestBytes(keys, 0))
 	}
-	return int64(keyCost*len(keys) + computeWriteBytes(keys, valueBytes))
-}
-
-func (w *bulkWindow) release(weight int64) {
-	w.capacity.Release(weight)
+	return int64(keyCost*len(keys) + ComputeRequestBytes(keys, valueBytes))
 }
 
 // isForegroundBusy samples the foreground's load, which costs the foreground nothing.
-func (w *bulkWindow) isForegroundBusy() bool {
+func (w *window) isForegroundBusy() bool {
 	now := time.Since(w.startTime)
-	if w.admission.getForegroundBytes() >= busyForegroundBytes {
+	if w.controller.getForegroundBytes() >= busyForegroundBytes {
 		w.busyUntil.Store(int64(now + busyPeriod))
 	}
 	return int64(now) < w.busyUntil.Load()

@@ -1,16 +1,16 @@
-package lockwait
+package deadlock
 
 import (
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/deadlock"
+	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
 )
 
 const (
-	// edgeLifetime removes edges whose cleanup was lost. No wait lasts longer.
-	edgeLifetime = MaxWaitDuration
+	// EdgeLifetime removes edges whose cleanup was lost. No wait may last longer.
+	EdgeLifetime = time.Second
 	// maxEdgeCount bounds the graph. Beyond it a new edge is checked for a cycle
 	// but not stored.
 	maxEdgeCount = 1_000_000
@@ -38,8 +38,8 @@ type waitEdge struct {
 	expiry           time.Time
 }
 
-func (e *waitEdge) buildEntry() *deadlock.WaitForEntry {
-	return &deadlock.WaitForEntry{
+func (e *waitEdge) buildEntry() *deadlockpb.WaitForEntry {
+	return &deadlockpb.WaitForEntry{
 		Txn: e.waiterTS, WaitForTxn: e.lock.holderTS,
 		KeyHash: e.lock.keyHash, Key: e.lock.key, ResourceGroupTag: e.resourceGroupTag,
 	}
@@ -61,35 +61,35 @@ func newWaitGraph() *waitGraph {
 
 // apply updates the graph and returns one response for each victim. A Detect
 // request with an empty list of replacements adds an edge that follows later ones.
-func (g *waitGraph) apply(request *deadlock.DeadlockRequest, now time.Time) []*deadlock.DeadlockResponse {
+func (g *waitGraph) apply(request *deadlockpb.DeadlockRequest, now time.Time) []*deadlockpb.DeadlockResponse {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sweepExpiredEdges(now)
 	entry := &request.Entry
-	var responses []*deadlock.DeadlockResponse
+	var responses []*deadlockpb.DeadlockResponse
 	switch {
 	case len(request.ReplaceLocksByKeys.GetItems()) > 0:
 		for _, item := range request.ReplaceLocksByKeys.Items {
 			responses = append(responses, g.replaceHolder(item, now)...)
 		}
-	case request.Tp == deadlock.DeadlockRequestType_Detect:
+	case request.Tp == deadlockpb.DeadlockRequestType_Detect:
 		responses = g.addEdge(entry, request.ReplaceLocksByKeys != nil, now)
-	case request.Tp == deadlock.DeadlockRequestType_CleanUpWaitFor:
+	case request.Tp == deadlockpb.DeadlockRequestType_CleanUpWaitFor:
 		g.removeKeyEdge(entry.Txn, entry.KeyHash)
-	case request.Tp == deadlock.DeadlockRequestType_CleanUp:
+	case request.Tp == deadlockpb.DeadlockRequestType_CleanUp:
 		g.removeEdges(entry.Txn, func(*waitEdge) bool { return true })
 	}
 	return responses
 }
 
-func (g *waitGraph) addEdge(entry *deadlock.WaitForEntry, followsHolder bool, now time.Time) []*deadlock.DeadlockResponse {
+func (g *waitGraph) addEdge(entry *deadlockpb.WaitForEntry, followsHolder bool, now time.Time) []*deadlockpb.DeadlockResponse {
 	g.removeKeyEdge(entry.Txn, entry.KeyHash)
 	if entry.Txn == entry.WaitForTxn {
 		return nil
 	}
 	path := g.findPath(entry.WaitForTxn, now, func(edge *waitEdge) bool { return edge.lock.holderTS == entry.Txn })
 	if path != nil {
-		return []*deadlock.DeadlockResponse{buildResponse(entry, path)}
+		return []*deadlockpb.DeadlockResponse{buildResponse(entry, path)}
 	}
 	if g.edgeCount >= maxEdgeCount {
 		droppedRequestCounter.Inc()
@@ -104,13 +104,13 @@ func (g *waitGraph) addEdge(entry *deadlock.WaitForEntry, followsHolder bool, no
 	lock.edgeCount++
 	g.edgeCount++
 	g.edges[entry.Txn] = append(g.edges[entry.Txn], &waitEdge{
-		waiterTS: entry.Txn, lock: lock, resourceGroupTag: entry.ResourceGroupTag, expiry: now.Add(edgeLifetime)})
+		waiterTS: entry.Txn, lock: lock, resourceGroupTag: entry.ResourceGroupTag, expiry: now.Add(EdgeLifetime)})
 	return nil
 }
 
 // replaceHolder redirects the fair waiters of one lock. Each of them that the new
 // holder waits for, directly or not, closes a cycle.
-func (g *waitGraph) replaceHolder(item *deadlock.ReplaceLockByKeyItem, now time.Time) []*deadlock.DeadlockResponse {
+func (g *waitGraph) replaceHolder(item *deadlockpb.ReplaceLockByKeyItem, now time.Time) []*deadlockpb.DeadlockResponse {
 	lock := g.locks[lockID{keyHash: item.GetKeyHash(), holderTS: item.GetOldLockTs(), followsHolder: true}]
 	if lock == nil {
 		return nil
@@ -120,7 +120,7 @@ func (g *waitGraph) replaceHolder(item *deadlock.ReplaceLockByKeyItem, now time.
 	g.locks[lock.lockID] = lock
 	g.removeKeyEdge(lock.holderTS, lock.keyHash)
 
-	var responses []*deadlock.DeadlockResponse
+	var responses []*deadlockpb.DeadlockResponse
 	for {
 		path := g.findPath(lock.holderTS, now, func(edge *waitEdge) bool { return edge.lock == lock })
 		if path == nil {
@@ -134,8 +134,8 @@ func (g *waitGraph) replaceHolder(item *deadlock.ReplaceLockByKeyItem, now time.
 
 // buildResponse describes a cycle. path leads from the holder back to the
 // victim, so its last edge names the key that the victim holds.
-func buildResponse(victim *deadlock.WaitForEntry, path []*waitEdge) *deadlock.DeadlockResponse {
-	response := &deadlock.DeadlockResponse{Entry: *victim, DeadlockKeyHash: path[len(path)-1].lock.keyHash}
+func buildResponse(victim *deadlockpb.WaitForEntry, path []*waitEdge) *deadlockpb.DeadlockResponse {
+	response := &deadlockpb.DeadlockResponse{Entry: *victim, DeadlockKeyHash: path[len(path)-1].lock.keyHash}
 	for _, edge := range path {
 		response.WaitChain = append(response.WaitChain, edge.buildEntry())
 	}
@@ -198,7 +198,7 @@ func (g *waitGraph) sweepExpiredEdges(now time.Time) {
 	if now.Before(g.nextSweep) {
 		return
 	}
-	g.nextSweep = now.Add(edgeLifetime)
+	g.nextSweep = now.Add(EdgeLifetime)
 	for waiterTS := range g.edges {
 		g.removeEdges(waiterTS, func(edge *waitEdge) bool { return !now.Before(edge.expiry) })
 	}

@@ -1,0 +1,145 @@
+// Package regionerror builds every region error that an adapter returns.
+package regionerror
+
+import (
+	"fmt"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+)
+
+// Error tells the client that the command was not applied and how to retry.
+type Error struct {
+	Wire *errorpb.Error
+}
+
+func (e *Error) Error() string { return "region error: " + e.Wire.GetMessage() }
+
+// NewMessage returns an error that has only a message.
+func NewMessage(format string, arguments ...any) *Error {
+	return &Error{&errorpb.Error{Message: fmt.Sprintf(format, arguments...)}}
+}
+
+// NewStoreNotMatch refuses a request for another adapter.
+func NewStoreNotMatch(requestStoreID, actualStoreID uint64) *Error {
+	return &Error{&errorpb.Error{
+		Message:       fmt.Sprintf("to store id %d, mine %d", requestStoreID, actualStoreID),
+		StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: requestStoreID, ActualStoreId: actualStoreID},
+	}}
+}
+
+// NewRegionNotFound refuses a request for a region of which the adapter is no peer.
+func NewRegionNotFound(regionID uint64) *Error {
+	return &Error{&errorpb.Error{
+		Message: fmt.Sprintf("region %d not found", regionID), RegionNotFound: &errorpb.RegionNotFound{RegionId: regionID}}}
+}
+
+// NewMismatchPeerID refuses a request for a former peer.
+func NewMismatchPeerID(requestPeerID, storePeerID uint64) *Error {
+	return &Error{&errorpb.Error{
+		Message:        fmt.Sprintf("mismatch peer id %d != %d", requestPeerID, storePeerID),
+		MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: requestPeerID, StorePeerId: storePeerID},
+	}}
+}
+
+// NewNotLeader redirects the client to leader. With a nil leader the client backs
+// off and tries another peer.
+func NewNotLeader(regionID uint64, leader *metapb.Peer) *Error {
+	hint := "None"
+	if leader != nil {
+		hint = fmt.Sprintf("Some(id: %d store_id: %d)", leader.Id, leader.StoreId)
+	}
+	return &Error{&errorpb.Error{
+		Message:   fmt.Sprintf("peer is not leader for region %d, leader may %s", regionID, hint),
+		NotLeader: &errorpb.NotLeader{RegionId: regionID, Leader: leader},
+	}}
+}
+
+// NewStaleCommand refuses a request from an old term.
+func NewStaleCommand() *Error {
+	return &Error{&errorpb.Error{Message: "stale command", StaleCommand: &errorpb.StaleCommand{}}}
+}
+
+// NewEpochNotMatch lists record and then siblings as the current regions.
+func NewEpochNotMatch(record *topology.Region, request *metapb.RegionEpoch, siblings []*topology.Region) *Error {
+	currentRegions := []*metapb.Region{record.Meta()}
+	for _, sibling := range siblings {
+		currentRegions = append(currentRegions, sibling.Meta())
+	}
+	return &Error{&errorpb.Error{
+		Message: fmt.Sprintf("EpochNotMatch current epoch of region %d is conf_ver: %d version: %d, but you sent conf_ver: %d version: %d",
+			record.ID, record.ConfVersion, record.Version, request.GetConfVer(), request.GetVersion()),
+		EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: currentRegions},
+	}}
+}
+
+// NewFlashbackInProgress refuses a command on a region with a flashback mark.
+func NewFlashbackInProgress(record *topology.Region) *Error {
+	return &Error{&errorpb.Error{
+		Message:             fmt.Sprintf("region %d is in the flashback progress with start_ts %d", record.ID, record.FlashbackStartTS),
+		FlashbackInProgress: &errorpb.FlashbackInProgress{RegionId: record.ID, FlashbackStartTs: record.FlashbackStartTS},
+	}}
+}
+
+// NewFlashbackNotPrepared refuses a flashback that was not prepared.
+func NewFlashbackNotPrepared(regionID uint64) *Error {
+	return &Error{&errorpb.Error{FlashbackNotPrepared: &errorpb.FlashbackNotPrepared{RegionId: regionID}}}
+}
+
+// NewMaxTimestampNotSynced refuses a command on a region whose new owner has no timestamp yet.
+func NewMaxTimestampNotSynced(regionID uint64) *Error {
+	return &Error{&errorpb.Error{
+		Message:               fmt.Sprintf("max timestamp of region %d is not synced with placement", regionID),
+		MaxTimestampNotSynced: &errorpb.MaxTimestampNotSynced{},
+	}}
+}
+
+// NewDataIsNotReady refuses a stale read above safeTS.
+func NewDataIsNotReady(regionID, peerID, safeTS uint64) *Error {
+	return &Error{&errorpb.Error{DataIsNotReady: &errorpb.DataIsNotReady{RegionId: regionID, PeerId: peerID, SafeTs: safeTS}}}
+}
+
+// NewKeyNotInRegion reports wireKey, which is in the form of the region's wire bounds.
+func NewKeyNotInRegion(record *topology.Region, wireKey []byte) *Error {
+	return &Error{&errorpb.Error{
+		Message:        fmt.Sprintf("key is not in region key range for region %d", record.ID),
+		KeyNotInRegion: &errorpb.KeyNotInRegion{Key: wireKey, RegionId: record.ID, StartKey: record.StartKey, EndKey: record.EndKey},
+	}}
+}
+
+// NewEntryTooLarge refuses writes that would make a Raft entry of size bytes.
+func NewEntryTooLarge(regionID uint64, size int) *Error {
+	return &Error{&errorpb.Error{
+		Message:           fmt.Sprintf("raft entry is too large, region %d, entry size %d", regionID, size),
+		RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: regionID, EntrySize: uint64(size)},
+	}}
+}
+
+// NewReplyTooLarge has the one form that client-go returns to the caller of every
+// command. Its raw client would take a key error for an empty row.
+func NewReplyTooLarge(regionID uint64, message string) *Error {
+	return &Error{&errorpb.Error{Message: message, RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: regionID}}}
+}
+
+// NewServerIsBusy makes client-go sleep for at least a second, outside its retry budget.
+func NewServerIsBusy(message, reason string) *Error {
+	return &Error{&errorpb.Error{Message: message, ServerIsBusy: &errorpb.ServerIsBusy{Reason: reason}}}
+}
+
+// NewBusy is the answer of TiKV's scheduler at its limits.
+func NewBusy() *Error {
+	return NewServerIsBusy("", "scheduler is busy")
+}
+
+// NewDeadlineExceeded reports that max_execution_duration_ms passed. client-go matches both strings.
+func NewDeadlineExceeded() *Error {
+	return NewServerIsBusy("Deadline is exceeded", "deadline is exceeded")
+}
+
+// NewUnavailable makes client-go retry after 2 to 500 ms without dropping its
+// routing or marking the adapter as slow.
+func NewUnavailable(regionID uint64, reason string) *Error {
+	return &Error{&errorpb.Error{Message: reason, ReadIndexNotReady: &errorpb.ReadIndexNotReady{RegionId: regionID, Reason: reason}}}
+}

@@ -1,0 +1,61 @@
+// Package fairshare divides a budget among clients without knowing their number.
+//
+// A client may hold at most shareFactor times the part of the budget that is free
+// (the dynamic threshold of Choudhury and Hahne). One greedy client then gets 2/3,
+// n of them leave 1/(2n+1) free, and a client that holds nothing is refused only
+// when nothing is free. See journal/shared-budgets.md.
+package fairshare
+
+import "sync/atomic"
+
+const shareFactor = 2
+
+// Budget is a quantity that clients share. Capacity must not change during use.
+type Budget struct {
+	Capacity int64
+	used     atomic.Int64
+}
+
+// Share is one client's part of one Budget. A nil Share is limited only by the capacity.
+type Share struct {
+	used atomic.Int64
+}
+
+// GetUsed returns the amount that the client holds.
+func (s *Share) GetUsed() int64 { return s.used.Load() }
+
+// GetUsed returns the amount that all clients hold.
+func (b *Budget) GetUsed() int64 { return b.used.Load() }
+
+// TryAcquire takes amount unless the client was at its limit before the call. So one
+// request can cross the limit, and none is too large to be admitted.
+func (b *Budget) TryAcquire(share *Share, amount int64) bool {
+	total, own := b.Add(share, amount)
+	if b.isAtLimit(total-amount, own-amount) {
+		b.Release(share, amount)
+		return false
+	}
+	return true
+}
+
+// Add takes amount regardless of any limit, and returns the new amounts of the budget and of share.
+func (b *Budget) Add(share *Share, amount int64) (total, own int64) {
+	if share == nil {
+		return b.used.Add(amount), amount
+	}
+	return b.used.Add(amount), share.used.Add(amount)
+}
+
+// Release returns amount.
+func (b *Budget) Release(share *Share, amount int64) {
+	b.Add(share, -amount)
+}
+
+// IsAtLimit reports whether TryAcquire would fail for share, which must not be nil.
+func (b *Budget) IsAtLimit(share *Share) bool {
+	return b.isAtLimit(b.GetUsed(), share.GetUsed())
+}
+
+func (b *Budget) isAtLimit(total, own int64) bool {
+	return own >= shareFactor*(b.Capacity-total)
+}
