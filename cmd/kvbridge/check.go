@@ -22,15 +22,16 @@ const (
 	checkConnectTimeout   = 30 * time.Second
 	checkProgressInterval = 10 * time.Second
 	maxCheckConcurrency   = 1024
+	defaultCheckRateMiB   = 128
 )
 
 type checkOptions struct {
 	store            connect.Config
 	security         transport.Security
 	clusterDirectory string
-	startKey, endKey string
-	isHex            bool
+	keyRange         keyRangeOptions
 	concurrency      int
+	rateMiB          int
 }
 
 func init() {
@@ -48,26 +49,12 @@ To spread the work over machines, give each a range of keys.` + keySyntaxHelp,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; selects its store")
-	flags.StringVar(&options.startKey, "start-key", "", "first `KEY` to check (default: the first of all)")
-	flags.StringVar(&options.endKey, "end-key", "", "`KEY` before which to stop (default: none)")
-	flags.BoolVar(&options.isHex, "hex", false, "KEY is hexadecimal")
-	flags.IntVar(&options.concurrency, "concurrency", mvcc.DefaultCheckConcurrency, "ranges that are read at once; lower it to spare a live cluster")
+	options.keyRange.addFlags(command)
+	flags.IntVar(&options.concurrency, "concurrency", mvcc.DefaultCheckConcurrency, "ranges that are read at once")
+	flags.IntVar(&options.rateMiB, "rate-mib", defaultCheckRateMiB, "limit on the MiB read from the store in a second; 0 is unlimited")
 	options.store.AddFlags(flags)
 	options.security.AddClientFlags(flags)
 	rootCommand.AddCommand(command)
-}
-
-func (o *checkOptions) parseSpan() (span mvcc.Span, err error) {
-	if span.Start, err = admin.ParseKey(o.startKey, o.isHex); err != nil {
-		return span, fmt.Errorf("--start-key: %w", err)
-	}
-	if span.End, err = admin.ParseKey(o.endKey, o.isHex); err != nil {
-		return span, fmt.Errorf("--end-key: %w", err)
-	}
-	if span.IsEmpty() {
-		return span, errors.New("--start-key is not below --end-key")
-	}
-	return span, nil
 }
 
 // selectClusterStore takes the store's flags from an adapter of the cluster in o.clusterDirectory.
@@ -99,11 +86,12 @@ func newProgressLogger() func(int, int, mvcc.CheckReport) {
 }
 
 func runCheck(ctx context.Context, options checkOptions) error {
-	span, err := options.parseSpan()
+	span, err := options.keyRange.parseSpan()
 	if err == nil && options.clusterDirectory != "" {
 		err = options.selectClusterStore()
 	}
-	if err := errors.Join(err, checkFlagRange("concurrency", options.concurrency, 1, maxCheckConcurrency)); err != nil {
+	if err := errors.Join(err, checkFlagRange("concurrency", options.concurrency, 1, maxCheckConcurrency),
+		checkFlagRange("rate-mib", options.rateMiB, 0, maxRateMiB)); err != nil {
 		return err
 	}
 	connectContext, cancel := context.WithTimeout(ctx, checkConnectTimeout)
@@ -113,6 +101,9 @@ func runCheck(ctx context.Context, options checkOptions) error {
 		return err
 	}
 	defer db.Close()
+	if options.rateMiB > 0 {
+		db = admin.ThrottleReads(db, options.rateMiB*mebibyte)
+	}
 	view, err := topology.Check(ctx, db)
 	if err != nil {
 		return fmt.Errorf("read the regions: %w", err)

@@ -86,11 +86,7 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	// The status port also shows client-go's request, backoff and commit-mode counters.
 	metrics.RegisterMetrics()
 	go measure.KeepLargeInitialStacks(ctx)
-	clientLogLevel := zapcore.DPanicLevel // client-go logs the faults that it recovers from as errors
-	if slog.Default().Enabled(ctx, slog.LevelDebug) {
-		clientLogLevel = zapcore.InfoLevel
-	}
-	frontend.ConfigureClients(config.Security, clientLogLevel)
+	frontend.ConfigureClients(config.Security, getClientLogLevel(ctx))
 
 	config.Progress = os.Stderr
 	report, err := workload.Run(ctx, config)
@@ -98,6 +94,15 @@ func runLoad(ctx context.Context, options loadOptions) error {
 		return err
 	}
 	return printReport(report, options.reportPath)
+}
+
+// getClientLogLevel silences client-go, which logs the faults that it recovers
+// from as errors, unless --log-level is debug.
+func getClientLogLevel(ctx context.Context) zapcore.Level {
+	if slog.Default().Enabled(ctx, slog.LevelDebug) {
+		return zapcore.InfoLevel
+	}
+	return zapcore.DPanicLevel
 }
 
 func flattenUsage(usage launcher.Usage) map[string]float64 {

@@ -64,6 +64,10 @@ func RegisterService(registrar grpc.ServiceRegistrar, config Config) {
 		if streamCount.Add(1) > maxStreamCount {
 			return status.Errorf(codes.ResourceExhausted, "adapter already serves %d change feeds", maxStreamCount)
 		}
+		// The header tells the client that this node is an adapter and not TiKV.
+		if err := connection.SendHeader(nil); err != nil {
+			return err
+		}
 		s := &stream{config: config, connection: connection}
 		s.availableBytes.Store(cmp.Or(config.BufferBytes, defaultBufferBytes))
 		return s.serve()

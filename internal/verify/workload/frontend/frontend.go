@@ -5,35 +5,25 @@ package frontend
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"math"
-	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/log"
-	"github.com/tikv/client-go/v2/config"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
-	"github.com/tikv/client-go/v2/txnkv"
-	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
 
-const (
-	connectTimeout = 30 * time.Second
-	// timestampBackoffMilliseconds is client-go's budget for fetching a timestamp.
-	timestampBackoffMilliseconds = 15000
-)
+// timestampBackoffMilliseconds is client-go's budget for fetching a timestamp.
+const timestampBackoffMilliseconds = 15000
 
 // Frontend is one SQL node, with its own connections, region cache and timestamp stream.
 type Frontend struct {
@@ -56,46 +46,13 @@ type Pool []*Frontend
 // ConfigureClients sets client-go's process-wide TLS settings and request origin, and sends its log
 // to standard error, from logLevel up.
 func ConfigureClients(security transport.Security, logLevel zapcore.Level) {
-	config.UpdateGlobal(func(global *config.Config) {
-		global.Security = config.NewSecurity(security.CAPath, security.CertPath, security.KeyPath, nil)
-	})
+	txnclient.Configure(security, logLevel)
 	tikvrpc.SetDefaultRequestOrigin(kvrpcpb.RequestOrigin_RequestOriginTiDB)
-	level := zap.NewAtomicLevelAt(logLevel)
-	core := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, level)
-	sampled := zapcore.NewSamplerWithOptions(core, time.Second, 3, 0)
-	log.ReplaceGlobals(zap.New(sampled), &log.ZapProperties{Core: sampled, Syncer: os.Stderr, Level: level})
 }
 
-// Connect opens one client with client-go's default settings.
+// Connect opens one client to the addresses of --pd.
 func Connect(ctx context.Context, pdAddresses []string) (*tikv.KVStore, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	type result struct {
-		client *txnkv.Client
-		err    error
-	}
-	defer time.AfterFunc(connectTimeout/10, func() { slog.Warn("waiting for a placement leader", "pd", pdAddresses) }).Stop()
-	// NewClient takes no context and retries for 100 s.
-	results := make(chan result)
-	go func() {
-		client, err := txnkv.NewClient(pdAddresses)
-		select {
-		case results <- result{client, err}:
-		case <-ctx.Done():
-			if err == nil {
-				_ = client.Close()
-			}
-		}
-	}()
-	select {
-	case r := <-results:
-		if r.err != nil {
-			return nil, fmt.Errorf("connect to --pd %s: %w", strings.Join(pdAddresses, ","), r.err)
-		}
-		return r.client.KVStore, nil
-	case <-ctx.Done():
-		return nil, fmt.Errorf("no placement leader answered at --pd %s within %v: %w", strings.Join(pdAddresses, ","), connectTimeout, ctx.Err())
-	}
+	return txnclient.Connect(ctx, "pd", pdAddresses)
 }
 
 // OpenPool opens count front ends, each on its own result of connect.

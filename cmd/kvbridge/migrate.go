@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/tikv/client-go/v2/kv"
+
+	"github.com/parvane/kvbridge/internal/ops/migrate"
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "migrate",
+		Short: "Move a live cluster's data between TiKV and kvbridge, in either direction",
+		Long: `Move a live cluster's data between TiKV and kvbridge, in either direction.
+
+Run copy, then leave follow running, and run compare. Stop all front ends, run
+cut-over, and start them on the target. To keep a way back, run follow with
+--from-pd and --to-pd exchanged. Every command can be killed and run again, on
+any machine. docs/migration.md has the procedure.`,
+	}
+	command.AddCommand(newCopyCommand(), newCompareCommand(),
+		newMigrateCommand("follow", "Apply the source's later commits to the target, until cut-over", runFollow),
+		newMigrateCommand("cut-over", "Wait until follow has applied the last commit of a stopped source, and end it", runCutOver),
+		newMigrateCommand("release", "Give up resuming and the way back, and let both clusters collect garbage",
+			func(ctx context.Context, migration *migrate.Migration) error { return migration.Release(ctx) }))
+	rootCommand.AddCommand(command)
+}
+
+func newMigrateCommand(name, summary string, run func(context.Context, *migrate.Migration) error) *cobra.Command {
+	config := migrate.NewConfig()
+	rateMiB := config.BytesPerSecond / mebibyte
+	command := &cobra.Command{Use: name + " --from-pd ADDRS --to-pd ADDRS", Short: summary, Args: cobra.NoArgs}
+	flags := command.Flags()
+	flags.StringSliceVar(&config.SourceAddresses, "from-pd", nil, "HOST:PORT of the source's PD or placement members (required)")
+	flags.StringSliceVar(&config.TargetAddresses, "to-pd", nil, "HOST:PORT of the target's PD or placement members (required)")
+	config.Security.AddClientFlags(flags)
+	if name == "copy" || name == "follow" || name == "compare" {
+		flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "reads and writes in flight")
+		flags.IntVar(&rateMiB, "rate-mib", rateMiB, "limit on the MiB read from the source in a second; 0 is unlimited")
+	}
+	if name == "copy" || name == "follow" {
+		flags.DurationVar(&config.Retention, "retention", config.Retention,
+			"how long after this command ends both clusters delay garbage collection, for resuming and for the way back")
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var sourceErr, targetErr error
+		config.SourceAddresses, sourceErr = parseAddresses("from-pd", trimSchemes(config.SourceAddresses))
+		config.TargetAddresses, targetErr = parseAddresses("to-pd", trimSchemes(config.TargetAddresses))
+		if err := errors.Join(sourceErr, targetErr,
+			checkFlagRange("concurrency", config.Concurrency, 1, 1024), checkFlagRange("rate-mib", rateMiB, 0, maxRateMiB)); err != nil {
+			return err
+		}
+		if config.Retention < time.Minute {
+			return fmt.Errorf("--retention is %v, expected at least 1m", config.Retention)
+		}
+		config.BytesPerSecond, config.Progress = rateMiB*mebibyte, os.Stderr
+		txnclient.Configure(config.Security, getClientLogLevel(command.Context()))
+		// A transaction that is sent as one request commits in one phase.
+		kv.TxnCommitBatchSize.Store(2 * migrate.BatchBytes)
+		migration, err := migrate.Open(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		defer migration.Close()
+		return run(command.Context(), migration)
+	}
+	return command
+}
+
+func newCopyCommand() *cobra.Command {
+	var isRepair bool
+	command := newMigrateCommand("copy", "Copy one snapshot to an empty target, or the changes since an earlier copy",
+		func(ctx context.Context, migration *migrate.Migration) error {
+			result, err := migration.Copy(ctx, isRepair)
+			if err == nil {
+				fmt.Println(result)
+			}
+			return err
+		})
+	command.Flags().BoolVar(&isRepair, "repair", false, "read both clusters in full, and overwrite or delete whatever differs on the target of an earlier copy")
+	return command
+}
+
+func newCompareCommand() *cobra.Command {
+	var options migrate.CompareOptions
+	var keyRange keyRangeOptions
+	command := newMigrateCommand("compare", "Compare every key and value of both clusters, also while follow runs",
+		func(ctx context.Context, migration *migrate.Migration) error {
+			result, err := migration.Compare(ctx, options)
+			if err != nil {
+				return err
+			}
+			if fmt.Println(result); result.DifferenceCount > 0 {
+				return errReported
+			}
+			return nil
+		})
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		options.Span, err = keyRange.parseSpan()
+		return err
+	}
+	keyRange.addFlags(command)
+	command.Flags().BoolVar(&options.UsesLastSyncPoint, "at-sync-point", false, "compare as of the last copy or cut-over, ignoring later writes to either cluster")
+	return command
+}
+
+func runFollow(ctx context.Context, migration *migrate.Migration) error {
+	if err := migration.Follow(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func runCutOver(ctx context.Context, migration *migrate.Migration) error {
+	point, err := migration.CutOver(ctx)
+	if err == nil {
+		fmt.Printf("The target has the source's last commit. Start the front ends on it.\n%v\n", point)
+	}
+	return err
+}

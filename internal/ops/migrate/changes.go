@@ -1,0 +1,88 @@
+package migrate
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+)
+
+// changeOverheadBytes is the memory of an entry of changeSet apart from its key.
+const changeOverheadBytes = 80
+
+// changeInterval contains the commit timestamps of a key's unapplied changes: (afterTS, lastTS].
+type changeInterval struct {
+	afterTS, lastTS uint64
+}
+
+// changeSet holds the keys whose changes are not yet applied.
+type changeSet struct {
+	maxBytes int
+
+	mutex        sync.Mutex
+	intervals    map[string]changeInterval
+	byteCount    int
+	lastChangeTS uint64
+}
+
+func newChangeSet(maxBytes int) *changeSet {
+	return &changeSet{maxBytes: maxBytes, intervals: map[string]changeInterval{}}
+}
+
+// addChange waits while the set is full.
+func (s *changeSet) addChange(ctx context.Context, key []byte, added changeInterval) error {
+	for !s.tryAddChange(key, added) {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *changeSet) tryAddChange(key []byte, added changeInterval) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known, exists := s.intervals[string(key)]; exists {
+		added = changeInterval{min(known.afterTS, added.afterTS), max(known.lastTS, added.lastTS)}
+	} else if s.byteCount >= s.maxBytes {
+		return false
+	} else {
+		s.byteCount += len(key) + changeOverheadBytes
+	}
+	s.intervals[string(key)], s.lastChangeTS = added, max(s.lastChangeTS, added.lastTS)
+	return true
+}
+
+// takeKeys returns, in order, the keys that may have changed at or before
+// timestamp. Those that may also have changed later stay in the set.
+func (s *changeSet) takeKeys(timestamp uint64) (keys [][]byte) {
+	s.mutex.Lock()
+	for key, interval := range s.intervals {
+		if interval.afterTS >= timestamp {
+			continue
+		}
+		if keys = append(keys, []byte(key)); interval.lastTS > timestamp {
+			s.intervals[key] = changeInterval{timestamp, interval.lastTS}
+		} else {
+			delete(s.intervals, key)
+			s.byteCount -= len(key) + changeOverheadBytes
+		}
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(keys, bytes.Compare)
+	return keys
+}
+
+func (s *changeSet) isHalfFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byteCount >= s.maxBytes/2
+}
+
+func (s *changeSet) getLastChangeTS() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastChangeTS
+}

@@ -1,0 +1,196 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/dgryski/go-farm"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+)
+
+const (
+	// comparisonRetention is how long a killed Compare delays garbage collection.
+	comparisonRetention = 10 * time.Minute
+	// maxPrintedRangeCount bounds the differing ranges in Comparison.String.
+	maxPrintedRangeCount = 20
+)
+
+// CompareOptions selects what Compare reads.
+type CompareOptions struct {
+	Span mvcc.Span
+	// UsesLastSyncPoint compares at the stored sync point even if Follow is not
+	// running, which ignores all later writes to either cluster.
+	UsesLastSyncPoint bool
+}
+
+// Digest summarizes the rows of one cluster in a range.
+type Digest struct {
+	KeyCount, ByteCount int64
+	// Checksum is the sum of the rows' hashes, so it does not depend on region boundaries.
+	Checksum uint64
+}
+
+func (d *Digest) addDigest(other Digest) {
+	*d = Digest{d.KeyCount + other.KeyCount, d.ByteCount + other.ByteCount, d.Checksum + other.Checksum}
+}
+
+func (d *Digest) addRow(added *row) {
+	if added != nil {
+		d.addDigest(Digest{1, int64(added.getSize()), farm.Hash64WithSeed(added.value, farm.Fingerprint64(added.key))})
+	}
+}
+
+// RangeComparison is the result for one range.
+type RangeComparison struct {
+	Span            mvcc.Span
+	Source, Target  Digest
+	DifferenceCount int64
+	// FirstKey is the first key that differs, in the way that FirstDifference says.
+	FirstKey        admin.Key
+	FirstDifference string
+}
+
+// Comparison is the result of Compare.
+type Comparison struct {
+	Timestamps      SyncPoint
+	Source, Target  Digest
+	DifferenceCount int64
+	// DifferingRanges is in key order.
+	DifferingRanges []RangeComparison
+}
+
+// String lists the differing ranges, and ends with a line of key=value pairs.
+func (c Comparison) String() string {
+	var text strings.Builder
+	for _, r := range c.DifferingRanges[:min(len(c.DifferingRanges), maxPrintedRangeCount)] {
+		fmt.Fprintf(&text, "Range [%s, %s) differs in %d keys: the source has %d with checksum %016x, the target %d with checksum %016x.\n  The first %s: %s\n",
+			admin.Key(r.Span.Start), admin.Key(r.Span.End), r.DifferenceCount,
+			r.Source.KeyCount, r.Source.Checksum, r.Target.KeyCount, r.Target.Checksum, r.FirstDifference, r.FirstKey.Describe())
+	}
+	fmt.Fprintf(&text, "differing_keys=%d differing_ranges=%d source_keys=%d target_keys=%d source_checksum=%016x target_checksum=%016x %v",
+		c.DifferenceCount, len(c.DifferingRanges), c.Source.KeyCount, c.Target.KeyCount, c.Source.Checksum, c.Target.Checksum, c.Timestamps)
+	return text.String()
+}
+
+// Compare reads one snapshot of each cluster and compares every key and value.
+// While Follow runs, the snapshots are its next sync point. Otherwise they are the
+// present content of both clusters.
+//
+// It does not use the coprocessor's checksum: an XOR of CRCs is linear, so the same
+// missed update in two rows of equal length leaves it unchanged.
+func (m *Migration) Compare(ctx context.Context, options CompareOptions) (Comparison, error) {
+	point, err := m.selectSnapshots(ctx, options.UsesLastSyncPoint)
+	if err != nil {
+		return Comparison{}, err
+	}
+	serviceID := "kvbridge-compare-" + rand.Text()
+	retainSnapshots := func(ctx context.Context) error {
+		return errors.Join(m.source.setSafePoint(ctx, serviceID, point.SourceTS, comparisonRetention),
+			m.target.setSafePoint(ctx, serviceID, point.TargetTS, comparisonRetention))
+	}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), placementTimeout)
+		defer cancel()
+		_, _ = m.source.removeSafePoint(ctx, serviceID), m.target.removeSafePoint(ctx, serviceID) // They also expire.
+	}()
+	if err := retainSnapshots(ctx); err != nil {
+		return Comparison{}, err
+	}
+	// The last call of retainSnapshots reports a lapse.
+	defer startPeriodicTask(ctx, maxRenewalInterval, func(ctx context.Context) { _ = retainSnapshots(ctx) })()
+	result, err := m.compareSnapshots(ctx, options.Span, point)
+	if err != nil {
+		return Comparison{}, err
+	}
+	return result, retainSnapshots(ctx)
+}
+
+func (m *Migration) selectSnapshots(ctx context.Context, usesLastSyncPoint bool) (point SyncPoint, err error) {
+	if usesLastSyncPoint {
+		stored, _, err := m.readStates(ctx)
+		if err == nil && !stored.hasSyncPoint() {
+			err = ErrNotCopied
+		}
+		return stored.SyncPoint, err
+	}
+	if point.SourceTS, err = m.source.getTimestamp(ctx); err != nil {
+		return point, err
+	}
+	current, err := m.waitForSyncPoint(ctx, point.SourceTS)
+	if !errors.Is(err, ErrNotFollowing) && !errors.Is(err, ErrOtherData) {
+		return current.SyncPoint, err
+	}
+	m.printProgress("compare: follow is not running, so the present content of both clusters is compared")
+	point.TargetTS, err = m.target.getTimestamp(ctx)
+	return point, err
+}
+
+func (m *Migration) compareSnapshots(ctx context.Context, span mvcc.Span, point SyncPoint) (Comparison, error) {
+	ranges, err := m.source.listRanges(ctx, span)
+	if err != nil {
+		return Comparison{}, err
+	}
+	var doneCount, byteCount atomic.Int64
+	startTime := time.Now()
+	defer startPeriodicTask(ctx, progressInterval, func(context.Context) {
+		m.printProgress("compare: %s", formatProgress(startTime, doneCount.Load(), int64(len(ranges)), byteCount.Load()))
+	})()
+	results := make([]RangeComparison, len(ranges))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(m.config.Concurrency)
+	for index, part := range ranges {
+		group.Go(func() (err error) {
+			results[index], err = m.compareRange(ctx, part, point)
+			doneCount.Add(1)
+			byteCount.Add(results[index].Source.ByteCount)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Comparison{}, err
+	}
+	total := Comparison{Timestamps: point}
+	for _, result := range results {
+		total.Source.addDigest(result.Source)
+		total.Target.addDigest(result.Target)
+		if total.DifferenceCount += result.DifferenceCount; result.DifferenceCount > 0 {
+			total.DifferingRanges = append(total.DifferingRanges, result)
+		}
+	}
+	return total, nil
+}
+
+func (m *Migration) compareRange(ctx context.Context, span mvcc.Span, point SyncPoint) (RangeComparison, error) {
+	result := RangeComparison{Span: span}
+	err := joinRows(ctx, m.source.newScanner(span, point.SourceTS), m.target.newScanner(span, point.TargetTS), func(sourceRow, targetRow *row) error {
+		result.Source.addRow(sourceRow)
+		result.Target.addRow(targetRow)
+		if areRowsEqual(sourceRow, targetRow) {
+			return nil
+		}
+		if result.DifferenceCount++; result.DifferenceCount == 1 {
+			result.FirstKey, result.FirstDifference = cmp.Or(sourceRow, targetRow).key, describeDifference(sourceRow, targetRow)
+		}
+		return nil
+	})
+	return result, err
+}
+
+func describeDifference(sourceRow, targetRow *row) string {
+	switch {
+	case targetRow == nil:
+		return "is missing on the target"
+	case sourceRow == nil:
+		return "exists only on the target"
+	}
+	return "has another value on the target"
+}

@@ -1,0 +1,216 @@
+package migrate
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/txnkv/txnlock"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
+)
+
+const (
+	subscribeInterval = 100 * time.Millisecond
+	regionPageSize    = 1024
+	// maxInitializingCount bounds the subscriptions of one node that wait for their
+	// initial scan. Their live changes would otherwise fill the node's buffers.
+	maxInitializingCount = 256
+	// stallTimeout is the lag from which a range is searched for expired locks. It
+	// is client-go's default lock TTL.
+	stallTimeout = 3 * time.Second
+	// maxSearchedRangeCount bounds the ranges of one such search.
+	maxSearchedRangeCount = 256
+	// protocolVersion makes TiKV batch its resolved timestamps and check the cluster id.
+	protocolVersion = "8.5.0"
+)
+
+// feedRange is a span whose commits up to resolvedTS have all been added to feed.changes.
+type feedRange struct {
+	span       mvcc.Span
+	resolvedTS uint64
+}
+
+// subscription is a feedRange that is one region, requested from its leader.
+type subscription struct {
+	feedRange
+	requestID uint64
+	// isInitialized means that the node has sent the commits that preceded the request.
+	isInitialized bool
+}
+
+// feed collects the keys that change anywhere in a cluster.
+type feed struct {
+	cluster *cluster
+	changes *changeSet
+	// ctx ends at stop, or with an error that no retry can fix.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	// mutex guards the following fields and those of each nodeStream.
+	mutex sync.Mutex
+	// unsubscribed and the subscriptions of all streams partition the key space.
+	// Only subscribeRanges removes or reorders entries; others append.
+	unsubscribed  []feedRange
+	streams       map[uint64]*nodeStream
+	lastRequestID uint64
+}
+
+// startFeed reports the commits after sinceTS.
+func startFeed(ctx context.Context, c *cluster, sinceTS uint64, maxBytes int) *feed {
+	f := &feed{cluster: c, changes: newChangeSet(maxBytes), unsubscribed: []feedRange{{resolvedTS: sinceTS}}, streams: map[uint64]*nodeStream{}}
+	f.ctx, f.cancel = context.WithCancelCause(ctx)
+	f.repeatTask("subscribe to regions", subscribeInterval, f.subscribeRanges)
+	f.repeatTask("resolve expired locks", stallTimeout/3, f.resolveStalledRanges)
+	return f
+}
+
+func (f *feed) stop() {
+	f.cancel(nil)
+	f.goroutines.Wait()
+}
+
+func (f *feed) repeatTask(description string, interval time.Duration, task func() error) {
+	f.goroutines.Go(func() {
+		for ; f.ctx.Err() == nil; _ = clock.Sleep(f.ctx, interval) {
+			if err := task(); err != nil {
+				f.cluster.logFailure(f.ctx, description, err)
+			}
+		}
+	})
+}
+
+func (f *feed) visitRanges(visit func(current feedRange, isInitialized bool)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, current := range f.unsubscribed {
+		visit(current, false)
+	}
+	for _, stream := range f.streams {
+		for _, subscribed := range stream.subscriptions {
+			visit(subscribed.feedRange, subscribed.isInitialized)
+		}
+	}
+}
+
+// getResolvedTS returns a timestamp up to which every commit has been added to f.changes.
+func (f *feed) getResolvedTS() uint64 {
+	resolvedTS := uint64(math.MaxUint64)
+	f.visitRanges(func(current feedRange, _ bool) { resolvedTS = min(resolvedTS, current.resolvedTS) })
+	return resolvedTS
+}
+
+func (f *feed) describeRanges() string {
+	counts := map[bool]int{}
+	f.visitRanges(func(_ feedRange, isInitialized bool) { counts[isInitialized]++ })
+	return fmt.Sprintf("%d regions subscribed, %d ranges pending", counts[true], counts[false])
+}
+
+// subscribeRanges requests the regions that lie wholly in unsubscribed ranges.
+// Any other region overlaps a subscription with an outdated epoch, which will end.
+func (f *feed) subscribeRanges() error {
+	f.mutex.Lock()
+	f.unsubscribed = mergeRanges(f.unsubscribed)
+	ranges := slices.Clone(f.unsubscribed)
+	f.mutex.Unlock()
+	// Going backward keeps the indexes of the remaining ranges valid.
+	for index, current := range slices.Backward(ranges) {
+		ctx, cancel := context.WithTimeout(f.ctx, placementTimeout)
+		//nolint:staticcheck // BatchScanRegions, its replacement, adds nothing for one range.
+		regions, err := f.cluster.store.GetPDClient().ScanRegions(ctx, current.span.Start, current.span.End, regionPageSize)
+		cancel()
+		if err != nil {
+			return err
+		}
+		f.mutex.Lock()
+		f.unsubscribed = slices.Delete(f.unsubscribed, index, index+1)
+		var requested spanSet
+		for _, region := range regions {
+			span := mvcc.Span{Start: region.Meta.GetStartKey(), End: region.Meta.GetEndKey()}
+			if containsSpan(current.span, span) && f.requestRegion(region.Meta, region.Leader.GetStoreId(), feedRange{span, current.resolvedTS}) {
+				requested = requested.add(span)
+			}
+		}
+		for _, gap := range requested.listGaps() {
+			if rest := gap.Intersect(current.span); !rest.IsEmpty() {
+				f.unsubscribed = append(f.unsubscribed, feedRange{rest, current.resolvedTS})
+			}
+		}
+		f.mutex.Unlock()
+	}
+	return nil
+}
+
+func containsSpan(outer, inner mvcc.Span) bool {
+	common := outer.Intersect(inner)
+	return bytes.Equal(common.Start, inner.Start) && bytes.Equal(common.End, inner.End)
+}
+
+func mergeRanges(ranges []feedRange) (merged []feedRange) {
+	slices.SortFunc(ranges, func(a, b feedRange) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	for _, current := range ranges {
+		if last := len(merged) - 1; last >= 0 && isAdjacent(merged[last].span, current.span) {
+			merged[last].span.End, merged[last].resolvedTS = current.span.End, min(merged[last].resolvedTS, current.resolvedTS)
+		} else {
+			merged = append(merged, current)
+		}
+	}
+	return merged
+}
+
+// requestRegion reports whether it has added a subscription. The caller holds f.mutex.
+func (f *feed) requestRegion(region *metapb.Region, storeID uint64, requested feedRange) bool {
+	if storeID == 0 {
+		return false
+	}
+	stream := f.streams[storeID]
+	if stream == nil {
+		stream = f.startStream(storeID)
+	}
+	if stream.initializingCount == maxInitializingCount || stream.subscriptions[region.Id] != nil {
+		return false
+	}
+	f.lastRequestID++
+	stream.initializingCount++
+	stream.subscriptions[region.Id] = &subscription{feedRange: requested, requestID: f.lastRequestID}
+	stream.requests <- &cdcpb.ChangeDataRequest{
+		Header:   &cdcpb.Header{ClusterId: f.cluster.id, TicdcVersion: protocolVersion},
+		RegionId: region.Id, RegionEpoch: region.RegionEpoch, RequestId: f.lastRequestID, CheckpointTs: requested.resolvedTS,
+	}
+	return true
+}
+
+// resolveStalledRanges resolves the locks of crashed clients, each of which holds
+// its region's resolved timestamp until some client meets it.
+func (f *feed) resolveStalledRanges() error {
+	now, err := f.cluster.getTimestamp(f.ctx)
+	if err != nil {
+		return err
+	}
+	maxStartTS := now - oracle.ComposeTS(stallTimeout.Milliseconds(), 0)
+	var stalled []mvcc.Span
+	f.visitRanges(func(current feedRange, isInitialized bool) {
+		if isInitialized && current.resolvedTS < maxStartTS && len(stalled) < maxSearchedRangeCount {
+			stalled = append(stalled, current.span)
+		}
+	})
+	for _, span := range stalled {
+		if txnclient.VisitLocks(f.ctx, f.cluster.store, span, maxStartTS, func(locks []*txnlock.Lock) error {
+			return txnclient.ResolveExpiredLocks(f.ctx, f.cluster.store, locks)
+		}) != nil {
+			err = errors.New("a lock could not be read or resolved") // client-go's message can have a row key.
+		}
+	}
+	return err
+}

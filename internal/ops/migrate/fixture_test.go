@@ -1,0 +1,184 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/txnkv"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+)
+
+const testTimeout = 2 * time.Minute
+
+func TestMain(m *testing.M) {
+	txnclient.Configure(transport.Security{}, zapcore.FatalLevel)
+	os.Exit(m.Run())
+}
+
+// testSide is a cluster with a client of its own.
+type testSide struct {
+	*testcluster.Cluster
+	t      *testing.T
+	client *txnkv.Client
+}
+
+func startSide(t *testing.T) *testSide {
+	started := testcluster.Start(t, testcluster.Options{AdapterCount: 2})
+	return &testSide{Cluster: started, t: t, client: started.NewClient()}
+}
+
+func openMigration(source, target *testSide, options ...func(*Config)) *Migration {
+	config := NewConfig()
+	config.SourceAddresses, config.TargetAddresses = source.PlacementAddresses(), target.PlacementAddresses()
+	for _, option := range options {
+		option(&config)
+	}
+	m, err := Open(source.t.Context(), config)
+	require.NoError(source.t, err)
+	source.t.Cleanup(m.Close)
+	return m
+}
+
+func formatKey(index int) string {
+	return fmt.Sprintf("key%05d", index)
+}
+
+// writeValues commits one transaction, in which an empty value deletes its key.
+func (s *testSide) writeValues(values map[string]string) {
+	transaction, err := s.client.Begin()
+	require.NoError(s.t, err)
+	for key, value := range values {
+		if value == "" {
+			require.NoError(s.t, transaction.Delete([]byte(key)))
+		} else {
+			require.NoError(s.t, transaction.Set([]byte(key), []byte(value)))
+		}
+	}
+	require.NoError(s.t, transaction.Commit(s.t.Context()))
+}
+
+// loadRows writes rowCount rows into four regions.
+func (s *testSide) loadRows(rowCount, valueBytes int) {
+	values := map[string]string{}
+	for index := range rowCount {
+		if values[formatKey(index)] = fmt.Sprint(index, strings.Repeat("v", valueBytes)); index > 0 && index%(rowCount/4) == 0 {
+			s.splitAt(formatKey(index))
+		}
+	}
+	s.writeValues(values)
+}
+
+func (s *testSide) splitAt(key string) {
+	_, err := s.client.SplitRegions(s.t.Context(), [][]byte{[]byte(key)}, true, nil)
+	require.NoError(s.t, err)
+}
+
+func (s *testSide) getTimestamp() uint64 {
+	timestamp, err := s.client.GetTimestamp(s.t.Context())
+	require.NoError(s.t, err)
+	return timestamp
+}
+
+// readAt shares no code with Compare.
+func (s *testSide) readAt(timestamp uint64) map[string]string {
+	values := map[string]string{}
+	iterator, err := s.client.GetSnapshot(timestamp).Iter(nil, nil)
+	for ; err == nil && iterator.Valid(); err = iterator.Next() {
+		values[string(iterator.Key())] = string(iterator.Value())
+	}
+	require.NoError(s.t, err)
+	return values
+}
+
+func (s *testSide) readAll() map[string]string {
+	return s.readAt(s.getTimestamp())
+}
+
+// sendRequest repeats request until the region of key accepts it.
+func (s *testSide) sendRequest(key string, command tikvrpc.CmdType, request any) (reply any) {
+	require.Eventually(s.t, func() bool {
+		backoffer := txnclient.NewBackoffer(s.t.Context())
+		location, err := s.client.GetRegionCache().LocateKey(backoffer, []byte(key))
+		if err != nil {
+			return false
+		}
+		response, err := s.client.SendReq(backoffer, tikvrpc.NewRequest(command, request), location.Region, testTimeout)
+		if err != nil {
+			return false
+		}
+		regionError, _ := response.GetRegionError()
+		reply = response.Resp
+		return regionError == nil
+	}, testTimeout, pollInterval)
+	return reply
+}
+
+func (s *testSide) prewriteKey(key, primary string, startTS uint64) {
+	reply := s.sendRequest(key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte("prewritten")}}, PrimaryLock: []byte(primary), StartVersion: startTS, LockTtl: 1000,
+	})
+	require.Empty(s.t, reply.(*kvrpcpb.PrewriteResponse).Errors)
+}
+
+func requireCopy(t *testing.T, m *Migration, isRepair bool) CopyResult {
+	t.Helper()
+	result, err := m.Copy(t.Context(), isRepair)
+	require.NoError(t, err)
+	return result
+}
+
+func requireCopyError(t *testing.T, m *Migration, isRepair bool, expected error) error {
+	t.Helper()
+	_, err := m.Copy(t.Context(), isRepair)
+	require.ErrorIs(t, err, expected)
+	return err
+}
+
+func requireComparison(t *testing.T, m *Migration, options CompareOptions) Comparison {
+	t.Helper()
+	result, err := m.Compare(t.Context(), options)
+	require.NoError(t, err)
+	return result
+}
+
+func waitForState(t *testing.T, m *Migration, isExpected func(state) bool) (current state) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		var err error
+		current, err = m.target.readState(t.Context())
+		return err == nil && isExpected(current)
+	}, testTimeout, pollInterval)
+	return current
+}
+
+// startTask runs task until it returns or cancel is called. wait returns its result.
+func startTask(t *testing.T, task func(context.Context) error) (cancel func(), wait func() error) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	wait = sync.OnceValue(func() error { return task(ctx) })
+	go wait() //nolint:errcheck // The caller reads the result.
+	t.Cleanup(func() {
+		cancel()
+		_ = wait()
+	})
+	return cancel, wait
+}
+
+// startFollow returns once Follow is the writer.
+func startFollow(t *testing.T, m *Migration) (cancel func(), wait func() error) {
+	previous := waitForState(t, m, func(state) bool { return true })
+	cancel, wait = startTask(t, m.Follow)
+	waitForState(t, m, func(current state) bool { return current.WriterID != previous.WriterID && current.HeartbeatTS != 0 })
+	return cancel, wait
+}

@@ -1,0 +1,133 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// heartbeatTimeout is the age of state.HeartbeatTS from which follow counts as stopped.
+	heartbeatTimeout = 15 * time.Second
+	// minChunkKeyCount keeps a small round from becoming many smaller transactions.
+	minChunkKeyCount = 32
+)
+
+// Follow applies the source's commits to the target. It returns nil after a
+// cut-over, and the error of ctx when that ends.
+func (m *Migration) Follow(ctx context.Context) error {
+	w, _, err := m.takeOver(ctx, modeFollow)
+	if err != nil {
+		return err
+	}
+	defer w.startRenewal(ctx)()
+	defer w.clearHeartbeat(ctx)
+	w.storeHeartbeat(ctx)
+	defer startPeriodicTask(ctx, heartbeatInterval, w.storeHeartbeat)()
+	if err := w.applyChanges(ctx, false); !errors.Is(err, ErrCutOver) {
+		return err
+	}
+	return nil
+}
+
+// storeHeartbeat ignores failures, since storeSyncPoint meets and reports them too.
+func (w *writer) storeHeartbeat(ctx context.Context) {
+	if now, err := w.target.getTimestamp(ctx); err == nil {
+		_ = w.updateState(ctx, func(current *state) { current.HeartbeatTS = now })
+	}
+}
+
+func (w *writer) clearHeartbeat(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), placementTimeout)
+	defer cancel()
+	_ = w.updateState(ctx, func(current *state) { current.HeartbeatTS = 0 }) // It also expires.
+}
+
+// applyChanges advances the sync point: once if stopsAtSyncPoint is set, and otherwise until an error.
+func (w *writer) applyChanges(ctx context.Context, stopsAtSyncPoint bool) error {
+	feed := startFeed(ctx, w.source, w.syncPoint.Load().SourceTS, w.config.ChangedKeyBytes)
+	defer feed.stop()
+	defer startPeriodicTask(ctx, progressInterval, func(ctx context.Context) {
+		if now, err := w.source.getTimestamp(ctx); err == nil {
+			w.printProgress("follow: lag %.1f s, %d keys applied, %s",
+				getElapsed(w.syncPoint.Load().SourceTS, now).Seconds(), w.keyCount.Load(), feed.describeRanges())
+		}
+	})()
+	err := w.runRounds(ctx, feed, stopsAtSyncPoint)
+	if lastChangeTS := feed.changes.getLastChangeTS(); errors.Is(err, ErrCutOver) && lastChangeTS > w.syncPoint.Load().SourceTS {
+		return fmt.Errorf("%w: the commit at %d follows the cut-over and was not applied", ErrSourceIsWritten, lastChangeTS)
+	}
+	return err
+}
+
+func (w *writer) runRounds(ctx context.Context, feed *feed, stopsAtSyncPoint bool) error {
+	// No value on the target was read above appliedTS, by this process or a
+	// predecessor. A sync point below it could include a later change.
+	appliedTS, err := w.source.getTimestamp(ctx)
+	for err == nil {
+		switch resolvedTS := feed.getResolvedTS(); {
+		case resolvedTS > appliedTS:
+			appliedTS = resolvedTS
+			if err := w.copyKeys(ctx, feed.changes.takeKeys(appliedTS), appliedTS); err != nil {
+				return err
+			}
+			err = w.storeSyncPoint(ctx, appliedTS, func(current *state) {
+				current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !stopsAtSyncPoint
+			})
+			if stopsAtSyncPoint {
+				return err
+			}
+		case feed.changes.isHalfFull():
+			// A backlog or a long transaction delays the sync point, but not the writes.
+			if appliedTS, err = w.source.getTimestamp(ctx); err == nil {
+				err = w.copyKeys(ctx, feed.changes.takeKeys(appliedTS), appliedTS)
+			}
+		case clock.Sleep(feed.ctx, pollInterval) != nil:
+			return context.Cause(feed.ctx)
+		}
+	}
+	return err
+}
+
+// copyKeys gives keys, on the target, the source's values at timestamp.
+func (w *writer) copyKeys(ctx context.Context, keys [][]byte, timestamp uint64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for chunk := range slices.Chunk(keys, max(minChunkKeyCount, len(keys)/w.config.Concurrency+1)) {
+		group.Go(func() error {
+			for reader := w.source.newPageReader(timestamp); len(chunk) > 0; {
+				rows, err := reader.getRows(ctx, chunk)
+				if err == nil {
+					err = w.writePage(ctx, rows)
+				}
+				if err != nil {
+					return err
+				}
+				chunk = chunk[len(rows):]
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// writePage writes rows in transactions of at most BatchBytes, or of one row.
+func (w *writer) writePage(ctx context.Context, rows []row) error {
+	for len(rows) > 0 {
+		rowCount := 0
+		for byteCount := 0; rowCount < len(rows) && !isBatchFull(rowCount, byteCount, &rows[rowCount]); rowCount++ {
+			byteCount += rows[rowCount].getSize()
+		}
+		if err := w.writeRows(ctx, rows[:rowCount]); err != nil {
+			return err
+		}
+		rows = rows[rowCount:]
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/tikvrpc"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+)
+
+// writtenKeyCount is large enough that a later write rarely hides a missed one.
+const writtenKeyCount = 20_000
+
+// startWrites commits random puts and deletions in all three commit protocols until stop is called.
+func (s *testSide) startWrites(seed uint64) (stop func()) {
+	cancel, wait := startTask(s.t, func(ctx context.Context) error {
+		var sessions sync.WaitGroup
+		for session := range uint64(3) {
+			sessions.Go(func() {
+				for random := rand.New(rand.NewPCG(seed, session)); clock.Sleep(ctx, 10*time.Millisecond) == nil; {
+					s.commitRandomWrites(random)
+				}
+			})
+		}
+		sessions.Wait()
+		return nil
+	})
+	return func() {
+		cancel()
+		_ = wait()
+	}
+}
+
+// commitRandomWrites ignores failures: the target must equal the source whatever their outcome.
+func (s *testSide) commitRandomWrites(random *rand.Rand) {
+	transaction, err := s.client.Begin()
+	if err != nil {
+		return
+	}
+	transaction.SetEnable1PC(random.IntN(2) == 0)
+	transaction.SetEnableAsyncCommit(random.IntN(2) == 0)
+	for range 1 + random.IntN(3) {
+		if random.IntN(4) == 0 {
+			_ = transaction.Delete([]byte(formatKey(random.IntN(400))))
+		} else {
+			_ = transaction.Set([]byte(formatKey(random.IntN(writtenKeyCount))), fmt.Append(nil, random.Uint64()))
+		}
+	}
+	_ = transaction.Commit(s.t.Context())
+}
+
+// requireEqualSyncPoints checks the next few sync points.
+func requireEqualSyncPoints(t *testing.T, m *Migration, source, target *testSide) {
+	t.Helper()
+	for range 3 {
+		previous := waitForState(t, m, func(state) bool { return true }).SyncPoint
+		point := waitForState(t, m, func(current state) bool { return current.SyncPoint != previous }).SyncPoint
+		require.Equal(t, source.readAt(point.SourceTS), target.readAt(point.TargetTS))
+	}
+}
+
+func TestFollowThroughFaultsAndReturn(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	source.loadRows(400, 8)
+	stopWrites := source.startWrites(1)
+	forward := openMigration(source, target)
+	requireCopy(t, forward, false)
+	_, waitForFirst := startFollow(t, forward)
+	for index := range 4 {
+		source.splitAt(formatKey(1000 + index*writtenKeyCount/4))
+		requireEqualSyncPoints(t, forward, source, target)
+	}
+	_, waitForSecond := startFollow(t, forward)
+	require.ErrorIs(t, waitForFirst(), ErrSuperseded)
+	source.KillAdapter(source.FindOwner([]byte(formatKey(2000))))
+	target.KillAdapter(target.FindOwner([]byte(formatKey(2000))))
+	requireEqualSyncPoints(t, forward, source, target)
+	require.Zero(t, requireComparison(t, forward, CompareOptions{}).DifferenceCount)
+	stopWrites()
+
+	final, err := forward.CutOver(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, waitForSecond())
+	require.Equal(t, source.readAll(), target.readAll())
+	repeated, err := forward.CutOver(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, final, repeated)
+	require.ErrorIs(t, forward.Follow(t.Context()), ErrCutOver)
+	_ = requireCopyError(t, forward, true, ErrCutOver)
+
+	target.writeValues(map[string]string{formatKey(0): "", "new": "value"})
+	require.Zero(t, requireComparison(t, forward, CompareOptions{UsesLastSyncPoint: true}).DifferenceCount)
+	backward := openMigration(target, source)
+	require.EqualValues(t, 2, requireCopy(t, backward, false).KeyCount)
+	require.Equal(t, target.readAll(), source.readAll())
+	_ = requireCopyError(t, forward, true, ErrOtherData)
+}
+
+func TestCutOverRefusesASourceThatIsWritten(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	_, err := m.CutOver(t.Context())
+	require.ErrorIs(t, err, ErrNotFollowing)
+	startFollow(t, m)
+	defer source.startWrites(2)()
+	_, err = m.CutOver(t.Context())
+	require.ErrorIs(t, err, ErrSourceIsWritten)
+	requireEqualSyncPoints(t, m, source, target)
+}
+
+func TestFollowAppliesMoreChangesThanItsMemoryHolds(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target, func(config *Config) { config.ChangedKeyBytes = 200 * changeOverheadBytes })
+	requireCopy(t, m, false)
+	source.loadRows(10_000, 8)
+	defer source.startWrites(3)()
+	point := requireCopy(t, m, false).SyncPoint
+	require.Equal(t, source.readAt(point.SourceTS), target.readAll())
+}
+
+func TestFollowCompletesTheTransactionsOfCrashedClients(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	startFollow(t, m)
+	requireEqualSyncPoints(t, m, source, target)
+	source.prewriteKey("abandoned", "abandoned", source.getTimestamp())
+	startTS := source.getTimestamp()
+	source.prewriteKey("primary", "primary", startTS)
+	source.prewriteKey("secondary", "primary", startTS)
+	reply := source.sendRequest("primary", tikvrpc.CmdCommit,
+		&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte("primary")}, StartVersion: startTS, CommitVersion: source.getTimestamp()})
+	require.Nil(t, reply.(*kvrpcpb.CommitResponse).Error)
+	_, err := m.CutOver(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"primary": "prewritten", "secondary": "prewritten"}, target.readAll())
+}

@@ -1,0 +1,144 @@
+// Package migrate moves the transactional keys of one cluster to another. Either
+// may be TiKV or kvbridge. docs/migration.md has the procedure.
+//
+// Every write to the target is "the source's value of this key at timestamp T",
+// and T never decreases for a key. Repeating a write is therefore harmless, and
+// a change feed needs to deliver only keys, in any order and any number of times.
+// Progress is a SyncPoint, which the target's etcd stores.
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+	"golang.org/x/time/rate"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
+)
+
+const (
+	// BatchBytes is the intended size of one read and of one transaction on the target.
+	BatchBytes       = 512 << 10
+	mebibyte         = 1 << 20
+	progressInterval = time.Second
+	pollInterval     = 20 * time.Millisecond
+)
+
+// Config describes a migration in one direction.
+type Config struct {
+	SourceAddresses, TargetAddresses []string
+	Security                         transport.Security
+	// Concurrency bounds the reads, and separately the writes, that are in flight.
+	Concurrency int
+	// BytesPerSecond limits the keys and values read from the source; 0 is unlimited.
+	BytesPerSecond int
+	// Retention is how long after the last command both clusters keep the versions
+	// that resuming and the way back need.
+	Retention time.Duration
+	// ChangedKeyBytes bounds the memory of changed keys that are not yet applied.
+	// At the bound the change feed waits.
+	ChangedKeyBytes int
+	// Progress receives one line a second.
+	Progress io.Writer
+}
+
+// NewConfig returns the default settings.
+func NewConfig() Config {
+	return Config{Concurrency: 16, BytesPerSecond: 256 * mebibyte, Retention: 24 * time.Hour, ChangedKeyBytes: 128 * mebibyte, Progress: io.Discard}
+}
+
+// Migration holds the connections to both clusters.
+type Migration struct {
+	config         Config
+	source, target *cluster
+}
+
+// Open connects to both clusters.
+func Open(ctx context.Context, config Config) (_ *Migration, err error) {
+	m := &Migration{config: config}
+	if m.source, err = openCluster(ctx, "from-pd", config.SourceAddresses, config.Security); err != nil {
+		return nil, err
+	}
+	if m.target, err = openCluster(ctx, "to-pd", config.TargetAddresses, config.Security); err != nil {
+		m.source.close()
+		return nil, err
+	}
+	if m.source.id == m.target.id {
+		m.Close()
+		return nil, fmt.Errorf("--from-pd and --to-pd both serve cluster %d", m.source.id)
+	}
+	if config.BytesPerSecond > 0 {
+		m.source.readLimiter = rate.NewLimiter(rate.Limit(config.BytesPerSecond), BatchBytes)
+	}
+	return m, nil
+}
+
+// Close closes the connections.
+func (m *Migration) Close() {
+	m.source.close()
+	m.target.close()
+}
+
+// Release ends the migration in both directions: it deletes the stored state,
+// which stops a running copy or follow, and lets garbage collection continue.
+func (m *Migration) Release(ctx context.Context) error {
+	release := func(c, other *cluster) error {
+		return errors.Join(c.deleteState(ctx, other.id), c.removeSafePoint(ctx, getServiceID(other)))
+	}
+	return errors.Join(release(m.target, m.source), release(m.source, m.target))
+}
+
+// getServiceID names the service safe point that a cluster holds for a migration to or from other.
+func getServiceID(other *cluster) string {
+	return fmt.Sprintf("kvbridge-migrate-%d", other.id)
+}
+
+// retainVersions keeps both clusters readable at point for Config.Retention.
+// point.TargetTS is 0 while a snapshot is being copied.
+func (m *Migration) retainVersions(ctx context.Context, point SyncPoint) error {
+	err := m.source.setSafePoint(ctx, getServiceID(m.target), point.SourceTS, m.config.Retention)
+	if err != nil || point.TargetTS == 0 {
+		return err
+	}
+	return m.target.setSafePoint(ctx, getServiceID(m.source), point.TargetTS, m.config.Retention)
+}
+
+func (m *Migration) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(m.config.Progress, format+"\n", arguments...)
+}
+
+// startPeriodicTask calls task after each interval until stop is called.
+func startPeriodicTask(ctx context.Context, interval time.Duration, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for clock.Sleep(ctx, interval) == nil {
+			task(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// getElapsed returns the physical time from earlierTS to laterTS.
+func getElapsed(earlierTS, laterTS uint64) time.Duration {
+	return time.Duration(oracle.ExtractPhysical(laterTS)-oracle.ExtractPhysical(earlierTS)) * time.Millisecond
+}
+
+// formatProgress describes a pass over totalCount ranges that began at startTime.
+func formatProgress(startTime time.Time, doneCount, totalCount, byteCount int64) string {
+	elapsed, timeLeft := time.Since(startTime), "unknown"
+	if doneCount > 0 {
+		timeLeft = (elapsed / time.Duration(doneCount) * time.Duration(totalCount-doneCount)).Round(time.Second).String()
+	}
+	return fmt.Sprintf("%d of %d ranges, %d MiB, %.1f MiB/s, time left %s",
+		doneCount, totalCount, byteCount/mebibyte, float64(byteCount)/mebibyte/elapsed.Seconds(), timeLeft)
+}

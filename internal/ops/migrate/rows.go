@@ -1,0 +1,149 @@
+package migrate
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tikv/client-go/v2/kv"
+	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+const (
+	// minPageRowCount is the smallest batch size that client-go's scanner honours.
+	minPageRowCount     = 2
+	initialPageRowCount = 32
+	maxPageRowCount     = 2048
+	pageGrowthFactor    = 8
+)
+
+// row is a key and its value. In a write to the target, isDeleted removes the key.
+type row struct {
+	key, value []byte
+	isDeleted  bool
+}
+
+func (r *row) getSize() int {
+	return len(r.key) + len(r.value)
+}
+
+// pageReader reads one cluster at one timestamp, in pages of about BatchBytes.
+// The protocol limits a read only by its number of rows.
+type pageReader struct {
+	cluster   *cluster
+	timestamp uint64
+	rowLimit  int
+}
+
+func (c *cluster) newPageReader(timestamp uint64) pageReader {
+	return pageReader{cluster: c, timestamp: timestamp, rowLimit: initialPageRowCount}
+}
+
+// readPage repeats read, which uses p.rowLimit, until it succeeds, and applies the rate limit.
+func (p *pageReader) readPage(ctx context.Context, read func(*txnsnapshot.KVSnapshot) ([]row, error)) (rows []row, err error) {
+	err = p.cluster.retry(ctx, "read rows", func() (err error) {
+		snapshot := p.cluster.store.GetSnapshot(p.timestamp)
+		snapshot.SetNotFillCache(true)
+		if rows, err = read(snapshot); err != nil {
+			// The reply may have been too large.
+			p.rowLimit = minPageRowCount
+		}
+		return err
+	})
+	byteCount := 1
+	for _, current := range rows {
+		byteCount += current.getSize()
+	}
+	p.rowLimit = max(minPageRowCount, min(len(rows)*BatchBytes/byteCount, p.rowLimit*pageGrowthFactor, maxPageRowCount))
+	for ; byteCount > 0 && err == nil; byteCount -= BatchBytes {
+		err = p.cluster.readLimiter.WaitN(ctx, min(byteCount, BatchBytes))
+	}
+	return rows, err
+}
+
+// getRows returns one row for each key of a prefix of keys.
+func (p *pageReader) getRows(ctx context.Context, keys [][]byte) ([]row, error) {
+	return p.readPage(ctx, func(snapshot *txnsnapshot.KVSnapshot) (rows []row, _ error) {
+		pageKeys := keys[:min(len(keys), p.rowLimit)]
+		entries, err := snapshot.BatchGet(ctx, pageKeys)
+		for _, key := range pageKeys {
+			entry, exists := entries[string(key)]
+			rows = append(rows, row{key: key, value: entry.Value, isDeleted: !exists})
+		}
+		return rows, err
+	})
+}
+
+// rowScanner returns the rows of a span in key order. The zero value has no rows.
+type rowScanner struct {
+	pageReader
+	// rest is the part of the span that follows rows, if hasRest is set.
+	rest    mvcc.Span
+	hasRest bool
+	rows    []row
+}
+
+func (c *cluster) newScanner(span mvcc.Span, timestamp uint64) *rowScanner {
+	return &rowScanner{pageReader: c.newPageReader(timestamp), rest: span, hasRest: true}
+}
+
+// peekRow returns the next row without consuming it, or nil at the end.
+func (s *rowScanner) peekRow(ctx context.Context) (_ *row, err error) {
+	if len(s.rows) == 0 && s.hasRest {
+		s.rows, err = s.readPage(ctx, s.scanPage)
+	}
+	if len(s.rows) == 0 || err != nil {
+		return nil, err
+	}
+	return &s.rows[0], nil
+}
+
+func (s *rowScanner) scanPage(snapshot *txnsnapshot.KVSnapshot) (rows []row, _ error) {
+	snapshot.SetScanBatchSize(s.rowLimit)
+	iterator, err := snapshot.Iter(s.rest.Start, s.rest.End)
+	for ; err == nil && iterator.Valid(); err = iterator.Next() {
+		if rows = append(rows, row{key: iterator.Key(), value: iterator.Value()}); len(rows) == s.rowLimit {
+			s.rest.Start = kv.NextKey(iterator.Key())
+			s.hasRest = !s.rest.IsEmpty()
+			return rows, nil
+		}
+	}
+	s.hasRest = err != nil
+	return rows, err
+}
+
+// joinRows calls visit for each key of either scanner, in key order. The side
+// that lacks the key is nil.
+func joinRows(ctx context.Context, source, target *rowScanner, visit func(sourceRow, targetRow *row) error) error {
+	for {
+		sourceRow, err := source.peekRow(ctx)
+		if err != nil {
+			return err
+		}
+		targetRow, err := target.peekRow(ctx)
+		if err != nil || sourceRow == nil && targetRow == nil {
+			return err
+		}
+		if sourceRow != nil && targetRow != nil {
+			if order := bytes.Compare(sourceRow.key, targetRow.key); order < 0 {
+				targetRow = nil
+			} else if order > 0 {
+				sourceRow = nil
+			}
+		}
+		if sourceRow != nil {
+			source.rows = source.rows[1:]
+		}
+		if targetRow != nil {
+			target.rows = target.rows[1:]
+		}
+		if err := visit(sourceRow, targetRow); err != nil {
+			return err
+		}
+	}
+}
+
+func areRowsEqual(sourceRow, targetRow *row) bool {
+	return sourceRow != nil && targetRow != nil && bytes.Equal(sourceRow.value, targetRow.value)
+}

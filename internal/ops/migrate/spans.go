@@ -1,0 +1,51 @@
+package migrate
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// spanSet holds spans in key order that neither overlap nor touch.
+type spanSet []mvcc.Span
+
+func isAdjacent(left, right mvcc.Span) bool {
+	return len(left.End) > 0 && bytes.Equal(left.End, right.Start)
+}
+
+// add returns a new set that includes span, which must overlap no member.
+func (s spanSet) add(span mvcc.Span) (merged spanSet) {
+	index, _ := slices.BinarySearchFunc(s, span, func(a, b mvcc.Span) int { return bytes.Compare(a.Start, b.Start) })
+	for _, member := range slices.Insert(slices.Clone(s), index, span) {
+		if last := len(merged) - 1; last >= 0 && isAdjacent(merged[last], member) {
+			merged[last].End = member.End
+		} else {
+			merged = append(merged, member)
+		}
+	}
+	return merged
+}
+
+// listGaps returns the keys that no member contains.
+func (s spanSet) listGaps() (gaps []mvcc.Span) {
+	var start []byte
+	for _, member := range s {
+		if len(member.Start) > 0 {
+			gaps = append(gaps, mvcc.Span{Start: start, End: member.Start})
+		}
+		if start = member.End; len(start) == 0 {
+			return gaps
+		}
+	}
+	return append(gaps, mvcc.Span{Start: start})
+}
+
+func (s spanSet) isValid() bool {
+	for index, member := range s {
+		if member.IsEmpty() || index > 0 && (len(s[index-1].End) == 0 || bytes.Compare(s[index-1].End, member.Start) >= 0) {
+			return false
+		}
+	}
+	return true
+}

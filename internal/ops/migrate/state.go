@@ -1,0 +1,131 @@
+package migrate
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// stateKey is in the target's etcd, so the migration adds no key to the data.
+	stateKey     = "/kvbridge/migration"
+	stateVersion = 1
+)
+
+// SyncPoint says that the target at TargetTS has the content of the source at SourceTS.
+type SyncPoint struct {
+	SourceTS uint64 `json:"source_ts"`
+	TargetTS uint64 `json:"target_ts"`
+}
+
+// String returns the timestamps as key=value pairs.
+func (p SyncPoint) String() string {
+	return fmt.Sprintf("source_ts=%d target_ts=%d", p.SourceTS, p.TargetTS)
+}
+
+// state is the progress of the migration into one cluster. The zero value means none.
+type state struct {
+	Version  int    `json:"version"`
+	SourceID uint64 `json:"source_id"`
+	TargetID uint64 `json:"target_id"`
+	// Generation grows with each change of direction. Of two clusters that name each
+	// other as the source, the one with the greater Generation is the current target.
+	Generation int `json:"generation"`
+	// SyncPoint has a TargetTS of 0 while the snapshot at SourceTS is being copied.
+	SyncPoint SyncPoint `json:"sync_point"`
+	// Copied holds the completed parts of that snapshot.
+	Copied spanSet `json:"copied,omitempty"`
+	// IsRepair means that the target was not empty when that snapshot was taken.
+	IsRepair bool `json:"is_repair,omitempty"`
+	// HasLaterWrites means that the migration may have written after SyncPoint.TargetTS.
+	// Otherwise any later commit on the target is another client's.
+	HasLaterWrites bool `json:"has_later_writes,omitempty"`
+	// IsCutOver means that the target now belongs to the application.
+	IsCutOver bool `json:"is_cut_over,omitempty"`
+	// LastChangeTS is the newest commit that the source's change feed has reported.
+	LastChangeTS uint64 `json:"last_change_ts,omitempty"`
+	// WriterID names the only process that may write to the target.
+	WriterID string `json:"writer_id,omitempty"`
+	// HeartbeatTS is a recent timestamp of the target while follow runs.
+	HeartbeatTS uint64 `json:"heartbeat_ts,omitempty"`
+}
+
+func (s *state) hasSyncPoint() bool {
+	return s.SyncPoint.TargetTS != 0
+}
+
+func decodeState(encoded []byte) (decoded state, _ error) {
+	if err := json.Unmarshal(encoded, &decoded); err != nil {
+		return state{}, err
+	}
+	if decoded.Version != stateVersion {
+		return state{}, fmt.Errorf("version is %d, this release supports %d", decoded.Version, stateVersion)
+	}
+	if !decoded.Copied.isValid() {
+		return state{}, errors.New("the copied ranges are empty, unordered or overlapping")
+	}
+	return decoded, nil
+}
+
+func (c *cluster) fetchState(ctx context.Context) (_ state, revision int64, _ error) {
+	response, err := c.etcd.Get(ctx, stateKey)
+	if err != nil || len(response.Kvs) == 0 {
+		return state{}, 0, err
+	}
+	stored, err := decodeState(response.Kvs[0].Value)
+	if err != nil {
+		return state{}, 0, permanentError{fmt.Errorf("etcd key %s of --%s: %w", stateKey, c.flagName, err)}
+	}
+	if stored.TargetID != c.id {
+		// etcd has outlived the data that the state describes.
+		stored = state{}
+	}
+	return stored, response.Kvs[0].ModRevision, nil
+}
+
+func (c *cluster) readState(ctx context.Context) (current state, err error) {
+	err = c.callPlacement(ctx, "read the migration state", func(ctx context.Context) (err error) {
+		current, _, err = c.fetchState(ctx)
+		return err
+	})
+	return current, err
+}
+
+// updateState applies change atomically. After an unknown outcome, change can
+// be called on its own result.
+func (c *cluster) updateState(ctx context.Context, change func(*state) error) error {
+	return c.callPlacement(ctx, "store the migration state", func(ctx context.Context) error {
+		for {
+			current, revision, err := c.fetchState(ctx)
+			if err != nil {
+				return err
+			}
+			if err := change(&current); err != nil {
+				return permanentError{err}
+			}
+			encoded, err := json.Marshal(current)
+			if err != nil {
+				return err
+			}
+			response, err := c.etcd.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(stateKey), "=", revision)).
+				Then(clientv3.OpPut(stateKey, string(encoded))).Commit()
+			if err != nil || response.Succeeded {
+				return err
+			}
+		}
+	})
+}
+
+// deleteState deletes the state if it describes a migration from sourceID.
+func (c *cluster) deleteState(ctx context.Context, sourceID uint64) error {
+	return c.callPlacement(ctx, "delete the migration state", func(ctx context.Context) error {
+		current, _, err := c.fetchState(ctx)
+		if err == nil && current.SourceID == sourceID {
+			_, err = c.etcd.Delete(ctx, stateKey)
+		}
+		return err
+	})
+}

@@ -1,0 +1,157 @@
+package migrate
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+)
+
+var (
+	// ErrOtherData means that the target has data which the migration did not write.
+	ErrOtherData = errors.New("--to-pd holds other data")
+	// ErrNotCopied means that the command needs a sync point, and there is none.
+	ErrNotCopied = errors.New("--to-pd has no complete copy of --from-pd; run 'kvbridge migrate copy' first")
+)
+
+// writeMode is the reason for which a process becomes the writer.
+type writeMode int
+
+const (
+	modeCopy writeMode = iota
+	modeRepair
+	modeFollow
+)
+
+// readStates returns the state of this direction and, if it is newer, the state
+// of the opposite direction.
+func (m *Migration) readStates(ctx context.Context) (stored state, opposite *state, err error) {
+	if stored, err = m.target.readState(ctx); err != nil {
+		return state{}, nil, err
+	}
+	if stored.SourceID != 0 && stored.SourceID != m.source.id {
+		return state{}, nil, fmt.Errorf("%w: it is a copy of cluster %d, and --from-pd is cluster %d", ErrOtherData, stored.SourceID, m.source.id)
+	}
+	other, err := m.source.readState(ctx)
+	if other.SourceID == m.target.id && other.Generation > stored.Generation {
+		opposite = &other
+	}
+	return stored, opposite, err
+}
+
+// takeOver makes this process the writer, after all checks that protect the
+// target's data have passed. It returns the state from which to continue.
+func (m *Migration) takeOver(ctx context.Context, mode writeMode) (*writer, state, error) {
+	stored, opposite, err := m.readStates(ctx)
+	if err != nil {
+		return nil, state{}, err
+	}
+	next, err := m.planState(ctx, stored, opposite, mode)
+	if err != nil {
+		return nil, state{}, err
+	}
+	if opposite != nil {
+		// A follow in the opposite direction would send this process's writes back.
+		if err := m.source.updateState(ctx, func(current *state) error {
+			if current.IsCutOver = true; current.WriterID != opposite.WriterID {
+				return ErrSuperseded
+			}
+			return nil
+		}); err != nil {
+			return nil, state{}, err
+		}
+	}
+	w := &writer{Migration: m, id: rand.Text()}
+	w.syncPoint.Store(new(next.SyncPoint))
+	next.Version, next.SourceID, next.TargetID, next.WriterID, next.HeartbeatTS = stateVersion, m.source.id, m.target.id, w.id, 0
+	next.HasLaterWrites = true
+	return w, next, m.target.updateState(ctx, func(current *state) error {
+		if current.WriterID != w.id && (current.WriterID != stored.WriterID || current.IsCutOver != stored.IsCutOver) {
+			return ErrSuperseded
+		}
+		*current = next
+		return nil
+	})
+}
+
+func (m *Migration) planState(ctx context.Context, next state, opposite *state, mode writeMode) (_ state, err error) {
+	switch {
+	case opposite != nil && (!opposite.hasSyncPoint() || mode == modeRepair && !opposite.IsCutOver):
+		return state{}, fmt.Errorf("%w: it is the source of a migration to --from-pd that was not cut over", ErrOtherData)
+	case opposite != nil:
+		next = state{Generation: opposite.Generation + 1, SyncPoint: SyncPoint{SourceTS: opposite.SyncPoint.TargetTS, TargetTS: opposite.SyncPoint.SourceTS}}
+	case next.IsCutOver:
+		return state{}, ErrCutOver
+	case mode == modeFollow && !next.hasSyncPoint():
+		return state{}, ErrNotCopied
+	case next.Generation == 0:
+		if err := m.checkTargetEmpty(ctx); err != nil {
+			return state{}, err
+		}
+		return m.planSnapshot(ctx, 1, false)
+	}
+	if mode == modeRepair && !next.IsRepair {
+		return m.planSnapshot(ctx, next.Generation, true)
+	}
+	err = m.retainVersions(ctx, next.SyncPoint)
+	if mode == modeRepair && errors.Is(err, ErrVersionsCollected) {
+		return m.planSnapshot(ctx, next.Generation, true)
+	}
+	if err == nil && !next.HasLaterWrites {
+		err = m.checkTargetUnchanged(ctx, next.SyncPoint.TargetTS)
+	}
+	return next, err
+}
+
+func (m *Migration) planSnapshot(ctx context.Context, generation int, isRepair bool) (next state, err error) {
+	next = state{Generation: generation, IsRepair: isRepair}
+	if next.SyncPoint.SourceTS, err = m.source.getTimestamp(ctx); err != nil {
+		return state{}, err
+	}
+	// Timestamps that cannot be raised must fail the copy before it has run for hours.
+	if err := m.target.raiseTimestamps(ctx, next.SyncPoint.SourceTS); err != nil {
+		return state{}, err
+	}
+	return next, m.retainVersions(ctx, next.SyncPoint)
+}
+
+func (m *Migration) checkTargetEmpty(ctx context.Context) error {
+	now, err := m.target.getTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	first, err := m.target.newScanner(mvcc.Span{}, now).peekRow(ctx)
+	if first != nil {
+		return fmt.Errorf("%w: its first key is %s", ErrOtherData, admin.Key(first.key).Describe())
+	}
+	return err
+}
+
+// checkTargetUnchanged fails if the target has a commit after sinceTS.
+func (m *Migration) checkTargetUnchanged(ctx context.Context, sinceTS uint64) error {
+	now, err := m.target.getTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	feed := startFeed(ctx, m.target, sinceTS, m.config.ChangedKeyBytes)
+	defer feed.stop()
+	defer startPeriodicTask(ctx, progressInterval, func(context.Context) {
+		m.printProgress("checking that the target has no other writes: %s", feed.describeRanges())
+	})()
+	for {
+		resolvedTS := feed.getResolvedTS()
+		if keys := feed.changes.takeKeys(now); len(keys) > 0 {
+			return fmt.Errorf("%w: key %s was written there after the last sync point, %d; 'kvbridge migrate copy --repair' discards such writes",
+				ErrOtherData, admin.Key(keys[0]).Describe(), sinceTS)
+		} else if resolvedTS >= now {
+			return nil
+		}
+		if clock.Sleep(feed.ctx, pollInterval) != nil {
+			return context.Cause(feed.ctx)
+		}
+	}
+}
