@@ -50,7 +50,7 @@ func init() {
 	flags, config, engine := adapterCommand.Flags(), &options.config, &options.config.Engine
 	flags.StringVar(&options.listen, "listen", "127.0.0.1:20160", "HOST:PORT for clients and other nodes")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "HOST:PORT that clients dial (default: --listen)")
-	flags.StringVar(&options.statusListen, "status-listen", "", "HOST:PORT for metrics, profiles and /ready (default: none)")
+	addStatusListenFlag(adapterCommand, &options.statusListen)
 	flags.StringSliceVar(&config.PlacementAddresses, "pd", nil, "HOST:PORT of the placement members (required)")
 	flags.StringVar(&options.failureDomain, "failure-domain", "", "the adapter's zone label")
 	flags.DurationVar(&config.LeaseDuration, "lease", ownership.DefaultLeaseDuration, "lease duration, roughly the time to a failover")

@@ -12,6 +12,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/ops/admin"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
 )
 
 const keySyntaxHelp = `
@@ -67,6 +68,7 @@ func (o *adminOptions) connect(ctx context.Context) (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	txnclient.Configure(o.security, getClientLogLevel(ctx))
 	return admin.Connect(ctx, addresses, o.security)
 }
 

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
@@ -36,4 +38,10 @@ func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
 			return
 		}
 	}
+}
+
+// limitHeapToCgroup gives the Go runtime three quarters of the cgroup's memory
+// limit, unless GOMEMLIMIT is set. The rest is for the C libraries' memory.
+func limitHeapToCgroup() {
+	_, _ = memlimit.Set(memlimit.WithRatio(0.75)) // Outside a cgroup there is no limit to take.
 }

@@ -13,8 +13,11 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/ops/admin"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
 	"github.com/parvane/kvbridge/internal/verify/workload"
+	"github.com/parvane/kvbridge/internal/verify/workload/dataset"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
@@ -24,6 +27,7 @@ type loadOptions struct {
 	clusterDirectory string
 	reportPath       string
 	statusAddress    string
+	allowsGC         bool
 }
 
 func init() {
@@ -53,6 +57,7 @@ Workloads:
 	flags.StringVar(&options.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster': supplies --pd, and adds server CPU and store operations to the report")
 	flags.StringVar(&options.reportPath, "report", "", "also write the report, with histograms and a per-second timeline, to this JSON file")
 	flags.StringVar(&options.statusAddress, "status-listen", "", "HOST:PORT for the generator's own metrics and profiles")
+	flags.BoolVar(&options.allowsGC, "allow-gc", false, "allow --gc-interval on a cluster that holds other data, whose version history it discards")
 	rootCommand.AddCommand(command, newMergeReportsCommand())
 }
 
@@ -87,6 +92,11 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	metrics.RegisterMetrics()
 	go measure.KeepLargeInitialStacks(ctx)
 	frontend.ConfigureClients(config.Security, getClientLogLevel(ctx))
+	if config.GCInterval > 0 && !options.allowsGC && len(config.PDAddresses) > 0 {
+		if err := checkOnlyWorkloadData(ctx, config.PDAddresses); err != nil {
+			return err
+		}
+	}
 
 	config.Progress = os.Stderr
 	report, err := workload.Run(ctx, config)
@@ -94,6 +104,25 @@ func runLoad(ctx context.Context, options loadOptions) error {
 		return err
 	}
 	return printReport(report, options.reportPath)
+}
+
+// checkOnlyWorkloadData protects other clients from --gc-interval, which does not know their transactions.
+func checkOnlyWorkloadData(ctx context.Context, pdAddresses []string) error {
+	store, err := frontend.Connect(ctx, pdAddresses)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	now, err := txnclient.GetTimestamp(ctx, store)
+	if err != nil {
+		return err
+	}
+	key, err := dataset.FindForeignKey(store.GetSnapshot(now))
+	if key != nil {
+		return fmt.Errorf("--gc-interval discards the version history of the whole cluster, and key %s is not a workload's; --allow-gc permits that",
+			admin.Key(key).Describe())
+	}
+	return err
 }
 
 // getClientLogLevel silences client-go, which logs the faults that it recovers

@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 					return err
 				}
 			}
+			limitHeapToCgroup()
 			go keepHeapHeadroom(command.Context(), heapHeadroom[command.Name()])
 			if maxProcs > 0 {
 				runtime.GOMAXPROCS(int(maxProcs))
@@ -85,12 +86,13 @@ func newRootCommand() *cobra.Command {
 }
 
 // listIgnoredSettings lets one file serve all the tools, some of which reach a
-// cluster through placement and some through its store. Servers ignore nothing.
+// cluster through placement and some through its store, and lets it have a
+// server's [security] table. Servers ignore nothing.
 func listIgnoredSettings(command *cobra.Command) []string {
 	if command.Flags().Lookup("cert-allowed-cn") != nil {
 		return nil
 	}
-	return []string{"pd", "log-addresses", "fdb-cluster-file", "key-prefix"}
+	return []string{"pd", "log-addresses", "fdb-cluster-file", "key-prefix", "from-pd", "to-pd", "cert-allowed-cn", "insecure"}
 }
 
 // addUsageToArgumentErrors makes the subcommands of parent name the arguments that they expect.

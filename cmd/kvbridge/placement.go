@@ -17,6 +17,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/health"
 )
 
 // blockTimeout bounds the write that blocks a restored store.
@@ -47,7 +48,7 @@ func init() {
 	flags.StringVar(&options.peerListen, "peer-listen", "127.0.0.1:2380", "HOST:PORT for the other members")
 	flags.StringSliceVar(&options.initialCluster, "initial-cluster", nil,
 		"NAME=HOST:PORT of every member's peer port (default: this member alone)")
-	flags.StringVar(&options.statusListenAddress, "status-listen", "", "HOST:PORT for metrics, profiles and /ready (default: none)")
+	addStatusListenFlag(command, &options.statusListenAddress)
 	options.security.AddFlags(flags)
 	options.store.AddFlags(flags)
 	rootCommand.AddCommand(command)
@@ -109,6 +110,7 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 	ctx, cancel := store.WithCancelOnRollback(ctx)
 	defer cancel()
 	config.DB = store
+	defer health.StartMonitor(ctx, config.DB)()
 	node, err := placement.Start(ctx, config)
 	switch {
 	case errors.Is(err, placement.ErrStoreIsCopy):

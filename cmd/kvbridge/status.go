@@ -15,8 +15,7 @@ func init() {
 		Short: "Show the nodes, the store's health, the safe point, the oldest lock and the hottest keys",
 		Long: `Show the nodes, the store's health, the safe point, the oldest lock and the hottest keys.
 
-The store, locks and keys are read through the adapters' status ports. The exit
-status is non-zero if the output lists a problem.`,
+The exit status is non-zero if the output lists a problem.`,
 		Args: cobra.NoArgs,
 	}
 	options.addJSONFlag(command)

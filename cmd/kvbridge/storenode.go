@@ -35,7 +35,7 @@ func (o *storeNodeOptions) addFlags(command *cobra.Command, defaultListenAddress
 	flags.StringVar(&o.dataDirectory, "data-dir", "", "directory of this node's data (required)")
 	flags.StringVar(&o.listen, "listen", defaultListenAddress, "HOST:PORT for clients and other store nodes")
 	flags.StringVar(&o.advertise, "advertise", "", "HOST:PORT that others dial (default: --listen)")
-	flags.StringVar(&o.statusListenAddress, "status-listen", "", "HOST:PORT for metrics, profiles and /ready (default: none)")
+	addStatusListenFlag(command, &o.statusListenAddress)
 	o.security.AddFlags(flags)
 }
 

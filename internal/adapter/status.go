@@ -3,11 +3,13 @@ package adapter
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/base/statusserver"
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 // engineType is TiKV's name for its classic engine. TiDB's garbage collector
@@ -17,12 +19,24 @@ const engineType = "raft-kv"
 // RegisterStatusHandlers adds readiness and the endpoints of TiKV's status port
 // that TiDB calls.
 func (n *Node) RegisterStatusHandlers(status *statusserver.Server) {
-	status.SetReadyCheck(n.CheckReady)
+	status.SetReadyCheck(func() error { return cmp.Or(n.CheckReady(), n.checkWarmedUp()) })
 	status.Handle("GET /status", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	status.Handle("GET /engine_type", http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprint(response, engineType) // A failed write means that the client has gone.
 	}))
 	status.Handle("GET /config", http.HandlerFunc(n.serveConfig))
+}
+
+// checkWarmedUp fails while other adapters are preferred to this restarted one,
+// so that a rolling restart does not stop the next adapter too early.
+func (n *Node) checkWarmedUp() error {
+	view, storeID := n.regions.Topology(), n.regions.StoreID()
+	if own := view.GetAdapter(storeID); own.AcceptsRegions() {
+		if _, isCandidate := topology.NewSuccessorCosts(view.ListAdapters())[storeID]; !isCandidate {
+			return errors.New("adapter has just restarted, and takes no regions until clients have reconnected")
+		}
+	}
+	return nil
 }
 
 func (n *Node) serveConfig(response http.ResponseWriter, _ *http.Request) {

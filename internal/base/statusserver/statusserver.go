@@ -51,6 +51,7 @@ func Start(address string, security transport.Security) (*Server, error) {
 		return nil, fmt.Errorf("--status-listen: %w", err)
 	}
 	s.listener = listener
+	slog.Info("status port is open", "address", listener.Addr().String())
 	go func() {
 		if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("status server stopped", "address", address, "error", err)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/docker/go-units"
 	"github.com/tikv/client-go/v2/oracle"
@@ -38,8 +37,6 @@ func formatState(isLive, isLeader bool) string {
 	switch {
 	case isLive && isLeader:
 		return "Leader"
-	case isLeader:
-		return "Leader, not ready"
 	case isLive:
 		return "Up"
 	}
@@ -55,8 +52,12 @@ func (s Status) String() string {
 		t.addLine("Store:\t%d shards (%d moving, %d degraded), log of %s, throttling: %s",
 			store.ShardCount, store.MovingShardCount, store.DegradedShardCount, units.BytesSize(float64(store.LogBytes)), store.Throttled)
 	}
+	if store := s.FoundationDB; store != nil && store.RedundancyMode != "" {
+		t.addLine("FoundationDB:\t%s redundancy, engine %s, survives %d more zone failures, data is %s",
+			store.RedundancyMode, store.StorageEngine, store.FaultTolerance, store.DataState)
+	}
 	if s.GCSafePoint != nil && *s.GCSafePoint == 0 {
-		t.addLine("GC safe point:\tnot set")
+		t.addLine("GC safe point:\tnot set; garbage collection has not run yet")
 	} else if s.GCSafePoint != nil {
 		t.addLine("GC safe point:\t%s", formatTimestamp(*s.GCSafePoint))
 	}
@@ -65,7 +66,7 @@ func (s Status) String() string {
 		t.addLine("\nREQUESTS/S\tREGION\tHOT KEY")
 	}
 	for _, hot := range s.HotKeys {
-		t.addLine("%.0f\t%d\t%s", hot.RequestsPerSecond, hot.RegionID, hot.Key)
+		t.addLine("%.0f\t%d\t%s", hot.RequestsPerSecond, hot.RegionID, hot.Key.Describe())
 	}
 	t.addLine("")
 	for _, problem := range s.Problems {
@@ -80,14 +81,18 @@ func (s Status) String() string {
 func (s Status) addNodes(t *table) {
 	t.addLine("ROLE\tID\tADDRESS\tSTATE\tDETAILS")
 	for _, member := range s.Placement {
-		t.addLine("placement\t%s\t%s\t%s\t-", member.Name, member.Address, formatState(member.IsReady, member.IsLeader))
+		state := formatState(member.IsRunning, member.IsLeader)
+		if member.IsRunning && !member.IsReady {
+			state += ", not ready"
+		}
+		t.addLine("placement\t%s\t%s\t%s\t-", member.Name, member.Address, state)
 	}
 	for _, node := range s.Adapters {
 		details := fmt.Sprintf("%d regions, uptime %s", node.RegionCount, node.Uptime)
 		if node.StoreLatencyMilliseconds > 0 {
 			details += fmt.Sprintf(", store read in %.1f ms", node.StoreLatencyMilliseconds)
 		} else if node.StatusAddress == "" {
-			details += ", no --status-listen"
+			details += ", no status port"
 		}
 		t.addLine("adapter\t%d\t%s\t%s\t%s", node.ID, node.Address, node.State, details)
 	}
@@ -123,8 +128,7 @@ func (s Status) addLocks(t *table) {
 		t.addLine("Locks:\tat least %d; the others were not examined", s.Locks.Count)
 	}
 	if lock := s.Locks.Oldest; lock != nil {
-		age := time.Duration(lock.AgeSeconds * float64(time.Second)).Round(time.Millisecond)
-		t.addLine("Oldest lock:\t%s old, start_ts %d, key %s", age, lock.StartTS, lock.Key)
+		t.addLine("Oldest lock:\t%s old, %s, start_ts %d, key %s", formatSeconds(lock.AgeSeconds), lock.State, lock.StartTS, lock.Key.Describe())
 	}
 }
 
@@ -144,7 +148,7 @@ func (regions RegionList) String() string {
 // String returns the history as a table.
 func (h History) String() string {
 	var t table
-	t.addLine("Key %s in region %d", h.Key, h.RegionID)
+	t.addLine("Key %s in region %d", h.Key.Describe(), h.RegionID)
 	if h.Lock == nil && len(h.Versions) == 0 {
 		t.addLine("No lock and no version.")
 		return t.String()
@@ -157,7 +161,7 @@ func (h History) String() string {
 		t.addLine("%s\t%d\t%s\t%s", formatTimestamp(version.CommitTS), version.StartTS, version.Type, formatValue(version.Value))
 	}
 	if h.Lock != nil {
-		t.addLine("The lock's primary key is %s", h.Lock.Primary)
+		t.addLine("The lock's primary key is %s", h.Lock.Primary.Describe())
 	}
 	return t.String()
 }

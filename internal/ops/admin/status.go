@@ -3,22 +3,33 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/docker/go-units"
-	"github.com/tikv/client-go/v2/oracle"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/store/health"
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/client"
 	"github.com/parvane/kvbridge/internal/store/standin/protocol"
 )
 
-const hotKeyCount = 10
+const (
+	hotKeyCount = 10
+	// statusLockScanTimeout and statusTransactionCount bound the work on locks.
+	statusLockScanTimeout  = 3 * time.Second
+	statusTransactionCount = 200
+	// orphanTimeout is how long past their TTL a transaction's locks are a problem.
+	orphanTimeout = time.Minute
+)
 
 // Status is the state of a cluster. A part that could not be read is empty, and
 // Problems says why.
@@ -26,21 +37,23 @@ type Status struct {
 	Placement   []Member        `json:"placement"`
 	Adapters    []AdapterStatus `json:"adapters"`
 	RegionCount int             `json:"region_count"`
-	// Store is nil on FoundationDB, whose health shows in each adapter's probe.
-	Store       *protocol.Status `json:"store"`
-	GCSafePoint *uint64          `json:"gc_safe_point"`
-	Locks       *Locks           `json:"locks"`
-	HotKeys     []HotKey         `json:"hot_keys"`
+	// Store describes the stand-in store. At most one of Store and FoundationDB is set.
+	Store        *protocol.Status `json:"store"`
+	FoundationDB *kv.Health       `json:"foundationdb"`
+	GCSafePoint  *uint64          `json:"gc_safe_point"`
+	Locks        *Locks           `json:"locks"`
+	HotKeys      []HotKey         `json:"hot_keys"`
 	// Problems is empty for a healthy cluster.
 	Problems []string `json:"problems"`
 }
 
 // Member describes a placement member.
 type Member struct {
-	Name     string `json:"name"`
-	Address  string `json:"address"`
-	IsLeader bool   `json:"is_leader"`
-	IsReady  bool   `json:"is_ready"`
+	Name      string `json:"name"`
+	Address   string `json:"address"`
+	IsLeader  bool   `json:"is_leader"`
+	IsRunning bool   `json:"is_running"`
+	IsReady   bool   `json:"is_ready"`
 }
 
 // AdapterStatus adds to Adapter what its status port reports.
@@ -54,16 +67,8 @@ type AdapterStatus struct {
 type Locks struct {
 	Count int `json:"count"`
 	// IsComplete is false if there are more locks than were examined.
-	IsComplete bool        `json:"is_complete"`
-	Oldest     *OldestLock `json:"oldest"`
-}
-
-// OldestLock is the lock with the lowest start timestamp.
-type OldestLock struct {
-	Key        Key     `json:"key"`
-	Primary    Key     `json:"primary"`
-	StartTS    uint64  `json:"start_ts"`
-	AgeSeconds float64 `json:"age_seconds"`
+	IsComplete bool         `json:"is_complete"`
+	Oldest     *Transaction `json:"oldest"`
 }
 
 // HotKey is a frequently requested key. The rate is estimated from samples.
@@ -92,15 +97,16 @@ func (c *Client) GetStatus(ctx context.Context) Status {
 		s.fetch(ctx, "region count", c.placementAddress, placementPrefix+"regions/count", &body)
 		s.status.RegionCount = body.Count
 	})
-	group.Go(func() {
-		var body struct {
-			SafePoint *uint64 `json:"gc_safe_point"`
-		}
-		s.fetch(ctx, "GC safe point", c.placementAddress, placementPrefix+"gc/safepoint", &body)
-		s.status.GCSafePoint = body.SafePoint
-	})
+	group.Go(func() { s.collectSafePoint(ctx) })
+	group.Go(func() { s.collectLocks(ctx) })
+	report := s.fetchStoreReport(ctx)
 	group.Wait()
 	slices.Sort(s.status.Problems)
+	if report.ReadError != "" {
+		report.Problems = slices.Insert(report.Problems, 0, fmt.Sprintf(
+			"the store is unavailable to placement member %s, which can cause all problems below: %s", c.placementAddress, report.ReadError))
+	}
+	s.status.FoundationDB, s.status.Problems = report.FoundationDB, slices.Insert(s.status.Problems, 0, report.Problems...)
 	return s.status
 }
 
@@ -121,23 +127,51 @@ func (s *statusCollector) fetch(ctx context.Context, subject, address, path stri
 	return err == nil
 }
 
-func (s *statusCollector) collectMembers(ctx context.Context) {
-	var leader struct{ Name string }
-	var members []struct {
-		Name       string
-		ClientURLs []string `json:"client_urls"`
-		Health     bool
+func (s *statusCollector) fetchStoreReport(ctx context.Context) (report health.Report) {
+	ctx, cancel := context.WithTimeout(ctx, health.ReportTimeout+probeTimeout)
+	defer cancel()
+	if err := s.client.callPlacement(ctx, http.MethodGet, health.ReportPath, nil, &report); err != nil {
+		s.addProblem("cannot read the store's health: %v", err)
 	}
-	if s.fetch(ctx, "placement leader", s.client.placementAddress, placementPrefix+"leader", &leader) && leader.Name == "" {
+	return report
+}
+
+func (s *statusCollector) collectSafePoint(ctx context.Context) {
+	var state gcState
+	if !s.fetch(ctx, "GC safe point", s.client.placementAddress, placementPrefix+"gc/safepoint", &state) ||
+		!s.fetch(ctx, "cluster's age", s.client.placementAddress, placementPrefix+"cluster/status", &state) {
+		return
+	}
+	s.status.GCSafePoint = &state.SafePoint
+	if problem := state.describeProblem(time.Now()); problem != "" {
+		s.addProblem("%s", problem)
+	}
+}
+
+func (s *statusCollector) collectMembers(ctx context.Context) {
+	var body pdpb.GetMembersResponse
+	if s.fetch(ctx, "placement members", s.client.placementAddress, placementPrefix+"members", &body) && body.Leader == nil {
 		s.addProblem("placement has no leader")
 	}
-	s.fetch(ctx, "placement members", s.client.placementAddress, placementPrefix+"health", &members)
-	for _, member := range members {
-		_, address, _ := strings.Cut(strings.Join(member.ClientURLs, ","), "://")
-		s.status.Placement = append(s.status.Placement, Member{member.Name, address, member.Name == leader.Name, member.Health})
-		if !member.Health {
-			s.addProblem("placement member %s is down, or its etcd has not caught up", member.Name)
-		}
+	s.status.Placement = make([]Member, len(body.Members))
+	var group sync.WaitGroup
+	for index, member := range body.Members {
+		_, address, _ := strings.Cut(strings.Join(member.GetClientUrls(), ","), "://")
+		s.status.Placement[index] = Member{Name: member.GetName(), Address: address, IsLeader: member.GetName() == body.Leader.GetName()}
+		group.Go(func() { s.probeMember(ctx, &s.status.Placement[index]) })
+	}
+	group.Wait()
+}
+
+func (s *statusCollector) probeMember(ctx context.Context, member *Member) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	err := s.client.call(ctx, http.MethodGet, member.Address, placementPrefix+"ready", nil, nil)
+	_, isUnreachable := errors.AsType[*url.Error](err)
+	if member.IsRunning, member.IsReady = !isUnreachable, err == nil; isUnreachable {
+		s.addProblem("placement member %s is down: %v", member.Name, err)
+	} else if err != nil {
+		s.addProblem("placement member %s is running but not ready: %v", member.Name, err)
 	}
 }
 
@@ -155,11 +189,10 @@ func (s *statusCollector) collectAdapters(ctx context.Context) {
 	}
 	group.Wait()
 	var logAddresses []string
-	var readyStatusAddress string
 	for index, report := range reports {
 		status := AdapterStatus{Adapter: adapters[index]}
 		if report.IsReady && report.StoreError == "" {
-			status.StoreLatencyMilliseconds, readyStatusAddress = report.StoreLatency.Seconds()*1000, status.StatusAddress
+			status.StoreLatencyMilliseconds = report.StoreLatency.Seconds() * 1000
 		}
 		if len(report.LogAddresses) > 0 {
 			logAddresses = report.LogAddresses
@@ -171,9 +204,6 @@ func (s *statusCollector) collectAdapters(ctx context.Context) {
 	}
 	slices.SortStableFunc(s.status.HotKeys, func(a, b HotKey) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
 	s.status.HotKeys = s.status.HotKeys[:min(len(s.status.HotKeys), hotKeyCount)]
-	if readyStatusAddress != "" {
-		s.collectLocks(ctx, readyStatusAddress)
-	}
 	if logAddresses != nil {
 		s.collectStore(ctx, logAddresses)
 	}
@@ -194,15 +224,21 @@ func (s *statusCollector) fetchReport(ctx context.Context, node Adapter) (report
 	return report
 }
 
-func (s *statusCollector) collectLocks(ctx context.Context, statusAddress string) {
-	var report adapter.LockReport
-	if !s.fetch(ctx, "locks", statusAddress, adapter.LockReportPath, &report) {
+func (s *statusCollector) collectLocks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, statusLockScanTimeout+probeTimeout)
+	defer cancel()
+	list, err := s.client.ListLocks(ctx, statusTransactionCount, statusLockScanTimeout)
+	if err != nil {
+		s.addProblem("cannot read the locks: %v", err)
 		return
 	}
-	s.status.Locks = &Locks{Count: report.Count, IsComplete: report.IsComplete}
-	if report.Count > 0 {
-		age := time.Since(oracle.GetTimeFromTS(report.OldestStartTS))
-		s.status.Locks.Oldest = &OldestLock{report.OldestKey, report.OldestPrimary, report.OldestStartTS, max(age, 0).Seconds()}
+	s.status.Locks = &Locks{Count: list.LockCount, IsComplete: list.IsComplete, Oldest: cmp.Or(list.Transactions...)}
+	for _, transaction := range list.Transactions {
+		if transaction.State != StateLive && transaction.ExpiresInSeconds < -orphanTimeout.Seconds() {
+			s.addProblem("the client of transaction %d has left locks that are %s old; 'kvbridge locks --resolve' removes all such locks",
+				transaction.StartTS, formatSeconds(transaction.AgeSeconds))
+			return
+		}
 	}
 }
 
