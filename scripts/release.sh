@@ -5,13 +5,20 @@
 #
 #   VERSION        version in the names and the binary (default: from git describe)
 #   GOOS, GOARCH   target platform (default: this machine's)
-#   TAGS           build tags; "fdb" adds FoundationDB and needs its C library
+#   TAGS           build tags (default: fdb, if FoundationDB's C library is installed)
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 mkdir -p "${1:-$repository/dist}"
 output_directory=$(cd "${1:-$repository/dist}" && pwd)
 cd "$repository"
 
+if [ -z "${TAGS+set}" ]; then
+  if CGO_ENABLED=1 go build -tags fdb ./internal/store/kv/fdb 2>/dev/null; then
+    TAGS=fdb
+  else
+    echo "warning: FoundationDB's C library is missing, so this archive has only the stand-in store and is not for production" >&2
+  fi
+fi
 version=${VERSION:-$(git describe --tags --always --dirty)}
 name=kvbridge-$version-$(go env GOOS)-$(go env GOARCH)${TAGS:+-$TAGS}
 staging_directory=$(mktemp -d)

@@ -15,7 +15,3 @@ scrape_configs:
         labels: {role: adapter}
       - targets: ["10.0.0.1:2389", "10.0.0.2:2389", "10.0.0.3:2389"]
         labels: {role: placement}
-      - targets: ["10.0.0.1:4580", "10.0.0.2:4580", "10.0.0.3:4580"]
-        labels: {role: log}
-      - targets: ["10.0.0.1:4680", "10.0.0.2:4680", "10.0.0.3:4680"]
-        labels: {role: storage}

@@ -48,7 +48,7 @@ func TestCheckSelectsItsStoreAndKeys(t *testing.T) {
 
 	// One file serves the tools that use placement and those that use the store.
 	path := filepath.Join(t.TempDir(), "operator.toml")
-	content := fmt.Appendf(nil, "pd = [%q]\nlog-addresses = [%q]\nkey-prefix = 'other/'\n",
+	content := fmt.Appendf(nil, "pd = [%q]\nlog-addresses = [%q]\nkey-prefix = 'other/'\n[security]\ncert-allowed-cn = ['tidb']\n",
 		"http://"+f.GetPDAddresses()[0], f.GetNodes(launcher.RoleLog)[0].Address)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	runTool := func(arguments ...string) error {

@@ -76,6 +76,7 @@ func listQueries(t *testing.T) (queries []string) {
 	require.NoError(t, err)
 	alerts := alertPattern.FindAllStringSubmatch(string(content), -1)
 	require.Len(t, alerts, strings.Count(string(content), "- alert:"))
+	require.Len(t, alerts, strings.Count(string(content), " action: "), "each alert must say what to do")
 	for _, alert := range alerts {
 		queries = append(queries, alert[1])
 	}
@@ -101,12 +102,24 @@ func TestDashboardAndAlertsNameExistingMetrics(t *testing.T) {
 // invalid flag that is checked after the configuration file, so that nothing starts.
 func TestExampleUnitsAndSettingsAreAccepted(t *testing.T) {
 	for _, role := range []string{launcher.RoleLog, launcher.RoleStorage, launcher.RolePlacement, launcher.RoleAdapter} {
-		unit, err := os.ReadFile(filepath.Join(deployDirectory, "systemd", "kvbridge-"+role+".service"))
+		unitDirectory, configDirectory := "systemd", "config"
+		if role == launcher.RoleLog || role == launcher.RoleStorage {
+			unitDirectory, configDirectory = "standin", "standin"
+		}
+		unit, err := os.ReadFile(filepath.Join(deployDirectory, unitDirectory, "kvbridge-"+role+".service"))
 		require.NoError(t, err)
 		match := regexp.MustCompile(`(?m)^ExecStart=\S+ (\w+) --config /etc/kvbridge/(\S+)$`).FindStringSubmatch(string(unit))
 		require.NotNil(t, match, role)
 		_, err = runProgram(exec.CommandContext(t.Context(), launchertest.Binary,
-			match[1], "--config", filepath.Join(deployDirectory, "config", match[2]), "--log-level", "invalid"))
+			match[1], "--config", filepath.Join(deployDirectory, configDirectory, match[2]), "--log-level", "invalid"))
 		require.ErrorContains(t, err, "kvbridge "+role+`: --log-level is "invalid"`)
 	}
+}
+
+func TestAlertsFire(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not on PATH")
+	}
+	_, err := runProgram(exec.CommandContext(t.Context(), "promtool", "test", "rules", filepath.Join(deployDirectory, "prometheus", "alerts_test.yml")))
+	require.NoError(t, err)
 }

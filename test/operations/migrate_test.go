@@ -1,0 +1,33 @@
+package operations
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+)
+
+func TestMigrateNeedsOnlyAddressesAndFailsOnADifference(t *testing.T) {
+	t.Parallel()
+	f, target := startCluster(t, launcher.Config{AdapterCount: 1}), testcluster.Start(t, testcluster.Options{AdapterCount: 1})
+	runMigrate := func(subcommand string) (string, error) {
+		return runProgram(exec.CommandContext(f.ctx, launchertest.Binary, "migrate", subcommand,
+			"--from-pd", strings.Join(f.GetPDAddresses(), ","), "--to-pd", target.PlacementAddresses()[0]))
+	}
+	f.put(f.newClient(), controlKey, "value")
+	_, err := runMigrate("compare")
+	require.ErrorContains(t, err, "is missing on the target: "+controlKeyText)
+	_, err = runMigrate("copy")
+	require.NoError(t, err)
+	output, err := runMigrate("compare")
+	require.NoError(t, err)
+	require.Contains(t, output, " source_keys=1 target_keys=1 ")
+	f.put(target.NewClient(), controlKey, "other")
+	_, err = runMigrate("compare")
+	require.ErrorContains(t, err, "has another value on the target: "+controlKeyText)
+}
