@@ -34,7 +34,7 @@ lost its client. A committed or rolled back one has locks left to clean up.`,
 		if err != nil {
 			return err
 		}
-		list, err := client.ListLocks(ctx, limit, scanTimeout)
+		list, err := client.ListLocks(ctx, admin.AllKeys, limit, scanTimeout)
 		if err != nil {
 			return err
 		}

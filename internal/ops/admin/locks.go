@@ -37,6 +37,9 @@ const (
 	StateRolledBack = "rolled back"
 )
 
+// AllKeys is the whole key space.
+var AllKeys = []mvcc.Span{{}}
+
 var errTooManyTransactions = errors.New("too many transactions hold locks")
 
 // Transaction describes the locks of one transaction.
@@ -67,9 +70,12 @@ type LockList struct {
 	Transactions []*Transaction `json:"transactions"`
 }
 
-// ListLocks scans for locks for up to scanTimeout, and describes the limit
+// ListLocks scans spans for locks for up to scanTimeout, and describes the limit
 // oldest transactions. It changes no transaction.
-func (c *Client) ListLocks(ctx context.Context, limit int, scanTimeout time.Duration) (list LockList, _ error) {
+func (c *Client) ListLocks(ctx context.Context, spans []mvcc.Span, limit int, scanTimeout time.Duration) (list LockList, _ error) {
+	if len(spans) == 0 {
+		return LockList{IsComplete: true}, nil
+	}
 	store, err := txnclient.Connect(ctx, "pd", []string{c.placementAddress})
 	if err != nil {
 		return list, err
@@ -79,7 +85,7 @@ func (c *Client) ListLocks(ctx context.Context, limit int, scanTimeout time.Dura
 	var mutex sync.Mutex
 	scanContext, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
-	err = visitAllLocks(scanContext, store, func(locks []*txnlock.Lock) error {
+	err = visitLocks(scanContext, store, spans, func(locks []*txnlock.Lock) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		list.LockCount += len(locks)
@@ -103,7 +109,7 @@ func (c *Client) ResolveLocks(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	return visitAllLocks(ctx, store, func(locks []*txnlock.Lock) error { return txnclient.ResolveExpiredLocks(ctx, store, locks) })
+	return visitLocks(ctx, store, AllKeys, func(locks []*txnlock.Lock) error { return txnclient.ResolveExpiredLocks(ctx, store, locks) })
 }
 
 func runConcurrently[Item any](items []Item, task func(Item) error) error {
@@ -115,16 +121,20 @@ func runConcurrently[Item any](items []Item, task func(Item) error) error {
 	return group.Wait()
 }
 
-func visitAllLocks(ctx context.Context, store *tikv.KVStore, visit func([]*txnlock.Lock) error) error {
+func visitLocks(ctx context.Context, store *tikv.KVStore, spans []mvcc.Span, visit func([]*txnlock.Lock) error) error {
 	now, err := txnclient.GetTimestamp(ctx, store)
 	if err != nil {
 		return err
 	}
-	spans, err := txnclient.ListRegionSpans(ctx, store, mvcc.Span{})
-	if err != nil {
-		return err
+	var parts []mvcc.Span
+	for _, span := range spans {
+		spanParts, err := txnclient.ListRegionSpans(ctx, store, span)
+		if err != nil {
+			return err
+		}
+		parts = append(parts, spanParts...)
 	}
-	return runConcurrently(spans, func(span mvcc.Span) error { return txnclient.VisitLocks(ctx, store, span, now, visit) })
+	return runConcurrently(parts, func(span mvcc.Span) error { return txnclient.VisitLocks(ctx, store, span, now, visit) })
 }
 
 func addLocks(transactions map[uint64]*Transaction, locks []*txnlock.Lock) error {

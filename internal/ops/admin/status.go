@@ -16,6 +16,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/health"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/client"
@@ -98,7 +99,6 @@ func (c *Client) GetStatus(ctx context.Context) Status {
 		s.status.RegionCount = body.Count
 	})
 	group.Go(func() { s.collectSafePoint(ctx) })
-	group.Go(func() { s.collectLocks(ctx) })
 	report := s.fetchStoreReport(ctx)
 	group.Wait()
 	slices.Sort(s.status.Problems)
@@ -204,6 +204,9 @@ func (s *statusCollector) collectAdapters(ctx context.Context) {
 	}
 	slices.SortStableFunc(s.status.HotKeys, func(a, b HotKey) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
 	s.status.HotKeys = s.status.HotKeys[:min(len(s.status.HotKeys), hotKeyCount)]
+	if slices.ContainsFunc(reports, func(report adapter.Report) bool { return report.IsReady }) {
+		s.collectLocks(ctx, reports)
+	}
 	if logAddresses != nil {
 		s.collectStore(ctx, logAddresses)
 	}
@@ -224,15 +227,20 @@ func (s *statusCollector) fetchReport(ctx context.Context, node Adapter) (report
 	return report
 }
 
-func (s *statusCollector) collectLocks(ctx context.Context) {
+func (s *statusCollector) collectLocks(ctx context.Context, reports []adapter.Report) {
+	var spans []mvcc.Span
+	hasAllSpans := true
+	for _, report := range reports {
+		spans, hasAllSpans = append(spans, report.LockedSpans...), hasAllSpans && report.HasAllLockedSpans
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusLockScanTimeout+probeTimeout)
 	defer cancel()
-	list, err := s.client.ListLocks(ctx, statusTransactionCount, statusLockScanTimeout)
+	list, err := s.client.ListLocks(ctx, spans, statusTransactionCount, statusLockScanTimeout)
 	if err != nil {
 		s.addProblem("cannot read the locks: %v", err)
 		return
 	}
-	s.status.Locks = &Locks{Count: list.LockCount, IsComplete: list.IsComplete, Oldest: cmp.Or(list.Transactions...)}
+	s.status.Locks = &Locks{Count: list.LockCount, IsComplete: hasAllSpans && list.IsComplete, Oldest: cmp.Or(list.Transactions...)}
 	for _, transaction := range list.Transactions {
 		if transaction.State != StateLive && transaction.ExpiresInSeconds < -orphanTimeout.Seconds() {
 			s.addProblem("the client of transaction %d has left locks that are %s old; 'kvbridge locks --resolve' removes all such locks",
