@@ -15,7 +15,8 @@ func init() {
 		Short: "Show the nodes, the store's health, the safe point, the oldest lock and the hottest keys",
 		Long: `Show the nodes, the store's health, the safe point, the oldest lock and the hottest keys.
 
-The exit status is non-zero if the output lists a problem.`,
+Locks and hot keys are found through the adapters' status ports. The exit
+status is non-zero if the output lists a problem.`,
 		Args: cobra.NoArgs,
 	}
 	options.addJSONFlag(command)

@@ -4,7 +4,6 @@ package migration
 import (
 	"context"
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -29,8 +28,6 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-var tikvBasePort = flag.Int("tikv-base-port", 26000, "first port of the TiKV cluster")
-
 func TestMain(m *testing.M) {
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	os.Exit(m.Run())
@@ -53,23 +50,11 @@ func describeCluster(info launcher.Info, role string) *runningCluster {
 	return c
 }
 
-func buildProgram(t *testing.T, name, tags string) string {
-	path := filepath.Join(t.TempDir(), name)
-	output, err := exec.Command("go", "build", "-tags", tags, "-o", path, "github.com/parvane/kvbridge/cmd/"+name).CombinedOutput()
+func buildKVBridge(t *testing.T, tags string) string {
+	path := filepath.Join(t.TempDir(), "kvbridge")
+	output, err := exec.Command("go", "build", "-tags", tags, "-o", path, "github.com/parvane/kvbridge/cmd/kvbridge").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
-}
-
-func startTiKV(t *testing.T) *runningCluster {
-	directory := t.TempDir()
-	started := startProcess(t, buildProgram(t, "tikv-reference", ""), "cluster", "--data-dir", directory, "--base-port", fmt.Sprint(*tikvBasePort))
-	var info launcher.Info
-	started.waitUntil(func() bool {
-		var err error
-		info, err = launcher.ReadInfo(directory)
-		return err == nil
-	})
-	return describeCluster(info, "tikv")
 }
 
 // startKVBridge uses the stand-in store if clusterFile is empty.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/verify/pddouble/tikvtest"
 	"github.com/parvane/kvbridge/internal/verify/workload"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
@@ -30,15 +31,15 @@ func TestFreightMovesFromTiKVToFoundationDBAndBack(t *testing.T) {
 	if _, err := exec.LookPath("tikv-server"); err != nil || clusterFile == "" {
 		t.Skip("needs tikv-server on PATH and FDB_CLUSTER_FILE")
 	}
-	p := &procedure{t: t, binary: buildProgram(t, "kvbridge", "fdb")}
-	p.moveAndReturn(startTiKV(t), startKVBridge(t, p.binary, clusterFile))
+	p := &procedure{t: t, binary: buildKVBridge(t, "fdb")}
+	p.moveAndReturn(describeCluster(tikvtest.Start(t, "--cores", "4"), "tikv"), startKVBridge(t, p.binary, clusterFile))
 }
 
 func TestFreightMovesBetweenStandInsAndBack(t *testing.T) {
 	if !*usesStandIns {
 		t.Skip("needs -stand-in")
 	}
-	p := &procedure{t: t, binary: buildProgram(t, "kvbridge", "")}
+	p := &procedure{t: t, binary: buildKVBridge(t, "")}
 	p.moveAndReturn(startKVBridge(t, p.binary, ""), startKVBridge(t, p.binary, ""))
 }
 

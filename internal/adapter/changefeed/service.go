@@ -2,7 +2,6 @@ package changefeed
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,8 +29,10 @@ const (
 	Method = "/" + serviceName + "/" + streamName
 
 	// maxStreamCount bounds the streams of an adapter; a further one is refused.
-	maxStreamCount     = 4
-	defaultBufferBytes = 64 << 20
+	maxStreamCount = 4
+	// bufferBytes bounds the unsent keys of one stream. At the bound, writes continue
+	// and their regions' subscriptions end with Congested.
+	bufferBytes = 64 << 20
 	// scanConcurrency bounds a stream's initial scans; further requests wait in gRPC's flow control.
 	scanConcurrency = 4
 	// pageRowCount bounds the rows of one engine read and of one message.
@@ -51,9 +52,6 @@ type Config struct {
 	Regions  *ownership.Manager
 	// GetTimestamp returns a fresh timestamp from placement.
 	GetTimestamp func(ctx context.Context) (uint64, error)
-	// BufferBytes bounds the unsent keys of one stream; 0 selects 64 MiB. At the
-	// bound, writes continue and their regions' subscriptions end with Congested.
-	BufferBytes int64
 }
 
 // RegisterService adds the service to registrar.
@@ -69,7 +67,7 @@ func RegisterService(registrar grpc.ServiceRegistrar, config Config) {
 			return err
 		}
 		s := &stream{config: config, connection: connection}
-		s.availableBytes.Store(cmp.Or(config.BufferBytes, defaultBufferBytes))
+		s.availableBytes.Store(bufferBytes)
 		return s.serve()
 	}
 	registrar.RegisterService(&grpc.ServiceDesc{
@@ -105,7 +103,7 @@ func (s *stream) serve() error {
 			break
 		}
 		group.Go(func() error {
-			if err := s.subscribe(ctx, request); err != nil {
+			if err := s.subscribe(ctx, request); err != nil && ctx.Err() == nil {
 				s.failRequest(request, err)
 			}
 			return nil

@@ -106,23 +106,8 @@ func (s *testSide) readAll() map[string]string {
 	return s.readAt(s.getTimestamp())
 }
 
-// sendRequest repeats request until the region of key accepts it.
-func (s *testSide) sendRequest(key string, command tikvrpc.CmdType, request any) (reply any) {
-	require.Eventually(s.t, func() bool {
-		backoffer := txnclient.NewBackoffer(s.t.Context())
-		location, err := s.client.GetRegionCache().LocateKey(backoffer, []byte(key))
-		if err != nil {
-			return false
-		}
-		response, err := s.client.SendReq(backoffer, tikvrpc.NewRequest(command, request), location.Region, testTimeout)
-		if err != nil {
-			return false
-		}
-		regionError, _ := response.GetRegionError()
-		reply = response.Resp
-		return regionError == nil
-	}, testTimeout, pollInterval)
-	return reply
+func (s *testSide) sendRequest(key string, command tikvrpc.CmdType, request any) any {
+	return testcluster.SendRequest(s.t.Context(), s.t, s.client, []byte(key), command, request)
 }
 
 func (s *testSide) prewriteKey(key, primary string, startTS uint64) {

@@ -41,6 +41,7 @@ func Configure(security transport.Security, logLevel zapcore.Level) {
 // Connect opens one client with client-go's default settings. Its errors name
 // flagName as the origin of pdAddresses.
 func Connect(ctx context.Context, flagName string, pdAddresses []string) (*tikv.KVStore, error) {
+	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	defer time.AfterFunc(connectTimeout/10, func() { slog.Warn("waiting for a placement leader", "pd", pdAddresses) }).Stop()
@@ -67,7 +68,8 @@ func Connect(ctx context.Context, flagName string, pdAddresses []string) (*tikv.
 		}
 		return r.client.KVStore, nil
 	case <-ctx.Done():
-		return nil, fmt.Errorf("no placement leader answered at --%s %s within %v: %w", flagName, strings.Join(pdAddresses, ","), connectTimeout, ctx.Err())
+		return nil, fmt.Errorf("no placement leader answered at --%s %s within %v: %w", flagName, strings.Join(pdAddresses, ","),
+			time.Since(startTime).Round(time.Second), ctx.Err())
 	}
 }
 
