@@ -86,3 +86,9 @@ func (s *changeSet) getLastChangeTS() uint64 {
 	defer s.mutex.Unlock()
 	return s.lastChangeTS
 }
+
+func (s *changeSet) raiseLastChangeTS(timestamp uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastChangeTS = max(s.lastChangeTS, timestamp)
+}

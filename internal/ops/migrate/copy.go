@@ -113,8 +113,9 @@ func (c *snapshotCopier) copyRanges(ctx context.Context, ranges []mvcc.Span) err
 	for _, span := range ranges {
 		reads.Go(func() error {
 			defer doneCount.Add(1)
-			return c.readRange(readContext, span, func(part mvcc.Span, rows []row) {
+			return c.readRange(readContext, span, func(part mvcc.Span, rows []row) error {
 				c.writes.Go(func() error { return c.writeBatch(ctx, part, rows) })
+				return ctx.Err()
 			})
 		})
 	}
@@ -126,7 +127,7 @@ func (c *snapshotCopier) copyRanges(ctx context.Context, ranges []mvcc.Span) err
 }
 
 // readRange divides span into consecutive parts, and calls submit with the rows to write in each.
-func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit func(part mvcc.Span, rows []row)) error {
+func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit func(part mvcc.Span, rows []row) error) error {
 	target := &rowScanner{}
 	if c.isRepair {
 		now, err := c.target.getTimestamp(ctx)
@@ -147,7 +148,9 @@ func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit f
 			if needsSplit {
 				c.splitTarget(ctx, span)
 			}
-			submit(mvcc.Span{Start: span.Start, End: sourceRow.key}, batch)
+			if err := submit(mvcc.Span{Start: span.Start, End: sourceRow.key}, batch); err != nil {
+				return err
+			}
 			span.Start, batch, batchBytes, needsSplit = sourceRow.key, nil, 0, false
 		}
 		batch, batchBytes = append(batch, *sourceRow), batchBytes+sourceRow.getSize()
@@ -155,8 +158,7 @@ func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit f
 	}); err != nil {
 		return err
 	}
-	submit(span, batch)
-	return nil
+	return submit(span, batch)
 }
 
 func isBatchFull(rowCount, byteCount int, next *row) bool {

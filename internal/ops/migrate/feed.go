@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -57,6 +58,8 @@ type feed struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	// isTiKV is set before the first event of a TiKV node.
+	isTiKV atomic.Bool
 
 	// mutex guards the following fields and those of each nodeStream.
 	mutex sync.Mutex

@@ -41,7 +41,7 @@ func (f *feed) startStream(storeID uint64) *nodeStream {
 }
 
 // openStream opens the adapter's service or, if the node lacks it, TiKV's.
-func openStream(ctx context.Context, connection *grpc.ClientConn) (grpc.ClientStream, error) {
+func (f *feed) openStream(ctx context.Context, connection *grpc.ClientConn) (grpc.ClientStream, error) {
 	description := &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}
 	stream, err := connection.NewStream(ctx, description, changefeed.Method)
 	if err != nil {
@@ -54,6 +54,7 @@ func openStream(ctx context.Context, connection *grpc.ClientConn) (grpc.ClientSt
 	if err := stream.RecvMsg(&cdcpb.ChangeDataEvent{}); status.Code(err) != codes.Unimplemented {
 		return nil, fmt.Errorf("open %s: %w", changefeed.Method, err)
 	}
+	f.isTiKV.Store(true)
 	return connection.NewStream(ctx, description, tikvFeedMethod)
 }
 
@@ -70,7 +71,7 @@ func (s *nodeStream) receiveEvents(storeID uint64) error {
 		return err
 	}
 	defer connection.Close()
-	stream, err := openStream(ctx, connection)
+	stream, err := s.feed.openStream(ctx, connection)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 const (
@@ -78,6 +79,9 @@ func (w *writer) runRounds(ctx context.Context, feed *feed, stopsAtSyncPoint boo
 			if err := w.copyKeys(ctx, feed.changes.takeKeys(appliedTS), appliedTS); err != nil {
 				return err
 			}
+			if err := w.copyUnreportedKeys(ctx, feed, appliedTS); err != nil {
+				return err
+			}
 			err = w.storeSyncPoint(ctx, appliedTS, func(current *state) {
 				current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !stopsAtSyncPoint
 			})
@@ -115,6 +119,22 @@ func (w *writer) copyKeys(ctx context.Context, keys [][]byte, timestamp uint64) 
 		})
 	}
 	return group.Wait()
+}
+
+// copyUnreportedKeys compares and repairs the keys that start with "r". TiKV's
+// change-data service takes them for raw keys, and drops their one-phase commits.
+// TiDB has no such keys, so for it this costs two empty scans.
+func (w *writer) copyUnreportedKeys(ctx context.Context, feed *feed, timestamp uint64) error {
+	if !feed.isTiKV.Load() {
+		return nil
+	}
+	copier := &snapshotCopier{writer: w, timestamp: timestamp, isRepair: true}
+	return copier.readRange(ctx, mvcc.Span{Start: []byte("r"), End: []byte("s")}, func(_ mvcc.Span, rows []row) error {
+		if len(rows) > 0 {
+			feed.changes.raiseLastChangeTS(timestamp)
+		}
+		return w.writePage(ctx, rows)
+	})
 }
 
 // writePage writes rows in transactions of at most BatchBytes, or of one row.
