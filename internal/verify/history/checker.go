@@ -51,6 +51,8 @@ type Config struct {
 	OutputDirectory string
 	// LosesReplies, if set, says whether client-go should now miss some replies to writes.
 	LosesReplies func() bool
+	// UsesReplicaReads makes some reads follower reads or stale reads.
+	UsesReplicaReads bool
 	// RetainedRoundCount is how many later rounds a lane runs before it reads a round's data again and deletes it.
 	RetainedRoundCount int
 	// SafePointMargin is how far the run's service safe point stays below its oldest running round.
@@ -213,6 +215,7 @@ func (c *Checker) runSessions(ctx context.Context, r *round, random *rand.Rand) 
 	var sessions sync.WaitGroup
 	for index := range sessionCount {
 		s := &session{checker: c, round: r, store: c.clients.Get(index).Store, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		s.usesReplicaReads = c.config.UsesReplicaReads
 		sessions.Go(func() {
 			for range roundTransactionCount {
 				s.runTransaction()

@@ -10,6 +10,7 @@ import (
 	"github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
+	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
 )
 
 const (
@@ -23,10 +24,11 @@ const (
 
 // session runs random transactions on the keys of a round.
 type session struct {
-	checker *Checker
-	round   *round
-	store   *tikv.KVStore
-	random  *rand.Rand
+	checker          *Checker
+	round            *round
+	store            *tikv.KVStore
+	random           *rand.Rand
+	usesReplicaReads bool
 
 	txn    *transaction.KVTxn
 	record *transactionRecord
@@ -141,12 +143,32 @@ func (s *session) runReadStatement() error {
 	return s.readSnapshot(s.drawKeys(3))
 }
 
+func (s *session) openSnapshot() *txnsnapshot.KVSnapshot {
+	snapshot := s.store.GetSnapshot(s.record.startTS)
+	if s.usesReplicaReads {
+		DrawReadMode(s.random, snapshot)
+	}
+	return snapshot
+}
+
+// DrawReadMode makes one in five snapshots use follower reads, and one in five stale reads.
+func DrawReadMode(random *rand.Rand, snapshot *txnsnapshot.KVSnapshot) {
+	switch random.IntN(5) {
+	case 0:
+		snapshot.SetReplicaRead(kv.ReplicaReadFollower)
+	case 1:
+		// The pause lets the safe timestamp pass a new timestamp.
+		time.Sleep(time.Duration(random.Int64N(int64(2 * maxThinkTime))))
+		snapshot.SetIsStalenessReadOnly(true)
+	}
+}
+
 // readSnapshot uses a new snapshot, so client-go's cache cannot hide a read that does not repeat.
 func (s *session) readSnapshot(keys []string) error {
 	if s.record.mode == pipelined && len(s.record.writes) > 0 {
 		return nil // the read would meet the transaction's own flushed locks
 	}
-	snapshot := s.store.GetSnapshot(s.record.startTS)
+	snapshot := s.openSnapshot()
 	if len(keys) == 1 {
 		value, err := snapshot.Get(context.Background(), []byte(keys[0]))
 		if err != nil && !tikverr.IsErrNotFound(err) {
@@ -169,7 +191,7 @@ func (s *session) scanSnapshot(isReverse bool) error {
 	if s.record.mode == pipelined && len(s.record.writes) > 0 {
 		return nil
 	}
-	snapshot, start, end := s.store.GetSnapshot(s.record.startTS), []byte(s.round.prefix), getLimit(s.round.prefix)
+	snapshot, start, end := s.openSnapshot(), []byte(s.round.prefix), getLimit(s.round.prefix)
 	open := snapshot.Iter
 	if isReverse {
 		open, start, end = snapshot.IterReverse, end, start

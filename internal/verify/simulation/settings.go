@@ -27,6 +27,7 @@ type settings struct {
 	// unaryProbability is the share of requests that are sent as unary RPCs, and so bypass the inline path.
 	unaryProbability float64
 	losesReplies     bool
+	usesReplicaReads bool
 
 	// laneCount is the number of concurrent rounds of the history checker.
 	laneCount  int
@@ -49,6 +50,7 @@ func drawSettings(random *rand.Rand) settings {
 		slowRequestProbability: choose(random, 0, 0.01, 0.1),
 		unaryProbability:       choose(random, 0, 0, 0.2, 1),
 		losesReplies:           random.IntN(4) == 0,
+		usesReplicaReads:       random.IntN(2) == 0,
 		laneCount:              choose(random, 1, 1, 2),
 		tableCount:             choose(random, 0, 1, 1, 2),
 		maxTableThinkTime:      choose(random, 50*ms, 200*ms),

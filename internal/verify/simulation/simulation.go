@@ -115,7 +115,7 @@ func (s *simulation) startClients(seed uint64, historyDirectory string) {
 	}
 	s.checker, err = history.Start(context.Background(), history.Config{
 		Connect: s.cluster.connectClient, Seed: seed, LaneCount: s.settings.laneCount, OutputDirectory: historyDirectory,
-		RetainedRoundCount: 3, SafePointMargin: gcLifetime,
+		RetainedRoundCount: 3, SafePointMargin: gcLifetime, UsesReplicaReads: s.settings.usesReplicaReads,
 		LosesReplies: func() bool { return s.settings.losesReplies && s.cluster.hasStoreFaults.Load() },
 	})
 	requireNoError("start the history checker", err)

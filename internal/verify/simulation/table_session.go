@@ -15,6 +15,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/verify/history"
 )
 
 const (
@@ -217,13 +218,8 @@ func (s *tableSession) verifyRows(startIndex, endIndex int, timestamp uint64) {
 // openSnapshot returns a snapshot that reads from the owner, from a follower, or by stale reads.
 func (s *tableSession) openSnapshot(timestamp uint64) *txnsnapshot.KVSnapshot {
 	snapshot := s.client.GetSnapshot(timestamp)
-	switch s.random.IntN(5) {
-	case 0:
-		snapshot.SetReplicaRead(tikvkv.ReplicaReadFollower)
-	case 1:
-		// The pause lets the safe timestamp pass a new timestamp.
-		time.Sleep(drawDuration(s.random, maxSlowRequestDelay))
-		snapshot.SetIsStalenessReadOnly(true)
+	if s.simulation.settings.usesReplicaReads {
+		history.DrawReadMode(s.random, snapshot)
 	}
 	return snapshot
 }
