@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -15,6 +16,8 @@ import (
 
 const (
 	searchTimeout = time.Minute
+	// maxStepCount bounds the memory of a search, and its duration in virtual time, where searchTimeout cannot expire.
+	maxStepCount = 5_000_000
 	// maxRepeatCount bounds the unanswered copies of one request that the search may apply.
 	// Fewer copies only make the check stricter.
 	maxRepeatCount = 2
@@ -36,18 +39,26 @@ type keyChecker struct {
 
 func checkLinearizability(r *round) (failures []error) {
 	checker := keyChecker{commitTSCandidates: collectCommitTSCandidates(r)}
+	var stepCount atomic.Int64
 	specification := (&porcupine.NondeterministicModel{
-		Init:  func() []any { return []any{model.New()} },
-		Step:  func(state, input, _ any) []any { return checker.applyInput(state.(*model.Model), input) },
+		Init: func() []any { return []any{model.New()} },
+		Step: func(state, input, _ any) []any {
+			if stepCount.Add(1) > maxStepCount {
+				return nil
+			}
+			return checker.applyInput(state.(*model.Model), input)
+		},
 		Equal: func(a, b any) bool { return areStatesEqual(a.(*model.Model), b.(*model.Model)) },
 	}).ToModel()
 	for _, key := range r.keys {
 		operations := listOperations(r, key)
-		switch porcupine.CheckOperationsTimeout(specification, operations, searchTimeout) {
-		case porcupine.Illegal:
+		stepCount.Store(0)
+		switch result := porcupine.CheckOperationsTimeout(specification, operations, searchTimeout); {
+		case result == porcupine.Illegal && stepCount.Load() <= maxStepCount:
+			stepCount.Store(0)
 			failures = append(failures, newViolation(Linearizability, "no order of the commands on key %s explains: %s", key, findUnexplained(specification, operations)))
-		case porcupine.Unknown:
-			failures = append(failures, fmt.Errorf("the search over %d commands on key %s did not end within %v", len(operations), key, searchTimeout))
+		case result != porcupine.Ok:
+			failures = append(failures, fmt.Errorf("the search over %d commands on key %s did not end within %v and %d steps", len(operations), key, searchTimeout, maxStepCount))
 		}
 	}
 	return failures
@@ -73,7 +84,41 @@ func listOperations(r *round, key string) []porcupine.Operation {
 		}
 		operations = append(operations, porcupine.Operation{Input: o, Call: c.callTime, Return: returnTime})
 	}
-	return operations
+	return mergeRepeatedResolves(operations)
+}
+
+// mergeRepeatedResolves reduces each group of identical, answered ResolveLock commands that
+// overlap in time to two operations: the first and the last of them to take effect.
+//
+// A reader sends another copy for each retry while the first is being committed, and the
+// search would try every subset of them. Only the first has an effect, unless the
+// transaction locks the key again. operations must be ordered by Call, apart from endOfHistory.
+func mergeRepeatedResolves(operations []porcupine.Operation) (merged []porcupine.Operation) {
+	groups := map[string][]int{}
+	for _, current := range operations {
+		o, _ := current.Input.(operation)
+		request, isResolve := o.request.(*kvrpcpb.ResolveLockRequest)
+		if !isResolve || o.source.response == nil {
+			merged = append(merged, current)
+			continue
+		}
+		identity := fmt.Sprint(request.StartVersion, request.CommitVersion, request.TxnInfos, request.Keys, listKeyErrors(o.source.response))
+		indexes := groups[identity]
+		if slices.ContainsFunc(indexes, func(index int) bool { return merged[index].Return < current.Call }) {
+			indexes = nil
+		}
+		if len(indexes) < 2 {
+			groups[identity], merged = append(indexes, len(merged)), append(merged, current)
+			continue
+		}
+		first, last := &merged[indexes[0]], &merged[indexes[1]]
+		minReturn, maxReturn := min(first.Return, last.Return, current.Return), max(first.Return, last.Return, current.Return)
+		// Any one of several optional copies may be the only one that reached the key.
+		if last.Return = maxReturn; !o.isOptional {
+			first.Return, last.Call = minReturn, current.Call
+		}
+	}
+	return merged
 }
 
 // applyInput returns the states that can follow state.

@@ -30,7 +30,7 @@ func (c *recordingClient) SendRequest(ctx context.Context, address string, reque
 	if response := r.applyClientFaults(request.Req); response != nil {
 		return &tikvrpc.Response{Resp: response}, nil
 	}
-	recorded := &command{request: copyMessage(request.Req.(proto.Message)), address: address}
+	recorded := &command{request: copyMessage(request.Req.(proto.Message)), address: address, isStaleRead: request.StaleRead}
 	// client-go attaches the context to the message further down.
 	reflect.ValueOf(recorded.request).Elem().FieldByName("Context").Set(reflect.ValueOf(&kvrpcpb.Context{
 		IsRetryRequest: request.IsRetryRequest, IsolationLevel: request.IsolationLevel, RegionId: request.RegionId,

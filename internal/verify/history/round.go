@@ -73,6 +73,8 @@ type command struct {
 	address              string
 	// isRefused marks a region error, which promises that nothing was applied.
 	isRefused bool
+	// isStaleRead is only printed. The model judges a stale read as it does any other.
+	isStaleRead bool
 }
 
 // version is a commit record that the cluster stores.
@@ -153,5 +155,9 @@ func (r *round) writeRecord(directory string) (string, error) {
 }
 
 func (c *command) format() string {
-	return fmt.Sprintf("%.3f..%.3f ms %s %T %v => %v", float64(c.callTime)/1e6, float64(c.returnTime)/1e6, c.address, c.request, c.request, c.response)
+	target := c.address
+	if c.isStaleRead {
+		target += " (stale read)"
+	}
+	return fmt.Sprintf("%.3f..%.3f ms %s %T %v => %v", float64(c.callTime)/1e6, float64(c.returnTime)/1e6, target, c.request, c.request, c.response)
 }
