@@ -35,7 +35,7 @@ type adapterOptions struct {
 	config                              adapter.Config
 	listen, statusListen, failureDomain string
 	cacheMiB, lockTableMiB, maxEntryMiB int
-	maxReplyMiB                         int
+	maxReplyMiB, logMiB                 int
 	store                               connect.Config
 }
 
@@ -61,6 +61,8 @@ func init() {
 	flags.IntVar(&options.cacheMiB, "cache-mib", engine.CacheBytes/mebibyte, "size of the record cache; 0 turns it off")
 	flags.IntVar(&options.lockTableMiB, "lock-table-mib", engine.LockTableBytes/mebibyte,
 		"limit on the locks held in memory; past it they are read from the store")
+	flags.IntVar(&options.logMiB, "commit-log-mib", engine.LogBytes/mebibyte,
+		"length of the commit log; more saves store writes and slows a failover; 0 writes the tables directly")
 	flags.IntVar(&engine.CommitsInFlight, "commits-in-flight", engine.CommitsInFlight, "foreground store commits that may overlap")
 	flags.IntVar(&engine.BulkCommitsInFlight, "bulk-commits-in-flight", engine.BulkCommitsInFlight, "bulk store commits that may overlap")
 	flags.DurationVar(&engine.CommitInterval, "commit-interval", engine.CommitInterval, "least time between small store commits that overlap")
@@ -86,6 +88,7 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	replybudget.SetMaxReplyBytes(options.maxReplyMiB * mebibyte)
 	config.MaxEntryBytes = options.maxEntryMiB * mebibyte
 	config.Engine.CacheBytes, config.Engine.LockTableBytes = options.cacheMiB*mebibyte, options.lockTableMiB*mebibyte
+	config.Engine.LogBytes = options.logMiB * mebibyte
 	if err := config.Engine.Validate(); err != nil {
 		return err
 	}
@@ -144,6 +147,7 @@ func (o *adapterOptions) validateSizes() error {
 	return errors.Join(
 		checkFlagRange("max-entry-mib", o.maxEntryMiB, 0, largestEntryMiB),
 		checkFlagRange("max-reply-mib", o.maxReplyMiB, largestEntryMiB, largestReplyMiB),
+		checkFlagRange("commit-log-mib", o.logMiB, 0, largestTableMiB),
 		checkFlagRange("cache-mib", o.cacheMiB, 0, largestTableMiB),
 		checkFlagRange("lock-table-mib", o.lockTableMiB, 0, largestTableMiB))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -20,6 +21,7 @@ type slot struct {
 	marker   kv.Range
 	sequence uint64
 	commit   kv.Commit
+	record   commitlog.RecordBuilder
 }
 
 // newCommitQueue returns a queue with the next slotCount marker keys.
@@ -42,9 +44,12 @@ func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
 	s.sequence++
 	sequence := binary.BigEndian.AppendUint64(nil, s.sequence)
 	mutations := s.commit.Mutations[:0]
-	for _, request := range group {
-		mutations = append(mutations, request.Step...)
+	for index := range group {
+		if mutations = append(mutations, group[index].Step...); group[index].Entry.Sequence != 0 {
+			s.record.Add(&group[index].Entry)
+		}
 	}
+	mutations = s.record.Finish(mutations, s.engine.lease.Incarnation(), s.engine.format.Load().Limits.ValueBytes)
 	s.commit.Mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: s.marker.Begin, Value: sequence})
 	defer clear(s.commit.Mutations)
 

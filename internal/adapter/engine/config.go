@@ -17,6 +17,12 @@ type Config struct {
 	CommitInterval time.Duration
 	// MaxCommandsPerCommit bounds a group commit; 1 turns grouping off.
 	MaxCommandsPerCommit int
+	// LogBytes is the length that checkpoints let the commit log reach, before compression.
+	// Writes wait at twice that. It bounds the overlays and the replay after a crash. With
+	// 0, every command writes the tables.
+	LogBytes int
+	// CheckpointDelay is about the longest that a write stays only in the log.
+	CheckpointDelay time.Duration
 	// CacheBytes bounds the cache of head records, which evicts the oldest
 	// entries; 0 turns it off.
 	CacheBytes int
@@ -59,6 +65,8 @@ func DefaultConfig() Config {
 		CommitInterval:       1500 * time.Microsecond,
 		BulkCommitsInFlight:  2,
 		MaxCommandsPerCommit: 4096,
+		LogBytes:             128 << 20,
+		CheckpointDelay:      20 * time.Second,
 		CacheBytes:           1 << 30,
 		LockTableBytes:       512 << 20,
 		InlineValueBytes:     4 << 10,
@@ -81,7 +89,7 @@ func DirectMappingConfig() Config {
 }
 
 // maxSlotCount is the number of commit slots that a marker key can name.
-const maxSlotCount = 1 << 16
+const maxSlotCount = 1<<16 - backgroundSlotCount
 
 // Validate returns an error that names the first invalid setting.
 func (c Config) Validate() error {
@@ -96,6 +104,8 @@ func (c Config) Validate() error {
 			c.CacheBytes, c.LockTableBytes, c.InlineValueBytes)
 	case c.OwnershipCheck != CheckLease && c.OwnershipCheck != CheckShared && c.OwnershipCheck != CheckEachCommand:
 		return fmt.Errorf("ownership check %q is not %q, %q or %q", c.OwnershipCheck, CheckLease, CheckShared, CheckEachCommand)
+	case c.LogBytes < 0 || c.LogBytes > 0 && c.CheckpointDelay <= 0:
+		return fmt.Errorf("commit log size (%d) must not be negative, and the checkpoint delay (%v) must be positive", c.LogBytes, c.CheckpointDelay)
 	case c.StoreTimeout <= 0:
 		return fmt.Errorf("store timeout %v must be positive", c.StoreTimeout)
 	}

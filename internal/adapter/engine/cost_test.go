@@ -36,7 +36,7 @@ func TestWriteOfCachedKeyCostsOneCommitAndNoRead(t *testing.T) {
 	require.NoError(t, o.put("key", 20, "second"))
 	require.Equal(t, "second", o.getAt("key", 20))
 	require.Equal(t, 1, *readCount)
-	require.Equal(t, 2, o.faults.GetStats().CommitCount)
+	require.Equal(t, 2, o.countCommits())
 }
 
 func TestScanCostDoesNotDependOnVersionCount(t *testing.T) {
@@ -80,7 +80,7 @@ func testWaitingWritesShareOneCommit(t *testing.T) {
 	for _, result := range results {
 		require.NoError(t, receive(t, result))
 	}
-	require.Equal(t, 3, o.faults.GetStats().CommitCount, "the first write, the group and the held bulk write")
+	require.Equal(t, 3, o.countCommits(), "the first write, the group and the held bulk write")
 	bulkHold.Release()
 	require.NoError(t, receive(t, bulk))
 }
@@ -122,6 +122,7 @@ func TestWriteThatBypassesCacheRemovesTheOldHead(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	require.NoError(t, o.put("key", 10, "first"))
 	require.NoError(t, o.putWithOptions(WriteOptions{BypassesCache: true}, "key", 20, "second"))
+	require.NoError(t, o.Checkpoint(t.Context()))
 	readCount := o.countReads()
 	require.Equal(t, "second", o.getAt("key", 20))
 	require.Equal(t, 1, *readCount)
@@ -134,7 +135,7 @@ func TestGarbageCollectionReadsOnlyGarbage(t *testing.T) {
 	require.NoError(t, o.putAll(keys[:3], 20, "value"))
 	readCount := o.countReads()
 	require.NoError(t, o.CollectGarbage(t.Context(), 30))
-	require.Equal(t, 1, *readCount)
+	require.Equal(t, 5, *readCount, "the queue, three steps in the archive, and the history table")
 	require.Equal(t, len(keys), o.checkStore().RecordCount)
 }
 
@@ -143,6 +144,7 @@ func TestGarbageCollectionReadsEachHistoryOnce(t *testing.T) {
 	// The long history ends the first page, so its key needs a query of its own.
 	for longHistoryLength, expectedQueryCount := range map[int]int{0: 1, 1500: 3} {
 		o := startOwner(t, memkv.New(), newTestConfig())
+		o.closeArchive()
 		keys := makeKeys(keyCount)
 		for commitTS := uint64(10); commitTS <= safePoint+10; commitTS += 10 {
 			require.NoError(t, o.putAll(keys, commitTS, "value"))
@@ -152,7 +154,7 @@ func TestGarbageCollectionReadsEachHistoryOnce(t *testing.T) {
 		}
 		queryCount := 0
 		o.faults.FailRead(func(queries []kv.Query) bool {
-			if queries[0].End != nil {
+			if queries[0].Begin[0] == 'v' {
 				queryCount += len(queries)
 			}
 			return false

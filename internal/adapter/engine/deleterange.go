@@ -3,9 +3,7 @@ package engine
 import (
 	"context"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // DeleteRange atomically removes the locks, records and values of the keys in
@@ -20,8 +18,11 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return err
 	}
 	span := r.bounds.GetSpan(keyspace).Intersect(mvcc.Span{Start: start, End: end})
-	if span = e.format.ShortenSpan(span); span.IsEmpty() {
+	if span = e.format.Load().ShortenSpan(span); span.IsEmpty() {
 		return nil
+	}
+	if err := r.Checkpoint(ctx); err != nil {
+		return err
 	}
 	r.mutex.Lock()
 	w, err := r.admitExclusive()
@@ -33,19 +34,21 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return err
 	}
 	w.isCommitting.Store(true)
-	step := mvcc.Step(mvcc.ClearSpan(keyspace, span))
-	e.foreground.Submit(groupcommit.Request{Step: step, Bytes: step.Size(), OnDone: func(version kv.Version, err error) {
-		if w.err = err; err != nil {
+	go func() {
+		// Afterwards neither a checkpoint nor a replay can bring a deleted key back.
+		if w.err = r.stream.flush(); w.err == nil {
+			w.err = r.stream.commitStep(e.foreground, mvcc.ClearSpan(keyspace, span), true)
+		}
+		if w.err != nil {
 			r.releaseFailed(w)
 			return
 		}
-		e.versions.read.raise(version)
 		r.release(w, func() {
 			r.cacheEpoch = e.lastID.Add(1)
 			if keyspace == mvcc.Transactional {
 				r.locks.RemoveLocks(span)
 			}
 		})
-	}})
+	}()
 	return r.waitForOutcome(w)
 }

@@ -6,9 +6,15 @@
 // and releases the latches. A read takes no latch: it raises max_ts, looks at
 // the lock table and then reads the cache or the store.
 //
-// A write is published in this order: the read version, the key filter, the cache,
-// and last the lock table together with the pending marks. A reader that finds no
-// lock therefore finds the record that replaced it.
+// A group commit appends one record to the engine's commit log. Each range keeps its
+// logged writes in an overlay, through which all reads of the tables go, until a
+// checkpoint has written them to the tables.
+//
+// A write is published in this order: the overlay, the key filter, the cache, and last
+// the lock table together with the pending marks. A reader that finds no lock
+// therefore finds the record that replaced it.
+//
+// Range.mutex, logState.mutex and an overlay's mutex are never held together.
 package engine
 
 import (
@@ -55,6 +61,9 @@ type Lease interface {
 	Context() context.Context
 	// OnFenced reports that the fence was found revoked. It must not block.
 	OnFenced()
+	// IsRevoked reports whether another incarnation can never write again. It is true
+	// for every revoked one that owned a region of an opened range.
+	IsRevoked(incarnation uint64) bool
 }
 
 // Engine holds what the regions of one incarnation share.
@@ -62,7 +71,7 @@ type Engine struct {
 	db     kv.DB
 	lease  Lease
 	config Config
-	format mvcc.Format
+	format atomic.Pointer[mvcc.Format]
 	// stepBytes bounds the mutations of one store commit.
 	stepBytes int
 	hashSeed  maphash.Seed
@@ -71,20 +80,28 @@ type Engine struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	versions         versionTracker
-	foreground, bulk *groupcommit.Queue
-	slotCount        int
-	cache            *cache.Heads
-	lockBudget       locktable.Budget
-	filterBudget     filterBudget
+	versions versionTracker
+	// background carries checkpoints and the adoption of logs.
+	foreground, bulk, background *groupcommit.Queue
+	slotCount                    int
+	cache                        *cache.Heads
+	lockBudget                   locktable.Budget
+	filterBudget                 filterBudget
+
+	log     logState
+	revoked revokedLogs
 
 	maxTS atomic.Uint64
-	// lastID numbers chunk identifiers and cache epochs.
+	// publishedCount counts the writes of records that have reached the overlay or the tables.
+	publishedCount atomic.Uint64
+	// lastID numbers chunk identifiers, streams and cache epochs.
 	lastID atomic.Uint64
 }
 
 // maxStepBytes keeps commits at the size that FoundationDB recommends.
 const maxStepBytes = 1 << 20
+
+const backgroundSlotCount = 4
 
 // NewEngine starts the engine of the incarnation that lease belongs to.
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
@@ -98,13 +115,15 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		cache:     cache.New(config.CacheBytes),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
-	e.format = mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
+	e.format.Store(&mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
 		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastID.Add(1)}
-	}}
+	}})
+	e.log.nextSequence, e.log.hasWork, e.revoked.logs = 1, make(chan struct{}, 1), map[uint64]*revokedLog{}
 	e.lockBudget.LimitBytes = int64(config.LockTableBytes)
 	e.filterBudget.limitBytes = int64(config.CacheBytes / filterBudgetDivisor)
 	e.foreground = e.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
 	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
+	e.background = e.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
 	go e.keepVersionFresh()
 	return e
 }
@@ -156,4 +175,11 @@ func (e *Engine) wait(ctx context.Context, done <-chan struct{}) error {
 	case <-e.lease.Context().Done():
 		return ErrNotOwner
 	}
+}
+
+func (e *Engine) waitForCall(ctx context.Context, call *sharedCall) error {
+	if err := e.wait(ctx, call.done); err != nil {
+		return err
+	}
+	return call.err
 }

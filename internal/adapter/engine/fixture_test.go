@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,7 +25,10 @@ const (
 	blockedPeriod = 50 * time.Millisecond
 )
 
-var lastIncarnation atomic.Uint64
+var (
+	lastIncarnation     atomic.Uint64
+	revokedIncarnations sync.Map
+)
 
 type testLease struct {
 	incarnation uint64
@@ -37,6 +42,11 @@ func (l *testLease) IsValid() bool            { return !l.isLapsed.Load() }
 func (l *testLease) Context() context.Context { return l.ctx }
 func (l *testLease) OnFenced()                { l.isLapsed.Store(true) }
 
+func (l *testLease) IsRevoked(incarnation uint64) bool {
+	_, isRevoked := revokedIncarnations.Load(incarnation)
+	return isRevoked
+}
+
 func (l *testLease) Fence() kv.Pair {
 	return kv.Pair{Key: fmt.Appendf(nil, "Rfence%d", l.incarnation), Value: []byte("held")}
 }
@@ -48,12 +58,20 @@ type owner struct {
 	store  kv.DB
 	faults *faultkv.DB
 	lease  *testLease
+
+	initialCommitCount int
+}
+
+func (o *owner) countCommits() int {
+	return o.faults.GetStats().CommitCount - o.initialCommitCount
 }
 
 func newTestConfig() Config {
 	config := DefaultConfig()
 	// Tests hold one commit and expect the next to pass it.
 	config.CacheBytes, config.CommitInterval = 1, 0
+	// Only the test starts checkpoints.
+	config.CheckpointDelay, config.LogBytes = 1000*time.Hour, 1<<40
 	return config
 }
 
@@ -76,6 +94,11 @@ func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {
 	o.changeFence(func(tx *kv.Transaction) { tx.Set(lease.Fence().Key, lease.Fence().Value) })
 	o.Range = NewEngine(o.faults, lease, config).OpenRange(mvcc.Bounds{}, nil, o.getReadVersion())
 	t.Cleanup(o.stop)
+	o.engine.SetClusterFormat(mvcc.LoggedFormatVersion)
+	for config.LogBytes > 0 && !o.engine.log.isStarted.Load() {
+		runtime.Gosched()
+	}
+	o.initialCommitCount = o.faults.GetStats().CommitCount
 	return o
 }
 
@@ -96,6 +119,7 @@ func (o *owner) changeFence(change func(*kv.Transaction)) {
 // revoke takes the fence without telling the owner.
 func (o *owner) revoke() {
 	o.changeFence(func(tx *kv.Transaction) { tx.Clear(o.lease.Fence().Key) })
+	revokedIncarnations.Store(o.lease.incarnation, true)
 }
 
 func (o *owner) stop() {
@@ -223,4 +247,13 @@ func requireBlocked[Result any](t testing.TB, results <-chan Result) {
 		t.Fatalf("operation finished with %v, expected it to wait", result)
 	case <-time.After(blockedPeriod):
 	}
+}
+
+func (o *owner) putInBulk(key string, commitTS uint64, value string) error {
+	return o.putWithOptions(WriteOptions{IsBulk: true}, key, commitTS, value)
+}
+
+// closeArchive sends the old versions of the first generation to the history table.
+func (o *owner) closeArchive() {
+	o.firstGeneration.Store(1)
 }

@@ -102,8 +102,8 @@ func (f *keyFilter) isAbsent(key []byte, keyHash uint64) bool {
 	return *word&mask != mask
 }
 
-// publish adds a key whose head was committed. The engine's read version must
-// already cover the commit, so that a load either reads the head or is told of it.
+// publish adds a key whose head was committed. The overlay must
+// already have the commit, so that a load either reads the head or is told of it.
 func (f *keyFilter) publish(key []byte, keyHash uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -204,8 +204,7 @@ func (r *Range) recordAbsentRead(key []byte) {
 func (r *Range) readSegment(gap mvcc.Span, key []byte, shift int) *filterSegment {
 	e := r.engine
 	heads, middle := mvcc.HeadRange(mvcc.Transactional, gap), mvcc.HeadKey(mvcc.Transactional, key)
-	store := &storeAccess{engine: e, request: e.lifetime}
-	results, err := store.ReadStore([]kv.Query{
+	results, err := r.newStoreAccess(e.lifetime).ReadStore([]kv.Query{
 		{Begin: heads.Begin, End: middle, Reverse: true, ByteLimit: filterPageBytes >> shift},
 		{Begin: middle, End: heads.End, ByteLimit: filterPageBytes >> shift},
 	})

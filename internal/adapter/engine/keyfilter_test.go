@@ -76,7 +76,9 @@ func TestReturningRegionStartsWithoutFilter(t *testing.T) {
 	o := startFilteredOwner(t)
 	o.readAbsentKeys("missing")
 	o.waitForFilterLoads()
-	require.NoError(t, startOwner(t, o.store, newTestConfig()).put("key", 10, "value"))
+	other := startOwner(t, o.store, newTestConfig())
+	require.NoError(t, other.put("key", 10, "value"))
+	require.NoError(t, other.Close(t.Context()))
 	require.Equal(t, "value", o.reopen("", "", false).getAt("key", 10))
 }
 

@@ -104,27 +104,25 @@ func (k *keyReader) getState(key []byte, needsHead bool) (*mvcc.KeyState, error)
 }
 
 // viewLocks copies the locks of states from the lock table, after waiting for
-// their pending writes. It leaves unloaded those that only the store has, and
-// returns a version that agrees with the table.
-func (k *keyReader) viewLocks(states []*mvcc.KeyState) (kv.Version, error) {
+// their pending writes. It leaves unloaded those that only the store has.
+func (k *keyReader) viewLocks(states []*mvcc.KeyState) error {
 	r := k.region
 	for {
 		r.mutex.Lock()
 		if err := r.checkOpen(); err != nil {
 			r.mutex.Unlock()
-			return 0, err
+			return err
 		}
 		blocker := k.findBlocker(states)
 		if blocker == nil {
 			k.copyLocks(states)
 			k.cacheEpoch = r.cacheEpoch
-			version := r.engine.versions.read.get()
 			r.mutex.Unlock()
-			return version, nil
+			return nil
 		}
 		r.mutex.Unlock()
 		if err := k.store.waitForWrite(blocker); err != nil {
-			return 0, err
+			return err
 		}
 	}
 }
@@ -167,12 +165,9 @@ func (k *keyReader) copyLocks(states []*mvcc.KeyState) {
 
 // load completes the states with at most one store round trip.
 func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
-	e := k.region.engine
-	version := e.versions.read.get()
 	for _, state := range states {
 		if !state.HasLockLoaded {
-			var err error
-			if version, err = k.viewLocks(states); err != nil {
+			if err := k.viewLocks(states); err != nil {
 				return err
 			}
 			break
@@ -208,7 +203,7 @@ func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	return k.loadFromStore(version, missing, queries)
+	return k.loadFromStore(missing, queries)
 }
 
 // countLookups updates the metrics, unless err means that the command will run again.
@@ -237,10 +232,11 @@ func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
 	return head, isKnown
 }
 
-func (k *keyReader) loadFromStore(version kv.Version, states []*mvcc.KeyState, queries []kv.Query) error {
+func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) error {
 	e := k.region.engine
 	k.cacheMissCount += len(states)
-	results, version, err := k.store.readAt(version, queries)
+	position := e.publishedCount.Load()
+	results, err := k.store.ReadStore(queries)
 	if err != nil {
 		return err
 	}
@@ -257,7 +253,7 @@ func (k *keyReader) loadFromStore(version kv.Version, states []*mvcc.KeyState, q
 			return err
 		}
 		if !k.bypassesMemory && !k.skipsCacheFill {
-			e.cache.Fill(k.getCacheScope(), state.Key, e.hashKey(state.Key), head, uint64(version))
+			e.cache.Fill(k.getCacheScope(), state.Key, e.hashKey(state.Key), head, position)
 			if head == nil && k.keyspace == mvcc.Transactional {
 				k.region.recordAbsentRead(state.Key)
 			}

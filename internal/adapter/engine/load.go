@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -15,9 +16,9 @@ type rangeLoad struct {
 	write  *write
 }
 
-// Load finishes the commands that an earlier owner left incomplete, and reads
-// the locks. A region must be loaded before it splits, since such a command
-// could span the split key.
+// Load adopts the log and finishes the commands that an earlier owner left, and reads
+// the locks. A region must be loaded before it splits, since a stream or
+// such a command could span the split key.
 func (r *Range) Load(ctx context.Context) error {
 	return r.ensureLoaded(ctx, false)
 }
@@ -39,7 +40,7 @@ func (r *Range) reload(ctx context.Context, isForced bool) error {
 		return err
 	}
 	if isNew {
-		go r.engine.runLoads([]rangeLoad{{r, w}})
+		go r.engine.runLoads([]rangeLoad{{region: r, write: w}})
 	}
 	if err := r.engine.wait(ctx, w.done); err != nil {
 		return err
@@ -54,7 +55,7 @@ func (e *Engine) StartLoads(ranges []*Range) {
 	var loads []rangeLoad
 	for _, r := range ranges {
 		if w, isNew, _ := r.admitLoad(false); isNew {
-			loads = append(loads, rangeLoad{r, w})
+			loads = append(loads, rangeLoad{region: r, write: w})
 		}
 	}
 	if len(loads) > 0 {
@@ -80,39 +81,46 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 			<-predecessor.done
 		}
 	}
-	hasIntents, firstPages, err := e.readFirstPages(loads)
+	// The shared read sees no overlay.
+	version := e.versions.latest.get()
+	hasIntents, logs, firstPages, err := e.readFirstPages(loads)
 	for index, load := range loads {
 		switch {
 		case err != nil:
 			load.installLocks(func(*lockTable) error { return err })
-		case hasIntents || firstPages[index].More:
-			go load.installLocks(load.region.replayAndScanLocks)
+		case hasIntents || firstPages[index].More || load.region.stream.overlay.HasChangedSince(version) ||
+			slices.ContainsFunc(logs, func(log *revokedLog) bool { return len(log.selectStreams(load.region.bounds)) > 0 }):
+			go load.installLocks(func(table *lockTable) error { return load.region.replayAndScanLocks(logs, table) })
 		default:
 			load.installLocks(func(table *lockTable) error { return e.addStoredLocks(table, firstPages[index].Pairs) })
 		}
 	}
 }
 
-// readFirstPages reports whether any command is incomplete, and returns the first
-// page of each range's locks. Commands wait for this, so it takes one round trip.
-func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, firstPages []kv.Result, err error) {
-	if slices.ContainsFunc(loads, func(load rangeLoad) bool { return load.region.needsFreshVersion }) {
-		if err := e.refreshVersion(e.lifetime); err != nil {
-			return false, nil, err
-		}
-	}
-	intents := mvcc.IntentRange()
-	queries := append(make([]kv.Query, 0, 1+len(loads)), kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1})
+// readFirstPages reports whether any command is incomplete, and returns the revoked logs
+// and the first page of each range's locks. Commands wait for this, so it usually takes
+// one round trip.
+func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*revokedLog, firstPages []kv.Result, err error) {
+	intents, headerKeys := mvcc.IntentRange(), commitlog.HeaderRange()
+	queries := append(make([]kv.Query, 0, 2+len(loads)),
+		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End})
 	for _, load := range loads {
 		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
 		queries = append(queries, kv.Query{Begin: locks.Begin, End: locks.End, ByteLimit: max(mvcc.ScanPageBytes/len(loads), 1)})
 	}
-	store := &storeAccess{engine: e, request: e.lifetime}
-	results, err := store.ReadStore(queries)
+	results, err := e.readStore(queries)
 	if err != nil {
-		return false, nil, err
+		return false, nil, nil, err
 	}
-	return len(results[0].Pairs) > 0, results[1:], nil
+	readHeaders := e.readStore
+	if !results[1].More {
+		readHeaders = func([]kv.Query) ([]kv.Result, error) { return results[1:2], nil }
+	}
+	headers, err := commitlog.ReadHeaders(readHeaders)
+	if err == nil {
+		logs, err = e.getRevokedLogs(headers)
+	}
+	return len(results[0].Pairs) > 0, logs, results[2:], err
 }
 
 // installLocks ends the load with the lock table that fill produces.
@@ -149,12 +157,18 @@ func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
 	return nil
 }
 
-// replayAndScanLocks finishes the range's incomplete commands, and then reads all its locks.
-func (r *Range) replayAndScanLocks(table *lockTable) error {
+// replayAndScanLocks adopts the range's part of logs, finishes its incomplete commands,
+// and then reads all its locks.
+func (r *Range) replayAndScanLocks(logs []*revokedLog, table *lockTable) error {
+	for _, log := range logs {
+		if err := r.adoptStreams(log); err != nil {
+			return err
+		}
+	}
 	e := r.engine
-	store := &storeAccess{engine: e, request: e.lifetime}
+	store := r.newStoreAccess(e.lifetime)
 	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
-		if _, err := e.foreground.Commit(step); err != nil {
+		if r.stream.commitStep(e.background, step, true) != nil {
 			// The waiting commands have not run, whatever became of the step.
 			return ErrNotOwner
 		}

@@ -46,6 +46,7 @@ func TestSharedLoadGivesEachRangeItsLocksWithOneRead(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	o.lockKeys("a", 2, 1)
 	o.lockKeys("c", 3, 1)
+	require.NoError(t, o.Close(t.Context()))
 	parts, ranges := o.replaceEngine("a", "b", "c", "d")
 	matchLocks := faultkv.MatchReadKey(mvcc.IntentRange().Begin)
 	read := parts[0].faults.HoldRead(matchLocks, faultkv.BeforeStore)
@@ -65,6 +66,7 @@ func TestSharedLoadReadsLocksPastTheFirstPage(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	o.lockKeys("a", lockCount, primaryBytes)
 	o.lockKeys("b", 1, 1)
+	require.NoError(t, o.Close(t.Context()))
 	parts, ranges := o.replaceEngine("a", "b", "c")
 	parts[0].engine.StartLoads(ranges)
 	require.Equal(t, []int{lockCount, 1}, []int{parts[0].countLocks(), parts[1].countLocks()})
@@ -73,6 +75,7 @@ func TestSharedLoadReadsLocksPastTheFirstPage(t *testing.T) {
 func TestRangesOfFailedSharedLoadAreLoadedAgain(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	o.lockKeys("b", 1, 1)
+	require.NoError(t, o.Close(t.Context()))
 	parts, ranges := o.replaceEngine("a", "b", "c", "d")
 	require.NoError(t, parts[2].Close(t.Context()))
 	parts[0].faults.FailRead(faultkv.MatchReadKey(mvcc.IntentRange().Begin), errors.New("injected read error"))

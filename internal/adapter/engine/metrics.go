@@ -16,6 +16,17 @@ var (
 		Help:    "Commands that share one store commit.",
 		Buckets: prometheus.ExponentialBuckets(1, 2, 11),
 	})
+	logBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "kvbridge_scheduler_log_bytes", Help: "Length of the commit log before compression.",
+	})
+	logReadSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    "kvbridge_scheduler_log_read_seconds",
+		Help:    "Time to read the commit log of a crashed adapter.",
+		Buckets: prometheus.ExponentialBuckets(0.005, 2, 12),
+	})
+	logFullWaits         = newCounter("log_full_waits_total", "Writes that waited because checkpoints were behind.")
+	checkpointedKeys     = newCounter("checkpointed_keys_total", "Store keys that checkpoints wrote.")
+	adoptedKeys          = newCounter("adopted_keys_total", "Store keys taken over from the logs of crashed adapters.")
 	unknownCommitResults = newCounter("unknown_commit_results_total", "Store commits whose result had to be settled.")
 	multiStepCommands    = newCounter("multi_step_commands_total", "Commands that took several store transactions.")
 	cacheHits            = newCounter("cache_hits_total", "Head records found in the cache.")

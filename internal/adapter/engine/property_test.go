@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +16,8 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
-const maxTestTS = 40
+// Timestamps are multiples of testTSStep, so that they span ten generations.
+const maxTestTS, testTSStep = 40, 1 << 31
 
 var testKeys = []string{"", "\x00", "a", "a\x00", "ab", "b", "c", "cccccccc", "d", "e", "f", "\xff"}
 
@@ -47,7 +49,7 @@ type simulation struct {
 }
 
 func (s *simulation) drawKey() string { return testKeys[s.random.IntN(len(testKeys))] }
-func (s *simulation) drawTS() uint64  { return s.random.Uint64N(maxTestTS) }
+func (s *simulation) drawTS() uint64  { return s.random.Uint64N(maxTestTS) * testTSStep }
 
 func (s *simulation) drawValue() string {
 	return strings.Repeat(string(rune('a'+s.random.IntN(26))), []int{0, 3, 40, 300, 900}[s.random.IntN(5)])
@@ -132,7 +134,7 @@ func (s *simulation) runWrite() {
 	for range 1 + s.random.IntN(3)*s.random.IntN(12) {
 		keys = append(keys, []byte(s.drawKey()))
 	}
-	require.NoError(s.t, s.Write(s.t.Context(), WriteOptions{Keys: keys}, func(w mvcc.Writer) error {
+	require.NoError(s.t, s.Write(s.t.Context(), WriteOptions{Keys: keys, IsBulk: s.random.IntN(3) == 0}, func(w mvcc.Writer) error {
 		require.NoError(s.t, w.Prefetch(keys[:s.random.IntN(len(keys))], mvcc.PrefetchDepth(s.random.IntN(3))))
 		for _, key := range keys {
 			savepoint, before := w.GetSavepoint(), s.expected[string(key)]
@@ -158,7 +160,7 @@ func (s *simulation) runScan() {
 			if key.lock != "" || len(key.records) > 0 {
 				expected = append(expected, name+":"+key.lock+":"+key.seek(0, options.Timestamp, true))
 			}
-			if strings.HasPrefix(key.lock, "0/") || strings.HasPrefix(key.lock, "7/") {
+			if strings.HasPrefix(key.lock, "0/") || strings.HasPrefix(key.lock, fmt.Sprint(7*testTSStep, "/")) {
 				expectedLocks = append(expectedLocks, name)
 			}
 		}
@@ -182,7 +184,7 @@ func (s *simulation) runScan() {
 			require.NoError(s.t, err)
 			actual = append(actual, string(row.Key)+":"+lock+":"+version)
 		}
-		lockOptions := mvcc.ScanLocksOptions{Start: options.Start, End: options.End, StartTimestamps: []uint64{7, 0, 7}}
+		lockOptions := mvcc.ScanLocksOptions{Start: options.Start, End: options.End, StartTimestamps: []uint64{7 * testTSStep, 0, 7 * testTSStep}}
 		return snapshot.ScanLocks(lockOptions, func(key []byte, _ *mvcc.Lock) bool {
 			actualLocks = append(actualLocks, string(key))
 			return true
@@ -205,6 +207,10 @@ func (s *simulation) runGarbageCollection() {
 
 func (s *simulation) runStep() {
 	switch choice := s.random.IntN(100); {
+	case choice < 1:
+		s.owner = s.failOver()
+	case choice < 4:
+		require.NoError(s.t, s.Checkpoint(s.t.Context()))
 	case choice < 50:
 		s.runWrite()
 	case choice < 75:
@@ -230,6 +236,9 @@ func TestEngineMatchesPlainMaps(t *testing.T) {
 	small := newTestConfig()
 	small.LockTableBytes = 4000
 	configs["small lock table"] = small
+	short := newTestConfig()
+	short.LogBytes, short.CheckpointDelay = 20_000, time.Millisecond
+	configs["short log"] = short
 	for name, config := range configs {
 		for seed := range uint64(6) {
 			t.Run(fmt.Sprintf("%s/seed %d", name, seed), func(t *testing.T) {

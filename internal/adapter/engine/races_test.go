@@ -57,7 +57,7 @@ func TestLostReplyIsSettledWithoutSecondCommit(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	o.faults.LoseCommitReply(nil)
 	require.NoError(t, o.put("key", 10, "value"))
-	require.Equal(t, 1, o.faults.GetStats().CommitCount)
+	require.Equal(t, 1, o.countCommits())
 	require.Equal(t, "value", o.getAt("key", 10))
 }
 
@@ -169,6 +169,7 @@ func TestReturningRegionSeesOtherOwnersWrites(t *testing.T) {
 	other := startOwner(t, o.store, newTestConfig())
 	require.NoError(t, other.put("key", 20, "new"))
 	require.NoError(t, other.write("locked", func(w mvcc.Writer, key []byte) { w.PutLock(key, &mvcc.Lock{StartTS: 25}) }))
+	require.NoError(t, other.Close(t.Context()))
 
 	o = o.reopen("", "", false)
 	require.Equal(t, "new", o.getAt("key", 30))
@@ -180,9 +181,9 @@ func TestReturningRegionSeesOtherOwnersWrites(t *testing.T) {
 func TestAtomicReadDoesNotReturnBeforeWriteIsPublished(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	hold := o.faults.HoldCommit(nil, faultkv.AfterStore)
-	written := startAsync(func() error { return o.put("key", 10, "value") })
+	written := startAsync(func() error { return o.putInBulk("key", 10, "value") })
 	receive(t, hold.Reached())
-	require.NoError(t, o.put("other", 10, "raises the read version"))
+	require.NoError(t, o.putInBulk("other", 10, "raises the read version"))
 
 	value := startAsync(func() string { return o.get("key", ReadOptions{Timestamp: 10, Atomic: true}) })
 	requireBlocked(t, value)
@@ -269,12 +270,13 @@ func TestDiscardedWriteIsReportedUnderItsLatches(t *testing.T) {
 
 func TestGarbageCollectionRereadsHistoryThatChangedAfterItsSearch(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
+	o.closeArchive()
 	require.NoError(t, o.put("key", 10, "first"))
 	require.NoError(t, o.put("key", 20, "second"))
 	require.NoError(t, o.write("key", func(w mvcc.Writer, key []byte) {
 		w.PutRecord(key, &mvcc.Record{Type: mvcc.RecordDelete, StartTS: 29, CommitTS: 30})
 	}))
-	hold := o.faults.HoldRead(func(queries []kv.Query) bool { return queries[0].End != nil }, faultkv.AfterStore)
+	hold := o.faults.HoldRead(func(queries []kv.Query) bool { return queries[0].Begin[0] == 'v' }, faultkv.AfterStore)
 	result := startAsync(func() error { return o.CollectGarbage(t.Context(), 40) })
 	receive(t, hold.Reached())
 	// This changes the history and not the head.

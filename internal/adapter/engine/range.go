@@ -5,7 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -21,9 +24,10 @@ type Range struct {
 	engine   *Engine
 	bounds   mvcc.Bounds
 	isLoaded atomic.Bool
-	// needsFreshVersion means that the engine's read version may lack a write of the predecessor.
-	needsFreshVersion bool
-	filter            keyFilter
+	stream   stream
+	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
+	firstGeneration atomic.Uint32
+	filter          keyFilter
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -48,7 +52,9 @@ type Range struct {
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
 	e.versions.raiseVerified(ownedVersion)
 	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
-	r.filter.budget, r.needsFreshVersion = &e.filterBudget, predecessor != nil
+	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, r.cacheEpoch, semaphore.NewWeighted(1)
+	r.stream.overlay.Publish(&commitlog.Entry{}, e.versions.latest.get(), nil)
+	r.filter.budget = &e.filterBudget
 	if predecessor == nil || predecessor.engine != e {
 		return r
 	}
@@ -77,13 +83,16 @@ func (r *Range) Engine() *Engine {
 	return r.engine
 }
 
-// Close refuses new commands and waits until every write is settled. After an
+// Close refuses new commands and waits until every write is in the tables. After an
 // error the region must not be handed over; Close can be called again.
 func (r *Range) Close(ctx context.Context) error {
 	r.mutex.Lock()
 	r.isClosed = true
 	r.mutex.Unlock()
-	return r.waitForWrites(ctx, false)
+	if err := r.waitForWrites(ctx, false); err != nil {
+		return err
+	}
+	return r.Checkpoint(ctx)
 }
 
 // Reopen reverts a Close, while the region has not changed.

@@ -48,7 +48,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	}
 	for attempt := 1; ; attempt++ {
 		s := &snapshot{keyReader: keyReader{
-			store:          storeAccess{engine: e, request: ctx, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
+			store:          storeAccess{engine: e, request: ctx, overlay: &r.stream.overlay, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
 			region:         r,
 			keyspace:       options.Keyspace,
 			timestamp:      options.Timestamp,
@@ -80,7 +80,7 @@ func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
 	// The lock rules hide it from other reads; these must not return before
 	// later readers can see it too.
 	if s.store.hasRead && (s.bypassesMemory || s.hasSeenLock && s.timestamp == mvcc.MaxTimestamp) {
-		if err := s.region.waitForWrites(s.store.request, true); err != nil {
+		if err := s.waitForCommits(); err != nil {
 			return err
 		}
 	}
@@ -88,4 +88,20 @@ func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
 		return err
 	}
 	return readErr
+}
+
+func (s *snapshot) waitForCommits() error {
+	r := s.region
+	for _, w := range r.listWrites(true) {
+		if err := s.store.waitForWrite(w); err != nil {
+			return err
+		}
+	}
+	if !s.bypassesMemory {
+		return nil
+	}
+	// The tables alone can show a part of another owner's command.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.checkOpen()
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // iterator implements mvcc.Iterator. Each page takes its locks first and then
-// reads the store at a version that agrees with them, as a point read does.
+// reads the heads, as a point read does.
 type iterator struct {
 	snapshot  *snapshot
 	options   mvcc.ScanOptions
@@ -41,10 +41,9 @@ type iterator struct {
 
 // page is the input of one step of a scan.
 type page struct {
-	span    mvcc.Span
-	isLast  bool
-	version kv.Version
-	locks   []locktable.KeyLock
+	span   mvcc.Span
+	isLast bool
+	locks  []locktable.KeyLock
 	// needsStoreLocks means that locks must be read from the store.
 	needsStoreLocks bool
 }
@@ -169,8 +168,7 @@ func (it *iterator) viewPage() (p page, blocker *write, err error) {
 		return page{}, nil, err
 	}
 	isTransactional := s.keyspace == mvcc.Transactional
-	p = page{span: it.rest, isLast: true, version: r.engine.versions.read.get(),
-		needsStoreLocks: isTransactional && (r.locks.IsSpilled || s.bypassesMemory)}
+	p = page{span: it.rest, isLast: true, needsStoreLocks: isTransactional && (r.locks.IsSpilled || s.bypassesMemory)}
 	r.locks.Visit(it.rest, it.options.Reverse, func(entry *lockEntry) bool {
 		if blocker = entry.GetBlocker(s.waitTS); blocker != nil {
 			it.limitPage(&p, entry.Key, false)
@@ -192,8 +190,8 @@ func (it *iterator) viewPage() (p page, blocker *write, err error) {
 // viewDetachedPage continues a scan after its region has split or moved, so that
 // frequent moves cannot starve a long scan. The scan raised max_ts while the
 // range was open, and a later owner starts from a newer timestamp. Once this
-// range's writes are settled, a fresh store snapshot therefore holds every lock
-// and record that matters at the scan's timestamp.
+// range is checkpointed, the tables therefore hold every lock that matters at the
+// scan's timestamp or the record that replaced it; see mvcc.TableClass.
 func (it *iterator) viewDetachedPage() (page, error) {
 	s := it.snapshot
 	e := s.region.engine
@@ -203,7 +201,8 @@ func (it *iterator) viewDetachedPage() (page, error) {
 	if err := e.refreshVersion(s.store.request); err != nil {
 		return page{}, err
 	}
-	return page{span: it.rest, isLast: true, version: e.versions.read.get(), needsStoreLocks: s.keyspace == mvcc.Transactional}, nil
+	s.store.readsLatest = true
+	return page{span: it.rest, isLast: true, needsStoreLocks: s.keyspace == mvcc.Transactional}, nil
 }
 
 func (it *iterator) loadPage() error {
@@ -212,7 +211,7 @@ func (it *iterator) loadPage() error {
 		return err
 	}
 	p, blocker, err := it.viewPage()
-	if errors.Is(err, ErrRangeClosed) && s.hasScanned {
+	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.bypassesMemory && !s.store.noWait {
 		p, err = it.viewDetachedPage()
 	}
 	if err != nil {
@@ -270,7 +269,7 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 	if len(queries) == 0 {
 		return nil, nil
 	}
-	results, _, err := s.store.readAt(p.version, queries)
+	results, err := s.store.ReadStore(queries)
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,12 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
+	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -13,10 +17,18 @@ type storeAccess struct {
 	valueCharge
 	engine  *Engine
 	request context.Context
+	// overlay is nil for a reader of tables that are never logged.
+	overlay *overlay.Overlay
 	noWait  bool
+	// readsLatest selects the latest version for the logged tables too.
+	readsLatest bool
 	// needsFenceRead means that the next read must also verify the fence.
 	needsFenceRead bool
 	hasRead        bool
+}
+
+func (r *Range) newStoreAccess(ctx context.Context) *storeAccess {
+	return &storeAccess{engine: r.engine, request: ctx, overlay: &r.stream.overlay}
 }
 
 // begin starts the ownership check that Config.OwnershipCheck selects.
@@ -36,7 +48,7 @@ func (s *storeAccess) begin() error {
 			ctx := e.getStoreContext()
 			version, err := e.db.GetReadVersion(ctx, kv.PriorityDefault)
 			if err == nil {
-				e.versions.read.raise(version)
+				e.versions.latest.raise(version)
 				s.needsFenceRead = true
 				return nil
 			}
@@ -67,41 +79,62 @@ func (s *storeAccess) waitForWrite(w *write) error {
 	return s.engine.wait(s.request, w.done)
 }
 
-// ReadStore implements mvcc.StoreReader. It uses the engine's latest version,
-// which covers any head that the command found in the cache.
+// ReadStore implements mvcc.StoreReader. The results are one snapshot that holds every
+// write published before the call.
 func (s *storeAccess) ReadStore(queries []kv.Query) ([]kv.Result, error) {
-	results, _, err := s.readAt(s.engine.versions.read.get(), queries)
-	return results, err
-}
-
-// readAt reads at version or, if that is not available, at a later one, which it returns.
-func (s *storeAccess) readAt(version kv.Version, queries []kv.Query) ([]kv.Result, kv.Version, error) {
-	if s.noWait {
-		return nil, 0, ErrWouldBlock
-	} else if err := s.request.Err(); err != nil {
-		return nil, 0, err
-	}
 	e, queryCount := s.engine, len(queries)
 	if s.needsFenceRead {
 		queries = append(slices.Clip(queries), e.makeFenceQuery())
 	}
-	s.hasRead = true
 	ctx := e.getStoreContext()
 	for attempt := 0; ; attempt++ {
-		results, err := e.db.Read(ctx, version, queries)
-		if err == nil {
-			if s.needsFenceRead {
-				err = e.verifyFence(version, results[queryCount])
-				s.needsFenceRead = err != nil
-			}
-			return results[:queryCount], version, err
+		// The version is chosen before the capture, so the tables have nothing newer than the patches.
+		version, patches := s.chooseVersion(queries), []commitlog.Patch(nil)
+		if s.overlay != nil {
+			var minVersion kv.Version
+			patches, minVersion = s.overlay.Capture(queries)
+			version = max(version, minVersion)
 		}
-		if !kv.IsRetryable(err) || backOff(ctx, attempt) != nil {
-			return nil, 0, e.translateReadError(err)
+		var refusal error
+		s.hasRead = true
+		results, err := commitlog.ReadPatched(func(queries []kv.Query) ([]kv.Result, error) {
+			if refusal = s.checkCanWait(); refusal != nil {
+				return nil, refusal
+			}
+			return e.db.Read(ctx, version, queries)
+		}, queries, patches)
+		switch {
+		case refusal != nil:
+			return nil, refusal
+		case err == nil && s.needsFenceRead:
+			err = e.verifyFence(version, results[queryCount])
+			s.needsFenceRead = err != nil
+			return results[:queryCount], err
+		case err == nil:
+			return results, nil
+		case !kv.IsRetryable(err) || backOff(ctx, attempt) != nil:
+			return nil, e.translateReadError(err)
 		}
 		if err := e.refreshVersion(s.request); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		version = e.versions.read.get()
+		if errors.Is(err, kv.ErrTooOld) {
+			e.versions.applied.raise(e.versions.latest.get())
+		}
 	}
+}
+
+func (s *storeAccess) checkCanWait() error {
+	if s.noWait {
+		return ErrWouldBlock
+	}
+	return s.request.Err()
+}
+
+func (s *storeAccess) chooseVersion(queries []kv.Query) kv.Version {
+	isUnlogged := func(query kv.Query) bool { return mvcc.GetTableClass(query.Begin) == mvcc.DirectClass }
+	if s.overlay == nil || s.readsLatest || slices.ContainsFunc(queries, isUnlogged) {
+		return s.engine.versions.latest.get()
+	}
+	return s.engine.versions.applied.get()
 }

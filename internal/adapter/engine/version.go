@@ -16,9 +16,12 @@ import (
 // versionTracker lets commands reuse a recent store version in place of asking
 // the store for a fresh one.
 type versionTracker struct {
-	// read covers every published write of this engine, and everything that was
+	// latest covers every published write of this engine, and everything that was
 	// committed before one of its ranges was loaded.
-	read atomicVersion
+	latest atomicVersion
+	// applied follows latest by one or two versionLagIntervals. Storage has usually
+	// reached it, so a read at it does not wait.
+	applied atomicVersion
 	// verified is a version at which the fence was not revoked. A commit that
 	// reads at it and conflicts on the fence cannot land after a revocation.
 	verified atomicVersion
@@ -49,7 +52,7 @@ func (v *atomicVersion) raise(version kv.Version) {
 }
 
 func (t *versionTracker) raiseVerified(version kv.Version) {
-	t.read.raise(version)
+	t.latest.raise(version)
 	t.verified.raise(version)
 }
 
@@ -83,32 +86,36 @@ func (e *Engine) renewStoreContext() context.Context {
 	return renewed.ctx
 }
 
-// keepVersionFresh keeps an idle engine's version inside the store's window.
+const versionLagInterval = 250 * time.Millisecond
+
+// keepVersionFresh advances the applied version, and keeps an idle engine's versions
+// inside the store's window.
 func (e *Engine) keepVersionFresh() {
-	ticker := time.NewTicker(time.Second)
+	const ticksPerRefresh = int(time.Second / versionLagInterval)
+	ticker := time.NewTicker(versionLagInterval)
 	defer ticker.Stop()
-	var previous kv.Version
-	for {
+	var previousLatest, previousVerified kv.Version
+	for tickCount := 1; ; tickCount++ {
 		select {
 		case <-e.lifetime.Done():
 			return
 		case <-ticker.C:
 		}
+		e.versions.applied.raise(previousLatest)
+		if previousLatest = e.versions.latest.get(); tickCount%ticksPerRefresh != 0 {
+			continue
+		}
 		e.renewStoreContext()
-		if e.versions.verified.get() == previous {
+		if e.versions.verified.get() == previousVerified {
 			e.startRefresh()
 		}
-		previous = e.versions.verified.get()
+		previousVerified = e.versions.verified.get()
 	}
 }
 
 // refreshVersion raises the engine's versions to one taken after the call.
 func (e *Engine) refreshVersion(ctx context.Context) error {
-	call := e.startRefresh()
-	if err := e.wait(ctx, call.done); err != nil {
-		return err
-	}
-	return call.err
+	return e.waitForCall(ctx, e.startRefresh())
 }
 
 func (e *Engine) startRefresh() *sharedCall {

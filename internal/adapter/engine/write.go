@@ -61,6 +61,8 @@ type writer struct {
 	err   error
 	batch mvcc.Batch
 	plan  mvcc.Plan
+	// request is the plan's only step.
+	request groupcommit.Request
 
 	bypassesCache bool
 
@@ -91,6 +93,9 @@ func waitForWrite(pending PendingWrite, err error) error {
 
 func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(*writer) error) (pending PendingWrite, err error) {
 	if err := r.ensureLoaded(ctx, options.NoWait); err != nil {
+		return pending, err
+	}
+	if err := r.engine.waitForLogSpace(ctx, options.NoWait); err != nil {
 		return pending, err
 	}
 	w, err := r.newWriter(ctx, options)
@@ -138,7 +143,7 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
 	w := &writer{keyReader: keyReader{
-		store:     storeAccess{engine: r.engine, request: ctx, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
+		store:     storeAccess{engine: r.engine, request: ctx, overlay: &r.stream.overlay, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,
@@ -161,7 +166,7 @@ func (w *writer) prepare(rule func(*writer) error) error {
 	if err := w.store.begin(); err != nil {
 		return err
 	}
-	if _, err := w.viewLocks(w.states); err != nil {
+	if err := w.viewLocks(w.states); err != nil {
 		return err
 	}
 	if err := w.load(w.states, false); err != nil {
@@ -191,7 +196,8 @@ func (w *writer) encodeChanges() error {
 	if err := w.load(withoutHead, true); err != nil {
 		return err
 	}
-	w.batch = mvcc.Batch{Format: &w.region.engine.format, Updates: make([]mvcc.KeyUpdate, 0, len(w.states))}
+	w.batch = mvcc.Batch{Format: w.region.engine.format.Load(), FirstGeneration: mvcc.Generation(w.region.firstGeneration.Load()),
+		Updates: make([]mvcc.KeyUpdate, 0, len(w.states))}
 	for _, state := range w.states {
 		if err := w.batch.AddKey(&w.store, state); err != nil {
 			return err
@@ -201,7 +207,7 @@ func (w *writer) encodeChanges() error {
 	w.plan = w.batch.MakePlan(w.keyspace, e.stepBytes)
 	for _, step := range w.plan.Steps {
 		// The store would refuse the whole group.
-		if err := e.format.Limits.ValidateCommit(&kv.Commit{Mutations: step}); err != nil {
+		if err := w.batch.Format.Limits.ValidateCommit(&kv.Commit{Mutations: step}); err != nil {
 			return fmt.Errorf("%w: %s", mvcc.ErrKeyTooLarge, err.Error())
 		}
 	}
@@ -221,13 +227,27 @@ func (w *writer) commit(options WriteOptions) {
 		}()
 		return
 	}
-	request := groupcommit.Request{Step: plan.Steps[0], Bytes: plan.Steps[0].Size(), OnDone: w.complete, Signal: options.Signal}
-	if options.IsBulk || request.Bytes > maxForegroundBytes {
-		e.bulk.Submit(request)
+	isBulk := options.IsBulk || plan.Steps[0].Size() > maxForegroundBytes
+	w.request = w.region.stream.route(plan.Steps[0], isBulk)
+	w.request.OnDone, w.request.Signal = w.onCommitted, options.Signal
+	if isBulk {
+		e.bulk.Submit(w.request)
 	} else {
-		request.SkipsCommitInterval = options.SkipsCommitInterval
-		e.foreground.Submit(request)
+		w.request.SkipsCommitInterval = options.SkipsCommitInterval
+		e.foreground.Submit(w.request)
 	}
+}
+
+func (w *writer) onCommitted(version kv.Version, err error) {
+	if err == nil {
+		w.region.stream.publish(&w.request, version, w.wasUnlocked)
+	}
+	w.region.stream.settle(&w.request.Entry)
+	w.complete(err)
+}
+
+func (w *writer) wasUnlocked(storeKey []byte) bool {
+	return w.findState(mvcc.UserKey(storeKey)).GetStoredLock() == nil
 }
 
 // runPlan commits the steps of a large command in order. mvcc.Plan describes
@@ -242,10 +262,9 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 		}
 		r.mutex.Unlock()
 	}
-	var version kv.Version
 	var err error
 	for index, step := range plan.Steps {
-		if version, err = r.engine.bulk.Commit(step); err != nil {
+		if err = r.stream.commitStep(r.engine.bulk, step, true); err != nil {
 			if plan.HasIntent && index > 0 {
 				// The next owner completes the command if its intent was written.
 				err = fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
@@ -253,11 +272,11 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 			break
 		}
 	}
-	w.complete(version, err)
+	w.complete(err)
 }
 
 // complete publishes a settled write and releases its latches.
-func (w *writer) complete(version kv.Version, err error) {
+func (w *writer) complete(err error) {
 	r := w.region
 	if w.observer != nil {
 		w.observer.OnSettled(err)
@@ -268,15 +287,14 @@ func (w *writer) complete(version kv.Version, err error) {
 		return
 	}
 	e := r.engine
-	// The marker can prove a commit at a version that has not passed the fence check.
-	e.versions.read.raise(version)
+	position := e.publishedCount.Add(1)
 	for index := range w.batch.Updates {
 		if update := &w.batch.Updates[index]; update.HasRecordChange {
 			keyHash := e.hashKey(update.Key)
 			if update.HasHeadChange && w.keyspace == mvcc.Transactional {
 				r.filter.publish(update.Key, keyHash)
 			}
-			e.cache.Publish(w.getCacheScope(), update, keyHash, uint64(version), !w.bypassesCache)
+			e.cache.Publish(w.getCacheScope(), update, keyHash, position, !w.bypassesCache)
 		}
 	}
 	r.release(&w.write, w.publishLocks)

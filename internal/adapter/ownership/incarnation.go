@@ -47,9 +47,10 @@ func newIncarnation(ctx context.Context, manager *Manager, adapter *topology.Ada
 	lease := newLease(ctx, &manager.config, adapter, fencedVersion)
 	i := &incarnation{
 		manager: manager, storeID: adapter.StoreID, lease: lease,
-		engine:         engine.NewEngine(manager.config.DB, lease, manager.config.Engine),
+		engine:         engine.NewEngine(manager.config.DB, engineLease{lease, manager}, manager.config.Engine),
 		transitionLock: semaphore.NewWeighted(1),
 	}
+	i.engine.SetClusterFormat(manager.Topology().ClusterFormat())
 	i.synced.Store(&syncPoint{superseded: make(chan struct{})})
 	return i
 }
@@ -59,6 +60,9 @@ func (i *incarnation) run() {
 	var goroutines sync.WaitGroup
 	goroutines.Go(i.lease.runHeartbeats)
 	goroutines.Go(i.runMaxTSSync)
+	goroutines.Go(i.runLogCollection)
+	// Background commits retry until the engine closes.
+	context.AfterFunc(i.lease.lifetime, i.engine.Close)
 	goroutines.Wait()
 	i.engine.Close()
 	i.mutex.Lock()
@@ -81,6 +85,7 @@ func (i *incarnation) runMaxTSSync() {
 			i.lease.OnFenced()
 			return
 		}
+		i.engine.SetClusterFormat(view.ClusterFormat())
 		requestContext, cancel := context.WithTimeout(ctx, timestampTimeout)
 		timestamp, err := i.manager.config.GetTimestamp(requestContext)
 		cancel()

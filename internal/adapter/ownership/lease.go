@@ -21,7 +21,7 @@ const heartbeatsPerLease = 6
 // its first heartbeat leaves a full interval after the grant.
 const maxOutageRecovery = 20 * time.Second
 
-// lease implements engine.Lease for one incarnation.
+// lease is the right of one incarnation to serve.
 //
 // A heartbeat commits only while the fence is held, and extends the lease from
 // the time before it was sent. A revoker waits longer than the lease duration

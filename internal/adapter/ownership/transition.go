@@ -64,6 +64,7 @@ func (i *incarnation) lockTransitions(ctx context.Context) (unlock func(), err e
 // It takes no context: a region can resume only once the change is settled, so
 // it runs until then or until the incarnation ends.
 func (i *incarnation) runTransition(kind string, t *transition, commit func() error) error {
+	i.checkpointRegions(t)
 	startTime := time.Now()
 	closed := i.beginTransition(t)
 	err := i.drainRegions(closed)
@@ -79,6 +80,19 @@ func (i *incarnation) runTransition(kind string, t *transition, commit func() er
 	}
 	transitionSeconds.WithLabelValues(kind).Observe(time.Since(startTime).Seconds())
 	return err
+}
+
+// checkpointRegions does most of the drain's writing while the regions still serve.
+func (i *incarnation) checkpointRegions(t *transition) {
+	ctx, cancel := context.WithTimeout(i.lease.lifetime, drainTimeout)
+	defer cancel()
+	var checkpoints errgroup.Group
+	for id := range t.regionIDs {
+		if opened := i.getOpenRegion(id); opened != nil {
+			checkpoints.Go(func() error { return opened.Range.Checkpoint(ctx) })
+		}
+	}
+	_ = checkpoints.Wait() // The drain writes what is left.
 }
 
 func (i *incarnation) beginTransition(t *transition) []*Region {

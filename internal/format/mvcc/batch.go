@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -11,9 +12,14 @@ import (
 // best, although it allows 100 kB.
 const maxChunkBytes = 16 << 10
 
+// LoggedFormatVersion is the first format with the commit log, the archive and LastChange.
+const LoggedFormatVersion = 2
+
 // Format holds the choices that a writer makes. Readers need none of them.
 type Format struct {
-	Limits kv.Limits
+	// Version is the format that every node of the cluster can read.
+	Version uint64
+	Limits  kv.Limits
 	// InlineValueBytes is the longest value that is stored inside its lock or record.
 	InlineValueBytes int
 	// NewChunkID returns an identifier that was never returned before.
@@ -30,6 +36,8 @@ func (f *Format) ShortenSpan(span Span) Span {
 // Batch turns the buffered changes of one command into store mutations.
 type Batch struct {
 	Format *Format
+	// FirstGeneration is the oldest generation that garbage collection has not begun to clear.
+	FirstGeneration Generation
 	// Updates describes the new state of each changed key.
 	Updates []KeyUpdate
 
@@ -82,6 +90,9 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 	if b.mutations == nil {
 		b.mutations = make([]kv.Mutation, 0, 3*max(cap(b.Updates), 1))
 	}
+	if b.Format.Version < LoggedFormatVersion {
+		state.dropLastChanges()
+	}
 	encoder := keyEncoder{Batch: b, store: store, state: state}
 	if update.HasLockChange {
 		update.Lock = encoder.encodeLockChange()
@@ -123,7 +134,7 @@ func (e *keyEncoder) retain(value Value) Value {
 	if value.isChunked() {
 		value.data = nil
 		e.retained = append(e.retained, value)
-	} else if value.length > max(0, min(e.Format.InlineValueBytes, e.Format.Limits.ValueBytes-maxHeadOverheadBytes)) {
+	} else if value.length > max(0, min(e.Format.InlineValueBytes, e.Format.Limits.ValueBytes-maxHeadOverheadBytes-len(e.state.head.pointers))) {
 		return e.addChunks(e.state.Keyspace, e.state.Key, value.data)
 	}
 	return value
@@ -181,8 +192,9 @@ func (e *keyEncoder) encodeLockChange() *Lock {
 func (e *keyEncoder) encodeRecordChanges(update *KeyUpdate) error {
 	state := e.state
 	changes := e.retainRecordChanges()
+	state.DropCollectedPointers(e.FirstGeneration)
 	old := &state.head
-	head := Head{history: old.history, rollbacks: old.rollbacks}
+	head := Head{history: old.history, rollbacks: old.rollbacks, pointers: old.pointers}
 	var err error
 	if head.Newest, err = state.SeekRecord(e.store, 0, MaxTimestamp); err != nil {
 		return err
@@ -200,26 +212,40 @@ func (e *keyEncoder) encodeRecordChanges(update *KeyUpdate) error {
 		update.HasHeadChange = update.HasHeadChange || old.holds(change.CommitTS) || head.holds(change.CommitTS)
 	}
 	for _, record := range old.listRecords() {
-		if record != nil && !head.holds(record.CommitTS) && state.seekChange(record.CommitTS, record.CommitTS) == nil {
+		if record != nil && !head.holds(record.CommitTS) && state.seekChange(record.CommitTS, record.CommitTS) == nil && !e.archive(&head, record) {
 			e.putHistory(&head, record)
 		}
 	}
 	for _, record := range head.listRecords() {
-		if record != nil && !old.holds(record.CommitTS) && state.seekChange(record.CommitTS, record.CommitTS) == nil {
+		if record != nil && !old.holds(record.CommitTS) && state.seekChange(record.CommitTS, record.CommitTS) == nil &&
+			!e.removeArchived(&head, record.CommitTS) {
 			e.put(makeHistoryKey(state.Key, record.CommitTS), nil)
 		}
 	}
 
-	if update.HasHeadChange = update.HasHeadChange || head.history != old.history || head.rollbacks != old.rollbacks; update.HasHeadChange {
+	e.encodeMarkerChange(&head)
+	if update.HasHeadChange = update.HasHeadChange || head.history != old.history || head.rollbacks != old.rollbacks ||
+		head.hasQueuedMarker != old.hasQueuedMarker || !bytes.Equal(head.pointers, old.pointers); update.HasHeadChange {
 		update.Head = head.encode()
 		e.put(HeadKey(state.Keyspace, state.Key), update.Head)
 	}
-	if head.hasGarbage() && !old.hasGarbage() {
-		e.put(makeGarbageMarkerKey(state.Key), []byte{})
-	} else if old.hasGarbage() && !head.hasGarbage() {
-		e.put(makeGarbageMarkerKey(state.Key), nil)
-	}
 	return nil
+}
+
+// encodeMarkerChange gives head its garbage marker. One in the history table stays there.
+func (e *keyEncoder) encodeMarkerChange(head *Head) {
+	old := &e.state.head
+	head.hasQueuedMarker = head.hasGarbage() && (old.hasQueuedMarker || !old.hasGarbage()) && e.isGenerationOpen(head.getGarbageGeneration())
+	oldKey, newKey := old.makeMarkerKey(e.state.Key), head.makeMarkerKey(e.state.Key)
+	if bytes.Equal(oldKey, newKey) {
+		return
+	}
+	if oldKey != nil {
+		e.put(oldKey, nil)
+	}
+	if newKey != nil {
+		e.put(newKey, []byte{})
+	}
 }
 
 // retainRecordChanges returns the record changes, after giving each its stored value.
@@ -249,13 +275,19 @@ func (e *keyEncoder) encodeRecordChange(change *Change, head *Head) error {
 	}
 	if replaced != nil {
 		e.release(replaced.Value)
+		if replaced.IsVersion() && (change.Record == nil || !change.Record.IsVersion()) {
+			if err := e.unarchiveBelow(head, change.CommitTS); err != nil {
+				return err
+			}
+		}
 	}
 	if change.Record != nil && change.Record.IsRollback() {
 		head.rollbacks.add(change.CommitTS)
 	}
+	wasArchived := e.removeArchived(head, change.CommitTS)
 	if change.Record != nil && !head.holds(change.CommitTS) {
 		e.putHistory(head, change.Record)
-	} else if replaced != nil && !e.state.head.holds(change.CommitTS) {
+	} else if replaced != nil && !wasArchived && !e.state.head.holds(change.CommitTS) {
 		e.put(makeHistoryKey(e.state.Key, change.CommitTS), nil)
 	}
 	return nil

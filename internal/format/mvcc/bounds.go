@@ -78,3 +78,8 @@ func (b Bounds) GetSpan(keyspace Keyspace) Span {
 func (b Bounds) Contains(keyspace Keyspace, key []byte) bool {
 	return b.GetSpan(keyspace).Contains(key)
 }
+
+// ContainsRegionKey reports whether a result of GetRegionKey lies in the region.
+func (b Bounds) ContainsRegionKey(key []byte) bool {
+	return b.encoded.Contains(key)
+}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -53,7 +54,7 @@ type checkPart struct {
 }
 
 // Check verifies the locks, heads, histories and chunks of all keys, in bounded
-// memory for each key. It can run beside a live cluster.
+// memory for each key, with the commit logs applied. It can run beside a live cluster.
 func Check(ctx context.Context, db kv.DB) (CheckReport, error) {
 	return CheckSpan(ctx, db, CheckOptions{})
 }
@@ -75,10 +76,10 @@ func CheckSpan(ctx context.Context, db kv.DB, options CheckOptions) (total Check
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	var mutex sync.Mutex
-	finishedCount := 0
+	finishedCount, snapshots := 0, &commitlog.SnapshotSource{DB: db}
 	for _, part := range parts {
 		group.Go(func() error {
-			report, err := part.check(ctx, db)
+			report, err := part.check(ctx, snapshots)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.add(report)
@@ -116,15 +117,15 @@ func findPartKeys(ctx context.Context, db kv.DB, keyspace Keyspace, span Span, c
 }
 
 // check reads the part in passes, each of which has its own store version.
-func (p checkPart) check(ctx context.Context, db kv.DB) (total CheckReport, err error) {
+func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSource) (total CheckReport, err error) {
 	const maxFailedPassCount = 16
+	var snapshot *commitlog.Snapshot
 	for failedCount := 0; ; {
-		version, err := db.GetReadVersion(ctx, kv.PriorityDefault)
-		if err != nil {
-			return total, err
+		snapshot, err = snapshots.GetSnapshot(ctx, snapshot)
+		pass := checker{store: snapshot, checkPart: p}
+		if err == nil {
+			err = pass.run()
 		}
-		pass := checker{store: versionReader{ctx, db, version}, checkPart: p}
-		err = pass.run()
 		if total.add(pass.report); err == nil {
 			return total, nil
 		}

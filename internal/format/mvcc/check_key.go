@@ -99,11 +99,19 @@ func (c *checker) checkRecords(key *storedKey) {
 	if key.hasMarker != head.hasGarbage() {
 		c.addProblem(userKey, "garbage marker present: %t, expected: %t", key.hasMarker, head.hasGarbage())
 	}
-	for _, record := range key.history {
+	tableRecordCount := len(key.history)
+	for _, record := range key.state.archived {
+		if record != nil {
+			key.history = append(key.history, record)
+		}
+	}
+	for index, record := range key.history {
 		switch ts := record.CommitTS; {
 		case head.Newest == nil || ts > head.Newest.CommitTS || head.holds(ts):
 			c.addProblem(userKey, "history record at %d is not older than the head", ts)
-		case !head.history.reaches(ts):
+		case index < tableRecordCount && key.state.archived[ts] != nil:
+			c.addProblem(userKey, "history record at %d is also in the archive", ts)
+		case index < tableRecordCount && !head.history.reaches(ts):
 			c.addProblem(userKey, "history record at %d is above the head's history bound", ts)
 		case record.IsVersion() && (head.Version == nil || ts > head.Version.CommitTS):
 			c.addProblem(userKey, "history version at %d is newer than the head's version", ts)

@@ -40,13 +40,21 @@ func (c *checker) run() (err error) {
 	var completed CheckReport
 	var lastKey []byte
 	hasProgress := false
-	var state storedKey
+	// A pass that fails early still makes progress, because the batches start small.
+	const maxBatchKeyCount = 256
+	states := make([]storedKey, maxBatchKeyCount)
 	err = c.readIncompleteCommands()
-	for isFound := true; isFound && err == nil; {
-		if isFound, err = c.readNextKey(cursors, &state); isFound && err == nil {
-			c.checkRecords(&state)
-			c.checkChunks(&state)
-			completed, lastKey, hasProgress = c.report, state.state.Key, true
+	for isFound, batchKeyCount := true, 1; isFound && err == nil; batchKeyCount = min(2*batchKeyCount, maxBatchKeyCount) {
+		keyCount := 0
+		for isFound && err == nil && keyCount < batchKeyCount {
+			if isFound, err = c.readNextKey(cursors, &states[keyCount]); isFound {
+				keyCount++
+			}
+		}
+		if err == nil && keyCount > 0 {
+			if err = c.checkKeys(states[:keyCount]); err == nil {
+				completed, lastKey, hasProgress = c.report, states[keyCount-1].state.Key, true
+			}
 		}
 	}
 	if err != nil {
@@ -60,6 +68,40 @@ func (c *checker) run() (err error) {
 		}
 	}
 	return err
+}
+
+// checkKeys reads the archived records and queued markers of the keys, and checks the keys.
+func (c *checker) checkKeys(keys []storedKey) error {
+	var read historyRead
+	for index := range keys {
+		key := &keys[index]
+		firstHandler := len(read.handlers)
+		for pointer := range key.state.head.pointers.all {
+			read.addArchived(&key.state, pointer)
+		}
+		for position, handle := range read.handlers[firstHandler:] {
+			read.handlers[firstHandler+position] = func(result kv.Result) error {
+				if err := handle(result); err != nil {
+					c.addProblem(key.state.Key, "table %q: %v", archiveTable, err)
+				}
+				return nil
+			}
+		}
+		if head := &key.state.head; head.hasQueuedMarker && head.hasGarbage() {
+			read.add(kv.Query{Begin: head.makeMarkerKey(key.state.Key)}, func(result kv.Result) error {
+				key.hasMarker = len(result.Pairs) > 0 && !key.hasMarker
+				return nil
+			})
+		}
+	}
+	if err := read.run(c.store); err != nil {
+		return err
+	}
+	for index := range keys {
+		c.checkRecords(&keys[index])
+		c.checkChunks(&keys[index])
+	}
+	return nil
 }
 
 // readNextKey fills state with all pairs of the smallest key that the cursors have.

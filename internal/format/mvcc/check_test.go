@@ -24,11 +24,11 @@ func TestCheckReportsEachKindOfDamage(t *testing.T) {
 		"chunk 0 is missing":      remove(makeChunkKey(chunkPrefix, 0)),
 		"is incomplete":           remove(makeChunkKey(chunkPrefix, 1)),
 		"have no owner":           remove(makeHistoryKey(key, 10)),
-		"garbage marker present":  remove(makeGarbageMarkerKey(key)),
+		"garbage marker present":  remove(makeEncodedKey(historyTable, key, 0)),
 		"not older than the head": set(makeHistoryKey(key, 30), encodeRecord(&Record{Type: RecordLock, CommitTS: 30})),
 		"history bound":           set(makeHistoryKey(key, 15), encodeRecord(&Record{Type: RecordLock, CommitTS: 15})),
 		"rollback bound":          set(makeHistoryKey(key, 5), encodeRecord(&Record{Type: RecordRollback, StartTS: 5, CommitTS: 5})),
-		"invalid key encoding":    set(append(makeGarbageMarkerKey(key)[:4], 0xff), nil),
+		"invalid key encoding":    set(append(makeEncodedKey(historyTable, key, 0)[:4], 0xff), nil),
 		"match its store key":     set(makeHistoryKey(key, 5), encodeRecord(&Record{Type: RecordLock, CommitTS: 6})),
 	}
 	for expected, damage := range damages {

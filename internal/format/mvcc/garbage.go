@@ -83,13 +83,11 @@ func (c *GarbageCandidates) SupplyHistories(states []*KeyState, isUnchanged func
 // one too if it is a Delete. It returns the keys that need another pass. The
 // heads must be set and the keys latched.
 func RemoveGarbage(store StoreReader, states []*KeyState, safePoint uint64) (unfinished [][]byte, err error) {
-	var withHistory []*KeyState
+	var read historyRead
 	for _, state := range states {
-		if state.head.history.isSet && state.history == nil {
-			withHistory = append(withHistory, state)
-		}
+		read.addRecords(state, safePoint, garbagePageRecords)
 	}
-	if err := loadHistories(store, withHistory, safePoint, garbagePageRecords); err != nil {
+	if err := read.run(store); err != nil {
 		return nil, err
 	}
 	for _, state := range states {

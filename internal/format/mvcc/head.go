@@ -1,6 +1,10 @@
 package mvcc
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/parvane/kvbridge/internal/base/binaryreader"
+)
 
 // Head holds the records of a key that almost every command needs. All other
 // records of the key are in its history, so a scan costs rows and not versions.
@@ -11,10 +15,13 @@ type Head struct {
 	// Version is the newest Put or Delete. It is either Newest or older.
 	Version *Record
 
-	// history bounds the commit timestamps in the key's history.
+	// history bounds the commit timestamps of the key's records in the history table.
 	history upperBound
 	// rollbacks bounds the commit timestamps of the records with IsRollback.
 	rollbacks upperBound
+	pointers  pointerList
+	// hasQueuedMarker means that the garbage marker is in the queue and not in the history table.
+	hasQueuedMarker bool
 }
 
 // upperBound is an inclusive bound on a set of timestamps. Removing an element
@@ -51,15 +58,45 @@ func (h *Head) hasGarbage() bool {
 	return h.Newest != nil && h.Newest.Type != RecordPut
 }
 
+// getGarbageGeneration returns the generation of the head's oldest record that is not a Put.
+func (h *Head) getGarbageGeneration() Generation {
+	if h.Version != nil && h.Version.Type == RecordDelete {
+		return GetGeneration(h.Version.CommitTS)
+	}
+	return GetGeneration(h.Newest.CommitTS)
+}
+
+// makeMarkerKey returns the store key by which garbage collection finds the head of
+// key, or nil if it has no garbage.
+func (h *Head) makeMarkerKey(key []byte) []byte {
+	switch {
+	case !h.hasGarbage():
+		return nil
+	case h.hasQueuedMarker:
+		return makeGenerationKey(queueTable, h.getGarbageGeneration(), key)
+	}
+	return makeEncodedKey(historyTable, key, 0)
+}
+
+// computeMaxBytes bounds the length of the encoded head.
+func (h *Head) computeMaxBytes() int {
+	if h.Version == nil {
+		return maxHeadOverheadBytes + len(h.pointers)
+	}
+	return maxHeadOverheadBytes + len(h.pointers) + len(h.Version.Value.data)
+}
+
 // Bits of a head's first byte.
 const (
 	headHasOlderVersion = 0x01
 	headHasHistory      = 0x02
 	headHasRollbacks    = 0x04
-	headUnusedBits      = 0xf8
+	headHasPointers     = 0x08
+	headHasQueuedMarker = 0x10
+	headUnusedBits      = 0xe0
 
-	// maxHeadOverheadBytes bounds an encoded head without its inline content.
-	maxHeadOverheadBytes = 1 + 2*timestampBytes + 2*maxRecordOverheadBytes
+	// maxHeadOverheadBytes bounds an encoded head without its inline content and pointers.
+	maxHeadOverheadBytes = 2 + 2*timestampBytes + 2*maxRecordOverheadBytes
 )
 
 // encode returns nil for the zero Head.
@@ -67,17 +104,21 @@ func (h *Head) encode() []byte {
 	if h.Newest == nil {
 		return nil
 	}
-	capacity := 64
+	capacity := 48 + len(h.pointers)
 	if h.Version != nil {
 		capacity += len(h.Version.Value.data)
 	}
 	hasOlderVersion := h.Version != nil && h.Version != h.Newest
 	buffer := append(make([]byte, 0, capacity), getFlag(hasOlderVersion, headHasOlderVersion)|
-		getFlag(h.history.isSet, headHasHistory)|getFlag(h.rollbacks.isSet, headHasRollbacks))
+		getFlag(h.history.isSet, headHasHistory)|getFlag(h.rollbacks.isSet, headHasRollbacks)|
+		getFlag(len(h.pointers) > 0, headHasPointers)|getFlag(h.hasQueuedMarker, headHasQueuedMarker))
 	for _, bound := range [...]upperBound{h.history, h.rollbacks} {
 		if bound.isSet {
 			buffer = binary.BigEndian.AppendUint64(buffer, bound.ts)
 		}
+	}
+	if len(h.pointers) > 0 {
+		buffer = binaryreader.AppendPrefixed(buffer, h.pointers)
 	}
 	buffer = appendRecord(buffer, h.Newest)
 	if hasOlderVersion {
@@ -94,12 +135,22 @@ func decodeHead(data []byte, storage *Record) (Head, error) {
 	}
 	d := newDecoder(data)
 	flags := d.ReadUint8()
-	head := Head{Newest: storage}
+	head := Head{Newest: storage, hasQueuedMarker: flags&headHasQueuedMarker != 0}
 	if flags&headHasHistory != 0 {
 		head.history.add(d.ReadBigEndian())
 	}
 	if flags&headHasRollbacks != 0 {
 		head.rollbacks.add(d.ReadBigEndian())
+	}
+	if flags&headHasPointers != 0 {
+		head.pointers = d.ReadPrefixed()
+		pointers := newDecoder(head.pointers)
+		for pointers.readPointer(); len(pointers.Rest) > 0; {
+			pointers.readPointer()
+		}
+		if pointers.IsInvalid {
+			d.Fail()
+		}
 	}
 	d.readRecord(storage)
 	if flags&headHasOlderVersion != 0 {

@@ -36,8 +36,26 @@ func (k *KeyState) setHistory(minTS, maxTS uint64, result kv.Result) error {
 	return nil
 }
 
-// seekHistory returns the newest history record in [minTS, maxTS], or nil.
+// seekHistory returns the newest record in [minTS, maxTS] that is not in the head, or nil.
 func (k *KeyState) seekHistory(store StoreReader, minTS, maxTS uint64, versionsOnly bool) (*Record, error) {
+	for {
+		p, isFound := k.head.pointers.seek(minTS, maxTS)
+		if !isFound {
+			return k.seekHistoryTable(store, minTS, maxTS, versionsOnly)
+		}
+		if record, err := k.seekHistoryTable(store, p.commitTS+1, maxTS, versionsOnly); record != nil || err != nil {
+			return record, err
+		}
+		var read historyRead
+		read.addArchived(k, p)
+		if err := read.run(store); err != nil || k.archived[p.commitTS] != nil || p.commitTS == minTS {
+			return k.archived[p.commitTS], err
+		}
+		maxTS = p.commitTS - 1
+	}
+}
+
+func (k *KeyState) seekHistoryTable(store StoreReader, minTS, maxTS uint64, versionsOnly bool) (*Record, error) {
 	if !k.head.history.reaches(minTS) {
 		return nil, nil
 	}
@@ -69,26 +87,42 @@ func (k *KeyState) seekHistory(store StoreReader, minTS, maxTS uint64, versionsO
 	return nil, nil
 }
 
-// loadHistories reads up to limit records at or before maxTS for each state, in
-// one store read.
-func loadHistories(store StoreReader, states []*KeyState, maxTS uint64, limit int) error {
-	if len(states) == 0 {
+// historyRead reads older records of several keys in one round trip.
+type historyRead struct {
+	queries  []kv.Query
+	handlers []func(kv.Result) error
+}
+
+func (r *historyRead) add(query kv.Query, handle func(kv.Result) error) {
+	r.queries, r.handlers = append(r.queries, query), append(r.handlers, handle)
+}
+
+// addRecords requests up to limit records at or before maxTS from each of the archive and the history table.
+func (r *historyRead) addRecords(state *KeyState, maxTS uint64, limit int) {
+	if state.head.history.isSet && !state.history.covers(maxTS) {
+		r.add(state.makeHistoryQuery(0, maxTS, limit), func(result kv.Result) error { return state.setHistory(0, maxTS, result) })
+	}
+	for count, ts := 0, maxTS; count < limit; count++ {
+		p, isFound := state.head.pointers.seek(0, ts)
+		if isFound {
+			r.addArchived(state, p)
+		}
+		if !isFound || p.commitTS == 0 {
+			break
+		}
+		ts = p.commitTS - 1
+	}
+}
+
+func (r *historyRead) run(store StoreReader) error {
+	if len(r.queries) == 0 {
 		return nil
 	}
-	queries := make([]kv.Query, len(states))
-	for index, state := range states {
-		queries[index] = state.makeHistoryQuery(0, maxTS, limit)
+	results, err := store.ReadStore(r.queries)
+	for index := 0; err == nil && index < len(results); index++ {
+		err = r.handlers[index](results[index])
 	}
-	results, err := store.ReadStore(queries)
-	if err != nil {
-		return err
-	}
-	for index, state := range states {
-		if err := state.setHistory(0, maxTS, results[index]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // recentHistoryRecords covers a key that a few transactions have written since
@@ -97,24 +131,23 @@ const recentHistoryRecords = 4
 
 // LoadRecentHistories implements KeyReader.PrefetchHistory for the states.
 func LoadRecentHistories(store StoreReader, states []*KeyState, ts uint64) error {
-	var newer []*KeyState
+	var read historyRead
 	for _, state := range states {
-		if newest := state.head.Newest; newest != nil && newest.CommitTS > ts && state.head.history.isSet && state.history == nil {
-			newer = append(newer, state)
+		if newest := state.head.Newest; newest != nil && newest.CommitTS > ts {
+			read.addRecords(state, MaxTimestamp, recentHistoryRecords)
 		}
 	}
-	return loadHistories(store, newer, MaxTimestamp, recentHistoryRecords)
+	return read.run(store)
 }
 
 // LoadVersions prepares GetVersion(ts) for the states whose newest version is
 // newer than ts, with one store read for all of them. The heads must be set.
 func LoadVersions(store StoreReader, states []*KeyState, ts uint64) error {
-	var newer []*KeyState
+	var read historyRead
 	for _, state := range states {
-		if version := state.head.Version; version != nil && version.CommitTS > ts &&
-			state.head.history.isSet && !state.history.covers(ts) {
-			newer = append(newer, state)
+		if version := state.head.Version; version != nil && version.CommitTS > ts {
+			read.addRecords(state, ts, 1)
 		}
 	}
-	return loadHistories(store, newer, ts, 1)
+	return read.run(store)
 }

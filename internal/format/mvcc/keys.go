@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/tikv/client-go/v2/util/codec"
 
@@ -14,6 +15,8 @@ import (
 const (
 	lockTable    = 'l' // key
 	historyTable = 'v' // encode(key), then ^commitTS or nothing for the garbage marker
+	archiveTable = 'a' // generation, encode(key), ^commitTS
+	queueTable   = 'q' // generation, encode(key): a garbage marker
 	intentTable  = 'i' // chunk id, keyspace, first key
 	stagingTable = 's' // attempt's chunk id, chunk prefix
 	markerTable  = 'm' // incarnation, slot
@@ -101,10 +104,55 @@ func makeHistoryKey(key []byte, commitTS uint64) []byte {
 	return binary.BigEndian.AppendUint64(makeEncodedKey(historyTable, key, timestampBytes+1), ^commitTS)
 }
 
-// makeGarbageMarkerKey returns the key by which garbage collection finds a head
-// that holds more than a Put.
-func makeGarbageMarkerKey(key []byte) []byte {
-	return makeEncodedKey(historyTable, key, 0)
+func makeGenerationPrefix(table byte, generation Generation, capacity int) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 1+generationBytes+capacity), table), uint32(generation))
+}
+
+func makeGenerationKey(table byte, generation Generation, key []byte) []byte {
+	return codec.EncodeBytes(makeGenerationPrefix(table, generation, getEncodedLength(key)+timestampBytes), key)
+}
+
+func makeGenerationRange(table byte, generation Generation, span Span) kv.Range {
+	keys := kv.Range{Begin: makeGenerationKey(table, generation, span.Start), End: makeGenerationPrefix(table, generation+1, 0)}
+	if len(span.End) > 0 {
+		keys.End = makeGenerationKey(table, generation, span.End)
+	}
+	return keys
+}
+
+// TableClass groups the tables by how the commit log treats them. A checkpoint writes
+// the logged classes in ascending order, so the tables alone never show a head without
+// its history, nor the removal of a lock without the record that replaced it.
+type TableClass uint8
+
+// The classes. Those below DirectClass are logged, and change only by single keys.
+const (
+	HistoryClass TableClass = iota
+	HeadClass
+	LockClass
+	DirectClass
+)
+
+// GetTableClass returns the class of a store key.
+func GetTableClass(storeKey []byte) TableClass {
+	switch table := storeKey[0]; {
+	case table == lockTable:
+		return LockClass
+	case table == historyTable || table == archiveTable || table == queueTable:
+		return HistoryClass
+	case slices.Contains(headTables[:], table):
+		return HeadClass
+	}
+	return DirectClass
+}
+
+// GetRegionKey returns the key of a logged store key in the form of region bounds.
+func GetRegionKey(storeKey []byte) ([]byte, error) {
+	key, _, err := parseDataKey(storeKey)
+	if err != nil || slices.Contains(headTables[Raw:], storeKey[0]) {
+		return key, err
+	}
+	return codec.EncodeBytes(nil, key), nil
 }
 
 // parseEncodedKey splits a history or chunk key into its user key and suffix.
@@ -112,7 +160,11 @@ func parseEncodedKey(storeKey []byte) (key, suffix []byte, err error) {
 	if len(storeKey) == 0 {
 		return nil, nil, fmt.Errorf("%w: empty store key", ErrCorrupt)
 	}
-	suffix, key, err = codec.DecodeBytes(storeKey[1:], nil)
+	encoded := storeKey[1:]
+	if storeKey[0] == archiveTable || storeKey[0] == queueTable {
+		encoded = encoded[min(len(encoded), generationBytes):]
+	}
+	suffix, key, err = codec.DecodeBytes(encoded, nil)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: invalid key encoding in table %q", ErrCorrupt, storeKey[0])
 	}

@@ -1,7 +1,7 @@
 package mvcc
 
 // KeyState is one command's view of a key: what is stored, and the changes that
-// the command has buffered on top. The scheduler supplies the stored lock and
+// the command has buffered on top. The engine supplies the stored lock and
 // head; the history is read from the store on demand.
 type KeyState struct {
 	Keyspace Keyspace
@@ -13,7 +13,9 @@ type KeyState struct {
 	head    Head
 	newest  Record // storage for head.Newest
 	history *historyPage
-	changes []Change
+	// archived holds the archived records that were read, or nil for a collected one.
+	archived map[uint64]*Record
+	changes  []Change
 }
 
 // Change is a buffered write to a key's lock or to its record at CommitTS. A
@@ -72,6 +74,28 @@ func (u Undo) Apply() {
 // HasChanges reports whether any write is buffered.
 func (k *KeyState) HasChanges() bool {
 	return len(k.changes) > 0
+}
+
+// dropLastChanges removes from the buffered writes the field that format 1 lacks.
+func (k *KeyState) dropLastChanges() {
+	for index := range k.changes {
+		change := &k.changes[index]
+		if change.Record != nil && change.Record.LastChange.VersionCount != 0 {
+			record := *change.Record
+			record.LastChange, change.Record = LastChange{}, &record
+		} else if change.Lock != nil {
+			change.Lock = change.Lock.omitLastChange()
+		}
+	}
+}
+
+func (l *Lock) omitLastChange() *Lock {
+	lock := *l
+	lock.LastChange, lock.Members = LastChange{}, nil
+	for _, member := range l.Members {
+		lock.Members = append(lock.Members, member.omitLastChange())
+	}
+	return &lock
 }
 
 // DescribeChanges reports whether the lock and the records have buffered writes.

@@ -82,6 +82,15 @@ func (p *stepPacker) add(group ...kv.Mutation) {
 	p.lastSize += size
 }
 
+// PackSteps divides mutations, in order, into steps of at most stepBytes.
+func PackSteps(mutations []kv.Mutation, stepBytes int) []Step {
+	packer := stepPacker{limit: stepBytes}
+	for _, mutation := range mutations {
+		packer.add(mutation)
+	}
+	return packer.steps
+}
+
 func (b *Batch) splitByKey(stepBytes int) []Step {
 	packer, start := stepPacker{limit: stepBytes}, 0
 	for _, update := range b.Updates {

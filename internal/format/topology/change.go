@@ -91,6 +91,18 @@ func (c *Change) AllocateID() uint64 {
 // SetSchedulingPaused turns automatic splits, merges and moves off or on.
 func (c *Change) SetSchedulingPaused(isPaused bool) { c.header.isSchedulingPaused = isPaused }
 
+// RaiseClusterFormat sets the cluster's format to SupportedFormat. Every adapter
+// that holds a fence must support it.
+func (c *Change) RaiseClusterFormat() error {
+	for _, adapter := range c.base.ListAdapters() {
+		if adapter.HoldsFence() && adapter.SupportedFormat < SupportedFormat {
+			return fmt.Errorf("adapter %s runs a release without format %d", adapter.Address, SupportedFormat)
+		}
+	}
+	c.header.clusterFormat = SupportedFormat
+	return nil
+}
+
 // Register starts a new incarnation of the adapter at template.Address and
 // returns its record. The previous incarnation must hold no fence. The first
 // registration creates the region that covers all keys.
@@ -101,7 +113,9 @@ func (c *Change) Register(template Adapter) *Adapter {
 	} else {
 		adapter.StoreID = c.AllocateID()
 	}
+	adapter.SupportedFormat = SupportedFormat
 	if c.base.RegionCount() == 0 {
+		c.header.clusterFormat = SupportedFormat
 		c.putRegion(&Region{
 			ID: c.AllocateID(), Version: 1, ConfVersion: 1, Term: initialTerm,
 			Peers:        []Peer{{ID: c.AllocateID(), StoreID: adapter.StoreID}},

@@ -55,7 +55,7 @@ func TestCheckFindsInjectedDamage(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	db := memkv.New()
 	defer db.Close()
-	setKey(t, db, []byte(headerKey), []byte{formatVersion + 1})
+	setKey(t, db, []byte(headerKey), []byte{SupportedFormat + 1})
 	_, err := NewCatalog(db, nil).Refresh(t.Context())
 	require.ErrorIs(t, err, ErrNewerFormat)
 }

@@ -8,10 +8,16 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
-// formatVersion is the first byte of every record.
+// formatVersion is the first byte of every record but the header, whose first byte is
+// the cluster's format. A release that does not know that format cannot read the
+// topology, and so can neither register nor route.
 const formatVersion = 1
+
+// SupportedFormat is the newest cluster format that this release reads and writes.
+const SupportedFormat = mvcc.LoggedFormatVersion
 
 var (
 	// ErrCorrupt means that a topology record cannot be decoded.
@@ -27,6 +33,7 @@ type header struct {
 	// lastID is the highest store, region, peer or incarnation id in use.
 	lastID             uint64
 	isSchedulingPaused bool
+	clusterFormat      uint8
 }
 
 // delta is the stored form of a Change. It holds whole records, so applying it
@@ -55,7 +62,7 @@ func encodeBool(value bool) uint64 {
 }
 
 func encodeHeader(h header) []byte {
-	return appendNumbers([]byte{formatVersion}, h.sequence, h.lastID, encodeBool(h.isSchedulingPaused))
+	return appendNumbers([]byte{max(h.clusterFormat, 1)}, h.sequence, h.lastID, encodeBool(h.isSchedulingPaused))
 }
 
 func encodeRegion(r *Region) []byte {
@@ -99,8 +106,8 @@ func newDecoder(value []byte) decoder {
 	switch {
 	case len(value) == 0 || value[0] == 0:
 		d.recordError(fmt.Errorf("%w: no format version", ErrCorrupt))
-	case d.ReadUint8() > formatVersion:
-		d.recordError(fmt.Errorf("%w: version %d, this release reads version %d", ErrNewerFormat, value[0], formatVersion))
+	case d.ReadUint8() > SupportedFormat:
+		d.recordError(fmt.Errorf("%w: version %d, this release reads version %d", ErrNewerFormat, value[0], SupportedFormat))
 	}
 	return d
 }
@@ -137,6 +144,9 @@ func (d *decoder) finish() error {
 func decodeHeader(value []byte) (header, error) {
 	d := newDecoder(value)
 	h := header{sequence: d.ReadUvarint(), lastID: d.ReadUvarint(), isSchedulingPaused: d.ReadUvarint() != 0}
+	if !d.IsInvalid {
+		h.clusterFormat = value[0]
+	}
 	return h, d.finish()
 }
 

@@ -107,6 +107,9 @@ func (t *Topology) StoreVersion() kv.Version { return t.storeVersion }
 // IsSchedulingPaused reports whether automatic splits, merges and moves are off.
 func (t *Topology) IsSchedulingPaused() bool { return t.header.isSchedulingPaused }
 
+// ClusterFormat returns the format in which adapters write.
+func (t *Topology) ClusterFormat() uint64 { return uint64(t.header.clusterFormat) }
+
 // Superseded returns a channel that is closed once the Catalog has a topology
 // with a higher sequence number.
 func (t *Topology) Superseded() <-chan struct{} { return t.superseded }

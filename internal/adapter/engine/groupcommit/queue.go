@@ -5,13 +5,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // Request is one write that waits for a group commit.
 type Request struct {
-	Step mvcc.Step
+	// Step is written as it is, and Entry, unless its Sequence is 0, into the log.
+	Step  mvcc.Step
+	Entry commitlog.Entry
 	// Bytes is what the request adds to the size of a commit.
 	Bytes int
 	// SkipsCommitInterval makes the group leave at once, at most once in each Config.Interval.
@@ -83,12 +86,18 @@ func (q *Queue) Submit(requests ...Request) {
 }
 
 // Commit commits step and waits until its outcome is settled.
-func (q *Queue) Commit(step mvcc.Step) (version kv.Version, err error) {
+func (q *Queue) Commit(step mvcc.Step) (kv.Version, error) {
+	return q.CommitRequest(Request{Step: step, Bytes: step.Size()})
+}
+
+// CommitRequest is Commit for a request without OnDone.
+func (q *Queue) CommitRequest(request Request) (version kv.Version, err error) {
 	done := make(chan struct{})
-	q.Submit(Request{Step: step, Bytes: step.Size(), OnDone: func(commitVersion kv.Version, commitErr error) {
+	request.OnDone = func(commitVersion kv.Version, commitErr error) {
 		version, err = commitVersion, commitErr
 		close(done)
-	}})
+	}
+	q.Submit(request)
 	<-done
 	return version, err
 }

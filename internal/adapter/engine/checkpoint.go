@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// floorEntryBytes bounds what an entry without mutations adds to a commit.
+const floorEntryBytes = 64
+
+// checkpointState is the progress of a stream's checkpoints.
+//
+// A checkpoint writes a snapshot of the overlay to the tables, in steps. The last step
+// logs the stream's new floor, so that replay skips what the tables hold. A crash
+// before it leaves the entries live, and replay writes them again.
+type checkpointState struct {
+	// floor is the stream's logged floor, and version that of the commit that logged it.
+	floor   uint64
+	version kv.Version
+	// nextFloor is not 0 while a checkpoint is in progress, which has yet to write remaining.
+	nextFloor uint64
+	startTime time.Time
+	remaining []kv.Mutation
+}
+
+// takeCheckpointStep returns the next step of at most maxBytes, but of at least one
+// mutation, or false if the stream is clean. The caller holds checkpointMutex until
+// it has called completeCheckpointStep.
+func (s *stream) takeCheckpointStep(maxBytes int) (request groupcommit.Request, hasStep bool) {
+	state, log := &s.checkpoint, &s.engine.log
+	if state.nextFloor == 0 {
+		log.mutex.Lock()
+		isDirty, settled := s.dirtyElement != nil, s.getSettledSequence()
+		log.mutex.Unlock()
+		if !isDirty {
+			return request, false
+		}
+		// An entry is published before it is settled, so the snapshot has all below the floor.
+		state.nextFloor, state.startTime, state.remaining = settled, time.Now(), s.overlay.ListFrom(state.floor)
+	}
+	count := 0
+	for request.Bytes = floorEntryBytes; count < len(state.remaining); count++ {
+		size := state.remaining[count].Size()
+		if count > 0 && request.Bytes+size > maxBytes {
+			break
+		}
+		request.Bytes += size
+	}
+	if request.Step = state.remaining[:count]; count == len(state.remaining) {
+		request.Entry = commitlog.Entry{Stream: s.id, StreamFloor: state.nextFloor}
+		s.assignSequence(&request.Entry, floorEntryBytes)
+	}
+	return request, true
+}
+
+func (s *stream) completeCheckpointStep(request *groupcommit.Request, version kv.Version, err error) {
+	if s.settle(&request.Entry); err != nil {
+		return
+	}
+	checkpointedKeys.Add(float64(len(request.Step)))
+	state, log := &s.checkpoint, &s.engine.log
+	if state.remaining = state.remaining[len(request.Step):]; request.Entry.Sequence == 0 {
+		return
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if s.lastSequence < state.nextFloor {
+		log.dirtyStreams.Remove(s.dirtyElement)
+		s.dirtyElement = nil
+	} else {
+		log.dirtyStreams.MoveToBack(s.dirtyElement)
+		s.dirtySequence, s.dirtyTime = state.nextFloor, state.startTime
+	}
+	*state = checkpointState{floor: state.nextFloor, version: version}
+}
+
+// flush checkpoints every write that was settled before the call, and removes it from the overlay.
+func (s *stream) flush() error {
+	e := s.engine
+	if s.checkpointMutex.Acquire(e.lifetime, 1) != nil {
+		return ErrNotOwner
+	}
+	defer s.checkpointMutex.Release(1)
+	// A checkpoint in progress has an older snapshot, so another follows it.
+	for isCurrent := false; !isCurrent || s.checkpoint.nextFloor != 0; {
+		isCurrent = isCurrent || s.checkpoint.nextFloor == 0
+		request, hasStep := s.takeCheckpointStep(min(e.stepBytes, maxCheckpointStepBytes))
+		if !hasStep {
+			break
+		}
+		request.SkipsCommitInterval = true
+		version, err := e.background.CommitRequest(request)
+		if s.completeCheckpointStep(&request, version, err); err != nil {
+			return ErrNotOwner
+		}
+	}
+	s.overlay.RemoveBelow(s.checkpoint.floor, s.checkpoint.version)
+	return nil
+}
+
+// Checkpoint writes the range's logged writes to the tables. Calling it before Close
+// shortens the time for which the range is closed.
+func (r *Range) Checkpoint(ctx context.Context) error {
+	// The commits must be settled even if the caller leaves.
+	call := sharedCall{done: make(chan struct{})}
+	go func() {
+		call.err = r.stream.flush()
+		close(call.done)
+	}()
+	return r.engine.waitForCall(ctx, &call)
+}

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// CollectGarbage removes the records that no read at or above safePoint can see, with
+// their chunks. It leaves those of a busy region that were displaced within a generation
+// of safePoint to a later call. It can be interrupted and repeated at any point. Only one
+// goroutine may call it.
+func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
+	if err := r.Load(ctx); err != nil {
+		return err
+	}
+	r.firstGeneration.Store(max(r.firstGeneration.Load(), uint32(mvcc.GetGeneration(safePoint))))
+	if err := r.waitForWrites(ctx, false); err != nil {
+		return err
+	}
+	span := r.bounds.GetSpan(mvcc.Transactional)
+	expired, err := mvcc.FindGenerationGarbage(r.newStoreAccess(ctx), span, safePoint, func(keys [][]byte) error {
+		return r.collectKeys(ctx, keys, safePoint, nil)
+	})
+	for rest := &span; rest != nil && err == nil; {
+		rest, err = r.collectPage(ctx, *rest, safePoint)
+	}
+	if err != nil || len(expired) == 0 {
+		return err
+	}
+	return r.clearExpired(ctx, expired)
+}
+
+// collectPage collects the first keys of span in the history table, and returns the rest of span.
+func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint64) (rest *mvcc.Span, err error) {
+	e := r.engine
+	r.mutex.Lock()
+	epoch, position := r.cacheEpoch, e.publishedCount.Load()
+	r.mutex.Unlock()
+	candidates, err := mvcc.FindGarbage(r.newStoreAccess(ctx), span, safePoint)
+	if err != nil {
+		return nil, err
+	}
+	return candidates.Rest, r.collectKeys(ctx, candidates.Keys, safePoint, func(w *writer) error {
+		return candidates.SupplyHistories(w.states, func(key []byte) (isUnchanged bool) {
+			e.cache.RunIfUnchanged(e.hashKey(key), position, func() { isUnchanged = w.cacheEpoch == epoch })
+			return isUnchanged
+		})
+	})
+}
+
+// collectKeys removes the garbage of keys in ordinary bulk writes. prepare, unless nil, runs in the first.
+func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64, prepare func(*writer) error) (err error) {
+	for ; err == nil && len(keys) > 0; prepare = nil {
+		garbageKeys.Add(float64(len(keys)))
+		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
+			w.skipsCacheFill = true
+			err := w.load(w.states, true)
+			for _, state := range w.states {
+				state.DropCollectedPointers(mvcc.GetGeneration(safePoint))
+			}
+			if err == nil && prepare != nil {
+				err = prepare(w)
+			}
+			if err == nil {
+				keys, err = mvcc.RemoveGarbage(&w.store, w.states, safePoint)
+			}
+			return err
+		}))
+	}
+	return err
+}
+
+// clearExpired clears store ranges to which nothing is added any more, so it needs no latch.
+func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
+	queries, mutations := make([]kv.Query, len(expired)), make([]kv.Mutation, len(expired))
+	for index, keys := range expired {
+		queries[index] = kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1}
+		mutations[index] = kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End}
+	}
+	for patches, _ := r.stream.overlay.Capture(queries); patches != nil; patches, _ = r.stream.overlay.Capture(queries) {
+		if err := errors.Join(r.waitForWrites(ctx, false), r.Checkpoint(ctx)); err != nil {
+			return err
+		}
+	}
+	// The write has no keys. It makes a hand-over wait.
+	w := &write{}
+	if err := r.admit(w, false); err != nil {
+		return err
+	}
+	go func() {
+		defer r.release(w, nil)
+		for _, step := range mvcc.PackSteps(mutations, r.engine.stepBytes) {
+			if w.err = r.stream.commitStep(r.engine.bulk, step, true); w.err != nil {
+				return
+			}
+		}
+	}()
+	return r.waitForOutcome(w)
+}

@@ -1,0 +1,337 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+// listStoredKeys returns the store keys of one table, without the log applied.
+func (o *owner) listStoredKeys(table byte) (keys []string) {
+	pairs, err := kv.ReadRange(o.t.Context(), o.store, o.getReadVersion(), kv.Query{Begin: []byte{table}, End: []byte{table + 1}})
+	require.NoError(o.t, err)
+	for _, pair := range pairs {
+		keys = append(keys, string(pair.Key))
+	}
+	return keys
+}
+
+func (o *owner) checkpointAndTruncate() {
+	require.NoError(o.t, o.Checkpoint(o.t.Context()))
+	time.Sleep(2 * truncationInterval)
+}
+
+// runWithOwner runs test in virtual time, with an owner that has no cache.
+func runWithOwner(t *testing.T, newStore func() kv.DB, test func(t *testing.T, o *owner)) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.CacheBytes = 0
+		test(t, startOwner(t, newStore(), config))
+	})
+}
+
+func newDefaultStore() kv.DB { return memkv.New() }
+
+func TestOnlyCheckpointWritesTablesAndSkipsReleasedLocks(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		require.NoError(t, errors.Join(o.lockPessimistically("released"), o.write("released", mvcc.Writer.DeleteLock),
+			o.lockPessimistically("held"), o.put("key", 10, "value")))
+		require.Empty(t, slices.Concat(o.listStoredKeys('h'), o.listStoredKeys('l')))
+		o.faults.FailCommit(faultkv.MatchWrittenKey([]byte("released")), kv.ErrClosed)
+		o.checkpointAndTruncate()
+		require.Zero(t, o.faults.GetStats().ErrorCount)
+		require.Equal(t, []string{"hkey", "lheld"}, slices.Concat(o.listStoredKeys('h'), o.listStoredKeys('l'), o.listStoredKeys('w')))
+	})
+}
+
+func TestLockReleasedDuringItsCheckpointIsCleared(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		require.NoError(t, o.lockPessimistically("key"))
+		hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
+		checkpointed := startAsync(func() error { return o.Checkpoint(t.Context()) })
+		receive(t, hold.Reached())
+		require.NoError(t, o.write("key", mvcc.Writer.DeleteLock))
+		hold.Release()
+		require.NoError(t, receive(t, checkpointed))
+		require.Zero(t, o.reopen("", "", false).countLocks())
+	})
+}
+
+func TestFloorsStayBelowUnsettledEntry(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
+		late := startAsync(func() error { return o.put("late", 10, "value") })
+		receive(t, hold.Reached())
+		require.NoError(t, o.put("other", 10, "value"))
+		o.checkpointAndTruncate()
+		hold.Release()
+		require.NoError(t, receive(t, late))
+		require.Equal(t, "value", o.failOver().getAt("late", 10))
+	})
+}
+
+func TestTruncationKeepsEntriesOfUncheckpointedRegion(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		left, right := o.openRange("", "m", nil), o.openRange("m", "", nil)
+		require.NoError(t, errors.Join(left.put("a", 10, "value"), right.put("z", 10, "value")))
+		right.checkpointAndTruncate()
+		require.Equal(t, "value", o.failOver().getAt("a", 10))
+	})
+}
+
+func TestStagingRecordIsClearedWithTheLogRecord(t *testing.T) {
+	runWithOwner(t, newSmallStore, func(t *testing.T, o *owner) {
+		value := strings.Repeat("v", 10_000)
+		require.NoError(t, errors.Join(o.put("key", 10, "puts the key in the overlay"), o.put("key", 20, value)))
+		require.Empty(t, o.listStoredKeys('h'))
+		collector := startUnloadedOwner(t, o.store, newTestConfig())
+		o.stop()
+		o.revoke()
+		require.NoError(t, collector.engine.CollectAbandoned(t.Context(), o.lease.IsRevoked))
+		require.Equal(t, value, collector.getAt("key", 20))
+	})
+}
+
+func TestScanThatOutlivesMoveIsRightAtEveryCheckpointStep(t *testing.T) {
+	keys := makeKeys(60)
+	for stepCount, isComplete := 1, false; !isComplete && !t.Failed(); stepCount++ {
+		runWithOwner(t, newSmallStore, func(t *testing.T, o *owner) {
+			for _, key := range keys {
+				require.NoError(t, o.lockPessimistically(string(key)))
+			}
+			scanned, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 15, ExpectedRowCount: 1}, sync.OnceFunc(func() {
+				require.NoError(t, o.Close(t.Context()))
+				successor := startOwner(t, o.store, newTestConfig())
+				for _, key := range keys {
+					require.NoError(t, errors.Join(successor.put(string(key), 10, "visible"),
+						successor.write(string(key), mvcc.Writer.DeleteLock), successor.put(string(key), 20, "too new")))
+				}
+				successor.faults.CutOffAfterCommits(stepCount)
+				checkpointed := startAsync(func() error { return successor.Checkpoint(t.Context()) })
+				synctest.Wait()
+				isComplete = len(checkpointed) > 0
+			}))
+			require.NoError(t, err)
+			require.Len(t, scanned, len(keys), "after %d steps", stepCount)
+			require.False(t, isComplete && stepCount < 5)
+		})
+	}
+}
+
+func TestLogOfCrashedOwnerSkipsMovedRegion(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		kept, moved := o.openRange("", "m", nil), o.openRange("m", "", nil)
+		require.NoError(t, errors.Join(kept.put("a", 10, "holds the log's floor"), moved.put("z", 10, "old"), moved.Close(t.Context())))
+		second := startUnloadedOwner(t, o.store, newTestConfig()).openRange("m", "", nil)
+		require.NoError(t, errors.Join(second.put("z", 20, "new"), second.Close(t.Context())))
+		require.Equal(t, "new", o.failOver().getAt("z", 30))
+	})
+}
+
+func TestAdoptedStreamIsNotReplayedAgain(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		require.NoError(t, o.put("key", 10, "old"))
+		second := o.failOver()
+		require.NoError(t, second.put("key", 20, "new"))
+		second = second.reopen("", "", false)
+		require.Equal(t, "new", second.getAt("key", 30), "with the adoption key")
+
+		_, err := second.engine.CollectRevokedLogs()
+		require.NoError(t, err)
+		require.Empty(t, second.listStoredKeys('x'))
+		require.Len(t, second.listStoredKeys('g'), 1)
+		require.NoError(t, second.adoptStreams(second.engine.revoked.logs[o.lease.incarnation]))
+		require.Equal(t, "new", second.getAt("key", 30), "after the log's deletion")
+	})
+}
+
+func TestRevokedLogStaysUntilEveryStreamIsAdopted(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		require.NoError(t, errors.Join(o.openRange("", "m", nil).put("a", 10, "value"), o.openRange("m", "", nil).put("z", 10, "value")))
+		parts, _ := o.replaceEngine("", "m", "")
+		require.Equal(t, "value", parts[0].getAt("a", 10))
+		regionKeys, err := parts[0].engine.CollectRevokedLogs()
+		require.NoError(t, err)
+		require.Equal(t, "value", parts[1].getAt("z", 10))
+		require.Equal(t, [][]byte{codec.EncodeBytes(nil, []byte("z"))}, regionKeys)
+	})
+}
+
+// The first owner crashes at each step of a checkpoint and truncation, and its successor
+// at each step of adoption, checkpoint and the first log's deletion.
+func TestDataSurvivesTwoCrashesAtEveryStep(t *testing.T) {
+	keys := makeKeys(30)
+	crashAfter := func(o *owner, commitCount int, operation func() error) (isComplete bool) {
+		o.faults.CutOffAfterCommits(commitCount)
+		startAsync(operation)
+		time.Sleep(2 * truncationInterval)
+		isComplete = !o.faults.IsCutOff()
+		o.stop()
+		o.revoke()
+		require.Equal(o.t, 2*len(keys), o.checkStore().RecordCount)
+		return isComplete
+	}
+	runCount := 0
+	for firstCount, isFirstComplete := 1, false; !isFirstComplete && !t.Failed(); firstCount++ {
+		for secondCount, isSecondComplete := 1, false; !isSecondComplete && !t.Failed(); secondCount++ {
+			runCount++
+			runWithOwner(t, newSmallStore, func(t *testing.T, first *owner) {
+				for _, key := range keys {
+					require.NoError(t, errors.Join(first.put(string(key), 10, "old"), first.put(string(key), 20, "new"), first.lockPessimistically(string(key))))
+				}
+				isFirstComplete = crashAfter(first, firstCount, func() error { return first.Close(t.Context()) })
+				second := startUnloadedOwner(t, first.store, first.engine.config)
+				isSecondComplete = crashAfter(second, secondCount, func() error {
+					err := errors.Join(second.Load(t.Context()), second.Checkpoint(t.Context()))
+					_, collectErr := second.engine.CollectRevokedLogs()
+					return errors.Join(err, collectErr)
+				})
+				third := startOwner(t, first.store, first.engine.config)
+				require.Equal(t, len(keys), third.countLocks())
+				for _, key := range keys {
+					require.Equal(t, "old new", third.getAt(string(key), 10)+" "+third.getAt(string(key), 20))
+				}
+			})
+		}
+	}
+	require.Greater(t, runCount, 30)
+}
+
+func TestDirectWriteIsNotOverwrittenFromTheLog(t *testing.T) {
+	for name, recoverOwner := range map[string]func(*owner) *owner{
+		"replay": (*owner).failOver, "checkpoint": func(o *owner) *owner { return o.reopen("", "", false) },
+	} {
+		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+			require.NoError(t, errors.Join(o.put("deleted", 10, "old"), o.DeleteRange(t.Context(), mvcc.Transactional, nil, nil)))
+			require.NoError(t, errors.Join(o.put("key", 10, "old"), o.putInBulk("key", 20, "new"), o.putInBulk("direct", 20, "new")))
+			require.Equal(t, []string{"hdirect"}, o.listStoredKeys('h'))
+			require.NoError(t, errors.Join(o.lockPessimistically("locked"), o.write("locked", mvcc.Writer.DeleteLock)))
+			require.NoError(t, o.Write(t.Context(), WriteOptions{Keys: [][]byte{[]byte("locked")}, IsBulk: true}, func(w mvcc.Writer) error {
+				w.PutLock([]byte("locked"), &mvcc.Lock{StartTS: 25})
+				return nil
+			}))
+			o = recoverOwner(o)
+			require.Equal(t, []any{"new", "absent", 1}, []any{o.getAt("key", 20), o.getAt("deleted", 20), o.countLocks()}, name)
+		})
+	}
+}
+
+func TestTablesAreReadAtAppliedVersionUntilOverlayShrinks(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		require.NoError(t, o.put("key", 10, "value"))
+		query := []kv.Query{{Begin: []byte("hother")}}
+		_, minVersion := o.stream.overlay.Capture(query)
+		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.versions.latest.get())
+		require.NoError(t, o.Checkpoint(t.Context()))
+		require.Equal(t, "value", o.getAt("key", 10))
+	})
+}
+
+func TestKeyFilterLoadSeesOverlay(t *testing.T) {
+	o := startFilteredOwner(t)
+	require.NoError(t, o.put("key", 10, "value"))
+	o.readAbsentKeys("missing")
+	o.waitForFilterLoads()
+	require.Equal(t, "value", o.getAt("key", 10))
+}
+
+func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.LogBytes, config.CheckpointDelay = 10_000, 20*time.Second
+		o := startOwner(t, memkv.New(), config)
+		hold := o.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("hkey")), faultkv.BeforeStore)
+		keys, value := makeKeys(30), strings.Repeat("v", 1000)
+		index := slices.IndexFunc(keys, func(key []byte) bool { return errors.Is(o.put(string(key), 10, value), ErrUnavailable) })
+		require.InDelta(t, maxLogOverrun*config.LogBytes/len(value), index, 2)
+		hold.Release()
+		for _, key := range keys[index:] {
+			require.NoError(t, o.put(string(key), 10, value))
+		}
+		time.Sleep(2 * config.CheckpointDelay)
+		require.Len(t, o.listStoredKeys('h'), len(keys))
+		require.Empty(t, o.listStoredKeys('w'))
+		patches, _ := o.stream.overlay.Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}})
+		require.Nil(t, patches)
+	})
+}
+
+func TestOldGenerationIsCollectedByRangeClear(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		const generation = 4 * testTSStep
+		keys := makeKeys(1000)
+		for _, commitTS := range []uint64{10, 20, 2 * generation} {
+			require.NoError(t, o.putAll(keys, commitTS, fmt.Sprint(commitTS)))
+		}
+		o.faults.FailRead(faultkv.MatchReadKey([]byte("hkey")), kv.ErrThrottled)
+		require.NoError(t, o.CollectGarbage(t.Context(), generation))
+		require.Zero(t, o.faults.GetStats().ErrorCount, "a head was read")
+		o = o.failOver().reopen("", "", false)
+		require.Len(t, o.listStoredKeys('a'), len(keys))
+		require.Equal(t, "20", o.getAt(string(keys[0]), generation))
+	})
+}
+
+func TestLateCheckpointCannotOverwriteNewerOne(t *testing.T) {
+	for _, isTimedOut := range []bool{false, true} {
+		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+			require.NoError(t, o.put("key", 10, "old"))
+			var late *faultkv.Hold
+			if isTimedOut {
+				late = o.faults.TimeOutCommit(nil)
+			} else {
+				late = o.faults.HoldCommit(nil, faultkv.BeforeStore)
+			}
+			first := startAsync(func() error { return o.Checkpoint(t.Context()) })
+			synctest.Wait()
+			require.NoError(t, o.put("key", 20, "new"))
+			second := startAsync(func() error { return o.Checkpoint(t.Context()) })
+			synctest.Wait()
+			_ = late.ReleaseCommit()
+			require.NoError(t, errors.Join(receive(t, first), receive(t, second)))
+			require.Equal(t, "new", o.failOver().getAt("key", 30))
+		})
+	}
+}
+
+func TestRangeDeletionCoversWriteInFlight(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
+		written := startAsync(func() error { return o.put("key", 10, "value") })
+		receive(t, hold.Reached())
+		time.AfterFunc(time.Second, hold.Release)
+		require.NoError(t, errors.Join(o.DeleteRange(t.Context(), mvcc.Transactional, nil, nil), receive(t, written)))
+		require.Equal(t, "absent", o.failOver().getAt("key", 10))
+	})
+}
+
+func TestFormat1HasOnlyItsOwnTables(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		o.engine.Close()
+		o.Range = NewEngine(o.faults, o.lease, o.engine.config).OpenRange(mvcc.Bounds{}, nil, o.getReadVersion())
+		o.engine.SetClusterFormat(1)
+		synctest.Wait()
+		require.NoError(t, errors.Join(o.put("key", 10, "old"), o.put("key", 20, "new"), o.write("key", func(w mvcc.Writer, key []byte) {
+			w.PutRecord(key, &mvcc.Record{Type: mvcc.RecordLock, StartTS: 29, CommitTS: 30, LastChange: mvcc.LastChange{CommitTS: 20, VersionCount: 1}})
+		})))
+		require.Empty(t, slices.Concat(o.listStoredKeys('w'), o.listStoredKeys('a'), o.listStoredKeys('q')))
+		require.NoError(t, o.write("key", func(w mvcc.Writer, key []byte) {
+			record, err := w.SeekRecord(key, 30, 30)
+			require.NoError(t, err)
+			require.Zero(t, record.LastChange)
+		}))
+	})
+}

@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/parvane/kvbridge/internal/verify/mutation"
+)
+
+func TestLogTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "stream floor passes an unsettled entry", File: "log.go", Test: "TestFloorsStayBelowUnsettledEntry",
+			Original:    "if len(s.unsettled) > 0 {",
+			Replacement: "if false {",
+		},
+		{
+			Name: "log floor passes an uncheckpointed entry", File: "log.go", Test: "TestTruncationKeepsEntriesOfUncheckpointedRegion",
+			Original:    "min(header.Floor, s.dirtySequence)",
+			Replacement: "header.Floor",
+		},
+		{
+			Name: "staging record outlives the log record", File: "log.go", Test: "TestStagingRecordIsClearedWithTheLogRecord",
+			Original:    "request.Entry = direct, ",
+			Replacement: "request.Entry = slices.DeleteFunc(direct, func(m kv.Mutation) bool { return m.Key[0] == 's' }), ",
+		},
+		{
+			Name: "checkpoint writes heads before history", File: "../../format/mvcc/keys.go", Test: "TestScanThatOutlivesMoveIsRightAtEveryCheckpointStep",
+			Original:    "HistoryClass TableClass = iota\n\tHeadClass",
+			Replacement: "HeadClass TableClass = iota\n\tHistoryClass",
+		},
+		{
+			Name: "checkpoint writes locks before heads", File: "../../format/mvcc/keys.go", Test: "TestScanThatOutlivesMoveIsRightAtEveryCheckpointStep",
+			Original:    "\tHeadClass\n\tLockClass",
+			Replacement: "\tLockClass\n\tHeadClass",
+		},
+		{
+			Name: "replay ignores stream floors", File: "../../format/commitlog/log.go", Test: "TestLogOfCrashedOwnerSkipsMovedRegion",
+			Original:    " && entry.Sequence >= floors[entry.Stream]",
+			Replacement: "",
+		},
+		{
+			Name: "hand-over without a checkpoint", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
+			Original:    "return r.Checkpoint(ctx)",
+			Replacement: "return nil",
+		},
+		{
+			Name: "adopted stream is replayed", File: "recovery.go", Test: "TestAdoptedStreamIsNotReplayedAgain",
+			Original:    " || len(results[1].Pairs) > 0",
+			Replacement: "",
+		},
+		{
+			Name: "deleted log is replayed", File: "recovery.go", Test: "TestAdoptedStreamIsNotReplayedAgain",
+			Original:    "len(results[0].Pairs) == 0 || len(results[1]",
+			Replacement: "len(results[1]",
+		},
+		{
+			Name: "log is deleted before its adoption", File: "recovery.go", Test: "TestRevokedLogStaysUntilEveryStreamIsAdopted",
+			Original:    " && len(live) == 0",
+			Replacement: "",
+		},
+		{
+			Name: "adoption key precedes the copy", File: "recovery.go", Test: "TestDataSurvivesTwoCrashesAtEveryStep",
+			Original:    "append(mutations, kv.Mutation{Key: adoptionKey",
+			Replacement: "slices.Insert(mutations, 0, kv.Mutation{Key: adoptionKey",
+		},
+		{
+			Name: "two checkpoints of a key in flight", File: "range.go", Test: "TestLateCheckpointCannotOverwriteNewerOne",
+			Original:    "semaphore.NewWeighted(1)",
+			Replacement: "semaphore.NewWeighted(2)",
+		},
+		{
+			Name: "unsettled checkpoint lands late", File: "commit.go", Test: "TestLateCheckpointCannotOverwriteNewerOne",
+			Original:    "[]kv.Range{fence, marker}",
+			Replacement: "[]kv.Range{fence}",
+		},
+		{
+			Name: "direct write of a logged key", File: "log.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
+			Original:    " && !s.overlay.HasAnyKey(logged)",
+			Replacement: "",
+		},
+		{
+			Name: "direct write of a released lock", File: "overlay/overlay.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
+			Original:    "class == mvcc.LockClass && o.releasedLocks",
+			Replacement: "false && o.releasedLocks",
+		},
+		{
+			Name: "range deletion without a checkpoint", File: "deleterange.go", Test: "TestRangeDeletionCoversWriteInFlight",
+			Original:    "r.stream.flush()",
+			Replacement: "nil",
+		},
+		{
+			Name: "read below the checkpoint of a removed entry", File: "overlay/overlay.go", Test: "TestTablesAreReadAtAppliedVersionUntilOverlayShrinks",
+			Original:    "max(o.minVersion, version)",
+			Replacement: "max(o.minVersion, 0)",
+		},
+		{
+			Name: "key filter load without the overlay", File: "keyfilter.go", Test: "TestKeyFilterLoadSeesOverlay",
+			Original:    "r.newStoreAccess(e.lifetime).ReadStore",
+			Replacement: "e.readStore",
+		},
+		{
+			Name: "generation is cleared before its checkpoint", File: "garbage.go", Test: "TestOldGenerationIsCollectedByRangeClear",
+			Original:    "patches != nil;",
+			Replacement: "len(patches) < 0;",
+		},
+		{
+			Name: "log starts in format 1", File: "log.go", Test: "TestFormat1HasOnlyItsOwnTables",
+			Original:    "version >= mvcc.LoggedFormatVersion && ",
+			Replacement: "",
+		},
+	})
+}

@@ -1,0 +1,190 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// A revoked incarnation leaves live entries in its log. The next owner of a region adopts
+// the region's streams before it serves: it copies their final values into its own log,
+// and then writes their adoption keys. A crash in between leaves equal values in both logs.
+// No chain of logs arises, because nothing new is written before the adoption keys are durable.
+
+// revokedLogs caches the logs of revoked incarnations, which no longer change.
+type revokedLogs struct {
+	mutex sync.Mutex
+	logs  map[uint64]*revokedLog
+}
+
+type revokedLog struct {
+	sharedCall
+	incarnation uint64
+	// streams and regionKeys are parallel, and ordered by the latter.
+	streams    []commitlog.Stream
+	regionKeys [][]byte
+}
+
+// readStore reads at the engine's latest version, for no request. It is safe for concurrent use.
+func (e *Engine) readStore(queries []kv.Query) ([]kv.Result, error) {
+	return (&storeAccess{engine: e, request: e.lifetime}).ReadStore(queries)
+}
+
+// getRevokedLogs returns the logs among headers whose incarnation is revoked.
+func (e *Engine) getRevokedLogs(headers []commitlog.Header) (logs []*revokedLog, err error) {
+	for _, header := range headers {
+		if header.Incarnation != e.lease.Incarnation() && e.lease.IsRevoked(header.Incarnation) {
+			logs = append(logs, e.startLogRead(header.Incarnation))
+		}
+	}
+	for _, log := range logs {
+		if err := e.waitForCall(e.lifetime, &log.sharedCall); err != nil {
+			return nil, err
+		}
+	}
+	return logs, nil
+}
+
+func (e *Engine) startLogRead(incarnation uint64) *revokedLog {
+	e.revoked.mutex.Lock()
+	defer e.revoked.mutex.Unlock()
+	log := e.revoked.logs[incarnation]
+	if log == nil {
+		log = &revokedLog{sharedCall: sharedCall{done: make(chan struct{})}, incarnation: incarnation}
+		e.revoked.logs[incarnation] = log
+		go func() {
+			if log.err = e.readRevokedLog(log); log.err != nil {
+				e.forgetLogs(func(other uint64) bool { return other == incarnation })
+			}
+			close(log.done)
+		}()
+	}
+	return log
+}
+
+func (e *Engine) forgetLogs(matches func(incarnation uint64) bool) {
+	e.revoked.mutex.Lock()
+	defer e.revoked.mutex.Unlock()
+	maps.DeleteFunc(e.revoked.logs, func(incarnation uint64, _ *revokedLog) bool { return matches(incarnation) })
+}
+
+// readRevokedLog can miss entries if the log is deleted meanwhile. Users of the
+// result therefore check afterwards that its header still exists.
+func (e *Engine) readRevokedLog(log *revokedLog) error {
+	defer prometheus.NewTimer(logReadSeconds).ObserveDuration()
+	// The log is final at any version after the revocation.
+	if err := e.refreshVersion(e.lifetime); err != nil {
+		return err
+	}
+	results, err := e.readStore([]kv.Query{{Begin: commitlog.HeaderKey(log.incarnation)}})
+	if err != nil || len(results[0].Pairs) == 0 {
+		return err
+	}
+	header, err := commitlog.DecodeHeader(results[0].Pairs[0])
+	if err != nil {
+		return err
+	}
+	var stored commitlog.Log
+	if err := stored.Update(e.readStore, header); err != nil {
+		return err
+	}
+	log.streams = stored.ListStreams()
+	keys := make(map[uint64][]byte, len(log.streams))
+	for _, s := range log.streams {
+		if keys[s.ID], err = mvcc.GetRegionKey(s.GetKey()); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(log.streams, func(a, b commitlog.Stream) int { return bytes.Compare(keys[a.ID], keys[b.ID]) })
+	for _, s := range log.streams {
+		log.regionKeys = append(log.regionKeys, keys[s.ID])
+	}
+	return nil
+}
+
+// selectStreams returns the streams that have a key in bounds.
+func (l *revokedLog) selectStreams(bounds mvcc.Bounds) []commitlog.Stream {
+	start, _ := slices.BinarySearchFunc(l.regionKeys, bounds.GetSpan(mvcc.Raw).Start, bytes.Compare)
+	end := start
+	for end < len(l.regionKeys) && bounds.ContainsRegionKey(l.regionKeys[end]) {
+		end++
+	}
+	return l.streams[start:end]
+}
+
+// adoptStreams takes over the range's live entries in log. A live stream lies within one
+// region, because a region is loaded before it splits.
+func (r *Range) adoptStreams(log *revokedLog) error {
+	for _, s := range log.selectStreams(r.bounds) {
+		adoptionKey := commitlog.AdoptionKey(log.incarnation, s.ID)
+		locks := mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional))
+		results, err := r.newStoreAccess(r.engine.lifetime).ReadStore([]kv.Query{
+			{Begin: commitlog.HeaderKey(log.incarnation)}, {Begin: adoptionKey}, {Begin: locks.Begin, End: locks.End}})
+		if err != nil {
+			return err
+		} else if len(results[0].Pairs) == 0 || len(results[1].Pairs) > 0 {
+			continue
+		}
+		mutations := dropAbsentLocks(commitlog.Resolve(s), results[2])
+		adoptedKeys.Add(float64(len(mutations)))
+		// A checkpoint can run between two steps, so they keep its order.
+		slices.SortStableFunc(mutations, func(a, b kv.Mutation) int { return cmp.Compare(mvcc.GetTableClass(a.Key), mvcc.GetTableClass(b.Key)) })
+		for _, step := range mvcc.PackSteps(append(mutations, kv.Mutation{Key: adoptionKey, Value: []byte{}}), r.engine.stepBytes) {
+			if r.stream.commitStep(r.engine.background, step, false) != nil {
+				// The waiting commands have not run, whatever became of the step.
+				return ErrNotOwner
+			}
+		}
+	}
+	return nil
+}
+
+// dropAbsentLocks removes the clears of locks that storedLocks proves absent.
+func dropAbsentLocks(mutations []kv.Mutation, storedLocks kv.Result) []kv.Mutation {
+	return slices.DeleteFunc(mutations, func(mutation kv.Mutation) bool {
+		if storedLocks.More || mutation.Type != kv.Clear || mvcc.GetTableClass(mutation.Key) != mvcc.LockClass {
+			return false
+		}
+		_, isStored := slices.BinarySearchFunc(storedLocks.Pairs, mutation.Key, func(pair kv.Pair, key []byte) int { return bytes.Compare(pair.Key, key) })
+		return !isStored
+	})
+}
+
+// CollectRevokedLogs deletes the logs of revoked incarnations that have no live entry. It
+// returns a key, in the form of region bounds, for each live stream of the others; loading
+// that key's region adopts the stream.
+func (e *Engine) CollectRevokedLogs() (regionKeys [][]byte, err error) {
+	headers, err := commitlog.ReadHeaders(e.readStore)
+	if err != nil {
+		return nil, err
+	}
+	e.forgetLogs(func(incarnation uint64) bool {
+		return !slices.ContainsFunc(headers, func(header commitlog.Header) bool { return header.Incarnation == incarnation })
+	})
+	logs, err := e.getRevokedLogs(headers)
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range logs {
+		live, err := commitlog.SelectUnadopted(e.readStore, log.incarnation, log.streams)
+		if err == nil && len(live) == 0 {
+			_, err = e.background.Commit(commitlog.Delete(log.incarnation))
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range live {
+			key, _ := mvcc.GetRegionKey(s.GetKey()) // readRevokedLog has parsed it.
+			regionKeys = append(regionKeys, key)
+		}
+	}
+	return regionKeys, nil
+}

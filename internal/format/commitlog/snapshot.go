@@ -1,0 +1,89 @@
+package commitlog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// Snapshot reads the tables at one version, with the live entries of all logs applied.
+type Snapshot struct {
+	read ReadFunc
+	// mutations are in key order.
+	mutations []kv.Mutation
+}
+
+// ReadStore runs the queries. It fails as kv.DB.Read does once the version has expired.
+func (s *Snapshot) ReadStore(queries []kv.Query) ([]kv.Result, error) {
+	patches := make([]Patch, len(queries))
+	for index, query := range queries {
+		end := query.End
+		if end == nil {
+			end = kv.KeyAfter(query.Begin)
+		}
+		covered := s.mutations[s.seek(query.Begin):s.seek(end)]
+		ordered := slices.All(covered)
+		if query.Reverse {
+			ordered = slices.Backward(covered)
+		}
+		ordered(func(_ int, mutation kv.Mutation) bool { return patches[index].Add(&query, mutation) })
+	}
+	return ReadPatched(s.read, queries, patches)
+}
+
+func (s *Snapshot) seek(key []byte) int {
+	index, _ := slices.BinarySearchFunc(s.mutations, key, func(m kv.Mutation, key []byte) int { return bytes.Compare(m.Key, key) })
+	return index
+}
+
+// SnapshotSource gives snapshots to a reader that owns no region. It keeps a copy of
+// every log, so that a later snapshot reads only the new records.
+type SnapshotSource struct {
+	DB kv.DB
+
+	mutex  sync.Mutex
+	logs   map[uint64]*Log
+	latest *Snapshot
+}
+
+// GetSnapshot returns the latest snapshot, or a new one if that is expired, which may be nil.
+func (s *SnapshotSource) GetSnapshot(ctx context.Context, expired *Snapshot) (*Snapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.latest != expired {
+		return s.latest, nil
+	}
+	s.latest = nil
+	version, err := s.DB.GetReadVersion(ctx, kv.PriorityDefault)
+	if err != nil {
+		return nil, err
+	}
+	read := func(queries []kv.Query) ([]kv.Result, error) { return s.DB.Read(ctx, version, queries) }
+	headers, err := ReadHeaders(read)
+	if err != nil {
+		return nil, err
+	}
+	previous := s.logs
+	s.logs = map[uint64]*Log{}
+	for _, header := range headers {
+		s.logs[header.Incarnation] = cmp.Or(previous[header.Incarnation], &Log{})
+	}
+	var live []Stream
+	for _, header := range headers {
+		log := s.logs[header.Incarnation]
+		if err := log.Update(read, header); err != nil {
+			return nil, err
+		}
+		streams, err := SelectUnadopted(read, header.Incarnation, log.ListStreams())
+		if err != nil {
+			return nil, err
+		}
+		live = append(live, streams...)
+	}
+	s.latest = &Snapshot{read: read, mutations: Resolve(live...)}
+	return s.latest, nil
+}

@@ -1,0 +1,161 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// A Put that a newer version displaces from the head is appended to the archive: its
+// store key starts with the generation, a period of 33 s, in which it was displaced.
+// Such writes fill few pages, and a generation below the safe point is all garbage, so
+// a range clear collects it. The head has a pointer to each archived record; a pointer
+// whose record was collected is harmless. See journal/history-archive.md.
+
+// Generation numbers the periods of SQL time.
+type Generation uint32
+
+const (
+	// generationShift drops the 18 logical bits and 15 bits of milliseconds.
+	generationShift = 18 + 15
+	generationBytes = 4
+	// maxPointerCount bounds the size of a head. Further records go to the history table,
+	// where a seek finds one among any number.
+	maxPointerCount = 8
+	maxPointerBytes = timestampBytes + binary.MaxVarintLen32
+)
+
+// GetGeneration returns the generation of a SQL timestamp.
+func GetGeneration(ts uint64) Generation {
+	return Generation(ts >> generationShift)
+}
+
+// archivePointer locates an archived record of a key.
+type archivePointer struct {
+	commitTS uint64
+	// generation is not below that of commitTS.
+	generation Generation
+}
+
+func (p archivePointer) makeKey(key []byte) []byte {
+	return binary.BigEndian.AppendUint64(makeGenerationKey(archiveTable, p.generation, key), ^p.commitTS)
+}
+
+// pointerList is a head's encoded pointers, in no order.
+type pointerList []byte
+
+func (l pointerList) add(p archivePointer) pointerList {
+	l = binary.BigEndian.AppendUint64(slices.Grow(slices.Clip(l), maxPointerBytes), p.commitTS)
+	return binary.AppendUvarint(l, uint64(p.generation-GetGeneration(p.commitTS)))
+}
+
+func (d *decoder) readPointer() archivePointer {
+	commitTS, delta := d.ReadBigEndian(), d.ReadUvarint()
+	return archivePointer{commitTS: commitTS, generation: GetGeneration(commitTS) + Generation(delta)}
+}
+
+func (l pointerList) all(yield func(archivePointer) bool) {
+	for d := newDecoder(l); len(d.Rest) > 0 && yield(d.readPointer()); {
+	}
+}
+
+func (l pointerList) count() (count int) {
+	for range l.all {
+		count++
+	}
+	return count
+}
+
+// remove returns the list without the matching pointers. It does not modify l.
+func (l pointerList) remove(matches func(archivePointer) bool) pointerList {
+	for d := newDecoder(l); len(d.Rest) > 0; {
+		if start := len(l) - len(d.Rest); matches(d.readPointer()) {
+			l = slices.Concat(l[:start], d.Rest)
+		}
+	}
+	return l
+}
+
+// seek returns the newest pointer in [minTS, maxTS].
+func (l pointerList) seek(minTS, maxTS uint64) (found archivePointer, isFound bool) {
+	for p := range l.all {
+		if minTS <= p.commitTS && p.commitTS <= maxTS {
+			found, isFound, minTS = p, true, p.commitTS
+		}
+	}
+	return found, isFound
+}
+
+// DropCollectedPointers forgets the archived records of the generations below first.
+func (k *KeyState) DropCollectedPointers(first Generation) {
+	k.head.pointers = k.head.pointers.remove(func(p archivePointer) bool { return p.generation < first })
+}
+
+// addArchived requests the record of p, unless state has it.
+func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
+	if _, isLoaded := state.archived[p.commitTS]; isLoaded {
+		return
+	}
+	r.add(kv.Query{Begin: p.makeKey(state.Key)}, func(result kv.Result) (err error) {
+		var record *Record
+		if len(result.Pairs) > 0 {
+			if record, err = decodeRecord(result.Pairs[0].Value); err != nil || record.CommitTS != p.commitTS || record.Type != RecordPut {
+				return fmt.Errorf("%w: archived record does not match its pointer at %d", ErrCorrupt, p.commitTS)
+			}
+		}
+		if state.archived == nil {
+			state.archived = map[uint64]*Record{}
+		}
+		state.archived[p.commitTS] = record
+		return nil
+	})
+}
+
+// archive stores a record that leaves the head. It reports false if the record
+// belongs in the history table.
+func (e *keyEncoder) archive(head *Head, record *Record) bool {
+	// A Put is garbage once the safe point passes the next version. A range clear would
+	// leave its chunks behind.
+	successor := head.Version
+	if record.Type != RecordPut || record.Value.isChunked() || !e.isGenerationOpen(GetGeneration(successor.CommitTS)) ||
+		head.pointers.count() == maxPointerCount || head.computeMaxBytes()+maxPointerBytes > e.Format.Limits.ValueBytes {
+		return false
+	}
+	p := archivePointer{commitTS: record.CommitTS, generation: GetGeneration(successor.CommitTS)}
+	head.pointers = head.pointers.add(p)
+	e.put(p.makeKey(e.state.Key), encodeRecord(record))
+	return true
+}
+
+// removeArchived removes the archived record at commitTS, and reports whether head pointed to one.
+func (e *keyEncoder) removeArchived(head *Head, commitTS uint64) bool {
+	p, isFound := head.pointers.seek(commitTS, commitTS)
+	if isFound {
+		head.pointers = head.pointers.remove(func(other archivePointer) bool { return other == p })
+		e.put(p.makeKey(e.state.Key), nil)
+	}
+	return isFound
+}
+
+// unarchiveBelow moves the archived records before commitTS to the history table. Their
+// generation relies on the next version, and the version at commitTS is being removed.
+func (e *keyEncoder) unarchiveBelow(head *Head, commitTS uint64) error {
+	for p := range head.pointers.all {
+		if p.commitTS < commitTS && e.state.seekChange(p.commitTS, p.commitTS) == nil {
+			record, err := e.state.seekHistory(e.store, p.commitTS, p.commitTS, false)
+			if err != nil {
+				return err
+			}
+			if e.removeArchived(head, p.commitTS); record != nil {
+				e.putHistory(head, record)
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Batch) isGenerationOpen(generation Generation) bool {
+	return b.Format.Version >= LoggedFormatVersion && generation >= b.FirstGeneration
+}

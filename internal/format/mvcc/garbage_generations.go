@@ -1,0 +1,94 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// generationsPerRead is how many consecutive generations one store read probes.
+const generationsPerRead = 32
+
+// FindGenerationGarbage searches the archive and the garbage queue of span. It passes to
+// collect the keys that need RemoveGarbage, and returns the store ranges that are then
+// garbage as a whole. Nothing may be added to the generations before that of safePoint.
+//
+// The generation of safePoint is only partly garbage. It is searched if it fits in one
+// page, and is otherwise left to a later safe point.
+func FindGenerationGarbage(store StoreReader, span Span, safePoint uint64, collect func(keys [][]byte) error) (expired []kv.Range, err error) {
+	current := GetGeneration(safePoint)
+	for _, table := range [...]byte{queueTable, archiveTable} {
+		generations, err := listGenerations(store, table, span, current+1)
+		if err != nil {
+			return nil, err
+		}
+		for _, generation := range generations {
+			keys := makeGenerationRange(table, generation, span)
+			if generation < current {
+				expired = append(expired, keys)
+			}
+			if generation >= current || table == queueTable {
+				if err := searchGeneration(store, keys, generation >= current, safePoint, collect); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return expired, nil
+}
+
+// listGenerations returns the generations below end in which table has a key of span.
+func listGenerations(store StoreReader, table byte, span Span, end Generation) (generations []Generation, err error) {
+	for next := Generation(0); next < end; {
+		results, err := store.ReadStore([]kv.Query{{Begin: makeGenerationKey(table, next, span.Start), End: makeGenerationPrefix(table, end, 0), Limit: 1}})
+		if err != nil || len(results[0].Pairs) == 0 {
+			return generations, err
+		}
+		storeKey := results[0].Pairs[0].Key
+		if len(storeKey) <= generationBytes {
+			return nil, fmt.Errorf("%w: key of %d bytes in table %q", ErrCorrupt, len(storeKey), table)
+		}
+		first := Generation(binary.BigEndian.Uint32(storeKey[1:]))
+		var queries []kv.Query
+		for next = first; next < min(end, first+generationsPerRead); next++ {
+			keys := makeGenerationRange(table, next, span)
+			queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1})
+		}
+		if results, err = store.ReadStore(queries); err != nil {
+			return nil, err
+		}
+		for index, result := range results {
+			if len(result.Pairs) > 0 {
+				generations = append(generations, first+Generation(index))
+			}
+		}
+	}
+	return generations, nil
+}
+
+func searchGeneration(store StoreReader, keys kv.Range, onlyIfSmall bool, safePoint uint64, collect func(keys [][]byte) error) error {
+	for {
+		results, err := store.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: garbageSearchPairs, ByteLimit: ScanPageBytes}})
+		if err != nil || onlyIfSmall && len(results[0].Pairs) == garbageSearchPairs {
+			return err
+		}
+		var candidates [][]byte
+		for _, pair := range results[0].Pairs {
+			key, suffix, err := parseEncodedKey(pair.Key)
+			if err != nil {
+				return err
+			}
+			if d := newDecoder(suffix); len(suffix) == 0 || ^d.ReadBigEndian() <= safePoint {
+				candidates = append(candidates, key)
+			}
+			keys.Begin = pair.Key
+		}
+		if err := collect(slices.CompactFunc(candidates, bytes.Equal)); err != nil || !results[0].More {
+			return err
+		}
+		keys.Begin = kv.KeyAfter(keys.Begin)
+	}
+}
