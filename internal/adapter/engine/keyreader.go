@@ -40,7 +40,15 @@ type keyReader struct {
 	stateBuffer [4]*mvcc.KeyState
 }
 
+func (k *keyReader) shortenKey(key []byte) []byte {
+	if short := k.region.engine.format.Load().ShortenKey(key); len(short) != len(key) && k.region.bounds.Contains(k.keyspace, short) {
+		return short
+	}
+	return key
+}
+
 func (k *keyReader) findState(key []byte) *mvcc.KeyState {
+	key = k.shortenKey(key)
 	if k.index != nil {
 		return k.index[string(key)]
 	}
@@ -79,10 +87,10 @@ func (k *keyReader) addStates(keys ...[]byte) error {
 			}
 			state, unused = &unused[0], unused[1:]
 		}
-		state.Keyspace, state.Key = k.keyspace, key
+		state.Keyspace, state.Key = k.keyspace, k.shortenKey(key)
 		k.states = append(k.states, state)
 		if k.index != nil {
-			k.index[string(key)] = state
+			k.index[string(state.Key)] = state
 		}
 	}
 	return nil

@@ -72,7 +72,15 @@ func TestRollbackOfOversizedKeyReleasesOtherKeys(t *testing.T) {
 		}
 		return nil
 	}))
+	o = o.failOver()
 	require.Zero(t, o.countLocks())
+	for key, expected := range map[string]bool{string(keys[1]): true, string(keys[1]) + "x": false} {
+		require.NoError(t, o.write(key, func(w mvcc.Writer, key []byte) {
+			hasRollback, err := w.HasRollback(key, 7)
+			require.NoError(t, err)
+			require.Equal(t, expected, hasRollback)
+		}))
+	}
 	require.ErrorIs(t, o.put(string(keys[1]), 10, "value"), mvcc.ErrKeyTooLarge)
 }
 

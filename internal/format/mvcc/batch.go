@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -31,6 +32,21 @@ type Format struct {
 func (f *Format) ShortenSpan(span Span) Span {
 	maxBytes := f.Limits.KeyBytes
 	return Span{Start: span.Start[:min(len(span.Start), maxBytes)], End: span.End[:min(len(span.End), maxBytes)]}
+}
+
+// getMaxKeyBytes returns the length of the longest key whose store keys all fit.
+func (f *Format) getMaxKeyBytes() int {
+	return (f.Limits.KeyBytes-maxKeyOverheadBytes)/9*8 - 1
+}
+
+// ShortenKey returns the key under which the records of key are stored. A key too long for
+// the store can never be locked, but can be rolled back; a digest replaces its tail.
+func (f *Format) ShortenKey(key []byte) []byte {
+	if len(key) <= f.getMaxKeyBytes() {
+		return key
+	}
+	digest := sha256.Sum256(key)
+	return slices.Concat(key[:max(f.getMaxKeyBytes()-len(digest), 0)], digest[:])
 }
 
 // Batch turns the buffered changes of one command into store mutations.
@@ -78,14 +94,10 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 	if !update.HasLockChange && !hasRecordChange {
 		return nil
 	}
-	if getEncodedLength(state.Key)+maxKeyOverheadBytes > b.Format.Limits.KeyBytes {
-		// A rollback record only refuses a later lock, which this key can never get.
-		if !slices.ContainsFunc(state.changes, func(change Change) bool {
-			return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback
-		}) {
-			return nil
-		}
-		return fmt.Errorf("%w: %d bytes", ErrKeyTooLarge, len(state.Key))
+	if maxBytes := b.Format.getMaxKeyBytes(); len(state.Key) > maxBytes || len(state.Key) == maxBytes && slices.ContainsFunc(state.changes, func(change Change) bool {
+		return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback
+	}) {
+		return fmt.Errorf("%w: the limit is %d bytes", ErrKeyTooLarge, maxBytes-1)
 	}
 	if b.mutations == nil {
 		b.mutations = make([]kv.Mutation, 0, 3*max(cap(b.Updates), 1))
