@@ -107,7 +107,7 @@ func (s *scenario) deposeDuringCommit(point faultkv.HoldPoint) {
 	store, storeID := s.stores[index], s.Adapter(index).Regions().StoreID()
 	var holds []*faultkv.Hold
 	for range 4 {
-		holds = append(holds, store.HoldCommit(faultkv.MatchWrittenKey([]byte("history/")), point))
+		holds = append(holds, store.HoldCommit(faultkv.MatchWrittenData([]byte("history/")), point))
 	}
 	select {
 	case <-holds[len(holds)-1].Reached():

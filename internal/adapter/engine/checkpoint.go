@@ -113,3 +113,8 @@ func (r *Range) Checkpoint(ctx context.Context) error {
 	}()
 	return r.engine.waitForCall(ctx, &call)
 }
+
+// GetLoggedBytes returns the size of the rows that the tables may lack.
+func (r *Range) GetLoggedBytes() int64 {
+	return int64(r.stream.overlay.GetHeadBytes())
+}

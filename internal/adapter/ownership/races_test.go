@@ -244,7 +244,7 @@ func TestReturningOwnerForgetsCacheAndLocks(t *testing.T) {
 func TestHandOverWaitsForWriteInFlight(t *testing.T) {
 	runWithThreeAdapters(t, func(t *testing.T, c *cluster, owner, other *ownershiptest.Adapter) {
 		found := mustLookUp(t, c, owner, "row")
-		commit := owner.DB.HoldCommit(faultkv.MatchWrittenKey([]byte("row")), faultkv.BeforeStore)
+		commit := owner.DB.HoldCommit(faultkv.MatchWrittenData([]byte("row")), faultkv.BeforeStore)
 		write := runAsync(func() error { return c.Update(t.Context(), found, "row", func(string) string { return "1" }) })
 		<-commit.Reached()
 		transfer := startTransfer(t, c, "row", other)
@@ -260,7 +260,7 @@ func TestHandOverWaitsForWriteInFlight(t *testing.T) {
 func TestWriteOfDeposedOwnerCannotCommit(t *testing.T) {
 	runWithThreeAdapters(t, func(t *testing.T, c *cluster, owner, _ *ownershiptest.Adapter) {
 		found := mustLookUp(t, c, owner, "row")
-		commit := owner.DB.HoldCommit(faultkv.MatchWrittenKey([]byte("row")), faultkv.BeforeStore)
+		commit := owner.DB.HoldCommit(faultkv.MatchWrittenData([]byte("row")), faultkv.BeforeStore)
 		write := runAsync(func() error { return c.Update(t.Context(), found, "row", func(string) string { return "stale" }) })
 		<-commit.Reached()
 		owner.Kill()

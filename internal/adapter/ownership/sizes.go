@@ -140,7 +140,12 @@ func (m *monitor) estimateSize(ctx context.Context, record *topology.Region) {
 	if err != nil {
 		return
 	}
+	var loggedBytes int64
+	if opened := m.manager.current.Load().getOpenRegion(record.ID); opened != nil {
+		loggedBytes = opened.Range.GetLoggedBytes()
+	}
 	byteCount, err := mvcc.EstimateSize(ctx, m.manager.config.DB, bounds)
+	byteCount += loggedBytes
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous, isOwned := m.sizes.entries[record.ID]

@@ -202,6 +202,10 @@ func decodeSplitKeys(encodedKeys [][]byte) ([][]byte, error) {
 // if partBytes is 0. A region too small for the store's size sample is halved
 // by load.
 func (m *Manager) chooseKeysBySize(ctx context.Context, found *Region, partBytes int64) ([][]byte, error) {
+	// The store samples only the tables.
+	if err := found.Range.Checkpoint(ctx); err != nil {
+		return nil, err
+	}
 	partCount := 2
 	if partBytes > 0 {
 		size, err := mvcc.EstimateSize(ctx, m.config.DB, found.Range.Bounds())

@@ -48,7 +48,7 @@ func TestInlineReleaseGrantsLockInItsOwnCommit(t *testing.T) {
 
 				var commitCount atomic.Int64
 				defer f.store.HoldCommit(func(commit *kv.Commit) bool {
-					if faultkv.MatchWrittenKey(key)(commit) {
+					if faultkv.MatchWrittenData(key)(commit) {
 						commitCount.Add(1)
 					}
 					return false

@@ -114,7 +114,7 @@ func TestUnknownOutcomeFailsOnlyItsTransportAndTheHealthCheck(t *testing.T) {
 		return response.Status
 	}
 	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, checkHealth())
-	hold := f.store.HoldCommit(faultkv.MatchWrittenKey([]byte("unsettled")), faultkv.AfterStore)
+	hold := f.store.HoldCommit(faultkv.MatchWrittenData([]byte("unsettled")), faultkv.AfterStore)
 	defer hold.Release()
 	go func() {
 		<-hold.Reached()
@@ -166,7 +166,7 @@ func TestInlineWriteIsAnsweredOnlyWithItsOutcome(t *testing.T) {
 				require.True(t, receive(1).GetGet().GetNotFound())
 			}
 
-			hold := f.store.HoldCommit(faultkv.MatchWrittenKey([]byte("held")), faultkv.AfterStore)
+			hold := f.store.HoldCommit(faultkv.MatchWrittenData([]byte("held")), faultkv.AfterStore)
 			defer hold.Release()
 			send(2, makePrewrite("held"))
 			<-hold.Reached()

@@ -35,8 +35,9 @@ func TestFormatMarker(t *testing.T) {
 	}{
 		{"data outside the prefix", "kb0", "x", nil},
 		{"foreign key that resembles an outer marker", "kbF", "x", nil},
-		{"current format", "kb/F", "kvbridge format 1", nil},
-		{"newer format", "kb/F", "kvbridge format 2", ErrNewerFormat},
+		{"older format", "kb/F", "kvbridge format 1", nil},
+		{"current format", "kb/F", "kvbridge format 2", nil},
+		{"newer format", "kb/F", "kvbridge format 3", ErrNewerFormat},
 		{"foreign marker", "kb/F", "1", ErrForeignData},
 		{"foreign key", "kb/x", "", ErrForeignData},
 		{"foreign key at the prefix", "kb/", "", ErrForeignData},

@@ -66,6 +66,8 @@ func drawSettings(random *rand.Rand) settings {
 	s.engine.InlineValueBytes = choose(random, 0, 64, 4<<10, 4<<10)
 	s.engine.OwnershipCheck = choose(random, engine.CheckLease, engine.CheckLease, engine.CheckLease, engine.CheckShared)
 	s.engine.StoreTimeout = choose(random, time.Second, s.engine.StoreTimeout)
+	s.engine.LogBytes = choose(random, 0, 8<<10, 8<<10, 256<<10, 256<<10, s.engine.LogBytes, s.engine.LogBytes)
+	s.engine.CheckpointDelay = choose(random, 20*ms, 500*ms, 3*time.Second, s.engine.CheckpointDelay)
 	if random.IntN(16) == 0 {
 		s.engine = engine.DirectMappingConfig()
 	}

@@ -29,6 +29,10 @@ type item struct {
 	absentEpoch uint64
 }
 
+func (i *item) getBytes() int {
+	return len(i.Key) + len(i.Value)
+}
+
 type tree = btree.BTreeG[item]
 
 var freeNodes = btree.NewFreeListG[item](btree.DefaultFreeListSize)
@@ -49,6 +53,8 @@ type Overlay struct {
 	mutex      sync.Mutex
 	trees      [mvcc.DirectClass]*tree
 	minVersion kv.Version
+	// headBytes is the size of the heads.
+	headBytes int
 	// epoch counts the calls of ListFrom.
 	epoch uint64
 	// releasedLocks maps the hash of each lock key that came and went between two
@@ -72,8 +78,8 @@ func (o *Overlay) Publish(entry *commitlog.Entry, tableVersion kv.Version, wasUn
 		}
 		if next := (item{Mutation: mutation, sequence: entry.Sequence}); class == mvcc.LockClass {
 			o.putLock(next, wasUnlocked)
-		} else {
-			o.trees[class].ReplaceOrInsert(next)
+		} else if previous, _ := o.trees[class].ReplaceOrInsert(next); class == mvcc.HeadClass {
+			o.headBytes += next.getBytes() - previous.getBytes()
 		}
 	}
 }
@@ -105,6 +111,13 @@ func (o *Overlay) HasAnyKey(mutations []kv.Mutation) bool {
 		return o.trees[class] != nil && o.trees[class].Has(item{Mutation: mutation}) ||
 			class == mvcc.LockClass && o.releasedLocks[maphash.Bytes(hashSeed, mutation.Key)] != 0
 	})
+}
+
+// GetHeadBytes returns the size of the overlay's heads.
+func (o *Overlay) GetHeadBytes() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.headBytes
 }
 
 // HasChangedSince reports whether the tables at version may lack a published write.
@@ -210,7 +223,10 @@ func (o *Overlay) removeItems(batch []item) {
 		if items := o.trees[class]; items != nil {
 			if removed, isFound := items.Delete(expired); isFound && removed.sequence != expired.sequence {
 				items.ReplaceOrInsert(removed)
-			} else if items.Len() == 0 {
+			} else if class == mvcc.HeadClass {
+				o.headBytes -= removed.getBytes()
+			}
+			if items.Len() == 0 {
 				o.trees[class] = nil
 			}
 		}

@@ -23,6 +23,15 @@ func MatchWrittenKey(substring []byte) CommitMatcher {
 	}
 }
 
+// MatchWrittenData selects a commit with substring in a key or a value, such as a log record.
+func MatchWrittenData(substring []byte) CommitMatcher {
+	return func(commit *kv.Commit) bool {
+		return slices.ContainsFunc(commit.Mutations, func(mutation kv.Mutation) bool {
+			return bytes.Contains(mutation.Key, substring) || bytes.Contains(mutation.Value, substring)
+		})
+	}
+}
+
 // MatchReadKey selects a read with a query whose Begin contains substring.
 func MatchReadKey(substring []byte) ReadMatcher {
 	return func(queries []kv.Query) bool {
