@@ -109,7 +109,8 @@ func TestScanThatOutlivesMoveIsRightAtEveryCheckpointStep(t *testing.T) {
 	keys := makeKeys(60)
 	for stepCount, isComplete := 1, false; !isComplete && !t.Failed(); stepCount++ {
 		runWithOwner(t, newSmallStore, func(t *testing.T, o *owner) {
-			for _, key := range keys {
+			require.NoError(t, o.putAll(keys[:30], 10, "visible"))
+			for _, key := range keys[30:] {
 				require.NoError(t, o.lockPessimistically(string(key)))
 			}
 			scanned, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 15, ExpectedRowCount: 1}, sync.OnceFunc(func() {
@@ -233,7 +234,7 @@ func TestTablesAreReadAtAppliedVersionUntilOverlayShrinks(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
 		require.NoError(t, o.put("key", 10, "value"))
 		query := []kv.Query{{Begin: []byte("hother")}}
-		_, minVersion := o.stream.overlay.Capture(query)
+		_, minVersion := o.stream.overlay.Capture(query, 0)
 		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.versions.latest.get())
 		require.NoError(t, o.Checkpoint(t.Context()))
 		require.Equal(t, "value", o.getAt("key", 10))
@@ -264,7 +265,7 @@ func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
 		time.Sleep(2 * config.CheckpointDelay)
 		require.Len(t, o.listStoredKeys('h'), len(keys))
 		require.Empty(t, o.listStoredKeys('w'))
-		patches, _ := o.stream.overlay.Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}})
+		patches, _ := o.stream.overlay.Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}}, 0)
 		require.Nil(t, patches)
 	})
 }
@@ -334,4 +335,15 @@ func TestFormat1HasOnlyItsOwnTables(t *testing.T) {
 			require.Zero(t, record.LastChange)
 		}))
 	})
+}
+
+func TestReadThatSawUnpublishedHeadFindsItsHistory(t *testing.T) {
+	o := startOwner(t, memkv.New(), DirectMappingConfig())
+	require.NoError(t, o.put("key", 10, "old"))
+	hold := o.faults.HoldCommit(nil, faultkv.AfterStore)
+	written := startAsync(func() error { return o.put("key", 20, "new") })
+	receive(t, hold.Reached())
+	require.Equal(t, "old", o.getAt("key", 15))
+	hold.Release()
+	require.NoError(t, receive(t, written))
 }

@@ -94,6 +94,11 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Replacement: "max(o.minVersion, 0)",
 		},
 		{
+			Name: "history is read below its head's version", File: "overlay/overlay.go", Test: "TestReadThatSawUnpublishedHeadFindsItsHistory",
+			Original:    "o.minVersion = max(o.minVersion, preferredVersion); ",
+			Replacement: "",
+		},
+		{
 			Name: "key filter load without the overlay", File: "keyfilter.go", Test: "TestKeyFilterLoadSeesOverlay",
 			Original:    "r.newStoreAccess(e.lifetime).ReadStore",
 			Replacement: "e.readStore",

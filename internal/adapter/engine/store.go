@@ -91,9 +91,7 @@ func (s *storeAccess) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 		// The version is chosen before the capture, so the tables have nothing newer than the patches.
 		version, patches := s.chooseVersion(queries), []commitlog.Patch(nil)
 		if s.overlay != nil {
-			var minVersion kv.Version
-			patches, minVersion = s.overlay.Capture(queries)
-			version = max(version, minVersion)
+			patches, version = s.overlay.Capture(queries, version)
 		}
 		var refusal error
 		s.hasRead = true

@@ -127,14 +127,21 @@ func (o *Overlay) HasChangedSince(version kv.Version) bool {
 	return o.minVersion > version || o.trees != [len(o.trees)]*tree{}
 }
 
-// Capture returns what commitlog.ReadPatched needs for the queries, and the oldest
-// version at which it may read the tables. Each query must lie within one table.
-func (o *Overlay) Capture(queries []kv.Query) (patches []commitlog.Patch, minVersion kv.Version) {
+// Capture returns what commitlog.ReadPatched needs for the queries, and the version, at
+// or above preferredVersion, at which it must read. Each query must lie within one table.
+//
+// The versions of the logged tables never decrease. A reader that has seen the head of
+// an unpublished write to the tables therefore finds its history too.
+func (o *Overlay) Capture(queries []kv.Query, preferredVersion kv.Version) (patches []commitlog.Patch, version kv.Version) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for index := range queries {
 		query := &queries[index]
-		if class := mvcc.GetTableClass(query.Begin); class != mvcc.DirectClass && o.trees[class] != nil {
+		class := mvcc.GetTableClass(query.Begin)
+		if class == mvcc.DirectClass {
+			continue
+		}
+		if o.minVersion = max(o.minVersion, preferredVersion); o.trees[class] != nil {
 			visit(o.trees[class], query, func(found item) bool {
 				if patches == nil {
 					patches = make([]commitlog.Patch, len(queries))
@@ -143,7 +150,7 @@ func (o *Overlay) Capture(queries []kv.Query) (patches []commitlog.Patch, minVer
 			})
 		}
 	}
-	return patches, o.minVersion
+	return patches, max(preferredVersion, o.minVersion)
 }
 
 func visit(items *tree, query *kv.Query, visitor func(item) bool) {
