@@ -9,19 +9,21 @@ import (
 )
 
 // CollectGarbage removes the records that no read at or above safePoint can see, with
-// their chunks. It leaves those of a busy region that were displaced within a generation
-// of safePoint to a later call. It can be interrupted and repeated at any point. Only one
-// goroutine may call it.
+// their chunks. If the previous safe point was about a minute earlier or less, a busy
+// region's newest garbage is left to a later call. It can be interrupted and repeated at
+// any point. Only one goroutine may call it.
 func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 	if err := r.Load(ctx); err != nil {
 		return err
 	}
-	r.firstGeneration.Store(max(r.firstGeneration.Load(), uint32(mvcc.GetGeneration(safePoint))))
+	previous, current := r.firstGeneration.Load(), uint32(mvcc.GetGeneration(safePoint))
+	isFrequent := previous != 0 && current <= previous+2
+	r.firstGeneration.Store(max(previous, current))
 	if err := r.waitForWrites(ctx, false); err != nil {
 		return err
 	}
 	span := r.bounds.GetSpan(mvcc.Transactional)
-	expired, err := mvcc.FindGenerationGarbage(r.newStoreAccess(ctx), span, safePoint, func(keys [][]byte) error {
+	expired, err := mvcc.FindGenerationGarbage(r.newStoreAccess(ctx), span, safePoint, isFrequent, func(keys [][]byte) error {
 		return r.collectKeys(ctx, keys, safePoint, nil)
 	})
 	for rest := &span; rest != nil && err == nil; {

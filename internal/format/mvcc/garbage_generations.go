@@ -16,9 +16,11 @@ const generationsPerRead = 32
 // collect the keys that need RemoveGarbage, and returns the store ranges that are then
 // garbage as a whole. Nothing may be added to the generations before that of safePoint.
 //
-// The generation of safePoint is only partly garbage. It is searched if it fits in one
-// page, and is otherwise left to a later safe point.
-func FindGenerationGarbage(store StoreReader, span Span, safePoint uint64, collect func(keys [][]byte) error) (expired []kv.Range, err error) {
+// The generation of safePoint is only partly garbage, and is collected key by key. With
+// isFrequent it is left to a later safe point, unless it fits in one page.
+func FindGenerationGarbage(
+	store StoreReader, span Span, safePoint uint64, isFrequent bool, collect func(keys [][]byte) error,
+) (expired []kv.Range, err error) {
 	current := GetGeneration(safePoint)
 	for _, table := range [...]byte{queueTable, archiveTable} {
 		generations, err := listGenerations(store, table, span, current+1)
@@ -31,7 +33,7 @@ func FindGenerationGarbage(store StoreReader, span Span, safePoint uint64, colle
 				expired = append(expired, keys)
 			}
 			if generation >= current || table == queueTable {
-				if err := searchGeneration(store, keys, generation >= current, safePoint, collect); err != nil {
+				if err := searchGeneration(store, keys, generation >= current && isFrequent, safePoint, collect); err != nil {
 					return nil, err
 				}
 			}
