@@ -164,3 +164,21 @@ func TestGarbageCollectionReadsEachHistoryOnce(t *testing.T) {
 		require.Equal(t, 2*keyCount+longHistoryLength, o.checkStore().RecordCount)
 	}
 }
+
+func TestRepeatedScanCostsNoReadAndSeesEveryWrite(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	scan := func() []string {
+		keys, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10, ExpectedRowCount: 10}, func() {})
+		require.NoError(t, err)
+		return keys
+	}
+	require.Empty(t, scan())
+	require.NoError(t, o.put("logged", 10, "value"))
+	readCount := o.countReads()
+	require.Equal(t, []string{"logged"}, scan())
+	require.Zero(t, *readCount)
+	require.NoError(t, o.Checkpoint(t.Context()))
+	require.Equal(t, []string{"logged"}, scan())
+	require.NoError(t, o.putInBulk("direct", 10, "value"))
+	require.Equal(t, []string{"direct", "logged"}, scan())
+}

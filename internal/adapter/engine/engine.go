@@ -85,6 +85,7 @@ type Engine struct {
 	foreground, bulk, background *groupcommit.Queue
 	slotCount                    int
 	cache                        *cache.Heads
+	pages                        *cache.Pages
 	lockBudget                   locktable.Budget
 	filterBudget                 filterBudget
 
@@ -103,6 +104,9 @@ const maxStepBytes = 1 << 20
 
 const backgroundSlotCount = 4
 
+// pageCacheDivisor sizes the cache of scans relative to that of heads.
+const pageCacheDivisor = 8
+
 // NewEngine starts the engine of the incarnation that lease belongs to.
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	limits := db.Limits()
@@ -113,6 +117,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
 		hashSeed:  maphash.MakeSeed(),
 		cache:     cache.New(config.CacheBytes),
+		pages:     cache.NewPages((config.CacheBytes + pageCacheDivisor - 1) / pageCacheDivisor),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.format.Store(&mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
@@ -132,6 +137,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 func (e *Engine) Close() {
 	e.cancel()
 	e.cache.Close()
+	e.pages.Close()
 }
 
 // RaiseMaxTS makes every later async or one-phase commit take a timestamp above

@@ -82,7 +82,7 @@ func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
 		queries[index] = kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1}
 		mutations[index] = kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End}
 	}
-	for patches, _ := r.stream.overlay.Capture(queries, 0); patches != nil; patches, _ = r.stream.overlay.Capture(queries, 0) {
+	for r.stream.overlay.Capture(queries, 0).Patches != nil {
 		if err := errors.Join(r.waitForWrites(ctx, false), r.Checkpoint(ctx)); err != nil {
 			return err
 		}

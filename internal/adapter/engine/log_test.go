@@ -234,7 +234,7 @@ func TestTablesAreReadAtAppliedVersionUntilOverlayShrinks(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
 		require.NoError(t, o.put("key", 10, "value"))
 		query := []kv.Query{{Begin: []byte("hother")}}
-		_, minVersion := o.stream.overlay.Capture(query, 0)
+		minVersion := o.stream.overlay.Capture(query, 0).Version
 		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.versions.latest.get())
 		require.NoError(t, o.Checkpoint(t.Context()))
 		require.Equal(t, "value", o.getAt("key", 10))
@@ -265,7 +265,7 @@ func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
 		time.Sleep(2 * config.CheckpointDelay)
 		require.Len(t, o.listStoredKeys('h'), len(keys))
 		require.Empty(t, o.listStoredKeys('w'))
-		patches, _ := o.stream.overlay.Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}}, 0)
+		patches := o.stream.overlay.Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}}, 0).Patches
 		require.Nil(t, patches)
 	})
 }

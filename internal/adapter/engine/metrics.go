@@ -31,6 +31,7 @@ var (
 	multiStepCommands    = newCounter("multi_step_commands_total", "Commands that took several store transactions.")
 	cacheHits            = newCounter("cache_hits_total", "Head records found in the cache.")
 	cacheMisses          = newCounter("cache_misses_total", "Head records read from the store by point reads.")
+	pageCacheHits        = newCounter("page_cache_hits_total", "Pages of scans found in the cache.")
 	filterHits           = newCounter("filter_hits_total", "Keys that the key filter proved absent.")
 	filterLoads          = newCounter("filter_loads_total", "Key filter segments read from the store.")
 	garbageKeys          = newCounter("garbage_keys_total", "Keys that garbage collection has processed.")

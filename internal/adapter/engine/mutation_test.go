@@ -99,14 +99,19 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
+			Name: "cached page outlives a change of the tables", File: "overlay/overlay.go", Test: "TestRepeatedScanCostsNoReadAndSeesEveryWrite",
+			Original:    "o.tableEpoch++",
+			Replacement: "",
+		},
+		{
 			Name: "key filter load without the overlay", File: "keyfilter.go", Test: "TestKeyFilterLoadSeesOverlay",
 			Original:    "r.newStoreAccess(e.lifetime).ReadStore",
 			Replacement: "e.readStore",
 		},
 		{
 			Name: "generation is cleared before its checkpoint", File: "garbage.go", Test: "TestOldGenerationIsCollectedByRangeClear",
-			Original:    "patches != nil;",
-			Replacement: "len(patches) < 0;",
+			Original:    ".Patches != nil",
+			Replacement: ".Version < 0",
 		},
 		{
 			Name: "log starts in format 1", File: "log.go", Test: "TestFormat1HasOnlyItsOwnTables",

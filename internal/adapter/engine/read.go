@@ -48,7 +48,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	}
 	for attempt := 1; ; attempt++ {
 		s := &snapshot{keyReader: keyReader{
-			store:          storeAccess{engine: e, request: ctx, overlay: &r.stream.overlay, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
+			store:          storeAccess{engine: e, request: ctx, stream: &r.stream, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
 			region:         r,
 			keyspace:       options.Keyspace,
 			timestamp:      options.Timestamp,

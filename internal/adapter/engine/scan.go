@@ -269,7 +269,11 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 	if len(queries) == 0 {
 		return nil, nil
 	}
-	results, err := s.store.ReadStore(queries)
+	pages := s.region.engine.pages
+	if s.bypassesMemory || s.store.readsLatest || it.locksOnly {
+		pages = nil
+	}
+	results, err := s.store.readThrough(pages, queries)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -17,9 +18,9 @@ type storeAccess struct {
 	valueCharge
 	engine  *Engine
 	request context.Context
-	// overlay is nil for a reader of tables that are never logged.
-	overlay *overlay.Overlay
-	noWait  bool
+	// stream is nil for a reader of tables that are never logged.
+	stream *stream
+	noWait bool
 	// readsLatest selects the latest version for the logged tables too.
 	readsLatest bool
 	// needsFenceRead means that the next read must also verify the fence.
@@ -28,7 +29,7 @@ type storeAccess struct {
 }
 
 func (r *Range) newStoreAccess(ctx context.Context) *storeAccess {
-	return &storeAccess{engine: r.engine, request: ctx, overlay: &r.stream.overlay}
+	return &storeAccess{engine: r.engine, request: ctx, stream: &r.stream}
 }
 
 // begin starts the ownership check that Config.OwnershipCheck selects.
@@ -82,6 +83,12 @@ func (s *storeAccess) waitForWrite(w *write) error {
 // ReadStore implements mvcc.StoreReader. The results are one snapshot that holds every
 // write published before the call.
 func (s *storeAccess) ReadStore(queries []kv.Query) ([]kv.Result, error) {
+	return s.readThrough(nil, queries)
+}
+
+// readThrough is ReadStore with a cache for a single range query. A cached page can
+// hold some of the writes that were published during the call, and so is no snapshot.
+func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) ([]kv.Result, error) {
 	e, queryCount := s.engine, len(queries)
 	if s.needsFenceRead {
 		queries = append(slices.Clip(queries), e.makeFenceQuery())
@@ -89,23 +96,35 @@ func (s *storeAccess) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 	ctx := e.getStoreContext()
 	for attempt := 0; ; attempt++ {
 		// The version is chosen before the capture, so the tables have nothing newer than the patches.
-		version, patches := s.chooseVersion(queries), []commitlog.Patch(nil)
-		if s.overlay != nil {
-			patches, version = s.overlay.Capture(queries, version)
+		view, streamID := overlay.View{Version: s.chooseVersion(queries)}, uint64(0)
+		if s.stream != nil {
+			view, streamID = s.stream.overlay.Capture(queries, view.Version), s.stream.id
 		}
 		var refusal error
 		s.hasRead = true
 		results, err := commitlog.ReadPatched(func(queries []kv.Query) ([]kv.Result, error) {
+			var pageKey []byte
+			if len(queries) == 1 {
+				pageKey = pages.MakeKey(cache.PageScope{Stream: streamID, TableEpoch: view.TableEpoch}, &queries[0])
+			}
+			if page, isCached := pages.Get(pageKey); isCached {
+				pageCacheHits.Inc()
+				return []kv.Result{page}, nil
+			}
 			if refusal = s.checkCanWait(); refusal != nil {
 				return nil, refusal
 			}
-			return e.db.Read(ctx, version, queries)
-		}, queries, patches)
+			results, err := e.db.Read(ctx, view.Version, queries)
+			if err == nil && pageKey != nil {
+				pages.Put(pageKey, results[0])
+			}
+			return results, err
+		}, queries, view.Patches)
 		switch {
 		case refusal != nil:
 			return nil, refusal
 		case err == nil && s.needsFenceRead:
-			err = e.verifyFence(version, results[queryCount])
+			err = e.verifyFence(view.Version, results[queryCount])
 			s.needsFenceRead = err != nil
 			return results[:queryCount], err
 		case err == nil:
@@ -131,7 +150,7 @@ func (s *storeAccess) checkCanWait() error {
 
 func (s *storeAccess) chooseVersion(queries []kv.Query) kv.Version {
 	isUnlogged := func(query kv.Query) bool { return mvcc.GetTableClass(query.Begin) == mvcc.DirectClass }
-	if s.overlay == nil || s.readsLatest || slices.ContainsFunc(queries, isUnlogged) {
+	if s.stream == nil || s.readsLatest || slices.ContainsFunc(queries, isUnlogged) {
 		return s.engine.versions.latest.get()
 	}
 	return s.engine.versions.applied.get()

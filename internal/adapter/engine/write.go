@@ -143,7 +143,7 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
 	w := &writer{keyReader: keyReader{
-		store:     storeAccess{engine: r.engine, request: ctx, overlay: &r.stream.overlay, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
+		store:     storeAccess{engine: r.engine, request: ctx, stream: &r.stream, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,

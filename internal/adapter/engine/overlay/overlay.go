@@ -53,6 +53,8 @@ type Overlay struct {
 	mutex      sync.Mutex
 	trees      [mvcc.DirectClass]*tree
 	minVersion kv.Version
+	// tableEpoch rises whenever the overlay stops covering a change of the tables.
+	tableEpoch uint64
 	// headBytes is the size of the heads.
 	headBytes int
 	// epoch counts the calls of ListFrom.
@@ -70,7 +72,9 @@ var hashSeed = maphash.MakeSeed()
 func (o *Overlay) Publish(entry *commitlog.Entry, tableVersion kv.Version, wasUnlocked func(storeKey []byte) bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.minVersion = max(o.minVersion, tableVersion)
+	if tableVersion != 0 {
+		o.raiseTableVersion(tableVersion)
+	}
 	for _, mutation := range entry.Mutations {
 		class := mvcc.GetTableClass(mutation.Key)
 		if o.trees[class] == nil {
@@ -82,6 +86,11 @@ func (o *Overlay) Publish(entry *commitlog.Entry, tableVersion kv.Version, wasUn
 			o.headBytes += next.getBytes() - previous.getBytes()
 		}
 	}
+}
+
+func (o *Overlay) raiseTableVersion(version kv.Version) {
+	o.minVersion = max(o.minVersion, version)
+	o.tableEpoch++
 }
 
 // putLock drops a lock that is released before any checkpoint has taken it.
@@ -127,12 +136,21 @@ func (o *Overlay) HasChangedSince(version kv.Version) bool {
 	return o.minVersion > version || o.trees != [len(o.trees)]*tree{}
 }
 
-// Capture returns what commitlog.ReadPatched needs for the queries, and the version, at
-// or above preferredVersion, at which it must read. Each query must lie within one table.
+// View is what one read needs from the overlay.
+type View struct {
+	// Patches is the argument of commitlog.ReadPatched.
+	Patches []commitlog.Patch
+	// The patches apply to the tables at Version, or as any read of the same TableEpoch saw them.
+	Version    kv.Version
+	TableEpoch uint64
+}
+
+// Capture returns the view for queries at or above preferredVersion. Each query must lie within one table.
 //
 // The versions of the logged tables never decrease. A reader that has seen the head of
 // an unpublished write to the tables therefore finds its history too.
-func (o *Overlay) Capture(queries []kv.Query, preferredVersion kv.Version) (patches []commitlog.Patch, version kv.Version) {
+func (o *Overlay) Capture(queries []kv.Query, preferredVersion kv.Version) View {
+	var patches []commitlog.Patch
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for index := range queries {
@@ -150,7 +168,7 @@ func (o *Overlay) Capture(queries []kv.Query, preferredVersion kv.Version) (patc
 			})
 		}
 	}
-	return patches, max(preferredVersion, o.minVersion)
+	return View{Patches: patches, Version: max(preferredVersion, o.minVersion), TableEpoch: o.tableEpoch}
 }
 
 func visit(items *tree, query *kv.Query, visitor func(item) bool) {
@@ -200,7 +218,7 @@ func (o *Overlay) ListFrom(floor uint64) (mutations []kv.Mutation) {
 // RemoveBelow drops the mutations below the sequence number floor, which the tables hold at version.
 func (o *Overlay) RemoveBelow(floor uint64, version kv.Version) {
 	o.mutex.Lock()
-	o.minVersion = max(o.minVersion, version)
+	o.raiseTableVersion(version)
 	clones := o.cloneTrees()
 	if maps.DeleteFunc(o.releasedLocks, func(_, sequence uint64) bool { return sequence < floor }); len(o.releasedLocks) == 0 {
 		o.releasedLocks = nil
