@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
 const (
@@ -26,6 +28,12 @@ const (
 	// maxReadAheadBytes is the most that a read loads ahead of its reply, except
 	// for one larger value. A long query discards its values as it proceeds.
 	maxReadAheadBytes = 8 << 20
+)
+
+const (
+	smallPool = iota
+	largePool
+	poolCount
 )
 
 var (
@@ -46,8 +54,8 @@ var (
 
 // The state is global because it describes the memory of the process.
 var (
-	maxReplyBytes        = DefaultMaxReplyBytes
-	smallUsed, largeUsed atomic.Int64
+	maxReplyBytes = DefaultMaxReplyBytes
+	pools         = [poolCount]fairshare.Budget{smallPool: {Capacity: smallPoolBytes}, largePool: {Capacity: largePoolBytes}}
 	// isOverflowTaken is set while one Charge may exceed largePoolBytes. Without
 	// it, growing replies could refuse each other forever, and none could be
 	// larger than the pool.
@@ -61,29 +69,30 @@ func SetMaxReplyBytes(byteCount int) {
 
 // GetReservedBytes returns the sum of all charges.
 func GetReservedBytes() int {
-	return int(smallUsed.Load() + largeUsed.Load())
+	return int(pools[smallPool].GetUsed() + pools[largePool].GetUsed())
 }
 
 // IsExhausted reports whether a pool is over its limit.
 func IsExhausted() bool {
-	return smallUsed.Load() > smallPoolBytes || largeUsed.Load() > largePoolBytes
+	return pools[smallPool].GetUsed() > smallPoolBytes || pools[largePool].GetUsed() > largePoolBytes
 }
 
 // adjust changes a charge from oldBytes to newBytes and returns the usage of the new charge's pool.
 func adjust(oldBytes, newBytes int) int64 {
 	oldPool, newPool := selectPool(oldBytes), selectPool(newBytes)
 	if oldPool != newPool {
-		oldPool.Add(-int64(oldBytes))
+		pools[oldPool].Release(nil, int64(oldBytes))
 		oldBytes = 0
 	}
-	return newPool.Add(int64(newBytes - oldBytes))
+	total, _ := pools[newPool].Add(nil, int64(newBytes-oldBytes))
+	return total
 }
 
-func selectPool(byteCount int) *atomic.Int64 {
+func selectPool(byteCount int) int {
 	if byteCount <= maxSmallBytes {
-		return &smallUsed
+		return smallPool
 	}
-	return &largeUsed
+	return largePool
 }
 
 // Charge is the reservation of one running command. The zero value is ready for

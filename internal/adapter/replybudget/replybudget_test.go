@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -14,8 +15,8 @@ import (
 
 func requireAllReleased(t *testing.T) {
 	t.Helper()
-	require.Zero(t, smallUsed.Load())
-	require.Zero(t, largeUsed.Load())
+	require.Zero(t, pools[smallPool].GetUsed())
+	require.Zero(t, pools[largePool].GetUsed())
 	require.False(t, isOverflowTaken.Load())
 }
 
@@ -90,13 +91,45 @@ func TestConcurrentRepliesStayBoundedAndAllFinish(t *testing.T) {
 
 func TestBufferIsChargedUntilFreedOrCollected(t *testing.T) {
 	for _, byteCount := range []int{minTrackedBufferBytes, 2 * maxSmallBytes} {
-		buffer, data := NewBuffer(byteCount)
+		buffer, data := NewBuffer(nil, byteCount)
 		require.Len(t, data, byteCount)
 		require.Equal(t, byteCount, GetReservedBytes())
 		buffer.Free()
 		requireAllReleased(t)
 
-		NewBuffer(byteCount)
+		NewBuffer(nil, byteCount)
 		require.Eventually(t, func() bool { runtime.GC(); return GetReservedBytes() == 0 }, time.Minute, time.Millisecond)
 	}
+}
+
+type fakeConnection struct {
+	sentBytes atomic.Int64
+	isEvicted atomic.Bool
+}
+
+func (c *fakeConnection) GetSentBytes() int64 { return c.sentBytes.Load() }
+func (c *fakeConnection) Evict(string)        { c.isEvicted.Store(true) }
+
+func TestOnlyStalledConnectionInFullPoolIsEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stalled, reading fakeConnection
+		unread, flowing := Unsent{Account: NewAccount(&stalled)}, Unsent{Account: NewAccount(&reading)}
+		unread.Add(largePoolBytes / 4)
+		time.Sleep(time.Minute)
+		require.False(t, stalled.isEvicted.Load())
+		require.False(t, unread.Account.IsOverShare(maxSmallBytes+1))
+
+		flowing.Add(largePoolBytes)
+		require.True(t, flowing.Account.IsOverShare(maxSmallBytes+1))
+		for range 10 {
+			reading.sentBytes.Add(minProgressBytes)
+			time.Sleep(stallPeriod / 3)
+		}
+		require.True(t, stalled.isEvicted.Load())
+		require.False(t, reading.isEvicted.Load())
+		require.Equal(t, largePoolBytes, GetReservedBytes())
+		unread.Release()
+		flowing.Release()
+		requireAllReleased(t)
+	})
 }

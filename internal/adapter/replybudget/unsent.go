@@ -12,28 +12,27 @@ import (
 // Unsent is the reservation of finished replies that wait to be encoded. They
 // exist already, so they are never refused. The zero value is ready for use.
 type Unsent struct {
-	smallBytes, largeBytes int64
+	// Account, unless nil, is the connection that the replies are for.
+	Account   *Account
+	poolBytes [poolCount]int64
 }
 
 // Add accounts for one reply of byteCount bytes.
 func (u *Unsent) Add(byteCount int) {
-	if byteCount < MinChargedBytes {
-		return
-	}
-	selectPool(byteCount).Add(int64(byteCount))
-	if byteCount <= maxSmallBytes {
-		u.smallBytes += int64(byteCount)
-	} else {
-		u.largeBytes += int64(byteCount)
+	if byteCount >= MinChargedBytes {
+		pool := selectPool(byteCount)
+		u.Account.add(pool, int64(byteCount))
+		u.poolBytes[pool] += int64(byteCount)
 	}
 }
 
 // Release ends the reservation.
 func (u *Unsent) Release() {
-	if *u != (Unsent{}) {
-		smallUsed.Add(-u.smallBytes)
-		largeUsed.Add(-u.largeBytes)
-		*u = Unsent{}
+	for pool, byteCount := range u.poolBytes {
+		if byteCount != 0 {
+			u.Account.add(pool, -byteCount)
+			u.poolBytes[pool] = 0
+		}
 	}
 }
 
@@ -42,14 +41,14 @@ func (u *Unsent) Release() {
 const minTrackedBufferBytes = 64 << 10
 
 // NewBuffer returns a buffer of byteCount bytes for an encoded message, and its
-// content. A large one counts against the budget until gRPC has written it.
-func NewBuffer(byteCount int) (mem.Buffer, []byte) {
+// content. A large one counts against account, which may be nil, until gRPC has written it.
+func NewBuffer(account *Account, byteCount int) (mem.Buffer, []byte) {
 	pool := mem.DefaultBufferPool()
 	if byteCount < minTrackedBufferBytes {
 		data := pool.Get(byteCount)
 		return mem.NewBuffer(data, pool), *data
 	}
-	charge := &bufferCharge{}
+	charge := &bufferCharge{unsent: Unsent{Account: account}}
 	charge.unsent.Add(byteCount)
 	owner := &bufferOwner{BufferPool: pool, charge: charge}
 	if byteCount > maxSmallBytes {

@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 )
 
@@ -18,7 +20,8 @@ const (
 	// maxResponsesPerMessage is TiKV's limit.
 	maxResponsesPerMessage = 128
 	// A stream reads no further request while it has this many unanswered
-	// commands or this many bytes of unsent responses.
+	// commands or this many bytes of unsent responses, or while its connection
+	// holds its whole share of the reply budget.
 	maxUnansweredCommands = 8192
 	maxUnsentBytes        = 32 << 20
 
@@ -32,6 +35,7 @@ type batchStream struct {
 	stream  tikvpb.Tikv_BatchCommandsServer
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	replies *replybudget.Account
 	// signal announces the outcome of a pending call's write.
 	signal chan struct{}
 	// pending belongs to the goroutine that set isFinishing.
@@ -54,6 +58,8 @@ type batchStream struct {
 // BatchCommands implements tikvpb.TikvServer.
 func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 	b := &batchStream{service: s, stream: stream, signal: make(chan struct{}, 1)}
+	b.replies = getClient(stream.Context()).replies
+	b.waitingCharge.Account = b.replies
 	b.progress.L = &b.mutex
 	b.ctx, b.cancel = context.WithCancelCause(stream.Context())
 	go func() { b.cancel(b.receive()) }()
@@ -96,7 +102,8 @@ func (b *batchStream) reserve() {
 	if len(b.waiting.Responses) >= maxResponsesPerMessage {
 		b.sendWaiting()
 	}
-	for b.unansweredCount >= maxUnansweredCommands || b.unsentBytes >= maxUnsentBytes {
+	for b.unansweredCount >= maxUnansweredCommands || b.unsentBytes >= maxUnsentBytes ||
+		b.unsentBytes > 0 && b.replies.IsOverShare(replybudget.MinChargedBytes) {
 		if !b.sendWaiting() {
 			b.progress.Wait()
 		}
@@ -122,6 +129,10 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 		}
 	}
 	size := response.Size()
+	if b.replies.IsOverShare(size) {
+		discardReadResult(c.result, c.regionID)
+		size = response.Size()
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.waiting.RequestIds = append(b.waiting.RequestIds, c.id)
@@ -129,6 +140,26 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 	b.unsentBytes += size
 	b.waitingCharge.Add(size)
 	b.isFeedbackDue = b.isFeedbackDue || response.GetGetHealthFeedback() != nil
+}
+
+// discardReadResult turns the response of a read into a retryable refusal. The
+// commands that were in progress when a client stopped reading thus hold no memory.
+func discardReadResult(response any, regionID uint64) {
+	refusal := regionerror.NewUnavailable(regionID, "the connection's unread replies hold its share of the reply budget").Wire
+	switch response := response.(type) {
+	case *kvrpcpb.GetResponse:
+		*response = kvrpcpb.GetResponse{RegionError: refusal}
+	case *kvrpcpb.BatchGetResponse:
+		*response = kvrpcpb.BatchGetResponse{RegionError: refusal}
+	case *kvrpcpb.ScanResponse:
+		*response = kvrpcpb.ScanResponse{RegionError: refusal}
+	case *kvrpcpb.RawGetResponse:
+		*response = kvrpcpb.RawGetResponse{RegionError: refusal}
+	case *kvrpcpb.RawBatchGetResponse:
+		*response = kvrpcpb.RawBatchGetResponse{RegionError: refusal}
+	case *kvrpcpb.RawScanResponse:
+		*response = kvrpcpb.RawScanResponse{RegionError: refusal}
+	}
 }
 
 func (b *batchStream) flush() {
@@ -148,7 +179,7 @@ func (b *batchStream) sendWaiting() (hasSent bool) {
 		b.waiting, b.sending = b.sending, b.waiting
 		sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
 		sendingCharge := b.waitingCharge
-		b.isFeedbackDue, b.waitingCharge = false, replybudget.Unsent{}
+		b.isFeedbackDue, b.waitingCharge = false, replybudget.Unsent{Account: b.replies}
 		b.mutex.Unlock()
 		b.send(isFeedbackDue)
 		sendingCharge.Release()

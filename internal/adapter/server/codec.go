@@ -26,6 +26,10 @@ func (codec) Name() string {
 
 // Marshal implements encoding.CodecV2.
 func (codec) Marshal(value any) (mem.BufferSlice, error) {
+	var account *replybudget.Account
+	if charged, isCharged := value.(chargedMessage); isCharged {
+		value, account = charged.message, charged.account
+	}
 	message, isGenerated := value.(generatedMessage)
 	if !isGenerated {
 		return encoding.GetCodecV2(proto.Name).Marshal(value)
@@ -36,7 +40,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBuffer(buffer)
 		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 	}
-	buffer, data := replybudget.NewBuffer(size)
+	buffer, data := replybudget.NewBuffer(account, size)
 	_, err := message.MarshalToSizedBuffer(data)
 	return mem.BufferSlice{buffer}, err
 }

@@ -20,7 +20,8 @@ type batchCall struct {
 	startTime time.Time
 
 	// dispatch sets these.
-	name string
+	name     string
+	regionID uint64
 	// result is the response inside its BatchCommands wrapper.
 	result any
 	err    error
@@ -29,7 +30,7 @@ type batchCall struct {
 func run[Request contextRequest, Response any](
 	c *batchCall, name string, request Request, handle func(context.Context, Request) (*Response, error),
 ) (response *Response) {
-	c.name = name
+	c.name, c.regionID = name, request.GetContext().GetRegionId()
 	response, c.err = invoke(c.stream.ctx, c.stream.service, name, request, handle)
 	c.result = response
 	return response

@@ -10,8 +10,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -69,10 +67,7 @@ func TestInlineReleaseGrantsLockInItsOwnCommit(t *testing.T) {
 
 func TestClientThatDoesNotReadHoldsNoAdmissionBudget(t *testing.T) {
 	f := startFixture(t)
-	connection, err := grpc.NewClient(f.connection.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
-	require.NoError(t, err)
-	defer connection.Close()
-	stream, err := tikvpb.NewTikvClient(connection).BatchCommands(t.Context())
+	stream, err := tikvpb.NewTikvClient(f.dialWithSmallWindow(t)).BatchCommands(t.Context())
 	require.NoError(t, err)
 	// The responses of these locks fill the stream's window.
 	for index := range uint64(100) {

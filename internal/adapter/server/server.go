@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
@@ -152,7 +153,13 @@ func recoverPanic(name string, err *error) {
 	}
 }
 
-func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	client := getClient(ctx)
+	response, err := s.serveUnary(admission.WithClient(ctx, &client.commands), request, info, handler)
+	return chargedMessage{response, client.replies}, err
+}
+
+func (s *service) serveUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
 	if target, err := s.findProxyTarget(ctx, info.FullMethod); err != nil {
 		return nil, err
 	} else if target != nil {
@@ -169,6 +176,7 @@ func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.Un
 
 func (s *service) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 	defer recoverPanic(info.FullMethod, &err)
+	stream = newChargedStream(stream)
 	if target, err := s.findProxyTarget(stream.Context(), info.FullMethod); err != nil {
 		return err
 	} else if target != nil {

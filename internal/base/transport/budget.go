@@ -6,19 +6,31 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
+
+	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
 const (
-	// MaxReceivingBytes bounds the total length of the messages that one gRPC
+	// MaxReceivingBytes bounds the total length of the large messages that one gRPC
 	// server is in the middle of receiving.
 	MaxReceivingBytes = MaxMessageSize
 	// messageTimeout closes a connection that leaves a message incomplete.
 	messageTimeout = time.Minute
+	// While other connections wait for the budget, an incomplete message closes its
+	// connection if less than minProgressBytes arrive in a stallPeriod.
+	stallPeriod      = 2 * time.Second
+	minProgressBytes = 256 << 10
+	// Messages of up to 1/smallMessageDivisor of the capacity have a further pool, of
+	// 1/smallPoolDivisor of it, so that they never wait behind a large one.
+	smallMessageDivisor = 256
+	smallPoolDivisor    = 4
 )
 
 var errReceiveBudget = errors.New("concurrent messages of one connection exceed the server's receive budget")
@@ -35,40 +47,98 @@ var errReceiveBudget = errors.New("concurrent messages of one connection exceed 
 type receiveBudget struct {
 	grpccredentials.TransportCredentials
 	capacityBytes int64
-	bytes         *semaphore.Weighted
+	small, large  receivePool
+}
+
+type receivePool struct {
+	bytes       *semaphore.Weighted
+	waiterCount atomic.Int64
 }
 
 func newReceiveBudget(capacityBytes int64) *receiveBudget {
-	return &receiveBudget{insecure.NewCredentials(), capacityBytes, semaphore.NewWeighted(capacityBytes)}
+	return &receiveBudget{
+		TransportCredentials: insecure.NewCredentials(), capacityBytes: capacityBytes,
+		small: receivePool{bytes: semaphore.NewWeighted(capacityBytes / smallPoolDivisor)},
+		large: receivePool{bytes: semaphore.NewWeighted(capacityBytes)},
+	}
 }
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (b *receiveBudget) ServerHandshake(connection net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	wrapped := &budgetedConnection{Conn: connection, budget: b, reservations: map[uint32]reservation{}}
+	wrapped := &Connection{Conn: connection, budget: b, reservations: map[uint32]*reservation{}}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
 	wrapped.scanner = newFrameScanner(wrapped)
-	return b.TransportCredentials.ServerHandshake(wrapped)
+	return wrapped, connectionInfo{wrapped}, nil
+}
+
+// connectionInfo carries a Connection into the contexts of its RPCs.
+type connectionInfo struct{ connection *Connection }
+
+// AuthType implements credentials.AuthInfo. TLS ends below gRPC.
+func (connectionInfo) AuthType() string { return "insecure" }
+
+// GetConnection returns the connection of an RPC on a server with GRPCServerOptions.
+func GetConnection(ctx context.Context) *Connection {
+	client, _ := peer.FromContext(ctx)
+	return client.AuthInfo.(connectionInfo).connection
 }
 
 type reservation struct {
+	pool      *receivePool
 	byteCount int64
-	timeout   *time.Timer
+	// timer calls checkMessage after each stallPeriod.
+	timer *time.Timer
+	age   time.Duration
+	// receivedBytes is the connection's count at the start of the period.
+	receivedBytes int64
 }
 
-type budgetedConnection struct {
+// Connection is one client's connection to a gRPC server.
+type Connection struct {
 	net.Conn
 	budget  *receiveBudget
 	scanner *frameScanner
 	ctx     context.Context
 	cancel  context.CancelFunc
 
+	receivedBytes, sentBytes atomic.Int64
+	streams                  fairshare.Share
+	stateOnce                sync.Once
+	state                    any
+
 	mutex        sync.Mutex
-	reservations map[uint32]reservation
+	reservations map[uint32]*reservation
+}
+
+// GetState returns the server's own state of the connection. The first call creates it.
+func (c *Connection) GetState(create func() any) any {
+	c.stateOnce.Do(func() { c.state = create() })
+	return c.state
+}
+
+// GetSentBytes returns the count of bytes written so far.
+func (c *Connection) GetSentBytes() int64 { return c.sentBytes.Load() }
+
+// Evict closes a connection that holds the named limit without making progress.
+func (c *Connection) Evict(limit string) {
+	if c.ctx.Err() == nil {
+		limitHits.WithLabelValues(limit).Inc()
+		slog.Warn("closing a stalled connection", "client", c.RemoteAddr().String(), "limit", limit)
+		_ = c.Close()
+	}
+}
+
+// Write implements net.Conn.
+func (c *Connection) Write(buffer []byte) (int, error) {
+	count, err := c.Conn.Write(buffer)
+	c.sentBytes.Add(int64(count))
+	return count, err
 }
 
 // Read implements net.Conn.
-func (c *budgetedConnection) Read(buffer []byte) (int, error) {
+func (c *Connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	c.receivedBytes.Add(int64(count))
 	if scanErr := c.scanner.scan(buffer[:count]); scanErr != nil {
 		return 0, errors.Join(scanErr, c.Close())
 	}
@@ -76,7 +146,7 @@ func (c *budgetedConnection) Read(buffer []byte) (int, error) {
 }
 
 // Close implements net.Conn.
-func (c *budgetedConnection) Close() error {
+func (c *Connection) Close() error {
 	c.cancel()
 	c.mutex.Lock()
 	for streamID := range c.reservations {
@@ -86,24 +156,47 @@ func (c *budgetedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *budgetedConnection) onMessageStart(streamID uint32, length int64) error {
+func (c *Connection) onMessageStart(streamID uint32, length int64) error {
 	if length > c.budget.capacityBytes {
 		return nil // gRPC refuses the message by its length.
 	}
-	if err := c.acquire(length); err != nil {
+	pool := &c.budget.large
+	if length <= c.budget.capacityBytes/smallMessageDivisor {
+		pool = &c.budget.small
+	}
+	if err := c.acquire(pool, length); err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.reservations[streamID] = reservation{length, time.AfterFunc(messageTimeout, func() { _ = c.Close() })}
+	held := &reservation{pool: pool, byteCount: length, receivedBytes: c.receivedBytes.Load()}
+	held.timer = time.AfterFunc(stallPeriod, func() {
+		if c.checkMessage(streamID, held) {
+			c.Evict("receive_close")
+		}
+	})
+	c.reservations[streamID] = held
 	if c.ctx.Err() != nil {
 		c.release(streamID)
 	}
 	return nil
 }
 
-func (c *budgetedConnection) acquire(length int64) error {
-	if c.budget.bytes.TryAcquire(length) {
+// checkMessage reports whether the incomplete message must close the connection.
+func (c *Connection) checkMessage(streamID uint32, held *reservation) (hasExpired bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.reservations[streamID] != held {
+		return false
+	}
+	progress := c.receivedBytes.Load() - held.receivedBytes
+	held.age, held.receivedBytes = held.age+stallPeriod, held.receivedBytes+progress
+	held.timer.Reset(stallPeriod)
+	return held.age >= messageTimeout || progress < minProgressBytes && held.pool.waiterCount.Load() > 0
+}
+
+func (c *Connection) acquire(pool *receivePool, length int64) error {
+	if pool.bytes.TryAcquire(length) {
 		return nil
 	}
 	c.mutex.Lock()
@@ -115,20 +208,22 @@ func (c *budgetedConnection) acquire(length int64) error {
 		return errReceiveBudget
 	}
 	limitHits.WithLabelValues("receive_wait").Inc()
-	return c.budget.bytes.Acquire(c.ctx, length)
+	pool.waiterCount.Add(1)
+	defer pool.waiterCount.Add(-1)
+	return pool.bytes.Acquire(c.ctx, length)
 }
 
-func (c *budgetedConnection) onMessageEnd(streamID uint32) {
+func (c *Connection) onMessageEnd(streamID uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.release(streamID)
 }
 
 // release requires c.mutex.
-func (c *budgetedConnection) release(streamID uint32) {
+func (c *Connection) release(streamID uint32) {
 	if held, exists := c.reservations[streamID]; exists {
 		delete(c.reservations, streamID)
-		held.timeout.Stop()
-		c.budget.bytes.Release(held.byteCount)
+		held.timer.Stop()
+		held.pool.bytes.Release(held.byteCount)
 	}
 }

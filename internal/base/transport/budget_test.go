@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 )
 
@@ -119,21 +120,43 @@ func TestBudgetDelaysOtherConnectionsAndClosesOneThatCannotWait(t *testing.T) {
 		start := time.Now()
 		require.Error(t, <-second.readError)
 		require.Equal(t, messageTimeout, time.Since(start))
-		require.True(t, budget.bytes.TryAcquire(100))
+		require.True(t, budget.large.bytes.TryAcquire(100))
 	})
 }
 
-func TestStreamLimitCountsOpenStreams(t *testing.T) {
+func TestStalledMessageDelaysOnlyLargeOnesAndOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		admit := limitStreams(1)
+		const capacityBytes = 100 * smallMessageDivisor
+		budget := newReceiveBudget(capacityBytes)
+		stalled, other := connectToBudget(t, budget), connectToBudget(t, budget)
+		require.NoError(t, stalled.WriteData(1, false, encodeMessage(capacityBytes)[:10]))
+		synctest.Wait()
+		measureDelay := func(message []byte) time.Duration {
+			start := time.Now()
+			require.NoError(t, other.WriteData(1, false, message[:10]))
+			require.NoError(t, other.WriteData(1, false, message[10:]))
+			return time.Since(start)
+		}
+		require.Zero(t, measureDelay(encodeMessage(100)))
+		require.Equal(t, stallPeriod, measureDelay(encodeMessage(101)))
+		require.Error(t, <-stalled.readError)
+	})
+}
+
+func TestStreamLimitLeavesRoomForAnotherConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := limitStreams(3)
+		admit := func(ctx context.Context, connection *Connection) codes.Code {
+			_, err := limit(peer.NewContext(ctx, &peer.Peer{AuthInfo: connectionInfo{connection}}), nil)
+			return status.Code(err)
+		}
+		greedy := &Connection{}
 		ctx, cancel := context.WithCancel(t.Context())
-		_, err := admit(ctx, nil)
-		require.NoError(t, err)
-		_, err = admit(t.Context(), nil)
-		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		require.Equal(t, []codes.Code{codes.OK, codes.OK, codes.ResourceExhausted}, []codes.Code{admit(ctx, greedy), admit(ctx, greedy), admit(ctx, greedy)})
+		require.Equal(t, codes.OK, admit(t.Context(), &Connection{}))
+		require.Equal(t, codes.ResourceExhausted, admit(t.Context(), &Connection{}))
 		cancel()
 		synctest.Wait()
-		_, err = admit(t.Context(), nil)
-		require.NoError(t, err)
+		require.Equal(t, codes.OK, admit(t.Context(), greedy))
 	})
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,6 +12,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+
+	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
 const (
@@ -50,16 +51,17 @@ func GRPCServerOptions() []grpc.ServerOption {
 	}
 }
 
-// limitStreams refuses an RPC, before its request is read, while maxStreams are open.
+// limitStreams refuses an RPC, before its request is read, while its connection
+// holds its share of maxStreams.
 func limitStreams(maxStreams int64) tap.ServerInHandle {
-	var streamCount atomic.Int64
+	streams := fairshare.Budget{Capacity: maxStreams}
 	return func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-		if streamCount.Add(1) > maxStreams {
-			streamCount.Add(-1)
+		share := &GetConnection(ctx).streams
+		if !streams.TryAcquire(share, 1) {
 			limitHits.WithLabelValues("streams").Inc()
-			return nil, status.Errorf(codes.ResourceExhausted, "server has reached its limit of %d RPCs in flight", maxStreams)
+			return nil, status.Errorf(codes.ResourceExhausted, "connection has %d RPCs in flight, its share of the server's limit of %d", share.GetUsed(), maxStreams)
 		}
-		context.AfterFunc(ctx, func() { streamCount.Add(-1) })
+		context.AfterFunc(ctx, func() { streams.Release(share, 1) })
 		return ctx, nil
 	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
@@ -38,4 +39,11 @@ func TestListenerWaitsAtItsBound(t *testing.T) {
 
 	require.NoError(t, listener.Close())
 	require.Nil(t, <-accepted, "Close ends an Accept that waits for a slot")
+}
+
+func TestOneHostLeavesConnectionsForAnother(t *testing.T) {
+	listener := newBoundedListener(nil, 3).(*boundedListener)
+	greedy, other := netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")
+	require.Equal(t, []bool{true, true, false, true},
+		[]bool{listener.admitHost(greedy), listener.admitHost(greedy), listener.admitHost(greedy), listener.admitHost(other)})
 }

@@ -1,0 +1,95 @@
+package replybudget
+
+import (
+	"sync"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/base/fairshare"
+)
+
+const (
+	// A connection is stalled if it held minStalledBytes at the start of a
+	// stallPeriod, and was sent less than minProgressBytes during it.
+	stallPeriod      = time.Second
+	minStalledBytes  = 1 << 20
+	minProgressBytes = 128 << 10
+)
+
+// Connection is the client connection of an Account.
+type Connection interface {
+	// GetSentBytes returns the count of bytes written to the connection so far.
+	GetSentBytes() int64
+	// Evict closes the connection because it holds the named limit without progress.
+	Evict(limit string)
+}
+
+// Account holds the finished replies of one connection. If the client stops
+// reading while they occupy a pool that is three quarters full, it is evicted.
+type Account struct {
+	connection Connection
+	shares     [poolCount]fairshare.Share
+
+	// mutex guards the writes to shares, and the remaining fields.
+	mutex     sync.Mutex
+	isEvicted bool
+	// isWatched is set while a call of checkProgress is scheduled.
+	isWatched bool
+}
+
+// NewAccount returns an empty account of connection.
+func NewAccount(connection Connection) *Account {
+	return &Account{connection: connection}
+}
+
+// IsOverShare reports whether the account holds its whole share of the pool for a reply of byteCount bytes.
+func (a *Account) IsOverShare(byteCount int) bool {
+	pool := selectPool(byteCount)
+	return byteCount >= MinChargedBytes && a.shares[pool].GetUsed() > 0 && pools[pool].IsAtLimit(&a.shares[pool])
+}
+
+// add changes the account's part of pool. A nil account charges only the pool.
+func (a *Account) add(pool int, byteCount int64) {
+	if a == nil {
+		pools[pool].Add(nil, byteCount)
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.isEvicted {
+		pools[pool].Add(&a.shares[pool], byteCount)
+		a.watchProgress()
+	}
+}
+
+// watchProgress requires a.mutex.
+func (a *Account) watchProgress() {
+	if !a.isWatched && a.shares[smallPool].GetUsed()+a.shares[largePool].GetUsed() >= minStalledBytes {
+		a.isWatched = true
+		sentBytes := a.connection.GetSentBytes()
+		time.AfterFunc(stallPeriod, func() {
+			if a.checkProgress(sentBytes) {
+				a.connection.Evict("unread_replies")
+			}
+		})
+	}
+}
+
+// checkProgress reports whether the connection must be evicted, and then ends its charges.
+func (a *Account) checkProgress(earlierSentBytes int64) (isEvicted bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isWatched = false
+	if a.connection.GetSentBytes()-earlierSentBytes < minProgressBytes {
+		for pool := range pools {
+			a.isEvicted = a.isEvicted || a.shares[pool].GetUsed() > 0 && pools[pool].GetUsed() > pools[pool].Capacity/4*3
+		}
+	}
+	if !a.isEvicted {
+		a.watchProgress()
+		return false
+	}
+	for pool := range pools {
+		pools[pool].Release(&a.shares[pool], a.shares[pool].GetUsed())
+	}
+	return true
+}

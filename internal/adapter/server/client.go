@@ -1,0 +1,49 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/adapter/admission"
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/base/transport"
+)
+
+// client is what one connection holds of the adapter's shared budgets.
+type client struct {
+	commands admission.Client
+	replies  *replybudget.Account
+}
+
+// getClient returns the client of an RPC's context.
+func getClient(ctx context.Context) *client {
+	connection := transport.GetConnection(ctx)
+	return connection.GetState(func() any { return &client{replies: replybudget.NewAccount(connection)} }).(*client)
+}
+
+// chargedMessage makes codec charge the encoding of message to account.
+type chargedMessage struct {
+	message any
+	account *replybudget.Account
+}
+
+// chargedStream charges the commands and the responses of a stream to its client.
+type chargedStream struct {
+	grpc.ServerStream
+	ctx     context.Context
+	replies *replybudget.Account
+}
+
+func newChargedStream(stream grpc.ServerStream) *chargedStream {
+	client := getClient(stream.Context())
+	return &chargedStream{stream, admission.WithClient(stream.Context(), &client.commands), client.replies}
+}
+
+// Context implements grpc.ServerStream.
+func (s *chargedStream) Context() context.Context { return s.ctx }
+
+// SendMsg implements grpc.ServerStream.
+func (s *chargedStream) SendMsg(message any) error {
+	return s.ServerStream.SendMsg(chargedMessage{message, s.replies})
+}
