@@ -188,7 +188,8 @@ func (f *limitsFixture) openExcessStreams() {
 		}()
 	}
 	require.Eventually(f.t, func() bool { return refusedCount.Load() >= excessCount }, timeout, pollInterval)
-	require.Less(f.t, refusedCount.Load(), int64(2*excessCount))
+	// The last full connection leaves a third of its streams to other clients.
+	require.Less(f.t, refusedCount.Load(), int64(transport.MaxConcurrentStreams/3+2*excessCount))
 }
 
 func (f *limitsFixture) openExcessConnections() {

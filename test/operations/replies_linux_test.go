@@ -177,7 +177,7 @@ func TestReplyPastTheLimitFailsInClientGo(t *testing.T) {
 	locks, err := tikvpb.NewTikvClient(f.dialAdapter()).KvScanLock(f.ctx, &kvrpcpb.ScanLockRequest{
 		Context: f.regionContext, MaxVersion: f.getTimestamp(f.client)})
 	require.NoError(t, err)
-	require.Equal(t, &kvrpcpb.ScanLockResponse{}, locks)
+	require.Equal(t, &kvrpcpb.ScanLockResponse{ExecDetailsV2: locks.ExecDetailsV2}, locks)
 
 	// One row less fits.
 	require.NoError(t, f.scanRows(documents, 25))

@@ -165,11 +165,13 @@ func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRe
 func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
 	response := &kvrpcpb.BufferBatchGetResponse{}
 	err := s.readAt(ctx, Options{}, "buffer_batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+		startTime := time.Now()
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
+		response.ExecDetailsV2 = &newReadDetails(startTime).details
 		return err
 	})
 	if err != nil {
-		response.Pairs = nil
+		response.Pairs, response.ExecDetailsV2 = nil, nil
 		response.RegionError, response.Error, err = txn.SplitError(err)
 	}
 	return response, err

@@ -3,6 +3,7 @@ package regionerror
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -15,7 +16,14 @@ type Error struct {
 	Wire *errorpb.Error
 }
 
-func (e *Error) Error() string { return "region error: " + e.Wire.GetMessage() }
+// Error returns the message without row keys, for logs.
+func (e *Error) Error() string {
+	if outside := e.Wire.GetKeyNotInRegion(); outside != nil {
+		return fmt.Sprintf("region error: key is not in region %d", outside.RegionId)
+	}
+	message, _, _ := strings.Cut(e.Wire.GetMessage(), ", start_key: ")
+	return "region error: " + message
+}
 
 // NewMessage returns an error that has only a message.
 func NewMessage(format string, arguments ...any) *Error {
@@ -69,10 +77,22 @@ func NewEpochNotMatch(record *topology.Region, request *metapb.RegionEpoch, sibl
 		currentRegions = append(currentRegions, sibling.Meta())
 	}
 	return &Error{&errorpb.Error{
-		Message: fmt.Sprintf("EpochNotMatch current epoch of region %d is conf_ver: %d version: %d, but you sent conf_ver: %d version: %d",
-			record.ID, record.ConfVersion, record.Version, request.GetConfVer(), request.GetVersion()),
+		Message: fmt.Sprintf("EpochNotMatch current epoch of region %d is %s, but you sent %s",
+			record.ID, formatEpoch(record.Epoch()), formatEpoch(request)),
 		EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: currentRegions},
 	}}
+}
+
+// formatEpoch omits zero fields, as the protobuf text format does.
+func formatEpoch(epoch *metapb.RegionEpoch) string {
+	var fields []string
+	if epoch.GetConfVer() != 0 {
+		fields = append(fields, fmt.Sprintf("conf_ver: %d", epoch.ConfVer))
+	}
+	if epoch.GetVersion() != 0 {
+		fields = append(fields, fmt.Sprintf("version: %d", epoch.Version))
+	}
+	return strings.Join(fields, " ")
 }
 
 // NewFlashbackInProgress refuses a command on a region with a flashback mark.
@@ -104,7 +124,7 @@ func NewDataIsNotReady(regionID, peerID, safeTS uint64) *Error {
 // NewKeyNotInRegion reports wireKey, which is in the form of the region's wire bounds.
 func NewKeyNotInRegion(record *topology.Region, wireKey []byte) *Error {
 	return &Error{&errorpb.Error{
-		Message:        fmt.Sprintf("key is not in region key range for region %d", record.ID),
+		Message:        fmt.Sprintf("key %X is not in region key range [%X, %X) for region %d", wireKey, record.StartKey, record.EndKey, record.ID),
 		KeyNotInRegion: &errorpb.KeyNotInRegion{Key: wireKey, RegionId: record.ID, StartKey: record.StartKey, EndKey: record.EndKey},
 	}}
 }

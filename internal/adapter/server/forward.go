@@ -31,7 +31,7 @@ func (s *service) canForwardStaleRead(ctx context.Context, request any) bool {
 		// Without start_ts, the timestamp is inside the query, which only its owner parses.
 		return request.StartTs != 0 && s.CanServeStaleRead(ctx, request.StartTs)
 	}
-	return true // A raw read has no timestamp.
+	return true // Raw reads and history lookups have no timestamp.
 }
 
 // findRemoteOwner returns the owner of the region if request addresses this adapter as a follower.
@@ -183,4 +183,14 @@ func (s *service) RawChecksum(ctx context.Context, request *kvrpcpb.RawChecksumR
 // RawBatchScan implements tikvpb.TikvServer.
 func (s *service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchScanRequest) (*kvrpcpb.RawBatchScanResponse, error) {
 	return serveRead(ctx, s, request, s.Service.RawBatchScan, tikvpb.TikvClient.RawBatchScan)
+}
+
+// MvccGetByKey implements tikvpb.TikvServer.
+func (s *service) MvccGetByKey(ctx context.Context, request *kvrpcpb.MvccGetByKeyRequest) (*kvrpcpb.MvccGetByKeyResponse, error) {
+	return serveRead(ctx, s, request, s.Service.MvccGetByKey, tikvpb.TikvClient.MvccGetByKey)
+}
+
+// MvccGetByStartTs implements tikvpb.TikvServer.
+func (s *service) MvccGetByStartTs(ctx context.Context, request *kvrpcpb.MvccGetByStartTsRequest) (*kvrpcpb.MvccGetByStartTsResponse, error) {
+	return serveRead(ctx, s, request, s.Service.MvccGetByStartTs, tikvpb.TikvClient.MvccGetByStartTs)
 }
