@@ -2,6 +2,7 @@ package command
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
@@ -109,6 +110,16 @@ func (c *Completion) OnPrepared() {
 // OnDiscarded implements engine.WriteObserver.
 func (c *Completion) OnDiscarded() {
 	c.revertWaits(errDiscarded)
+}
+
+// GrantsLock implements engine.WriteObserver. Any other answer to a waiter must wait for the store.
+func (c *Completion) GrantsLock() bool {
+	return len(c.wakeUps) > 0 && !slices.ContainsFunc(c.wakeUps, func(wakeUp *lockwait.WakeUp) bool { return !wakeUp.IsGrant() })
+}
+
+// OnWitnessed implements engine.WriteObserver.
+func (c *Completion) OnWitnessed() {
+	c.notifyWaiters(nil)
 }
 
 // OnSettled implements engine.WriteObserver.

@@ -36,8 +36,11 @@ type Config struct {
 	// KeepPessimisticLocksInMemory answers a pessimistic lock before it is durable,
 	// as TiKV does by default, which saves the lock's wait for a commit. It is off
 	// because a crash then loses the newest locks, which can fail their transactions.
-	// Turn it on only if clients retry those. See journal/pessimistic-lock-durability.md.
+	// Turn it on only if clients retry those. It needs the commit log.
+	// See journal/pessimistic-lock-durability.md.
 	KeepPessimisticLocksInMemory bool
+	// Witnesses belongs to the engine's incarnation. With nil, every lock waits for its store commit.
+	Witnesses Witnesses
 	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
 	StoreTimeout time.Duration
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -36,7 +37,7 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 	w.isCommitting.Store(true)
 	go func() {
 		// Afterwards neither a checkpoint nor a replay can bring a deleted key back.
-		if w.err = r.stream.flush(); w.err == nil {
+		if w.err = cmp.Or(r.stream.waitUntilSettled(e.lifetime), r.stream.flush()); w.err == nil {
 			w.err = r.stream.commitStep(e.foreground, mvcc.ClearSpan(keyspace, span), true)
 		}
 		if w.err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -38,6 +39,7 @@ type logState struct {
 	floor uint64
 	// dirtyStreams holds each *stream with entries that the tables lack, oldest first.
 	dirtyStreams list.List
+	witnesses    witnessState
 }
 
 // stream is one Range's part of the log.
@@ -136,6 +138,20 @@ func (s *stream) getSettledSequence() uint64 {
 	return s.engine.log.nextSequence
 }
 
+// waitUntilSettled waits for the entries of writes that released their latches early.
+func (s *stream) waitUntilSettled(ctx context.Context) error {
+	for {
+		s.engine.log.mutex.Lock()
+		isSettled := len(s.unsettled) == 0
+		s.engine.log.mutex.Unlock()
+		if isSettled {
+			return nil
+		} else if clock.Sleep(ctx, time.Millisecond) != nil {
+			return ErrNotOwner
+		}
+	}
+}
+
 // commitStep routes, commits and publishes step.
 func (s *stream) commitStep(queue *groupcommit.Queue, step mvcc.Step, prefersTables bool) error {
 	request := s.route(step, prefersTables)
@@ -185,6 +201,11 @@ func (e *Engine) computeHeader() commitlog.Header {
 		s := element.Value.(*stream)
 		header.Floor, header.Settled = min(header.Floor, s.dirtySequence), min(header.Settled, s.getSettledSequence())
 	}
+	// A failover needs the witnesses only while the engine may be using them.
+	state := &e.log.witnesses
+	usesWitnesses := e.config.Witnesses != nil && e.log.dirtyStreams.Len() > 0 && e.config.Witnesses.IsAvailable()
+	state.isEnabled = usesWitnesses && state.isAnnounced
+	header.NeedsWitnesses = usesWitnesses || state.unsettledBytes > 0
 	logBytes.Set(float64(e.log.nextSequence - header.Floor))
 	return header
 }
@@ -192,7 +213,7 @@ func (e *Engine) computeHeader() commitlog.Header {
 // truncateLog removes the records that no replay needs. One goroutine calls it at a time.
 func (e *Engine) truncateLog() error {
 	header := e.computeHeader()
-	if header.Floor == e.log.floor {
+	if header.Floor == e.log.floor && header.NeedsWitnesses == e.log.witnesses.isAnnounced {
 		return nil
 	}
 	if _, err := e.background.Commit(commitlog.Truncate(header, e.log.floor)); err != nil {
@@ -200,7 +221,7 @@ func (e *Engine) truncateLog() error {
 	}
 	e.log.mutex.Lock()
 	defer e.log.mutex.Unlock()
-	e.log.floor = header.Floor
+	e.log.floor, e.log.witnesses.isAnnounced = header.Floor, header.NeedsWitnesses
 	e.updateBackPressure()
 	return nil
 }

@@ -24,6 +24,7 @@ var (
 		Help:    "Time to read the commit log of a crashed adapter.",
 		Buckets: prometheus.ExponentialBuckets(0.005, 2, 12),
 	})
+	earlyAnswers         = newCounter("early_answers_total", "Locks answered before the store had them.")
 	logFullWaits         = newCounter("log_full_waits_total", "Writes that waited because checkpoints were behind.")
 	checkpointedKeys     = newCounter("checkpointed_keys_total", "Store keys that checkpoints wrote.")
 	adoptedKeys          = newCounter("adopted_keys_total", "Store keys taken over from the logs of crashed adapters.")

@@ -92,6 +92,9 @@ func (r *Range) Close(ctx context.Context) error {
 	if err := r.waitForWrites(ctx, false); err != nil {
 		return err
 	}
+	if err := r.stream.waitUntilSettled(ctx); err != nil {
+		return err
+	}
 	return r.Checkpoint(ctx)
 }
 

@@ -96,6 +96,11 @@ func (e *Engine) readRevokedLog(log *revokedLog) error {
 	if err := stored.Update(e.readStore, header); err != nil {
 		return err
 	}
+	if header.NeedsWitnesses {
+		if err := e.recoverWitnessed(header, &stored); err != nil {
+			return err
+		}
+	}
 	log.streams = stored.ListStreams()
 	keys := make(map[uint64][]byte, len(log.streams))
 	for _, s := range log.streams {

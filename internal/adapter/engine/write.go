@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -41,6 +42,11 @@ type WriteObserver interface {
 	OnPrepared()
 	// OnDiscarded is called instead of OnPrepared when the command ends in that way.
 	OnDiscarded()
+	// GrantsLock is called after OnPrepared. It reports whether the write hands a lock to a waiter.
+	GrantsLock() bool
+	// OnWitnessed may be called before OnSettled of a write that grants a lock, once
+	// the write can no longer be lost.
+	OnWitnessed()
 	// OnSettled is called with the outcome of a PendingWrite's commit, before it is published.
 	OnSettled(err error)
 	// OnCompleted follows OnSettled once the latches are released, before WriteOptions.Signal.
@@ -63,6 +69,11 @@ type writer struct {
 	plan  mvcc.Plan
 	// request is the plan's only step.
 	request groupcommit.Request
+	// isWitnessed means that a copy of the request's entry has left for the witnesses.
+	isWitnessed bool
+	// completionMutex guards isCompleted. The store and the witnesses race to set it.
+	completionMutex sync.Mutex
+	isCompleted     bool
 
 	bypassesCache bool
 
@@ -132,13 +143,8 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 		return pending, err
 	}
 	isHandedOff = true
-	if r.engine.config.KeepPessimisticLocksInMemory && w.publishLocksEarly() {
-		w.observer = nil
-	} else {
-		pending = PendingWrite{region: r, write: &w.write}
-	}
 	w.commit(options)
-	return pending, nil
+	return PendingWrite{region: r, write: &w.write}, nil
 }
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
@@ -234,16 +240,33 @@ func (w *writer) commit(options WriteOptions) {
 		e.bulk.Submit(w.request)
 	} else {
 		w.request.SkipsCommitInterval = options.SkipsCommitInterval
+		w.answerEarly(w.observer != nil && w.observer.GrantsLock())
 		e.foreground.Submit(w.request)
 	}
 }
 
 func (w *writer) onCommitted(version kv.Version, err error) {
-	if err == nil {
-		w.region.stream.publish(&w.request, version, w.wasUnlocked)
+	if w.isWitnessed {
+		err = w.settleWitnessed(err)
 	}
-	w.region.stream.settle(&w.request.Entry)
-	w.complete(err)
+	w.completeOnce(version, err)
+}
+
+// completeOnce publishes the request, unless that was done before. version is 0 until the store commit is settled.
+func (w *writer) completeOnce(version kv.Version, err error) (isFirst bool) {
+	w.completionMutex.Lock()
+	defer w.completionMutex.Unlock()
+	s := &w.region.stream
+	if isFirst, w.isCompleted = !w.isCompleted, true; isFirst && err == nil {
+		s.publish(&w.request, version, w.wasUnlocked)
+	}
+	if version != 0 || err != nil {
+		s.settle(&w.request.Entry)
+	}
+	if isFirst {
+		w.complete(err)
+	}
+	return isFirst
 }
 
 func (w *writer) wasUnlocked(storeKey []byte) bool {
@@ -312,20 +335,4 @@ func (w *writer) publishLocks() {
 			w.region.locks.SetLock(update.Key, update.Lock)
 		}
 	}
-}
-
-// publishLocksEarly publishes the write before its commit if it only adds
-// pessimistic locks and the lock table can hold them. The latches stay held.
-func (w *writer) publishLocksEarly() bool {
-	for _, update := range w.batch.Updates {
-		if update.HasHeadChange || update.Lock == nil || update.Lock.Type != mvcc.LockPessimistic ||
-			w.findState(update.Key).GetStoredLock() != nil {
-			return false
-		}
-	}
-	r := w.region
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	w.publishLocks()
-	return !r.locks.IsSpilled
 }

@@ -56,6 +56,11 @@ func (w *WakeUp) SetResult(result *kvrpcpb.PessimisticLockKeyResult, err error) 
 	w.execution = &Outcome{Kind: Executed, Result: result, Err: err}
 }
 
+// IsGrant reports whether the releaser has given the lock to the fair waiter.
+func (w *WakeUp) IsGrant() bool {
+	return w.execution != nil && w.execution.Err == nil
+}
+
 // Complete wakes the waiters after the release became durable.
 func (w *WakeUp) Complete() {
 	m, queue := w.manager, w.queue

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -18,11 +18,7 @@ const (
 	compressedRecordFormat = 2
 )
 
-const (
-	minCompressedBytes = 1 << 10
-	// maxRecordBytes exceeds any store transaction, and bounds what a decoder allocates.
-	maxRecordBytes = 16 << 20
-)
+const minCompressedBytes = 1 << 10
 
 // Header exists from before a log's first entry until the log is deleted.
 type Header struct {
@@ -125,8 +121,8 @@ func (b *RecordBuilder) Finish(mutations []kv.Mutation, incarnation uint64, part
 	}
 	format, payload := byte(plainRecordFormat), b.entries
 	if len(payload) >= minCompressedBytes {
-		if b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], payload); len(b.compressed) < len(payload) {
-			format, payload = compressedRecordFormat, b.compressed
+		if compressed, err := minlz.Encode(b.compressed[:cap(b.compressed)], payload, minlz.LevelFastest); err == nil && len(compressed) < len(payload) {
+			format, payload, b.compressed = compressedRecordFormat, compressed, compressed
 		}
 	}
 	b.record = binaryreader.AppendPrefixed(append(b.record[:0], format), payload)
@@ -148,10 +144,8 @@ func decodeRecord(data []byte) ([]Entry, error) {
 	case format == plainRecordFormat:
 		return DecodeEntries(payload)
 	case format == compressedRecordFormat:
-		if length, err := s2.DecodedLen(payload); err == nil && length <= maxRecordBytes {
-			if payload, err = s2.Decode(nil, payload); err == nil {
-				return DecodeEntries(payload)
-			}
+		if payload, err := minlz.Decode(nil, payload); err == nil {
+			return DecodeEntries(payload)
 		}
 	}
 	return nil, fmt.Errorf("%w: invalid record of %d bytes with format %d", ErrCorrupt, len(data), format)
