@@ -102,7 +102,7 @@ func (s *tableSession) loadRows() {
 		_ = s.lockKeys(holder, s.table.formatKey(firstIndex+1))
 		defer func() { _ = holder.Rollback() }()
 	}
-	s.writeRows(values, false, nil)
+	s.writeRows(values, false, s.table.formatKey(firstIndex))
 }
 
 func (s *tableSession) lockKeys(txn *transaction.KVTxn, keys ...[]byte) error {
