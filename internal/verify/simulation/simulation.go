@@ -222,7 +222,10 @@ func (s *simulation) verifyStoredData() {
 	requireNoError("check the stored records", err)
 	regions, err := topology.Check(context.Background(), s.cluster.store)
 	requireNoError("check the stored topology", err)
-	if len(data.Problems)+len(regions.Problems) > 0 {
-		failRun("violation of stored data: records %v, topology %v", data.Problems, regions.Problems)
+	if len(data.Problems) > 0 {
+		failRun("violation of stored data: key %q: %s (%d problems in all)", data.Problems[0].Key, data.Problems[0].Description, len(data.Problems))
+	}
+	if len(regions.Problems) > 0 {
+		failRun("violation of stored topology: %v", regions.Problems)
 	}
 }
