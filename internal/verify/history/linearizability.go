@@ -71,7 +71,7 @@ func listOperations(r *round, key string) []porcupine.Operation {
 	repeatCounts := map[string]int{}
 	for _, c := range r.commands {
 		o, isRelevant := project(c, []byte(key))
-		if !isRelevant {
+		if !isRelevant || reportsPendingLock(r, c) {
 			continue
 		}
 		returnTime := c.returnTime
