@@ -29,3 +29,11 @@ While the others have a quorum, a starting member replaces its ID and joins as a
 ## Figures
 
 Three members in one process on the in-memory store, with up to 100 keys, on a shared 32-core machine: a rejoin takes about 0.1 s, a restart of all members 0.2 to 1.4 s, and a survivor of two crashes 5 s, of which 4 s is its wait for a quorum.
+
+## A second campaign that returned early
+
+`TestEtcdRecipesSurviveFailures` once saw the second DDL candidate's `Campaign` return while the first was owner, and did not say whether it had won. With the error printed, 16 copies of the test on two cores of a busy machine failed 2 of 327 runs. Both were in the first round, with `Unavailable: error reading from server: EOF`. So it had failed, and there were never two owners.
+
+etcd's client retries reads and watches after that error, which leaves the campaign's write. The test waited until another client saw the candidate's key, and then killed a member that had not yet sent the reply. That is an unknown result on any etcd. The test now waits until the candidate watches, and reports a failure and a win separately. It then passed all of 989 runs under the same conditions.
+
+The first guess was wrong: that a member which restarts etcd behind its open port ends watches with `Canceled`, which the client takes as final. In 35 such restarts all 632 watches ended with `Unavailable`, so the proxy was left unchanged.

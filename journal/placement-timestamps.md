@@ -47,3 +47,7 @@ Measured with 40 streams of single requests, on a shared 32-core machine:
 | Separate process, `--max-procs 8` | 68 | 23,000 to 31,000 (3 runs) | 55 to 58 µs |
 
 The guess that the default codec would matter was wrong: marshalling is 4% of the server's profile. System calls are 43%, and most of the rest is gRPC passing each message through three goroutines. The next step would be an HTTP/2 path for this one method, which was not tried.
+
+## A frozen leader
+
+A successor leads after 1.25 s, but a client waits for its own 3 s timeout on the frozen leader's stream, and no other member can end that wait. A 3 s lock can expire meanwhile. Holding the physical time back at such a failover was not built, for the reason in `lock-expiry-after-outage.md`: timestamps would trail the wall clock for over a minute. The delay of expiry belongs in the adapters, whose own timestamp requests stall in the same way.

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/opt"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/ops/admin"
+	"github.com/parvane/kvbridge/internal/ops/restore"
+)
+
+const etcdBackupTimeout = 2 * time.Minute
+
+func init() {
+	registerEtcdCommand("save-etcd FILE", "Write etcd's permanent keys, which a backup of the store lacks, to a file", saveEtcd)
+	registerEtcdCommand("load-etcd FILE", "Create the keys that save-etcd wrote, in a restored cluster", loadEtcd)
+}
+
+func registerEtcdCommand(usage, summary string, run func(ctx context.Context, options *adminOptions, etcd *clientv3.Client, path string) error) {
+	var options adminOptions
+	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(1)}
+	options.register(command, func(ctx context.Context, _ *admin.Client, args []string) error {
+		tlsConfig, err := options.security.ClientTLS()
+		if err != nil {
+			return err
+		}
+		etcd, err := clientv3.New(clientv3.Config{Endpoints: trimSchemes(options.pdAddresses), TLS: tlsConfig, Logger: zap.NewNop()})
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		ctx, cancel := context.WithTimeout(ctx, etcdBackupTimeout)
+		defer cancel()
+		return run(ctx, &options, etcd, args[0])
+	})
+}
+
+func saveEtcd(ctx context.Context, _ *adminOptions, etcd *clientv3.Client, path string) error {
+	backup, err := restore.SaveEtcd(ctx, etcd)
+	if err != nil {
+		return fmt.Errorf("read etcd: %w", err)
+	}
+	encoded, err := json.Marshal(backup)
+	if err != nil {
+		return err
+	}
+	if err := datadir.WriteFileAtomically(path, encoded); err != nil {
+		return err
+	}
+	fmt.Printf("saved %d keys\n", len(backup.Pairs))
+	return nil
+}
+
+func loadEtcd(ctx context.Context, options *adminOptions, etcd *clientv3.Client, path string) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	backup, err := restore.DecodeEtcdBackup(encoded)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	placement, err := pd.NewClientWithContext(ctx, etcd.Endpoints(), pd.SecurityOption{}, opt.WithGRPCDialOptions(options.security.GRPCDialer()))
+	if err != nil {
+		return fmt.Errorf("connect to placement: %w", err)
+	}
+	defer placement.Close()
+	// An update to 0 returns the safe point in force.
+	gcSafePoint, err := placement.UpdateGCSafePoint(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("read the GC safe point: %w", err)
+	}
+	conflictingKeys, err := restore.LoadEtcd(ctx, etcd, backup, gcSafePoint)
+	if err != nil {
+		return err
+	}
+	if len(conflictingKeys) > 0 {
+		return fmt.Errorf("these keys exist with other values and were left unchanged; the others were loaded: %q", conflictingKeys)
+	}
+	fmt.Printf("loaded %d keys\n", len(backup.Pairs))
+	return nil
+}
