@@ -11,6 +11,9 @@
 #   CORE_PLAN       "A S L": cores of each adapter, of each storage node, and of all log and
 #                   placement nodes together. The load generator gets the rest. "none" pins
 #                   nothing. The default is "3 2 3" on 32 cores or more; see journal/core-pinning.md.
+#   ENGINE          "tikv" runs `tikv-reference cluster` with tikv-server from PATH. Its nodes
+#                   share the cores that CORE_PLAN gives all servers, or with TIKV_PINNING=separate
+#                   get a third each. CLUSTER_FLAGS then goes to that command.
 #
 # The scripts need jq and taskset.
 
@@ -18,6 +21,10 @@ repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 if [ -z "${KVBRIDGE:-}" ]; then
   KVBRIDGE=$repository/bin/kvbridge
   go -C "$repository" build -o "$KVBRIDGE" ./cmd/kvbridge
+fi
+if [ "${ENGINE:-}" = tikv ] && [ -z "${SERVER:-}" ]; then
+  SERVER=$repository/bin/tikv-reference
+  go -C "$repository" build -o "$SERVER" ./cmd/tikv-reference
 fi
 work_directory=$(mktemp -d)
 cluster_directory=$work_directory/cluster
@@ -29,14 +36,22 @@ load_cores=0-$((core_count - 1))
 load_procs=$(((core_count + 1) / 2))
 trap 'stop_cluster; rm -rf "$work_directory"' EXIT
 
+# count_server_cores prints the cores that CORE_PLAN gives all servers together.
+count_server_cores() {
+  awk -v all="$core_count" '{ print $1 == "none" ? all : 3 * ($1 + $2) + $3 }' <<<"$core_plan"
+}
+
 # start_cluster starts the cluster, or reopens its data, and waits until it serves.
 start_cluster() {
-  local thread_flags=
+  local thread_flags='' engine_flags
   [ "$core_plan" = none ] || thread_flags="--max-procs ${core_plan%% *}"
+  engine_flags=(--adapter-flags "$thread_flags ${ADAPTER_FLAGS:-}")
+  # A TiKV node gets the cache memory of an adapter and a storage node together.
+  [ "${ENGINE:-}" != tikv ] || engine_flags=(--cores "$((($(count_server_cores) + 2) / 3))" --cache-mib 2048)
   rm -f "$cluster_directory/cluster.json"
   # shellcheck disable=SC2086 # CLUSTER_FLAGS is a list of words.
   "${SERVER:-$KVBRIDGE}" cluster --data-dir "$cluster_directory" --base-port "${BASE_PORT:-12000}" \
-    --adapter-flags "$thread_flags ${ADAPTER_FLAGS:-}" ${CLUSTER_FLAGS:-} >"$work_directory/cluster.log" 2>&1 &
+    "${engine_flags[@]}" ${CLUSTER_FLAGS:-} >"$work_directory/cluster.log" 2>&1 &
   cluster_pid=$!
   until [ -f "$cluster_directory/cluster.json" ]; do
     kill -0 "$cluster_pid" 2>/dev/null || { cat "$work_directory/cluster.log" >&2; return 1; }
@@ -51,10 +66,18 @@ pin_nodes() {
   local adapter_cores storage_cores shared_cores role pid first count next
   read -r adapter_cores storage_cores shared_cores <<<"$core_plan"
   next=$shared_cores
+  [ "${ENGINE:-}" != tikv ] || shared_cores=$(count_server_cores) next=0
   while read -r role pid; do
     case $role in
       adapter) first=$next count=$adapter_cores next=$((next + count)) ;;
       storage) first=$next count=$storage_cores next=$((next + count)) ;;
+      tikv)
+        if [ "${TIKV_PINNING:-}" = separate ]; then
+          first=$next count=$((shared_cores / 3)) next=$((next + count))
+        else
+          first=0 count=$shared_cores next=$shared_cores
+        fi
+        ;;
       *) first=0 count=$shared_cores ;;
     esac
     # A thread that ends meanwhile, or a killed node, makes taskset fail.
