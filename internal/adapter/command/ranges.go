@@ -24,7 +24,7 @@ const routingRetryDelay = 10 * time.Millisecond
 func (s *Service) KvDeleteRange(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) (*kvrpcpb.DeleteRangeResponse, error) {
 	err := txn.CheckAPIVersion(request.Context, "delete_range")
 	if err == nil {
-		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{}, func(region *ownership.Region) error {
+		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true}, func(region *ownership.Region) error {
 			// The encoded form of an empty end is the smallest key, not infinity.
 			err := checkDeletedRange(region, txn.EncodeKey(request.StartKey), txn.EncodeKey(request.EndKey))
 			if err != nil || request.NotifyOnly {
@@ -40,15 +40,7 @@ func (s *Service) KvDeleteRange(ctx context.Context, request *kvrpcpb.DeleteRang
 // checkDeletedRange takes keys in the form of the region's wire bounds.
 func checkDeletedRange(owned *ownership.Region, start, end []byte) error {
 	region := viewRegion(owned, mvcc.Raw)
-	switch {
-	case len(end) > 0 && bytes.Compare(start, end) >= 0:
-		return regionerror.NewMessage("invalid delete range command: start_key is not below end_key")
-	case !region.Contains(start):
-		return region.NewKeyNotInRegionError(start)
-	case region.IsPastEnd(end) || (len(end) == 0 && len(region.End) > 0):
-		return region.NewKeyNotInRegionError(end)
-	}
-	return nil
+	return region.CheckDeletedRange(start, end)
 }
 
 // UnsafeDestroyRange removes a range from every region that lists this adapter as
@@ -119,10 +111,16 @@ func (d *rangeDestroyer) destroyFirstRegion(ctx context.Context, start, end []by
 		// The owner of a region in flashback accepts only its own call.
 		return end, nil
 	}
-	return end, d.destroyRemotely(ctx, owner.Address, &kvrpcpb.DeleteRangeRequest{
+	ctx, cancel := regions.WithAdapterFence(ctx, record.OwnerStoreID)
+	defer cancel()
+	err = d.destroyRemotely(ctx, owner.Address, &kvrpcpb.DeleteRangeRequest{
 		Context:  &kvrpcpb.Context{RegionId: record.ID, RegionEpoch: record.Epoch(), Peer: record.Leader()},
 		StartKey: start, EndKey: end,
 	})
+	if err != nil && errors.Is(context.Cause(ctx), ownership.ErrAdapterDeposed) {
+		err = regionerror.NewNotLeader(record.ID, nil)
+	}
+	return end, err
 }
 
 func (d *rangeDestroyer) destroyLocally(ctx context.Context, regionID uint64, start, end []byte) error {

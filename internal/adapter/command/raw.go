@@ -128,19 +128,20 @@ type rawWriteCommand struct {
 	txn.RawWrite
 	name   string
 	hasTTL bool
-	// isAtomic is the for_cas flag. All raw writes are latched here, so it only
-	// skips the key size check, as in TiKV.
-	isAtomic bool
 	// condition, if set, decides under the latches whether to write.
 	condition func(mvcc.Writer, *txn.Region) (bool, error)
 }
 
 func (c *rawWriteCommand) validate() (mvcc.Keyspace, error) {
-	if err := txn.CheckAPIVersion(c.Context, c.name); err != nil {
+	name := c.name
+	if c.IsAtomic && c.condition == nil {
+		name = "raw_atomic_store"
+	}
+	if err := txn.CheckAPIVersion(c.Context, name); err != nil {
 		return 0, err
 	}
 	keyspace, err := findRawKeyspace(c.ColumnFamily)
-	if err == nil && !c.isAtomic {
+	if err == nil && !c.IsAtomic {
 		err = checkRawKeySizes(c.Keys...)
 	}
 	switch {
@@ -175,7 +176,7 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 		return err
 	}
 	defer permit.Release()
-	lookup := ownership.LookupOptions{WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes)}
+	lookup := ownership.LookupOptions{WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), IsBlindWrite: !command.IsAtomic}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
 		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}
@@ -193,9 +194,9 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 // RawPut writes one raw key.
 func (s *Service) RawPut(ctx context.Context, request *kvrpcpb.RawPutRequest) (*kvrpcpb.RawPutResponse, error) {
 	regionError, text, err := splitErrorText(s.writeRaw(ctx, rawWriteCommand{
-		name: "raw_put", hasTTL: request.Ttl != 0, isAtomic: request.ForCas,
+		name: "raw_put", hasTTL: request.Ttl != 0,
 		RawWrite: txn.RawWrite{
-			Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}, Values: [][]byte{request.Value}},
+			IsAtomic: request.ForCas, Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}, Values: [][]byte{request.Value}},
 	}))
 	return &kvrpcpb.RawPutResponse{RegionError: regionError, Error: text}, err
 }
@@ -203,9 +204,9 @@ func (s *Service) RawPut(ctx context.Context, request *kvrpcpb.RawPutRequest) (*
 // RawBatchPut writes several raw keys atomically.
 func (s *Service) RawBatchPut(ctx context.Context, request *kvrpcpb.RawBatchPutRequest) (*kvrpcpb.RawBatchPutResponse, error) {
 	command := rawWriteCommand{
-		name: "raw_batch_put", isAtomic: request.ForCas,
+		name:     "raw_batch_put",
 		hasTTL:   slices.ContainsFunc(request.Ttls, func(ttl uint64) bool { return ttl != 0 }),
-		RawWrite: txn.RawWrite{Context: request.Context, ColumnFamily: request.Cf},
+		RawWrite: txn.RawWrite{IsAtomic: request.ForCas, Context: request.Context, ColumnFamily: request.Cf},
 	}
 	pairs := request.Pairs
 	if len(request.Ttls) > 1 {
@@ -222,8 +223,8 @@ func (s *Service) RawBatchPut(ctx context.Context, request *kvrpcpb.RawBatchPutR
 // RawDelete removes one raw key.
 func (s *Service) RawDelete(ctx context.Context, request *kvrpcpb.RawDeleteRequest) (*kvrpcpb.RawDeleteResponse, error) {
 	regionError, text, err := splitErrorText(s.writeRaw(ctx, rawWriteCommand{
-		name: "raw_delete", isAtomic: request.ForCas,
-		RawWrite: txn.RawWrite{Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}},
+		name:     "raw_delete",
+		RawWrite: txn.RawWrite{IsAtomic: request.ForCas, Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}},
 	}))
 	return &kvrpcpb.RawDeleteResponse{RegionError: regionError, Error: text}, err
 }
@@ -231,8 +232,8 @@ func (s *Service) RawDelete(ctx context.Context, request *kvrpcpb.RawDeleteReque
 // RawBatchDelete removes several raw keys atomically.
 func (s *Service) RawBatchDelete(ctx context.Context, request *kvrpcpb.RawBatchDeleteRequest) (*kvrpcpb.RawBatchDeleteResponse, error) {
 	regionError, text, err := splitErrorText(s.writeRaw(ctx, rawWriteCommand{
-		name: "raw_batch_delete", isAtomic: request.ForCas,
-		RawWrite: txn.RawWrite{Context: request.Context, ColumnFamily: request.Cf, Keys: request.Keys},
+		name:     "raw_batch_delete",
+		RawWrite: txn.RawWrite{IsAtomic: request.ForCas, Context: request.Context, ColumnFamily: request.Cf, Keys: request.Keys},
 	}))
 	return &kvrpcpb.RawBatchDeleteResponse{RegionError: regionError, Error: text}, err
 }
@@ -240,9 +241,9 @@ func (s *Service) RawBatchDelete(ctx context.Context, request *kvrpcpb.RawBatchD
 // RawCompareAndSwap writes one raw key if it has the expected state.
 func (s *Service) RawCompareAndSwap(ctx context.Context, request *kvrpcpb.RawCASRequest) (response *kvrpcpb.RawCASResponse, err error) {
 	err = s.writeRaw(ctx, rawWriteCommand{
-		name: "raw_compare_and_swap", hasTTL: request.Ttl != 0, isAtomic: true,
+		name: "raw_compare_and_swap", hasTTL: request.Ttl != 0,
 		RawWrite: txn.RawWrite{
-			Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}, Values: [][]byte{request.Value}},
+			IsAtomic: true, Context: request.Context, ColumnFamily: request.Cf, Keys: [][]byte{request.Key}, Values: [][]byte{request.Value}},
 		condition: func(writer mvcc.Writer, region *txn.Region) (isMet bool, err error) {
 			response, err = txn.RawCompare(writer, region, request)
 			return response.GetSucceed(), err
@@ -260,7 +261,7 @@ func (s *Service) RawDeleteRange(ctx context.Context, request *kvrpcpb.RawDelete
 	keyspace, familyErr := findRawKeyspace(request.Cf)
 	err := cmp.Or(checkRawKeySizes(request.StartKey, request.EndKey), txn.CheckAPIVersion(request.Context, "raw_delete_range"), familyErr)
 	if err == nil {
-		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{}, func(region *ownership.Region) error {
+		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true}, func(region *ownership.Region) error {
 			if err := checkDeletedRange(region, request.StartKey, request.EndKey); err != nil {
 				return err
 			}

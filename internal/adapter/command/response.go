@@ -1,6 +1,8 @@
 package command
 
 import (
+	"errors"
+
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -21,11 +23,11 @@ func splitErrorList(err error) (*errorpb.Error, []*kvrpcpb.KeyError, error) {
 
 // splitErrorText is for responses with an error string.
 func splitErrorText(err error) (*errorpb.Error, string, error) {
-	regionError, keyError, transportErr := txn.SplitError(err)
-	if keyError != nil {
-		return nil, err.Error(), nil
+	if keyError, isKeyError := errors.AsType[*txn.KeyError](err); isKeyError {
+		return nil, keyError.GetText(), nil
 	}
-	return regionError, "", transportErr
+	regionError, _, err := txn.SplitError(err)
+	return regionError, "", err
 }
 
 // selectPairs returns pairs after a success. A key error of the whole request is

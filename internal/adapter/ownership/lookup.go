@@ -3,6 +3,7 @@ package ownership
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,9 @@ type LookupOptions struct {
 	ReadTS uint64
 	// IsFlashback marks the flashback commands, which pass any mark.
 	IsFlashback bool
+	// IsBlindWrite marks the writes for which TiKV takes no snapshot. It looks for
+	// their region before it checks the store id.
+	IsBlindWrite bool
 
 	// checksConfVersion makes the epoch check compare both fields.
 	checksConfVersion bool
@@ -101,12 +105,17 @@ func isCurrentRequest(found *Region, storeID uint64, request *kvrpcpb.Context) b
 }
 
 func (m *Manager) lookUpSlowly(ctx context.Context, request *kvrpcpb.Context, options LookupOptions) (*Region, *regionError) {
+	id := request.GetRegionId()
 	if actual := m.StoreID(); request.GetPeer().GetStoreId() != actual {
 		return nil, newStoreNotMatchError(request.GetPeer().GetStoreId(), actual)
 	}
-	return m.waitForRegion(ctx, request.GetRegionId(), func(view *topology.Topology) *regionError {
+	found, err := m.waitForRegion(ctx, id, func(view *topology.Topology) *regionError {
 		return checkRequest(view, request, options)
 	})
+	if err != nil && err.RegionNotFound != nil && !options.IsBlindWrite {
+		err.Message = fmt.Sprintf("region %d is missing", id)
+	}
+	return found, err
 }
 
 // OpenRegion returns the owned region id for background work. It makes no check

@@ -83,6 +83,14 @@ func NewEpochNotMatch(record *topology.Region, request *metapb.RegionEpoch, sibl
 	}}
 }
 
+// NewSplitEpochNotMatch is NewEpochNotMatch for a split, whose message differs.
+func NewSplitEpochNotMatch(record *topology.Region, request *metapb.RegionEpoch) *Error {
+	err := NewEpochNotMatch(record, request, nil)
+	err.Wire.Message = fmt.Sprintf("EpochNotMatch [region %d] %d epoch changed %s != %s, retry later",
+		record.ID, record.Leader().GetId(), formatEpoch(record.Epoch()), formatEpoch(request))
+	return err
+}
+
 // formatEpoch omits zero fields, as the protobuf text format does.
 func formatEpoch(epoch *metapb.RegionEpoch) string {
 	var fields []string

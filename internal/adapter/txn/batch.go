@@ -66,6 +66,7 @@ type Batch struct {
 	maxTS uint64
 	// spansEntries is set when TiKV divides the writes among several small log entries.
 	spansEntries bool
+	entryFlags   uint64
 
 	// A request can repeat a key any number of times. These maps keep the results
 	// whose cost depends on the stored state, so that a repeat costs constant time.
@@ -108,7 +109,8 @@ func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int
 		return ruleErr
 	}
 	if !b.spansEntries {
-		if err := checkEntrySize(b.measureWrites(position{}, computeRequestBytes), context, maxEntryBytes); err != nil {
+		header := entryHeader{term: b.region.Record.Term, flags: b.entryFlags}
+		if err := checkEntrySize(b.measureWrites(position{}, computeRequestBytes), context, header, maxEntryBytes); err != nil {
 			return err
 		}
 	}
@@ -168,7 +170,7 @@ func (b *Batch) raiseMaxTS(ts uint64) {
 // getLock is every rule's first read of key, and so checks the region.
 func (b *Batch) getLock(key []byte) (lock *mvcc.Lock) {
 	if b.err == nil && !b.region.Contains(key) {
-		b.err = b.region.newKeyOutsideRegionError()
+		b.err = b.region.newKeyOutsideRegionError(key)
 	}
 	if b.prefetch(mvcc.PrefetchLocks) {
 		lock, b.err = b.reader.GetLock(key)

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/raft_cmdpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -34,14 +36,24 @@ func GetEncodedKeyLength(key []byte) int {
 	return (len(key)/8 + 1) * 9
 }
 
-func checkEntrySize(writeBytes int, context *kvrpcpb.Context, maxEntryBytes int) error {
+// entryHeader holds the header fields that do not come from the request.
+type entryHeader struct {
+	// term is set for the commands that read a snapshot.
+	term, flags uint64
+}
+
+// onePhaseFlag marks the entry of a one-phase commit.
+const onePhaseFlag = 1
+
+func checkEntrySize(writeBytes int, context *kvrpcpb.Context, fields entryHeader, maxEntryBytes int) error {
 	group := context.GetResourceControlContext().GetResourceGroupName()
 	if writeBytes == 0 || writeBytes+maxHeaderBytes+len(group) <= maxEntryBytes {
 		return nil
 	}
 	header := raft_cmdpb.RaftRequestHeader{
 		RegionId: context.GetRegionId(), Peer: context.GetPeer(), RegionEpoch: context.GetRegionEpoch(),
-		Term: context.GetTerm(), SyncLog: context.GetSyncLog(), ReplicaRead: context.GetReplicaRead(), ResourceGroupName: group,
+		Term: cmp.Or(fields.term, context.GetTerm()), Flags: fields.flags,
+		SyncLog: context.GetSyncLog(), ReplicaRead: context.GetReplicaRead(), ResourceGroupName: group,
 	}
 	if size := writeBytes + computeFieldBytes(header.Size()); size > maxEntryBytes {
 		return regionerror.NewEntryTooLarge(context.GetRegionId(), size)

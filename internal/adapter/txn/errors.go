@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,13 +23,18 @@ import (
 // The command that returns it wrote nothing.
 type KeyError struct {
 	Wire kvrpcpb.KeyError
-	// kind names the error for logs and for the responses that carry only a string.
+	// kind names the error for logs.
 	kind string
+	// text, unless empty, replaces kind in the responses that carry only a string.
+	text string
 	// commitTS is set for kindCommitted.
 	commitTS uint64
 }
 
 func (e *KeyError) Error() string { return e.kind }
+
+// GetText returns the error for a response that carries only a string. It can contain keys.
+func (e *KeyError) GetText() string { return cmp.Or(e.text, e.kind) }
 
 // toError converts a nil pointer to a nil error.
 func (e *KeyError) toError() error {
@@ -161,6 +167,12 @@ func NewInvalidRequestError(format string, arguments ...any) *KeyError {
 	return newAbortError(message, fmt.Sprintf("Error(Txn(Error(Other(%q))))", message))
 }
 
+// newInvalidMutationError is NewInvalidRequestError for the checks that TiKV makes for each key.
+func newInvalidMutationError(format string, arguments ...any) *KeyError {
+	message := fmt.Sprintf(format, arguments...)
+	return newAbortError(message, formatMvccError("Other(%q)", message))
+}
+
 // NewInvalidColumnFamilyError refuses a raw command on an unknown column family.
 func NewInvalidColumnFamilyError(name string) *KeyError {
 	return newAbortError("invalid cf name: "+name, fmt.Sprintf("Error(InvalidCf(%q))", name))
@@ -185,9 +197,18 @@ func CheckAPIVersion(context *kvrpcpb.Context, command string) error {
 
 // newKeyOutsideRegionError is the answer to a point lookup outside the region.
 // Only seeks and writes give the KeyNotInRegion region error.
-func (r *Region) newKeyOutsideRegionError() *KeyError {
-	message := fmt.Sprintf("key is not in region %d", r.Record.ID)
-	return newAbortError(message, formatMvccError("Kv(Error(Other(\"NotInRange: %s\")))", message))
+func (r *Region) newKeyOutsideRegionError(key []byte) *KeyError {
+	err := r.newRawKeyOutsideRegionError(EncodeKey(key))
+	err.Wire.Abort = "Error(Txn(Error(Mvcc(" + err.Wire.Abort + "))))"
+	return err
+}
+
+func (r *Region) newRawKeyOutsideRegionError(key []byte) *KeyError {
+	// TiKV wraps this message twice, and each layer quotes it.
+	message := strconv.Quote(fmt.Sprintf(`"Key %X is out of [region %d] [%X, %X)"`, key, r.Record.ID, r.Record.StartKey, r.Record.EndKey))
+	err := newAbortError(fmt.Sprintf("key is not in region %d", r.Record.ID), "Error(Kv(Error(Other("+message+"))))")
+	err.text = "unknown error " + message
+	return err
 }
 
 func (r *Region) newInvalidRangeError(start, end []byte) *KeyError {
@@ -203,10 +224,19 @@ func (r *Region) NewKeyNotInRegionError(wireKey []byte) *RegionError {
 	return regionerror.NewKeyNotInRegion(r.Record, wireKey)
 }
 
-// ConvertToAbort returns the form that a region error takes in a field that
-// holds only key errors.
-func ConvertToAbort(regionError *errorpb.Error) *kvrpcpb.KeyError {
-	return &kvrpcpb.KeyError{Abort: formatMvccError("Kv(Error(Request(%s)))", regionError)}
+// convertToAbort returns the form that a KeyNotInRegion error takes in a field that
+// holds only key errors. As in TiKV's protobuf text, empty keys are omitted.
+func convertToAbort(regionError *errorpb.Error) *kvrpcpb.KeyError {
+	formatField := func(name string, key []byte) string {
+		if len(key) == 0 {
+			return ""
+		}
+		return fmt.Sprintf("%s: %X ", name, key)
+	}
+	outside := regionError.GetKeyNotInRegion()
+	return &kvrpcpb.KeyError{Abort: formatMvccError("Kv(Error(Request(message: %q key_not_in_region { %sregion_id: %d %s%s})))",
+		regionError.Message, formatField("key", outside.GetKey()), outside.GetRegionId(),
+		formatField("start_key", outside.GetStartKey()), formatField("end_key", outside.GetEndKey()))}
 }
 
 func formatMvccError(format string, arguments ...any) string {

@@ -55,7 +55,7 @@ func BufferBatchGet(r *Reader, request *kvrpcpb.BufferBatchGetRequest) ([]*kvrpc
 	pairs := r.newPairList(len(keys))
 	for _, key := range keys {
 		if !r.Region.Contains(key) {
-			if err := pairs.addKeyError(&r.Region.newKeyOutsideRegionError().Wire); err != nil {
+			if err := pairs.addKeyError(&r.Region.newKeyOutsideRegionError(key).Wire); err != nil {
 				return nil, err
 			}
 			continue
@@ -121,7 +121,7 @@ func (l *pairList) addKeyError(keyError *kvrpcpb.KeyError) error {
 func (l *pairList) addError(err error) error {
 	regionError, keyError, err := SplitError(err)
 	if regionError != nil {
-		keyError = ConvertToAbort(regionError)
+		keyError = convertToAbort(regionError)
 	}
 	if keyError != nil {
 		return l.addKeyError(keyError)

@@ -24,7 +24,7 @@ var recordOperations = [...]kvrpcpb.Op{
 // GetMvccInfo lists the lock, records and long values of key, newest first.
 func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
 	if !r.Region.Contains(key) {
-		return nil, r.Region.newKeyOutsideRegionError()
+		return nil, r.Region.newKeyOutsideRegionError(key)
 	}
 	info := &kvrpcpb.MvccInfo{}
 	lock, err := r.snapshot.GetLock(key)

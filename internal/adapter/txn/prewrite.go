@@ -175,7 +175,7 @@ func (p *prewriter) addMinCommitTS(minCommitTS uint64) {
 // commitInOnePhase replaces the batch's new locks with records.
 func (p *prewriter) commitInOnePhase() {
 	locks := p.locks
-	p.locks = p.locks[:0]
+	p.locks, p.entryFlags = p.locks[:0], onePhaseFlag
 	for _, change := range locks {
 		p.records = append(p.records,
 			recordChange{key: change.Key, record: buildCommitRecord(change.Lock, p.minCommitTS), writesValue: true})

@@ -28,7 +28,7 @@ func (p *prewriter) prewriteKey(index int) (minCommitTS uint64, isTooLarge bool,
 	isCheckOnly := k.mutation.Op == kvrpcpb.Op_CheckNotExists
 	if p.isPessimistic() {
 		if isCheckOnly {
-			return 0, false, NewInvalidRequestError("cannot handle checkNotExists in pessimistic prewrite")
+			return 0, false, newInvalidMutationError("cannot handle checkNotExists in pessimistic prewrite")
 		}
 		k.action = p.request.PessimisticActions[index]
 	}
@@ -112,7 +112,7 @@ func (k *keyPrewrite) checkSharedLock() *KeyError {
 	case k.lock != nil && !isShared(k.lock), !isSharedMutation && k.own == nil:
 		return NewLockedError(BuildLockInfo(k.key, k.lock))
 	case !isSharedMutation:
-		return NewInvalidRequestError("use Op::SharedLock to prewrite on a shared lock")
+		return newInvalidMutationError("use Op::SharedLock to prewrite on a shared lock")
 	case k.own == nil:
 		return k.newLockNotFoundError(reasonLockMissingAmendFail)
 	}
@@ -273,8 +273,13 @@ func (k *keyPrewrite) writeLock() (minCommitTS uint64, isTooLarge bool, err *Key
 		})
 		return minCommitTS, isTooLarge, nil
 	}
-	if k.generation > 0 || minCommitTS != 0 {
-		return 0, false, NewInvalidRequestError("shared lock prewrite is incompatible with flush, async commit and one-phase commit")
+	switch {
+	case k.generation > 0:
+		return 0, false, newInvalidMutationError("shared lock prewrite does not support non-zero generation, generation: %d", k.generation)
+	case minCommitTS != 0 && k.tryOnePC:
+		return 0, false, newInvalidMutationError("shared lock prewrite is incompatible with one-phase commit")
+	case minCommitTS != 0:
+		return 0, false, newInvalidMutationError("shared lock prewrite cannot use async-commit, falling back to 2PC")
 	}
 	k.updateLock(k.key, k.setMember(k.lock, lock))
 	return 0, isTooLarge, nil

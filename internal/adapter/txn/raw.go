@@ -16,7 +16,7 @@ import (
 // RawGet returns the value of key, if it has one.
 func RawGet(r *Reader, key []byte) (Pair, bool, error) {
 	if !r.Region.Contains(key) {
-		return Pair{}, false, r.Region.newKeyOutsideRegionError()
+		return Pair{}, false, r.Region.newRawKeyOutsideRegionError(key)
 	}
 	version, err := r.snapshot.GetVersion(key, mvcc.RawTimestamp)
 	if err != nil {
@@ -99,7 +99,7 @@ func CompleteRawRanges(ranges []*kvrpcpb.KeyRange, isReverse bool) ([]*kvrpcpb.K
 			end = ranges[index+1].GetStartKey()
 		}
 		if order := bytes.Compare(start, end); len(end) > 0 && (order == 0 || (order < 0) == isReverse) {
-			return nil, NewInvalidRequestError("Invalid KeyRanges")
+			return nil, newAbortError("Invalid KeyRanges", `Error(Other("Invalid KeyRanges"))`)
 		}
 		completed[index] = &kvrpcpb.KeyRange{StartKey: start, EndKey: end}
 	}
@@ -131,6 +131,8 @@ type RawWrite struct {
 	// Values has one value for each key, or is nil to delete the keys.
 	Values        [][]byte
 	MaxEntryBytes int
+	// IsAtomic is the for_cas flag. All raw writes are latched here, so it only selects TiKV's checks.
+	IsAtomic bool
 }
 
 // Apply adds the write to writer.
@@ -146,7 +148,11 @@ func (w *RawWrite) Apply(writer mvcc.Writer, region *Region) error {
 		}
 		size += computeRequestBytes(family, len(key), valueBytes)
 	}
-	if err := checkEntrySize(size, w.Context, w.MaxEntryBytes); err != nil {
+	var header entryHeader
+	if w.IsAtomic {
+		header.term = region.Record.Term
+	}
+	if err := checkEntrySize(size, w.Context, header, w.MaxEntryBytes); err != nil {
 		return err
 	}
 	for index, key := range w.Keys {
@@ -167,7 +173,7 @@ func (w *RawWrite) Apply(writer mvcc.Writer, region *Region) error {
 // returns that state.
 func RawCompare(writer mvcc.Writer, region *Region, request *kvrpcpb.RawCASRequest) (*kvrpcpb.RawCASResponse, error) {
 	if !region.Contains(request.Key) {
-		return nil, region.newKeyOutsideRegionError()
+		return nil, region.newRawKeyOutsideRegionError(request.Key)
 	}
 	version, err := writer.GetVersion(request.Key, mvcc.RawTimestamp)
 	if err != nil || version == nil {

@@ -79,7 +79,7 @@ func (r *Reader) get(key []byte, needsCommitTS bool) (Pair, bool, error) {
 		if level == kvrpcpb.IsolationLevel_RC {
 			return Pair{}, false, r.Region.NewKeyNotInRegionError(encodeKeyAt(key, r.ts))
 		}
-		return Pair{}, false, r.Region.newKeyOutsideRegionError()
+		return Pair{}, false, r.Region.newKeyOutsideRegionError(key)
 	}
 	lock, err := r.snapshot.GetLock(key)
 	if err != nil {

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
@@ -32,6 +33,19 @@ func (r *Region) IsSeekable(key []byte) bool {
 func (r *Region) checkSeek(key []byte) error {
 	if !r.IsSeekable(key) {
 		return r.NewKeyNotInRegionError(EncodeKey(key))
+	}
+	return nil
+}
+
+// CheckDeletedRange takes keys in the form of the region's wire bounds.
+func (r *Region) CheckDeletedRange(start, end []byte) error {
+	switch {
+	case isEmptyRange(start, end):
+		return regionerror.NewMessage(`"invalid delete range command, start_key: %s, end_key: %s"`, formatBytes(start), formatBytes(end))
+	case !r.Contains(start):
+		return r.NewKeyNotInRegionError(start)
+	case r.IsPastEnd(end) || (len(end) == 0 && len(r.End) > 0):
+		return r.NewKeyNotInRegionError(end)
 	}
 	return nil
 }
