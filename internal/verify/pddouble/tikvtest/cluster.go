@@ -4,9 +4,11 @@ package tikvtest
 import (
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,9 +45,26 @@ func Start(t testing.TB, flags ...string) launcher.Info {
 	// The command exits at its own start timeout.
 	for ; ; time.Sleep(pollInterval) {
 		if info, err := launcher.ReadInfo(dataDirectory); err == nil {
+			t.Cleanup(func() { logPanics(t, info) })
 			return info
 		} else if !process.IsRunning() {
 			t.Fatalf("tikv-reference ended:\n%s", process.ReadLogTail())
+		}
+	}
+}
+
+// logPanics explains a failed test whose requests ended a TiKV process.
+func logPanics(t testing.TB, info launcher.Info) {
+	if !t.Failed() {
+		return
+	}
+	for _, node := range info.Nodes {
+		output, err := os.ReadFile(node.LogFile)
+		require.NoError(t, err)
+		for line := range strings.Lines(string(output)) {
+			if strings.Contains(line, "[FATAL]") {
+				t.Logf("%s: %.2000s", node.Name, line)
+			}
 		}
 	}
 }
