@@ -21,7 +21,7 @@ type privateCluster struct {
 	db          *DB
 }
 
-func startPrivateCluster(t *testing.T) privateCluster {
+func startPrivateCluster(t *testing.T, tenantMode string) privateCluster {
 	if _, err := exec.LookPath("fdbserver"); err != nil {
 		t.Skip("needs fdbserver and fdbcli on PATH")
 	}
@@ -34,7 +34,7 @@ func startPrivateCluster(t *testing.T) privateCluster {
 		"-d", directory, "-L", directory, "--knob-min-available-space-ratio", "0.001")
 	require.NoError(t, cluster.server.Start())
 	t.Cleanup(func() { _ = cluster.server.Wait() })
-	cluster.runCommand(t, "configure new single memory")
+	cluster.runCommand(t, "configure new single memory tenant_mode="+tenantMode)
 	cluster.db, err = Open(t.Context(), Config{ClusterFile: cluster.clusterFile, ThreadCount: *threadCountFlag, ConnectTimeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.db.Close()) })
@@ -57,7 +57,7 @@ func (c privateCluster) waitForHealth(t *testing.T, isExpected func(kv.Health) b
 }
 
 func TestHealthOfAvailableLockedAndStoppedCluster(t *testing.T) {
-	cluster := startPrivateCluster(t)
+	cluster := startPrivateCluster(t, "disabled")
 	health := cluster.waitForHealth(t, func(health kv.Health) bool { return health.IsAvailable && health.DataState == "healthy" })
 	require.Equal(t, "single", health.RedundancyMode)
 	require.Regexp(t, "^memory", health.StorageEngine)
@@ -73,8 +73,7 @@ func TestHealthOfAvailableLockedAndStoppedCluster(t *testing.T) {
 }
 
 func TestRequiredTenantRefusesCommit(t *testing.T) {
-	cluster := startPrivateCluster(t)
-	cluster.runCommand(t, "configure tenant_mode=required_experimental")
+	cluster := startPrivateCluster(t, "required_experimental")
 	// The library learns of the mode asynchronously.
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		_, err := commitRows(t.Context(), cluster.db, 0, func() int { return 0 })
