@@ -5,6 +5,8 @@
 #   FDB_BASE_PORT   first of FoundationDB's ports (default 11900)
 #   FDB_LAYOUT      see foundationdb-cluster.sh (default stock, which keeps three copies)
 #   GC_FLAGS        garbage collection during a run (default "--gc-interval 10s --gc-life-time 20s")
+#   DATA_DIRECTORY  keeps the data after the script, so that its next run skips the import. Ports,
+#                   layout and fdbserver flags stay as in the first run (default: a temporary directory)
 #   LOAD_FLAGS      extra flags of each run
 #
 # cluster.sh lists more settings. CORE_PLAN defaults to none here.
@@ -12,14 +14,23 @@
 export GOFLAGS="${GOFLAGS:-} -tags=fdb" FDB_LAYOUT=${FDB_LAYOUT:-stock} CORE_PLAN=${CORE_PLAN:-none}
 source "$(dirname "${BASH_SOURCE[0]}")/cluster.sh"
 fdb_script=$repository/bench/foundationdb-cluster.sh
-fdb_directory=$work_directory/fdb
+data_directory=$(realpath -m "${DATA_DIRECTORY:-$work_directory}")
+fdb_directory=$data_directory/fdb cluster_directory=$data_directory/cluster
 export FDB_CLUSTER_FILE=$fdb_directory/fdb.cluster
 CLUSTER_FLAGS="${CLUSTER_FLAGS:-} --fdb-cluster-file $FDB_CLUSTER_FILE"
 read -ra run_flags <<<"${GC_FLAGS---gc-interval 10s --gc-life-time 20s} ${LOAD_FLAGS:-}"
 trap 'stop_cluster; stop_foundationdb; rm -rf "$work_directory"' EXIT
 
 start_foundationdb() {
-  "$fdb_script" start "$fdb_directory" "${FDB_BASE_PORT:-11900}"
+  local path
+  if [ ! -f "$FDB_CLUSTER_FILE" ]; then
+    "$fdb_script" start "$fdb_directory" "${FDB_BASE_PORT:-11900}"
+    return
+  fi
+  for path in "$fdb_directory"/*.pid; do
+    "$fdb_script" restart "$fdb_directory" "$(basename "$path" .pid)"
+  done
+  fdbcli --timeout 120 --exec getversion >/dev/null
 }
 
 stop_foundationdb() {
