@@ -101,6 +101,11 @@ func TestResolvedTimestampFollowsEveryCommitBelowIt(t *testing.T) {
 	lockTS := f.prewriteKeys(false, "locked")
 	commitTS := f.getTimestamp()
 
+	// The scan sees only a key's newest version, so its row must also cover older ones.
+	var first cdcpb.ChangeDataEvent
+	require.NoError(t, f.openStream(request).RecvMsg(&first))
+	require.Equal(t, request.CheckpointTs, first.Events[0].GetEntries().Entries[0].StartTs)
+
 	stream := f.openStream(request)
 	keys, resolvedTS, err := receiveUntil(stream, 1)
 	require.NoError(t, err)

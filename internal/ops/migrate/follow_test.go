@@ -147,3 +147,20 @@ func TestFollowCompletesTheTransactionsOfCrashedClients(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"primary": "prewritten", "secondary": "prewritten"}, target.readAll())
 }
+
+func TestSyncPointIsNotOlderThanAPredecessorsWrites(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	predecessor, _, err := m.takeOver(t.Context(), modeFollow)
+	require.NoError(t, err)
+	// The lock holds the resolved timestamp below the next commit until it expires.
+	source.prewriteKey("abandoned", "abandoned", source.getTimestamp())
+	source.writeValues(map[string]string{"key": "value"})
+	readTS := source.getTimestamp()
+	require.NoError(t, predecessor.copyKeys(t.Context(), [][]byte{[]byte("key")}, readTS))
+	point := requireCopy(t, m, false).SyncPoint
+	require.Greater(t, point.SourceTS, readTS)
+	require.Equal(t, source.readAt(point.SourceTS), target.readAt(point.TargetTS))
+}

@@ -19,14 +19,15 @@ func TestFollowFromTiKVCoversEveryKeyPrefixAndOrphanedLocks(t *testing.T) {
 	source.writeValues(map[string]string{"removed": "value"})
 	requireCopy(t, m, false)
 	startFollow(t, m)
+	source.writeValues(map[string]string{"removed": ""})
 	requireEqualSyncPoints(t, m, source, target)
 
 	transaction, err := client.Begin()
 	require.NoError(t, err)
 	transaction.SetEnable1PC(true)
-	require.NoError(t, transaction.Delete([]byte("removed")))
+	// With a zero as its last byte, TiKV's change-data service can decode a record as a raw value.
 	for prefix := range 256 {
-		require.NoError(t, transaction.Set([]byte{byte(prefix), 1}, []byte("value")))
+		require.NoError(t, transaction.Set([]byte{byte(prefix), 1}, []byte("value\x00")))
 	}
 	require.NoError(t, transaction.Commit(t.Context()))
 	source.prewriteKey("abandoned", "abandoned", source.getTimestamp())
