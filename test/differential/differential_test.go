@@ -132,13 +132,13 @@ func (v variant) newReplayer(remote *trace.RemoteCluster) *trace.Replayer {
 		IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: !v.isTiKV, RefusedDeviations: strings.Split(*refusedDeviations, ","),
 	}
 	if v.isTiKV {
-		options.RefusedDeviations = trace.AllDeviations
+		options.RefusedDeviations, options.SendsRepeatedWrites = trace.AllDeviations, v.lacksResolver()
 	}
 	return trace.NewReplayer(remote, options)
 }
 
 func (v variant) getGeneratorOptions() trace.GeneratorOptions {
-	return trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: !v.isTiKV}
+	return trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: !v.isTiKV, HasRepeatedWrites: v.lacksResolver()}
 }
 
 // replay returns an error that holds the shrunk trace of a mismatch.

@@ -15,13 +15,20 @@ const maxCommandsPerTiKV = 250_000
 
 // tikvVariants check the model against real TiKV. Their tests are skipped unless tikv-server is on PATH.
 var tikvVariants = []variant{
-	{name: "exact", percent: 5, isTiKV: true, tikvFlags: "--for-replay"},
-	{name: "shared", percent: 65, isTiKV: true, isShared: true, tikvFlags: "--for-replay"},
-	{name: "in_memory_locks", percent: 30, isTiKV: true, isShared: true, tikvFlags: "--for-replay --tikv-setting pessimistic-txn.in-memory=true"},
+	{name: "exact", percent: 5, isTiKV: true, tikvFlags: noResolverFlag},
+	{name: "durable_locks", percent: 50, isTiKV: true, isShared: true, tikvFlags: noResolverFlag},
+	{name: "in_memory_locks", percent: 45, isTiKV: true, isShared: true, tikvFlags: defaultLockFlags},
 }
 
+const (
+	noResolverFlag   = "--tikv-setting resolved-ts.enable=false"
+	defaultLockFlags = "--tikv-setting pessimistic-txn.in-memory=true --tikv-setting pessimistic-txn.pipelined=true"
+)
+
+func (v variant) lacksResolver() bool { return v.tikvFlags == noResolverFlag }
+
 func (v variant) startTiKV(t *testing.T) *trace.RemoteCluster {
-	return connect(t, tikvtest.Start(t, append(strings.Fields(v.tikvFlags), "--cores=4")...).PDAddresses)
+	return connect(t, tikvtest.Start(t, append(strings.Fields(v.tikvFlags), "--for-replay", "--cores=4", "--cache-mib=128")...).PDAddresses)
 }
 
 func TestTiKVGeneratedTraces(t *testing.T) {

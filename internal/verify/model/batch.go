@@ -12,10 +12,12 @@ type batch struct {
 	// entryBytes is the size of the Raft entry without its header.
 	entryBytes int
 	// stepBytes counts toward maxStepBytes.
-	stepBytes       int
-	isOnePhase      bool
-	releases        []release
-	newlyLockedKeys []string
+	stepBytes int
+	// writtenKeys holds the keys with a written lock or a put record.
+	writtenKeys                  map[rawKey]bool
+	isOnePhase, hasRepeatedWrite bool
+	releases                     []release
+	newlyLockedKeys              []string
 }
 
 // release says which transaction freed a key; commitTS is 0 without a commit.
@@ -47,10 +49,19 @@ func (e *execution) setPending(key string, state keyState) {
 	e.changes[key] = state
 }
 
+func (b *batch) trackWrite(columnFamily, key string, isPut bool) {
+	if b.writtenKeys == nil {
+		b.writtenKeys = map[rawKey]bool{}
+	}
+	b.hasRepeatedWrite = b.hasRepeatedWrite || (isPut && b.writtenKeys[rawKey{columnFamily, key}])
+	b.writtenKeys[rawKey{columnFamily, key}] = true
+}
+
 func (e *execution) putLocks(key string, locks lockSet) {
 	if locks.stored = nil; locks.isEmpty() {
 		locks = lockSet{}
 	}
+	e.trackWrite(lockFamily, key, !locks.isEmpty())
 	e.stepBytes += countIf(!locks.isShared, e.countWrite(lockFamily, measureKey(key), locks.measure()))
 	state := e.getPending(key)
 	state.locks = locks
@@ -98,6 +109,7 @@ func (e *execution) putRecord(key string, r record) {
 		state.records[:len(state.records)-len(state.records.sliceAt(r.commitTS))],
 		history{r},
 		slices.DeleteFunc(slices.Clone(state.records), func(old record) bool { return old.commitTS >= r.commitTS }))
+	e.trackWrite(writeFamily, key, true)
 	// TiKV adds a GC fence when it flags a record that already exists.
 	isRewrite := slices.ContainsFunc(e.keys[key].records, func(old record) bool { return old.commitTS == r.commitTS && old.startTS == r.startTS })
 	fenceBytes := countIf(r.hasOverlappedRollback && isRewrite, taggedNumberBytes)
@@ -132,6 +144,7 @@ func (e *execution) apply() *failure {
 		return err
 	}
 	applied := e.batch
+	e.result.HasRepeatedWrite = e.result.HasRepeatedWrite || applied.hasRepeatedWrite
 	e.batch = batch{}
 	for key, state := range applied.changes {
 		e.storeKey(key, state)

@@ -60,6 +60,7 @@ func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionR
 	}
 	if changed := e.listChangedKeys(request.StartKey, request.EndKey, request.Version); len(changed) > 0 {
 		if key := changed[0]; e.getPending(key).locks.isEmpty() {
+			clear(e.writtenKeys) // The marker has a Raft entry of its own.
 			marker := e.newRestoringLock(key, request.Version, request.StartTs)
 			e.putLongValue(key, marker, false)
 			e.putLocks(key, newExclusiveSet(marker))

@@ -75,7 +75,8 @@ func (r Region) newKeyNotInRegion(encodedKey string) *failure {
 
 // newOutsideAbort is the error of a point lookup outside the region, which TiKV does not report as a region error.
 func (r Region) newOutsideAbort(encodedKey string) *failure {
-	return &failure{keyError: r.newKeyNotInRegion(encodedKey).toKeyError()}
+	text := fmt.Sprintf("Key %X is out of [region %d] [%X, %X)", encodedKey, r.Meta.Id, r.Meta.StartKey, r.Meta.EndKey)
+	return &failure{keyError: &kvrpcpb.KeyError{Abort: Wildcard + text + Wildcard}}
 }
 
 // checkSeek refuses to position an iterator outside the region. The end key
@@ -142,6 +143,10 @@ func (e *execution) checkRouting(access access) *failure {
 			Message:        fmt.Sprintf("mismatch peer id %d != %d", requested.GetId(), peer.Id),
 			MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: requested.GetId(), StorePeerId: peer.Id},
 		}}
+	}
+	_, clearsReplicaRead := e.call.Request.(*kvrpcpb.ScanLockRequest)
+	if !access.isRead && !clearsReplicaRead && e.context.ReplicaRead && e.region.Leader.GetId() != peer.Id {
+		e.result.Unspecified = "a follower runs a write with replica_read, and refuses it only if it has something to write"
 	}
 	return e.checkLeaderAndVersion(access.isRead && (e.context.ReplicaRead || e.context.StaleRead))
 }

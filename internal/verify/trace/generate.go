@@ -21,6 +21,8 @@ type GeneratorOptions struct {
 	HasSafePoints bool
 	// HasInvalidRequests adds requests that crash TiKV.
 	HasInvalidRequests bool
+	// HasRepeatedWrites adds those that need Options.SendsRepeatedWrites. HasInvalidRequests implies it.
+	HasRepeatedWrites bool
 	// StressesLimits gives an odd seed very long keys, and an even seed a scenario
 	// of tens of megabytes. Consecutive even seeds take the scenarios in turn.
 	StressesLimits bool
@@ -219,7 +221,8 @@ func (g *generator) emit(step Step) model.Result {
 	}
 	trial := simulator{g.sim.Clone()}
 	result := trial.apply(step, len(g.trace))
-	if result.Unspecified != "" || (result.PanicReason != "" && !g.options.HasInvalidRequests) || g.dependsOnTiming(step, trial) {
+	crashesTiKV := result.PanicReason != "" || (result.HasRepeatedWrite && !g.options.HasRepeatedWrites)
+	if result.Unspecified != "" || (crashesTiKV && !g.options.HasInvalidRequests) || g.dependsOnTiming(step, trial) {
 		return model.Result{}
 	}
 	g.sim, g.trace = trial, append(g.trace, step)

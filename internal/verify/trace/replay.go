@@ -39,6 +39,9 @@ type Options struct {
 	AllowsSafePoint bool
 	// SendsInvalid sends the requests that crash TiKV, and expects any error.
 	SendsInvalid bool
+	// SendsRepeatedWrites sends the requests that crash TiKV only through its
+	// resolved-ts component. SendsInvalid implies it.
+	SendsRepeatedWrites bool
 	// IsExact is for a healthy cluster with no other client. Timestamps then run
 	// ahead of PD's, so the trace alone determines max_ts, and no variation in
 	// commit timestamps, the status cache or lock storage is accepted.

@@ -18,6 +18,9 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
+// maxFollowerRetryCount gives a follower about a second to catch up.
+const maxFollowerRetryCount = 13
+
 // command is a step that is being sent until the cluster gives a final answer.
 type command struct {
 	index   int
@@ -27,6 +30,8 @@ type command struct {
 	lost []attempt
 	// expected is the prediction of the first candidate, without any variation.
 	expected prediction
+	// followerRetryCount counts the retries that mayBeFollowerLag has allowed.
+	followerRetryCount int
 }
 
 func (r *run) runCommand(ctx context.Context, index int) error {
@@ -39,7 +44,7 @@ func (r *run) runCommand(ctx context.Context, index int) error {
 			c.current.call.WaiterID = index + 1
 		}
 		c.expected = c.current.applyTo(r.candidates[0], model.Variation{})
-		if reason := r.findSkipReason(step, c.expected.Result); reason != "" && len(c.lost) == 0 {
+		if reason := r.findSkipReason(step, c); reason != "" && len(c.lost) == 0 {
 			if step.Line != 0 {
 				slog.Warn("command not sent", "line", step.Line, "op", step.Op, "reason", reason)
 			}
@@ -57,14 +62,30 @@ func (r *run) runCommand(ctx context.Context, index int) error {
 }
 
 // findSkipReason returns why a command must not be sent, or "".
-func (r *run) findSkipReason(step Step, expected model.Result) string {
-	switch lowest, _ := findTimestampRange(step); {
-	case expected.Unspecified != "":
-		return "TiKV's answer is unspecified: " + expected.Unspecified
-	case expected.PanicReason != "" && !r.options.SendsInvalid:
-		return "it would crash TiKV: " + expected.PanicReason
-	case lowest != 0 && lowest+r.offset <= r.safePoint:
+func (r *run) findSkipReason(step Step, c *command) string {
+	if lowest, _ := findTimestampRange(step); lowest != 0 && lowest+r.offset <= r.safePoint {
 		return "a timestamp is at or below the safe point"
+	}
+	reason := r.findHazard(c.expected.Result)
+	for _, candidate := range r.candidates[1:] {
+		reason = cmp.Or(reason, r.findHazard(c.current.applyTo(candidate, model.Variation{}).Result))
+	}
+	for _, variation := range r.listVariations(c.request)[1:] {
+		for _, candidate := range r.candidates {
+			reason = cmp.Or(reason, r.findHazard(c.current.applyTo(candidate, variation).Result))
+		}
+	}
+	return reason
+}
+
+func (r *run) findHazard(result model.Result) string {
+	switch {
+	case result.Unspecified != "":
+		return "TiKV's answer is unspecified: " + result.Unspecified
+	case result.PanicReason != "" && !r.options.SendsInvalid:
+		return "it would crash TiKV: " + result.PanicReason
+	case result.HasRepeatedWrite && !r.options.SendsInvalid && !r.options.SendsRepeatedWrites:
+		return "it would crash TiKV: one Raft entry writes a key twice"
 	}
 	return ""
 }
@@ -83,8 +104,9 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
 		r.sentTS = max(r.sentTS, highest+r.offset)
 	}
-	if c.expected.PanicReason != "" && (err != nil || hasError(response)) {
-		// kvbridge answers with an error of its choice.
+	locks, isScanLock := response.(*kvrpcpb.ScanLockResponse)
+	if c.expected.PanicReason != "" && (err != nil || hasError(response) || (isScanLock && len(locks.Locks) == 0)) {
+		// kvbridge answers with an error of its choice, or finds no lock in an inverted range.
 		r.Stats.CommandCount++
 		return true, nil
 	}
@@ -131,10 +153,10 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 		return true, err
 	case len(matches) > 0:
 		return true, cmp.Or(r.checkAnswer(c.index, c.expected.Response, response), r.acceptMatches(ctx, matches, response))
-	case r.isStaleReadRefusal(c, regionError):
+	case r.isStaleReadRefusal(c, regionError) || r.isFollowerInFlashback(c, regionError):
 		r.Stats.VariationCount++
 		return true, nil
-	case isRetryable(regionError):
+	case isRetryable(regionError) || r.hasForeignLock(response) || r.mayBeFollowerLag(c, regionError):
 		r.Stats.RetryCount++
 		return false, r.newMismatch(c.index, c.expected.Response, response)
 	}
@@ -154,6 +176,35 @@ func (r *run) isStaleReadRefusal(c *command, regionError *errorpb.Error) bool {
 	read, hasVersion := c.request.(interface{ GetVersion() uint64 })
 	refusal := regionError.GetDataIsNotReady()
 	return hasVersion && refusal != nil && getContext(c.request).GetStaleRead() && refusal.SafeTs < read.GetVersion()
+}
+
+// isFollowerInFlashback accepts FlashbackInProgress in place of NotLeader, which
+// a follower gives once it has applied the region's flashback mark.
+func (r *run) isFollowerInFlashback(c *command, regionError *errorpb.Error) bool {
+	notLeader := getRegionError(c.expected.Response).GetNotLeader()
+	return notLeader != nil && regionError.GetFlashbackInProgress().GetRegionId() == notLeader.RegionId && r.candidates[0].IsInFlashback(notLeader.RegionId)
+}
+
+// mayBeFollowerLag allows a few retries where a follower answers without asking
+// its leader: for a stale read, since a replay writes below the safe timestamp,
+// and for a flashback mark that the leader has already cleared.
+func (r *run) mayBeFollowerLag(c *command, regionError *errorpb.Error) bool {
+	if r.section[c.index].Routing != RoutingFollower || (!getContext(c.request).GetStaleRead() && regionError.GetFlashbackInProgress() == nil) {
+		return false
+	}
+	c.followerRetryCount++
+	return c.followerRetryCount <= maxFollowerRetryCount
+}
+
+// hasForeignLock reports whether a scan without an end has met a running prewrite of
+// another client. TiKV checks those locks for the whole store, not for the region.
+func (r *run) hasForeignLock(response proto.Message) bool {
+	carrier, hasField := response.(interface{ GetError() *kvrpcpb.KeyError })
+	if !hasField {
+		return false
+	}
+	key := slices.Concat(carrier.GetError().GetLocked().GetKey(), carrier.GetError().GetConflict().GetKey())
+	return len(key) > 0 && !bytes.HasPrefix(key, r.prefix)
 }
 
 // isRetryable reports whether a region error can come from a fault or from
