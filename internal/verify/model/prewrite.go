@@ -33,6 +33,8 @@ type prewriter struct {
 	// raisedTS is the highest result of Variation.RaiseMinCommitTS so far. It does not raise
 	// max_ts, because after a lost response nothing shows which store has chosen it.
 	raisedTS uint64
+	// guardedKeys holds the keys that have been given a commit timestamp.
+	guardedKeys map[string]bool
 }
 
 type onePhaseLock struct {
@@ -69,6 +71,7 @@ func (e *execution) prewrite(request *kvrpcpb.PrewriteRequest, response *kvrpcpb
 		},
 		assertionLevel: request.AssertionLevel, maxCommitTS: request.MaxCommitTs, secondaries: toStrings(request.Secondaries),
 		skipsConstraintCheck: request.SkipConstraintCheck, usesAsyncCommit: request.UseAsyncCommit, usesOnePhase: request.TryOnePc,
+		guardedKeys: map[string]bool{},
 	}
 	if p.isPessimistic() {
 		err = p.preparePessimistic(mutations, request.ForUpdateTsConstraints)

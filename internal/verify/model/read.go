@@ -217,7 +217,7 @@ func (e *execution) scanLock(request *kvrpcpb.ScanLockRequest, response *kvrpcpb
 		return err
 	}
 	if len(request.EndKey) > 0 && string(request.StartKey) > string(request.EndKey) {
-		return newPanic("ScanLock has an inverted range")
+		e.result.UnsafeReason = "ScanLock has an inverted range"
 	}
 	e.RaiseMaxTS(e.call.StoreID, request.MaxVersion)
 	if err := e.region.checkSeek(encodeKey(string(request.StartKey))); err != nil && len(request.StartKey) > 0 {

@@ -221,7 +221,7 @@ func (g *generator) emit(step Step) model.Result {
 	}
 	trial := simulator{g.sim.Clone()}
 	result := trial.apply(step, len(g.trace))
-	crashesTiKV := result.PanicReason != "" || (result.HasRepeatedWrite && !g.options.HasRepeatedWrites)
+	crashesTiKV := result.PanicReason != "" || result.UnsafeReason != "" || (result.HasRepeatedWrite && !g.options.HasRepeatedWrites)
 	if result.Unspecified != "" || (crashesTiKV && !g.options.HasInvalidRequests) || g.dependsOnTiming(step, trial) {
 		return model.Result{}
 	}

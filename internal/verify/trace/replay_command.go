@@ -18,8 +18,8 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
-// maxFollowerRetryCount gives a follower about a second to catch up.
-const maxFollowerRetryCount = 13
+// maxFollowerRetryCount gives a follower about 4 s, two Raft heartbeats, to catch up.
+const maxFollowerRetryCount = 30
 
 // command is a step that is being sent until the cluster gives a final answer.
 type command struct {
@@ -79,11 +79,11 @@ func (r *run) findSkipReason(step Step, c *command) string {
 }
 
 func (r *run) findHazard(result model.Result) string {
-	switch {
+	switch crashReason := cmp.Or(result.PanicReason, result.UnsafeReason); {
 	case result.Unspecified != "":
 		return "TiKV's answer is unspecified: " + result.Unspecified
-	case result.PanicReason != "" && !r.options.SendsInvalid:
-		return "it would crash TiKV: " + result.PanicReason
+	case crashReason != "" && !r.options.SendsInvalid:
+		return "it would crash TiKV: " + crashReason
 	case result.HasRepeatedWrite && !r.options.SendsInvalid && !r.options.SendsRepeatedWrites:
 		return "it would crash TiKV: one Raft entry writes a key twice"
 	}
@@ -104,9 +104,8 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
 		r.sentTS = max(r.sentTS, highest+r.offset)
 	}
-	locks, isScanLock := response.(*kvrpcpb.ScanLockResponse)
-	if c.expected.PanicReason != "" && (err != nil || hasError(response) || (isScanLock && len(locks.Locks) == 0)) {
-		// kvbridge answers with an error of its choice, or finds no lock in an inverted range.
+	if c.expected.PanicReason != "" && (err != nil || hasError(response)) {
+		// kvbridge answers with an error of its choice.
 		r.Stats.CommandCount++
 		return true, nil
 	}
