@@ -86,7 +86,7 @@ func (p *prewriter) checkOwnership(m mutation, locks lockSet) *failure {
 
 func (p *prewriter) newLockNotFound(m mutation, reason string) *failure {
 	if p.template.generation > 0 {
-		e.result.UnsafeReason = "a flush has a shared-lock mutation without its lock"
+		p.result.UnsafeReason = "a flush has a shared-lock mutation without its lock"
 	}
 	return newKeyAbort(pessimisticLockNotFound, p.template.startTS, string(m.Key), ", reason: "+reason)
 }
@@ -191,7 +191,7 @@ func (p *prewriter) writeLock(m mutation, locks lockSet) (minCommitTS uint64, is
 	p.putLongValue(key, l, false)
 	if p.computesCommitTS() {
 		if p.guardedKeys[key] {
-			e.result.UnsafeReason = "an async-commit or 1PC prewrite repeats a key, and waits forever for its own in-memory lock"
+			p.result.UnsafeReason = "an async-commit or 1PC prewrite repeats a key, and waits forever for its own in-memory lock"
 		}
 		p.guardedKeys[key] = true
 		minCommitTS = max(l.minCommitTS, max(p.maxTimestamps[p.call.StoreID], l.startTS, p.template.forUpdateTS)+1)

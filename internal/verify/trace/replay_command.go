@@ -18,8 +18,8 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
-// maxFollowerRetryCount gives a follower about 4 s, two Raft heartbeats, to catch up.
-const maxFollowerRetryCount = 30
+// maxLagRetryCount gives a peer about 4 s, two Raft heartbeats, to catch up.
+const maxLagRetryCount = 30
 
 // command is a step that is being sent until the cluster gives a final answer.
 type command struct {
@@ -30,8 +30,8 @@ type command struct {
 	lost []attempt
 	// expected is the prediction of the first candidate, without any variation.
 	expected prediction
-	// followerRetryCount counts the retries that mayBeFollowerLag has allowed.
-	followerRetryCount int
+	// lagRetryCount counts the retries that mayBePeerLag has allowed.
+	lagRetryCount int
 }
 
 func (r *run) runCommand(ctx context.Context, index int) error {
@@ -155,7 +155,7 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 	case r.isStaleReadRefusal(c, regionError) || r.isFollowerInFlashback(c, regionError):
 		r.Stats.VariationCount++
 		return true, nil
-	case isRetryable(regionError) || r.hasForeignLock(response) || r.mayBeFollowerLag(c, regionError):
+	case isRetryable(regionError) || r.hasForeignLock(response) || r.mayBePeerLag(c, regionError):
 		r.Stats.RetryCount++
 		return false, r.newMismatch(c.index, c.expected.Response, response)
 	}
@@ -184,15 +184,16 @@ func (r *run) isFollowerInFlashback(c *command, regionError *errorpb.Error) bool
 	return notLeader != nil && regionError.GetFlashbackInProgress().GetRegionId() == notLeader.RegionId && r.candidates[0].IsInFlashback(notLeader.RegionId)
 }
 
-// mayBeFollowerLag allows a few retries where a follower answers without asking
-// its leader: for a stale read, since a replay writes below the safe timestamp,
-// and for a flashback mark that the leader has already cleared.
-func (r *run) mayBeFollowerLag(c *command, regionError *errorpb.Error) bool {
-	if r.section[c.index].Routing != RoutingFollower || (!getContext(c.request).GetStaleRead() && regionError.GetFlashbackInProgress() == nil) {
+// mayBePeerLag allows a few retries where a peer answers from state that lags: for
+// a follower's stale read, since a replay writes below the safe timestamp, and for
+// a flashback mark, which TiKV's readers see until shortly after the flashback's reply.
+func (r *run) mayBePeerLag(c *command, regionError *errorpb.Error) bool {
+	isStaleFollowerRead := r.section[c.index].Routing == RoutingFollower && getContext(c.request).GetStaleRead()
+	if !isStaleFollowerRead && regionError.GetFlashbackInProgress() == nil {
 		return false
 	}
-	c.followerRetryCount++
-	return c.followerRetryCount <= maxFollowerRetryCount
+	c.lagRetryCount++
+	return c.lagRetryCount <= maxLagRetryCount
 }
 
 // hasForeignLock reports whether a scan without an end has met a running prewrite of
