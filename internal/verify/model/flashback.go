@@ -76,6 +76,9 @@ func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionR
 func (e *execution) rollBackRange(request *kvrpcpb.PrepareFlashbackToVersionRequest) *failure {
 	for _, key := range e.listRegionKeys(string(request.StartKey), string(request.EndKey)) {
 		locks := e.keys[key].locks
+		if len(locks.members) > maxStepLockCount+1 {
+			e.result.Unspecified = "a flashback drops the members of a shared lock that exceed one step, without a rollback"
+		}
 		for _, l := range locks.members {
 			if l.startTS == request.StartTs {
 				if l.primary != encodeKey(key) {

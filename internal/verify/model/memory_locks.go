@@ -43,7 +43,11 @@ func (e *execution) getStoredLocks(key string) lockSet {
 // leader in regions, or that was the source of a merge.
 func (m *Model) storeMovedLocks(regions []Region) {
 	for _, old := range m.regions {
-		if slices.ContainsFunc(regions, func(r Region) bool { return r.Meta.Id == old.Meta.Id && r.Leader.GetId() == old.Leader.GetId() }) {
+		if slices.ContainsFunc(regions, func(r Region) bool {
+			// After a split the model has guessed the new region's ID, but not its bounds.
+			isSame := r.Meta.Id == old.Meta.Id || (r.getStart() == old.getStart() && r.getEnd() == old.getEnd())
+			return isSame && r.Leader.GetStoreId() == old.Leader.GetStoreId()
+		}) {
 			continue
 		}
 		for key, state := range m.keys {

@@ -231,7 +231,12 @@ func (e *execution) scanLock(request *kvrpcpb.ScanLockRequest, response *kvrpcpb
 		if request.Limit > 0 && len(response.Locks) == int(request.Limit) {
 			break
 		}
-		locks := e.keys[key].locks.filterMembers(func(l lock) bool { return l.startTS <= request.MaxVersion })
+		// TiKV prefers a key's stored lock to a newer one in memory.
+		locks := e.getStoredLocks(key)
+		if locks.isEmpty() {
+			locks = e.keys[key].locks
+		}
+		locks = locks.filterMembers(func(l lock) bool { return l.startTS <= request.MaxVersion })
 		if request.Limit > 0 && !countsKeys {
 			locks.members = locks.members[:min(len(locks.members), int(request.Limit-lockCount))]
 		}

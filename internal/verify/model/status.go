@@ -163,6 +163,8 @@ func (e *execution) txnHeartBeat(request *kvrpcpb.TxnHeartBeatRequest, response 
 		own.minCommitTS = max(own.minCommitTS, request.MinCommitTs)
 	}
 	response.LockTtl = own.ttl
-	e.putLocks(key, newExclusiveSet(own))
+	if !own.equal(state.locks.members[0]) {
+		e.putLocks(key, newExclusiveSet(own))
+	}
 	return e.apply()
 }

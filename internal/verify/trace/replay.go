@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -105,6 +106,11 @@ func NewReplayer(cluster Cluster, options Options) *Replayer {
 
 var errAbandoned = errors.New("the section's outcome is no longer determined")
 
+// newAbandonment excuses a difference by the timing of a lock wait.
+func newAbandonment(excused *Mismatch) error {
+	return fmt.Errorf("%w: %s: %s", errAbandoned, excused.Step.Op, excused.Difference)
+}
+
 // Replay checks the trace's expectations on the model, then compares every
 // response of the cluster with the model's. A difference is a *Mismatch.
 func (r *Replayer) Replay(ctx context.Context, trace Trace) error {
@@ -116,6 +122,7 @@ func (r *Replayer) Replay(ctx context.Context, trace Trace) error {
 	}
 	for _, section := range trace.SplitSections() {
 		if err := r.replaySection(ctx, section); errors.Is(err, errAbandoned) {
+			slog.Debug("section abandoned", "section", section[0].Note, "cause", err)
 			r.Stats.AbandonedCount++
 		} else if err != nil {
 			return err

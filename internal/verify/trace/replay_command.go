@@ -100,7 +100,7 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 	}
 	// The model does not raise max_ts for these requests, but a cluster may.
 	mayRaiseMaxTS := err != nil || getRegionError(response) != nil || c.expected.PanicReason != "" ||
-		getContext(c.request).GetStaleRead()
+		getRegionError(c.expected.Response) != nil || getContext(c.request).GetStaleRead()
 	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
 		r.sentTS = max(r.sentTS, highest+r.offset)
 	}
@@ -112,7 +112,7 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 	if err != nil {
 		c.lost, r.Stats.UnknownCount = append(c.lost, c.current), r.Stats.UnknownCount+1
 		if len(r.waiters) > 0 || step.IsBackground {
-			return true, errAbandoned
+			return true, fmt.Errorf("%w: a transport failure during a lock wait", errAbandoned)
 		}
 		return false, err
 	}
@@ -127,6 +127,7 @@ func (r *run) send(ctx context.Context, c *command) (proto.Message, error) {
 		return r.startWaiter(ctx, c, transport)
 	}
 	if _, isStoreWide := call.Request.(*kvrpcpb.UnsafeDestroyRangeRequest); isStoreWide {
+		r.awaitFollowers(ctx)
 		return r.broadcast(ctx, call.Request)
 	}
 	response, err := r.cluster.Send(ctx, call.StoreID, call.Request, transport)
@@ -165,7 +166,7 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 	}
 	if r.isWaiterNearTimeout(endTime) || r.isDetectionVariation(c.expected.Response, response) ||
 		r.hasRoutingChangedSince(ctx, slices.Collect(maps.Values(r.waiters))...) {
-		return true, errAbandoned
+		return true, newAbandonment(r.newMismatch(c.index, c.expected.Response, response))
 	}
 	return true, r.newMismatch(c.index, c.expected.Response, response)
 }
@@ -186,10 +187,11 @@ func (r *run) isFollowerInFlashback(c *command, regionError *errorpb.Error) bool
 
 // mayBePeerLag allows a few retries where a peer answers from state that lags: for
 // a follower's stale read, since a replay writes below the safe timestamp, and for
-// a flashback mark, which TiKV's readers see until shortly after the flashback's reply.
+// a flashback mark, which TiKV's readers see set or cleared only after the reply.
 func (r *run) mayBePeerLag(c *command, regionError *errorpb.Error) bool {
-	isStaleFollowerRead := r.section[c.index].Routing == RoutingFollower && getContext(c.request).GetStaleRead()
-	if !isStaleFollowerRead && regionError.GetFlashbackInProgress() == nil {
+	isLaggingFollower := r.section[c.index].Routing == RoutingFollower &&
+		(getContext(c.request).GetStaleRead() || getRegionError(c.expected.Response).GetFlashbackInProgress() != nil)
+	if !isLaggingFollower && regionError.GetFlashbackInProgress() == nil {
 		return false
 	}
 	c.lagRetryCount++
@@ -223,7 +225,7 @@ func (r *run) acceptMatches(ctx context.Context, matches []prediction, response 
 	}
 	if len(matches) > maxCandidateCount || (isAmbiguous && len(r.waiters) > 0) ||
 		slices.ContainsFunc(matches, func(match prediction) bool { return match.Unspecified != "" }) {
-		return errAbandoned
+		return fmt.Errorf("%w: %d possible states and %d waiters", errAbandoned, len(matches), len(r.waiters))
 	}
 	if split, isSplit := response.(*kvrpcpb.SplitRegionResponse); isSplit {
 		return r.awaitSplit(ctx, split)

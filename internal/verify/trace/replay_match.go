@@ -198,11 +198,6 @@ func appendDistinct(predictions []prediction, additions ...prediction) []predict
 // compare is Compare with the variations that depend on the model's state.
 func (r *run) compare(request proto.Message, expected prediction, actual proto.Message) *Difference {
 	expectedResponse := expected.Response
-	if r.safePoint != 0 {
-		expectedResponse, actual = cloneMessage(expectedResponse), cloneMessage(actual)
-		dropGarbage(expectedResponse, r.safePoint)
-		dropGarbage(actual, r.safePoint)
-	}
 	if shown, isMvcc := actual.(mvccResponse); isMvcc && shown.GetInfo().GetLock() != nil {
 		keyed, hasKey := request.(interface{ GetKey() []byte })
 		if !hasKey {
@@ -214,6 +209,11 @@ func (r *run) compare(request proto.Message, expected prediction, actual proto.M
 				info.Lock = view
 			}
 		}
+	}
+	if r.safePoint != 0 {
+		expectedResponse, actual = cloneMessage(expectedResponse), cloneMessage(actual)
+		dropGarbage(expectedResponse, r.safePoint)
+		dropGarbage(actual, r.safePoint)
 	}
 	return r.compareFields(expectedResponse, actual)
 }

@@ -185,6 +185,21 @@ func decodeStartKey(region model.Region) []byte {
 	return key
 }
 
+// awaitFollowers sends each follower a replica read, which waits until it has applied
+// all writes. UnsafeDestroyRange bypasses Raft, so a write applied later would survive it.
+func (r *run) awaitFollowers(ctx context.Context) {
+	for _, region := range r.regions {
+		for _, peer := range region.Meta.Peers {
+			read := &kvrpcpb.BatchGetRequest{Context: &kvrpcpb.Context{ReplicaRead: true}, Version: 1}
+			for backoff := newBackoff(time.Second); peer.Id != region.Leader.Id && backoff.wait(ctx); {
+				if r.sendToRegion(ctx, read, model.Region{Meta: region.Meta, Leader: peer}) == nil {
+					break
+				}
+			}
+		}
+	}
+}
+
 // broadcast sends UnsafeDestroyRange to every store, as client-go does.
 func (r *run) broadcast(ctx context.Context, request proto.Message) (proto.Message, error) {
 	storeIDs, err := r.cluster.ListStores(ctx)

@@ -148,9 +148,11 @@ func (r *run) collectReplies(ctx context.Context, replies []model.Reply, mayRace
 			if err := r.checkAnswer(index, reply.Response, w.response); err != nil {
 				return err
 			}
-		case w.err != nil || mayRace || isRetryable(getRegionError(w.response)) || r.isDetectionVariation(reply.Response, w.response) ||
+		case w.err != nil:
+			return errors.Join(errAbandoned, w.err)
+		case mayRace || isRetryable(getRegionError(w.response)) || r.isDetectionVariation(reply.Response, w.response) ||
 			r.hasRoutingChangedSince(ctx, w):
-			return errAbandoned
+			return newAbandonment(r.newMismatch(index, reply.Response, w.response))
 		default:
 			return r.newMismatch(index, reply.Response, w.response)
 		}
