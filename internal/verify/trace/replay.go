@@ -192,6 +192,12 @@ func (r *run) cleanUp(ctx context.Context) error {
 
 func (r *run) runStep(ctx context.Context, index int) error {
 	r.recordWaits()
+	// After a variation the step that was to end a wait may no longer end it.
+	if !r.options.IsExact && r.isWaiterNearTimeout(time.Now().Add(maxLockWait/4)) {
+		if err := r.expireWaiters(ctx); err != nil {
+			return err
+		}
+	}
 	switch step := r.section[index]; step.Op {
 	case OpBegin:
 		return nil

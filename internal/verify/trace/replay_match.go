@@ -3,6 +3,7 @@ package trace
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/gogo/protobuf/proto"
@@ -38,7 +39,7 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 	var locks *kvrpcpb.ScanLockResponse
 	if r.mayHaveRaisedMaxTS(c.request, response, len(matches) > 0) {
 		if locks = r.probeLocks(ctx, c); locks == nil {
-			return nil, errAbandoned
+			return nil, fmt.Errorf("%w: the locks of a prewrite cannot be read", errAbandoned)
 		}
 		raises, err := r.listRaises(ctx, c.request.(*kvrpcpb.PrewriteRequest), response.(*kvrpcpb.PrewriteResponse), locks)
 		if err != nil {
@@ -54,7 +55,7 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 		r.Stats.VariationCount++
 		r.hasRaisedCommitTS = r.hasRaisedCommitTS || r.section[c.index].Op == "prewrite"
 	}
-	return filterByLocks(matches, c, locks), nil
+	return r.filterByLocks(matches, c, locks), nil
 }
 
 // mayHaveRaisedMaxTS reports whether a prewrite may have met a higher max_ts
@@ -109,16 +110,19 @@ func (r *run) listRaises(ctx context.Context, request *kvrpcpb.PrewriteRequest, 
 
 // newLockProbe returns a request for all locks of the command's region. It
 // changes nothing, not even max_ts.
-func newLockProbe(c *command) model.Call {
+func (r *run) newLockProbe(c *command) model.Call {
 	routed := getContext(c.current.call.Request)
 	context := &kvrpcpb.Context{RegionId: routed.GetRegionId(), RegionEpoch: routed.GetRegionEpoch(), Peer: routed.GetPeer()}
-	return model.Call{Request: &kvrpcpb.ScanLockRequest{Context: context, MaxVersion: model.MaxTimestamp}, StoreID: c.current.call.StoreID}
+	// Without bounds TiKV would report the running prewrites of other regions.
+	start := decodeStartKey(findRegion(c.current.regions, r.mapRouteKey(r.section[c.index])))
+	request := &kvrpcpb.ScanLockRequest{Context: context, MaxVersion: model.MaxTimestamp, StartKey: start, EndKey: r.getPrefixEnd()}
+	return model.Call{Request: request, StoreID: c.current.call.StoreID}
 }
 
 // probeLocks returns nil if the cluster does not answer.
 func (r *run) probeLocks(ctx context.Context, c *command) *kvrpcpb.ScanLockResponse {
 	for range 4 {
-		call := newLockProbe(c)
+		call := r.newLockProbe(c)
 		response, err := r.cluster.Send(ctx, call.StoreID, call.Request, r.options.Transport)
 		if err == nil && !hasError(response) {
 			return response.(*kvrpcpb.ScanLockResponse)
@@ -129,12 +133,12 @@ func (r *run) probeLocks(ctx context.Context, c *command) *kvrpcpb.ScanLockRespo
 
 // filterByLocks keeps the states that hold the probed locks. If none does, it
 // keeps all, and a step of the trace will show the difference.
-func filterByLocks(matches []prediction, c *command, locks *kvrpcpb.ScanLockResponse) []prediction {
+func (r *run) filterByLocks(matches []prediction, c *command, locks *kvrpcpb.ScanLockResponse) []prediction {
 	if len(matches) < 2 || locks == nil {
 		return matches
 	}
 	remaining := slices.DeleteFunc(slices.Clone(matches), func(match prediction) bool {
-		return Compare(match.state.Apply(newLockProbe(c)).Response, locks) != nil
+		return Compare(match.state.Apply(r.newLockProbe(c)).Response, locks) != nil
 	})
 	if len(remaining) == 0 {
 		return matches
