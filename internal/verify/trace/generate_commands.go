@@ -176,9 +176,9 @@ func (g *generator) emitRawCommand() {
 		family = pick(g, "lock", "write")
 	}
 	if g.chance(50) {
-		g.send(g.newRawWrite(family))
-	} else {
 		g.send(g.newRawRead(family))
+	} else if write := g.newRawWrite(family); !putsOverlongRawKey(write) {
+		g.send(write)
 	}
 }
 

@@ -14,8 +14,11 @@ import (
 // of the store (10 KB a key, 100 KB a value, 10 MB a transaction) or the size
 // of one Raft entry, and commands at the edge of TiKV's own limits.
 
+// maxStoredKeyBytes is about the longest key whose encoded form fits a store key.
+const maxStoredKeyBytes = 8_800
+
 // longKeySizes lie at and beyond TiKV's key limit and the store's key and value limits.
-var longKeySizes = []int{maxRelativeKeyBytes, maxRelativeKeyBytes + 9, 8_800, 9_980, 14_000, 110_000}
+var longKeySizes = []int{maxRelativeKeyBytes, maxRelativeKeyBytes + 9, maxStoredKeyBytes, 9_980, 14_000, 110_000}
 
 var volumeScenarios = []func(*generator){
 	(*generator).emitManySharedLocks, (*generator).emitLargeSharedLock, (*generator).emitManyLongKeys, (*generator).emitLargeValues,
@@ -213,4 +216,18 @@ func (g *generator) emitLargeRawData() {
 	g.emitRequests(&kvrpcpb.RawScanRequest{StartKey: all.StartKey, Limit: 100}, &kvrpcpb.RawBatchGetRequest{Keys: g.keys},
 		&kvrpcpb.RawChecksumRequest{Ranges: []*kvrpcpb.KeyRange{all}}, pick[proto.Message](g,
 			&kvrpcpb.RawBatchDeleteRequest{Keys: g.keys}, &kvrpcpb.RawDeleteRangeRequest{StartKey: all.StartKey, EndKey: all.EndKey}))
+}
+
+// putsOverlongRawKey reports an atomic raw put of a key above maxStoredKeyBytes. TiKV
+// forgets its own key limit there, and kvbridge refuses the key.
+func putsOverlongRawKey(request proto.Message) bool {
+	switch request := request.(type) {
+	case *kvrpcpb.RawCASRequest:
+		return len(request.Key) > maxStoredKeyBytes
+	case *kvrpcpb.RawPutRequest:
+		return request.ForCas && len(request.Key) > maxStoredKeyBytes
+	case *kvrpcpb.RawBatchPutRequest:
+		return request.ForCas && slices.ContainsFunc(request.Pairs, func(pair *kvrpcpb.KvPair) bool { return len(pair.Key) > maxStoredKeyBytes })
+	}
+	return false
 }
