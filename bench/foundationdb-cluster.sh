@@ -69,6 +69,9 @@ start_cluster() {
   done
   fdbcli -C "$cluster_file" --timeout 60 >/dev/null --exec \
     "configure new $redundancy ${FDB_ENGINE:-ssd-redwood-1} logs=${counts[log]} commit_proxies=1 grv_proxies=1 resolvers=1; getversion"
+  while ((--port >= $1)); do
+    is_running "$port" || { echo "fdbserver on port $port exited: $(tail -n 1 "$directory/logs/$port.out")" >&2 && exit 1; }
+  done
 }
 
 case $1 in
@@ -80,10 +83,16 @@ start)
   start_cluster "${3:?start needs BASE_PORT}"
   ;;
 stop)
+  pids=()
   for path in "$directory"/*.pid; do
     if is_running "$(basename "$path" .pid)"; then
-      kill -KILL "$(cat "$path")"
+      pids+=("$(cat "$path")")
     fi
+  done
+  # A killed process keeps its port until the kernel has freed its memory. A zombie has no descriptors.
+  kill -KILL "${pids[@]}" 2>/dev/null || true
+  for pid in "${pids[@]}"; do
+    while grep -qsE '^State:\s+[^Z[:space:]]' "/proc/$pid"/task/*/status; do sleep 0.05; done
   done
   ;;
 restart)

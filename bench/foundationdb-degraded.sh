@@ -39,10 +39,11 @@ repeat_large_transaction() {
   done
 }
 
+# enter_state STATE
 enter_state() {
   local port
   port=$(basename "$(grep -lx storage "$fdb_directory"/*.class | tail -n 1)" .class)
-  case $state in
+  case $1 in
   down) fdbcli --timeout 60 --exec "maintenance on zone$port 86400" ;&
   lost) kill -KILL "$(<"$fdb_directory/$port.pid")" ;;
   excluded) fdbcli --timeout 60 --exec "exclude FORCE no_wait 127.0.0.1:$port" ;;
@@ -53,16 +54,21 @@ enter_state() {
   esac
 }
 
+# run_phase STATE SECONDS enters STATE after freight's warm-up.
+run_phase() {
+  start_job measure_rate "$rate" "$2"
+  local freight_pid=$!
+  sleep $((${WARM_UP_SECONDS:-20} + 4))
+  enter_state "$1"
+  repeat_large_transaction "$1" "$2"
+  wait "$freight_pid"
+}
+
 start_foundationdb
 start_cluster
 import_rows
-start_job measure_rate "$rate" $((healthy_seconds + degraded_seconds))
-freight_pid=$!
-sleep $((${WARM_UP_SECONDS:-20} + 4))
-repeat_large_transaction healthy "$healthy_seconds"
-enter_state
-repeat_large_transaction "$state" "$degraded_seconds"
-wait "$freight_pid"
+run_phase healthy "$healthy_seconds"
+run_phase "$state" "$degraded_seconds"
 check_tables
 healthy_median=$(sort -n "$work_directory/healthy" | awk '{ times[NR] = $1 } END { print times[int((NR + 1) / 2)] }')
 degraded_max=$(sort -n "$work_directory/$state" | tail -n 1)
