@@ -2,7 +2,7 @@
 
 ## Problem
 
-Both cases were reproduced with release 0.1.0 on FoundationDB 7.4, with `fdbbackup` and `fdbrestore`.
+Both cases were reproduced with 4bdd5e7 on FoundationDB 7.4, with `fdbbackup` and `fdbrestore`.
 
 - A second cluster on a restored backup listed the original's adapters. `UnsafeDestroyRange`, from a client that knew only the copy, succeeded and deleted the original's row.
 - After a restore in place under frozen nodes, one transaction got `new` from a get and `old` from a scan. The restored fence had the same value, so the adapter kept its cache.
@@ -19,7 +19,7 @@ Everything that identified the cluster was inside the data, and so inside every 
 | FoundationDB's connection string | Not built. Its ID changes with the coordinators, which is routine. |
 | The store's cluster ID and the prefix, recorded in the data (chosen) | Catches backups and disaster recovery. A disk snapshot keeps the ID. |
 | And one coordinator address in common (chosen) | Catches snapshots. Running nodes follow a change; a move of all addresses while none runs needs `confirm-move`. |
-| Ask the recorded members for a timestamp, and compare it with the stored bound (chosen) | The only evidence for data that release 0.1.0 wrote, which looks like an upgrade. It needs the original to answer. |
+| Ask the recorded members for a timestamp, and compare it with the stored bound (chosen) | The only evidence for data that earlier releases wrote, which looks like an upgrade. It needs the original to answer. |
 
 The probe is skipped when a member restarts with its own directory at its own address. Otherwise three members that restart together each wait 1 s for ports that are bound but not yet served.
 

@@ -8,32 +8,36 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
-const identityTimeout = 2 * time.Minute
+const storeCommandTimeout = 2 * time.Minute
 
 func init() {
 	command := &cobra.Command{Use: "identity", Short: "Show or change which cluster the stored data belongs to"}
 	command.AddCommand(
-		newIdentityCommand("show", "Print the cluster ID and the store's location; fail if nodes would refuse the data", showIdentity),
-		newIdentityCommand("reset", "Make restored or copied data a cluster of its own", resetIdentity),
-		newIdentityCommand("confirm-move", "Keep the identity of a store whose addresses all changed while no node ran", confirmMove))
+		newStoreCommand("show", "Print the cluster ID and the store's location; fail if nodes would refuse the data", showIdentity),
+		newStoreCommand("reset", "Make restored or copied data a cluster of its own", resetIdentity),
+		newStoreCommand("confirm-move", "Keep the identity of a store whose addresses all changed while no node ran", confirmMove))
 	rootCommand.AddCommand(command)
 }
 
-func newIdentityCommand(name, summary string, run func(context.Context, *connect.LocatedStore) error) *cobra.Command {
-	var config connect.Config
-	var security transport.Security
+// newStoreCommand returns a command that selects its store as `check` does, and needs no running node.
+func newStoreCommand(name, summary string, run func(context.Context, *connect.LocatedStore) error) *cobra.Command {
+	var options checkOptions
 	command := &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			ctx, cancel := context.WithTimeout(command.Context(), identityTimeout)
+			if options.clusterDirectory != "" {
+				if err := options.selectClusterStore(); err != nil {
+					return err
+				}
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), storeCommandTimeout)
 			defer cancel()
-			store, err := config.OpenLocated(ctx, security)
+			store, err := options.store.OpenLocated(ctx, options.security)
 			if err != nil {
 				return err
 			}
@@ -41,8 +45,9 @@ func newIdentityCommand(name, summary string, run func(context.Context, *connect
 			return run(ctx, store)
 		},
 	}
-	config.AddFlags(command.Flags())
-	security.AddClientFlags(command.Flags())
+	command.Flags().StringVar(&options.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; selects its store")
+	options.store.AddFlags(command.Flags())
+	options.security.AddClientFlags(command.Flags())
 	return command
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
@@ -165,6 +166,7 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 	etcd, err := etcdmember.Open(ctx, etcdmember.Config{
 		DB:                  config.DB,
 		ClusterID:           identity.ClusterID,
+		SupportedFormat:     topology.SupportedFormat,
 		Name:                config.Name,
 		MemberNames:         config.MemberNames,
 		DataDirectory:       config.DataDirectory,

@@ -29,6 +29,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/ops/upgrade"
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/store/connect"
@@ -69,7 +70,41 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 			s.verifyVersions(expected)
 			s.verifyLocks(expected)
 			s.verifyRawKeys(expected)
+
+			// New versions of the archived keys, in the newest format, must survive a crash beside the old ones.
+			require.NoError(t, upgrade.RaiseFormat(ctx, c.DB))
+			replaceAdapters(c)
+			s = connectClient(ctx, t, c.PlacementAddresses())
+			s.writeVersions(&expected, "flushed/")
+			requireTables(ctx, t, c.DB, "w")
+			replaceAdapters(c)
+			s = connectClient(ctx, t, c.PlacementAddresses())
+			s.verifyVersions(expected)
+			s.verifyRawKeys(expected)
+			expected.Locks = nil
+			verifyStoredData(ctx, t, c.DB, expected)
 		})
+	}
+}
+
+// replaceAdapters kills all adapters and starts one at a new address, which is ready at once.
+// Earlier clients would wait for the dial timeout of each dead address.
+func replaceAdapters(c *testcluster.Cluster) {
+	for index := range c.AddAdapter() {
+		c.KillAdapter(index)
+	}
+}
+
+// requireTables requires a key in each of the tables, which are named by their first byte.
+func requireTables(ctx context.Context, t *testing.T, db kv.DB, tables string) {
+	for _, table := range []byte(tables) {
+		var pairs []kv.Pair
+		_, err := kv.Transact(ctx, db, kv.TransactOptions{}, func(transaction *kv.Transaction) (err error) {
+			pairs, err = transaction.GetRange(ctx, kv.PrefixRange([]byte{table}), 1)
+			return err
+		})
+		require.NoError(t, err)
+		require.NotEmpty(t, pairs, "table %q", table)
 	}
 }
 
@@ -115,8 +150,16 @@ func openStore(ctx context.Context, t *testing.T, directory string, expected man
 
 func openCluster(ctx context.Context, t *testing.T, directory string, expected manifest) *testcluster.Cluster {
 	names := []string{"placement-1", "placement-2", "placement-3"}
+	db := openStore(ctx, t, directory, expected)
+	view, err := topology.NewCatalog(db, nil).Refresh(ctx)
+	require.NoError(t, err)
+	require.Equal(t, max(expected.Format, 1), view.ClusterFormat())
+	if expected.Format >= mvcc.LoggedFormatVersion {
+		// Log headers, log records, archived versions and queued garbage markers.
+		requireTables(ctx, t, db, "gwaq")
+	}
 	return testcluster.Start(t, testcluster.Options{
-		DB: openStore(ctx, t, directory, expected),
+		DB: db,
 		Placement: placementtest.Options{MemberCount: len(names), Configure: func(index int, config *placement.Config) {
 			config.Name, config.MemberNames, config.DataDirectory = names[index], names, filepath.Join(directory, names[index])
 		}},

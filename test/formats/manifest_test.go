@@ -23,6 +23,8 @@ type manifest struct {
 	// Addresses holds the nodes' addresses by role.
 	Addresses                    map[string][]string
 	ClusterID, SafePoint, LastTS uint64
+	// Format is the cluster's stored format; 0 means 1.
+	Format uint64
 
 	Versions, Locks, Rollbacks, RawKeys, EtcdKeys []entry
 }

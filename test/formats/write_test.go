@@ -13,10 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 )
 
+var archiveFormat = flag.Uint64("archive-format", topology.SupportedFormat, "stored format of KVBRIDGE_BINARY")
 var archiveName = flag.String("write-archive", "", "write testdata/NAME.tar.gz with the kvbridge executable in KVBRIDGE_BINARY")
 
 // TestWriteArchive fills a cluster of real processes twice. It stops them cleanly
@@ -31,7 +33,7 @@ func TestWriteArchive(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	config := launcher.Config{Binary: os.Getenv("KVBRIDGE_BINARY"), DataDirectory: t.TempDir()}
-	written := manifest{Addresses: map[string][]string{}}
+	written := manifest{Format: *archiveFormat, Addresses: map[string][]string{}}
 
 	c := launchertest.Start(t, config)
 	s := connectClient(ctx, t, c.GetPDAddresses())
@@ -72,9 +74,9 @@ func (s *session) writePlacementState(written *manifest) {
 	require.NoError(s.t, err)
 }
 
-// writeData writes inline and chunked values of every kind under prefix.
-func (s *session) writeData(written *manifest, prefix string) {
-	const inlineBytes, chunkedBytes = 20, 250_000
+const inlineBytes, chunkedBytes = 20, 250_000
+
+func (s *session) writeVersions(written *manifest, prefix string) {
 	for seed, length := range []int{inlineBytes, chunkedBytes, 0, 1000, chunkedBytes} {
 		version := entry{Key: prefix + "history", Length: length, Seed: seed}
 		txn, err := s.txn.Begin()
@@ -88,6 +90,11 @@ func (s *session) writeData(written *manifest, prefix string) {
 		version.Timestamp = s.getTimestamp()
 		written.Versions = append(written.Versions, version)
 	}
+}
+
+// writeData writes inline and chunked values of every kind under prefix.
+func (s *session) writeData(written *manifest, prefix string) {
+	s.writeVersions(written, prefix)
 	for name, length := range map[string]int{"inline": inlineBytes, "chunked": chunkedBytes} {
 		lock, raw := entry{prefix + "lock/" + name, length, 0, s.getTimestamp()}, entry{Key: prefix + "raw/" + name, Length: length}
 		require.Empty(s.t, s.prewrite(lock))

@@ -249,3 +249,19 @@ func TestRestoreByADisasterRecoverySwitch(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestChangeOfCoordinatorsIsNotARestore(t *testing.T) {
+	server, address := startPrivateServer(t), findFreeAddress(t)
+	c := launchertest.Start(t, launcher.Config{FDBClusterFile: server.clusterFile, AdapterCount: 1})
+	putProbe(t, c, "old")
+	server.startProcess(t, address, t.TempDir())
+	runProgram(t, "fdbcli", "-C", server.clusterFile, "--timeout", "60", "--exec", "coordinators "+address)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		output, err := exec.Command(launchertest.Binary, "identity", "show", "--cluster-dir", c.GetDataDirectory()).CombinedOutput()
+		require.NoError(collect, err, "%s", output)
+		require.Contains(collect, string(output), "addresses="+address+" ")
+	}, backupTimeout, backupPollInterval)
+	c.KillNodes()
+	require.NoError(t, c.StartNodes(t.Context()))
+	requireProbe(t, c, "old")
+}

@@ -46,9 +46,13 @@ func (s *privateServer) start(t *testing.T, address string) {
 	s.clusterFile = filepath.Join(s.directory, "fdb.cluster")
 	require.NoError(t, os.WriteFile(s.clusterFile, fmt.Appendf(nil, "%s@%s\n", s.clusterKey, address), 0o600))
 	s.address = address
-	s.kill = startProgram(t, "fdbserver", append(strings.Fields(runProgram(t, "../../bench/foundationdb-cluster.sh", "flags")),
-		"--cluster-file", s.clusterFile, "--public-address", address, "--datadir", filepath.Join(s.directory, "data"), "--logdir", t.TempDir())...)
+	s.kill = s.startProcess(t, address, filepath.Join(s.directory, "data"))
 	startProgram(t, "backup_agent", "-C", s.clusterFile)
+}
+
+func (s *privateServer) startProcess(t *testing.T, address, dataDirectory string) (kill func()) {
+	return startProgram(t, "fdbserver", append(strings.Fields(runProgram(t, "../../bench/foundationdb-cluster.sh", "flags")),
+		"--cluster-file", s.clusterFile, "--public-address", address, "--datadir", dataDirectory, "--logdir", t.TempDir())...)
 }
 
 // listsRecoveryAgents reports whether the agents of both directions have published

@@ -12,15 +12,22 @@ import (
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 )
 
+// moveToSecondHost changes the addresses that a placement member listens on, but not --initial-cluster.
+func moveToSecondHost(member *launcher.Node) {
+	replacer := strings.NewReplacer("127.0.0.1", "127.0.0.2")
+	member.StatusAddress = replacer.Replace(member.StatusAddress)
+	for _, name := range []string{"--listen", "--peer-listen", "--status-listen"} {
+		setFlag(member.Argv, name, replacer.Replace(member.Argv[slices.Index(member.Argv, name)+1]))
+	}
+}
+
 func TestMemberIsReplacedAtANewAddressWithUnchangedInitialCluster(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, launcher.Config{})
 	member := f.GetNodes(launcher.RolePlacement)[0]
 	member.Kill()
 	require.NoError(t, os.RemoveAll(member.DataDirectory))
-	for _, name := range []string{"--listen", "--peer-listen"} {
-		setFlag(member.Argv, name, strings.Replace(member.Argv[slices.Index(member.Argv, name)+1], "127.0.0.1", "127.0.0.2", 1))
-	}
+	moveToSecondHost(member)
 	// The second start finds the new address in the store already.
 	for range 2 {
 		require.NoError(t, member.Start())

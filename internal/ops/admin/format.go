@@ -7,6 +7,8 @@ import (
 
 	"github.com/docker/go-units"
 	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 // maxPrintedValueBytes truncates a value in a table. JSON has whole values.
@@ -48,6 +50,9 @@ func (s Status) String() string {
 	var t table
 	s.addNodes(&t)
 	t.addLine("\nRegions:\t%d", s.RegionCount)
+	if s.Format != 0 && s.Format < topology.SupportedFormat {
+		t.addLine("Format:\t%d of %d; run `kvbridge upgrade-format` once all nodes run this release", s.Format, topology.SupportedFormat)
+	}
 	if store := s.Store; store != nil {
 		t.addLine("Store:\t%d shards (%d moving, %d degraded), log of %s, throttling: %s",
 			store.ShardCount, store.MovingShardCount, store.DegradedShardCount, units.BytesSize(float64(store.LogBytes)), store.Throttled)

@@ -38,6 +38,8 @@ type Status struct {
 	Placement   []Member        `json:"placement"`
 	Adapters    []AdapterStatus `json:"adapters"`
 	RegionCount int             `json:"region_count"`
+	// Format is the cluster's stored format, or 0 if placement did not report it.
+	Format uint64 `json:"format"`
 	// Store describes the stand-in store. At most one of Store and FoundationDB is set.
 	Store        *protocol.Status `json:"store"`
 	FoundationDB *kv.Health       `json:"foundationdb"`
@@ -99,6 +101,11 @@ func (c *Client) GetStatus(ctx context.Context) Status {
 		s.status.RegionCount = body.Count
 	})
 	group.Go(func() { s.collectSafePoint(ctx) })
+	group.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_ = c.callPlacement(ctx, http.MethodGet, "kvbridge/format", nil, &s.status.Format) // A leader of format 1 answers 404.
+	})
 	report := s.fetchStoreReport(ctx)
 	group.Wait()
 	slices.Sort(s.status.Problems)

@@ -55,6 +55,22 @@ type lease struct {
 	Physical int64 `json:"physical"`
 	// Bound is at least the physical part of every timestamp ever returned.
 	Bound int64 `json:"bound"`
+	// FormatVersion is set by RaiseLeaseFormat, and kept by every later write.
+	FormatVersion byte `json:"format_version,omitempty"`
+}
+
+// GetFormatVersion implements record.Versioned.
+func (l lease) GetFormatVersion() byte { return l.FormatVersion }
+
+// RaiseLeaseFormat makes the lease undecodable for the releases of cluster format
+// 1. Such a member can then neither lead nor follow, and exits.
+func RaiseLeaseFormat(ctx context.Context, transaction *kv.Transaction) error {
+	current, err := leaseCell.Get(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	current.FormatVersion = record.MaxFormatVersion
+	return leaseCell.Set(transaction, current)
 }
 
 // Config configures an Elector.
@@ -269,7 +285,7 @@ func (e *Elector) writeGrant(ctx context.Context, term *Term, isExpected func(le
 		next = term.prepareGrant()
 		*current = lease{
 			Sequence: current.Sequence + 1, Holder: e.holderID, Name: e.config.Name,
-			Physical: next.physical, Bound: next.bound,
+			Physical: next.physical, Bound: next.bound, FormatVersion: current.FormatVersion,
 		}
 		return nil
 	})
@@ -314,7 +330,9 @@ func (e *Elector) Resign(ctx context.Context, successorName string) error {
 			return errLeaseChanged
 		}
 		// Lowering the bound to what was used spares the successor a jump.
-		*current = lease{Sequence: current.Sequence + 1, Name: successorName, Physical: physical, Bound: lastPhysical}
+		*current = lease{
+			Sequence: current.Sequence + 1, Name: successorName, Physical: physical, Bound: lastPhysical, FormatVersion: current.FormatVersion,
+		}
 		return nil
 	})
 	if errors.Is(err, errLeaseChanged) {

@@ -66,6 +66,8 @@ type Config struct {
 	DB        kv.DB
 	ClusterID uint64
 	Name      string
+	// SupportedFormat is the newest cluster format of this release.
+	SupportedFormat uint64
 	// MemberNames lists all members. It is fixed at the cluster's first start.
 	MemberNames        []string
 	DataDirectory      string
@@ -112,6 +114,9 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 		return nil, err
 	}
 	position, err := member.disk.readPosition()
+	if err == nil {
+		err = member.publishSupportedFormat(ctx)
+	}
 	if err == nil {
 		err = member.register(ctx, position)
 	}

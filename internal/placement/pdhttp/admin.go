@@ -22,6 +22,10 @@ type resetTimestampRequest struct {
 
 func (h *handler) registerAdmin() {
 	h.handleOnLeader("POST /admin/reset-ts", resetTimestamp)
+	h.handleOnLeader("GET /kvbridge/format", func(ctx context.Context, request call) (any, error) {
+		err := request.router.Refresh(ctx)
+		return request.router.Topology().ClusterFormat(), err
+	})
 }
 
 func newResetError(reason string) error {

@@ -13,9 +13,18 @@ import (
 
 const (
 	keyPrefix = "P"
-	// formatVersion is the first byte of every encoded record.
+	// formatVersion is the first byte of an encoded record that is not Versioned.
 	formatVersion = 1
+	// MaxFormatVersion is the highest first byte that this release decodes.
+	MaxFormatVersion = 2
 )
+
+// Versioned is a record that can have a higher format version, which keeps
+// earlier releases from decoding it.
+type Versioned interface {
+	// GetFormatVersion returns at most MaxFormatVersion; 0 selects the default.
+	GetFormatVersion() byte
+}
 
 // ErrInvalidFormat means that a stored record is corrupt or has a newer format.
 var ErrInvalidFormat = errors.New("invalid placement record")
@@ -84,16 +93,20 @@ func encode(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append([]byte{formatVersion}, document...), nil
+	version := byte(formatVersion)
+	if versioned, isVersioned := value.(Versioned); isVersioned {
+		version = max(version, versioned.GetFormatVersion())
+	}
+	return append([]byte{version}, document...), nil
 }
 
 func decode[T any](name string, encoded []byte) (value T, err error) {
 	if len(encoded) == 0 {
 		return value, fmt.Errorf("%w %q: value is empty", ErrInvalidFormat, name)
 	}
-	if encoded[0] != formatVersion {
-		return value, fmt.Errorf("%w %q: format version is %d, this build reads %d",
-			ErrInvalidFormat, name, encoded[0], formatVersion)
+	if encoded[0] < formatVersion || encoded[0] > MaxFormatVersion {
+		return value, fmt.Errorf("%w %q: format version is %d, this build reads up to %d",
+			ErrInvalidFormat, name, encoded[0], MaxFormatVersion)
 	}
 	if err := json.Unmarshal(encoded[1:], &value); err != nil {
 		return value, fmt.Errorf("%w %q: %w", ErrInvalidFormat, name, err)

@@ -52,12 +52,12 @@ func TestTableMatchesMap(t *testing.T) {
 func TestCellRefusesNewerFormat(t *testing.T) {
 	ctx, db := context.Background(), memkv.New()
 	require.NoError(t, Transact(ctx, db, func(tx *kv.Transaction) error {
-		tx.Set([]byte("Pcell"), []byte{formatVersion + 1, '7'})
+		tx.Set([]byte("Pcell"), []byte{MaxFormatVersion + 1, '7'})
 		return nil
 	}))
 	_, err := Cell[int]("cell").Update(ctx, db, func(*int) error { return nil })
 	require.ErrorIs(t, err, ErrInvalidFormat)
-	require.ErrorContains(t, err, "format version is 2")
+	require.ErrorContains(t, err, "format version is 3")
 }
 
 func FuzzDecode(f *testing.F) {

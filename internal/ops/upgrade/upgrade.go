@@ -1,0 +1,62 @@
+// Package upgrade raises a cluster's stored format once all its nodes support it.
+//
+// An earlier release checks the format marker only at its start. One that is
+// frozen or cut off meanwhile is kept out by two records that it cannot decode:
+// the placement lease, so that it cannot lead, and the topology header, so that
+// it cannot register as an adapter.
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/placement/etcdmember"
+	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// ErrOutdatedNode means that a node last started with a release that lacks the format.
+var ErrOutdatedNode = errors.New("restart that node with this release, then repeat the command")
+
+var errDryRun = errors.New("change is not to be committed")
+
+// RaiseFormat raises the cluster in db to topology.SupportedFormat. The cluster
+// can be running. Adapters write the new format only after the last step, so an
+// interrupted call leaves a working cluster, and a repeated one finishes.
+func RaiseFormat(ctx context.Context, db kv.DB) error {
+	catalog := topology.NewCatalog(db, nil)
+	// The adapters are checked first too, so that a refusal leaves a downgrade possible.
+	if err := raiseHeader(ctx, catalog, errDryRun); !errors.Is(err, errDryRun) {
+		return err
+	}
+	err := record.Transact(ctx, db, func(transaction *kv.Transaction) error {
+		names, err := etcdmember.ListMembersBelowFormat(ctx, transaction, topology.SupportedFormat)
+		if err != nil {
+			return err
+		}
+		if len(names) > 0 {
+			return fmt.Errorf("placement members %q last started with a release without format %d: %w", names, topology.SupportedFormat, ErrOutdatedNode)
+		}
+		connect.RaiseFormatMarker(transaction)
+		return election.RaiseLeaseFormat(ctx, transaction)
+	})
+	if err != nil {
+		return err
+	}
+	return raiseHeader(ctx, catalog, nil)
+}
+
+// raiseHeader commits the change only if successResult is nil.
+func raiseHeader(ctx context.Context, catalog *topology.Catalog, successResult error) error {
+	_, err := catalog.Update(ctx, func(change *topology.Change) error {
+		if err := change.RaiseClusterFormat(); err != nil {
+			return fmt.Errorf("%w: %w", err, ErrOutdatedNode)
+		}
+		return successResult
+	})
+	return err
+}

@@ -1,0 +1,115 @@
+package upgrade_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/ops/upgrade"
+	"github.com/parvane/kvbridge/internal/placement/placementtest"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+// storedFormats holds the versions that a release of format 1 compares with 1.
+type storedFormats struct {
+	marker, lease, header byte
+}
+
+func transact(t *testing.T, db kv.DB, run func(transaction *kv.Transaction, getValue func(string) []byte)) {
+	_, err := kv.Transact(t.Context(), db, kv.TransactOptions{}, func(transaction *kv.Transaction) error {
+		run(transaction, func(key string) []byte {
+			value, found, err := transaction.Get(t.Context(), []byte(key))
+			require.NoError(t, err)
+			require.True(t, found, key)
+			return value
+		})
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func readFormats(t *testing.T, db kv.DB) (formats storedFormats) {
+	transact(t, db, func(_ *kv.Transaction, getValue func(string) []byte) {
+		formats = storedFormats{marker: getValue("F")[len("kvbridge format ")] - '0', lease: getValue("Please")[0], header: getValue("Rh")[0]}
+	})
+	return formats
+}
+
+func updateAdapter(t *testing.T, db kv.DB, update func(change *topology.Change, storeID uint64)) {
+	_, err := topology.NewCatalog(db, nil).Update(t.Context(), func(change *topology.Change) error {
+		adapter := change.Base().FindAdapter("adapter")
+		if adapter == nil {
+			adapter = change.Register(topology.Adapter{Address: "adapter", LeaseDuration: time.Hour})
+		}
+		update(change, adapter.StoreID)
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+// newFormat1Store returns a cluster of format 1 with one stopped adapter.
+func newFormat1Store(t *testing.T) kv.DB {
+	db := memkv.New()
+	updateAdapter(t, db, (*topology.Change).ReleaseFence)
+	transact(t, db, func(transaction *kv.Transaction, getValue func(string) []byte) {
+		transaction.Set([]byte("F"), []byte("kvbridge format 1"))
+		transaction.Set([]byte("Please"), []byte("\x01"+`{"sequence":1}`))
+		transaction.Set([]byte("Rh"), append([]byte{1}, getValue("Rh")[1:]...))
+	})
+	return db
+}
+
+func TestOutdatedAdapterBlocksTheUpgradeUntilItHasNoFence(t *testing.T) {
+	db := newFormat1Store(t)
+	updateAdapter(t, db, func(change *topology.Change, storeID uint64) {
+		change.Register(topology.Adapter{Address: "adapter"})
+		change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.SupportedFormat = 0 })
+	})
+	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db), upgrade.ErrOutdatedNode)
+	require.Equal(t, storedFormats{1, 1, 1}, readFormats(t, db))
+	updateAdapter(t, db, (*topology.Change).ReleaseFence)
+	require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
+	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+}
+
+func TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat(t *testing.T) {
+	db := newFormat1Store(t)
+	members := placementtest.Start(t, db, placementtest.Options{})
+	members.Stop(0)
+	// A downgraded member registers a new incarnation and publishes no format.
+	transact(t, db, func(transaction *kv.Transaction, _ func(string) []byte) {
+		transaction.Set([]byte("Pmembers"), []byte("\x01"+`{"generation":1,"entries":{"placement-0":{"incarnation":2}}}`))
+	})
+	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db), upgrade.ErrOutdatedNode)
+	members.Restart(0)
+	members.WaitUntilReady()
+	require.Equal(t, storedFormats{1, 1, 1}, readFormats(t, db))
+
+	require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
+	members.Stop(0)
+	members.Restart(0)
+	members.WaitForLeader()
+	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+}
+
+func TestInterruptedUpgradeRaisesTheHeaderLastAndCanBeRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for commitCount, expected := range []storedFormats{{1, 1, 1}, {2, 2, 1}, {2, 2, 2}} {
+			db := newFormat1Store(t)
+			connection := faultkv.Wrap(db)
+			connection.CutOffAfterCommits(commitCount)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			_ = upgrade.RaiseFormat(ctx, connection)
+			cancel()
+			require.Equal(t, expected, readFormats(t, db))
+			require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
+			require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+		}
+	})
+}

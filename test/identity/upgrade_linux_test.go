@@ -1,0 +1,158 @@
+package identity
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pdhttp "github.com/tikv/pd/client/http"
+
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const upgradeAdvice = "kvbridge upgrade-format"
+
+func getPreviousBinary(t *testing.T) string {
+	path := os.Getenv("KVBRIDGE_PREVIOUS_BINARY")
+	if path == "" {
+		t.Skip("KVBRIDGE_PREVIOUS_BINARY does not name the executable of a release with format 1")
+	}
+	t.Parallel()
+	return path
+}
+
+// runOnCluster runs a kvbridge command with the cluster's placement addresses.
+func (f *fixture) runOnCluster(arguments ...string) (string, error) {
+	arguments = append(arguments, "--pd", strings.Join(f.GetPDAddresses(), ","))
+	output, err := exec.CommandContext(f.ctx, launchertest.Binary, arguments...).CombinedOutput()
+	return string(output), err
+}
+
+// runUnderLoad calls action during overlapping runs of freight, none of which
+// may have a failed transaction. It then checks the workload's and the stored data.
+func (f *fixture) runUnderLoad(action func()) {
+	const runInterval = 20 * time.Second
+	runFreight := func(arguments ...string) {
+		output, err := f.runOnCluster(append([]string{"load", "--workload", "freight", "--rows", "5000", "--frontends", "1"}, arguments...)...)
+		if assert.NoError(f.t, err, output) {
+			f.t.Log(arguments[1], output[max(strings.LastIndex(output, "\ntps="), 0):])
+		}
+	}
+	runFreight("--phase", "load")
+	var runs sync.WaitGroup
+	var isDone atomic.Bool
+	runs.Go(func() {
+		for index := 0; !isDone.Load(); index++ {
+			runs.Go(func() {
+				runFreight("--phase", "run", "--first-frontend", strconv.Itoa(index), "--rate", "200", "--warm-up", "0s", "--duration", "25s")
+			})
+			time.Sleep(runInterval)
+		}
+	})
+	func() {
+		defer runs.Wait()
+		defer isDone.Store(true)
+		action()
+	}()
+	runFreight("--phase", "check")
+	require.NoError(f.t, f.runOnStore("check"))
+}
+
+func (f *fixture) restartWithBinary(binary string, nodes ...*launcher.Node) {
+	for _, node := range nodes {
+		node.Stop()
+		node.Argv[0] = binary
+		require.NoError(f.t, node.Start())
+		require.NoError(f.t, node.WaitUntilReady(f.ctx))
+	}
+}
+
+func TestRollingUpgradeAndDowngradeFailNoTransaction(t *testing.T) {
+	previousBinary := getPreviousBinary(t)
+	f := startCluster(t, launcher.Config{Binary: previousBinary})
+	f.runUnderLoad(func() {
+		f.restartWithBinary(launchertest.Binary, f.GetNodes(launcher.RoleAdapter, launcher.RolePlacement)...)
+		f.restartWithBinary(previousBinary, f.getServingNodes()...)
+		f.restartWithBinary(launchertest.Binary, f.Nodes...)
+		status, _ := f.runOnCluster("status")
+		require.Contains(t, status, upgradeAdvice)
+		require.NoError(t, f.runOnStore("upgrade-format"))
+		// The restarts hand over regions that have entries in the commit log.
+		f.restartWithBinary(launchertest.Binary, f.GetNodes(launcher.RoleAdapter)...)
+		status, err := f.runOnCluster("status")
+		require.NoError(t, err, status)
+		require.NotContains(t, status, upgradeAdvice)
+	})
+}
+
+func TestFrozenNodesOfThePreviousReleaseStayOutAfterTheUpgrade(t *testing.T) {
+	f := startCluster(t, launcher.Config{Binary: getPreviousBinary(t)})
+	members, adapters := f.GetNodes(launcher.RolePlacement), f.GetNodes(launcher.RoleAdapter)
+	oldMember, oldAdapter := members[2], adapters[1]
+	f.putValue("row", "old")
+	// The other nodes hand over as they restart, so the old ones lead and own the region.
+	f.restartWithBinary(launchertest.Binary, members[0], members[1], adapters[0])
+	f.transferLeadership(oldMember)
+	f.requireValue("row", "old")
+	require.ErrorContains(t, f.runOnStore("upgrade-format"), "adapter "+oldAdapter.Address)
+	oldMember.Freeze()
+	oldAdapter.Freeze()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.ErrorContains(collect, f.runOnStore("upgrade-format"), oldMember.Name)
+	}, timeout, pollInterval)
+
+	replacement := &launcher.Node{NodeInfo: oldMember.NodeInfo}
+	replacement.Argv, replacement.LogFile = append([]string{launchertest.Binary}, oldMember.Argv[1:]...), oldMember.LogFile+".replacement"
+	setFlag(replacement.Argv, "--data-dir", t.TempDir())
+	moveToSecondHost(replacement)
+	require.NoError(t, replacement.Start())
+	t.Cleanup(replacement.Kill)
+	require.NoError(t, replacement.WaitUntilReady(f.ctx))
+	require.NoError(t, f.runOnStore("upgrade-format"))
+
+	oldMember.Resume()
+	f.requireExit(oldMember, "kvbridge placement:")
+	f.putValue("row", "new")
+	f.runUnderLoad(func() {
+		oldAdapter.Resume()
+		require.Eventually(t, func() bool { return strings.Contains(oldAdapter.ReadLogTail(), "adapter registration failed") }, timeout, pollInterval)
+		f.requireValue("row", "new")
+	})
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	require.Error(t, oldAdapter.WaitUntilReady(ctx))
+	oldAdapter.Kill()
+	f.requireRefusal(oldAdapter, "newer format")
+	f.requireRefusal(oldMember, "newer format")
+}
+
+// A member that was not replaced is the one that only the lease's format keeps from leading.
+func TestPreviousReleaseCannotDecodeTheUpgradedLease(t *testing.T) {
+	f := startCluster(t, launcher.Config{Binary: getPreviousBinary(t)})
+	f.transact(func(transaction *kv.Transaction) error { return election.RaiseLeaseFormat(f.ctx, transaction) })
+	for _, member := range f.GetNodes(launcher.RolePlacement) {
+		f.requireExit(member, `invalid placement record "lease": format version is 2`)
+	}
+}
+
+func (f *fixture) transferLeadership(member *launcher.Node) {
+	client := pdhttp.NewClient("test", f.GetPDAddresses())
+	defer client.Close()
+	require.EventuallyWithT(f.t, func(collect *assert.CollectT) {
+		leader, err := client.GetLeader(f.ctx)
+		if require.NoError(collect, err); !assert.Equal(collect, member.Name, leader.GetName()) {
+			assert.NoError(collect, client.TransferLeader(f.ctx, member.Name))
+		}
+	}, timeout, time.Second)
+}
