@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,6 +93,27 @@ var bugs = []mutation.Bug{
 	},
 }
 
+// simulationBugs have no scenario in this package.
+var simulationBugs = []mutation.Bug{
+	{
+		Name: "prewrite scans its span under a latch", File: "adapter/command/execution.go",
+		Original: "\terr := e.owned.Range.Read(e.ctx, engine.ReadOptions{KeepMaxTS: true,",
+		Replacement: `readUnderLatch := func(ctx context.Context, options engine.ReadOptions, read func(mvcc.Snapshot) error) error {
+				return e.owned.Range.Write(ctx, engine.WriteOptions{Keys: [][]byte{span.Start}}, func(mvcc.Writer) error { return e.owned.Range.Read(ctx, options, read) })
+			}
+			err := readUnderLatch(e.ctx, engine.ReadOptions{KeepMaxTS: true,`,
+	},
+	{
+		Name: "stale read does not raise max_ts", File: "adapter/command/read.go",
+		Original:    "engine.ReadOptions{Timestamp: ts,",
+		Replacement: "engine.ReadOptions{Timestamp: ts, KeepMaxTS: request.GetStaleRead(),",
+	},
+	{
+		Name: "lease never expires", File: "adapter/ownership/lease.go",
+		Original: "int64(l.readClock()) < l.expiry.Load() && ",
+	},
+}
+
 // TestCheckerCatchesBugs expects the history checker to report a violation for each bug.
 func TestCheckerCatchesBugs(t *testing.T) {
 	mutation.Suite{
@@ -104,7 +126,7 @@ func TestCheckerCatchesBugs(t *testing.T) {
 // TestSimulationCatchesBugs expects the simulation to report a violation for each bug of the adapter.
 func TestSimulationCatchesBugs(t *testing.T) {
 	var adapterBugs []mutation.Bug
-	for _, bug := range bugs {
+	for _, bug := range slices.Concat(bugs, simulationBugs) {
 		if strings.HasPrefix(bug.File, "adapter/") || strings.HasPrefix(bug.File, "format/") {
 			bug.Test, bug.Expected = "TestSimulation", `seed \d+: simulation failed: violation of .*`
 			adapterBugs = append(adapterBugs, bug)
@@ -112,6 +134,6 @@ func TestSimulationCatchesBugs(t *testing.T) {
 	}
 	mutation.Suite{
 		SourceDirectory: "../../internal", TestDirectory: "../../internal/verify/simulation",
-		Arguments: []string{"-seeds=600", "-test.cpu=4", "-output-directory=" + t.TempDir()},
+		Arguments: []string{"-seeds=1500", "-test.cpu=4", "-output-directory=" + t.TempDir()},
 	}.Run(t, adapterBugs)
 }

@@ -37,7 +37,17 @@ func (c *cluster) connectClient(context.Context) (*tikv.KVStore, error) {
 		}
 		client.connections[host.address] = &clientConnection{ClientConn: connection, sendLock: semaphore.NewWeighted(1)}
 	}
-	return tikv.NewTestTiKVStore(client, c.placement, nil, nil, 0)
+	var encodingClient tikv.Client
+	store, err := tikv.NewTestTiKVStore(client, c.placement, func(wrapped tikv.Client) tikv.Client {
+		encodingClient = wrapped
+		return wrapped
+	}, nil, 0)
+	if err == nil {
+		// This removes client-go's coalescing of ResolveLock, which has a data race:
+		// its callers share one response, and modify the regions of an EpochNotMatch in it.
+		store.SetTiKVClient(encodingClient)
+	}
+	return store, err
 }
 
 func (c *rpcClient) SendRequest(ctx context.Context, address string, request *tikvrpc.Request, timeout time.Duration) (response *tikvrpc.Response, err error) {

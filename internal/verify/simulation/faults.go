@@ -55,6 +55,7 @@ var (
 		{"shutdown", (*injection).shutDownOwner},
 		{"store_cut_off", (*injection).cutOffFromStore},
 		{"deposition_at_commit", (*injection).deposeAtCommit},
+		{"read_from_deposed_owner", (*injection).readFromDeposedOwner},
 		{"partition", (*injection).partitionOwner},
 		{"freeze", (*injection).freezeOwner},
 		{"clock_jump", (*injection).advanceLeaseClock},
