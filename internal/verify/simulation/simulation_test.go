@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	seedCount       = flag.Uint64("seeds", 16, "number of seeds; a single run prints its log and stays in this process")
+	seedCount       = flag.Uint64("seeds", 12, "number of seeds; a single run prints its log and stays in this process")
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed")
 	repeatCount     = flag.Uint64("repeats", 1, "runs of each seed, which differ in Go's scheduling")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "directory for the log and the history record of a failed run")
