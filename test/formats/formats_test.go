@@ -65,7 +65,7 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 			expected := readManifest(t, directory)
 			c := openCluster(ctx, t, directory, expected)
 			verifyStoredData(ctx, t, c.DB, expected)
-			s := connectClient(ctx, t, c.PlacementAddresses())
+			s := connectAfterFailover(ctx, t, c)
 			s.verifyPlacement(expected)
 			s.verifyVersions(expected)
 			s.verifyLocks(expected)
@@ -74,11 +74,11 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 			// New versions of the archived keys, in the newest format, must survive a crash beside the old ones.
 			require.NoError(t, upgrade.RaiseFormat(ctx, c.DB))
 			replaceAdapters(c)
-			s = connectClient(ctx, t, c.PlacementAddresses())
+			s = connectAfterFailover(ctx, t, c)
 			s.writeVersions(&expected, "flushed/")
 			requireTables(ctx, t, c.DB, "w")
 			replaceAdapters(c)
-			s = connectClient(ctx, t, c.PlacementAddresses())
+			s = connectAfterFailover(ctx, t, c)
 			s.verifyVersions(expected)
 			s.verifyRawKeys(expected)
 			expected.Locks = nil
@@ -88,7 +88,6 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 }
 
 // replaceAdapters kills all adapters and starts one at a new address, which is ready at once.
-// Earlier clients would wait for the dial timeout of each dead address.
 func replaceAdapters(c *testcluster.Cluster) {
 	for index := range c.AddAdapter() {
 		c.KillAdapter(index)
@@ -185,6 +184,13 @@ type session struct {
 	txn  *txnkv.Client
 	raw  *rawkv.Client
 	etcd *clientv3.Client
+}
+
+// connectAfterFailover spares the client its dial timeouts on the addresses of dead adapters.
+func connectAfterFailover(ctx context.Context, t *testing.T, c *testcluster.Cluster) *session {
+	c.FindOwner(nil)
+	c.FindOwner([]byte(splitKey))
+	return connectClient(ctx, t, c.PlacementAddresses())
 }
 
 func connectClient(ctx context.Context, t *testing.T, addresses []string) *session {
