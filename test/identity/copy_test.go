@@ -18,7 +18,7 @@ func TestCopyIsAnotherCluster(t *testing.T) {
 	original := startCluster(t, launcher.Config{})
 	original.putValue("row", "original")
 	backup := original.takeBackup()
-	// Release 0.1.0 wrote no key under Q.
+	// Releases of format 1 wrote no key under Q.
 	unboundBackup := slices.DeleteFunc(slices.Clone(backup), func(pair kv.Pair) bool { return bytes.HasPrefix(pair.Key, []byte("Q")) })
 	useOriginalStore := func(node *launcher.NodeInfo) {
 		if node.Role == launcher.RolePlacement || node.Role == launcher.RoleAdapter {
@@ -30,9 +30,9 @@ func TestCopyIsAnotherCluster(t *testing.T) {
 		backup  []kv.Pair
 		refusal string
 	}{
-		"another store":  {launcher.Config{}, backup, "the data belongs to store"},
-		"another prefix": {launcher.Config{KeyPrefix: "copy/", EditNode: useOriginalStore}, backup, `the data belongs under --key-prefix "kb/"`},
-		"release 0.1.0":  {launcher.Config{}, unboundBackup, "the cluster of this data runs on another store"},
+		"another store":     {launcher.Config{}, backup, "the data belongs to store"},
+		"another prefix":    {launcher.Config{KeyPrefix: "copy/", EditNode: useOriginalStore}, backup, `the data belongs under --key-prefix "kb/"`},
+		"without a binding": {launcher.Config{}, unboundBackup, "the cluster of this data runs on another store"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			copied := startCluster(t, test.config)

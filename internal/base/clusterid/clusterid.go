@@ -29,7 +29,7 @@ func NewDialOption(clusterID uint64) grpc.DialOption {
 }
 
 // NewServerOptions refuses the calls that carry another ID than clusterID.
-// Clients and nodes of release 0.1.0 send none.
+// Clients and nodes of releases of format 1 send none.
 func NewServerOptions(clusterID uint64) []grpc.ServerOption {
 	expected := strconv.FormatUint(clusterID, 10)
 	checkCall := func(ctx context.Context) error {

@@ -23,7 +23,7 @@ const (
 // names IDs, never members, so that a delayed request cannot remove the ID under
 // which its sender has joined since.
 type admissionRequest struct {
-	// ClusterID is 0 in the requests of release 0.1.0.
+	// ClusterID is 0 in the requests of releases of format 1.
 	ClusterID  uint64             `json:"cluster_id,omitempty"`
 	Generation uint64             `json:"generation"`
 	RemoveID   uint64             `json:"remove_id,omitempty"`
@@ -109,7 +109,7 @@ func (m *Member) requestAdmission(ctx context.Context, request admissionRequest)
 		response *admissionResponse
 		err      error
 	}
-	entries := m.roster.Load().Entries
+	entries := m.memberList.Load().Entries
 	results := make(chan result, len(entries))
 	pendingCount := 0
 	for name, entry := range entries {

@@ -9,7 +9,7 @@ import (
 )
 
 // formatsCell holds a supportedFormat by member name. It is not part of the
-// roster, because an earlier release drops unknown fields when it rewrites that.
+// member list, because an earlier release drops unknown fields when it rewrites that.
 const formatsCell = record.Cell[map[string]supportedFormat]("member-formats")
 
 // supportedFormat is the newest cluster format that one process of a member reads.
@@ -18,7 +18,7 @@ type supportedFormat struct {
 	Format      uint64 `json:"format"`
 }
 
-// publishSupportedFormat precedes register, so the roster never names an incarnation without it.
+// publishSupportedFormat precedes register, so the member list never names an incarnation without it.
 func (m *Member) publishSupportedFormat(ctx context.Context) error {
 	_, err := formatsCell.Update(ctx, m.config.DB, func(formats *map[string]supportedFormat) error {
 		if *formats == nil {
@@ -32,7 +32,7 @@ func (m *Member) publishSupportedFormat(ctx context.Context) error {
 
 // ListMembersBelowFormat returns the names of the members whose last process does not support format.
 func ListMembersBelowFormat(ctx context.Context, transaction *kv.Transaction, format uint64) ([]string, error) {
-	members, err := rosterCell.Get(ctx, transaction)
+	members, err := memberListCell.Get(ctx, transaction)
 	if err != nil {
 		return nil, err
 	}

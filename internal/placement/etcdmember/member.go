@@ -41,7 +41,7 @@ import (
 
 const (
 	retryInterval = 25 * time.Millisecond
-	// monitorInterval is how often a serving member reads the roster.
+	// monitorInterval is how often a serving member reads the member list.
 	monitorInterval   = 500 * time.Millisecond
 	membershipTimeout = time.Second
 	requestTimeout    = 5 * time.Second
@@ -91,7 +91,7 @@ type Member struct {
 	peerClient         *http.Client
 	// disk is used by one goroutine at a time: Open, then Run, then Close.
 	disk           *disk
-	roster         atomic.Pointer[roster]
+	memberList     atomic.Pointer[memberList]
 	admissionMutex sync.Mutex
 	// server is the running etcd; servingServer is the same once it may answer.
 	server, servingServer atomic.Pointer[server]
@@ -227,7 +227,7 @@ func (m *Member) startNextServer(ctx context.Context) error {
 // planStart makes one attempt to be recorded as running. It returns the function
 // that then starts etcd.
 func (m *Member) planStart(ctx context.Context) (func() (*server, error), error) {
-	current, err := m.loadRoster(ctx)
+	current, err := m.loadMemberList(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -277,7 +277,7 @@ func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*serv
 func (m *Member) superviseServer(ctx context.Context, current *server) error {
 	quorumTime, logTime := time.Now(), time.Now()
 	for {
-		members, err := m.loadRoster(ctx)
+		members, err := m.loadMemberList(ctx)
 		if isPermanent(err) {
 			return err
 		}

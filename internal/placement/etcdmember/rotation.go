@@ -29,7 +29,7 @@ func (m *Member) readAuthorities() []byte {
 // shouldReloadAuthorities reports whether to start etcd again now. etcd's peer
 // transport rereads its certificate for each connection, but the CA file only
 // at a start. A rejoin needs both other members, so it waits until they answer.
-func (m *Member) shouldReloadAuthorities(ctx context.Context, current *server, members *roster) bool {
+func (m *Member) shouldReloadAuthorities(ctx context.Context, current *server, members *memberList) bool {
 	if !m.config.Security.TLSEnabled() {
 		return false
 	}

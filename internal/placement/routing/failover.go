@@ -13,7 +13,7 @@ import (
 
 const (
 	detectionInterval = 50 * time.Millisecond
-	// majorityDelayFactor lengthens the wait when most adapters are silent,
+	// majorityDelayFactor lengthens the wait when most adapters are suspect,
 	// which suggests a fault between them and the store.
 	majorityDelayFactor = 3
 )
@@ -23,35 +23,35 @@ type failureDetector struct {
 	router       *Router
 	observations map[uint64]observation
 	lastRoundEnd time.Time
-	// isMajoritySilent is set while most adapters are suspect.
-	isMajoritySilent bool
+	// isMajoritySuspect is set while most adapters are suspect.
+	isMajoritySuspect bool
 }
 
 // observation is a heartbeat value and the time for which it has been unchanged.
 //
-// silence never exceeds the time since the value was first read, which is what
+// heartbeatAge never exceeds the time since the value was first read, which is what
 // makes a revocation safe. It is less where the store was unavailable, so that
 // an outage deposes nobody.
 type observation struct {
-	adapter   *topology.Adapter
-	heartbeat []byte
-	silence   time.Duration
+	adapter      *topology.Adapter
+	heartbeat    []byte
+	heartbeatAge time.Duration
 	// hasSeenOutage is set once the adapter was given time to reconnect.
 	hasSeenOutage bool
 }
 
 // isSuspect reports whether several heartbeats in a row are missing.
-func (o observation) isSuspect() bool { return o.silence >= o.adapter.LeaseDuration/3 }
+func (o observation) isSuspect() bool { return o.heartbeatAge >= o.adapter.LeaseDuration/3 }
 
-// addSilence accounts for a round that found the heartbeat unchanged, elapsed
+// addHeartbeatAge accounts for a round that found the heartbeat unchanged, elapsed
 // after the previous successful round.
-func (o *observation) addSilence(elapsed time.Duration) {
+func (o *observation) addHeartbeatAge(elapsed time.Duration) {
 	if lease := o.adapter.LeaseDuration; elapsed >= max(lease*3/4, 4*detectionInterval) && !o.hasSeenOutage {
 		// After an outage the adapter gets an extra lease duration to reconnect,
 		// but only once, or a slow store would prevent every failover.
-		o.silence, o.hasSeenOutage = -lease, true
+		o.heartbeatAge, o.hasSeenOutage = -lease, true
 	} else {
-		o.silence += min(elapsed, lease/4)
+		o.heartbeatAge += min(elapsed, lease/4)
 	}
 }
 
@@ -63,7 +63,7 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 	if err := d.observeHeartbeats(ctx); err != nil {
 		return err
 	}
-	d.updateMajoritySilence()
+	d.updateMajoritySuspicion()
 	d.publishSuspects()
 	healthy := d.listSuccessors()
 	if len(healthy) == 0 {
@@ -71,12 +71,12 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 		return nil
 	}
 	delayFactor := 1
-	if d.isMajoritySilent {
+	if d.isMajoritySuspect {
 		delayFactor = majorityDelayFactor
 	}
 	var errs []error
 	for _, adapter := range d.router.Topology().ListAdapters() {
-		if observed, found := d.observations[adapter.StoreID]; found && observed.silence >= time.Duration(delayFactor)*observed.adapter.RevocationDelay() {
+		if observed, found := d.observations[adapter.StoreID]; found && observed.heartbeatAge >= time.Duration(delayFactor)*observed.adapter.RevocationDelay() {
 			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, &observed, healthy))
 		} else if !adapter.HoldsFence() && d.router.Topology().GetCounts(adapter.StoreID).Owned > 0 {
 			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, nil, healthy))
@@ -108,7 +108,7 @@ func (d *failureDetector) listSuccessors() []*topology.Adapter {
 func (d *failureDetector) publishSuspects() {
 	var storeIDs []uint64
 	for storeID, observed := range d.observations {
-		if observed.isSuspect() && !d.isMajoritySilent {
+		if observed.isSuspect() && !d.isMajoritySuspect {
 			storeIDs = append(storeIDs, storeID)
 		}
 	}
@@ -116,21 +116,21 @@ func (d *failureDetector) publishSuspects() {
 	d.router.suspects.Set(storeIDs)
 }
 
-// updateMajoritySilence stops counting while all adapters are silent, as when the
-// store serves reads but accepts no commit. When a fault that silenced most
+// updateMajoritySuspicion stops counting while all adapters are suspect, as when the
+// store serves reads but accepts no commit. When a fault that stopped the heartbeats of most
 // adapters ends, it gives the last ones time to follow.
-func (d *failureDetector) updateMajoritySilence() {
+func (d *failureDetector) updateMajoritySuspicion() {
 	suspectCount := 0
 	for _, observed := range d.observations {
 		if observed.isSuspect() {
 			suspectCount++
 		}
 	}
-	wasMajoritySilent := d.isMajoritySilent
-	d.isMajoritySilent = 2*suspectCount > len(d.observations)
-	if suspectCount == len(d.observations) || wasMajoritySilent && !d.isMajoritySilent {
+	wasMajoritySuspect := d.isMajoritySuspect
+	d.isMajoritySuspect = 2*suspectCount > len(d.observations)
+	if suspectCount == len(d.observations) || wasMajoritySuspect && !d.isMajoritySuspect {
 		for storeID, observed := range d.observations {
-			observed.silence = min(observed.silence, observed.adapter.LeaseDuration/3)
+			observed.heartbeatAge = min(observed.heartbeatAge, observed.adapter.LeaseDuration/3)
 			d.observations[storeID] = observed
 		}
 	}
@@ -152,7 +152,7 @@ func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
 		}
 		observed := d.observations[storeID]
 		if observed.adapter = adapter; bytes.Equal(observed.heartbeat, heartbeat) {
-			observed.addSilence(now.Sub(d.lastRoundEnd))
+			observed.addHeartbeatAge(now.Sub(d.lastRoundEnd))
 		} else {
 			observed = observation{adapter: adapter, heartbeat: heartbeat}
 			d.router.stats.updateStore(storeID, func(store *storeStatistics) { store.heartbeatTime = now })
@@ -164,17 +164,17 @@ func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
 }
 
 // failOver reassigns the regions of storeID to the healthy adapters, busiest
-// first. If silent is not nil, the first change also revokes its fence. One
+// first. If expired is not nil, the first change also revokes its fence. One
 // change moves about two thousand regions.
-func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observation, healthy []*topology.Adapter) error {
+func (r *Router) failOver(ctx context.Context, storeID uint64, expired *observation, healthy []*topology.Adapter) error {
 	startTime := time.Now()
 	orphans := sortBusiestFirst(r.Topology().ListOwnedRegions(storeID, nil, nil), r.stats.getLoads(storeID).regions)
 	destinations := r.planSuccessors(orphans, healthy)
-	for silent != nil || len(orphans) > 0 {
+	for expired != nil || len(orphans) > 0 {
 		var handledCount int
 		_, err := r.catalog.Update(ctx, func(change *topology.Change) error {
-			if silent != nil && change.Base().IsFenceHeld(storeID, silent.adapter.Incarnation) {
-				change.Revoke(storeID, silent.heartbeat)
+			if expired != nil && change.Base().IsFenceHeld(storeID, expired.adapter.Incarnation) {
+				change.Revoke(storeID, expired.heartbeat)
 			}
 			if change.GetAdapter(storeID).HoldsFence() {
 				// A new incarnation has registered and serves the remaining regions.
@@ -194,12 +194,12 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, silent *observati
 		} else if err != nil {
 			return err
 		}
-		if silent != nil {
+		if expired != nil {
 			revocations.Inc()
-			r.config.Logger.Warn("adapter failed over", "store_id", storeID, "address", silent.adapter.Address, "region_count", len(orphans))
+			r.config.Logger.Warn("adapter failed over", "store_id", storeID, "address", expired.adapter.Address, "region_count", len(orphans))
 		}
 		scheduledRegions.WithLabelValues("failover").Add(float64(handledCount))
-		silent, orphans = nil, orphans[handledCount:]
+		expired, orphans = nil, orphans[handledCount:]
 	}
 	r.config.Logger.Info("regions reassigned", "store_id", storeID, "duration", time.Since(startTime))
 	r.stats.updateStore(storeID, func(store *storeStatistics) { store.loads = storeLoads{} })

@@ -118,7 +118,7 @@ func TestSlowStoreDelaysFailoverButDoesNotPreventIt(t *testing.T) {
 	})
 }
 
-func TestBriefSilenceOfMostAdaptersDeposesNobody(t *testing.T) {
+func TestBriefHeartbeatGapOfMostAdaptersDeposesNobody(t *testing.T) {
 	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
 		sequence := c.ReadTopology().Sequence()
 		for index, adapter := range c.ListAdapters()[:2] {

@@ -30,7 +30,7 @@ func (r *Router) repairPeers(ctx context.Context) error {
 	for _, adapter := range view.ListAdapters() {
 		storeID, counts := adapter.StoreID, view.GetCounts(adapter.StoreID)
 		plan.retired[storeID] = isTombstone(adapter) || adapter.IsDraining ||
-			!adapter.HoldsFence() && r.stats.getSilence(storeID) >= r.config.DownPeerTimeout
+			!adapter.HoldsFence() && r.stats.getHeartbeatAge(storeID) >= r.config.DownPeerTimeout
 		isDue = isDue || counts.Peers > counts.Owned && (plan.retired[storeID] || counts.Peers > plan.peerLimit)
 		peerCount += counts.Peers
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	// storeVersion is the TiKV release whose protocol the adapters speak.
 	storeVersion = "8.5.8"
-	// downAfter is the silence after which PD calls a store Down.
+	// downAfter is the heartbeat age after which PD calls a store Down.
 	downAfter = 30 * time.Minute
 	// assumedRowBytes converts a size into a key count, which the store does not sample.
 	assumedRowBytes = 256
@@ -37,8 +37,8 @@ func (r *Router) buildRoute(view *topology.Topology, record *topology.Region) (R
 		if peer.StoreID == record.OwnerStoreID || view.GetAdapter(peer.StoreID).HoldsFence() {
 			continue
 		}
-		if silence := r.stats.getSilence(peer.StoreID); silence >= r.config.DownPeerTimeout {
-			route.DownPeers = append(route.DownPeers, &pdpb.PeerStats{Peer: peer.Meta(), DownSeconds: uint64(silence.Seconds())})
+		if heartbeatAge := r.stats.getHeartbeatAge(peer.StoreID); heartbeatAge >= r.config.DownPeerTimeout {
+			route.DownPeers = append(route.DownPeers, &pdpb.PeerStats{Peer: peer.Meta(), DownSeconds: uint64(heartbeatAge.Seconds())})
 		}
 	}
 	return route, true
@@ -166,10 +166,10 @@ func (r *Router) ListStores() []StoreStatus {
 
 func (r *Router) buildStoreStatus(view *topology.Topology, adapter *topology.Adapter) StoreStatus {
 	id := adapter.StoreID
-	counts, load, silence := view.GetCounts(id), r.stats.getLoads(id).total, r.stats.getSilence(id)
+	counts, load, heartbeatAge := view.GetCounts(id), r.stats.getLoads(id).total, r.stats.getHeartbeatAge(id)
 	status := StoreStatus{
 		LeaderCount: counts.Owned, RegionCount: counts.Peers, RequestsPerSecond: load.Requests,
-		StartTime: time.Unix(adapter.StartUnixSeconds, 0), LastHeartbeat: time.Now().Add(-silence),
+		StartTime: time.Unix(adapter.StartUnixSeconds, 0), LastHeartbeat: time.Now().Add(-heartbeatAge),
 	}
 	status.LeaderBytes, status.RegionBytes = r.stats.getStoreBytes(id)
 	status.Meta = &metapb.Store{
@@ -190,9 +190,9 @@ func (r *Router) buildStoreStatus(view *topology.Topology, adapter *topology.Ada
 		status.Meta.State, status.Meta.NodeState, status.StateName = metapb.StoreState_Tombstone, metapb.NodeState_Removed, "Tombstone"
 	case adapter.IsDraining:
 		status.Meta.State, status.Meta.NodeState, status.StateName = metapb.StoreState_Offline, metapb.NodeState_Removing, "Offline"
-	case silence >= downAfter:
+	case heartbeatAge >= downAfter:
 		status.StateName = "Down"
-	case !adapter.HoldsFence() || silence > adapter.RevocationDelay():
+	case !adapter.HoldsFence() || heartbeatAge > adapter.RevocationDelay():
 		status.StateName = "Disconnected"
 	default:
 		status.StateName = "Up"

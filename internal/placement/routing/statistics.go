@@ -86,8 +86,8 @@ func (s *statistics) copyStore(storeID uint64) storeStatistics {
 	return *s.getStore(storeID)
 }
 
-// getSilence returns the time since a new heartbeat of storeID was seen.
-func (s *statistics) getSilence(storeID uint64) time.Duration {
+// getHeartbeatAge returns the time since a new heartbeat of storeID was seen.
+func (s *statistics) getHeartbeatAge(storeID uint64) time.Duration {
 	return time.Since(s.copyStore(storeID).heartbeatTime)
 }
 

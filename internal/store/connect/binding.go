@@ -61,7 +61,7 @@ func (b Binding) CheckLocation(actual Location) error {
 }
 
 // readBinding returns the stored binding. Data without one, which is new or from
-// release 0.1.0, belongs to actual.
+// releases of format 1, belongs to actual.
 func readBinding(ctx context.Context, transaction *kv.Transaction, actual Location) (Binding, error) {
 	encoded, found, err := transaction.Get(ctx, []byte(bindingKey))
 	if err != nil || !found {

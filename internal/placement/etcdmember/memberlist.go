@@ -13,7 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-const rosterCell = record.Cell[roster]("members")
+const memberListCell = record.Cell[memberList]("members")
 
 var (
 	errSuperseded        = errors.New("another process has started with this member's name")
@@ -32,15 +32,15 @@ func (p logPosition) compare(other logPosition) int {
 	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// roster is the store's record of the placement members.
-type roster struct {
+// memberList is the store's record of the placement members.
+type memberList struct {
 	// Generation counts how often the etcd cluster was seeded.
 	Generation uint64                 `json:"generation"`
-	Entries    map[string]rosterEntry `json:"entries"`
+	Entries    map[string]memberEntry `json:"entries"`
 }
 
-// rosterEntry describes one member. It is zero until the member first starts.
-type rosterEntry struct {
+// memberEntry describes one member. It is zero until the member first starts.
+type memberEntry struct {
 	ClientURL string `json:"client_url"`
 	PeerURL   string `json:"peer_url"`
 	// OutdatedPeerAddress is Config.OutdatedPeerAddress.
@@ -54,12 +54,12 @@ type rosterEntry struct {
 	Position logPosition `json:"position"`
 }
 
-func (r *roster) listNames() []string {
+func (r *memberList) listNames() []string {
 	return slices.Sorted(maps.Keys(r.Entries))
 }
 
 // canSeed reports whether no member runs etcd and none has a newer log than name.
-func (r *roster) canSeed(name string) bool {
+func (r *memberList) canSeed(name string) bool {
 	for _, entry := range r.Entries {
 		if entry.IsRunning || entry.Position.compare(r.Entries[name].Position) > 0 {
 			return false
@@ -68,7 +68,7 @@ func (r *roster) canSeed(name string) bool {
 	return true
 }
 
-func (r *roster) hasStoppedMember() bool {
+func (r *memberList) hasStoppedMember() bool {
 	for _, entry := range r.Entries {
 		if !entry.IsRunning {
 			return true
@@ -80,31 +80,31 @@ func (r *roster) hasStoppedMember() bool {
 // register records this process as the member's current incarnation.
 func (m *Member) register(ctx context.Context, position logPosition) error {
 	names := slices.Sorted(slices.Values(m.config.MemberNames))
-	current, err := rosterCell.Update(ctx, m.config.DB, func(r *roster) error {
+	current, err := memberListCell.Update(ctx, m.config.DB, func(r *memberList) error {
 		if r.Entries == nil {
-			r.Entries = make(map[string]rosterEntry)
+			r.Entries = make(map[string]memberEntry)
 			for _, name := range names {
-				r.Entries[name] = rosterEntry{}
+				r.Entries[name] = memberEntry{}
 			}
 		}
 		if !slices.Equal(r.listNames(), names) {
 			return fmt.Errorf("initial cluster names the members %v, but the store records %v", names, r.listNames())
 		}
-		r.Entries[m.config.Name] = rosterEntry{
+		r.Entries[m.config.Name] = memberEntry{
 			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, OutdatedPeerAddress: m.config.OutdatedPeerAddress,
 			Incarnation: m.incarnation, Position: position,
 		}
 		return nil
 	})
 	if err == nil {
-		m.roster.Store(&current)
+		m.memberList.Store(&current)
 	}
 	return err
 }
 
 // updateEntry changes this member's entry in one transaction.
-func (m *Member) updateEntry(ctx context.Context, modify func(*roster, *rosterEntry) error) (roster, error) {
-	return rosterCell.Update(ctx, m.config.DB, func(r *roster) error {
+func (m *Member) updateEntry(ctx context.Context, modify func(*memberList, *memberEntry) error) (memberList, error) {
+	return memberListCell.Update(ctx, m.config.DB, func(r *memberList) error {
 		entry := r.Entries[m.config.Name]
 		if entry.Incarnation != m.incarnation {
 			return errSuperseded
@@ -119,7 +119,7 @@ func (m *Member) updateEntry(ctx context.Context, modify func(*roster, *rosterEn
 
 // markStopped publishes the position of the disk. etcd must not be running.
 func (m *Member) markStopped(ctx context.Context, position logPosition) error {
-	_, err := m.updateEntry(ctx, func(_ *roster, entry *rosterEntry) error {
+	_, err := m.updateEntry(ctx, func(_ *memberList, entry *memberEntry) error {
 		entry.IsRunning, entry.Position = false, position
 		return nil
 	})
@@ -128,7 +128,7 @@ func (m *Member) markStopped(ctx context.Context, position logPosition) error {
 
 // markSeeding starts the next generation with this member as its seed.
 func (m *Member) markSeeding(ctx context.Context) (generation uint64, err error) {
-	current, err := m.updateEntry(ctx, func(r *roster, entry *rosterEntry) error {
+	current, err := m.updateEntry(ctx, func(r *memberList, entry *memberEntry) error {
 		if entry.IsRunning {
 			return nil // An earlier attempt with an unknown result was applied.
 		}
@@ -144,7 +144,7 @@ func (m *Member) markSeeding(ctx context.Context) (generation uint64, err error)
 
 // markJoining records that this member starts etcd in the given generation.
 func (m *Member) markJoining(ctx context.Context, generation uint64) error {
-	_, err := m.updateEntry(ctx, func(r *roster, entry *rosterEntry) error {
+	_, err := m.updateEntry(ctx, func(r *memberList, entry *memberEntry) error {
 		if r.Generation != generation {
 			return errGenerationChanged
 		}
@@ -154,15 +154,15 @@ func (m *Member) markJoining(ctx context.Context, generation uint64) error {
 	return err
 }
 
-// loadRoster reads the roster and updates the copy that ListPeers uses.
-func (m *Member) loadRoster(ctx context.Context) (*roster, error) {
+// loadMemberList reads the member list and updates the copy that ListPeers uses.
+func (m *Member) loadMemberList(ctx context.Context) (*memberList, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	current, err := rosterCell.Load(ctx, m.config.DB)
+	current, err := memberListCell.Load(ctx, m.config.DB)
 	if err != nil {
 		return nil, err
 	}
-	m.roster.Store(&current)
+	m.memberList.Store(&current)
 	if current.Entries[m.config.Name].Incarnation != m.incarnation {
 		return nil, errSuperseded
 	}
@@ -185,10 +185,10 @@ func TrimScheme(url string) string {
 // ListPeers returns the members that have ever started, this one included, in
 // name order.
 func (m *Member) ListPeers(ctx context.Context) []Peer {
-	peers := m.roster.Load().listPeers()
+	peers := m.memberList.Load().listPeers()
 	if len(peers) < len(m.config.MemberNames) {
 		// Clients keep the list for a minute, so an incomplete one must be current.
-		if current, err := m.loadRoster(ctx); err == nil {
+		if current, err := m.loadMemberList(ctx); err == nil {
 			return current.listPeers()
 		}
 	}
@@ -197,16 +197,16 @@ func (m *Member) ListPeers(ctx context.Context) []Peer {
 
 // ReadPeers returns the members that have ever started on db, in name order.
 func ReadPeers(ctx context.Context, db kv.DB) ([]Peer, error) {
-	current, err := rosterCell.Load(ctx, db)
+	current, err := memberListCell.Load(ctx, db)
 	return current.listPeers(), err
 }
 
 // ClearMembership removes all members, so that the next ones seed an empty etcd.
 func ClearMembership(transaction *kv.Transaction) {
-	rosterCell.Clear(transaction)
+	memberListCell.Clear(transaction)
 }
 
-func (r *roster) listPeers() []Peer {
+func (r *memberList) listPeers() []Peer {
 	var peers []Peer
 	for _, name := range r.listNames() {
 		if entry := r.Entries[name]; entry.Incarnation != 0 {
