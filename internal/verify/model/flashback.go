@@ -39,7 +39,7 @@ func (e *execution) newRestoringLock(key string, version, startTS uint64) lock {
 }
 
 func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionRequest, _ *kvrpcpb.PrepareFlashbackToVersionResponse) *failure {
-	if err := e.checkRegion(access{ignoresFlashback: true}); err != nil {
+	if err := e.checkRegion(access{ignoresFlashback: true, skipsSnapshot: true}); err != nil {
 		return err
 	}
 	if err := e.checkConfVersion(); err != nil {

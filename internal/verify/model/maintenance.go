@@ -10,7 +10,7 @@ func (e *execution) deleteRange(request *kvrpcpb.DeleteRangeRequest, _ *kvrpcpb.
 	if err := e.checkAPIVersion(); err != nil {
 		return err
 	}
-	if err := e.checkRegion(access{}); err != nil {
+	if err := e.checkRegion(access{skipsSnapshot: true}); err != nil {
 		return err
 	}
 	start, end := string(request.StartKey), string(request.EndKey)
@@ -46,26 +46,38 @@ func (e *execution) destroyKeys(start, end string) {
 }
 
 func (e *execution) mvccGetByKey(request *kvrpcpb.MvccGetByKeyRequest, response *kvrpcpb.MvccGetByKeyResponse) *failure {
-	if err := e.checkRegion(access{}); err != nil {
+	if err := e.checkRegion(access{isRead: true}); err != nil {
 		return err
 	}
-	state, err := e.load(string(request.Key))
-	response.Info = state.toMvccInfo()
+	_, err := e.load(string(request.Key))
+	response.Info = e.getInspectedState(string(request.Key)).toMvccInfo()
 	return err
 }
 
 func (e *execution) mvccGetByStartTS(request *kvrpcpb.MvccGetByStartTsRequest, response *kvrpcpb.MvccGetByStartTsResponse) *failure {
-	if err := e.checkRegion(access{}); err != nil {
+	if err := e.checkRegion(access{isRead: true}); err != nil {
 		return err
 	}
 	response.Info = &kvrpcpb.MvccInfo{}
 	for _, key := range e.listRegionKeys("", "") {
-		if slices.ContainsFunc(e.keys[key].records, func(r record) bool { return r.startTS == request.StartTs }) {
-			response.Key, response.Info = []byte(key), e.keys[key].toMvccInfo()
+		state := e.getInspectedState(key)
+		if index := slices.IndexFunc(state.records, func(r record) bool { return r.startTS == request.StartTs }); index >= 0 {
+			// TiKV's iterator only moves forward, so it omits the records above the one that it found.
+			state.records = state.records[index:]
+			response.Key, response.Info = []byte(key), state.toMvccInfo()
 			break
 		}
 	}
 	return nil
+}
+
+// getInspectedState hides the leader's in-memory locks from a follower.
+func (e *execution) getInspectedState(key string) keyState {
+	state := e.keys[key]
+	if e.region.Leader.GetStoreId() != e.call.StoreID {
+		state.locks = e.getStoredLocks(key)
+	}
+	return state
 }
 
 // ListLockViews returns each lock that MvccGetByKey may show for key: TiKV

@@ -166,6 +166,8 @@ type rawWrite struct {
 	ttls         []uint64
 	// isAtomic is for_cas: the write takes latches and skips the key size check.
 	isDelete, isAtomic bool
+	// isBatch, like isAtomic, checks the column family before the keys and TTLs.
+	isBatch bool
 }
 
 func (e *execution) beginRawWrite(write rawWrite) (string, *failure) {
@@ -175,14 +177,18 @@ func (e *execution) beginRawWrite(write rawWrite) (string, *failure) {
 	columnFamily, err := parseColumnFamily(write.columnFamily)
 	longKeyIndex := slices.IndexFunc(write.pairs, func(p *kvrpcpb.KvPair) bool { return len(p.Key) > maxEncodedKeyBytes })
 	switch {
-	case err != nil:
+	case err != nil && (write.isBatch || write.isAtomic):
 		return "", err
 	case !write.isAtomic && longKeyIndex >= 0:
 		return "", newKeyTooLarge(len(write.pairs[longKeyIndex].Key))
 	case slices.ContainsFunc(write.ttls, func(ttl uint64) bool { return ttl != 0 }):
 		return "", newAbort(storageLayer, "TtlNotEnabled").withText("ttl is not enabled, but get put request with ttl")
+	case err != nil:
+		return "", err
 	case !write.isAtomic && len(write.pairs) == 0:
 		return "", newAbort(engineLayer, "EmptyRequest").withText("an empty request")
+	case !write.isAtomic:
+		return columnFamily, e.checkRegion(access{skipsSnapshot: true})
 	}
 	return columnFamily, e.beginWrite(len(write.pairs))
 }
@@ -231,7 +237,7 @@ func (e *execution) rawPut(request *kvrpcpb.RawPutRequest, _ *kvrpcpb.RawPutResp
 }
 
 func (e *execution) rawBatchPut(request *kvrpcpb.RawBatchPutRequest, _ *kvrpcpb.RawBatchPutResponse) *failure {
-	return e.writeRaw(rawWrite{columnFamily: request.Cf, pairs: request.Pairs, ttls: request.Ttls, isAtomic: request.ForCas})
+	return e.writeRaw(rawWrite{columnFamily: request.Cf, pairs: request.Pairs, ttls: request.Ttls, isBatch: true, isAtomic: request.ForCas})
 }
 
 func (e *execution) rawDelete(request *kvrpcpb.RawDeleteRequest, _ *kvrpcpb.RawDeleteResponse) *failure {
@@ -239,10 +245,16 @@ func (e *execution) rawDelete(request *kvrpcpb.RawDeleteRequest, _ *kvrpcpb.RawD
 }
 
 func (e *execution) rawBatchDelete(request *kvrpcpb.RawBatchDeleteRequest, _ *kvrpcpb.RawBatchDeleteResponse) *failure {
-	return e.writeRaw(rawWrite{columnFamily: request.Cf, pairs: toPairs(request.Keys...), isDelete: true, isAtomic: request.ForCas})
+	return e.writeRaw(rawWrite{columnFamily: request.Cf, pairs: toPairs(request.Keys...), isBatch: true, isDelete: true, isAtomic: request.ForCas})
 }
 
 func (e *execution) rawDeleteRange(request *kvrpcpb.RawDeleteRangeRequest, _ *kvrpcpb.RawDeleteRangeResponse) *failure {
+	// Only this command checks the key size before the API version.
+	for _, bound := range [][]byte{request.StartKey, request.EndKey} {
+		if len(bound) > maxEncodedKeyBytes {
+			return newKeyTooLarge(len(bound))
+		}
+	}
 	columnFamily, err := e.beginRawWrite(rawWrite{columnFamily: request.Cf, pairs: toPairs(request.StartKey, request.EndKey)})
 	if err != nil {
 		return err

@@ -109,6 +109,8 @@ func (e *execution) listRegionKeys(start, end string) []string {
 // access says which of the region checks a request is exempt from.
 type access struct {
 	isRead, ignoresFlashback bool
+	// skipsSnapshot is for a write that goes straight to its region, which must exist before the store ID is checked.
+	skipsSnapshot bool
 	// readTS passes a flashback mark if it is non-zero and below the mark.
 	readTS uint64
 }
@@ -128,13 +130,13 @@ func (e *execution) checkRegion(access access) *failure {
 
 func (e *execution) checkRouting(access access) *failure {
 	requested := e.context.GetPeer()
-	if requested.GetStoreId() != e.call.StoreID {
+	peer, err := e.findPeer()
+	if requested.GetStoreId() != e.call.StoreID && (err == nil || !access.skipsSnapshot) {
 		return &failure{regionError: &errorpb.Error{
 			Message:       fmt.Sprintf("to store id %d, mine %d", requested.GetStoreId(), e.call.StoreID),
 			StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: requested.GetStoreId(), ActualStoreId: e.call.StoreID},
 		}}
 	}
-	peer, err := e.findPeer()
 	if err != nil {
 		return err
 	}
@@ -148,7 +150,7 @@ func (e *execution) checkRouting(access access) *failure {
 	if !access.isRead && !clearsReplicaRead && e.context.ReplicaRead && e.region.Leader.GetId() != peer.Id {
 		e.result.Unspecified = "a follower runs a write with replica_read, and refuses it only if it has something to write"
 	}
-	return e.checkLeaderAndVersion(access.isRead && (e.context.ReplicaRead || e.context.StaleRead))
+	return e.checkLeaderAndVersion(access.isRead && (e.context.ReplicaRead || (e.context.StaleRead && access.readTS != 0)))
 }
 
 // findPeer sets e.region and returns its peer on the receiving store.

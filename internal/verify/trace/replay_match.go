@@ -181,7 +181,7 @@ func (r *run) listVariations(request proto.Message) []model.Variation {
 	switch request.(type) {
 	case *kvrpcpb.PrewriteRequest:
 		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}}
-	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.ScanLockRequest,
+	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.ScanLockRequest, *kvrpcpb.MvccGetByKeyRequest, *kvrpcpb.MvccGetByStartTsRequest,
 		*kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
 		return []model.Variation{{}, {HasInMemoryLocks: true}}
 	}
