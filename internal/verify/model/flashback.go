@@ -47,6 +47,9 @@ func (e *execution) prepareFlashback(request *kvrpcpb.PrepareFlashbackToVersionR
 	}
 	// The mark stays even if the rest fails.
 	e.flashbackMarks[e.region.Meta.GetId()] = request.StartTs
+	if changed := e.listChangedKeys(request.StartKey, request.EndKey, request.Version); len(changed) > 0 && e.hasInMemoryLock(changed[0]) {
+		e.result.Unspecified = "the marker lock of a flashback races with the removal of an in-memory lock"
+	}
 	for _, key := range e.listRegionKeys("", "") {
 		state := e.keys[key]
 		state.locks = e.getStoredLocks(key)

@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // With its default settings TiKV keeps new pessimistic locks in the leader's
 // memory. The model always tracks which locks those would be, but only
@@ -8,15 +11,14 @@ import "slices"
 
 // keepLocksInMemory marks the locks of the batch, unless it holds a shared one.
 func (e *execution) keepLocksInMemory() {
-	for _, state := range e.changes {
-		if state.locks.isShared {
-			return
-		}
-	}
+	isStored := slices.ContainsFunc(slices.Collect(maps.Values(e.changes)), func(s keyState) bool { return s.locks.isShared })
 	for key, state := range e.changes {
-		stored := e.keys[key].locks.getStored()
-		state.locks.stored = &stored
-		e.changes[key] = state
+		if !isStored {
+			state.locks.stored = new(e.keys[key].locks.getStored())
+			e.changes[key] = state
+		} else if e.hasInMemoryLock(key) {
+			e.result.Unspecified = "a request with shared locks stores a lock beneath its older in-memory copy"
+		}
 	}
 }
 
@@ -44,9 +46,9 @@ func (e *execution) getStoredLocks(key string) lockSet {
 func (m *Model) storeMovedLocks(regions []Region) {
 	for _, old := range m.regions {
 		if slices.ContainsFunc(regions, func(r Region) bool {
-			// After a split the model has guessed the new region's ID, but not its bounds.
-			isSame := r.Meta.Id == old.Meta.Id || (r.getStart() == old.getStart() && r.getEnd() == old.getEnd())
-			return isSame && r.Leader.GetStoreId() == old.Leader.GetStoreId()
+			// The model has guessed the ID of a region that it has split off, and PD may not list the split yet.
+			isMerged := r.Meta.Id != old.Meta.Id && r.Meta.GetRegionEpoch().GetVersion() > old.Meta.GetRegionEpoch().GetVersion()
+			return r.contains(old.getStart()) && !isMerged && r.Leader.GetStoreId() == old.Leader.GetStoreId()
 		}) {
 			continue
 		}

@@ -152,11 +152,11 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 	case err != nil:
 		return true, err
 	case len(matches) > 0:
-		return true, cmp.Or(r.checkAnswer(c.index, c.expected.Response, response), r.acceptMatches(ctx, matches, response))
+		return true, cmp.Or(r.checkAnswer(c.index, c.expected.Response, response), r.acceptMatches(ctx, c, matches, response))
 	case r.isStaleReadRefusal(c, regionError) || r.isFollowerInFlashback(c, regionError):
 		r.Stats.VariationCount++
 		return true, nil
-	case isRetryable(regionError) || r.hasForeignLock(response) || r.mayBePeerLag(c, regionError):
+	case isRetryable(regionError) || r.hasForeignLock(response) || (!r.isWaiterNearTimeout(endTime) && r.mayBePeerLag(c, regionError)):
 		r.Stats.RetryCount++
 		return false, r.newMismatch(c.index, c.expected.Response, response)
 	}
@@ -164,7 +164,7 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 		// A request that wrongly waits must not be excused by the time it took.
 		endTime = startTime
 	}
-	if r.isWaiterNearTimeout(endTime) || r.isDetectionVariation(c.expected.Response, response) ||
+	if r.isWaiterNearTimeout(endTime) || r.isDetectionVariation(c.expected.Response, response) || r.hasOtherVictim() ||
 		r.hasRoutingChangedSince(ctx, slices.Collect(maps.Values(r.waiters))...) {
 		return true, newAbandonment(r.newMismatch(c.index, c.expected.Response, response))
 	}
@@ -186,12 +186,13 @@ func (r *run) isFollowerInFlashback(c *command, regionError *errorpb.Error) bool
 }
 
 // mayBePeerLag allows a few retries where a peer answers from state that lags: for
-// a follower's stale read, since a replay writes below the safe timestamp, and for
-// a flashback mark, which TiKV's readers see set or cleared only after the reply.
+// a follower's stale read, since a replay writes below the safe timestamp, for a
+// follower's flashback mark, and for the wait table, which TiKV updates after its reply.
 func (r *run) mayBePeerLag(c *command, regionError *errorpb.Error) bool {
 	isLaggingFollower := r.section[c.index].Routing == RoutingFollower &&
-		(getContext(c.request).GetStaleRead() || getRegionError(c.expected.Response).GetFlashbackInProgress() != nil)
-	if !isLaggingFollower && regionError.GetFlashbackInProgress() == nil {
+		(getContext(c.request).GetStaleRead() ||
+			cmp.Or(regionError.GetFlashbackInProgress(), getRegionError(c.expected.Response).GetFlashbackInProgress()) != nil)
+	if !isLaggingFollower && r.section[c.index].Op != "get_lock_wait_info" {
 		return false
 	}
 	c.lagRetryCount++
@@ -216,7 +217,7 @@ func isRetryable(regionError *errorpb.Error) bool {
 		regionError.FlashbackInProgress == nil && regionError.FlashbackNotPrepared == nil && regionError.DataIsNotReady == nil
 }
 
-func (r *run) acceptMatches(ctx context.Context, matches []prediction, response proto.Message) error {
+func (r *run) acceptMatches(ctx context.Context, c *command, matches []prediction, response proto.Message) error {
 	r.Stats.CommandCount++
 	isAmbiguous := len(matches) > 1
 	r.candidates = r.candidates[:0]
@@ -227,8 +228,11 @@ func (r *run) acceptMatches(ctx context.Context, matches []prediction, response 
 		slices.ContainsFunc(matches, func(match prediction) bool { return match.Unspecified != "" }) {
 		return fmt.Errorf("%w: %d possible states and %d waiters", errAbandoned, len(matches), len(r.waiters))
 	}
-	if split, isSplit := response.(*kvrpcpb.SplitRegionResponse); isSplit {
-		return r.awaitSplit(ctx, split)
+	switch response := response.(type) {
+	case *kvrpcpb.SplitRegionResponse:
+		return r.awaitSplit(ctx, response)
+	case *kvrpcpb.PrepareFlashbackToVersionResponse, *kvrpcpb.FlashbackToVersionResponse:
+		r.awaitFlashbackMark(ctx, findRegion(r.regions, r.mapRouteKey(r.section[c.index])))
 	}
 	return r.collectReplies(ctx, matches[0].Replies, r.isWaiterNearTimeout(time.Now()))
 }

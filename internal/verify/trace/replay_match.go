@@ -182,7 +182,7 @@ func (r *run) listVariations(request proto.Message) []model.Variation {
 	case *kvrpcpb.PrewriteRequest:
 		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}}
 	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.ScanLockRequest, *kvrpcpb.MvccGetByKeyRequest, *kvrpcpb.MvccGetByStartTsRequest,
-		*kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
+		*kvrpcpb.PessimisticLockRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
 		return []model.Variation{{}, {HasInMemoryLocks: true}}
 	}
 	return []model.Variation{{}}

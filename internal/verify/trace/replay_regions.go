@@ -185,6 +185,18 @@ func decodeStartKey(region model.Region) []byte {
 	return key
 }
 
+// awaitFlashbackMark gives the leader up to a second to show the model's mark,
+// because TiKV replies to a flashback command before its readers see the change.
+func (r *run) awaitFlashbackMark(ctx context.Context, region model.Region) {
+	call := newCall(&kvrpcpb.MvccGetByKeyRequest{Key: decodeStartKey(region)}, region, "")
+	for backoff := newBackoff(time.Second); ; {
+		response, _ := r.cluster.Send(ctx, call.StoreID, call.Request, TransportUnary)
+		if isMarked := getRegionError(response).GetFlashbackInProgress() != nil; isMarked == r.candidates[0].IsInFlashback(region.Meta.Id) || !backoff.wait(ctx) {
+			return
+		}
+	}
+}
+
 // awaitFollowers sends each follower a replica read, which waits until it has applied
 // all writes. UnsafeDestroyRange bypasses Raft, so a write applied later would survive it.
 func (r *run) awaitFollowers(ctx context.Context) {

@@ -116,6 +116,20 @@ func (r *run) isDetectionVariation(expected, actual proto.Message) bool {
 	return len(reported.WaitChain) > 1
 }
 
+// hasOtherVictim reports whether the detector has ended a wait that the model continues.
+func (r *run) hasOtherVictim() bool {
+	for _, w := range r.waiters {
+		select {
+		case <-w.done:
+			if r.isDetectionVariation(nil, w.response) {
+				return true
+			}
+		default:
+		}
+	}
+	return false
+}
+
 // recordWaits remembers who waits for whom now, because a deadlock is compared
 // only when the model ends the wait, and the holders may have changed by then.
 func (r *run) recordWaits() {
