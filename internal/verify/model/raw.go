@@ -237,7 +237,11 @@ func (e *execution) rawPut(request *kvrpcpb.RawPutRequest, _ *kvrpcpb.RawPutResp
 }
 
 func (e *execution) rawBatchPut(request *kvrpcpb.RawBatchPutRequest, _ *kvrpcpb.RawBatchPutResponse) *failure {
-	return e.writeRaw(rawWrite{columnFamily: request.Cf, pairs: request.Pairs, ttls: request.Ttls, isBatch: true, isAtomic: request.ForCas})
+	ttls := request.Ttls
+	if len(ttls) == 1 {
+		ttls = slices.Repeat(ttls, len(request.Pairs))
+	}
+	return e.writeRaw(rawWrite{columnFamily: request.Cf, pairs: request.Pairs, ttls: ttls, isBatch: true, isAtomic: request.ForCas})
 }
 
 func (e *execution) rawDelete(request *kvrpcpb.RawDeleteRequest, _ *kvrpcpb.RawDeleteResponse) *failure {
