@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,8 +33,6 @@ import (
 var (
 	commandCount = flag.Int("commands", 200_000, "number of generated commands to compare, over all variants")
 	firstSeed    = flag.Uint64("first-seed", 1, "lowest generator seed")
-
-	refusedDeviations = flag.String("refuse", "", fmt.Sprint("comma-separated deviations that count as differences, of ", trace.AllDeviations))
 )
 
 const (
@@ -128,13 +125,9 @@ func connect(t *testing.T, pdAddresses []string) *trace.RemoteCluster {
 }
 
 func (v variant) newReplayer(remote *trace.RemoteCluster) *trace.Replayer {
-	options := trace.Options{
-		IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: !v.isTiKV, RefusedDeviations: strings.Split(*refusedDeviations, ","),
-	}
-	if v.isTiKV {
-		options.RefusedDeviations, options.SendsRepeatedWrites = trace.AllDeviations, v.lacksResolver()
-	}
-	return trace.NewReplayer(remote, options)
+	return trace.NewReplayer(remote, trace.Options{
+		IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: !v.isTiKV, SendsRepeatedWrites: v.lacksResolver(),
+	})
 }
 
 func (v variant) getGeneratorOptions() trace.GeneratorOptions {

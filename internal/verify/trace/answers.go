@@ -29,8 +29,8 @@ var (
 
 // toAnswer reduces a response that agreed with expected. A text keeps the
 // wildcards of expected in place of the cluster's source locations.
-func (m mapping) toAnswer(expected, response proto.Message, refusedDeviations []string) proto.Message {
-	_, answer := alignResponses(expected, response, refusedDeviations)
+func (m mapping) toAnswer(expected, response proto.Message) proto.Message {
+	_, answer := alignResponses(expected, response)
 	toDecimal := func(key []byte) string {
 		return strings.ReplaceAll(strings.Trim(fmt.Sprintf("%d", key), "[]"), " ", ", ")
 	}
@@ -44,7 +44,7 @@ func (m mapping) toAnswer(expected, response proto.Message, refusedDeviations []
 		case *kvrpcpb.KeyError:
 			if conflict := message.Conflict; conflict.GetReason() == kvrpcpb.WriteConflict_RcCheckTs && conflict.ConflictCommitTs != 0 {
 				// This key ends in an absolute timestamp.
-				conflict.Key, message.Retryable = conflict.Key[:max(0, len(conflict.Key)-8)], reduceErrorText(message.Retryable)
+				conflict.Key, message.Retryable = conflict.Key[:max(0, len(conflict.Key)-8)], "WriteConflict"
 			}
 		}
 	})
@@ -74,7 +74,7 @@ func (m mapping) unmapNumbers(text string) string {
 // and those of a read that fails with an absolute timestamp inside its key.
 func (r *run) isRecordable(step Step, expected, response proto.Message) bool {
 	isOutsideRegion := getContext(step.Request).GetIsolationLevel() == kvrpcpb.IsolationLevel_RC && strings.Contains(expected.String(), "is not in region")
-	return !r.hasRaisedCommitTS && r.safePoint == 0 && !isOutsideRegion && r.compareFields(expected, response) == nil
+	return !r.hasRaisedCommitTS && r.safePoint == 0 && !isOutsideRegion && Compare(expected, response) == nil
 }
 
 // checkAnswer compares an accepted response with the step's recorded answer,
@@ -84,7 +84,7 @@ func (r *run) checkAnswer(index int, expected, response proto.Message) error {
 	if (step.Answer == nil && r.options.Record == nil) || !r.options.IsExact || expected == nil || !r.isRecordable(step, expected, response) {
 		return nil
 	}
-	answer := r.toAnswer(expected, response, r.options.RefusedDeviations)
+	answer := r.toAnswer(expected, response)
 	if r.options.Record != nil {
 		r.options.Record(index, answer)
 	}
@@ -92,7 +92,7 @@ func (r *run) checkAnswer(index int, expected, response proto.Message) error {
 		return nil
 	}
 	r.Stats.AnswerCount++
-	if difference := r.compareFields(step.Answer, answer); difference != nil {
+	if difference := Compare(step.Answer, answer); difference != nil {
 		return fmt.Errorf("the model and the cluster differ from the recorded answer: %w",
 			&Mismatch{step, index, difference, encodeMessage(step.Answer), encodeMessage(answer), nil})
 	}

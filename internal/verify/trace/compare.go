@@ -29,22 +29,18 @@ func (d *Difference) String() string {
 }
 
 // Compare returns the first difference between the model's response and
-// kvbridge's, or nil. It ignores the fields that vary in TiKV itself; timestamps
+// a cluster's, or nil. It ignores the fields that vary in TiKV itself; timestamps
 // that follow from max_ts are compared exactly.
 func Compare(expected, actual proto.Message) *Difference {
-	return compareResponses(expected, actual, nil)
-}
-
-func compareResponses(expected, actual proto.Message, refusedDeviations []string) *Difference {
-	expected, actual = alignResponses(expected, actual, refusedDeviations)
+	expected, actual = alignResponses(expected, actual)
 	return findDifference(reflect.ValueOf(expected), reflect.ValueOf(actual), field{}, "")
 }
 
 type mvccResponse interface{ GetInfo() *kvrpcpb.MvccInfo }
 
 // alignResponses returns copies that are equal if the responses agree.
-func alignResponses(expected, actual proto.Message, refusedDeviations []string) (alignedExpected, alignedActual proto.Message) {
-	expected, actual = normalize(expected, refusedDeviations), normalize(actual, refusedDeviations)
+func alignResponses(expected, actual proto.Message) (alignedExpected, alignedActual proto.Message) {
+	expected, actual = normalize(expected), normalize(actual)
 	patterns := listTexts(expected)
 	for index, text := range listTexts(actual) {
 		if index < len(patterns) && model.MatchText(patterns[index].String(), text.String()) {
@@ -103,20 +99,13 @@ func findDifference(expected, actual reflect.Value, f field, path string) *Diffe
 
 // normalize returns a copy in which every varying field is reduced to the part
 // that must agree.
-func normalize(response proto.Message, refusedDeviations []string) proto.Message {
+func normalize(response proto.Message) proto.Message {
 	response = cloneMessage(response)
 	fields := reflect.ValueOf(response).Elem()
 	if details := fields.FieldByName("ExecDetailsV2"); details.IsValid() {
 		details.SetZero()
 	}
-	visitMessages(reflect.ValueOf(response), func(message any) {
-		normalizeMessage(message)
-		for name, reduce := range deviations {
-			if !slices.Contains(refusedDeviations, name) {
-				reduce(message)
-			}
-		}
-	})
+	visitMessages(reflect.ValueOf(response), normalizeMessage)
 	return response
 }
 

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"unicode"
 
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -24,6 +25,13 @@ func TestGenerateIsDeterministic(t *testing.T) {
 	require.NotEqual(t, Generate(7, allFeatures).String(), Generate(8, allFeatures).String())
 }
 
+// errorNames are the words of TiKV's error texts that a client may match.
+var errorNames = []string{
+	"ApiVersionNotMatched", "Committed", "InvalidReqRange", "InvalidTxnTso", "KeyTooLarge", "LockForUpdateTsMismatch",
+	"LockIfExistsFailed", "LockMissingAmendFail", "LockTsMismatch", "LockTypeNotMatch", "NonLockKeyConflict",
+	"PessimisticLockNotFound", "PessimisticLockRolledBack", "TxnLockNotFound", "WriteConflict",
+}
+
 // listResponseKinds names the response fields, enum values and error names that
 // a response holds.
 func listResponseKinds(step Step, response proto.Message) []string {
@@ -34,7 +42,7 @@ func listResponseKinds(step Step, response proto.Message) []string {
 			kinds = append(kinds, step.Op+"."+f.name)
 		}
 	}
-	visitMessages(reflect.ValueOf(normalize(response, nil)), func(message any) {
+	visitMessages(reflect.ValueOf(normalize(response)), func(message any) {
 		fields := reflect.ValueOf(message).Elem()
 		for _, f := range listFields(fields.Type()) {
 			name, value := fields.Type().Name()+"."+f.name, fields.Field(f.index)
@@ -42,13 +50,13 @@ func listResponseKinds(step Step, response proto.Message) []string {
 			case f.enumValues != nil:
 				kinds = append(kinds, fmt.Sprint(name, "=", value.Interface()))
 			case value.Kind() == reflect.String:
-				kinds = append(kinds, strings.Fields(value.String())...)
+				kinds = append(kinds, strings.FieldsFunc(value.String(), func(r rune) bool { return !unicode.IsLetter(r) })...)
 			}
 			if !isDefault(value) {
 				kinds = append(kinds, name)
 			}
 		}
-		if regionError, isError := message.(*errorpb.Error); isError && regionError.Size() == 0 {
+		if regionError, isError := message.(*errorpb.Error); isError && regionError.Size() == (&errorpb.Error{Message: regionError.Message}).Size() {
 			kinds = append(kinds, "message-only region error")
 		}
 	})

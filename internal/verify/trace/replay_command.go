@@ -244,7 +244,7 @@ func (r *run) newMismatch(index int, expected, actual proto.Message) *Mismatch {
 	if expected != nil {
 		relativeExpected := r.unmapResponse(expected)
 		mismatch.Expected = encodeMessage(relativeExpected)
-		mismatch.Difference = cmp.Or(r.compareFields(relativeExpected, relativeActual), r.compareFields(expected, actual))
+		mismatch.Difference = cmp.Or(Compare(relativeExpected, relativeActual), Compare(expected, actual))
 	}
 	mismatch.Difference = cmp.Or(mismatch.Difference, &Difference{"response", mismatch.Expected, mismatch.Actual})
 	if len(r.candidates) > 1 {

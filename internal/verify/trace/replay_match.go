@@ -219,9 +219,5 @@ func (r *run) compare(request proto.Message, expected prediction, actual proto.M
 		dropGarbage(expectedResponse, r.safePoint)
 		dropGarbage(actual, r.safePoint)
 	}
-	return r.compareFields(expectedResponse, actual)
-}
-
-func (r *run) compareFields(expected, actual proto.Message) *Difference {
-	return compareResponses(expected, actual, r.options.RefusedDeviations)
+	return Compare(expectedResponse, actual)
 }

@@ -158,7 +158,7 @@ func (r *run) collectReplies(ctx context.Context, replies []model.Reply, mayRace
 			return ctx.Err()
 		}
 		switch {
-		case w.err == nil && r.compareFields(reply.Response, w.response) == nil:
+		case w.err == nil && Compare(reply.Response, w.response) == nil:
 			if err := r.checkAnswer(index, reply.Response, w.response); err != nil {
 				return err
 			}
