@@ -18,6 +18,11 @@ func (s *Service) KvPrepareFlashbackToVersion(
 	ctx context.Context, request *kvrpcpb.PrepareFlashbackToVersionRequest,
 ) (*kvrpcpb.PrepareFlashbackToVersionResponse, error) {
 	regionError, err := s.config.Regions.SetFlashback(ctx, request.Context, request.StartTs)
+	if regionError.GetStoreNotMatch() != nil {
+		// TiKV sets the mark without a snapshot, so a missing region takes precedence.
+		_, regionError = s.config.Regions.Lookup(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true})
+		return &kvrpcpb.PrepareFlashbackToVersionResponse{RegionError: regionError}, nil
+	}
 	response := &kvrpcpb.PrepareFlashbackToVersionResponse{RegionError: regionError}
 	if regionError == nil && err == nil {
 		response.RegionError, response.Error, err = splitErrorText(s.prepareFlashback(ctx, request))

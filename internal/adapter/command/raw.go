@@ -140,19 +140,20 @@ func (c *rawWriteCommand) validate() (mvcc.Keyspace, error) {
 	if err := txn.CheckAPIVersion(c.Context, name); err != nil {
 		return 0, err
 	}
-	keyspace, err := findRawKeyspace(c.ColumnFamily)
-	if err == nil && !c.IsAtomic {
-		err = checkRawKeySizes(c.Keys...)
+	keyspace, familyErr := findRawKeyspace(c.ColumnFamily)
+	var sizeErr, contentErr error
+	if !c.IsAtomic {
+		sizeErr = checkRawKeySizes(c.Keys...)
 	}
-	switch {
-	case err != nil:
-		return 0, err
-	case c.hasTTL:
-		return 0, txn.NewTTLNotEnabledError()
-	case len(c.Keys) == 0:
-		return 0, txn.NewInvalidRequestError("an empty request")
+	if c.hasTTL {
+		contentErr = txn.NewTTLNotEnabledError()
+	} else if len(c.Keys) == 0 {
+		contentErr = txn.NewInvalidRequestError("an empty request")
 	}
-	return keyspace, nil
+	if name == "raw_put" || name == "raw_delete" {
+		return keyspace, cmp.Or(sizeErr, contentErr, familyErr)
+	}
+	return keyspace, cmp.Or(familyErr, sizeErr, contentErr)
 }
 
 func checkRawKeySizes(keys ...[]byte) error {
@@ -212,6 +213,9 @@ func (s *Service) RawBatchPut(ctx context.Context, request *kvrpcpb.RawBatchPutR
 	if len(request.Ttls) > 1 {
 		// TiKV drops the pairs that have no entry in a list of TTLs.
 		pairs = pairs[:min(len(pairs), len(request.Ttls))]
+	} else if len(pairs) == 0 {
+		// A single TTL applies to each pair.
+		command.hasTTL = false
 	}
 	for _, pair := range pairs {
 		command.Keys, command.Values = append(command.Keys, pair.GetKey()), append(command.Values, pair.GetValue())

@@ -214,7 +214,7 @@ var historyReadOptions = engine.ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMa
 func (s *Service) MvccGetByKey(ctx context.Context, request *kvrpcpb.MvccGetByKeyRequest) (*kvrpcpb.MvccGetByKeyResponse, error) {
 	response := &kvrpcpb.MvccGetByKeyResponse{}
 	err := s.read(ctx, readCommand{context: request.Context, options: historyReadOptions}, func(reader *txn.Reader) (err error) {
-		response.Info, err = txn.GetMvccInfo(reader, request.Key)
+		response.Info, err = txn.GetMvccInfo(reader, request.Key, mvcc.MaxTimestamp)
 		return err
 	})
 	if err != nil {
@@ -234,7 +234,7 @@ func (s *Service) MvccGetByStartTs(ctx context.Context, request *kvrpcpb.MvccGet
 		err = s.read(ctx, readCommand{context: request.Context, options: historyReadOptions}, func(reader *txn.Reader) (err error) {
 			search, err = txn.FindKeyByStartTS(reader, request.StartTs, start)
 			if response.Key, response.Info = search.Key, (&kvrpcpb.MvccInfo{}); search.IsFound && err == nil {
-				response.Info, err = txn.GetMvccInfo(reader, search.Key)
+				response.Info, err = txn.GetMvccInfo(reader, search.Key, search.CommitTS)
 			}
 			return err
 		})

@@ -196,5 +196,7 @@ func viewRegion(region *ownership.Region, keyspace mvcc.Keyspace) txn.Region {
 
 // SplitRegion splits the request's region at its keys.
 func (s *Service) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
-	return s.config.Regions.SplitRegion(ctx, request)
+	response, err := s.config.Regions.SplitRegion(ctx, request)
+	regionerror.SetSplitMessage(response.GetRegionError(), s.config.Regions.StoreID(), request.Context.GetRegionEpoch())
+	return response, err
 }

@@ -107,6 +107,9 @@ func isCurrentRequest(found *Region, storeID uint64, request *kvrpcpb.Context) b
 func (m *Manager) lookUpSlowly(ctx context.Context, request *kvrpcpb.Context, options LookupOptions) (*Region, *regionError) {
 	id := request.GetRegionId()
 	if actual := m.StoreID(); request.GetPeer().GetStoreId() != actual {
+		if err := checkOwner(m.Topology(), id, actual); options.IsBlindWrite && err != nil && err.RegionNotFound != nil {
+			return nil, err
+		}
 		return nil, newStoreNotMatchError(request.GetPeer().GetStoreId(), actual)
 	}
 	found, err := m.waitForRegion(ctx, id, func(view *topology.Topology) *regionError {

@@ -83,12 +83,16 @@ func NewEpochNotMatch(record *topology.Region, request *metapb.RegionEpoch, sibl
 	}}
 }
 
-// NewSplitEpochNotMatch is NewEpochNotMatch for a split, whose message differs.
-func NewSplitEpochNotMatch(record *topology.Region, request *metapb.RegionEpoch) *Error {
-	err := NewEpochNotMatch(record, request, nil)
-	err.Wire.Message = fmt.Sprintf("EpochNotMatch [region %d] %d epoch changed %s != %s, retry later",
-		record.ID, record.Leader().GetId(), formatEpoch(record.Epoch()), formatEpoch(request))
-	return err
+// SetSplitMessage gives an EpochNotMatch the message that it has for a split. It ignores any other err, also nil.
+func SetSplitMessage(err *errorpb.Error, storeID uint64, request *metapb.RegionEpoch) {
+	for _, region := range err.GetEpochNotMatch().GetCurrentRegions() {
+		for _, peer := range region.Peers {
+			if peer.StoreId == storeID {
+				err.Message = fmt.Sprintf("EpochNotMatch [region %d] %d epoch changed %s != %s, retry later",
+					region.Id, peer.Id, formatEpoch(region.RegionEpoch), formatEpoch(request))
+			}
+		}
+	}
 }
 
 // formatEpoch omits zero fields, as the protobuf text format does.

@@ -25,8 +25,12 @@ const (
 // canForwardStaleRead reports whether the owner may run the request as an ordinary read.
 func (s *service) canForwardStaleRead(ctx context.Context, request any) bool {
 	switch request := request.(type) {
-	case interface{ GetVersion() uint64 }:
-		return s.CanServeStaleRead(ctx, request.GetVersion())
+	case interface {
+		contextRequest
+		GetVersion() uint64
+	}:
+		// TiKV ignores stale_read at version 0.
+		return (request.GetVersion() != 0 || request.GetContext().GetReplicaRead()) && s.CanServeStaleRead(ctx, request.GetVersion())
 	case *coprocessor.Request:
 		// Without start_ts, the timestamp is inside the query, which only its owner parses.
 		return request.StartTs != 0 && s.CanServeStaleRead(ctx, request.StartTs)

@@ -211,11 +211,17 @@ func (r *Region) newRawKeyOutsideRegionError(key []byte) *KeyError {
 	return err
 }
 
-func (r *Region) newInvalidRangeError(start, end []byte) *KeyError {
+func (r *Region) newInvalidRangeError(scan ScanOptions) *KeyError {
 	formatBound := func(key []byte) string { return "Some(" + formatBytes(key) + ")" }
+	start, end := formatBound(EncodeKey(scan.Start)), formatBound(EncodeKey(scan.End))
+	if scan.hasNoLowerBound {
+		start = "None"
+	} else if !scan.Reverse && len(scan.End) == 0 {
+		end = "None"
+	}
 	return newAbortError("request range exceeds the bounds of the region", fmt.Sprintf(
 		"Error(Txn(Error(InvalidReqRange { start: %s, end: %s, lower_bound: %s, upper_bound: %s })))",
-		formatBound(EncodeKey(start)), formatBound(EncodeKey(end)), formatBound(r.Record.StartKey), formatBound(r.Record.EndKey)))
+		start, end, formatBound(r.Record.StartKey), formatBound(r.Record.EndKey)))
 }
 
 // NewKeyNotInRegionError reports wireKey, which is in the form of the region's

@@ -21,8 +21,8 @@ var recordOperations = [...]kvrpcpb.Op{
 	mvcc.RecordRollback: kvrpcpb.Op_Rollback,
 }
 
-// GetMvccInfo lists the lock, records and long values of key, newest first.
-func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
+// GetMvccInfo lists the lock and the long values of key, and its records up to maxTS, newest first.
+func GetMvccInfo(r *Reader, key []byte, maxTS uint64) (*kvrpcpb.MvccInfo, error) {
 	if !r.Region.Contains(key) {
 		return nil, r.Region.newKeyOutsideRegionError(key)
 	}
@@ -46,6 +46,12 @@ func GetMvccInfo(r *Reader, key []byte) (*kvrpcpb.MvccInfo, error) {
 		return nil, err
 	}
 	for _, record := range records {
+		if record.CommitTS > maxTS {
+			if _, err := r.describeValue(info, key, record.StartTS, record.Value); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		write := &kvrpcpb.MvccWrite{Type: recordOperations[record.Type], StartTs: record.StartTS, CommitTs: record.CommitTS}
 		info.Writes = append(info.Writes, write)
 		if record.IsProtected {
@@ -96,6 +102,8 @@ type KeySearch struct {
 	// Key is the key that was found or, unless IsFinished is set, the start of the next step.
 	Key                 []byte
 	IsFound, IsFinished bool
+	// CommitTS is the timestamp of the record that was found.
+	CommitTS uint64
 }
 
 // FindKeyByStartTS searches from start for the first key of the region that has a
@@ -109,13 +117,13 @@ func FindKeyByStartTS(r *Reader, startTS uint64, start []byte) (KeySearch, error
 		return KeySearch{}, err
 	}
 	for _, key := range keys {
-		isFound := false
+		search := KeySearch{Key: key, IsFinished: true}
 		err := r.visitRecords(key, startTS, func(record *mvcc.Record) bool {
-			isFound = record.StartTS == startTS
-			return !isFound
+			search.IsFound, search.CommitTS = record.StartTS == startTS, record.CommitTS
+			return !search.IsFound
 		})
-		if isFound || err != nil {
-			return KeySearch{Key: key, IsFound: true, IsFinished: true}, err
+		if search.IsFound || err != nil {
+			return search, err
 		}
 	}
 	if len(keys) < searchStepKeyCount {

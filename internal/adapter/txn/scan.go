@@ -18,6 +18,8 @@ type ScanOptions struct {
 	ExpectedRowCount int
 	// reusesRows is set by a Scanner, which keeps no row.
 	reusesRows bool
+	// hasNoLowerBound is set if Start is the region's start because the request has none.
+	hasNoLowerBound bool
 }
 
 // Scanner returns the visible rows of a range.
@@ -32,7 +34,7 @@ type Scanner struct {
 // Scan starts a scan. A bound outside the region is an error.
 func (r *Reader) Scan(options ScanOptions) (*Scanner, error) {
 	if bytes.Compare(options.Start, r.Region.Start) < 0 || r.Region.IsPastEnd(options.End) {
-		return nil, r.Region.newInvalidRangeError(options.Start, options.End)
+		return nil, r.Region.newInvalidRangeError(options)
 	}
 	options.reusesRows = true
 	return &Scanner{reader: r, options: options, rows: scanRows(r.snapshot, options, r.ts)}, nil
@@ -115,7 +117,7 @@ func Scan(r *Reader, request *kvrpcpb.ScanRequest) ([]*kvrpcpb.KvPair, error) {
 	if request.Reverse {
 		options.Reverse, options.Start, options.End = true, request.EndKey, request.StartKey
 		if len(options.Start) == 0 {
-			options.Start = r.Region.Start
+			options.Start, options.hasNoLowerBound = r.Region.Start, true
 		}
 	}
 	scanner, err := r.Scan(options)
