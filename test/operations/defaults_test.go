@@ -3,6 +3,9 @@ package operations
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -46,4 +49,22 @@ func TestLoadAndCheckSpareACluster(t *testing.T) {
 	require.ErrorContains(t, err, "key other0 is not a workload's")
 	f.requireCommand(append(load, "--allow-gc")...)
 	require.Contains(t, f.requireCommand("check", "--rate-mib", "1"), "problems=0")
+}
+
+// TestHeapLimitComesFromTheCgroup gives the adapter a private /proc whose cgroup is a temporary directory.
+func TestHeapLimitComesFromTheCgroup(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "memory.max"), []byte("4000000000\n"), 0o600))
+	wrapper := []string{"unshare", "--map-root-user", "--mount", "sh", "-ec", `mount -t tmpfs none /proc; mkdir /proc/self
+		echo 0::/ >/proc/self/cgroup; echo "1 0 0:1 / $0 rw - cgroup2 cgroup2 rw" >/proc/self/mountinfo; unset GOMEMLIMIT; exec "$@"`, directory}
+	if _, err := runProgram(exec.Command(wrapper[0], wrapper[1:]...)); err != nil {
+		t.Skipf("mount namespaces are unavailable: %v", err)
+	}
+	f := startCluster(t, launcher.Config{AdapterCount: 1, EditNode: func(node *launcher.NodeInfo) {
+		if node.Role == launcher.RoleAdapter {
+			node.Argv = slices.Concat(wrapper, node.Argv)
+		}
+	}})
+	require.Contains(t, string(f.fetch(t, f.GetNodes(launcher.RoleAdapter)[0].StatusAddress, "/metrics")), "\ngo_gc_gomemlimit_bytes 3e+09\n")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 	"github.com/parvane/kvbridge/internal/verify/testcluster"
@@ -30,4 +31,20 @@ func TestMigrateNeedsOnlyAddressesAndFailsOnADifference(t *testing.T) {
 	f.put(target.NewClient(), controlKey, "other")
 	_, err = runMigrate("compare")
 	require.ErrorContains(t, err, "has another value on the target: "+controlKeyText)
+}
+
+func TestMigrateAndReturnOverTLS(t *testing.T) {
+	t.Parallel()
+	config := launcher.Config{AdapterCount: 1, Security: transporttest.NewAuthority(t).Issue(t, "kvbridge")}
+	source, target := startCluster(t, config), startCluster(t, config)
+	for range 2 {
+		source.requireCleanLoad()
+		for _, subcommand := range []string{"copy", "compare"} {
+			arguments := []string{"migrate", subcommand, "--from-pd", source.GetPDAddresses()[0], "--to-pd", target.GetPDAddresses()[0]}
+			_, err := runProgram(exec.CommandContext(source.ctx, launchertest.Binary, append(arguments, config.Security.FormatFlags()...)...))
+			require.NoError(t, err)
+		}
+		source, target = target, source
+	}
+	require.Contains(t, source.requireCommand("locks", "--resolve"), "0 locks")
 }

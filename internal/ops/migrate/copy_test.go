@@ -5,8 +5,10 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -134,4 +136,17 @@ func TestSupersededWriterWritesNothing(t *testing.T) {
 	require.ErrorIs(t, stale.writeRows(t.Context(), []row{{key: []byte("key"), value: []byte("old")}}), ErrSuperseded)
 	require.ErrorIs(t, stale.storeSyncPoint(t.Context(), 1, func(*state) {}), ErrSuperseded)
 	require.Empty(t, target.readAll())
+}
+
+func TestCopyMovesTheTargetsTimestampsPastTheSources(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target)
+	futureTS := oracle.GoTimeToTS(time.Now().Add(time.Hour))
+	require.NoError(t, m.source.resetTimestamp(t.Context(), futureTS))
+	source.loadRows(8, 8)
+	point := requireCopy(t, m, false).SyncPoint
+	require.Greater(t, point.SourceTS, futureTS)
+	require.Greater(t, target.getTimestamp(), point.SourceTS)
+	require.Equal(t, source.readAll(), target.readAll())
 }
