@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan/plantest"
 )
 
 type naiveExecutor func(rows []naiveRow) []naiveRow
@@ -133,6 +134,17 @@ func groupRows(rows []naiveRow, key expressionList, isSorted bool) (keys []naive
 
 func (g *planGenerator) generateAggregation() (*tipb.Executor, naiveExecutor) {
 	key, arguments := g.generateList(g.IntN(3)), g.generateList(1+g.IntN(3))
+	// A composite key is compared by its encoding, which the naive evaluator does not
+	// track. Adding zero gives equal numbers one scale and one sign.
+	for index, kind := range key.kinds {
+		signature, hasSeveralEncodings := map[*valueType]tipb.ScalarFuncSig{
+			decimalValues: tipb.ScalarFuncSig_PlusDecimal, realValues: tipb.ScalarFuncSig_PlusReal,
+		}[kind]
+		if hasSeveralEncodings && len(key.kinds) > 1 {
+			zero := plan.NewConstant(kind.fieldType, plantest.ParseValue(kind.fieldType, "0.000000000000000000"))
+			key.messages[index] = plan.NewCall(signature, kind.fieldType, key.messages[index], zero)
+		}
+	}
 	message := plan.NewAggregation(key.messages)
 	message.Tp = choose(g.Rand, tipb.ExecType_TypeAggregation, tipb.ExecType_TypeStreamAgg)
 	g.schema = nil

@@ -70,7 +70,7 @@ func decodeReply(t require.TestingT, data []byte, schema ...sqltype.FieldType) [
 
 func TestUnsupportedRequestsGetOtherError(t *testing.T) {
 	service := newService(0, newNumberTable(1))
-	jsonColumn := plan.Column{ID: 1, Type: plantest.ParseType("json")}
+	setColumn := plan.Column{ID: 1, Type: plantest.ParseType("set")}
 	invertedRange := newDAGRequest(t, plan.NewDAG(1, numberScan))
 	invertedRange.Ranges[0].End = invertedRange.Ranges[0].Start
 	for expected, request := range map[string]*wire.Request{
@@ -83,8 +83,8 @@ func TestUnsupportedRequestsGetOtherError(t *testing.T) {
 		"non-first executor TypeJoin":      newDAGRequest(t, plan.NewDAG(0, numberScan, &tipb.Executor{Tp: tipb.ExecType_TypeJoin})),
 		"invalid output offset":            newDAGRequest(t, plan.NewDAG(3, numberScan)),
 		"unknown or incorrect time zone":   newDAGRequest(t, &tipb.DAGRequest{Executors: []*tipb.Executor{numberScan}, TimeZoneName: "Mars/Olympus"}),
-		"MD5 is not supported":             newDAGRequest(t, plan.NewDAG(1, numberScan, plan.NewSelection(plan.NewCall(tipb.ScalarFuncSig_MD5, intType)))),
-		"type code 245 cannot be compared": newDAGRequest(t, plan.NewDAG(1, plan.NewTableScan(false, jsonColumn), plan.NewTopN(1, &tipb.ByItem{Expr: plan.NewColumnReference(0, jsonColumn.Type)}))),
+		"Sleep is not supported":           newDAGRequest(t, plan.NewDAG(1, numberScan, plan.NewSelection(plan.NewCall(tipb.ScalarFuncSig_Sleep, intType)))),
+		"type code 248 cannot be compared": newDAGRequest(t, plan.NewDAG(1, plan.NewTableScan(false, setColumn), plan.NewTopN(1, &tipb.ByItem{Expr: plan.NewColumnReference(0, setColumn.Type)}))),
 	} {
 		require.Contains(t, send(t, service, request).OtherError, expected)
 	}

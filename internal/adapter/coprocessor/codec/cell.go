@@ -30,7 +30,7 @@ type Cell struct {
 	value     sqltype.Value
 	// buffer holds strings that differ from their encoded form.
 	buffer []byte
-	// retained holds the bytes that CopyFrom took.
+	// retained holds the bytes that CopyFrom took or ConvertToDatum produced.
 	retained []byte
 }
 
@@ -80,6 +80,14 @@ func (c *Cell) CopyFrom(source *Cell) int {
 	c.retained = append(c.retained[:0], *borrowed...)
 	*borrowed = c.retained
 	return cap(c.retained) - previousCapacity
+}
+
+// ConvertToDatum replaces a value that SetValue has stored with its encoded form.
+func (c *Cell) ConvertToDatum(context *sqltype.Context, fieldType *sqltype.FieldType) (err error) {
+	if c.retained, err = AppendValueDatum(c.retained[:0], context, fieldType, &c.value); err == nil {
+		c.setEncoded(c.retained, formatDatum)
+	}
+	return err
 }
 
 // GetValue returns the cell's value, which is valid until the cell changes.

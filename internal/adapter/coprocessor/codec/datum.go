@@ -12,6 +12,7 @@ import (
 
 	keycodec "github.com/tikv/client-go/v2/util/codec"
 
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/binaryjson"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/decimal"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
@@ -85,7 +86,7 @@ func measurePayload(flag byte, payload []byte) (uint64, error) {
 		}
 	case FlagJSON:
 		if len(payload) > 1 {
-			return 1 + measureJSON(payload[0], payload[1:]), nil
+			return 1 + binaryjson.MeasureBody(payload[0], payload[1:]), nil
 		}
 	case FlagVector:
 		if len(payload) >= 4 {
@@ -95,45 +96,6 @@ func measurePayload(flag byte, payload []byte) (uint64, error) {
 		return 0, fmt.Errorf("%w: unsupported datum flag %d", ErrCorrupt, flag)
 	}
 	return invalidSize, nil
-}
-
-// Type codes of binary JSON.
-const (
-	jsonObject    = 0x01
-	jsonArray     = 0x03
-	jsonLiteral   = 0x04
-	jsonInt       = 0x09
-	jsonUint      = 0x0a
-	jsonDouble    = 0x0b
-	jsonString    = 0x0c
-	jsonOpaque    = 0x0d
-	jsonDate      = 0x0e
-	jsonDatetime  = 0x0f
-	jsonTimestamp = 0x10
-	jsonDuration  = 0x11
-)
-
-// measureJSON requires a non-empty body.
-func measureJSON(typeCode byte, body []byte) uint64 {
-	switch typeCode {
-	case jsonObject, jsonArray:
-		if len(body) >= 8 {
-			return uint64(binary.LittleEndian.Uint32(body[4:]))
-		}
-	case jsonLiteral:
-		return 1
-	case jsonInt, jsonUint, jsonDouble, jsonDate, jsonDatetime, jsonTimestamp:
-		return 8
-	case jsonDuration:
-		return 12
-	case jsonOpaque:
-		return 1 + measureJSON(jsonString, body[1:])
-	case jsonString:
-		if length, size := binary.Uvarint(body); size > 0 {
-			return uint64(size) + min(length, invalidSize)
-		}
-	}
-	return invalidSize
 }
 
 // DecodeIntegerDatum returns the bit pattern of a complete integer or duration datum.

@@ -25,6 +25,12 @@ const (
 	Unicode0900AICI
 	// GBKBinary compares GBK codes and ignores trailing spaces.
 	GBKBinary
+	// GBKChineseCI compares the characters of GBK in pinyin order and ignores trailing spaces.
+	GBKChineseCI
+	// GB18030Binary compares GB 18030 codes and ignores trailing spaces. LIKE matches bytes.
+	GB18030Binary
+	// GB18030ChineseCI compares Han characters in pinyin order and ignores trailing spaces.
+	GB18030ChineseCI
 )
 
 // Collation ids as TiDB sends them. A negative id selects the collation's own
@@ -38,6 +44,9 @@ const (
 	UTF8MB40900AICIID = -255
 	Latin1BinID       = -47
 	GBKBinID          = -87
+	GBKChineseID      = -28
+	GB18030ChineseID  = -248
+	GB18030BinID      = -249
 )
 
 // Lookup returns the rule of a collation id.
@@ -55,6 +64,12 @@ func Lookup(id int32) (Collation, error) {
 		return Unicode0900AICI, nil
 	case GBKBinID:
 		return GBKBinary, nil
+	case GBKChineseID:
+		return GBKChineseCI, nil
+	case GB18030BinID:
+		return GB18030Binary, nil
+	case GB18030ChineseID:
+		return GB18030ChineseCI, nil
 	}
 	if id >= 0 || id == UTF8MB40900BinID {
 		return UTF8Binary, nil
@@ -75,7 +90,7 @@ func (c Collation) trimPadding(text []byte) []byte {
 
 // IsCaseInsensitive reports whether different code points can be equal.
 func (c Collation) IsCaseInsensitive() bool {
-	return c == GeneralCI || c == UnicodeCI || c == Unicode0900AICI
+	return c == GeneralCI || c == UnicodeCI || c == Unicode0900AICI || c == GBKChineseCI || c == GB18030ChineseCI
 }
 
 // getWeightTable is for UnicodeCI and Unicode0900AICI.
@@ -104,8 +119,8 @@ func (c Collation) Compare(left, right []byte) int {
 		return compareGeneral(left, right)
 	case UnicodeCI, Unicode0900AICI:
 		return c.getWeightTable().compare(left, right)
-	case GBKBinary:
-		return compareGBK(left, right)
+	case GBKBinary, GBKChineseCI, GB18030Binary, GB18030ChineseCI:
+		return c.getChineseTable().compare(left, right)
 	default:
 		return bytes.Compare(left, right)
 	}
@@ -119,8 +134,8 @@ func (c Collation) AppendSortKey(output, text []byte) []byte {
 		return appendGeneralSortKey(output, text)
 	case UnicodeCI, Unicode0900AICI:
 		return c.getWeightTable().appendSortKey(output, text)
-	case GBKBinary:
-		return appendGBK(output, text)
+	case GBKBinary, GBKChineseCI, GB18030Binary, GB18030ChineseCI:
+		return c.getChineseTable().appendSortKey(output, text)
 	default:
 		return append(output, text...)
 	}

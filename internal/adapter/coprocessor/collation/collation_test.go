@@ -28,9 +28,12 @@ func TestGeneralWeightsEqualTiKV(t *testing.T) {
 // sort key of each code point followed by "x", except U+2CEA1, at which TiKV panics.
 func TestSortKeysOfAllCodePointsEqualTiKV(t *testing.T) {
 	for rule, expected := range map[Collation]string{
-		UnicodeCI:       "77e61e16c782827ca24e39de20537fd99839acee3423321e2d223c841b57f336",
-		Unicode0900AICI: "78d5a9a0a616412e81cd6c7ef086dc4775a2b05ebc06dc4126149afd4ef94822",
-		GBKBinary:       "8b11b065af05f5b2f346156398cc1cfec0b2ef47ab420ffb2865105751c55863",
+		UnicodeCI:        "77e61e16c782827ca24e39de20537fd99839acee3423321e2d223c841b57f336",
+		Unicode0900AICI:  "78d5a9a0a616412e81cd6c7ef086dc4775a2b05ebc06dc4126149afd4ef94822",
+		GBKChineseCI:     "a4f1eadb3d57bbc9d22dbd7b55b594c0317e847f2275d0f36246274c8d49e9ae",
+		GB18030Binary:    "18ad439d4c76173c1396e714c20e861340725580bc5b40e78b485956b7b5c692",
+		GB18030ChineseCI: "a9b90680067b3a358f8e2e8e0719cbb17bebb039c57830715681543177c97216",
+		GBKBinary:        "8b11b065af05f5b2f346156398cc1cfec0b2ef47ab420ffb2865105751c55863",
 	} {
 		digest := sha256.New()
 		for character := range rune(utf8.MaxRune + 1) {
@@ -99,4 +102,19 @@ func TestQuadraticLikeIsInterrupted(t *testing.T) {
 	text := bytes.Repeat([]byte("a"), 1<<20)
 	_, err := Matcher{}.Match(text, []byte("%"+string(text[:1<<19])+"b"), '\\', func() error { return errInterrupted })
 	require.ErrorIs(t, err, errInterrupted)
+}
+
+// The digest covers TiKV v8.5.8's code of each code point.
+func TestGB18030EncodesAndDecodesAllCodePoints(t *testing.T) {
+	var text []byte
+	for character := range rune(utf8.MaxRune + 1) {
+		if utf8.ValidRune(character) {
+			text = utf8.AppendRune(text, character)
+		}
+	}
+	encoded, isValid := CharsetGB18030.AppendEncoded(nil, text)
+	require.True(t, isValid)
+	require.Equal(t, "961df022f9134557149ea760041fc82072b770706237083f76abd752e5ea3170", fmt.Sprintf("%x", sha256.Sum256(encoded)))
+	decoded, isValid := CharsetGB18030.AppendDecoded(nil, encoded)
+	require.True(t, isValid && bytes.Equal(text, decoded))
 }

@@ -23,12 +23,15 @@ func (m Matcher) areEqual(left, right rune) bool {
 		return left == right
 	case m.MatchesBytes && max(left, right) >= utf8.RuneSelf:
 		// A byte above ASCII is invalid UTF-8 alone. In TiKV it matches every
-		// byte under GeneralCI, and none under the others.
-		return m.Collation == GeneralCI
+		// byte, except under the Unicode collations, where it matches none.
+		return m.Collation != UnicodeCI && m.Collation != Unicode0900AICI
 	case left == right:
 		return true
 	case m.Collation == GeneralCI:
 		return getGeneralWeight(left) == getGeneralWeight(right)
+	case m.Collation == GBKChineseCI || m.Collation == GB18030ChineseCI:
+		table := m.Collation.getChineseTable()
+		return table.getWeight(left) == table.getWeight(right)
 	default:
 		return m.Collation.getWeightTable().matchesInLike(left, right)
 	}

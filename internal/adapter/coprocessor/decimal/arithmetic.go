@@ -50,6 +50,8 @@ func addCoefficients(left, right Decimal) (Decimal, Status) {
 	integerWords := countWords(int(max(left.allocatedDigits, right.allocatedDigits)))
 	if isSubtraction {
 		integerWords = countWords(max(left.CountIntegerDigits(), right.CountIntegerDigits()))
+	} else if min(left.scale, right.scale) == 0 {
+		integerWords = max(integerWords, 1)
 	}
 	if leftNarrow, rightNarrow, ok := alignNarrow(left, right, scale); ok && scale <= maxNarrowScale && integerWords <= maxNarrowIntegerWords {
 		sum, fits := leftNarrow.add(rightNarrow)
@@ -58,6 +60,9 @@ func addCoefficients(left, right Decimal) (Decimal, Status) {
 			sum = leftNarrow.subtract(rightNarrow)
 		} else if isSubtraction {
 			sum, isNegative = rightNarrow.subtract(leftNarrow), right.isNegative
+		}
+		for !isSubtraction && sum.fillsLeadingWord(integerWords*digitsPerWord+scale) {
+			integerWords++
 		}
 		if fits {
 			return fromNarrow(sum, scale, isNegative).withAllocatedDigits(integerWords * digitsPerWord), Exact
@@ -208,7 +213,9 @@ func (d Decimal) Remainder(divisor Decimal) (Decimal, Status) {
 		remainder, status = fitCapacity(magnitude.Rem(magnitude, divisor.getMagnitude(scale)), scale, d.isNegative)
 	}
 	remainder.displayScale = max(d.displayScale, divisor.displayScale)
-	remainder.allocatedDigits = uint8(min(countWords(remainder.CountIntegerDigits())*digitsPerWord, divisor.countStoredIntegerDigits()))
+	// A long division leaves at least the words after the divisor's first.
+	integerWords := max(countWords(remainder.CountIntegerDigits()), min(countWords(d.CountIntegerDigits()), countWords(divisor.CountIntegerDigits())-1))
+	remainder.allocatedDigits = uint8(min(integerWords*digitsPerWord, divisor.countStoredIntegerDigits()))
 	return remainder.withVisibleScale(max(d.Scale(), divisor.Scale())), status
 }
 

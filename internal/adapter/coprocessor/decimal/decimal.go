@@ -70,7 +70,7 @@ func FromUint(value uint64) Decimal {
 // FromFloat returns the shortest decimal that converts back to value.
 func FromFloat(value float64) (result Decimal, isExact bool) {
 	var buffer [32]byte
-	result, status, err := Parse(strconv.AppendFloat(buffer[:0], value, 'f', -1, 64))
+	result, status, err := Parse(AppendShortestFloat(buffer[:0], value, 64))
 	return result, err == nil && status == Exact
 }
 

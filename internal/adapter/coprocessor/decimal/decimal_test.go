@@ -157,7 +157,7 @@ func FuzzDecodeAndParse(f *testing.F) {
 		for _, result := range results {
 			decoded, err := decimal.Decode(result.AppendBinary(nil))
 			require.NoError(t, err)
-			require.Zero(t, decoded.Compare(result))
+			require.Equal(t, formatStored(result), formatStored(decoded))
 			require.Len(t, result.AppendChunk(nil), decimal.ChunkSize)
 			require.NotEmpty(t, result.String())
 		}

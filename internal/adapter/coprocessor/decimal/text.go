@@ -197,3 +197,18 @@ func (d Decimal) String() string {
 	rounded, _ := d.Round(int(d.displayScale), HalfAwayFromZero)
 	return string(rounded.AppendText(nil))
 }
+
+// AppendShortestFloat appends the shortest text without an exponent that converts
+// back to value. Of two equally near texts, TiKV takes the one of greater magnitude,
+// and package strconv the even one.
+func AppendShortestFloat(output []byte, value float64, bitSize int) []byte {
+	start := len(output)
+	output = strconv.AppendFloat(output, value, 'f', -1, bitSize)
+	_, fraction, hasFraction := bytes.Cut(output[start:], []byte("."))
+	// In a tie, the exact text has one more digit, which is 5.
+	if _, excess := math.Modf(math.Ldexp(value, len(fraction))); hasFraction && math.Abs(excess) == 0.5 &&
+		bytes.HasPrefix(strconv.AppendFloat(nil, value, 'f', len(fraction)+1, 64), output[start:]) {
+		output[len(output)-1]++
+	}
+	return output
+}

@@ -88,3 +88,17 @@ func (u uint128) countDigits() int {
 	}
 	return count + estimate
 }
+
+// leadingNines has 999999999 * 10^index, as far as that fits 128 bits.
+var leadingNines = func() (bounds [30]uint128) {
+	for index := range bounds {
+		bounds[index], _ = uint128{low: powersOfTen[digitsPerWord] - 1}.multiplyByPowerOfTen(index)
+	}
+	return bounds
+}()
+
+// fillsLeadingWord reports whether u, written with digitCount digits, starts with nine nines or overflows.
+func (u uint128) fillsLeadingWord(digitCount int) bool {
+	index := digitCount - digitsPerWord
+	return 0 <= index && index < len(leadingNines) && u.compare(leadingNines[index]) >= 0
+}

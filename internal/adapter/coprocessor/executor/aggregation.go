@@ -73,6 +73,11 @@ func (a *aggregation) consume(row codec.Row) error {
 func (a *aggregation) findGroup() (*group, error) {
 	switch {
 	case a.groupsByKey != nil:
+		if len(a.groupBy.current) == 1 { // TiKV does not validate the parts of a composite key.
+			if err := a.groupBy.orderings[0].CheckHashable(&a.groupBy.current[0]); err != nil {
+				return nil, err
+			}
+		}
 		a.hashKey = a.groupBy.appendHashKey(a.hashKey[:0])
 		if existing := a.groupsByKey[string(a.hashKey)]; existing != nil {
 			return existing, nil
@@ -111,7 +116,6 @@ func (a *aggregation) replaceGroup() error {
 	open := a.groups[0]
 	err := a.emitGroup(open)
 	if err != nil {
-		a.groups = nil // finish must not emit it again.
 		return err
 	}
 	for index := range open.states {
@@ -132,6 +136,12 @@ func (a *aggregation) emitGroup(completed *group) error {
 	}
 	for index := range completed.key {
 		cells[index].SetValue(&completed.key[index])
+		// TiKV keeps a composite hash key as datums, so its parts take the precision of their types.
+		if a.groupsByKey != nil && len(completed.key) > 1 {
+			if err := cells[index].ConvertToDatum(a.context, &a.groupBy.expressions[index].Type); err != nil {
+				return err
+			}
+		}
 	}
 	return a.emit(a.row)
 }

@@ -36,6 +36,8 @@ type projection struct {
 	stateless
 	expressions []*expression.Expression
 	row         codec.Row
+	// onlyReordersColumns is set if the expressions are distinct columns, which then stay undecoded.
+	onlyReordersColumns bool
 }
 
 func (p *Pipeline) buildProjection(message *tipb.Projection, out *output) (operator, error) {
@@ -44,7 +46,13 @@ func (p *Pipeline) buildProjection(message *tipb.Projection, out *output) (opera
 		return nil, err
 	}
 	p.schema = appendResultTypes(nil, expressions)
-	return &projection{stateless{out}, expressions, make(codec.Row, len(expressions))}, nil
+	columns := map[int]bool{}
+	for _, compiled := range expressions {
+		if column, isColumn := compiled.GetColumnIndex(); isColumn {
+			columns[column] = true
+		}
+	}
+	return &projection{stateless{out}, expressions, make(codec.Row, len(expressions)), len(columns) == len(expressions)}, nil
 }
 
 func appendResultTypes(schema []sqltype.FieldType, expressions []*expression.Expression) []sqltype.FieldType {
@@ -56,7 +64,7 @@ func appendResultTypes(schema []sqltype.FieldType, expressions []*expression.Exp
 
 func (p *projection) consume(row codec.Row) error {
 	for index, compiled := range p.expressions {
-		if column, isColumn := compiled.GetColumnIndex(); isColumn {
+		if column, _ := compiled.GetColumnIndex(); p.onlyReordersColumns {
 			p.row[index].BorrowFrom(&row[column])
 			continue
 		}
@@ -72,6 +80,8 @@ func (p *projection) consume(row codec.Row) error {
 type limit struct {
 	stateless
 	remainingCount uint64
+	// isReached is set once no further row can pass.
+	isReached bool
 	// ties, if not empty, extends the limit over the rows that equal the last one in this key.
 	ties    *sortKey
 	lastKey []sqltype.Value
@@ -79,7 +89,7 @@ type limit struct {
 
 func (p *Pipeline) buildLimit(message *tipb.Limit, out *output) (operator, error) {
 	l := &limit{stateless: stateless{out}, remainingCount: message.GetLimit()}
-	p.isEmpty = p.isEmpty || l.remainingCount == 0
+	l.isReached, p.limits = l.remainingCount == 0, append(p.limits, l)
 	if !p.readsAllRows {
 		expectedCount := min(l.remainingCount, maxBatchSize)
 		if len(p.operators) > 0 {
@@ -95,17 +105,15 @@ func (p *Pipeline) buildLimit(message *tipb.Limit, out *output) (operator, error
 }
 
 func (l *limit) consume(row codec.Row) error {
-	if l.ties != nil && l.remainingCount <= 1 {
+	switch {
+	case l.isReached:
+		return nil
+	case l.ties != nil && l.remainingCount <= 1:
 		return l.consumeTie(row)
 	}
-	if l.remainingCount == 0 {
-		return errLimitReached
-	}
 	l.remainingCount--
-	if err := l.emit(row); err != nil || l.remainingCount > 0 {
-		return err
-	}
-	return errLimitReached
+	l.isReached = l.remainingCount == 0
+	return l.emit(row)
 }
 
 func (l *limit) consumeTie(row codec.Row) error {
@@ -119,7 +127,8 @@ func (l *limit) consumeTie(row codec.Row) error {
 			return err
 		}
 	case l.ties.compare(l.ties.current, l.lastKey) != 0:
-		return errLimitReached
+		l.isReached = true
+		return nil
 	}
 	return l.emit(row)
 }

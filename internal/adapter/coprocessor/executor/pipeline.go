@@ -17,9 +17,6 @@ import (
 // maxExecutorCount bounds the depth of the pipeline's call chain.
 const maxExecutorCount = 256
 
-// errLimitReached tells the operators before a Limit that no further row is needed.
-var errLimitReached = errors.New("limit is reached")
-
 // operator is a stage after the scan.
 type operator interface {
 	// consume processes a row, which is valid only during the call.
@@ -64,7 +61,8 @@ type Pipeline struct {
 	aggregation *aggregation
 	// readsAllRows is set once a stage needs its whole input.
 	readsAllRows bool
-	// isEmpty is set if a stage has the limit 0.
+	limits       []*limit
+	// isEmpty is set if a TopN has the limit 0.
 	isEmpty    bool
 	batchCount uint64
 }
@@ -84,9 +82,13 @@ func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint6
 		return nil, err
 	}
 	for index, message := range request.Executors[1:] {
+		previousContext := *context
 		stage, err := p.buildOperator(message, &p.outputs[index+1])
 		if err != nil {
 			return nil, err
+		}
+		if message.Tp != tipb.ExecType_TypeSelection && message.Tp != tipb.ExecType_TypeProjection {
+			*context = previousContext // TiKV's other executors drop the warnings of decoding their constants.
 		}
 		p.outputs[index].next = stage
 		p.operators = append(p.operators, stage)
@@ -94,7 +96,8 @@ func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint6
 	if err = validateLinearPlan(request); err != nil {
 		return nil, err
 	}
-	if p.encoder, err = newReplyEncoder(context, p.schema, request.OutputOffsets, request.EncodeType); err != nil {
+	// TiKV does not report the warnings of encoding the reply.
+	if p.encoder, err = newReplyEncoder(new(*context), p.schema, request.OutputOffsets, request.EncodeType); err != nil {
 		return nil, err
 	}
 	p.outputs[len(p.outputs)-1].next = p.encoder

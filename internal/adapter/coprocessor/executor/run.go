@@ -2,6 +2,7 @@ package executor
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
@@ -20,8 +21,6 @@ const (
 	maxPageBytes = 16 << 20
 	// streamRowCount is the row count of one message of a streamed reply.
 	streamRowCount = 128
-	// codeOtherError is the code of an evaluation error that has no MySQL code.
-	codeOtherError = 10000
 )
 
 // Run returns the unary reply. An evaluation error is part of the reply, so a
@@ -64,13 +63,16 @@ func (p *Pipeline) runPage() (isDrained bool, err error) {
 		}
 		batchSize = min(2*batchSize, maxBatchSize)
 	}
-	isLimitReached, err := p.finishOperators()
-	return isDrained || isLimitReached, err
+	err = p.finishOperators()
+	return (isDrained && !p.hasPageOfGroups()) || p.isLimitReached(), err
 }
 
 func (p *Pipeline) isPageFull() bool {
-	return p.pagingSize > 0 && (p.getReplyRowCount() >= p.pagingSize || p.isPageOversized() ||
-		(p.aggregation != nil && p.aggregation.groupCount >= p.pagingSize))
+	return p.pagingSize > 0 && (p.getReplyRowCount() >= p.pagingSize || p.isPageOversized() || p.hasPageOfGroups())
+}
+
+func (p *Pipeline) hasPageOfGroups() bool {
+	return p.pagingSize > 0 && p.aggregation != nil && p.aggregation.groupCount >= p.pagingSize
 }
 
 func (p *Pipeline) isPageOversized() bool {
@@ -79,37 +81,42 @@ func (p *Pipeline) isPageOversized() bool {
 
 func (p *Pipeline) getReplyRowCount() uint64 { return p.outputs[len(p.outputs)-1].rowCount }
 
+func (p *Pipeline) isLimitReached() bool {
+	return slices.ContainsFunc(p.limits, func(l *limit) bool { return l.isReached })
+}
+
+// scanBatch processes rowCount rows. As in TiKV, only a Limit directly after the
+// scan ends a batch early: otherwise the rest of the batch still raises its
+// errors and warnings, although a lock after the last needed row does not count.
 func (p *Pipeline) scanBatch(rowCount int) (isDrained bool, err error) {
 	p.batchCount++
 	if p.isEmpty {
 		return true, nil
 	}
-	for ; rowCount > 0 && !p.isPageOversized(); rowCount-- {
+	scanLimit, hasScanLimit := p.outputs[0].next.(*limit)
+	for ; rowCount > 0 && !p.isPageOversized() && (!hasScanLimit || !scanLimit.isReached); rowCount-- {
 		pair, err := p.scanner.Next()
-		if pair == nil {
-			return true, err
+		if pair != nil {
+			err = p.decoder.Decode(p.row, pair.Key, pair.Value, pair.CommitTS)
 		}
-		if err = p.decoder.Decode(p.row, pair.Key, pair.Value, pair.CommitTS); err == nil {
-			err = p.outputs[0].emit(p.row)
-		}
-		if errors.Is(err, errLimitReached) {
+		if err != nil && p.isLimitReached() {
 			return true, nil
-		} else if err != nil {
+		} else if err != nil || pair == nil {
+			return true, err
+		} else if err = p.outputs[0].emit(p.row); err != nil {
 			return false, err
 		}
 	}
-	return false, nil
+	return p.isLimitReached(), nil
 }
 
-func (p *Pipeline) finishOperators() (isLimitReached bool, err error) {
+func (p *Pipeline) finishOperators() error {
 	for _, stage := range p.operators {
-		if err = stage.finish(); errors.Is(err, errLimitReached) {
-			isLimitReached = true
-		} else if err != nil {
-			return false, err
+		if err := stage.finish(); err != nil {
+			return err
 		}
 	}
-	return isLimitReached, p.encoder.finish()
+	return p.encoder.finish()
 }
 
 // buildSummaries gives every executor the time of the whole pipeline, because
@@ -129,7 +136,7 @@ func convertError(err error) *tipb.Error {
 	if sqlError, hasCode := errors.AsType[*sqltype.Error](err); hasCode {
 		return &tipb.Error{Code: sqlError.Code, Msg: sqlError.Message}
 	}
-	return &tipb.Error{Code: codeOtherError, Msg: err.Error()}
+	return &tipb.Error{Code: sqltype.CodeOther, Msg: err.Error()}
 }
 
 // RunStream returns the messages of a streamed reply, which always uses the
@@ -145,7 +152,7 @@ func (p *Pipeline) RunStream() ([]*coprocessor.Response, error) {
 			rowCount = int(p.getReplyRowCount() - previousRowCount)
 		}
 		if isDrained && err == nil {
-			_, err = p.finishOperators()
+			err = p.finishOperators()
 		}
 		switch {
 		case scan.IsAbort(err):

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math"
 	"unsafe"
 
 	"github.com/pingcap/tipb/go-tipb"
@@ -78,7 +79,16 @@ func (k *sortKey) compare(left, right []sqltype.Value) int {
 
 func (k *sortKey) appendHashKey(output []byte) []byte {
 	for index, ordering := range k.orderings {
-		output = ordering.AppendHashKey(output, &k.current[index])
+		value := &k.current[index]
+		output = ordering.AppendHashKey(output, value)
+		// TiKV compares a composite key by its encoding, in which -0 is not 0 and 1.0 is not 1.00.
+		switch {
+		case len(k.orderings) == 1 || value.IsNull:
+		case ordering.Kind == sqltype.KindReal:
+			output = append(output, byte(math.Float64bits(value.Real)>>63))
+		case ordering.Kind == sqltype.KindDecimal:
+			output = append(output, byte(value.Decimal.Scale()))
+		}
 	}
 	return output
 }

@@ -14,6 +14,8 @@ import (
 var castFunction = &function{result: anyKind, parameters: []kind{anyKind}, build: buildCast}
 
 func (r registry) addCasts() {
+	r.add("CastVectorFloat32AsString", castFunction)
+	r.add("CastVectorFloat32AsVectorFloat32", castFunction)
 	for _, source := range kindSuffixes {
 		for _, target := range kindSuffixes {
 			r.add("Cast"+source+"As"+target, castFunction)
@@ -48,7 +50,7 @@ func buildCast(call *Expression) (kernel, error) {
 		if err := options.Unmarshal(call.metadata); err != nil {
 			return nil, fmt.Errorf("cast metadata: %w", err)
 		}
-		c.isInUnion = options.InUnion
+		c.isInUnion = options.InUnion && c.sourceKind != jsonKind
 	}
 	if c.sourceKind == sqltype.KindEnum {
 		c.sourceKind = stringKind
@@ -56,12 +58,17 @@ func buildCast(call *Expression) (kernel, error) {
 			c.sourceKind = intKind
 		}
 	}
-	if kindSuffixes[c.sourceKind] == "" || kindSuffixes[c.target.Kind] == "" {
-		return nil, fmt.Errorf("unsupported cast from %s to %s", c.sourceKind, c.target.Kind)
-	}
 	var err error
 	if c.target.Kind == timeKind || c.target.Kind == durationKind {
 		c.fsp, err = c.target.GetFSP()
+	}
+	if c.sourceKind == jsonKind || c.sourceKind == vectorKind || c.target.Kind == jsonKind {
+		if convert := c.selectDocumentCast(); convert != nil {
+			return func(_ *value, arguments []*value) error { return convert(call, arguments[0]) }, err
+		}
+	}
+	if kindSuffixes[c.sourceKind] == "" || kindSuffixes[c.target.Kind] == "" {
+		return nil, fmt.Errorf("unsupported cast from %s to %s", c.sourceKind, c.target.Kind)
 	}
 	convert := [...]func(*cast, *value, *value) error{
 		intKind: (*cast).convertToInt, realKind: (*cast).convertToReal, decimalKind: (*cast).convertToDecimal,
@@ -91,7 +98,7 @@ func appendInteger(output []byte, pattern int64, isUnsigned bool) []byte {
 func (c *cast) formatNumber(operand *value) []byte {
 	switch c.sourceKind {
 	case realKind:
-		c.text = strconv.AppendFloat(c.text[:0], operand.Real, 'f', -1, 64)
+		c.text = sqltype.AppendReal(c.text[:0], operand.Real, sqltype.Unspecified, 64)
 	case decimalKind:
 		c.text = append(c.text[:0], operand.Decimal.String()...)
 	case timeKind:

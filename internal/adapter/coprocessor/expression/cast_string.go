@@ -3,7 +3,6 @@ package expression
 import (
 	"encoding/binary"
 	"fmt"
-	"strconv"
 	"unicode/utf8"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
@@ -26,7 +25,7 @@ func (c *cast) convertToString(result, operand *value) (err error) {
 		if c.source.Code == sqltype.TypeFloat {
 			bitSize = 32
 		}
-		text = strconv.AppendFloat(text, operand.Real, 'f', -1, bitSize)
+		text = sqltype.AppendReal(text, operand.Real, sqltype.Unspecified, bitSize)
 	case decimalKind:
 		text = operand.Decimal.AppendText(text)
 	case timeKind:
@@ -59,7 +58,7 @@ func (c *cast) fitText() error {
 	length, end := len(c.text), limit
 	switch c.target.Charset {
 	case "utf8", "utf8mb4", "gbk", "gb18030":
-		length, end = utf8.RuneCount(c.text), 0
+		length, end = utf8.RuneCount(sqltype.ReplaceInvalidUTF8(c.text)), 0
 		for range min(limit, length) {
 			_, size := utf8.DecodeRune(c.text[end:])
 			end += size

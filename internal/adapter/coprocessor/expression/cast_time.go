@@ -30,6 +30,7 @@ func (c *cast) convertToTime(result, operand *value) error {
 	case realKind, decimalKind:
 		if text = c.formatNumber(operand); c.sourceKind == realKind && operand.Real == 0 {
 			converted, isValid = c.context.ConvertIntToTime(0, code, c.fsp)
+			text = converted.AppendText(nil)
 		} else {
 			converted, isValid = c.context.ConvertNumberToTime(text, code, c.fsp)
 		}
@@ -112,6 +113,7 @@ func (c *cast) convertToDuration(result, operand *value) error {
 	case realKind, decimalKind:
 		text = c.formatNumber(operand)
 	default:
+		text = sqltype.ReplaceInvalidUTF8(text)
 	}
 	duration, isValid := c.context.ParseDuration(text, c.fsp, c.sourceKind == stringKind)
 	result.SetDuration(duration)

@@ -14,13 +14,17 @@ var comparisonResults = map[string][3]int64{
 }
 
 func (r registry) addComparisons() {
-	for operandKind, suffix := range kindSuffixes {
+	addOperators := func(operandKind kind, suffix string) {
 		for operator, results := range comparisonResults {
 			r.add(operator+suffix, &function{
 				result: intKind, parameters: []kind{operandKind, operandKind}, acceptsNull: operator == "NullEQ",
 				build: func(call *Expression) (kernel, error) { return buildComparison(call, operandKind, results) },
 			})
 		}
+	}
+	addOperators(vectorKind, "VectorFloat32")
+	for operandKind, suffix := range kindSuffixes {
+		addOperators(operandKind, suffix)
 		r.add("In"+suffix, &function{
 			result: intKind, parameters: []kind{operandKind}, getVariadicKind: repeatKind(operandKind), acceptsNull: true,
 			build: func(call *Expression) (kernel, error) { return buildIn(call, operandKind) },
@@ -82,17 +86,18 @@ func buildIn(call *Expression, operandKind kind) (kernel, error) {
 	for index, argument := range call.arguments {
 		isUnsigned := operandKind == intKind && argument.declaredType.IsUnsigned()
 		switch {
-		case index == 0 || !argument.isConstant():
+		case index == 0 || !argument.isConstant() || operandKind == jsonKind: // Equal JSON values can differ in their encoding.
 			variables = append(variables, argument)
 			list.isUnsigned = append(list.isUnsigned, isUnsigned)
 		case argument.result.IsNull:
 			list.hasNullConstant = true
 		default:
+			err = cmp.Or(err, ordering.CheckHashable(&argument.result))
 			list.constants[string(list.buildKey(&argument.result, isUnsigned))] = struct{}{}
 		}
 	}
 	call.arguments = variables
-	return list.evaluate, nil
+	return list.evaluate, err
 }
 
 func (l *inList) buildKey(operand *value, isUnsigned bool) []byte {
@@ -105,9 +110,9 @@ func (l *inList) buildKey(operand *value, isUnsigned bool) []byte {
 
 func (l *inList) evaluate(result *value, arguments []*value) error {
 	tested := arguments[0]
-	if tested.IsNull {
+	if err := l.ordering.CheckHashable(tested); err != nil || tested.IsNull {
 		result.IsNull = true
-		return nil
+		return err
 	}
 	previousCapacity := cap(l.key)
 	_, isFound := l.constants[string(l.buildKey(tested, l.isUnsigned[0]))]
@@ -124,6 +129,9 @@ func (l *inList) evaluate(result *value, arguments []*value) error {
 		case l.ordering.Kind == intKind:
 			isFound = compareIntegers(tested.Int, l.isUnsigned[0], operand.Int, l.isUnsigned[index]) == 0
 		default:
+			if err := l.ordering.CheckHashable(operand); err != nil {
+				return err
+			}
 			isFound = l.ordering.Compare(tested, operand) == 0
 		}
 	}
@@ -143,7 +151,7 @@ func buildLike(call *Expression) (kernel, error) {
 	}
 	matcher := collation.Matcher{
 		// A positive id means that the cluster matches code points under every collation.
-		MatchesBytes: rule == collation.Binary && call.Type.CollationID < 0,
+		MatchesBytes: (rule == collation.Binary || rule == collation.GB18030Binary) && call.Type.CollationID < 0,
 		Collation:    rule,
 	}
 	if rule.IsCaseInsensitive() {

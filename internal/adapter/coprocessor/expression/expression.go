@@ -1,11 +1,12 @@
 // Package expression compiles and evaluates TiDB's scalar expressions.
 //
-// Each node owns the value that it returns, so evaluation allocates nothing. As
+// Each node owns the value that it returns, so most functions allocate nothing. As
 // in TiKV, every argument is evaluated, also in AND, OR, IF and CASE: an
 // argument that does not affect the result still raises its errors and warnings.
 package expression
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/collation"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
@@ -42,6 +44,12 @@ type Expression struct {
 	argumentValues []*value
 	// metadata is the call's serialized options.
 	metadata []byte
+	// collation is set for the functions that declare it.
+	collation collation.Collation
+	// buffer is empty, and has the memory of the previous result.
+	buffer []byte
+	// reservedBytes is the most memory that one evaluation has needed.
+	reservedBytes int
 }
 
 // Compile checks message against the input schema and returns its evaluator.
@@ -86,7 +94,11 @@ func (e *Expression) isConstant() bool { return e.columnIndex < 0 && e.compute =
 // Evaluate returns the value for row. It is valid until the next evaluation or row.
 func (e *Expression) Evaluate(row codec.Row) (*sqltype.Value, error) {
 	if e.columnIndex >= 0 {
-		return row[e.columnIndex].GetValue(e.context, &e.Type)
+		cell, err := row[e.columnIndex].GetValue(e.context, &e.Type)
+		if err == nil && (e.Type.Kind == jsonKind || e.Type.Kind == vectorKind) {
+			err = cell.ValidateEncoding(e.Type.Kind)
+		}
+		return cell, err
 	}
 	if e.compute == nil {
 		return &e.result, nil
@@ -94,6 +106,9 @@ func (e *Expression) Evaluate(row codec.Row) (*sqltype.Value, error) {
 	hasNull := false
 	for index, argument := range e.arguments {
 		argumentValue, err := argument.Evaluate(row)
+		if err == nil && len(argumentValue.Bytes) > 0 {
+			err = e.context.ChargeWork(len(argumentValue.Bytes))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -103,7 +118,10 @@ func (e *Expression) Evaluate(row codec.Row) (*sqltype.Value, error) {
 	if e.result.IsNull = hasNull && !e.acceptsNull; e.result.IsNull {
 		return &e.result, nil
 	}
-	return &e.result, e.compute(&e.result, e.argumentValues)
+	if err := e.compute(&e.result, e.argumentValues); err != nil || len(e.result.Bytes) == 0 {
+		return &e.result, err
+	}
+	return &e.result, e.context.ChargeWork(len(e.result.Bytes))
 }
 
 // EvaluateCondition reports whether the value for row is neither NULL nor zero.
@@ -119,8 +137,6 @@ func (e *Expression) EvaluateCondition(row codec.Row) (bool, error) {
 		}
 		number, err := e.context.ParseReal(result.Bytes)
 		return number != 0, err
-	case sqltype.KindJSON, sqltype.KindVector:
-		return false, fmt.Errorf("unsupported type: a %s value cannot be a condition", e.Type.Kind)
 	default:
 		return !isZero(e.Type.Kind, result), nil
 	}
@@ -134,6 +150,10 @@ func isZero(kind sqltype.Kind, operand *value) bool {
 		return operand.Decimal.IsZero()
 	case sqltype.KindTime:
 		return operand.GetTime().IsZero()
+	case sqltype.KindJSON:
+		return operand.GetJSON().IsZero()
+	case sqltype.KindVector:
+		return operand.GetVector().CountDimensions() == 0
 	default:
 		return operand.Int == 0
 	}
@@ -192,7 +212,7 @@ func (e *Expression) compileConstant(message *tipb.Expr) error {
 		exactType.Scale = sqltype.MaxFSP
 	case sqltype.KindInt, sqltype.KindEnum, sqltype.KindTime:
 	default:
-		return codec.ConvertPayload(&e.result, &exactType, message.Val)
+		return cmp.Or(codec.ConvertPayload(&e.result, &exactType, message.Val), e.result.ValidateEncoding(e.Type.Kind))
 	}
 	if message.Tp == tipb.ExprType_MysqlBit {
 		e.result.Int = decodeBigEndian(message.Val)

@@ -172,20 +172,16 @@ func TestGenericSignatures(t *testing.T) {
 	}
 }
 
-func TestEverySignatureHasACase(t *testing.T) {
-	lines := "\n"
-	for _, path := range listCaseFiles(t) {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		lines += string(content)
-	}
-	for suffix := range orderedLiterals {
-		lines += strings.ReplaceAll(strings.Join(genericCases, "\n"), "%", suffix) + "\n"
-	}
+func TestSignaturesEqualTiKVs(t *testing.T) {
+	content, err := os.ReadFile("testdata/tikv_signatures.list")
+	require.NoError(t, err)
+	_, expected, _ := strings.Cut(string(content), "\n")
+	var names []string
 	for signature := range functions {
-		require.True(t, strings.Contains(lines, "\n"+signature.String()+" "), "no case for %s", signature)
+		names = append(names, signature.String())
 	}
-	t.Logf("%d signatures", len(functions))
+	slices.Sort(names)
+	require.Equal(t, slices.Sorted(strings.FieldsSeq(expected)), names)
 }
 
 func TestIntegerArithmeticMatchesBigIntegers(t *testing.T) {
@@ -222,16 +218,16 @@ func TestCompileRefusesInvalidExpressions(t *testing.T) {
 	integer, text := plantest.ParseType("int"), plantest.ParseType("varchar")
 	one, column := plan.NewConstant(integer, value{Int: 1}), plan.NewColumnReference(0, text)
 	for expected, message := range map[string]*tipb.Expr{
-		"ScalarFunction MD5 is not supported in batch mode": plan.NewCall(tipb.ScalarFuncSig_MD5, text, column),
-		"expected 2 arguments, received 1":                  plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one),
-		"argument 1: expected `Int`, received `Bytes`":      plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one, column),
-		"result: expected `Int`, received `Bytes`":          plan.NewCall(tipb.ScalarFuncSig_PlusInt, text, one, one),
-		"UnsupportedCollation { code: -248 }":               plan.NewCall(tipb.ScalarFuncSig_EQString, plantest.ParseType("int@-248"), column, column),
-		"unsupported cast from Int to Json":                 plan.NewCall(tipb.ScalarFuncSig_CastIntAsInt, plantest.ParseType("json"), one),
-		"Invalid fsp 7":                                     plan.NewCall(tipb.ScalarFuncSig_CastIntAsTime, plantest.ParseType("datetime(7)"), one),
-		"schema has 1 columns, access index 1":              plan.NewColumnReference(1, text),
-		"unable to decode Int64":                            {Tp: tipb.ExprType_Int64, FieldType: one.FieldType},
-		"unexpected ExprType String and EvalType Int":       {Tp: tipb.ExprType_String, FieldType: one.FieldType},
+		"ScalarFunction Sleep is not supported in batch mode": plan.NewCall(tipb.ScalarFuncSig_Sleep, text, column),
+		"expected 2 arguments, received 1":                    plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one),
+		"argument 1: expected `Int`, received `Bytes`":        plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one, column),
+		"result: expected `Int`, received `Bytes`":            plan.NewCall(tipb.ScalarFuncSig_PlusInt, text, one, one),
+		"UnsupportedCollation { code: -250 }":                 plan.NewCall(tipb.ScalarFuncSig_EQString, plantest.ParseType("int@-250"), column, column),
+		"unsupported cast from Int to Vector":                 plan.NewCall(tipb.ScalarFuncSig_CastIntAsInt, plantest.ParseType("vector"), one),
+		"Invalid fsp 7":                                       plan.NewCall(tipb.ScalarFuncSig_CastIntAsTime, plantest.ParseType("datetime(7)"), one),
+		"schema has 1 columns, access index 1":                plan.NewColumnReference(1, text),
+		"unable to decode Int64":                              {Tp: tipb.ExprType_Int64, FieldType: one.FieldType},
+		"unexpected ExprType String and EvalType Int":         {Tp: tipb.ExprType_String, FieldType: one.FieldType},
 	} {
 		_, err := Compile(sqltype.NewContext(), message, []sqltype.FieldType{text})
 		require.ErrorContains(t, err, expected)

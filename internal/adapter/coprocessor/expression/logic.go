@@ -2,8 +2,7 @@ package expression
 
 import (
 	"maps"
-
-	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"strings"
 )
 
 var integerOperators = map[string]func(left, right uint64) uint64{
@@ -37,7 +36,8 @@ func (r registry) addLogic() {
 		r.add(suffix+"IsTrueWithNull", newTruthTest(operandKind, true, false))
 		r.add(suffix+"IsFalseWithNull", newTruthTest(operandKind, false, false))
 	}
-	nullableKinds := map[kind]string{sqltype.KindJSON: "Json", sqltype.KindVector: "VectorFloat32"}
+	r.add("UnaryNotJSON", newTruthTest(jsonKind, false, false))
+	nullableKinds := map[kind]string{vectorKind: "VectorFloat32"}
 	maps.Copy(nullableKinds, kindSuffixes)
 	for operandKind, prefix := range nullableKinds {
 		r.add(prefix+"IsNull", &function{
@@ -77,7 +77,9 @@ func newTruthTest(operandKind kind, expected, isNullFalse bool) *function {
 }
 
 func (r registry) addControlFlow() {
+	r.define("VectorFloat32AnyValue", "nullable {vector} -> vector", returnFirstArgument)
 	for resultKind, suffix := range kindSuffixes {
+		r.define(strings.Replace(suffix, "Json", "JSON", 1)+"AnyValue", "nullable {"+suffix+"} -> "+suffix, returnFirstArgument)
 		r.add("If"+suffix, &function{
 			result: resultKind, parameters: []kind{intKind, resultKind, resultKind}, acceptsNull: true, build: withKernel(selectBranch),
 		})

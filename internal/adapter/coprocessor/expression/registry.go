@@ -18,15 +18,23 @@ const (
 	stringKind   = sqltype.KindString
 	timeKind     = sqltype.KindTime
 	durationKind = sqltype.KindDuration
+	jsonKind     = sqltype.KindJSON
+	vectorKind   = sqltype.KindVector
 )
 
 // function defines one signature.
 type function struct {
 	result kind
 	// parameters are the kinds of the required arguments.
-	parameters []kind
+	parameters         []kind
+	optionalParameters []kind
 	// getVariadicKind, if set, allows further arguments and returns the kind of each.
 	getVariadicKind func(index, argumentCount int) kind
+	// variadicGroupSize, if set, must divide the count of further arguments.
+	variadicGroupSize int
+	// textIndexes lists the arguments that must be valid UTF-8.
+	textIndexes    []int
+	needsCollation bool
 	// acceptsNull passes NULL arguments to the kernel. Otherwise they make the result NULL.
 	acceptsNull bool
 	build       func(call *Expression) (kernel, error)
@@ -35,7 +43,7 @@ type function struct {
 // kindSuffixes are the type names inside signature names.
 var kindSuffixes = map[kind]string{
 	intKind: "Int", realKind: "Real", decimalKind: "Decimal",
-	stringKind: "String", timeKind: "Time", durationKind: "Duration",
+	stringKind: "String", timeKind: "Time", durationKind: "Duration", jsonKind: "Json",
 }
 
 var numericKinds = []kind{intKind, realKind, decimalKind}
@@ -50,11 +58,20 @@ var functions = func() registry {
 	r.addLogic()
 	r.addControlFlow()
 	r.addArithmetic()
+	r.addMathematics()
+	r.addRounding()
+	r.addExtrema()
+	r.addStrings()
+	r.addRegularExpressions()
+	r.addDigests()
+	r.addAddresses()
+	r.addDates()
+	r.addTimeArithmetic()
+	r.addDateIntervals()
+	r.addJSON()
+	r.addVectors()
 	return r
 }()
-
-// IsSupported reports whether Compile accepts the signature.
-func IsSupported(signature tipb.ScalarFuncSig) bool { return functions[signature] != nil }
 
 func (r registry) add(signatureName string, definition *function) {
 	signature, exists := tipb.ScalarFuncSig_value[signatureName]
@@ -81,19 +98,28 @@ func isUsableAs(actual, expected kind) bool {
 	return actual == expected || (actual == sqltype.KindEnum && (expected == intKind || expected == stringKind))
 }
 
+func (f *function) acceptsArgumentCount(count int) bool {
+	extraCount := count - len(f.parameters)
+	return extraCount >= 0 && (extraCount <= len(f.optionalParameters) || f.getVariadicKind != nil) && extraCount%max(f.variadicGroupSize, 1) == 0
+}
+
+func (f *function) getParameterKind(index, argumentCount int) kind {
+	switch {
+	case index < len(f.parameters):
+		return f.parameters[index]
+	case f.getVariadicKind == nil:
+		return f.optionalParameters[index-len(f.parameters)]
+	}
+	return f.getVariadicKind(index, argumentCount)
+}
+
 func (f *function) validateCall(call *Expression) error {
 	count := len(call.arguments)
-	if count < len(f.parameters) || (count > len(f.parameters) && f.getVariadicKind == nil) {
+	if !f.acceptsArgumentCount(count) {
 		return fmt.Errorf("expected %d arguments, received %d", len(f.parameters), count)
 	}
 	for index, argument := range call.arguments {
-		var expected kind
-		if index < len(f.parameters) {
-			expected = f.parameters[index]
-		} else {
-			expected = f.getVariadicKind(index, count)
-		}
-		if !isUsableAs(argument.Type.Kind, expected) {
+		if expected := f.getParameterKind(index, count); !isUsableAs(argument.Type.Kind, expected) {
 			return fmt.Errorf("argument %d: expected `%s`, received `%s`", index, expected, argument.Type.Kind)
 		}
 	}

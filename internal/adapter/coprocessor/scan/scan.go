@@ -123,6 +123,9 @@ func (s *Source) NewScanner(options Options, allowsPoints bool) *Scanner {
 		return scanner
 	}
 	scanner.startBound, scanner.endBound = s.Ranges[0].Start, s.Ranges[len(s.Ranges)-1].End
+	if last := s.Ranges[len(s.Ranges)-1]; allowsPoints && isPoint(last) {
+		scanner.endBound = append(slices.Clip(last.Start), 0)
+	}
 	if options.Reverse {
 		scanner.startBound, scanner.endBound = scanner.endBound, scanner.startBound
 		scanner.pending = slices.Clone(s.Ranges)
@@ -159,6 +162,9 @@ func (s *Scanner) Next() (*Pair, error) {
 			return nil, &AbortError{Cause: err}
 		}
 		if isFound {
+			if s.options.KeyOnly && s.iterator != nil {
+				s.pair.Value = nil
+			}
 			s.lastKey = s.pair.Key
 			s.rangeRowCounts[len(s.rangeRowCounts)-1]++
 			s.source.RowCount++

@@ -37,7 +37,8 @@ const (
 	// maxWarningLimit is MySQL's largest max_error_count.
 	maxWarningLimit = 65535
 	// maxWarningBytes bounds the retained messages; later warnings are only counted.
-	maxWarningBytes = 1 << 20
+	maxWarningBytes        = 1 << 20
+	stepsPerInterruptCheck = 1 << 20
 )
 
 // Context is the evaluation state of one request. It is not safe for concurrent use.
@@ -59,6 +60,8 @@ type Context struct {
 	warningCount int64
 	warningLimit int
 	warningBytes int
+	// uncheckedWork counts the steps since ChargeWork last called CheckInterrupt.
+	uncheckedWork int
 }
 
 // NewContext returns the context of a request without flags, in UTC.
@@ -123,12 +126,26 @@ func resolveLocation(name string, offsetSeconds int64) (*time.Location, error) {
 	return location, nil
 }
 
+// ChargeWork accounts for stepCount steps, each about as costly as processing one
+// byte, and calls CheckInterrupt at intervals of a few milliseconds.
+func (c *Context) ChargeWork(stepCount int) error {
+	if c.uncheckedWork += stepCount; c.uncheckedWork < stepsPerInterruptCheck {
+		return nil
+	}
+	c.uncheckedWork = 0
+	return c.CheckInterrupt()
+}
+
 // AddWarning counts warning and retains it if the limits allow.
 func (c *Context) AddWarning(warning *Error) {
 	c.warningCount++
 	if len(c.warnings) < c.warningLimit && c.warningBytes < maxWarningBytes {
 		c.warningBytes += len(warning.Message)
-		c.warnings = append(c.warnings, &tipb.Error{Code: warning.Code, Msg: "evaluation failed: " + warning.Message})
+		message := &tipb.Error{Code: CodeUnknown, Msg: warning.Message}
+		if warning.Code != CodeOther {
+			message.Code, message.Msg = warning.Code, "evaluation failed: "+warning.Message
+		}
+		c.warnings = append(c.warnings, message)
 	}
 }
 

@@ -41,6 +41,18 @@ func (d Duration) Round(fsp int) Duration {
 	return rounded
 }
 
+// Saturate limits d to the range of a TIME.
+func (d Duration) Saturate() Duration {
+	d.Nanoseconds = max(min(d.Nanoseconds, maxDurationNanoseconds), -maxDurationNanoseconds)
+	return d
+}
+
+// Add returns the saturated sum, and whether it is exact.
+func (d Duration) Add(other Duration) (sum Duration, isInRange bool) {
+	sum = Duration{Nanoseconds: d.Nanoseconds + other.Nanoseconds, FSP: max(d.FSP, other.FSP)}
+	return sum.Saturate(), sum == sum.Saturate()
+}
+
 func (d Duration) appendFormatted(output []byte, separator string) []byte {
 	if d.Nanoseconds < 0 {
 		output = append(output, '-')
@@ -148,6 +160,15 @@ const minStrictDurationLength = 12
 // With canSaturate, hours above the range give the nearest bound if the flags
 // make overflow a warning.
 func (c *Context) ParseDuration(text []byte, fsp int, canSaturate bool) (result Duration, isValid bool) {
+	return c.parseDuration(text, fsp, canSaturate, true)
+}
+
+// ParseClockLiteral is a saturating ParseDuration with MaxFSP that does not recognize DATETIME literals.
+func (c *Context) ParseClockLiteral(text []byte) (result Duration, isValid bool) {
+	return c.parseDuration(text, MaxFSP, true, false)
+}
+
+func (c *Context) parseDuration(text []byte, fsp int, canSaturate, acceptsDatetime bool) (result Duration, isValid bool) {
 	text, isNegative := bytes.CutPrefix(bytes.TrimSpace(text), []byte("-"))
 	text = skipBlanks(text)
 	clock, rest, isValid := cutClock(text)
@@ -157,7 +178,7 @@ func (c *Context) ParseDuration(text []byte, fsp int, canSaturate bool) (result 
 		fraction, rest = cutWhile(rest, isDigit)
 		isValid = isValid && len(fraction) > 0
 	}
-	if (!isValid || len(rest) > 0) && hasDatetimeShape(text) {
+	if (!isValid || len(rest) > 0) && acceptsDatetime && hasDatetimeShape(text) {
 		datetime, isValid := c.ParseTime(text, TypeDatetime, fsp)
 		return datetime.GetTimeOfDay(), isValid
 	}

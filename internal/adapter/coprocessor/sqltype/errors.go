@@ -1,17 +1,30 @@
 package sqltype
 
-import "fmt"
+import (
+	"fmt"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+)
 
 // MySQL's error codes.
 const (
 	CodeUnknown             = 1105
+	CodeRegexp              = 1139
+	CodeZlibLength          = 1258
+	CodeZlibData            = 1259
 	CodeDataTruncated       = 1265
 	CodeTruncatedWrongValue = 1292
 	CodeUnknownTimeZone     = 1298
 	CodeDivisionByZero      = 1365
 	CodeDataTooLong         = 1406
 	CodeScaleExceedsLength  = 1427
+	CodeDatetimeOverflow    = 1441
+	CodeIncorrectParameters = 1583
 	CodeOutOfRange          = 1690
+	CodeCannotConvertString = 3854
+	// CodeOther marks an error without a MySQL code. As a warning it has CodeUnknown.
+	CodeOther = 10000
 )
 
 // Error is an evaluation error with a MySQL code. TiDB shows its message to the
@@ -36,17 +49,27 @@ func NewOverflowError(typeName, expression string) *Error {
 
 // NewWrongValueError reports that text is not a valid value of typeName.
 func NewWrongValueError(typeName, text string) *Error {
-	return NewError(CodeTruncatedWrongValue, "Truncated incorrect %s value: '%s'", typeName, text)
+	return NewError(CodeTruncatedWrongValue, "Truncated incorrect %s value: '%s'", typeName, ReplaceInvalidUTF8([]byte(text)))
 }
 
 // NewDatetimeError reports that text is not a valid date or time.
 func NewDatetimeError(text string) *Error {
-	return NewError(CodeTruncatedWrongValue, "Incorrect datetime value: '%s'", text)
+	return NewError(CodeTruncatedWrongValue, "Incorrect datetime value: '%s'", ReplaceInvalidUTF8([]byte(text)))
 }
 
 var (
+	// ErrEncoding reports a string that is not valid UTF-8.
+	ErrEncoding = &Error{Code: CodeOther, Message: "encoding failed"}
 	// ErrTruncated reports that part of a value was dropped.
 	ErrTruncated = &Error{Code: CodeDataTruncated, Message: "Data Truncated"}
 	// ErrDivisionByZero reports a zero divisor.
 	ErrDivisionByZero = &Error{Code: CodeDivisionByZero, Message: "Division by 0"}
 )
+
+// ReplaceInvalidUTF8 replaces each maximal invalid sequence with U+FFFD.
+func ReplaceInvalidUTF8(text []byte) []byte {
+	if !utf8.Valid(text) {
+		text, _ = unicode.UTF8.NewDecoder().Bytes(text) // The decoder accepts all input.
+	}
+	return text
+}

@@ -46,6 +46,9 @@ const (
 const (
 	FlagNotNull  = 1
 	FlagUnsigned = 1 << 5
+	// FlagParseToJSON makes a cast parse a string as a document instead of wrapping it.
+	FlagParseToJSON = 1 << 18
+	FlagBoolean     = 1 << 19
 )
 
 // Unspecified is the Length or Scale of a type that does not declare one.

@@ -2,15 +2,33 @@ package sqltype
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/decimal"
 )
 
 // FormatReal returns the shortest text without an exponent that converts back to value.
-func FormatReal(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+func FormatReal(value float64) string { return string(AppendReal(nil, value, Unspecified, 64)) }
+
+// AppendReal appends a float of bitSize bits with scale fraction digits, or as few as identify it.
+func AppendReal(output []byte, value float64, scale, bitSize int) []byte {
+	if bitSize == 32 {
+		value = float64(float32(value))
+	}
+	switch {
+	case math.IsInf(value, 1):
+		return append(output, "inf"...)
+	case math.IsInf(value, -1):
+		return append(output, "-inf"...)
+	case scale < 0:
+		return decimal.AppendShortestFloat(output, value, bitSize)
+	}
+	return strconv.AppendFloat(output, value, 'f', scale, bitSize)
+}
 
 // TrimNumberText returns the valid UTF-8 prefix of text without surrounding whitespace.
 func (c *Context) TrimNumberText(text []byte) ([]byte, error) {
@@ -46,13 +64,15 @@ func (c *Context) acceptPrefix(text []byte, length int) ([]byte, error) {
 	return text[:length], err
 }
 
+// measureIntegerPrefix returns the length of the signed integer at the start of text.
+func measureIntegerPrefix(text []byte) int {
+	signLength, digitCount := cutSignedDigits(text)
+	return min(signLength, digitCount) + digitCount
+}
+
 // CutIntegerPrefix returns the signed integer at the start of trimmed text.
 func (c *Context) CutIntegerPrefix(text []byte) ([]byte, error) {
-	signLength, digitCount := cutSignedDigits(text)
-	if digitCount == 0 {
-		signLength = 0
-	}
-	return c.acceptPrefix(text, signLength+digitCount)
+	return c.acceptPrefix(text, measureIntegerPrefix(text))
 }
 
 func measureRealPrefix(text []byte) int {
@@ -74,13 +94,74 @@ func measureRealPrefix(text []byte) int {
 	return length
 }
 
-// ParseReal converts the number at the start of text, saturated to the finite range.
-func (c *Context) ParseReal(text []byte) (float64, error) {
+func (c *Context) cutRealPrefix(text []byte) ([]byte, error) {
 	text, err := c.TrimNumberText(text)
+	if err != nil {
+		return nil, err
+	}
+	return c.acceptPrefix(text, measureRealPrefix(text))
+}
+
+// roundNumberText rounds the text of a real to the text of an integer. It leaves
+// a number whose exponent is too large unchanged.
+func (c *Context) roundNumberText(number string) string {
+	const maxIntegerLength = 21
+	significand, exponentText, hasExponent := strings.Cut(strings.ToLower(number), "e")
+	signedInteger, fraction, hasPoint := strings.Cut(significand, ".")
+	exponent, err := strconv.Atoi(cmp.Or(exponentText, "0"))
+	if err != nil || (!hasExponent && !hasPoint) {
+		return number
+	} else if hasExponent && exponent > maxIntegerLength-len(signedInteger) {
+		c.AddWarning(NewOverflowError("BIGINT", number))
+		return number
+	}
+	integer := strings.TrimLeft(signedInteger, "+-")
+	sign, length := signedInteger[:len(signedInteger)-len(integer)], len(integer)+exponent
+	if length < 0 {
+		return "0"
+	}
+	// digits[0] takes a carry, and digits[length+1] decides the rounding.
+	digits := []byte("0" + integer + fraction + strings.Repeat("0", max(exponent, 0)+1))
+	if digits[length+1] >= '5' {
+		index := length
+		for ; digits[index] == '9'; index-- {
+			digits[index] = '0'
+		}
+		digits[index]++
+	}
+	rounded := cmp.Or(strings.TrimPrefix(string(digits[:length+1]), "0"), "0")
+	if (rounded == "0" && (length == 0 || !hasExponent)) || (sign == "+" && !hasExponent) {
+		return rounded
+	}
+	return sign + rounded
+}
+
+// ParseRoundedInteger rounds the real at the start of text to a saturated 64-bit integer.
+func (c *Context) ParseRoundedInteger(text []byte, isUnsigned bool) (int64, error) {
+	text, err := c.cutRealPrefix(text)
 	if err != nil {
 		return 0, err
 	}
-	if text, err = c.acceptPrefix(text, measureRealPrefix(text)); err != nil {
+	rounded := c.roundNumberText(string(text))
+	number, err := strconv.ParseInt(rounded, 10, 64)
+	typeName, minimum, maximum := "BIGINT", int64(math.MinInt64), int64(math.MaxInt64)
+	if isUnsigned {
+		var unsigned uint64
+		unsigned, err = strconv.ParseUint(strings.TrimPrefix(rounded, "+"), 10, 64)
+		number, typeName, minimum, maximum = int64(unsigned), "BIGINT UNSIGNED", 0, -1
+	}
+	if err == nil {
+		return number, nil
+	} else if number = maximum; rounded[0] == '-' {
+		number = minimum
+	}
+	return number, c.HandleOverflow(NewOverflowError(typeName, rounded))
+}
+
+// ParseReal converts the number at the start of text, saturated to the finite range.
+func (c *Context) ParseReal(text []byte) (float64, error) {
+	text, err := c.cutRealPrefix(text)
+	if err != nil {
 		return 0, err
 	}
 	// The syntax is valid, so an error means that the value is out of range.

@@ -101,16 +101,21 @@ func CountDaysInMonth(year, month int) int {
 	return 31
 }
 
+// HasValidDate reports whether the month and the day exist in the calendar.
+func (f TimeFields) HasValidDate() bool {
+	return !f.HasZeroInDate() && f.Month <= 12 && f.Day <= CountDaysInMonth(f.Year, f.Month)
+}
+
 func (f TimeFields) hasValidClock() bool {
 	return f.Hour < 24 && f.Minute < 60 && f.Second < 60 && f.Microsecond < microsecondsPerSecond
 }
 
 // toInstant returns the earliest instant whose wall clock in location shows f.
 func (f TimeFields) toInstant(location *time.Location) (instant time.Time, exists bool) {
-	if f.Month < 1 || f.Month > 12 || f.Day < 1 || f.Day > CountDaysInMonth(f.Year, f.Month) || !f.hasValidClock() {
+	if !f.HasValidDate() || !f.hasValidClock() {
 		return time.Time{}, false
 	}
-	wallClock := time.Date(f.Year, time.Month(f.Month), f.Day, f.Hour, f.Minute, f.Second, f.Microsecond*1000, time.UTC)
+	wallClock := f.Normalize()
 	if location == time.UTC {
 		return wallClock, true
 	}
@@ -134,7 +139,10 @@ func (c *Context) ValidateTime(fields TimeFields, code uint8, fsp int) (result T
 		return zero, c.tolerateZero(ModeNoZeroDate)
 	}
 	if code != TypeTimestamp && (fields.Month == 0 || fields.Day == 0) && c.hasMode(ModeNoZeroInDate) {
-		return zero, c.tolerateZero(ModeNoZeroInDate) && c.tolerateZero(ModeNoZeroDate)
+		// The rest of the date must still be in range, unless another mode also replaces it.
+		date := TimeFields{Year: fields.Year, Month: fields.Month, Day: fields.Day}
+		return zero, c.tolerateZero(ModeNoZeroInDate) && c.tolerateZero(ModeNoZeroDate) &&
+			(c.hasMode(ModeNoZeroDate|ModeAllowInvalidDates) || c.isTimeInRange(date, code))
 	}
 	if !isZero && !c.isTimeInRange(fields, code) {
 		return zero, c.hasMode(ModeAllowInvalidDates) && c.tolerateZero(ModeNoZeroDate)
@@ -264,7 +272,7 @@ func (t Time) GetTimeOfDay() Duration {
 		return Duration{}
 	}
 	f := t.GetFields()
-	nanoseconds := int64(f.Hour*3600+f.Minute*60+f.Second)*1e9 + int64(f.Microsecond)*1e3
+	nanoseconds := int64(f.CountSecondsOfDay())*1e9 + int64(f.Microsecond)*1e3
 	// A time of day is always within the range of a duration.
 	duration, _ := NewDuration(nanoseconds, t.GetFSP())
 	return duration

@@ -114,11 +114,15 @@ func (t *timeTokens) cutZone() (location *time.Location, isValid bool) {
 	return time.FixedZone("", offset), true
 }
 
-func expandTwoDigitYear(year int) int {
-	if year < 70 {
+// ExpandTwoDigitYear maps the years below 100 to 1970 through 2069.
+func ExpandTwoDigitYear(year int) int {
+	switch {
+	case year < 70:
 		return 2000 + year
+	case year < 100:
+		return 1900 + year
 	}
-	return 1900 + year
+	return year
 }
 
 // splitCompactDigits splits YYYYMMDD[hhmmss] or a prefix of YYMMDDhhmmss.
@@ -138,7 +142,7 @@ func splitCompactDigits(digits []byte) (components [6][]byte, isValid bool) {
 	return components, true
 }
 
-func (t *timeTokens) getFields(fsp int) (fields TimeFields, isValid bool) {
+func (t *timeTokens) getFields(fsp int, keepsFraction bool) (fields TimeFields, isValid bool) {
 	components, fraction := [6][]byte(t.numbers[:6]), []byte(nil)
 	if t.count == 7 {
 		fraction = t.numbers[6]
@@ -151,6 +155,9 @@ func (t *timeTokens) getFields(fsp int) (fields TimeFields, isValid bool) {
 		}
 		fraction = t.numbers[1]
 	}
+	if !keepsFraction {
+		fraction = nil
+	}
 	fields = TimeFields{
 		parseDigits(components[0]), parseDigits(components[1]), parseDigits(components[2]),
 		parseDigits(components[3]), parseDigits(components[4]), parseDigits(components[5]),
@@ -160,14 +167,36 @@ func (t *timeTokens) getFields(fsp int) (fields TimeFields, isValid bool) {
 		return fields, false
 	}
 	if len(components[0]) == 2 && (t.count <= 2 || fields != TimeFields{}) {
-		fields.Year = expandTwoDigitYear(fields.Year)
+		fields.Year = ExpandTwoDigitYear(fields.Year)
 	}
 	isValid = fields.carryMicroseconds()
 	return fields, isValid
 }
 
 // ParseTime parses a date or time literal, rounding its fraction to fsp digits.
+// With TypeUnspecified, the result is a DATE unless the literal has a time of day.
 func (c *Context) ParseTime(text []byte, code uint8, fsp int) (result Time, isValid bool) {
+	return c.parseTime(text, code, fsp, true)
+}
+
+// ParseTimeWithOwnFSP is ParseTime with as many fraction digits as follow the last
+// point of text. A DATE drops the fraction without rounding.
+func (c *Context) ParseTimeWithOwnFSP(text []byte, code uint8) (result Time, isValid bool) {
+	fsp := 0
+	if point := bytes.LastIndexByte(text, '.'); point >= 0 {
+		fsp = min(len(text)-point-1, MaxFSP)
+	}
+	return c.parseTime(text, code, fsp, code != TypeDate)
+}
+
+func (t *timeTokens) inferTypeCode() uint8 {
+	if length := len(t.numbers[0]); t.count == 3 || (t.count == 1 && length <= 8 && length != 7) {
+		return TypeDate
+	}
+	return TypeDatetime
+}
+
+func (c *Context) parseTime(text []byte, code uint8, fsp int, keepsFraction bool) (result Time, isValid bool) {
 	var tokens timeTokens
 	if !tokens.split(bytes.TrimSpace(text)) {
 		return 0, false
@@ -176,7 +205,10 @@ func (c *Context) ParseTime(text []byte, code uint8, fsp int) (result Time, isVa
 	if !isValid {
 		return 0, false
 	}
-	fields, isValid := tokens.getFields(fsp)
+	if code == TypeUnspecified {
+		code = tokens.inferTypeCode()
+	}
+	fields, isValid := tokens.getFields(fsp, keepsFraction)
 	if !isValid {
 		return 0, false
 	}

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"unicode/utf8"
 
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/binaryjson"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/collation"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/decimal"
 )
@@ -52,11 +54,25 @@ func (v *Value) CopyFrom(source *Value) {
 	}
 }
 
+// ValidateEncoding checks the bytes of a JSON value or a vector before they are interpreted.
+func (v *Value) ValidateEncoding(kind Kind) error {
+	switch {
+	case v.IsNull:
+	case kind == KindJSON:
+		return binaryjson.Validate(v.Bytes)
+	case kind == KindVector:
+		return v.GetVector().validate()
+	}
+	return nil
+}
+
 // Ordering compares the values of one type.
 type Ordering struct {
 	Kind       Kind
 	IsUnsigned bool
 	Collation  collation.Collation
+	// hashesOnlyUTF8 is set for the strings whose character set is stored as UTF-8.
+	hashesOnlyUTF8 bool
 }
 
 // NewOrdering returns the ordering of a type, or an error if it has none here.
@@ -66,7 +82,8 @@ func NewOrdering(fieldType *FieldType) (Ordering, error) {
 	switch fieldType.Kind {
 	case KindString:
 		ordering.Collation, err = collation.Lookup(fieldType.CollationID)
-	case KindNone, KindJSON, KindVector:
+		ordering.hashesOnlyUTF8 = ordering.Collation != collation.Binary && fieldType.CollationID != collation.Latin1BinID
+	case KindNone:
 		err = fmt.Errorf("unsupported type: values of field type code %d cannot be compared", fieldType.Code)
 	default:
 	}
@@ -90,6 +107,10 @@ func (o Ordering) Compare(left, right *Value) int {
 		return left.Decimal.Compare(right.Decimal)
 	case KindString:
 		return o.Collation.Compare(left.Bytes, right.Bytes)
+	case KindJSON:
+		return binaryjson.Compare(left.GetJSON(), right.GetJSON())
+	case KindVector:
+		return left.GetVector().compare(right.GetVector())
 	case KindTime:
 		return cmp.Compare(left.GetTime().getFieldBits(), right.GetTime().getFieldBits())
 	default:
@@ -100,7 +121,16 @@ func (o Ordering) Compare(left, right *Value) int {
 	}
 }
 
+// CheckHashable returns ErrEncoding for a string that TiKV refuses as the key of a hash table.
+func (o Ordering) CheckHashable(value *Value) error {
+	if o.hashesOnlyUTF8 && !value.IsNull && !utf8.Valid(value.Bytes) {
+		return ErrEncoding
+	}
+	return nil
+}
+
 // AppendHashKey appends a self-delimiting key that is equal exactly for equal values.
+// As in TiKV, JSON values and vectors must also have the same encoding.
 func (o Ordering) AppendHashKey(output []byte, value *Value) []byte {
 	if value.IsNull {
 		return append(output, 0)
@@ -113,6 +143,8 @@ func (o Ordering) AppendHashKey(output []byte, value *Value) []byte {
 		output = o.Collation.AppendSortKey(append(output, 0, 0, 0, 0), value.Bytes)
 		binary.LittleEndian.PutUint32(output[start:], uint32(len(output)-start))
 		return output
+	case KindJSON, KindVector:
+		return append(output, value.Bytes...)
 	case KindDecimal:
 		return append(value.Decimal.AppendCanonicalText(output), 0)
 	case KindReal:

@@ -1,6 +1,7 @@
 package plantest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -76,7 +77,8 @@ func decodeChunkCell(cell []byte, t sqltype.FieldType) (value sqltype.Value) {
 		}
 		point := (int(cell[0]) + 8) / 9 * 9
 		text := digits.String()[point-int(cell[0]):point] + "." + digits.String()[point:point+int(cell[1])]
-		return ParseValue(t, strings.Repeat("-", int(cell[3]))+text)
+		value = ParseValue(t, strings.Repeat("-", int(cell[3]))+cmp.Or(strings.TrimSuffix(text, "."), "0"))
+		value.FSP = cell[2] // The count of fraction digits that TiDB displays.
 	case t.Code == sqltype.TypeEnum:
 		value.Int, value.Bytes = int64(binary.LittleEndian.Uint64(cell)), cell[8:]
 	case t.Code == sqltype.TypeBit:

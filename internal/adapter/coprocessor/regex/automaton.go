@@ -1,0 +1,119 @@
+package regex
+
+import (
+	"encoding/binary"
+	"unicode/utf8"
+	"unsafe"
+)
+
+// maxAutomatonBytes bounds the cached states. At the bound, the cache starts again empty.
+const maxAutomatonBytes = 512 << 10
+
+// automaton is a deterministic automaton that is built as the text needs it. It
+// decides whether there is a match with one table lookup for most characters.
+type automaton struct {
+	states        map[string]*automatonState
+	initialStates [kindASCIIWord + 1]*automatonState
+	byteCount     int
+}
+
+// automatonState is a set of pending threads after a character of one kind.
+type automatonState struct {
+	instructions     []uint32
+	previous         characterKind
+	asciiTransitions [utf8.RuneSelf]*automatonState
+	endTransition    *automatonState
+	otherTransitions map[rune]*automatonState
+}
+
+// matchedState follows every position at which a match ends.
+var matchedState = &automatonState{}
+
+// internState returns the state of r.pending.
+func (r *Regex) internState(previous characterKind) *automatonState {
+	key := make([]byte, 1, 64)
+	key[0] = byte(previous)
+	for index := range r.pending {
+		key = binary.LittleEndian.AppendUint32(key, r.pending[index].instruction)
+	}
+	if r.states == nil || r.byteCount > maxAutomatonBytes {
+		r.automaton = automaton{states: map[string]*automatonState{}}
+	}
+	state := r.states[string(key)]
+	if state == nil {
+		state = &automatonState{previous: previous, instructions: make([]uint32, len(r.pending))}
+		for index := range r.pending {
+			state.instructions[index] = r.pending[index].instruction
+		}
+		r.states[string(key)] = state
+		r.byteCount += int(unsafe.Sizeof(*state)) + 2*len(key)
+	}
+	return state
+}
+
+func (s *automatonState) getTransition(character rune) *automatonState {
+	switch {
+	case character == endOfText:
+		return s.endTransition
+	case character < utf8.RuneSelf:
+		return s.asciiTransitions[character]
+	}
+	return s.otherTransitions[character]
+}
+
+func (r *Regex) addTransition(state *automatonState, character rune) *automatonState {
+	const mapEntryBytes = 32
+	r.pending = r.pending[:0]
+	for _, instruction := range state.instructions {
+		r.pending = append(r.pending, thread{instruction: instruction})
+	}
+	next := matchedState
+	if r.advanceThreads(0, state.previous, character, true) == nil {
+		next = r.internState(r.classifyCharacter(character))
+	}
+	switch {
+	case character == endOfText:
+		state.endTransition = next
+	case character < utf8.RuneSelf:
+		state.asciiTransitions[character] = next
+	case state.otherTransitions == nil:
+		state.otherTransitions = map[rune]*automatonState{character: next}
+	default:
+		state.otherTransitions[character] = next
+		r.byteCount += mapEntryBytes
+	}
+	return next
+}
+
+// scanForMatch reports whether a match starts at or after position, and returns
+// an offset before which none starts.
+func (r *Regex) scanForMatch(text []byte, position int) (earliestStart int, isFound bool, err error) {
+	previous := r.classifyPrevious(text[:position])
+	state := r.initialStates[previous]
+	if state == nil {
+		r.pending = r.pending[:0]
+		state = r.internState(previous)
+		r.initialStates[previous] = state
+	}
+	for position <= len(text) && state != matchedState {
+		if len(state.instructions) == 0 {
+			earliestStart = position
+		}
+		var character rune
+		size := 1
+		if position < len(text) && text[position] < utf8.RuneSelf {
+			character = rune(text[position])
+		} else {
+			character, size = decodeCharacter(text[position:])
+		}
+		next := state.getTransition(character)
+		if next == nil {
+			if err = r.chargeWork(len(r.program.Inst)); err != nil {
+				return 0, false, err
+			}
+			next = r.addTransition(state, character)
+		}
+		state, position = next, position+size
+	}
+	return earliestStart, state == matchedState, nil
+}
