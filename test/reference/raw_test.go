@@ -26,6 +26,7 @@ func compareRawCommands(s *session) {
 		&kvrpcpb.RawBatchGetRequest{Keys: [][]byte{c, b, a, a}},
 		&kvrpcpb.RawBatchPutRequest{Pairs: pairs, ForCas: true},
 		&kvrpcpb.RawGetRequest{Key: b},
+		&kvrpcpb.RawBatchPutRequest{Pairs: append(pairs[:2:2], &kvrpcpb.KvPair{Key: padKey(s.makeRawKey(""), 9000)}), Ttls: []uint64{0, 0}},
 		&kvrpcpb.RawBatchGetRequest{},
 		&kvrpcpb.RawCASRequest{Key: b, PreviousNotExist: true},
 		&kvrpcpb.RawCASRequest{Key: b, Value: value},

@@ -128,6 +128,8 @@ type rawWriteCommand struct {
 	txn.RawWrite
 	name   string
 	hasTTL bool
+	// droppedKeys are validated but not written.
+	droppedKeys [][]byte
 	// condition, if set, decides under the latches whether to write.
 	condition func(mvcc.Writer, *txn.Region) (bool, error)
 }
@@ -143,7 +145,7 @@ func (c *rawWriteCommand) validate() (mvcc.Keyspace, error) {
 	keyspace, familyErr := findRawKeyspace(c.ColumnFamily)
 	var sizeErr, contentErr error
 	if !c.IsAtomic {
-		sizeErr = checkRawKeySizes(c.Keys...)
+		sizeErr = cmp.Or(checkRawKeySizes(c.Keys...), checkRawKeySizes(c.droppedKeys...))
 	}
 	if c.hasTTL {
 		contentErr = txn.NewTTLNotEnabledError()
@@ -209,16 +211,17 @@ func (s *Service) RawBatchPut(ctx context.Context, request *kvrpcpb.RawBatchPutR
 		hasTTL:   slices.ContainsFunc(request.Ttls, func(ttl uint64) bool { return ttl != 0 }),
 		RawWrite: txn.RawWrite{IsAtomic: request.ForCas, Context: request.Context, ColumnFamily: request.Cf},
 	}
-	pairs := request.Pairs
-	if len(request.Ttls) > 1 {
-		// TiKV drops the pairs that have no entry in a list of TTLs.
-		pairs = pairs[:min(len(pairs), len(request.Ttls))]
-	} else if len(pairs) == 0 {
+	for index, pair := range request.Pairs {
+		if len(request.Ttls) > 1 && index >= len(request.Ttls) {
+			// TiKV drops the pairs that have no entry in a list of TTLs.
+			command.droppedKeys = append(command.droppedKeys, pair.GetKey())
+		} else {
+			command.Keys, command.Values = append(command.Keys, pair.GetKey()), append(command.Values, pair.GetValue())
+		}
+	}
+	if len(request.Ttls) == 1 && len(request.Pairs) == 0 {
 		// A single TTL applies to each pair.
 		command.hasTTL = false
-	}
-	for _, pair := range pairs {
-		command.Keys, command.Values = append(command.Keys, pair.GetKey()), append(command.Values, pair.GetValue())
 	}
 	regionError, text, err := splitErrorText(s.writeRaw(ctx, command))
 	return &kvrpcpb.RawBatchPutResponse{RegionError: regionError, Error: text}, err

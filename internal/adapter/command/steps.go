@@ -7,7 +7,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// stepRule handles a non-empty prefix of keys and returns its length.
+// stepRule makes progress on keys, and returns the length of the prefix that it has finished.
 type stepRule func(batch *txn.Batch, keys [][]byte) (keyCount int, err error)
 
 // steppedCommand is a command on any number of keys of one region.
@@ -44,8 +44,9 @@ func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
 			})
 			if err != nil {
 				return err
+			} else if keyCount > 0 {
+				command.start, keys = kv.KeyAfter(keys[keyCount-1]), keys[keyCount:]
 			}
-			command.start, keys = kv.KeyAfter(keys[keyCount-1]), keys[keyCount:]
 		}
 	}
 	return nil

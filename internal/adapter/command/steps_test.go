@@ -61,6 +61,24 @@ func TestResolveLockEndsLargeSharedSets(t *testing.T) {
 	}
 }
 
+// A rollback collapses the previous record only if an earlier step wrote it.
+func TestResolveLockDividesASharedSet(t *testing.T) {
+	f := newFixture(t)
+	keys, request := buildKeys(1), &kvrpcpb.ResolveLockRequest{Context: f.context}
+	var expected, actual []uint64
+	for _, holder := range f.shareKeys(270, keys, false) {
+		request.TxnInfos, expected = append(request.TxnInfos, &kvrpcpb.TxnInfo{Txn: holder.StartVersion}), append(expected, holder.StartVersion)
+	}
+	_, err := f.KvResolveLock(f.ctx, request)
+	require.NoError(t, err)
+	response, err := f.MvccGetByKey(f.ctx, &kvrpcpb.MvccGetByKeyRequest{Context: f.context, Key: keys[0]})
+	require.NoError(t, err)
+	for _, write := range slices.Backward(response.Info.Writes) {
+		actual = append(actual, write.StartTs)
+	}
+	require.Equal(t, slices.Delete(expected, 255, 256), actual)
+}
+
 func TestFlashbackEndsLargeSharedSets(t *testing.T) {
 	f := newFixture(t)
 	version := f.allocateTS()

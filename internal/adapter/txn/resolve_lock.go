@@ -35,7 +35,8 @@ func NewResolutions(request *kvrpcpb.ResolveLockRequest) Resolutions {
 func ResolveLocks(b *Batch, resolutions Resolutions, keys [][]byte) (keyCount int, err error) {
 	prefetchedTS := mvcc.MaxTimestamp
 	return b.releaseInSteps(keys, lockRelease{
-		isSelected: func(startTS uint64) bool { _, found := resolutions[startTS]; return found },
+		dividesSets: true,
+		isSelected:  func(startTS uint64) bool { _, found := resolutions[startTS]; return found },
 		release: func(key []byte, lock *mvcc.Lock, startTS uint64) error {
 			commitTS := resolutions[startTS]
 			if commitTS == 0 {

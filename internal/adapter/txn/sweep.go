@@ -47,61 +47,75 @@ type lockRelease struct {
 	isSelected func(startTS uint64) bool
 	// release ends the transaction startTS, which is the only holder of lock.
 	release func(key []byte, lock *mvcc.Lock, startTS uint64) error
+	// dividesSets lets a step end between two members of a shared set.
+	dividesSets bool
 }
 
-// releaseInSteps runs rule on a prefix of keys and returns its length. The keys
-// are distinct, and fewer than StepKeyCount only at the end of the command.
+// stepUsage is the size of one of TiKV's steps so far.
+type stepUsage struct {
+	lockCount, writeBytes int
+}
+
+func (u stepUsage) isFull() bool {
+	return u.lockCount >= StepKeyCount || u.writeBytes >= stepBytes
+}
+
+// releaseInSteps runs rule and returns the length of the prefix of keys that it has
+// finished. The keys are distinct, and fewer than StepKeyCount only at the end of the command.
 func (b *Batch) releaseInSteps(keys [][]byte, rule lockRelease) (keyCount int, err error) {
 	b.spansEntries = true
-	var lockCount, writeBytes, batchBytes int
-	stepStart := b.getPosition()
+	var step stepUsage
+	stepStart, batchBytes := b.getPosition(), 0
 	for index, key := range keys {
-		keyStart := b.getPosition()
-		releasedCount, err := b.releaseMembers(key, rule)
+		isFinished, err := b.releaseMembers(key, rule, &step)
 		if err != nil && keyCount == 0 {
 			return 0, err
 		} else if err != nil {
 			// The next batch starts with the failed step and reports the error.
 			break
+		} else if !isFinished {
+			// The next step must read the records that this one wrote for key.
+			return index, nil
 		}
-		lockCount += releasedCount
-		writeBytes += b.measureWrites(keyStart, computeModificationBytes)
-		isLastKey := index == len(keys)-1 && (len(keys) < StepKeyCount || keyCount == 0)
-		if lockCount >= StepKeyCount || writeBytes >= stepBytes || isLastKey {
+		if isLastKey := index == len(keys)-1 && (len(keys) < StepKeyCount || keyCount == 0); isLastKey || step.isFull() {
 			keyCount, stepStart = index+1, b.getPosition()
-			if batchBytes += writeBytes; batchBytes >= sweepBatchBytes {
+			if batchBytes += step.writeBytes; batchBytes >= sweepBatchBytes {
 				break
 			}
-			lockCount, writeBytes = 0, 0
+			step = stepUsage{}
 		}
 	}
 	b.truncate(stepStart)
 	return keyCount, nil
 }
 
-// releaseMembers runs rule on the lock of key, and returns the number of holders
-// that it released. It writes a shared set once, not once for each member.
-func (b *Batch) releaseMembers(key []byte, rule lockRelease) (int, error) {
-	lock := b.getLock(key)
-	if !isShared(lock) {
-		if lock == nil || !rule.isSelected(lock.StartTS) {
-			return 0, nil
-		}
-		return 1, rule.release(key, lock, lock.StartTS)
-	}
-	remaining, changeIndex := mvcc.Lock{Type: mvcc.LockShared, IsShrinkOnly: lock.IsShrinkOnly}, len(b.locks)
-	for index, member := range lock.Members {
-		if !rule.isSelected(member.StartTS) {
-			remaining.Members = append(remaining.Members, member)
+// releaseMembers runs rule on the holders of key, and adds them to step. It writes a
+// shared set once, not once for each member.
+func (b *Batch) releaseMembers(key []byte, rule lockRelease, step *stepUsage) (isFinished bool, err error) {
+	lock, changeIndex := b.getLock(key), len(b.locks)
+	var remaining []*mvcc.Lock
+	members, isFinished := listMembers(lock), true
+	for index, member := range members {
+		if isSelected := rule.isSelected(member.StartTS); !isSelected || (rule.dividesSets && step.isFull()) {
+			remaining, isFinished = append(remaining, member), isFinished && !isSelected
 			continue
 		}
-		b.locks = b.locks[:changeIndex]
-		if err := rule.release(key, &mvcc.Lock{Type: mvcc.LockShared, Members: lock.Members[index : index+1]}, member.StartTS); err != nil {
-			return 0, err
+		held, start := lock, b.getPosition()
+		if isShared(lock) {
+			held = &mvcc.Lock{Type: mvcc.LockShared, Members: members[index : index+1]}
 		}
+		if err := rule.release(key, held, member.StartTS); err != nil {
+			return false, err
+		}
+		if len(remaining) > 0 || index < len(members)-1 {
+			// The key keeps holders. TiKV does not count the new set toward its step.
+			b.locks = b.locks[:changeIndex]
+		}
+		step.lockCount++
+		step.writeBytes += b.measureWrites(start, computeModificationBytes)
 	}
-	if len(remaining.Members) > 0 && len(b.locks) > changeIndex {
-		b.locks[changeIndex] = LockChange{Key: key, Lock: &remaining}
+	if len(remaining) > 0 && len(remaining) < len(members) {
+		b.updateLock(key, &mvcc.Lock{Type: mvcc.LockShared, IsShrinkOnly: lock.IsShrinkOnly, Members: remaining})
 	}
-	return len(lock.Members) - len(remaining.Members), nil
+	return isFinished, nil
 }
