@@ -15,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/statusserver"
 	"github.com/parvane/kvbridge/internal/placement"
@@ -72,6 +73,8 @@ func init() {
 		"how a read proves ownership: lease, shared or each-command")
 	flags.BoolVar(&engine.KeepPessimisticLocksInMemory, "in-memory-pessimistic-locks", false,
 		"answer pessimistic locks before they are durable; a crash then loses the newest ones")
+	flags.StringVar((*string)(&config.WitnessMode), "lock-witnesses", string(witnessclient.ModeAuto),
+		"when a lock is answered from the placement members' disks, before its store commit: auto, always or never")
 	config.Security.AddFlags(flags)
 	options.store.AddFlags(flags)
 	rootCommand.AddCommand(adapterCommand)
@@ -89,7 +92,7 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	config.MaxEntryBytes = options.maxEntryMiB * mebibyte
 	config.Engine.CacheBytes, config.Engine.LockTableBytes = options.cacheMiB*mebibyte, options.lockTableMiB*mebibyte
 	config.Engine.LogBytes = options.logMiB * mebibyte
-	if err := config.Engine.Validate(); err != nil {
+	if err := errors.Join(config.Engine.Validate(), config.WitnessMode.Validate()); err != nil {
 		return err
 	}
 	if options.failureDomain != "" {

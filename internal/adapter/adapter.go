@@ -25,6 +25,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/server"
+	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -54,6 +55,8 @@ type Config struct {
 	CheckClusterID func(ctx context.Context, clusterID uint64) error
 	Security       transport.Security
 	Engine         engine.Config
+	// WitnessMode defaults to witnessclient.ModeAuto.
+	WitnessMode witnessclient.Mode
 	// MaxEntryBytes limits the writes of one command; 0 selects TiKV's default.
 	MaxEntryBytes int
 	// LeaseDuration is roughly the time from a failure to the failover; 0 selects the default.
@@ -101,7 +104,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 			n.Close()
 		}
 	}()
-	if err := config.Engine.Validate(); err != nil {
+	if err := errors.Join(config.Engine.Validate(), config.WitnessMode.Validate()); err != nil {
 		return nil, err
 	}
 
@@ -120,18 +123,19 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 			return nil, err
 		}
 	}
-	n.regions, err = ownership.Start(ctx, ownership.Config{
-		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
-		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
-		ReadClock: config.ReadClock,
-	})
-	if err != nil {
-		return nil, err
-	}
 	dial := config.Dial
 	if dial == nil {
 		identity := clusterid.NewDialOption(n.placement.GetClusterID(ctx))
 		dial = func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address, identity) }
+	}
+	n.regions, err = ownership.Start(ctx, ownership.Config{
+		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
+		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
+		ReadClock: config.ReadClock,
+		Witnesses: &witnessclient.Config{DB: config.DB, Dial: dial, Mode: config.WitnessMode, ReadBusyTime: readBusyTime},
+	})
+	if err != nil {
+		return nil, err
 	}
 	changes := &changefeed.Registry{}
 	n.commands, err = command.NewService(command.Config{

@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 	"github.com/parvane/kvbridge/internal/placement/record"
+	"github.com/parvane/kvbridge/internal/placement/witness"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -30,6 +31,9 @@ func ResetIdentity(ctx context.Context, db kv.DB) (uint64, error) {
 	identity := coordinator.NewIdentity()
 	return identity.ClusterID, record.Transact(ctx, db, func(transaction *kv.Transaction) error {
 		etcdmember.ClearMembership(transaction)
+		if err := witness.DetachStore(ctx, transaction); err != nil {
+			return err
+		}
 		if err := coordinator.SetIdentity(transaction, identity); err != nil {
 			return err
 		}

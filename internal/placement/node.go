@@ -24,6 +24,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/placement/witness"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -68,8 +69,10 @@ type Node struct {
 	address     string
 	hasPeers    bool
 	coordinator *coordinator.Coordinator
-	ports       *ports
-	stopTasks   context.CancelFunc
+	// witness is nil in a cluster of fewer than three members.
+	witness   *witness.Witness
+	ports     *ports
+	stopTasks context.CancelFunc
 	// done is closed when the election and etcd's supervisor have returned err.
 	done      chan struct{}
 	err       error
@@ -84,12 +87,17 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, config.Listener.Close(), config.PeerListener.Close())
 	}
+	lockWitness, err := startWitness(ctx, config, member.ClusterID)
+	if err != nil {
+		return nil, errors.Join(err, member.Etcd.Abort(), config.Listener.Close(), config.PeerListener.Close())
+	}
 	taskCtx, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	node := &Node{
 		address:     config.AdvertiseAddress,
 		hasPeers:    len(config.MemberNames) > 1,
 		coordinator: member,
-		ports:       servePorts(config, member),
+		witness:     lockWitness,
+		ports:       servePorts(config, member, lockWitness),
 		stopTasks:   stopTasks,
 		done:        make(chan struct{}),
 	}
@@ -263,7 +271,10 @@ func (n *Node) shutDown(stopEtcd func() error) (err error) {
 		<-n.done
 		n.coordinator.Elector.Abandon()
 		n.ports.closeClientPort()
-		err = errors.Join(n.err, stopEtcd())
+		if n.witness != nil {
+			err = n.witness.Close()
+		}
+		err = errors.Join(n.err, err, stopEtcd())
 		n.ports.closePeerPort()
 		n.coordinator.WaitForTasks()
 	})

@@ -13,10 +13,12 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/witnessproto"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 	"github.com/parvane/kvbridge/internal/placement/pdgrpc"
 	"github.com/parvane/kvbridge/internal/placement/pdhttp"
+	"github.com/parvane/kvbridge/internal/placement/witness"
 )
 
 const (
@@ -39,7 +41,7 @@ type ports struct {
 	peerServer   *http.Server
 }
 
-func servePorts(config Config, member *coordinator.Coordinator) *ports {
+func servePorts(config Config, member *coordinator.Coordinator, lockWitness *witness.Witness) *ports {
 	forwarder := pdgrpc.NewForwarder(member, config.Security)
 	served := &ports{
 		forwarder:    forwarder,
@@ -52,6 +54,9 @@ func servePorts(config Config, member *coordinator.Coordinator) *ports {
 		peerServer: newHTTPServer(member.Etcd, config.Logger),
 	}
 	pdgrpc.Register(served.grpcServer, member)
+	if lockWitness != nil {
+		witnessproto.RegisterServer(served.grpcServer, lockWitness)
+	}
 	grpc_health_v1.RegisterHealthServer(served.grpcServer, health.NewServer())
 	served.splitter.SetReadTimeout(headerTimeout)
 	grpcListener, httpListener := served.splitter.Match(cmux.HTTP2()), served.splitter.Match(cmux.Any())

@@ -5,27 +5,38 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// maxWitnessedEntryBytes keeps large entries from delaying the witnesses' syncs.
-const maxWitnessedEntryBytes = 32 << 10
+const (
+	// maxWitnessedEntryBytes keeps large entries from delaying the witnesses' syncs.
+	maxWitnessedEntryBytes = 32 << 10
+	// sealTimeout bounds one call of Witnesses.Recover.
+	sealTimeout = 2 * time.Second
+	// witnessPollInterval separates two such calls, and two looks at the log's header.
+	witnessPollInterval = 50 * time.Millisecond
+)
 
 // Witnesses hold an incarnation's log entries durably until the store has them. That
 // takes one round trip and one sync. See journal/lock-witnesses.md.
 type Witnesses interface {
 	// IsAvailable reports whether a majority is likely to acknowledge an entry.
 	IsAvailable() bool
+	// ShouldAppend reports whether the next entry's earlier answer is worth the witnesses' cost.
+	ShouldAppend(grantsLock bool) bool
 	// Append sends an entry without blocking. onDurable is called at most once, when any
 	// later Recover is certain to return the entry. It does not block.
 	Append(sequence uint64, entry []byte, onDurable func())
 	// Release follows each Append once the store has the entry.
 	Release(sequence uint64)
 	// Recover stops the witnesses from acknowledging entries of another, revoked incarnation,
-	// and then returns at least those that were acknowledged and not released.
+	// and then returns at least those that were acknowledged and not released. It fails
+	// while too few witnesses respond.
 	Recover(ctx context.Context, incarnation uint64) (entries [][]byte, err error)
 }
 
@@ -39,15 +50,31 @@ type witnessState struct {
 }
 
 // reserveWitnesses reports whether an entry of byteCount may be sent to the witnesses.
-func (e *Engine) reserveWitnesses(byteCount int) bool {
+func (e *Engine) reserveWitnesses(byteCount int, grantsLock bool) bool {
+	if e.config.Witnesses == nil || byteCount > maxWitnessedEntryBytes || !e.config.Witnesses.ShouldAppend(grantsLock) {
+		return false
+	}
 	e.log.mutex.Lock()
 	defer e.log.mutex.Unlock()
 	state := &e.log.witnesses
-	if !state.isEnabled || byteCount > maxWitnessedEntryBytes || state.unsettledBytes+byteCount > e.stepBytes {
+	if !state.isEnabled || state.unsettledBytes+byteCount > e.stepBytes {
 		return false
 	}
 	state.unsettledBytes += byteCount
 	return true
+}
+
+// WaitUntilWitnessesUnneeded returns once the stored header needs no witnesses, or the
+// lease is lost. Witnesses.IsAvailable must stay false.
+func (e *Engine) WaitUntilWitnessesUnneeded() {
+	for {
+		e.log.mutex.Lock()
+		isAnnounced := e.log.witnesses.isAnnounced
+		e.log.mutex.Unlock()
+		if !isAnnounced || clock.Sleep(e.lease.Context(), witnessPollInterval) != nil {
+			return
+		}
+	}
 }
 
 // changesOnlyPessimisticLocks reports whether the write may be answered before the store has it.
@@ -67,13 +94,20 @@ func (w *writer) answerEarly(grantsLock bool) {
 	switch isLockOnly := w.changesOnlyPessimisticLocks(); {
 	case isLockOnly && e.config.KeepPessimisticLocksInMemory:
 		w.completeEarly()
-	case (isLockOnly || grantsLock) && e.reserveWitnesses(request.Bytes):
-		onDurable := w.completeEarly
-		if !isLockOnly {
-			onDurable = w.answerGrantedWaiters
-		}
+	case (isLockOnly || grantsLock) && e.reserveWitnesses(request.Bytes, grantsLock):
 		w.isWitnessed = true
-		e.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), onDurable)
+		e.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), func() { w.onWitnessed(isLockOnly) })
+	}
+}
+
+func (w *writer) onWitnessed(isLockOnly bool) {
+	switch {
+	case w.region.engine.checkLease() != nil:
+		// After a long pause the quorum can consist of replaced witnesses, which no recovery seals.
+	case isLockOnly:
+		w.completeEarly()
+	default:
+		w.answerGrantedWaiters()
 	}
 }
 
@@ -90,17 +124,27 @@ func (w *writer) completeEarly() {
 func (w *writer) answerGrantedWaiters() {
 	w.completionMutex.Lock()
 	defer w.completionMutex.Unlock()
-	if !w.isCompleted {
-		earlyAnswers.Inc()
-		w.observer.OnWitnessed()
+	if w.isCompleted {
+		return
 	}
+	// Reads take no latches, and would still find the released lock and the older version.
+	r := w.region
+	r.mutex.Lock()
+	for _, update := range w.batch.Updates {
+		r.markPending(&w.write, update.Key, 0)
+	}
+	r.mutex.Unlock()
+	earlyAnswers.Inc()
+	w.observer.OnWitnessed()
 }
 
 // settleWitnessed takes the outcome of the store commit of a witnessed write, and returns that of the write.
 func (w *writer) settleWitnessed(err error) error {
 	e := w.region.engine
 	if err != nil {
-		// The successor can still recover the entry from a witness.
+		// Only a recovery can still store the entry, so the incarnation ends before its log passes it.
+		e.cancel()
+		e.lease.OnFenced()
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	}
 	e.config.Witnesses.Release(w.request.Entry.Sequence)
@@ -110,6 +154,22 @@ func (w *writer) settleWitnessed(err error) error {
 	return nil
 }
 
+// sealWitnesses repeats Witnesses.Recover. It returns no entries once another adapter has
+// recovered the log, and so replaced the header unrecovered.
+func (e *Engine) sealWitnesses(ctx context.Context, incarnation uint64, unrecovered kv.Mutation) ([][]byte, error) {
+	for {
+		limited, cancel := context.WithTimeout(ctx, sealTimeout)
+		entries, sealErr := e.config.Witnesses.Recover(limited, incarnation)
+		if cancel(); sealErr == nil || clock.Sleep(ctx, witnessPollInterval) != nil {
+			return entries, sealErr
+		}
+		results, err := e.readStore([]kv.Query{{Begin: unrecovered.Key}})
+		if err != nil || len(results[0].Pairs) == 0 || !bytes.Equal(results[0].Pairs[0].Value, unrecovered.Value) {
+			return nil, err
+		}
+	}
+}
+
 // recoverWitnessed adds to a revoked log, of which stored is a copy, the entries that only
 // witnesses have. Two majorities can hold different unacknowledged entries, so only the
 // first recovery changes the log.
@@ -117,8 +177,10 @@ func (e *Engine) recoverWitnessed(header commitlog.Header, stored *commitlog.Log
 	if e.config.Witnesses == nil {
 		return fmt.Errorf("%w: the log of incarnation %d needs lock witnesses", ErrUnavailable, header.Incarnation)
 	}
-	ctx := e.getStoreContext()
-	encoded, err := e.config.Witnesses.Recover(ctx, header.Incarnation)
+	ctx, cancel := context.WithTimeout(e.lifetime, e.config.StoreTimeout)
+	defer cancel()
+	unrecovered := header.Encode()
+	encoded, err := e.sealWitnesses(ctx, header.Incarnation, unrecovered)
 	if err != nil {
 		return e.translateReadError(err)
 	}
@@ -134,7 +196,6 @@ func (e *Engine) recoverWitnessed(header commitlog.Header, stored *commitlog.Log
 			record.Add(&entry)
 		}
 	}
-	unrecovered := header.Encode()
 	header.NeedsWitnesses = false
 	mutations := record.Finish([]kv.Mutation{header.Encode()}, header.Incarnation, e.format.Load().Limits.ValueBytes)
 	_, err = kv.Transact(ctx, e.db, kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, func(transaction *kv.Transaction) error {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -26,6 +27,8 @@ type incarnation struct {
 	lease   *lease
 	engine  *engine.Engine
 	synced  atomic.Pointer[syncPoint]
+	// closeWitnesses may be called repeatedly.
+	closeWitnesses func()
 
 	// transitionLock admits one transition at a time.
 	transitionLock *semaphore.Weighted
@@ -45,9 +48,14 @@ type syncPoint struct {
 
 func newIncarnation(ctx context.Context, manager *Manager, adapter *topology.Adapter, fencedVersion kv.Version) *incarnation {
 	lease := newLease(ctx, &manager.config, adapter, fencedVersion)
+	engineConfig, closeWitnesses := manager.config.Engine, func() {}
+	if config := manager.config.Witnesses; config != nil {
+		client := witnessclient.Start(*config, adapter.Incarnation)
+		engineConfig.Witnesses, closeWitnesses = client, client.Close
+	}
 	i := &incarnation{
-		manager: manager, storeID: adapter.StoreID, lease: lease,
-		engine:         engine.NewEngine(manager.config.DB, engineLease{lease, manager}, manager.config.Engine),
+		manager: manager, storeID: adapter.StoreID, lease: lease, closeWitnesses: closeWitnesses,
+		engine:         engine.NewEngine(manager.config.DB, engineLease{lease, manager}, engineConfig),
 		transitionLock: semaphore.NewWeighted(1),
 	}
 	i.engine.SetClusterFormat(manager.Topology().ClusterFormat())
@@ -65,6 +73,7 @@ func (i *incarnation) run() {
 	context.AfterFunc(i.lease.lifetime, i.engine.Close)
 	goroutines.Wait()
 	i.engine.Close()
+	i.closeWitnesses()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.openRegions.clear()

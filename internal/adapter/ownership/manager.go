@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -52,6 +53,8 @@ type Config struct {
 	GetTimestamp func(context.Context) (uint64, error)
 	// Engine configures the engine of every incarnation.
 	Engine engine.Config
+	// Witnesses, unless nil, configures the client that becomes each incarnation's Engine.Witnesses.
+	Witnesses *witnessclient.Config
 	// LeaseDuration is roughly the time from a failure to the failover. Zero
 	// selects DefaultLeaseDuration.
 	LeaseDuration time.Duration
@@ -211,6 +214,9 @@ func (m *Manager) Shutdown(ctx context.Context) error {
 	if err := current.handOverAll(); err != nil && !errors.Is(err, errIncarnationEnded) {
 		return fmt.Errorf("hand regions over: %w", cmp.Or(ctx.Err(), err))
 	}
+	// Nobody then needs placement members to recover this incarnation's log.
+	current.closeWitnesses()
+	current.engine.WaitUntilWitnessesUnneeded()
 	// The lease must end first: nobody waits for it after the release.
 	current.lease.endLifetime()
 	_, err := m.catalog.Update(ctx, func(change *topology.Change) error {

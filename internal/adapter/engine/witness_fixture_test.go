@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/witness/witnesstest"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+const (
+	witnessDiskBytes = 64 << 10
+	// settlePeriod, in virtual time, covers a reconnection and two updates of a log's header.
+	settlePeriod = 1500 * time.Millisecond
+)
+
+// witnessedCluster is real witnesses and their clients around one region's owner.
+type witnessedCluster struct {
+	*owner
+	*witnesstest.Group
+	client *witnessclient.Client
+	// registryDB is the first owner's connection for reading the witnesses' registry.
+	registryDB *faultkv.DB
+}
+
+// runWitnessed calls test in virtual time, once the owner uses the witnesses.
+func runWitnessed(t *testing.T, test func(t *testing.T, c *witnessedCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memkv.New()
+		c := &witnessedCluster{Group: witnesstest.NewGroup(store, 1, witnessDiskBytes), registryDB: faultkv.Wrap(store)}
+		t.Cleanup(func() {
+			c.KillAll()
+			time.Sleep(time.Minute) // Virtual time stops when the test returns.
+		})
+		for _, member := range c.Members {
+			require.NoError(t, member.Start(t.Context()))
+		}
+		c.owner, c.client = c.startEngine(t, store, c.registryDB)
+		require.NoError(t, c.put("row", 10, "old"))
+		time.Sleep(settlePeriod)
+		test(t, c)
+	})
+}
+
+func (c *witnessedCluster) startEngine(t testing.TB, store, registryDB kv.DB) (*owner, *witnessclient.Client) {
+	// The client needs the incarnation, and the engine does not use it before the first load.
+	var deferred struct{ Witnesses }
+	config := newTestConfig()
+	config.Witnesses = &deferred
+	o := startUnloadedOwner(t, store, config)
+	incarnation := o.lease.incarnation
+	o.changeFence(func(tx *kv.Transaction) { tx.Set(topology.FenceKey(incarnation), topology.FenceValue(incarnation)) })
+	client := witnessclient.Start(witnessclient.Config{DB: registryDB, Dial: c.Dial, Mode: witnessclient.ModeAlways}, incarnation)
+	t.Cleanup(client.Close)
+	deferred.Witnesses = client
+	return o, client
+}
+
+// depose revokes the first owner, which goes on as if its lease were valid, and returns an unloaded successor.
+func (c *witnessedCluster) depose() *owner {
+	c.changeFence(func(tx *kv.Transaction) { tx.Clear(topology.FenceKey(c.lease.incarnation)) })
+	c.revoke()
+	successor, _ := c.startEngine(c.t, c.store, c.store)
+	return successor
+}
+
+// crash is depose for an owner that has stopped.
+func (c *witnessedCluster) crash() *owner {
+	c.stop()
+	c.client.Close()
+	return c.depose()
+}
+
+// restartWitness cuts a member's power and starts it again. changeDisk may be nil.
+func (c *witnessedCluster) restartWitness(index int, changeDisk func(*witnesstest.Disk)) {
+	member := c.Members[index]
+	if member.Kill(); changeDisk != nil {
+		changeDisk(member.Disk)
+	}
+	require.NoError(c.t, member.Start(c.t.Context()))
+}
+
+func emptyDisk(disk *witnesstest.Disk) { disk.SetContent(nil) }
+
+// replaceWitness starts a member on a new disk, and leaves its previous process running.
+func (c *witnessedCluster) replaceWitness(index int) {
+	member := c.Members[index]
+	c.t.Cleanup(member.Kill)
+	member.Disk = witnesstest.NewDisk(witnessDiskBytes)
+	require.NoError(c.t, member.Start(c.t.Context()))
+}
+
+// holdRequests delays the requests to exactly the members at indexes.
+func (c *witnessedCluster) holdRequests(indexes ...int) {
+	for index, member := range c.Members {
+		member.HoldsRequests.Store(slices.Contains(indexes, index))
+	}
+}
+
+func makePessimisticLock(startTS uint64) *mvcc.Lock {
+	return &mvcc.Lock{Type: mvcc.LockPessimistic, Primary: []byte("row"), StartTS: startTS, ForUpdateTS: startTS}
+}
+
+func (o *owner) startLock(key string, startTS uint64) <-chan error {
+	return startAsync(func() error {
+		return o.write(key, func(w mvcc.Writer, key []byte) { w.PutLock(key, makePessimisticLock(startTS)) })
+	})
+}
+
+// lockWithoutStore returns once a lock that only witnesses have is acknowledged.
+func (c *witnessedCluster) lockWithoutStore(key string, startTS uint64) {
+	c.t.Helper()
+	c.faults.CutOff()
+	require.NoError(c.t, receive(c.t, c.startLock(key, startTS)))
+}
+
+// getLockStartTS returns 0 if key has no lock.
+func (o *owner) getLockStartTS(key string) (startTS uint64) {
+	o.t.Helper()
+	require.NoError(o.t, o.Read(context.Background(), ReadOptions{Timestamp: mvcc.MaxTimestamp}, func(s mvcc.Snapshot) error {
+		lock, err := s.GetLock([]byte(key))
+		if lock != nil {
+			startTS = lock.StartTS
+		}
+		return err
+	}))
+	return startTS
+}
+
+// grantObserver stands for one waiter, whose answer is an element of answered.
+type grantObserver struct {
+	answered chan struct{}
+}
+
+func (grantObserver) OnPrepared()       {}
+func (grantObserver) OnDiscarded()      {}
+func (grantObserver) GrantsLock() bool  { return true }
+func (g grantObserver) OnWitnessed()    { g.answered <- struct{}{} }
+func (grantObserver) OnSettled(error)   {}
+func (grantObserver) OnCompleted(error) {}
+
+// startHandOver commits "new" to "row" at 25 and grants its lock to transaction 30, with
+// the store commit held. It returns once the waiter is answered.
+func (c *witnessedCluster) startHandOver() (release <-chan error, hold *faultkv.Hold) {
+	observer, key := grantObserver{make(chan struct{}, 1)}, []byte("row")
+	hold = c.faults.HoldCommit(nil, faultkv.BeforeStore)
+	c.t.Cleanup(hold.Release)
+	release = startAsync(func() error {
+		return c.Write(context.Background(), WriteOptions{Keys: [][]byte{key}, Observer: observer}, func(w mvcc.Writer) error {
+			w.PutRecord(key, makePut(25, "new"))
+			w.PutLock(key, makePessimisticLock(30))
+			return nil
+		})
+	})
+	receive(c.t, observer.answered)
+	return release, hold
+}

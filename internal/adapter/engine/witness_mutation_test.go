@@ -1,0 +1,118 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/parvane/kvbridge/internal/verify/mutation"
+)
+
+func TestWitnessTestsCatchBugs(t *testing.T) {
+	const client, service = "../witnessclient/", "../../placement/witness/"
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "one witness is a quorum", File: client + "session.go", Test: "TestLockWaitsForTwoWitnessesOrTheStore",
+			Original:    ">= c.registry.GetQuorum()",
+			Replacement: ">= 1",
+		},
+		{
+			Name: "failed sync is acknowledged", File: service + "log.go", Test: "TestLockWaitsForTwoWitnessesOrTheStore",
+			Original:    "l.file.Sync(); err != nil",
+			Replacement: "l.file.Sync(); false",
+		},
+		{
+			Name: "recovery reads one witness", File: client + "recover.go", Test: "TestWitnessedLockSurvivesCrashOfOwnerAndOneWitness",
+			Original:    "outsideQuorumCount+1",
+			Replacement: "outsideQuorumCount",
+		},
+		{
+			Name: "entries are dropped before their recovery", File: service + "witness.go", Test: "TestWitnessedLockSurvivesCrashOfOwnerAndOneWitness",
+			Original:    "!headers[state.Incarnation].NeedsWitnesses",
+			Replacement: "headers != nil",
+		},
+		{
+			Name: "acknowledgement without a sync", File: service + "log.go", Test: "TestWitnessedLocksSurvivePowerLossOfEverything",
+			Original:    "l.file.Sync()",
+			Replacement: "error(nil)",
+		},
+		{
+			Name: "snapshot lacks the earlier entries", File: service + "table.go", Test: "TestWitnessedLocksSurvivePowerLossOfEverything",
+			Original:    "t.encodePayload(true)",
+			Replacement: "t.encodePayload(false)",
+		},
+		{
+			Name: "data is answered from witnesses", File: "witness.go", Test: "TestDataIsNotAnsweredFromWitnesses",
+			Original:    "update.HasRecordChange || ",
+			Replacement: "",
+		},
+		{
+			Name: "recovery reads without a seal", File: service + "table.go", Test: "TestSealedWitnessesRefuseDeposedOwner",
+			Original:    "\tstate.isSealed = true\n",
+			Replacement: "",
+		},
+		{
+			Name: "restarted witness ignores the fences", File: service + "service.go", Test: "TestRestartedWitnessesRefuseDeposedOwner",
+			Original:    "!holdsFence[incarnation]",
+			Replacement: "holdsFence == nil",
+		},
+		{
+			Name: "second recovery changes the log", File: "witness.go", Test: "TestSecondRecoveryRevivesNoUnacknowledgedLock",
+			Original:    "bytes.Equal(current, unrecovered.Value)",
+			Replacement: "current != nil",
+		},
+		{
+			Name: "restarted witness counts as complete", File: client + "recover.go", Test: "TestWitnessWithOldOrEmptyDiskNeedsBothOthersInRecovery",
+			Original:    "result.response.IsComplete",
+			Replacement: "true",
+		},
+		{
+			Name: "new stream omits the unreleased entries", File: client + "session.go", Test: "TestRollingReplacementOfWitnessesKeepsLocksAndFailover",
+			Original:    "&session{client: c,",
+			Replacement: "&session{nextIndex: c.getNextIndex(), client: c,",
+		},
+		{
+			Name: "replaced boot keeps its session", File: client + "client.go", Test: "TestReplacedWitnessThatStillRunsIsNotCounted",
+			Original:    "s.end(errReplaced)",
+			Replacement: "",
+		},
+		{
+			Name: "early answer without the lease", File: "witness.go", Test: "TestPausedOwnerIgnoresQuorumOfReplacedWitnesses",
+			Original:    "w.region.engine.checkLease() != nil",
+			Replacement: "false",
+		},
+		{
+			Name: "fenced witnessed entry is reported as not applied", File: "witness.go", Test: "TestFencedCommitOfWitnessedEntryHasUnknownOutcome",
+			Original:    "ErrUnknownOutcome, err.Error()",
+			Replacement: "ErrNotOwner, err.Error()",
+		},
+		{
+			Name: "engine outlives a refused commit", File: "witness.go", Test: "TestRefusedCommitOfAnsweredLockEndsTheIncarnation",
+			Original:    "e.cancel()\n\t\te.lease.OnFenced()",
+			Replacement: "",
+		},
+		{
+			Name: "region closes before the store has its locks", File: "range.go", Test: "TestCloseWaitsUntilTheStoreHasWitnessedLock",
+			Original:    "r.stream.waitUntilSettled(ctx)",
+			Replacement: "error(nil)",
+		},
+		{
+			Name: "restored store keeps its witnesses", File: service + "witness.go", Test: "TestRestoredStoreRecoversWithoutWitnesses",
+			Original:    "header.NeedsWitnesses = false",
+			Replacement: "",
+		},
+		{
+			Name: "read passes a witnessed hand-over", File: "witness.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "r.markPending(&w.write, update.Key, 0)",
+			Replacement: "_ = update",
+		},
+		{
+			Name: "release is answered with its grant", File: "witness.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "w.onWitnessed(isLockOnly)",
+			Replacement: "w.onWitnessed(true)",
+		},
+		{
+			Name: "witnesses are used before the header needs them", File: "log.go", Test: "TestWitnessesAreUsedOnlyWhileTheHeaderNeedsThem",
+			Original:    "usesWitnesses && state.isAnnounced",
+			Replacement: "usesWitnesses",
+		},
+	})
+}

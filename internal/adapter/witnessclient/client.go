@@ -1,0 +1,234 @@
+// Package witnessclient sends an incarnation's lock entries to the placement members'
+// witnesses, and recovers those of revoked incarnations. See journal/lock-witnesses.md.
+package witnessclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/witnessproto"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	// maintenanceInterval is the period of reconnections and of the policy's load measurement.
+	maintenanceInterval = 250 * time.Millisecond
+	// registryInterval is how long a replaced witness that still runs can go unnoticed.
+	registryInterval = time.Second
+	// responseTimeout ends the stream of a witness that is frozen or cut off.
+	responseTimeout = 2 * time.Second
+	// maxBurstCount batches may leave without a pause between them.
+	maxBurstCount = 4
+	// maxPendingCount bounds the released entries that queue behind one slow store commit.
+	maxPendingCount = 1 << 16
+)
+
+// Config configures a Client.
+type Config struct {
+	DB   kv.DB
+	Dial func(address string) (*grpc.ClientConn, error)
+	// Mode defaults to ModeAuto.
+	Mode Mode
+	// ReadBusyTime returns the adapter's CPU time divided by its core count. It may be nil.
+	ReadBusyTime func() time.Duration
+}
+
+// Client implements engine.Witnesses for one incarnation.
+type Client struct {
+	config      Config
+	incarnation uint64
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+
+	mutex    sync.Mutex
+	registry witnessproto.Registry
+	// sessions is parallel to registry.Members. An element is nil while its member has no stream.
+	sessions []*session
+	policy   policy
+	// pending starts at the oldest entry that the store lacks, whose index is floor.
+	pending []pendingEntry
+	floor   uint64
+	// indexes maps the sequence number of each unreleased entry to its index.
+	indexes map[uint64]uint64
+	// nextBatchTime is the earliest time for the next batch. batchTimer runs only while one waits for it.
+	nextBatchTime time.Time
+	batchTimer    *time.Timer
+}
+
+// pendingEntry is zero once it is released.
+type pendingEntry struct {
+	data       []byte
+	onDurable  func()
+	appendTime time.Time
+	// acknowledgements has one bit for each member.
+	acknowledgements uint64
+}
+
+// Start connects to the witnesses in the background.
+func Start(config Config, incarnation uint64) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Client{config: config, incarnation: incarnation, cancel: cancel, floor: 1, indexes: map[uint64]uint64{}}
+	if config.Mode != ModeNever {
+		c.goroutines.Go(func() { c.runMaintenance(ctx) })
+	}
+	return c
+}
+
+// Close ends the streams, after which IsAvailable is false. Recover still works.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+func (c *Client) runMaintenance(ctx context.Context) {
+	var registry witnessproto.Registry
+	var loadTime time.Time
+	for err := ctx.Err(); err == nil; err = clock.Sleep(ctx, maintenanceInterval) {
+		if !c.checkSessions() || time.Since(loadTime) >= registryInterval {
+			limited, cancel := context.WithTimeout(ctx, responseTimeout)
+			if registry, err = witnessproto.LoadRegistry(limited, c.config.DB); err == nil {
+				loadTime = time.Now()
+				c.startSessions(ctx, registry)
+			}
+			cancel()
+		}
+	}
+}
+
+// checkSessions ends the sessions that have timed out, and reports whether every member has one.
+func (c *Client) checkSessions() bool {
+	var busyTime time.Duration
+	if c.config.ReadBusyTime != nil {
+		busyTime = c.config.ReadBusyTime()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.policy.measureLoad(time.Now(), busyTime)
+	for _, s := range c.sessions {
+		if s != nil && len(s.inFlight) > 0 && time.Since(s.inFlight[0].sendTime) > responseTimeout {
+			s.end(errTimeout)
+		} else if s != nil && len(c.pending) == 0 {
+			s.wakeSender() // The witness can drop the last entries.
+		}
+	}
+	connectedWitnesses.Set(float64(len(c.listLatencies(nil))))
+	return !slices.Contains(c.sessions, nil)
+}
+
+// startSessions gives each registered boot a session, once every member has a witness.
+func (c *Client) startSessions(ctx context.Context, registry witnessproto.Registry) {
+	if slices.ContainsFunc(registry.Members, func(member witnessproto.Member) bool { return member.BootID == 0 }) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.sessions) == 0 {
+		c.sessions = make([]*session, len(registry.Members))
+	} else if registry.ClusterID != c.registry.ClusterID || len(registry.Members) != len(c.sessions) {
+		return // The store was restored, which also revokes this incarnation.
+	}
+	c.registry = registry
+	for index, member := range registry.Members {
+		if s := c.sessions[index]; s != nil && s.member != member {
+			s.end(errReplaced)
+		}
+		if c.sessions[index] == nil {
+			c.sessions[index] = c.startSession(ctx, index)
+		}
+	}
+}
+
+// listLatencies appends the latency of each witness that has responded. It requires the mutex.
+func (c *Client) listLatencies(latencies []time.Duration) []time.Duration {
+	for _, s := range c.sessions {
+		if s != nil && s.syncedCount > 0 {
+			latencies = append(latencies, s.latency.value)
+		}
+	}
+	return latencies
+}
+
+// getQuorumLatency returns false without a quorum. It requires the mutex.
+func (c *Client) getQuorumLatency() (time.Duration, bool) {
+	latencies := c.listLatencies(make([]time.Duration, 0, 8))
+	if len(latencies) < c.registry.GetQuorum() {
+		return 0, false
+	}
+	slices.Sort(latencies)
+	return latencies[c.registry.GetQuorum()-1], true
+}
+
+// IsAvailable implements engine.Witnesses.
+func (c *Client) IsAvailable() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, hasQuorum := c.getQuorumLatency()
+	return hasQuorum
+}
+
+// ShouldAppend implements engine.Witnesses.
+func (c *Client) ShouldAppend(grantsLock bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	latency, hasQuorum := c.getQuorumLatency()
+	return hasQuorum && len(c.pending) < maxPendingCount && (c.policy.admitEntry(time.Now(), latency, grantsLock) || c.config.Mode == ModeAlways)
+}
+
+// Append implements engine.Witnesses.
+func (c *Client) Append(sequence uint64, entry []byte, onDurable func()) {
+	sentEntries.Inc()
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.indexes[sequence] = c.getNextIndex()
+	c.pending = append(c.pending, pendingEntry{data: entry, onDurable: onDurable, appendTime: now})
+	switch delay := c.nextBatchTime.Sub(now); {
+	case c.batchTimer != nil:
+	case delay <= 0:
+		c.startBatch(now)
+	default:
+		c.batchTimer = time.AfterFunc(delay, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.batchTimer = nil
+			c.startBatch(time.Now())
+		})
+	}
+}
+
+// getNextIndex requires the mutex.
+func (c *Client) getNextIndex() uint64 {
+	return c.floor + uint64(len(c.pending))
+}
+
+// startBatch requires the mutex.
+func (c *Client) startBatch(now time.Time) {
+	interval := c.policy.getBatchInterval()
+	if earliest := now.Add(-(maxBurstCount - 1) * interval); c.nextBatchTime.Before(earliest) {
+		c.nextBatchTime = earliest
+	}
+	c.nextBatchTime = c.nextBatchTime.Add(interval)
+	for _, s := range c.sessions {
+		if s != nil {
+			s.wakeSender()
+		}
+	}
+}
+
+// Release implements engine.Witnesses.
+func (c *Client) Release(sequence uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := &c.pending[c.indexes[sequence]-c.floor]
+	delete(c.indexes, sequence)
+	c.policy.storeLatency.addSample(time.Since(entry.appendTime))
+	*entry = pendingEntry{}
+	for len(c.pending) > 0 && c.pending[0].data == nil {
+		c.pending, c.floor = c.pending[1:], c.floor+1
+	}
+}

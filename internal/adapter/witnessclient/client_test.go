@@ -1,0 +1,103 @@
+package witnessclient
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/format/witnessproto"
+	"github.com/parvane/kvbridge/internal/placement/witness/witnesstest"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+const (
+	testIncarnation = 7
+	ms              = time.Millisecond
+)
+
+func startClient(t *testing.T, config Config, startedMemberCount int) (*Client, *witnesstest.Group) {
+	config.DB = memkv.New()
+	require.NoError(t, witnessproto.Transact(t.Context(), config.DB, func(transaction *kv.Transaction) error {
+		transaction.Set(topology.FenceKey(1), topology.FenceValue(testIncarnation))
+		return nil
+	}))
+	group := witnesstest.NewGroup(config.DB, 1, 256<<10)
+	for _, member := range group.Members[:startedMemberCount] {
+		require.NoError(t, member.Start(t.Context()))
+		t.Cleanup(member.Kill)
+	}
+	config.Dial = group.Dial
+	client := Start(config, testIncarnation)
+	t.Cleanup(client.Close)
+	time.Sleep(time.Second)
+	return client, group
+}
+
+// A member of a release without witnesses never registers.
+func TestWitnessesAreOffUntilEveryMemberHasRegistered(t *testing.T) {
+	for memberCount := range 4 {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := startClient(t, Config{}, memberCount)
+			require.Equal(t, memberCount == 3, client.IsAvailable())
+		})
+	}
+}
+
+func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
+	for name, test := range map[string]struct {
+		mode                    Mode
+		lockRate                int
+		storeLatency            time.Duration
+		isSaturated, grantsLock bool
+		expectsWitnesses        bool
+	}{
+		"low rate":               {lockRate: 800, storeLatency: ms, expectsWitnesses: true},
+		"low rate, faster store": {lockRate: 800, storeLatency: ms / 10},
+		"high rate, slow store":  {lockRate: 4000, storeLatency: 8 * ms, expectsWitnesses: true},
+		"high rate, fast store":  {lockRate: 4000, storeLatency: 3 * ms},
+		"saturated":              {lockRate: 800, storeLatency: 8 * ms, isSaturated: true},
+		"saturated, grants":      {lockRate: 800, storeLatency: 8 * ms, isSaturated: true, grantsLock: true, expectsWitnesses: true},
+		"saturated, always":      {lockRate: 800, storeLatency: 8 * ms, isSaturated: true, mode: ModeAlways, expectsWitnesses: true},
+		"never":                  {lockRate: 800, storeLatency: 8 * ms, mode: ModeNever},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config, startTime := Config{Mode: test.mode}, time.Now()
+				if test.isSaturated {
+					config.ReadBusyTime = func() time.Duration { return time.Since(startTime) }
+				}
+				client, group := startClient(t, config, 3)
+				var durableCount atomic.Int64
+				syncCount := &group.Members[0].Disk.SyncCount
+				// Only the second of two seconds is counted.
+				for sequence := range uint64(2 * test.lockRate) {
+					if sequence == uint64(test.lockRate) {
+						durableCount.Store(0)
+						syncCount.Store(0)
+					}
+					if client.ShouldAppend(test.grantsLock) {
+						client.Append(sequence, []byte("lock"), func() { durableCount.Add(1) })
+						time.AfterFunc(test.storeLatency, func() { client.Release(sequence) })
+					}
+					time.Sleep(time.Second / time.Duration(test.lockRate))
+				}
+				time.Sleep(time.Minute)
+				syncInterval := probeInterval
+				if test.expectsWitnesses {
+					require.GreaterOrEqual(t, int(durableCount.Load()), test.lockRate)
+					syncInterval = (&policy{isHighRate: test.lockRate > highLockRate}).getBatchInterval()
+				}
+				require.LessOrEqual(t, syncCount.Load(), int64(time.Second/syncInterval)+maxBurstCount)
+				client.Close()
+				client.mutex.Lock()
+				defer client.mutex.Unlock()
+				require.Empty(t, client.pending)
+			})
+		})
+	}
+}
