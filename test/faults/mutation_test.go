@@ -112,6 +112,18 @@ var simulationBugs = []mutation.Bug{
 		Name: "lease never expires", File: "adapter/ownership/lease.go",
 		Original: "int64(l.readClock()) < l.expiry.Load() && ",
 	},
+	{
+		Name: "recovery skips the witnesses", File: "adapter/engine/recovery.go",
+		Original: "if header.NeedsWitnesses {", Replacement: "if false {",
+	},
+	{
+		Name: "recovery trusts a restarted witness", File: "adapter/witnessclient/recover.go",
+		Original: "result.response.IsComplete", Replacement: "true",
+	},
+	{
+		Name: "witness acknowledges before it syncs", File: "placement/witness/log.go",
+		Original: "l.file.Sync()", Replacement: "error(nil)",
+	},
 }
 
 // TestCheckerCatchesBugs expects the history checker to report a violation for each bug.
@@ -127,7 +139,7 @@ func TestCheckerCatchesBugs(t *testing.T) {
 func TestSimulationCatchesBugs(t *testing.T) {
 	var adapterBugs []mutation.Bug
 	for _, bug := range slices.Concat(bugs, simulationBugs) {
-		if strings.HasPrefix(bug.File, "adapter/") || strings.HasPrefix(bug.File, "format/") {
+		if strings.HasPrefix(bug.File, "adapter/") || strings.HasPrefix(bug.File, "format/") || strings.HasPrefix(bug.File, "placement/witness/") {
 			bug.Test, bug.Expected = "TestSimulation", `seed \d+: simulation failed: violation of .*`
 			adapterBugs = append(adapterBugs, bug)
 		}

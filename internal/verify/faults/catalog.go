@@ -24,6 +24,8 @@ type fault struct {
 	allowsFailures       bool
 	keepsRoleWithTarget  bool
 	prepare, begin, heal func(*suite, context.Context, *launcher.Node) error
+	// isOptional marks a fault that only its name or target selects, so that it changes no other selection's seeded order.
+	isOptional bool
 }
 
 type target struct {
@@ -79,7 +81,7 @@ func listFaults() (faults []fault) {
 			add("cut-clients", partition)
 		}
 	}
-	return append(faults,
+	return append(append(faults, listWitnessFaults()...),
 		fault{name: "lose-commit-replies/clients", begin: setReplyLoss(true), heal: setReplyLoss(false)},
 		newCombinedFault(),
 		fault{name: "crash/cluster", allowsFailures: true, begin: (*suite).killCluster, heal: (*suite).startCluster},
@@ -108,13 +110,13 @@ func selectFaults(config Config) ([]fault, error) {
 		faults = append(faults, newExternalFault(name, script))
 	}
 	if len(config.Faults) == 0 {
-		return faults, nil
+		return slices.DeleteFunc(faults, func(f fault) bool { return f.isOptional }), nil
 	}
 	var selected []fault
 	for _, pattern := range config.Faults {
 		previousCount := len(selected)
 		for _, f := range faults {
-			if f.name == pattern || slices.Contains(strings.Split(f.name, "/"), pattern) {
+			if action, target, _ := strings.Cut(f.name, "/"); pattern == f.name || pattern == target || pattern == action && !f.isOptional {
 				selected = append(selected, f)
 			}
 		}

@@ -6,14 +6,17 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/failpoint"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/placement/witness/witnesstest"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -27,6 +30,7 @@ type cluster struct {
 	routerDB  *faultkv.DB
 	network   network
 	placement *placement
+	witnesses *witnesstest.Group
 	hosts     []*host
 	// hasStoreFaults says whether a new connection to the store gets settings.storeFaults.
 	hasStoreFaults atomic.Bool
@@ -54,6 +58,11 @@ func startCluster(settings *settings, random *rand.Rand) *cluster {
 	c := &cluster{settings: settings, random: random, store: memkv.NewWithOptions(memkv.Options{Limits: settings.storeLimits})}
 	c.routerDB = faultkv.Wrap(c.store)
 	c.placement = &placement{random: forkRandom(random), maxLatency: settings.maxNetworkLatency, serviceSafePoints: map[string]uint64{}}
+	c.witnesses = witnesstest.NewGroup(c.store, clusterID, settings.witnessDiskBytes)
+	for _, member := range c.witnesses.Members {
+		member.Disk.SyncLatency.Store(int64(drawDuration(random, settings.maxWitnessSyncLatency)))
+	}
+	startWitnesses(c.witnesses.Members...)
 	for index := range settings.adapterCount {
 		c.hosts = append(c.hosts, &host{address: fmt.Sprintf("adapter-%d", index)})
 	}
@@ -89,7 +98,7 @@ func (c *cluster) startAdapter(host *host) {
 		startTime := time.Now()
 		p.Node, err = adapter.Start(ctx, adapter.Config{
 			DB: p.db, Listener: p.listener, Engine: c.settings.engine, MaintenanceInterval: c.settings.maintenanceInterval,
-			Placement: partitionedPlacement{c.placement, &p.listener.partition}, Dial: c.network.dialGRPC,
+			Placement: partitionedPlacement{c.placement, &p.listener.partition}, Dial: c.dialNode, WitnessMode: c.settings.witnessMode,
 			ReadClock: func() time.Duration { return time.Since(startTime) + time.Duration(p.clockOffset.Load()) },
 		})
 		if err == nil {
@@ -98,6 +107,14 @@ func (c *cluster) startAdapter(host *host) {
 		return err
 	})
 	c.publishLiveness()
+}
+
+// dialNode reaches an adapter or a witness.
+func (c *cluster) dialNode(address string) (*grpc.ClientConn, error) {
+	if strings.HasPrefix(address, witnesstest.AddressPrefix) {
+		return c.witnesses.Dial(address)
+	}
+	return c.network.dialGRPC(address)
 }
 
 // killAdapter crashes p: nothing that it sends afterwards reaches a client or the
@@ -199,11 +216,12 @@ func (c *cluster) moveRegion(ctx context.Context, route routing.Route, random *r
 	return router.TransferLeader(ctx, route.Region.Id, choose(random, others...).Meta.Id)
 }
 
-// stopNodes crashes the router and all adapters. The store stays open.
+// stopNodes crashes the router, the adapters and the witnesses. The store stays open.
 func (c *cluster) stopNodes() {
 	requireCompletion("close the router", c.getRouter().Close)
 	for _, p := range c.listProcesses() {
 		c.killAdapter(p)
 	}
+	c.witnesses.KillAll()
 	_ = c.routerDB.Close() // It cannot fail.
 }

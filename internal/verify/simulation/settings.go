@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/placement/routing"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -19,6 +20,11 @@ type settings struct {
 	storeLimits         kv.Limits
 	// storeFaults applies to every connection to the store, each with its own Seed.
 	storeFaults faultkv.Faults
+
+	witnessMode witnessclient.Mode
+	// A witness is full when its entries take a quarter of witnessDiskBytes.
+	witnessDiskBytes      int
+	maxWitnessSyncLatency time.Duration
 
 	// maxNetworkLatency bounds the one-way delay of a client's message and of a timestamp.
 	maxNetworkLatency time.Duration
@@ -94,6 +100,14 @@ func drawSettings(random *rand.Rand) settings {
 	}
 	for range choose(random, 0, 1, 1, 1, 2) {
 		s.schedules = append(s.schedules, faultSchedule{drawSubset(random, outages), choose(random, time.Second, 3*time.Second)})
+	}
+
+	s.witnessMode = choose(random, witnessclient.ModeAlways, witnessclient.ModeAlways, witnessclient.ModeAuto, witnessclient.ModeNever)
+	s.witnessDiskBytes = choose(random, 16<<10, 256<<10, 256<<10)
+	s.maxWitnessSyncLatency = choose(random, ms/10, ms, 5*ms)
+	// With quicker checkpoints the log is often empty, and the adapter then turns its witnesses off.
+	if s.witnessMode != witnessclient.ModeNever && s.engine.LogBytes > 0 && s.engine.CheckpointDelay > time.Second {
+		s.schedules = append(s.schedules, faultSchedule{witnessFaults, 2 * time.Second})
 	}
 	return s
 }

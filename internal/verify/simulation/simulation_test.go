@@ -62,7 +62,7 @@ func TestSimulation(t *testing.T) {
 	t.Log(totals)
 	require.Positive(t, totals["transactions"])
 	if *seedCount >= minSeedCountForAllFaults && !t.Failed() {
-		for _, fault := range slices.Concat(regionChanges, requestFaults, outages) {
+		for _, fault := range slices.Concat(regionChanges, requestFaults, outages, witnessFaults) {
 			require.Positive(t, totals[fault.name], "fault %s never took effect", fault.name)
 		}
 		for _, name := range []string{"table_reads", "table_writes", "range_deletions", "safe_points"} {
