@@ -92,6 +92,9 @@ func (e *execution) addEdge(w *waiter) *failure {
 	if w.request.IsFirstLock || w.holder.LockType == kvrpcpb.Op_SharedLock {
 		return nil
 	}
+	if e.closesCycleWithLeakedEdge(w.request.StartVersion, w.holder.LockVersion) {
+		e.result.UnsafeReason = "a wait closes a cycle with an edge of an ended wait, which the detector keeps for 3 s"
+	}
 	chain := e.findWaitChain(w.holder.LockVersion, w.request.StartVersion)
 	// The detector only refreshes an edge that it already has.
 	isKnownEdge := slices.ContainsFunc(e.waiters, func(other waiter) bool {
@@ -107,6 +110,32 @@ func (e *execution) addEdge(w *waiter) *failure {
 		DeadlockKeyHash: chain[len(chain)-1].KeyHash,
 		WaitChain:       append(chain, w.toEntry(w.holder.LockVersion)),
 	}}}
+}
+
+// closesCycleWithLeakedEdge reports whether the edge from waiterTS to holderTS
+// lies on a cycle that has an edge whose wait has ended.
+func (e *execution) closesCycleWithLeakedEdge(waiterTS, holderTS uint64) bool {
+	isLeaked := map[[2]uint64]bool{}
+	for _, edge := range e.leakedEdges {
+		isLeaked[edge] = true
+	}
+	for _, w := range e.waiters {
+		isLeaked[[2]uint64{w.request.StartVersion, w.edgeTS}] = false
+	}
+	var search func(path []uint64, hasLeakedEdge bool) bool
+	search = func(path []uint64, hasLeakedEdge bool) bool {
+		lastTS := path[len(path)-1]
+		if lastTS == waiterTS {
+			return hasLeakedEdge
+		}
+		for edge := range isLeaked {
+			if edge[0] == lastTS && !slices.Contains(path, edge[1]) && search(append(path, edge[1]), hasLeakedEdge || isLeaked[edge]) {
+				return true
+			}
+		}
+		return false
+	}
+	return search([]uint64{holderTS}, isLeaked[[2]uint64{waiterTS, holderTS}])
 }
 
 // findWaitChain follows edges from fromTS and returns them if they reach toTS.
@@ -140,6 +169,10 @@ func (e *execution) updateWaiters(key string) {
 			continue
 		}
 		if w.holder = holder; !isForced(w.request) {
+			if w.edgeTS != 0 {
+				// When the wait ends, TiKV removes an edge to the new holder, which never existed.
+				e.leakedEdges = append(slices.Clip(e.leakedEdges), [2]uint64{w.request.StartVersion, w.edgeTS})
+			}
 			continue
 		}
 		if err := e.addEdge(w); err != nil {

@@ -83,7 +83,7 @@ func (r *run) findHazard(result model.Result) string {
 	case result.Unspecified != "":
 		return "TiKV's answer is unspecified: " + result.Unspecified
 	case crashReason != "" && !r.options.SendsInvalid:
-		return "it would crash TiKV: " + crashReason
+		return "TiKV would crash or malfunction: " + crashReason
 	case result.HasRepeatedWrite && !r.options.SendsInvalid && !r.options.SendsRepeatedWrites:
 		return "it would crash TiKV: one Raft entry writes a key twice"
 	}

@@ -64,7 +64,7 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 // may supply the response's timestamp.
 func (r *run) mayHaveRaisedMaxTS(request, response proto.Message, isExplained bool) bool {
 	result, isPrewrite := response.(*kvrpcpb.PrewriteResponse)
-	if !isPrewrite || result.RegionError != nil {
+	if !isPrewrite || (result.RegionError != nil && result.RegionError.RaftEntryTooLarge == nil) {
 		return false
 	}
 	prewrite := request.(*kvrpcpb.PrewriteRequest)

@@ -107,6 +107,10 @@ func (r *run) isDetectionVariation(expected, actual proto.Message) bool {
 	if r.options.IsExact || reported == nil {
 		return !r.options.IsExact && getDeadlock(expected) != nil
 	}
+	return r.isKnownCycle(reported)
+}
+
+func (r *run) isKnownCycle(reported *kvrpcpb.Deadlock) bool {
 	for index, edge := range reported.WaitChain {
 		isHeld := slices.ContainsFunc(r.candidates[0].ListLockViews(edge.Key), func(l *kvrpcpb.MvccLock) bool { return l.StartTs == edge.WaitForTxn })
 		if edge.WaitForTxn != reported.WaitChain[(index+1)%len(reported.WaitChain)].Txn || (!isHeld && !r.seenWaits[[2]uint64{edge.Txn, edge.WaitForTxn}]) {
@@ -121,7 +125,7 @@ func (r *run) hasOtherVictim() bool {
 	for _, w := range r.waiters {
 		select {
 		case <-w.done:
-			if r.isDetectionVariation(nil, w.response) {
+			if reported := getDeadlock(w.response); reported != nil && r.isKnownCycle(reported) {
 				return true
 			}
 		default:
