@@ -47,7 +47,8 @@ func (m *Model) storeMovedLocks(regions []Region) {
 	for _, old := range m.regions {
 		if slices.ContainsFunc(regions, func(r Region) bool {
 			// The model has guessed the ID of a region that it has split off, and PD may not list the split yet.
-			isMerged := r.Meta.Id != old.Meta.Id && r.Meta.GetRegionEpoch().GetVersion() > old.Meta.GetRegionEpoch().GetVersion()
+			coversEnd := r.getEnd() == "" || (old.getEnd() != "" && r.getEnd() >= old.getEnd())
+			isMerged := coversEnd && r.Meta.Id != old.Meta.Id && r.Meta.GetRegionEpoch().GetVersion() > old.Meta.GetRegionEpoch().GetVersion()
 			return r.contains(old.getStart()) && !isMerged && r.Leader.GetStoreId() == old.Leader.GetStoreId()
 		}) {
 			continue
