@@ -25,7 +25,10 @@ func (e *execution) beginRead(ts uint64) *failure {
 	if e.context.StaleRead && e.region.Leader.GetStoreId() != e.call.StoreID && e.currentTS != 0 && ts > e.currentTS {
 		e.result.Unspecified = "no follower's safe ts can reach a timestamp in the future"
 	}
-	if err != nil || e.context.StaleRead {
+	// A follower sends ts to its leader only together with a key.
+	batch, isBatch := e.call.Request.(interface{ GetKeys() [][]byte })
+	isUnseenByLeader := isBatch && len(batch.GetKeys()) == 0 && e.region.Leader.GetStoreId() != e.call.StoreID
+	if err != nil || e.context.StaleRead || isUnseenByLeader {
 		return err
 	}
 	return e.updateMaxTS(ts, false)

@@ -19,7 +19,7 @@ import (
 // clusterFieldNames are the numbers that an answer omits.
 var clusterFieldNames = []string{
 	"id", "region_id", "store_id", "request_store_id", "actual_store_id", "request_peer_id", "store_peer_id",
-	"conf_ver", "version", "key_hash", "deadlock_key_hash", "entry_size",
+	"conf_ver", "version", "key_hash", "deadlock_key_hash", "entry_size", "checksum",
 }
 
 var (

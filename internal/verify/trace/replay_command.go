@@ -100,7 +100,7 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 	}
 	// The model does not raise max_ts for these requests, but a cluster may.
 	mayRaiseMaxTS := err != nil || getRegionError(response) != nil || c.expected.PanicReason != "" ||
-		getRegionError(c.expected.Response) != nil || getContext(c.request).GetStaleRead()
+		getRegionError(c.expected.Response) != nil || step.Routing == RoutingFollower || getContext(c.request).GetStaleRead()
 	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
 		r.sentTS = max(r.sentTS, highest+r.offset)
 	}

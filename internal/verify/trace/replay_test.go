@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -190,4 +191,22 @@ func TestReplayGivesUpAfterRetryTimeout(t *testing.T) {
 	cluster.faultPercent = 100
 	err := NewReplayer(cluster, Options{RetryTimeout: 20 * time.Millisecond}).Replay(t.Context(), Generate(1, GeneratorOptions{}))
 	require.ErrorContains(t, err, "the request was lost")
+}
+
+// The last request of each trace has ended or hung a running TiKV.
+func TestReplaySkipsRequestsThatHarmTiKV(t *testing.T) {
+	const sharedLock = `{"op":"pessimistic_lock","request":{"mutations":[{"op":"SharedPessimisticLock","key":"a"}],"start_version":%d}}` + "\n"
+	for _, text := range []string{
+		`{"op":"scan_lock","request":{"start_key":"b","end_key":"a"}}`,
+		`{"op":"batch_rollback","request":{"start_version":1,"keys":["a","a"]}}`,
+		`{"op":"prewrite","request":{"start_version":1,"try_one_pc":true,"assertion_level":"Strict","mutations":[{"key":"a"},{"key":"a"},{"key":"b","assertion":"Exist"}]}}`,
+		fmt.Sprintf(sharedLock, 1) + `{"op":"flush","request":{"start_ts":2,"generation":1,"mutations":[{"op":"SharedLock","key":"a"}]}}`,
+		fmt.Sprintf(sharedLock+sharedLock, 1, 2) + `{"op":"resolve_lock","request":{"txn_infos":[{"txn":1},{"txn":2}]}}`,
+	} {
+		steps, err := Parse(strings.NewReader(text))
+		require.NoError(t, err)
+		replayer := NewReplayer(newFakeCluster(), Options{})
+		require.NoError(t, replayer.Replay(t.Context(), steps))
+		require.Equal(t, Stats{CommandCount: len(steps) - 1, SkippedCount: 1}, replayer.Stats, text)
+	}
 }
