@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -103,7 +104,9 @@ func (r Region) checkDeletion(start, end string) *failure {
 
 // listRegionKeys is listKeys clipped to the request's region.
 func (e *execution) listRegionKeys(start, end string) []string {
-	return slices.DeleteFunc(e.listKeys(start, end), func(key string) bool { return !e.region.contains(encodeKey(key)) })
+	keys := e.listKeys(start, end)
+	keys = keys[sort.Search(len(keys), func(index int) bool { return encodeKey(keys[index]) >= e.region.getStart() }):]
+	return keys[:sort.Search(len(keys), func(index int) bool { return !e.region.contains(encodeKey(keys[index])) })]
 }
 
 // access says which of the region checks a request is exempt from.
