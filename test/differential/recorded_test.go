@@ -1,0 +1,71 @@
+package differential
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gogo/protobuf/proto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/verify/trace"
+)
+
+const (
+	recordedPath      = "../../internal/verify/trace/testdata/tikv-v8.5.8.jsonl.gz"
+	recordedSeedCount = 60
+)
+
+var recordsAnswers = flag.Bool("record", false, "let TestRecordTiKVAnswers replace "+recordedPath)
+
+// TestRecordedAnswers compares the model and the adapters with what real TiKV answered.
+func TestRecordedAnswers(t *testing.T) {
+	t.Parallel()
+	steps := readTrace(t, recordedPath)
+	_, remote := variant{}.startCluster(t, *firstSeed)
+	replayer := variant{}.newReplayer(remote)
+	require.NoError(t, replayer.Replay(t.Context(), steps))
+	t.Logf("%v answers=%d", replayer.Stats, replayer.Stats.AnswerCount)
+	require.Greater(t, replayer.Stats.AnswerCount, steps.CountCommands()*3/4)
+}
+
+// TestRecordTiKVAnswers records the scenarios and generated sections, every third of them with lock waits.
+func TestRecordTiKVAnswers(t *testing.T) {
+	if !*recordsAnswers {
+		t.Skip("-record is not set")
+	}
+	var section, recorded trace.Trace
+	replayer := trace.NewReplayer(tikvVariants[0].startTiKV(t), trace.Options{
+		IsExact: true, Record: func(index int, answer proto.Message) { section[index].Answer = answer },
+	})
+	sections := readScenarios(t)
+	for seed, count := uint64(1), 0; count < recordedSeedCount; seed++ {
+		generated := trace.Generate(seed, trace.GeneratorOptions{HasLockWaits: true})
+		if count%3 != 0 || slices.ContainsFunc(generated, func(step trace.Step) bool { return step.IsBackground }) {
+			sections, count = append(sections, generated), count+1
+		}
+	}
+	for _, section = range sections {
+		if slices.ContainsFunc(section, func(step trace.Step) bool { return step.Op == trace.OpSafePoint }) {
+			continue
+		}
+		// A stale read may or may not raise max_ts, and with it every later commit timestamp.
+		section = slices.DeleteFunc(section, func(step trace.Step) bool { return strings.Contains(step.String(), `"stale_read"`) })
+		for index := range section {
+			section[index].Expect = nil
+		}
+		require.NoError(t, replayer.Replay(t.Context(), section), section[0].Note)
+		recorded = append(recorded, section...)
+	}
+	var file bytes.Buffer
+	writer := gzip.NewWriter(&file)
+	_, err := io.WriteString(writer, recorded.String())
+	require.NoError(t, errors.Join(err, writer.Close(), os.WriteFile(recordedPath, file.Bytes(), 0o600)))
+	t.Log(replayer.Stats)
+}
