@@ -25,9 +25,10 @@ func (e *execution) beginRead(ts uint64) *failure {
 	if e.context.StaleRead && e.region.Leader.GetStoreId() != e.call.StoreID && e.currentTS != 0 && ts > e.currentTS {
 		e.result.Unspecified = "no follower's safe ts can reach a timestamp in the future"
 	}
-	// A follower sends ts to its leader only together with a key.
+	// A follower sends ts to its leader only together with a key, and only under snapshot isolation.
 	batch, isBatch := e.call.Request.(interface{ GetKeys() [][]byte })
-	isUnseenByLeader := isBatch && len(batch.GetKeys()) == 0 && e.region.Leader.GetStoreId() != e.call.StoreID
+	isUnseenByLeader := e.region.Leader.GetStoreId() != e.call.StoreID &&
+		((isBatch && len(batch.GetKeys()) == 0) || e.context.IsolationLevel != kvrpcpb.IsolationLevel_SI)
 	if err != nil || e.context.StaleRead || isUnseenByLeader {
 		return err
 	}

@@ -70,7 +70,13 @@ func (r *run) findSkipReason(step Step, c *command) string {
 	for _, candidate := range r.candidates[1:] {
 		reason = cmp.Or(reason, r.findHazard(c.current.applyTo(candidate, model.Variation{}).Result))
 	}
-	for _, variation := range r.listVariations(c.request)[1:] {
+	variations := r.listVariations(c.request)[1:]
+	if prewrite, isPrewrite := c.request.(*kvrpcpb.PrewriteRequest); isPrewrite && prewrite.MaxCommitTs != 0 &&
+		(!r.options.IsExact || r.sentTS >= prewrite.MaxCommitTs) && !r.options.SendsInvalid {
+		// A fallback to two-phase commit can carry a request past the error that would have stopped it.
+		variations = append(variations, model.Variation{RaiseMinCommitTS: func(string) uint64 { return prewrite.MaxCommitTs + 1 }})
+	}
+	for _, variation := range variations {
 		for _, candidate := range r.candidates {
 			reason = cmp.Or(reason, r.findHazard(c.current.applyTo(candidate, variation).Result))
 		}

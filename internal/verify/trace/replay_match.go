@@ -61,7 +61,7 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 // mayHaveRaisedMaxTS reports whether a prewrite may have met a higher max_ts
 // than the model's. A fallback can hide that: the response has no timestamp,
 // but the keys before the fallback got one. So can a repeated key, whose lock
-// may supply the response's timestamp.
+// may supply the response's timestamp, as may its commit record past max_commit_ts.
 func (r *run) mayHaveRaisedMaxTS(request, response proto.Message, isExplained bool) bool {
 	result, isPrewrite := response.(*kvrpcpb.PrewriteResponse)
 	if !isPrewrite || (result.RegionError != nil && result.RegionError.RaftEntryTooLarge == nil) {
@@ -72,7 +72,7 @@ func (r *run) mayHaveRaisedMaxTS(request, response proto.Message, isExplained bo
 	isFromOwnLock := result.MinCommitTs != 0 && len(prewrite.Mutations) > 1 && slices.ContainsFunc(r.candidates[0].ListLocks(), func(l *kvrpcpb.LockInfo) bool {
 		return l.LockVersion == prewrite.StartVersion && l.MinCommitTs == result.MinCommitTs
 	})
-	return (prewrite.UseAsyncCommit || prewrite.TryOnePc) && (isFallback || isFromOwnLock || !isExplained)
+	return (prewrite.UseAsyncCommit || prewrite.TryOnePc) && (isFallback || isFromOwnLock || prewrite.MaxCommitTs != 0 || !isExplained)
 }
 
 // listRaises returns the per-key values of min_commit_ts that could explain a
