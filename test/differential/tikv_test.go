@@ -41,7 +41,8 @@ func TestTiKVGeneratedTraces(t *testing.T) {
 					count = *replayerCount
 				}
 				stats := v.runReplayers(t, v.startTiKV(t), count, seed, min(remaining, maxCommandsPerTiKV), func(<-chan struct{}) {})
-				t.Logf("from seed %d: %v", seed, stats)
+				t.Logf("from seed %d: %v waits=%d deadlocks=%d splits=%d merges=%d moves=%d",
+					seed, stats, stats.WaitCount, stats.DeadlockCount, stats.SplitCount, stats.MergeCount, stats.MoveCount)
 				requireFewAbandoned(t, stats)
 			})
 			seed += maxCommandsPerTiKV / 200

@@ -67,6 +67,8 @@ type Stats struct {
 	AbandonedCount int
 	// AnswerCount counts the responses that were also compared with a recorded answer.
 	AnswerCount int
+	// These count the lock waits and deadlocks that were compared, and the region changes that took place.
+	WaitCount, DeadlockCount, SplitCount, MergeCount, MoveCount int
 }
 
 // Add accumulates other.
@@ -78,6 +80,17 @@ func (s *Stats) Add(other Stats) {
 	s.VariationCount += other.VariationCount
 	s.AbandonedCount += other.AbandonedCount
 	s.AnswerCount += other.AnswerCount
+	s.WaitCount += other.WaitCount
+	s.DeadlockCount += other.DeadlockCount
+	s.SplitCount += other.SplitCount
+	s.MergeCount += other.MergeCount
+	s.MoveCount += other.MoveCount
+}
+
+func (s *Stats) countDeadlock(response proto.Message) {
+	if getDeadlock(response) != nil {
+		s.DeadlockCount++
+	}
 }
 
 func (s Stats) String() string {

@@ -225,6 +225,7 @@ func isRetryable(regionError *errorpb.Error) bool {
 
 func (r *run) acceptMatches(ctx context.Context, c *command, matches []prediction, response proto.Message) error {
 	r.Stats.CommandCount++
+	r.Stats.countDeadlock(response)
 	isAmbiguous := len(matches) > 1
 	r.candidates = r.candidates[:0]
 	for _, match := range matches {
@@ -236,6 +237,7 @@ func (r *run) acceptMatches(ctx context.Context, c *command, matches []predictio
 	}
 	switch response := response.(type) {
 	case *kvrpcpb.SplitRegionResponse:
+		r.Stats.SplitCount += max(len(response.Regions)-1, 0)
 		return r.awaitSplit(ctx, response)
 	case *kvrpcpb.PrepareFlashbackToVersionResponse, *kvrpcpb.FlashbackToVersionResponse:
 		r.awaitFlashbackMark(ctx, findRegion(r.regions, r.mapRouteKey(r.section[c.index])))

@@ -103,6 +103,7 @@ func (r *run) transferLeader(ctx context.Context, step Step) error {
 	if len(old.Meta.Peers) < 2 || r.candidates[0].IsInFlashback(old.Meta.Id) {
 		return nil
 	}
+	r.Stats.MoveCount++
 	return r.retry(ctx, func() error {
 		current := findRegion(r.regions, key)
 		// PD refuses a second operator while the first one runs.
@@ -126,6 +127,7 @@ func (r *run) mergeRegion(ctx context.Context, step Step) error {
 	if !canMerge || len(r.regions) < 2 || slices.ContainsFunc(r.regions, func(region model.Region) bool { return r.candidates[0].IsInFlashback(region.Meta.Id) }) {
 		return nil
 	}
+	r.Stats.MergeCount++
 	source := findRegion(r.regions, r.mapRouteKey(step))
 	sourceKey, targetKey := source.Meta.StartKey, findMergeTarget(r.regions, source).Meta.StartKey
 	return r.retry(ctx, func() error {
