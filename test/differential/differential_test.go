@@ -127,6 +127,7 @@ func connect(t *testing.T, pdAddresses []string) *trace.RemoteCluster {
 func (v variant) newReplayer(remote *trace.RemoteCluster) *trace.Replayer {
 	return trace.NewReplayer(remote, trace.Options{
 		IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: !v.isTiKV, SendsRepeatedWrites: v.lacksResolver(),
+		MayMissDeadlocks: v.isTiKV,
 	})
 }
 

@@ -29,7 +29,7 @@ func TestRecordedAnswers(t *testing.T) {
 	t.Parallel()
 	steps := readTrace(t, recordedPath)
 	_, remote := variant{}.startCluster(t, *firstSeed)
-	replayer := variant{}.newReplayer(remote)
+	replayer := trace.NewReplayer(remote, trace.Options{IsExact: true})
 	require.NoError(t, replayer.Replay(t.Context(), steps))
 	t.Logf("%v answers=%d", replayer.Stats, replayer.Stats.AnswerCount)
 	require.Greater(t, replayer.Stats.AnswerCount, steps.CountCommands()*3/4)

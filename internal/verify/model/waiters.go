@@ -116,11 +116,11 @@ func (e *execution) addEdge(w *waiter) *failure {
 // lies on a cycle that has an edge whose wait has ended.
 func (e *execution) closesCycleWithLeakedEdge(waiterTS, holderTS uint64) bool {
 	isLeaked := map[[2]uint64]bool{}
-	for _, edge := range e.leakedEdges {
-		isLeaked[edge] = true
-	}
 	for _, w := range e.waiters {
 		isLeaked[[2]uint64{w.request.StartVersion, w.edgeTS}] = false
+	}
+	for _, edge := range e.leakedEdges {
+		isLeaked[edge] = true
 	}
 	var search func(path []uint64, hasLeakedEdge bool) bool
 	search = func(path []uint64, hasLeakedEdge bool) bool {

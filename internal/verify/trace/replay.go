@@ -47,6 +47,8 @@ type Options struct {
 	// ahead of PD's, so the trace alone determines max_ts, and no variation in
 	// commit timestamps, the status cache or lock storage is accepted.
 	IsExact bool
+	// MayMissDeadlocks accepts best-effort deadlock detection despite IsExact.
+	MayMissDeadlocks bool
 	// Record, if set, receives the answer of each step that has one, by its index in the section. It needs IsExact.
 	Record func(index int, answer proto.Message)
 }
