@@ -1,17 +1,18 @@
 package model
 
 import (
-	"maps"
 	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
 // With its default settings TiKV keeps new pessimistic locks in the leader's
 // memory. The model always tracks which locks those would be, but only
 // Variation.HasInMemoryLocks lets an answer depend on it.
 
-// keepLocksInMemory marks the locks of the batch, unless it holds a shared one.
-func (e *execution) keepLocksInMemory() {
-	isStored := slices.ContainsFunc(slices.Collect(maps.Values(e.changes)), func(s keyState) bool { return s.locks.isShared })
+// keepLocksInMemory marks the locks of the batch, unless request has a shared mutation.
+func (e *execution) keepLocksInMemory(request *kvrpcpb.PessimisticLockRequest) {
+	isStored := slices.ContainsFunc(request.Mutations, isSharedOp)
 	for key, state := range e.changes {
 		if !isStored {
 			state.locks.stored = new(e.keys[key].locks.getStored())

@@ -40,7 +40,7 @@ func (e *execution) pessimisticLock(request *kvrpcpb.PessimisticLockRequest, res
 			response.NotFounds = append(response.NotFounds, !result.Existence)
 		}
 	}
-	e.keepLocksInMemory()
+	e.keepLocksInMemory(request)
 	return e.apply()
 }
 

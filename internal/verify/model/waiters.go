@@ -214,7 +214,7 @@ func (e *execution) resumeWaiter(w waiter) {
 		result, err = resumed.lockKey(w.request, w.mutation)
 	}
 	if err == nil {
-		resumed.keepLocksInMemory()
+		resumed.keepLocksInMemory(w.request)
 		err = resumed.apply()
 	}
 	if err == nil {
