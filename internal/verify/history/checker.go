@@ -53,6 +53,9 @@ type Config struct {
 	LosesReplies func() bool
 	// UsesReplicaReads makes some reads follower reads or stale reads.
 	UsesReplicaReads bool
+	// AllowsMemoryLocks accepts a read that reports the unwritten lock of a prewrite in progress, as
+	// TiKV does. It is off because it also hides a lock that outlives its removal; see journal/fault-testing.md.
+	AllowsMemoryLocks bool
 	// RetainedRoundCount is how many later rounds a lane runs before it reads a round's data again and deletes it.
 	RetainedRoundCount int
 	// SafePointMargin is how far the run's service safe point stays below its oldest running round.
@@ -186,6 +189,7 @@ func (c *Checker) runLane(ctx context.Context, lane int) {
 	var digests []digest
 	for index := 0; ctx.Err() == nil; index++ {
 		r := newRound(fmt.Sprintf("%s%03d/%08d/", c.keyPrefix, lane, index))
+		r.allowsMemoryLocks = c.config.AllowsMemoryLocks
 		c.rounds[lane].Store(r)
 		c.runSessions(ctx, r, random)
 		if err := retry(func() error { return c.seal(store, r) }); err != nil {

@@ -71,7 +71,7 @@ func listOperations(r *round, key string) []porcupine.Operation {
 	repeatCounts := map[string]int{}
 	for _, c := range r.commands {
 		o, isRelevant := project(c, []byte(key))
-		if !isRelevant || reportsPendingLock(r, c) {
+		if !isRelevant || r.allowsMemoryLocks && reportsPendingLock(r, c) {
 			continue
 		}
 		returnTime := c.returnTime
@@ -92,7 +92,8 @@ func listOperations(r *round, key string) []porcupine.Operation {
 //
 // A reader sends another copy for each retry while the first is being committed, and the
 // search would try every subset of them. Only the first has an effect, unless the
-// transaction locks the key again. operations must be ordered by Call, apart from endOfHistory.
+// transaction locks the key again, so a group ends at the call and at the return of each
+// command that may do so. operations must be ordered by Call, apart from endOfHistory.
 func mergeRepeatedResolves(operations []porcupine.Operation) (merged []porcupine.Operation) {
 	groups := map[string][]int{}
 	for _, current := range operations {
@@ -104,7 +105,8 @@ func mergeRepeatedResolves(operations []porcupine.Operation) (merged []porcupine
 		}
 		identity := fmt.Sprint(request.StartVersion, request.CommitVersion, request.TxnInfos, request.Keys, listKeyErrors(o.source.response))
 		indexes := groups[identity]
-		if slices.ContainsFunc(indexes, func(index int) bool { return merged[index].Return < current.Call }) {
+		if slices.ContainsFunc(indexes, func(index int) bool { return merged[index].Return < current.Call }) ||
+			len(indexes) > 0 && hasLockEvent(operations, request, merged[indexes[0]].Call, current.Call) {
 			indexes = nil
 		}
 		if len(indexes) < 2 {
@@ -119,6 +121,21 @@ func mergeRepeatedResolves(operations []porcupine.Operation) (merged []porcupine
 		}
 	}
 	return merged
+}
+
+// hasLockEvent reports whether a command that locks the key for a transaction of resolve
+// is called or returns in [minTime, maxTime].
+func hasLockEvent(operations []porcupine.Operation, resolve *kvrpcpb.ResolveLockRequest, minTime, maxTime int64) bool {
+	return slices.ContainsFunc(operations, func(other porcupine.Operation) bool {
+		o, _ := other.Input.(operation)
+		switch o.request.(type) {
+		case *kvrpcpb.PrewriteRequest, *kvrpcpb.PessimisticLockRequest, *kvrpcpb.FlushRequest:
+			_, startTS, _ := describeRequest(o.request)
+			isResolved := startTS == resolve.StartVersion || slices.ContainsFunc(resolve.TxnInfos, func(info *kvrpcpb.TxnInfo) bool { return info.Txn == startTS })
+			return isResolved && (minTime <= other.Call && other.Call <= maxTime || minTime <= other.Return && other.Return <= maxTime)
+		}
+		return false
+	})
 }
 
 // applyInput returns the states that can follow state.

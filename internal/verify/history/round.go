@@ -88,6 +88,8 @@ type round struct {
 	prefix string
 	keys   []string
 	start  time.Time
+	// allowsMemoryLocks is Config.AllowsMemoryLocks.
+	allowsMemoryLocks bool
 
 	mutex        sync.Mutex
 	isClosed     bool
