@@ -213,9 +213,10 @@ func (s *stream) resolvePeriodically(ctx context.Context) error {
 // flush sends the buffered rows, and returns a timestamp up to which every commit
 // has been sent. The read raises max_ts to now and waits for pending one-phase
 // commits. Any other commit at or below now either still has its lock, or was
-// buffered before the lock was removed; so the locks must be read first.
+// buffered before the lock was removed; so the locks must be read first. A later
+// range buffers nothing for this subscription.
 func (s *stream) flush(ctx context.Context, subscribed *subscription, now uint64) (resolvedTS uint64, _ error) {
-	if err := subscribed.keyRange.Read(ctx, engine.ReadOptions{Timestamp: now}, func(snapshot mvcc.Snapshot) error {
+	if err := subscribed.keyRange.Read(ctx, engine.ReadOptions{Timestamp: now, RequiresOpenRange: true}, func(snapshot mvcc.Snapshot) error {
 		resolvedTS = now
 		return snapshot.ScanLocks(mvcc.ScanLocksOptions{}, func(_ []byte, lock *mvcc.Lock) bool {
 			if isWriteLock(lock) {

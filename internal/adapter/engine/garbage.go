@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -23,16 +24,13 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 		return err
 	}
 	span := r.bounds.GetSpan(mvcc.Transactional)
-	expired, err := mvcc.FindGenerationGarbage(r.newStoreAccess(ctx), span, safePoint, isFrequent, func(keys [][]byte) error {
+	err := mvcc.CollectGenerations(r.newStoreAccess(ctx), span, safePoint, isFrequent, func(keys [][]byte) error {
 		return r.collectKeys(ctx, keys, safePoint, nil)
-	})
+	}, func(expired []kv.Range) error { return r.clearExpired(ctx, expired) })
 	for rest := &span; rest != nil && err == nil; {
 		rest, err = r.collectPage(ctx, *rest, safePoint)
 	}
-	if err != nil || len(expired) == 0 {
-		return err
-	}
-	return r.clearExpired(ctx, expired)
+	return err
 }
 
 // collectPage collects the first keys of span in the history table, and returns the rest of span.
@@ -69,6 +67,8 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 			if err == nil {
 				keys, err = mvcc.RemoveGarbage(&w.store, w.states, safePoint)
 			}
+			// The removal of the Puts that such a Delete hides may be only in the log.
+			w.prefersLog = slices.ContainsFunc(w.states, func(state *mvcc.KeyState) bool { return state.RemovesHistoryDelete })
 			return err
 		}))
 	}

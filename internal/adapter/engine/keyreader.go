@@ -234,10 +234,11 @@ func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
 		k.filterHitCount++
 		return nil, true
 	}
-	if head, isKnown = e.cache.Get(k.getCacheScope(), key); isKnown {
-		k.cacheHitCount++
+	if head, isKnown = e.cache.Get(k.getCacheScope(), key); !isKnown || k.region.hasSuccessor.Load() {
+		return nil, false
 	}
-	return head, isKnown
+	k.cacheHitCount++
+	return head, true
 }
 
 func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) error {
@@ -260,7 +261,7 @@ func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) e
 		if err := state.SetHead(head); err != nil {
 			return err
 		}
-		if !k.bypassesMemory && !k.skipsCacheFill {
+		if !k.bypassesMemory && !k.skipsCacheFill && !k.region.hasSuccessor.Load() {
 			e.cache.Fill(k.getCacheScope(), state.Key, e.hashKey(state.Key), head, position)
 			if head == nil && k.keyspace == mvcc.Transactional {
 				k.region.recordAbsentRead(state.Key)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -121,9 +122,7 @@ func TestAnswerWithoutCommitRechecksLease(t *testing.T) {
 	operations := map[string]func(*owner) string{
 		"read": func(o *owner) string { return o.getAt("key", 5) },
 		"write that changes nothing": func(o *owner) string {
-			err := o.write("key", func(w mvcc.Writer, key []byte) { _, _ = w.GetVersion(key, 5) })
-			require.Error(t, err)
-			return err.Error()
+			return fmt.Sprint(o.write("key", func(w mvcc.Writer, key []byte) { _, _ = w.GetVersion(key, 5) }))
 		},
 	}
 	for name, operation := range operations {

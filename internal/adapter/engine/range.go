@@ -24,7 +24,9 @@ type Range struct {
 	engine   *Engine
 	bounds   mvcc.Bounds
 	isLoaded atomic.Bool
-	stream   stream
+	// hasSuccessor means that other ranges use cacheEpoch, and log writes that this range's overlay lacks.
+	hasSuccessor atomic.Bool
+	stream       stream
 	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
 	firstGeneration atomic.Uint32
 	filter          keyFilter
@@ -63,6 +65,7 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || len(predecessor.writes) > 0 {
 		return r
 	}
+	predecessor.hasSuccessor.Store(true)
 	r.cacheEpoch, r.locks.IsSpilled = predecessor.cacheEpoch, predecessor.locks.IsSpilled
 	predecessor.locks.Visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
 		r.locks.SetLock(entry.Key, entry.Lock)

@@ -23,6 +23,9 @@ type ReadOptions struct {
 	Atomic bool
 	// NoWait ends the read with ErrWouldBlock where it would wait.
 	NoWait bool
+	// RequiresOpenRange ends the read with ErrRangeClosed if the range has closed meanwhile.
+	// Otherwise a scan continues, and can miss a lock that a later range has removed.
+	RequiresOpenRange bool
 }
 
 // maxReadAttempts bounds the repeats of a read whose values keep being replaced.
@@ -60,6 +63,9 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 			s.waitTS = e.GetMaxTS() + 1
 		}
 		err := s.run(read)
+		if err == nil && options.RequiresOpenRange {
+			return r.verifyOpen()
+		}
 		if !errors.Is(err, mvcc.ErrValueMissing) {
 			return err
 		}
@@ -101,6 +107,11 @@ func (s *snapshot) waitForCommits() error {
 		return nil
 	}
 	// The tables alone can show a part of another owner's command.
+	return r.verifyOpen()
+}
+
+// verifyOpen is checkOpen for a caller without r.mutex.
+func (r *Range) verifyOpen() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.checkOpen()

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -141,7 +140,7 @@ func (r *Range) adoptStreams(log *revokedLog) error {
 		mutations := dropAbsentLocks(commitlog.Resolve(s), results[2])
 		adoptedKeys.Add(float64(len(mutations)))
 		// A checkpoint can run between two steps, so they keep its order.
-		slices.SortStableFunc(mutations, func(a, b kv.Mutation) int { return cmp.Compare(mvcc.GetTableClass(a.Key), mvcc.GetTableClass(b.Key)) })
+		mvcc.SortForCheckpoint(mutations)
 		for _, step := range mvcc.PackSteps(append(mutations, kv.Mutation{Key: adoptionKey, Value: []byte{}}), r.engine.stepBytes) {
 			if r.stream.commitStep(r.engine.background, step, false) != nil {
 				// The waiting commands have not run, whatever became of the step.

@@ -104,7 +104,7 @@ func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) ([]kv.
 		s.hasRead = true
 		results, err := commitlog.ReadPatched(func(queries []kv.Query) ([]kv.Result, error) {
 			var pageKey []byte
-			if len(queries) == 1 {
+			if len(queries) == 1 && queryCount == 1 {
 				pageKey = pages.MakeKey(cache.PageScope{Stream: streamID, TableEpoch: view.TableEpoch}, &queries[0])
 			}
 			if page, isCached := pages.Get(pageKey); isCached {

@@ -76,6 +76,8 @@ type writer struct {
 	isCompleted     bool
 
 	bypassesCache bool
+	// prefersLog keeps a bulk write from reaching the tables before earlier, logged writes.
+	prefersLog bool
 
 	hashBuffer [4]uint64
 	undoBuffer [4]mvcc.Undo
@@ -234,7 +236,7 @@ func (w *writer) commit(options WriteOptions) {
 		return
 	}
 	isBulk := options.IsBulk || plan.Steps[0].Size() > maxForegroundBytes
-	w.request = w.region.stream.route(plan.Steps[0], isBulk)
+	w.request = w.region.stream.route(plan.Steps[0], isBulk && !w.prefersLog)
 	w.request.OnDone, w.request.Signal = w.onCommitted, options.Signal
 	if isBulk {
 		e.bulk.Submit(w.request)
@@ -287,7 +289,7 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 	}
 	var err error
 	for index, step := range plan.Steps {
-		if err = r.stream.commitStep(r.engine.bulk, step, true); err != nil {
+		if err = r.stream.commitStep(r.engine.bulk, step, !w.prefersLog); err != nil {
 			if plan.HasIntent && index > 0 {
 				// The next owner completes the command if its intent was written.
 				err = fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())

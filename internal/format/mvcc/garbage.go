@@ -125,6 +125,7 @@ func (k *KeyState) removeGarbage(store StoreReader, safePoint uint64) (isFinishe
 	// A Delete goes last, so that an interrupted collection exposes no older Put.
 	if latestVersion != nil && latestVersion.Type == RecordDelete {
 		k.PushChange(Change{CommitTS: latestVersion.CommitTS})
+		k.RemovesHistoryDelete = !k.head.holds(latestVersion.CommitTS)
 	}
 	return true, nil
 }

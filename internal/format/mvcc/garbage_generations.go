@@ -12,34 +12,40 @@ import (
 // generationsPerRead is how many consecutive generations one store read probes.
 const generationsPerRead = 32
 
-// FindGenerationGarbage searches the archive and the garbage queue of span. It passes to
-// collect the keys that need RemoveGarbage, and returns the store ranges that are then
+// CollectGenerations searches the archive and the garbage queue of span. It passes to
+// collect the keys that need RemoveGarbage, and to clearRanges the store ranges that are
 // garbage as a whole. Nothing may be added to the generations before that of safePoint.
+//
+// It must precede every other RemoveGarbage at safePoint: a head can still point to an
+// expired Put, which the removal of the next Delete would expose.
 //
 // The generation of safePoint is only partly garbage, and is collected key by key. With
 // isFrequent it is left to a later safe point, unless it fits in one page.
-func FindGenerationGarbage(
-	store StoreReader, span Span, safePoint uint64, isFrequent bool, collect func(keys [][]byte) error,
-) (expired []kv.Range, err error) {
+func CollectGenerations(
+	store StoreReader, span Span, safePoint uint64, isFrequent bool, collect func(keys [][]byte) error, clearRanges func([]kv.Range) error,
+) error {
 	current := GetGeneration(safePoint)
-	for _, table := range [...]byte{queueTable, archiveTable} {
+	for _, table := range [...]byte{archiveTable, queueTable} {
 		generations, err := listGenerations(store, table, span, current+1)
-		if err != nil {
-			return nil, err
-		}
+		var expired []kv.Range
 		for _, generation := range generations {
-			keys := makeGenerationRange(table, generation, span)
-			if generation < current {
-				expired = append(expired, keys)
-			}
-			if generation >= current || table == queueTable {
-				if err := searchGeneration(store, keys, generation >= current && isFrequent, safePoint, collect); err != nil {
-					return nil, err
+			if keys := makeGenerationRange(table, generation, span); generation < current {
+				if expired = append(expired, keys); err == nil && table == queueTable {
+					err = searchGeneration(store, keys, false, safePoint, collect)
 				}
 			}
 		}
+		if err == nil && len(expired) > 0 {
+			err = clearRanges(expired)
+		}
+		if err == nil && slices.Contains(generations, current) {
+			err = searchGeneration(store, makeGenerationRange(table, current, span), isFrequent, safePoint, collect)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return expired, nil
+	return nil
 }
 
 // listGenerations returns the generations below end in which table has a key of span.

@@ -32,7 +32,8 @@ func (k *KeyState) setHistory(minTS, maxTS uint64, result kv.Result) error {
 	if result.More {
 		page.minTS = page.records[len(page.records)-1].CommitTS
 	}
-	k.history = page
+	// Garbage collection may have removed a loaded Put since, and then the Delete that hid it.
+	k.history, k.archived = page, nil
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -144,6 +146,23 @@ func GetTableClass(storeKey []byte) TableClass {
 		return HeadClass
 	}
 	return DirectClass
+}
+
+// SortForCheckpoint puts logged mutations in the order in which they may reach the tables:
+// by TableClass and key, except that the history table's records are removed oldest first.
+// Otherwise the removal of a Delete would expose an older Put.
+func SortForCheckpoint(mutations []kv.Mutation) {
+	getRank := func(mutation *kv.Mutation) (rank, direction int) {
+		if rank = 2 * int(GetTableClass(mutation.Key)); mutation.Key[0] == historyTable && mutation.Type == kv.Clear {
+			return rank + 1, -1
+		}
+		return rank, 1
+	}
+	slices.SortFunc(mutations, func(a, b kv.Mutation) int {
+		rank, direction := getRank(&a)
+		otherRank, _ := getRank(&b)
+		return cmp.Or(rank-otherRank, direction*bytes.Compare(a.Key, b.Key))
+	})
 }
 
 // GetRegionKey returns the key of a logged store key in the form of region bounds.

@@ -7,7 +7,9 @@ type KeyState struct {
 	Keyspace Keyspace
 	// HasLockLoaded and HasHeadLoaded tell whether SetLock and SetHead were called.
 	HasLockLoaded, HasHeadLoaded bool
-	Key                          []byte
+	// RemovesHistoryDelete means that RemoveGarbage removes a Delete that is not in the head.
+	RemovesHistoryDelete bool
+	Key                  []byte
 
 	lock    *Lock
 	head    Head

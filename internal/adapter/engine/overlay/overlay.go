@@ -212,6 +212,7 @@ func (o *Overlay) ListFrom(floor uint64) (mutations []kv.Mutation) {
 			return true
 		})
 	}
+	mvcc.SortForCheckpoint(mutations)
 	return mutations
 }
 

@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+// The parts of a split share the cache with the closed range, but not its overlay.
+func TestReadPausedAcrossSplitDoesNotUseSharedCache(t *testing.T) {
+	for name, options := range map[string]WriteOptions{"lookup": {}, "fill": {BypassesCache: true}} {
+		t.Run(name, func(t *testing.T) {
+			o, key := startOwner(t, memkv.New(), newTestConfig()), []byte("key")
+			require.NoError(t, o.put("key", 10, "old"))
+			var part *owner
+			var version *mvcc.Record
+			require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 15}, func(s mvcc.Snapshot) error {
+				_, err := s.GetLock(key)
+				part = o.reopen("", "m", true)
+				require.NoError(t, errors.Join(err, part.putWithOptions(options, "key", 20, "new")))
+				version, err = s.GetVersion(key, 15)
+				return err
+			}))
+			require.NotNil(t, version, "the read found a head without its history")
+			require.Equal(t, "new", part.getAt("key", 20))
+		})
+	}
+}
+
+// The rows of writeDeletedRow are absent from timestamp 20 until reinsertTS.
+const (
+	deletedRowSafePoint = 4 * testTSStep
+	reinsertTS          = 2 * deletedRowSafePoint
+)
+
+func (o *owner) putEmptyRecord(key string, recordType mvcc.RecordType, commitTS uint64) error {
+	return o.write(key, func(w mvcc.Writer, key []byte) {
+		w.PutRecord(key, &mvcc.Record{Type: recordType, StartTS: commitTS - 1, CommitTS: commitTS})
+	})
+}
+
+func (o *owner) writeDeletedRow(key string) {
+	require.NoError(o.t, errors.Join(o.put(key, 10, "deleted"), o.putEmptyRecord(key, mvcc.RecordDelete, 20),
+		o.putEmptyRecord(key, mvcc.RecordLock, 30), o.put(key, reinsertTS, "new")))
+}
+
+func TestDeletedRowStaysAbsentAtEveryGarbageCollectionStep(t *testing.T) {
+	for commitCount, isComplete := 1, false; !isComplete && !t.Failed(); commitCount++ {
+		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+			o.writeDeletedRow("key")
+			o.faults.CutOffAfterCommits(commitCount)
+			collected := startAsync(func() error { return o.CollectGarbage(t.Context(), deletedRowSafePoint) })
+			synctest.Wait()
+			isComplete = len(collected) > 0
+			require.Equal(t, "absent", o.failOver().getAt("key", deletedRowSafePoint), "after %d commits", commitCount)
+			require.True(t, !isComplete || o.checkStore().RecordCount == 1)
+		})
+	}
+}
+
+func TestDeletedRowStaysAbsentForReadDuringGarbageCollection(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		o.writeDeletedRow("key")
+		require.NoError(t, o.Checkpoint(t.Context()))
+		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: deletedRowSafePoint}, func(s mvcc.Snapshot) error {
+			// The first read returns the Lock record and the archived Put, but not the Delete.
+			hold := o.faults.HoldRead(func(queries []kv.Query) bool { return len(queries) == 2 }, faultkv.AfterStore)
+			prefetched := startAsync(func() error { return s.Prefetch([][]byte{[]byte("key")}, mvcc.PrefetchValues) })
+			receive(t, hold.Reached())
+			require.NoError(t, o.CollectGarbage(t.Context(), deletedRowSafePoint))
+			hold.Release()
+			require.NoError(t, receive(t, prefetched))
+			version, err := s.GetVersion([]byte("key"), deletedRowSafePoint)
+			require.Nil(t, version)
+			return err
+		}))
+	})
+}
+
+func TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep(t *testing.T) {
+	for stepCount, isComplete := 1, false; !isComplete && !t.Failed(); stepCount++ {
+		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+			o.closeArchive()
+			o.writeDeletedRow("key")
+			require.NoError(t, o.put("first", 10, "value"))
+			scanned, err := o.scanKeys(mvcc.ScanOptions{Timestamp: deletedRowSafePoint, ExpectedRowCount: 1}, sync.OnceFunc(func() {
+				successor := o.reopen("", "", false)
+				successor.closeArchive()
+				// A logged history record makes the collection use the log too.
+				require.NoError(t, errors.Join(successor.put("key", 5, "deleted"), successor.CollectGarbage(t.Context(), deletedRowSafePoint)))
+				mutations := successor.stream.overlay.ListFrom(0)
+				require.GreaterOrEqual(t, len(mutations), 4)
+				_, err := o.engine.background.Commit(mutations[:stepCount])
+				require.NoError(t, err)
+				isComplete = stepCount == len(mutations)
+			}))
+			require.NoError(t, err)
+			require.Equal(t, []string{"first"}, scanned, "after %d mutations", stepCount)
+		})
+	}
+}
+
+func TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		o.closeArchive()
+		for commitTS := uint64(10); commitTS < 200; commitTS += 2 {
+			require.NoError(t, o.put("key", commitTS, "deleted"))
+		}
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordDelete, 300), o.put("key", reinsertTS, "new"), o.Checkpoint(t.Context())))
+		// The first pass removes this logged record, and so uses the log.
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordLock, 250), o.CollectGarbage(t.Context(), deletedRowSafePoint)))
+		tablesOnly := o.openRange("", "", nil)
+		require.Equal(t, "absent", tablesOnly.getAt("key", deletedRowSafePoint))
+	})
+}
+
+// A query whose first page the overlay has cleared is continued alone. It must stay
+// in the snapshot of the other queries.
+func TestReadOfSeveralQueriesUsesNoCachedPage(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	require.NoError(t, errors.Join(o.putInBulk("cleared", 10, strings.Repeat("v", 100)), o.putInBulk("key", 10, "value"),
+		o.write("cleared", func(w mvcc.Writer, key []byte) { w.DeleteRecord(key, 10) })))
+	countReads := func() int {
+		initialCount := o.faults.GetStats().ReadCount
+		_, err := o.newStoreAccess(t.Context()).readThrough(o.engine.pages, []kv.Query{
+			{Begin: []byte("h"), End: []byte("i"), Limit: 10, ByteLimit: 100}, {Begin: []byte("l"), End: []byte("m"), Limit: 10}})
+		require.NoError(t, err)
+		return o.faults.GetStats().ReadCount - initialCount
+	}
+	require.GreaterOrEqual(t, min(countReads(), countReads()), 2)
+}
+
+func TestLockScanThatRequiresOpenRangeFailsAfterHandOver(t *testing.T) {
+	o, keys := startOwner(t, memkv.New(), newTestConfig()), makeKeys(defaultPageRows+1)
+	for _, key := range keys {
+		require.NoError(t, o.lockPessimistically(string(key)))
+	}
+	lockCount := 0
+	err := o.Read(t.Context(), ReadOptions{Timestamp: 20, RequiresOpenRange: true}, func(s mvcc.Snapshot) error {
+		return s.ScanLocks(mvcc.ScanLocksOptions{}, func([]byte, *mvcc.Lock) bool {
+			if lockCount++; lockCount == 1 {
+				successor := o.reopen("", "", true)
+				require.NoError(t, errors.Join(successor.write(string(keys[defaultPageRows]), mvcc.Writer.DeleteLock), successor.Checkpoint(t.Context())))
+			}
+			return true
+		})
+	})
+	require.ErrorIs(t, err, ErrRangeClosed, "the scan saw %d of %d locks", lockCount, len(keys))
+}
