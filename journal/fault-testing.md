@@ -516,3 +516,28 @@ These times end with the first drop. Later seconds also fell below 90% in some f
 | The same on FoundationDB 7.4.11 | 509,169 | 0 | 93 of about 1,700 |
 | `Generated`: the configurations above, on an in-memory store | 1,013,439 | 0 | 11 |
 | `FoundationDB`: three of those configurations | 60,804 | 0 | 0 |
+
+## Are three changed tests as strict?
+
+A model that wrote none of the changes reviewed them.
+
+| Change | Verdict | Correction |
+|---|---|---|
+| Overlapping copies of `ResolveLock` are merged into two | As strict while the transaction does not lock the key again. A search that reaches its step limit fails the run. A new lock needs a collapsed rollback record, and then the check was weaker: with copies at 0-100, 50-60 and 55-200 and a new lock at 20, that lock was accepted at 70. | A group also ends at each call and return of a locking command of the transaction. Copies that are all sent during one such command are still merged, and keep the gap. |
+| A read may report the lock of a prewrite in progress | Weaker. A `Get` reports every lock in that form, so after an unanswered async prewrite, a lock that outlived its commit or rollback passed for the rest of the round. A wrong log replay would look like that. | kvbridge waits for such a prewrite and never needs the exemption. It now applies only with `--allow-memory-locks`, for TiKV. |
+| `TestEtcdRecipesSurviveFailures` waits for the second candidate's watch | As strict. The watch implies the old condition, a candidate that wrongly wins at once never watches, and any early return still fails the test. It no longer kills a member during the campaign's write, which happened only by chance. That the original failure was of this kind was not reproduced in this review. | None |
+
+Removing the lease check after a read survives 600 simulation seeds, but fails `TestAnswerWithoutCommitRechecksLease`. It is now an injected bug, like the other rules against races.
+
+## Review of the commit log
+
+The same model found these by reading. Each has a test in `engine/stale_reader_test.go` and an injected bug.
+
+| Defect | Fix |
+|---|---|
+| The parts of a split share the closed range's cache but not its overlay. A paused read could cache an old head over a new one, or take a new head and miss its history. | A range with a successor does not use the cache. |
+| Garbage collection removed a Delete from the history table before it cleared the archived Put below it. Reads before the row's reinsertion returned the deleted value. | Expired archive generations are cleared first. |
+| A read loaded that Put, and read the Delete's page after the collection. | A new history page discards the loaded archive records. |
+| A checkpoint, or a direct second pass, removed the Delete from the tables before the older Puts. A scan that had outlived its region saw them. | Such a removal is logged, and checkpoints remove the oldest record first. |
+| A scan of heads and spilled locks could continue one query from a cached page of another version. | Only single queries use cached pages. |
+| The change feed's lock scan outlived its region, and missed a lock that the next owner had committed. The resolved timestamp could pass an unsent change. | That scan fails when its range closes. |

@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/parvane/kvbridge/internal/verify/mutation"
+)
+
+func TestRaceTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "no lease check after a read", File: "read.go", Test: "TestAnswerWithoutCommitRechecksLease",
+			Original:    "s.store.verifyOwnership(); err != nil",
+			Replacement: "s.store.verifyOwnership(); false",
+		},
+		{
+			Name: "no lease check after a write without changes", File: "write.go", Test: "TestAnswerWithoutCommitRechecksLease",
+			Original:    "leaseErr != nil",
+			Replacement: "false",
+		},
+		{
+			Name: "closed range serves reads", File: "range.go", Test: "TestReadPausedAcrossHandOverIsRefused",
+			Original:    "case r.isClosed:",
+			Replacement: "case false:",
+		},
+		{
+			Name: "get ignores a pending mark", File: "keyreader.go", Test: "TestReadsWaitForPendingWrite",
+			Original:    "GetBlocker(k.waitTS)",
+			Replacement: "GetBlocker(0)",
+		},
+		{
+			Name: "scan ignores a pending mark", File: "scan.go", Test: "TestReadsWaitForPendingWrite",
+			Original:    "GetBlocker(s.waitTS)",
+			Replacement: "GetBlocker(0)",
+		},
+		{
+			Name: "max_ts is read before the mutex", File: "writer.go", Test: "TestMarkPendingReadsMaxTSUnderRangeMutex",
+			Original:    "r.mutex.Lock()\n\tdefer r.mutex.Unlock()\n\tmaxTS = r.engine.GetMaxTS()",
+			Replacement: "maxTS = r.engine.GetMaxTS()\n\tr.mutex.Lock()\n\tdefer r.mutex.Unlock()",
+		},
+		{
+			Name: "commit does not conflict on its marker", File: "commit.go", Test: "TestLateCommitCannotOverwriteNewerWrite",
+			Original:    "[]kv.Range{fence, marker}",
+			Replacement: "[]kv.Range{fence}",
+		},
+		{
+			Name: "commit does not conflict on the fence", File: "commit.go", Test: "TestRevokedOwnerCannotCommit",
+			Original:    "[]kv.Range{fence, marker}",
+			Replacement: "[]kv.Range{fence, marker}[1:]",
+		},
+		{
+			Name: "stale cache fill is installed", File: "cache/cache.go", Test: "TestStaleCacheFillIsDiscarded",
+			Original:    "stripe.published <= position",
+			Replacement: "true",
+		},
+		{
+			Name: "lock is removed before the cache publication", File: "write.go", Test: "TestLockIsRemovedAfterCachePublication",
+			Original:    "position := e.publishedCount.Add(1)",
+			Replacement: "w.publishLocks()\n\tposition := e.publishedCount.Add(1)",
+		},
+		{
+			Name: "new owner reads below the hand-over's version", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
+			Original:    "e.versions.raiseVerified(ownedVersion)",
+			Replacement: "",
+		},
+		{
+			Name: "returning region keeps its cache", File: "keyreader.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
+			Original:    "Epoch: k.cacheEpoch, ",
+			Replacement: "",
+		},
+		{
+			Name: "chunks are collected from a read before the revocation", File: "maintenance.go", Test: "TestCollectionSparesValuePublishedJustBeforeRevocation",
+			Original:    "\t\treturn false\n",
+			Replacement: "\t\treturn revoked[incarnation]\n",
+		},
+		{
+			Name: "two attempts share their chunks", File: "../../format/mvcc/batch.go", Test: "TestCollectingAbandonedAttemptSparesCommittedValue",
+			Original:    "chunks: b.Format.NewChunkID()",
+			Replacement: "chunks: ChunkID{Incarnation: 1, Sequence: 1}",
+		},
+	})
+}
+
+func TestStaleReaderTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "closed range reads its successor's cache", File: "keyreader.go", Test: "TestReadPausedAcrossSplitDoesNotUseSharedCache",
+			Original:    " || k.region.hasSuccessor.Load()",
+			Replacement: "",
+		},
+		{
+			Name: "closed range fills its successor's cache", File: "keyreader.go", Test: "TestReadPausedAcrossSplitDoesNotUseSharedCache",
+			Original:    " && !k.region.hasSuccessor.Load()",
+			Replacement: "",
+		},
+		{
+			Name: "archive is cleared after the history table", File: "garbage.go", Test: "TestDeletedRowStaysAbsentAtEveryGarbageCollectionStep",
+			Original:    "\terr := mvcc.CollectGenerations(",
+			Replacement: "\t_, _ = r.collectPage(ctx, span, safePoint)\n\terr := mvcc.CollectGenerations(",
+		},
+		{
+			Name: "archived record is older than the history page", File: "../../format/mvcc/history.go", Test: "TestDeletedRowStaysAbsentForReadDuringGarbageCollection",
+			Original:    "k.history, k.archived = page, nil",
+			Replacement: "k.history = page",
+		},
+		{
+			Name: "checkpoint removes the newest record first", File: "../../format/mvcc/keys.go", Test: "TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep",
+			Original:    "rank + 1, -1",
+			Replacement: "rank + 1, 1",
+		},
+		{
+			Name: "removal of a Delete passes logged removals", File: "write.go", Test: "TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses",
+			Original:    "isBulk && !w.prefersLog",
+			Replacement: "isBulk",
+		},
+		{
+			Name: "lock scan of a change feed outlives its range", File: "read.go", Test: "TestLockScanThatRequiresOpenRangeFailsAfterHandOver",
+			Original:    "err == nil && options.RequiresOpenRange",
+			Replacement: "false",
+		},
+		{
+			Name: "cached page joins a read of several queries", File: "store.go", Test: "TestReadOfSeveralQueriesUsesNoCachedPage",
+			Original:    " && queryCount == 1",
+			Replacement: "",
+		},
+	})
+}

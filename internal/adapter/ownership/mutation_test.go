@@ -1,0 +1,47 @@
+package ownership_test
+
+import (
+	"testing"
+
+	"github.com/parvane/kvbridge/internal/verify/mutation"
+)
+
+func TestRaceTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "lease runs from the heartbeat's reply", File: "lease.go", Test: "TestLeaseRunsFromBeforeItsHeartbeatWasSent",
+			Original:    "int64(sendTime+l.adapter",
+			Replacement: "int64(l.readClock()+l.adapter",
+		},
+		{
+			Name: "revocation does not conflict on the heartbeat", File: "../../format/topology/change.go", Test: "TestLateHeartbeatDefeatsRevocationInFlight",
+			Original:    "range c.expectedHeartbeats {",
+			Replacement: "range c.expectedHeartbeats[:0] {",
+		},
+		{
+			Name: "revocation has no margin", File: "../../format/topology/adapter.go", Test: "TestLeaseEndsBeforeTheFenceIsRevoked",
+			Original:    " + a.LeaseDuration/8",
+			Replacement: "",
+		},
+		{
+			Name: "region opens before max_ts is raised", File: "incarnation.go", Test: "TestNewOwnerWaitsForTimestampTakenAfterHandOver",
+			Original:    "case record.OwnerSequence > synced.sequence:",
+			Replacement: "case false:",
+		},
+		{
+			Name: "max_ts predates the hand-over", File: "incarnation.go", Test: "TestNewOwnerWaitsForTimestampTakenAfterHandOver",
+			Original:    "sequence: view.Sequence()",
+			Replacement: "sequence: i.manager.Topology().Sequence()",
+		},
+		{
+			Name: "hand-over without a drain", File: "transition.go", Test: "TestHandOverWaitsForWriteInFlight",
+			Original:    "i.drainRegions(closed)",
+			Replacement: "i.drainRegions(nil)",
+		},
+		{
+			Name: "split before the intents are finished", File: "split.go", Test: "TestSplitFinishesInterruptedCommandFirst",
+			Original:    "found.Range.Load(ctx)",
+			Replacement: "ctx.Err()",
+		},
+	})
+}
