@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,4 +129,14 @@ func TestNoWaitCommandAppliesNothingWhereItWouldBlock(t *testing.T) {
 	hold.Release()
 	require.NoError(t, receive(t, written))
 	require.Equal(t, "first", o.getAt("key", 40))
+}
+
+// The digest that replaces the key's tail sorts below the region's start.
+func TestRollbackOfOversizedKeyAtRegionBoundSucceeds(t *testing.T) {
+	key := strings.Repeat("\xff", 14_000)
+	o := startOwner(t, memkv.New(), newTestConfig()).reopen(key, "", true)
+	require.NoError(t, o.putEmptyRecord(key, mvcc.RecordRollback, 10))
+	require.ErrorIs(t, o.put(key, 20, "value"), mvcc.ErrKeyTooLarge)
+	require.ErrorIs(t, o.lockPessimistically(key), mvcc.ErrKeyTooLarge)
+	require.Zero(t, o.checkStore().RecordCount)
 }

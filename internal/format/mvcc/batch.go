@@ -94,10 +94,15 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 	if !update.HasLockChange && !hasRecordChange {
 		return nil
 	}
-	if maxBytes := b.Format.getMaxKeyBytes(); len(state.Key) > maxBytes || len(state.Key) == maxBytes && slices.ContainsFunc(state.changes, func(change Change) bool {
+	maxBytes := b.Format.getMaxKeyBytes()
+	if len(state.Key) >= maxBytes && slices.ContainsFunc(state.changes, func(change Change) bool {
 		return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback
 	}) {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrKeyTooLarge, maxBytes-1)
+	}
+	if len(state.Key) > maxBytes {
+		// The result of ShortenKey lies in another region. The key can never be locked, so its rollback needs no record.
+		return nil
 	}
 	if b.mutations == nil {
 		b.mutations = make([]kv.Mutation, 0, 3*max(cap(b.Updates), 1))
