@@ -72,11 +72,32 @@ func logPanics(t testing.TB, info launcher.Info) {
 // reservePorts holds the last port of a block until the test ends, and returns the first.
 func reservePorts(t testing.TB) int {
 	for port := firstPort; port < endPort; port += portBlockSize {
-		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+portBlockSize-1)); err == nil {
-			t.Cleanup(func() { _ = listener.Close() })
+		reservation, err := listenOnPort(port + portBlockSize - 1)
+		if err != nil {
+			continue
+		}
+		// The nodes of an earlier test can outlive its reservation.
+		if arePortsFree(port, port+portBlockSize-1) {
+			t.Cleanup(func() { _ = reservation.Close() })
 			return port
 		}
+		_ = reservation.Close()
 	}
 	t.Fatalf("all port blocks from %d to %d are reserved", firstPort, endPort)
 	return 0
+}
+
+func listenOnPort(port int) (net.Listener, error) {
+	return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+}
+
+func arePortsFree(first, end int) bool {
+	for port := first; port < end; port++ {
+		listener, err := listenOnPort(port)
+		if err != nil {
+			return false
+		}
+		_ = listener.Close()
+	}
+	return true
 }
