@@ -65,7 +65,7 @@ any number of rollbacks; we stop at 64, because the count reads the store under 
 
 The first run reported 24 violations in 8,405 transactions. Each was a get that returned the lock of a running
 async-commit or one-phase prewrite, which TiKV shows from memory even if it is never written. kvbridge waits instead, so
-the checker had never seen that. It now accepts such a lock while a matching prewrite overlaps the read, and the
+the checker had never seen that. With `--allow-memory-locks` it accepts such a lock while a matching prewrite overlaps the read, and the
 next run had none in 23,048.
 
 With node kills it reported 3 violations in 24,178 transactions, all after a failover on keys with pessimistic locks.
