@@ -74,7 +74,7 @@ func (c *testCase) describeAnswer(response *wire.Response) string {
 		return decodeMessage[tipb.ChecksumResponse](response.Data).String() + scanned
 	}
 	result := decodeMessage[tipb.SelectResponse](response.Data)
-	if result.Error != nil && c.family == "plan" {
+	if result.Error != nil && c.isPlan {
 		return "error" // Of several errors, TiKV reports the first by expression and kvbridge the first by row.
 	} else if result.Error != nil {
 		return "error " + describeError(result.Error)
@@ -84,7 +84,7 @@ func (c *testCase) describeAnswer(response *wire.Response) string {
 		warnings = append(warnings, "warning "+describeError(warning))
 	}
 	slices.Sort(warnings)
-	if c.family == "plan" {
+	if c.isPlan {
 		// TiKV counts the warnings of a filter or a projection again in each later batch.
 		result.WarningCount = new(int64(len(warnings)))
 	}
@@ -162,23 +162,28 @@ func (c *testCase) describeValue(t sqltype.FieldType, value *sqltype.Value) stri
 
 // describeStatistics sorts the parts of an analyze reply that are sets.
 func (c *testCase) describeStatistics(data []byte) string {
-	if c.analysis.Tp == tipb.AnalyzeType_TypeIndex {
-		result := decodeMessage[tipb.AnalyzeIndexResp](data)
-		slices.Sort(result.Collector.GetFmSketch().GetHashset())
-		slices.SortFunc(result.Cms.GetTopN(), func(left, right *tipb.CMSketchTopN) int { return bytes.Compare(left.Data, right.Data) })
-		return proto.MarshalTextString(result)
+	result := &tipb.AnalyzeMixedResp{}
+	switch {
+	case c.analysis.Tp == tipb.AnalyzeType_TypeMixed:
+		result = decodeMessage[tipb.AnalyzeMixedResp](data)
+	case c.analysis.IdxReq != nil:
+		result.IndexResp = decodeMessage[tipb.AnalyzeIndexResp](data)
+	default:
+		result.ColumnsResp = decodeMessage[tipb.AnalyzeColumnsResp](data)
 	}
-	result := decodeMessage[tipb.AnalyzeColumnsResp](data)
-	for _, collector := range result.Collectors {
+	slices.Sort(result.IndexResp.GetCollector().GetFmSketch().GetHashset())
+	slices.SortFunc(result.IndexResp.GetCms().GetTopN(), func(left, right *tipb.CMSketchTopN) int { return bytes.Compare(left.Data, right.Data) })
+	for _, collector := range result.ColumnsResp.GetCollectors() {
 		slices.Sort(collector.FmSketch.GetHashset())
 	}
-	for _, sketch := range result.RowCollector.GetFmSketch() {
+	rows := result.ColumnsResp.GetRowCollector()
+	for _, sketch := range rows.GetFmSketch() {
 		slices.Sort(sketch.Hashset)
 	}
-	for _, sample := range result.RowCollector.GetSamples() {
+	for _, sample := range rows.GetSamples() {
 		sample.Weight = min(sample.Weight, 1)
 	}
-	slices.SortFunc(result.RowCollector.GetSamples(), func(left, right *tipb.RowSample) int { return slices.CompareFunc(left.Row, right.Row, bytes.Compare) })
+	slices.SortFunc(rows.GetSamples(), func(left, right *tipb.RowSample) int { return slices.CompareFunc(left.Row, right.Row, bytes.Compare) })
 	return proto.MarshalTextString(result)
 }
 

@@ -179,7 +179,7 @@ func (c *testCase) explainDifference(expected, actual string) string {
 		_, actualError := fmt.Sscanf(actual, "row %g", &actualNumber)
 		distance := int64(math.Float64bits(expectedNumber) - math.Float64bits(actualNumber))
 		if expectedError == nil && actualError == nil && distance != 0 && -2 <= distance && distance <= 2 {
-			return "last bit of a transcendental function"
+			return outcomeLastBit
 		}
 	}
 	for _, message := range c.dag.GetExecutors() {

@@ -19,7 +19,11 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
-const rowCount = 2000
+const (
+	rowCount = 2000
+	// The clustered table has the same rows, with indexColumns as its primary key.
+	clusteredTableID = plantest.TableID + 1
+)
 
 // tableColumn is a stored column and the class of its strings.
 type tableColumn struct {
@@ -53,11 +57,12 @@ var getTable = sync.OnceValue(func() *plantest.Snapshot {
 		for _, column := range tableColumns[1:] {
 			columns, values = append(columns, column.Column), append(values, g.generateValue(column.Type, column.class))
 		}
-		indexKey := codec.EncodeIndexPrefix(plantest.TableID, 1)
+		var indexKey []byte
 		for _, column := range indexColumns {
 			indexKey = append(indexKey, plan.EncodeDatum(column.Type, values[column.ID-1])...)
 		}
-		table.Pairs = append(table.Pairs, scan.Pair{Key: indexKey, Value: []byte("0")},
+		table.Pairs = append(table.Pairs, scan.Pair{Key: append(codec.EncodeIndexPrefix(plantest.TableID, 1), indexKey...), Value: []byte("0")},
+			scan.Pair{Key: append(codec.EncodeRecordPrefix(clusteredTableID), indexKey...), Value: plan.EncodeRowV2(columns[2:], values[2:])},
 			scan.Pair{Key: codec.EncodeRowKey(plantest.TableID, handle), Value: choose(g, plan.EncodeRowV1, plan.EncodeRowV2)(columns, values)})
 	}
 	slices.SortFunc(table.Pairs, func(left, right scan.Pair) int { return bytes.Compare(left.Key, right.Key) })

@@ -1,6 +1,7 @@
 package comparison
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -27,10 +28,12 @@ type testCase struct {
 	signatures []tipb.ScalarFuncSig
 	// isUnordered is set if TiKV defines no order for the rows.
 	isUnordered bool
+	// isPlan is set if the request can read several rows through any executors.
+	isPlan bool
 }
 
 // familyWeights has the families of cases other than one for each signature, and their relative case counts.
-var familyWeights = map[string]int{"nested": 100, "decimals": 20, "plan": 20, "analyze": 2, "checksum": 1}
+var familyWeights = map[string]int{"nested": 100, "decimals": 20, "plan": 20, "analyze": 2, "checksum": 1, "clustered": 4}
 
 func listFamilies() []string {
 	families := slices.Sorted(maps.Keys(familyWeights))
@@ -51,8 +54,10 @@ func generateCase(family string, seed int) *testCase {
 		payload = &tipb.ChecksumRequest{Rule: choose(g, nil, &tipb.ChecksumRewriteRule{OldPrefix: []byte("old"), NewPrefix: []byte(g.chooseText("t¦t\x80¦x"))})}
 	case "analyze":
 		payload = g.generateAnalysis(c)
+	case "clustered":
+		payload = g.generateClusteredRequest(c)
 	case "plan":
-		payload = g.generatePlan(c)
+		payload = g.generatePlan(c, g.isOneIn(5))
 	case "nested":
 		payload = g.generateProjection(c, g.generateExpression(g.generateKind(), plainText, 3))
 	case "decimals":
@@ -174,8 +179,8 @@ func (g *generator) generateAggregation(c *testCase) *tipb.Executor {
 	return executor
 }
 
-func (g *generator) generatePlan(c *testCase) *tipb.DAGRequest {
-	usesIndex := g.isOneIn(5)
+func (g *generator) generatePlan(c *testCase, usesIndex bool) *tipb.DAGRequest {
+	c.isPlan = true
 	handle := plan.NewColumnReference(0, g.columns[0].Type)
 	if usesIndex {
 		g.columns, g.isSchemaFixed, handle = indexColumns, true, plan.NewColumnReference(2, g.columns[0].Type)
@@ -185,6 +190,10 @@ func (g *generator) generatePlan(c *testCase) *tipb.DAGRequest {
 	if g.isOneIn(2) {
 		conditions := []*tipb.Expr{g.generateOperand(), g.generateExpression(sqltype.KindInt, plainText, 1)}
 		executors = append(executors, plan.NewSelection(choose(g, conditions, conditions[:1], conditions[1:])...))
+	}
+	var partition []*tipb.ByItem
+	if usesIndex && g.isOneIn(2) {
+		partition = []*tipb.ByItem{{Expr: plan.NewColumnReference(0, g.columns[0].Type)}}
 	}
 	switch rowLimit := choose[uint64](g, 0, 1, 3, 3, 20, 50); g.IntN(7) {
 	case 0, 1, 2:
@@ -196,8 +205,10 @@ func (g *generator) generatePlan(c *testCase) *tipb.DAGRequest {
 			order = append(order, &tipb.ByItem{Expr: operand, Desc: g.isOneIn(2)})
 		}
 		executors = append(executors, plan.NewTopN(rowLimit, order...))
+		executors[len(executors)-1].TopN.PartitionBy = partition
 	case 4:
 		executors = append(executors, plan.NewLimit(max(rowLimit, 1))) // TiKV panics at 0, which TiDB never sends.
+		executors[len(executors)-1].Limit.PartitionBy, c.isUnordered = partition, partition != nil
 	case 5:
 		projected := g.generateOperands(1 + g.IntN(3))
 		executors, c.schema = append(executors, plan.NewProjection(projected...)), getResultTypes(projected...)
@@ -238,4 +249,26 @@ func (g *generator) generateAnalysis(c *testCase) *tipb.AnalyzeReq {
 		ColumnGroups: []*tipb.AnalyzeColumnGroup{{ColumnOffsets: []int64{g.Int64N(3)}}, {ColumnOffsets: []int64{2, 1}}},
 	}
 	return c.analysis
+}
+
+// generateClusteredRequest returns a plan or an analysis of the table with a clustered primary key.
+func (g *generator) generateClusteredRequest(c *testCase) (payload analyze.Message) {
+	primaryColumns := slices.Clone(indexColumns)
+	primaryColumns[2].IsHandle, g.columns[0].IsHandle = false, false
+	primaryIDs := []int64{primaryColumns[0].ID, primaryColumns[1].ID, primaryColumns[2].ID}
+	if g.isOneIn(2) {
+		payload = g.generatePlan(c, false)
+		c.dag.Executors[0].TblScan.PrimaryColumnIds = primaryIDs
+	} else if g.columns = primaryColumns; g.generateAnalysis(c).Tp == tipb.AnalyzeType_TypeIndex {
+		payload, c.analysis.Tp = c.analysis, tipb.AnalyzeType_TypeCommonHandle
+	} else {
+		payload, c.analysis.Tp = c.analysis, choose(g, c.analysis.Tp, tipb.AnalyzeType_TypeMixed)
+		c.analysis.ColReq.PrimaryColumnIds, c.analysis.ColReq.ColumnsInfo = primaryIDs, plan.NewColumnInfos(g.columns...)
+	}
+	c.request.Ranges = g.generateRanges(true)
+	indexPrefix, recordPrefix := codec.EncodeIndexPrefix(plantest.TableID, 1), codec.EncodeRecordPrefix(clusteredTableID)
+	for _, keys := range c.request.Ranges {
+		keys.Start, keys.End = bytes.Replace(keys.Start, indexPrefix, recordPrefix, 1), bytes.Replace(keys.End, indexPrefix, recordPrefix, 1)
+	}
+	return payload
 }

@@ -110,7 +110,10 @@ func (s *referenceServer) sendRequest(ctx context.Context, request *wire.Request
 	}
 }
 
-const outcomeEqual = "equal"
+const (
+	outcomeEqual   = "equal"
+	outcomeLastBit = "last bit of a transcendental function"
+)
 
 // compareCase returns TiKV's answer and outcomeEqual, or the reason for a difference.
 func (s *referenceServer) compareCase(t *testing.T, c *testCase) (expected, outcome string) {
@@ -170,6 +173,7 @@ func TestAnswersEqualRunningTiKV(t *testing.T) {
 		for _, outcome := range slices.Sorted(maps.Keys(outcomeCounts)) {
 			t.Logf("%9d %s", outcomeCounts[outcome], outcome)
 		}
+		require.LessOrEqual(t, outcomeCounts[outcomeLastBit], 1+*caseCount/100, "too many differences to be the C library's rounding errors")
 	})
 	if *records && !t.Failed() {
 		require.NoError(t, os.WriteFile(recordPath, []byte(record), 0o644))

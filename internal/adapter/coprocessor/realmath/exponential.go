@@ -7,10 +7,12 @@ const tableSteps = 64
 
 var ln2 = extended{math.Ln2, math.Ln2 - 0x1.62e42fefa39efp-1}
 
+var exponentialSigns = [4]float64{1, 1, 1, 1}
+
 // fractionalPowersOfTwo has 2^(index/tableSteps).
 var fractionalPowersOfTwo = func() (powers [tableSteps]extended) {
 	for index := range powers {
-		powers[index] = sumTaylorSeries(ln2.multiply(extend(float64(index)/tableSteps)), [4]float64{1, 1, 1, 1})
+		powers[index] = sumTaylorSeries(ln2.multiply(extend(float64(index)/tableSteps)), exponentialSigns)
 	}
 	return powers
 }()
@@ -21,15 +23,21 @@ const maxExponentialArgument = 800
 // computeExponential returns e^x as significand * 2^exponent.
 func computeExponential(x extended) (significand extended, exponent int) {
 	step := math.RoundToEven(x.high * (tableSteps / math.Ln2))
-	rest := x.add(ln2.multiply(extend(-step / tableSteps)))
-	r := rest.high
-	tail := r * r * r * (1.0/6 + r*(1.0/24+r*(1.0/120+r*(1.0/720+r*(1.0/5040+r/40320)))))
-	series := extend(1).add(rest.add(rest.multiply(rest).halve().add(extend(tail))))
-	return series.multiply(fractionalPowersOfTwo[int(step)&(tableSteps-1)]), int(math.Floor(step / tableSteps))
+	rest := addExactly(math.FMA(step, -ln2.high/tableSteps, x.high), x.low-step*ln2.low/tableSteps)
+	r, square := rest.high, rest.high*rest.high
+	tail := rest.low*(1+r) + square*((0.5+r*(1.0/6))+square*((1.0/24+r*(1.0/120))+square*(1.0/720+r*(1.0/5040))))
+	index := int(step) & (tableSteps - 1)
+	power := fractionalPowersOfTwo[index]
+	linear := multiplyExactly(power.high, r)
+	sum := addExactly(power.high, linear.high)
+	return addExactly(sum.high, sum.low+linear.low+power.low*(1+r)+power.high*tail), (int(step) - index) / tableSteps
 }
 
 func roundExponential(x extended) float64 {
 	significand, exponent := computeExponential(x)
+	if -1000 < exponent && exponent < 1000 {
+		return significand.high * math.Float64frombits(uint64(1023+exponent)<<52)
+	}
 	result := math.Ldexp(significand.high, exponent)
 	if result < 0x1p-1022 {
 		// A subnormal result has fewer bits. Adding the least normal value rounds it only once.
@@ -49,21 +57,37 @@ func Exp(x float64) float64 {
 
 func isPositiveAndFinite(x float64) bool { return x > 0 && x <= math.MaxFloat64 }
 
+// logarithmSteps is the count of entries of logarithmTable per unit.
+const logarithmSteps = 256
+
+// logarithmTable has the rounded inverse of index/logarithmSteps, from √½ to √2, and the negated logarithm of that inverse.
+var logarithmTable = func() (table [logarithmSteps * 3 / 2]struct {
+	inverse   float64
+	logarithm extended
+}) {
+	for index := logarithmSteps / 2; index < len(table); index++ {
+		inverse := logarithmSteps / float64(index)
+		// One step of Newton's method corrects the estimate.
+		estimate := extend(-math.Log(inverse))
+		excess := sumTaylorSeries(estimate, exponentialSigns).multiply(extend(inverse)).add(extend(-1))
+		table[index].inverse, table[index].logarithm = inverse, estimate.add(excess.negate())
+	}
+	return table
+}()
+
 func computeLogarithm(x float64) extended {
 	significand, exponent := math.Frexp(x)
 	if significand < math.Sqrt2/2 {
 		significand, exponent = 2*significand, exponent-1
 	}
-	var logarithm extended
-	if f := significand - 1; math.Abs(f) < 0x1p-24 {
-		logarithm = addExactly(f, f*f*(f/3-0.5))
-	} else {
-		// One step of Newton's method corrects the estimate.
-		estimate := math.Log(significand)
-		inverse, inverseExponent := computeExponential(extend(-estimate))
-		logarithm = inverse.multiply(extend(math.Ldexp(significand, inverseExponent))).add(extend(-1)).add(extend(estimate))
-	}
-	return ln2.multiply(extend(float64(exponent))).add(logarithm)
+	entry := &logarithmTable[int(significand*logarithmSteps+0.5)]
+	ratio := multiplyExactly(significand, entry.inverse)
+	z := ratio.high - 1
+	square := multiplyExactly(z, z)
+	s := square.high
+	series := addExactly(z, -s/2)
+	series.low += ratio.low*(1-z+s) - square.low/2 + z*s*((1.0/3-z/4)+s*((1.0/5-z*(1.0/6))+s*(1.0/7-z/8)))
+	return ln2.multiply(extend(float64(exponent))).add(entry.logarithm).add(series)
 }
 
 // Log returns the natural logarithm of x.

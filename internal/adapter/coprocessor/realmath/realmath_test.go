@@ -29,3 +29,9 @@ func TestResultsAreCloseToPackageMath(t *testing.T) {
 		}
 	})
 }
+
+func BenchmarkPow(b *testing.B) {
+	for base := 1.5; b.Loop(); base += 0.37 {
+		Pow(base, 0.7)
+	}
+}
