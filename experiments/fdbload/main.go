@@ -135,6 +135,7 @@ func main() {
 	for first := 0; first < rowCount; first += keysPerBatch {
 		exitOnError(c.writeRows(func(index int) int { return first + index }))
 	}
+	time.Sleep(time.Second) // until readVersion covers the import
 	fmt.Println("loaded")
 	var group sync.WaitGroup
 	group.Go(func() { sendAtRate("commit", recordRate, c.appendRecord) })
