@@ -10,6 +10,7 @@
 #
 # RATE defaults to 1000, and STATE lasts DEGRADED_SECONDS (default 600). The script fails after an error or a
 # violation, or if a large commit in STATE takes more than twice the healthy median.
+# In the state down, each large transaction keeps about 1.5 GB of disk until the end.
 # foundationdb-common.sh lists more settings.
 set -euo pipefail
 state=${1:-} rate=${2:-1000} degraded_seconds=${DEGRADED_SECONDS:-600} healthy_seconds=120
@@ -34,7 +35,8 @@ repeat_large_transaction() {
     report=$("$KVBRIDGE" load --cluster-dir "$cluster_directory" --workload large-transaction --frontends 2 --first-frontend 100 \
       --warm-up 0s --duration 1s 2>&1) || { echo "$report" >&2; return 1; }
     commit_seconds=$(sed -nE 's/.*the commit took ([0-9.]+) s.*/\1/p' <<<"$report" | tee -a "$work_directory/$1")
-    echo "state=$1 commit_seconds=$commit_seconds $(print_store_state)"
+    echo "state=$1 commit_seconds=$commit_seconds secondaries_seconds=$(sed -nE 's/.*the secondary keys took ([0-9.]+) s.*/\1/p' <<<"$report")" \
+      "with_check_seconds=$((SECONDS - next_time + 40)) $(print_store_state)"
     sleep $((next_time > SECONDS ? next_time - SECONDS : 0))
   done
 }
