@@ -20,6 +20,9 @@ const (
 	maxBytesInFlight = 64 << 20
 	// commitOverheadBytes stands for the goroutine and the library's state.
 	commitOverheadBytes = 16 << 10
+	// A network thread spends about as long on this many mutations, or bytes, as on one query.
+	mutationsPerQuery = 8
+	bytesPerQuery     = 8 << 10
 	// noCommitVersion is the version of a commit that the library did not send.
 	noCommitVersion = -1
 	// probeTimeout keeps an unavailable shard from stopping the commits to others.
@@ -62,14 +65,17 @@ type commitResult struct {
 }
 
 func (db *DB) sendCommit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
-	budget, weight := db.bytesInFlight[commit.Priority], int64(commit.Size()+commitOverheadBytes)
-	if err := budget.Acquire(ctx, weight); err != nil {
+	budget, budgetBytes := db.bytesInFlight[commit.Priority], int64(commit.Size()+commitOverheadBytes)
+	if err := budget.Acquire(ctx, budgetBytes); err != nil {
 		return 0, newNotSentError(err)
 	}
-	current := db.selectHandle()
+	threadWeight := int64(1+len(commit.Mutations)/mutationsPerQuery) + budgetBytes/bytesPerQuery
+	threadIndex := db.threadLoads.acquireThread(threadWeight)
+	current := db.handles[threadIndex]
 	transaction, err := current.acquireTransaction()
 	if err != nil {
-		budget.Release(weight)
+		budget.Release(budgetBytes)
+		db.threadLoads.releaseThread(threadIndex, threadWeight)
 		return 0, err
 	}
 	// The library copies the arguments, so the goroutine does not use commit.
@@ -78,7 +84,8 @@ func (db *DB) sendCommit(ctx context.Context, commit *kv.Commit) (kv.Version, er
 	samples, priority := sampleWrites(commit.Mutations, rand.IntN(sampleIntervalBytes)), commit.Priority
 	results := make(chan commitResult, 1)
 	go func() {
-		defer budget.Release(weight)
+		defer budget.Release(budgetBytes)
+		defer db.threadLoads.releaseThread(threadIndex, threadWeight)
 		defer current.releaseTransaction(transaction, true)
 		result := commitResult{err: fillErr}
 		if result.err == nil {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	binding "github.com/apple/foundationdb/bindings/go/src/fdb"
@@ -29,9 +28,10 @@ const (
 
 // DB is a connection to a FoundationDB cluster.
 type DB struct {
-	handles         []*handle
-	nextHandleIndex atomic.Uint64
-	throttle        throttle
+	// handles and threadLoads have one element for each network thread.
+	handles     []*handle
+	threadLoads threadLoads
+	throttle    throttle
 	// bytesInFlight bounds the commits of each priority inside the client library.
 	bytesInFlight [kv.PriorityImmediate + 1]*semaphore.Weighted
 	// lifetime ends at Close.
@@ -56,7 +56,7 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the FoundationDB cluster of %s: %w", config.ClusterFile, err)
 	}
-	db := &DB{throttle: newThrottle()}
+	db := &DB{threadLoads: make(threadLoads, len(databases)), throttle: newThrottle()}
 	db.lifetime, db.cancel = context.WithCancel(context.Background())
 	for index := range db.bytesInFlight {
 		db.bytesInFlight[index] = semaphore.NewWeighted(maxBytesInFlight)
@@ -128,10 +128,6 @@ func describeConnectError(config Config, err error) error {
 	return fmt.Errorf("connect to the FoundationDB cluster of %s: %w", config.ClusterFile, err)
 }
 
-func (db *DB) selectHandle() *handle {
-	return db.handles[db.nextHandleIndex.Add(1)%uint64(len(db.handles))]
-}
-
 // pollHealth feeds the throttle until Close. While the cluster reports nothing,
 // as during a recovery, the last rates stay in force.
 func (db *DB) pollHealth() {
@@ -155,7 +151,7 @@ func (db *DB) readKeyWithTimeout(key string, timeout time.Duration) ([]byte, err
 
 // readSpecialKey reads a key that starts with "\xff\xff", which needs no read version.
 func (db *DB) readSpecialKey(ctx context.Context, key string) (value []byte, err error) {
-	err = db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
+	err = db.runReadOnly(ctx, 1, func(transaction binding.Transaction) (err error) {
 		value, err = transaction.Get(binding.Key(key)).Get()
 		return err
 	})

@@ -21,7 +21,7 @@ const (
 // GetLocation returns the ID of the FoundationDB cluster and the HOST:PORT of its coordinators.
 func (db *DB) GetLocation(ctx context.Context) (instanceID string, addresses []string, err error) {
 	var clusterID, connectionString []byte
-	err = db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
+	err = db.runReadOnly(ctx, 1, func(transaction binding.Transaction) (err error) {
 		options := transaction.Options()
 		if err := errors.Join(options.SetReadSystemKeys(), options.SetPrioritySystemImmediate()); err != nil {
 			return err

@@ -22,9 +22,11 @@ const (
 	pairOverheadBytes = 8
 )
 
-// runReadOnly calls run with a transaction that is canceled when ctx ends.
-func (db *DB) runReadOnly(ctx context.Context, run func(binding.Transaction) error) error {
-	current := db.selectHandle()
+// runReadOnly calls run, which sends queryCount queries, with a transaction that is canceled when ctx ends.
+func (db *DB) runReadOnly(ctx context.Context, queryCount int64, run func(binding.Transaction) error) error {
+	threadIndex := db.threadLoads.acquireThread(queryCount)
+	defer db.threadLoads.releaseThread(threadIndex, queryCount)
+	current := db.handles[threadIndex]
 	transaction, err := current.acquireTransaction()
 	if err != nil {
 		return err
@@ -46,7 +48,7 @@ func (db *DB) runReadOnly(ctx context.Context, run func(binding.Transaction) err
 // GetReadVersion implements kv.DB.
 func (db *DB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
 	var version int64
-	err := db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
+	err := db.runReadOnly(ctx, 1, func(transaction binding.Transaction) (err error) {
 		if err = db.setPriority(transaction, priority); err == nil {
 			version, err = transaction.GetReadVersion().Get()
 		}
@@ -79,7 +81,7 @@ func (db *DB) Read(ctx context.Context, version kv.Version, queries []kv.Query) 
 		}
 	}
 	results := make([]kv.Result, len(queries))
-	err := db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
+	err := db.runReadOnly(ctx, int64(len(queries)), func(transaction binding.Transaction) (err error) {
 		if err := transaction.Options().SetReadYourWritesDisable(); err != nil {
 			return err
 		}
@@ -143,7 +145,7 @@ func (db *DB) EstimateSize(ctx context.Context, keys kv.Range) (int64, error) {
 		return 0, err
 	}
 	var totalBytes int64
-	err := db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
+	err := db.runReadOnly(ctx, 1, func(transaction binding.Transaction) (err error) {
 		totalBytes, err = transaction.GetEstimatedRangeSizeBytes(convertRange(keys)).Get()
 		return err
 	})
@@ -156,7 +158,7 @@ func (db *DB) GetSplitPoints(ctx context.Context, keys kv.Range, partBytes int64
 		return nil, err
 	}
 	var candidates []binding.Key
-	err := db.runReadOnly(ctx, func(transaction binding.Transaction) (err error) {
+	err := db.runReadOnly(ctx, 1, func(transaction binding.Transaction) (err error) {
 		candidates, err = transaction.GetRangeSplitPoints(convertRange(keys), max(partBytes, 1)).Get()
 		return err
 	})
