@@ -25,8 +25,8 @@ import (
 //     show these, because a storage server counts only what it has taken from the log.
 const (
 	// A client's rate in bytes per second at a pressure just above 0 and just below 1.
-	maxThrottledRate = 128e6
-	minThrottledRate = 128e3
+	maxThrottledRate = 64e6
+	minThrottledRate = 1e6
 	// burstDuration is the time for which an idle client accumulates its rate.
 	burstDuration = 100 * time.Millisecond
 	// maxAdmissionDelay keeps a delayed commit inside its version window.
@@ -70,6 +70,9 @@ func (b band) getPressure(value float64) float64 {
 // thresholds assume the ratekeeper's default targets: 1,000 MB for a storage
 // queue and 2,400 MB for a log queue.
 //
+// A storage queue holds the last 5 s of writes, at about 1 KB for each mutation,
+// even when storage keeps up, so the storageQueue bands lie near the target.
+//
 // Every logQueue band starts well above 1,500 MB. While one storage server is
 // down or behind, a log keeps that much in memory and spills the rest to disk, at
 // any load. Only a longer queue shows that a log cannot keep up.
@@ -78,8 +81,8 @@ type thresholds struct {
 }
 
 var (
-	defaultThresholds = thresholds{storageQueue: band{400e6, 900e6}, logQueue: band{2000e6, 2400e6}}
-	batchThresholds   = thresholds{storageQueue: band{200e6, 650e6}, logQueue: band{1750e6, 2150e6}}
+	defaultThresholds = thresholds{storageQueue: band{700e6, 1000e6}, logQueue: band{2000e6, 2400e6}}
+	batchThresholds   = thresholds{storageQueue: band{500e6, 900e6}, logQueue: band{1750e6, 2150e6}}
 )
 
 // getRate returns the byte rate that state allows, from 0 to infinity.

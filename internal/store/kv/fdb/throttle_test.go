@@ -17,7 +17,7 @@ func TestRateFollowsEverySignal(t *testing.T) {
 	require.Equal(t, health{StorageQueueBytes: 2000, LogQueueBytes: 300, TransactionRate: 1e6}, idle)
 	require.True(t, math.IsInf(batchThresholds.getRate(idle), 1))
 	for _, document := range []string{
-		`{"limiting_storage_queue":900e6}`, `{"worst_log_queue":2400e6}`, `{"tps_limit":0}`,
+		`{"limiting_storage_queue":1000e6}`, `{"worst_log_queue":2400e6}`, `{"tps_limit":0}`,
 	} {
 		state, err := decodeHealth([]byte(document))
 		require.NoError(t, err)
@@ -28,7 +28,7 @@ func TestRateFollowsEverySignal(t *testing.T) {
 func TestPrioritiesAreRefusedInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		commitThrottle := newThrottle()
-		commitThrottle.setHealth(health{StorageQueueBytes: 700e6, TransactionRate: 100})
+		commitThrottle.setHealth(health{StorageQueueBytes: 900e6, TransactionRate: 100})
 		require.ErrorIs(t, commitThrottle.admitCommit(t.Context(), kv.PriorityBatch, 100), kv.ErrThrottled)
 		require.NoError(t, commitThrottle.admitCommit(t.Context(), kv.PriorityDefault, 100))
 
@@ -45,10 +45,11 @@ func TestPrioritiesAreRefusedInOrder(t *testing.T) {
 
 func TestNormalClusterStatesDelayNoCommit(t *testing.T) {
 	for name, state := range map[string]health{
-		"logs spill for a lost storage server":  {StorageQueueBytes: 150e6, LogQueueBytes: 1500e6, TransactionRate: 1e4},
-		"logs spill during a large transaction": {StorageQueueBytes: 150e6, LogQueueBytes: 1700e6, TransactionRate: 1e4},
-		"one storage server is behind":          {StorageQueueBytes: 150e6, LogQueueBytes: 900e6, TransactionRate: 1e4},
-		"a new proxy has no report":             {},
+		"logs spill for a lost storage server":   {StorageQueueBytes: 150e6, LogQueueBytes: 1500e6, TransactionRate: 1e4},
+		"logs spill during a large transaction":  {StorageQueueBytes: 150e6, LogQueueBytes: 1700e6, TransactionRate: 1e4},
+		"one storage server is behind":           {StorageQueueBytes: 150e6, LogQueueBytes: 900e6, TransactionRate: 1e4},
+		"the version window holds 5 s of writes": {StorageQueueBytes: 450e6, LogQueueBytes: 300e6, TransactionRate: 1e4},
+		"a new proxy has no report":              {},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			commitThrottle, startTime := newThrottle(), time.Now()
