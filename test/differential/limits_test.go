@@ -21,3 +21,10 @@ func (v variant) replayLimits(t *testing.T, remote *trace.RemoteCluster) {
 	t.Log(replayer.Stats)
 	requireFewAbandoned(t, replayer.Stats)
 }
+
+// TestLimits requires that no limit of the store or the adapter fails a command that TiKV accepts.
+func TestLimits(t *testing.T) {
+	t.Parallel()
+	_, remote := variant{}.startCluster(t, *firstSeed)
+	variant{}.replayLimits(t, remote)
+}

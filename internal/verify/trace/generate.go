@@ -222,7 +222,8 @@ func (g *generator) emit(step Step) model.Result {
 	trial := simulator{g.sim.Clone()}
 	result := trial.apply(step, len(g.trace))
 	crashesTiKV := result.PanicReason != "" || result.UnsafeReason != "" || (result.HasRepeatedWrite && !g.options.HasRepeatedWrites)
-	if result.Unspecified != "" || (crashesTiKV && !g.options.HasInvalidRequests) || g.dependsOnTiming(step, trial) {
+	if result.Unspecified != "" || (crashesTiKV && !g.options.HasInvalidRequests) || g.dependsOnTiming(step, trial) ||
+		exceedsStoreKeyLimit(step.Request, result.Response) {
 		return model.Result{}
 	}
 	g.sim, g.trace = trial, append(g.trace, step)

@@ -177,8 +177,8 @@ func (g *generator) emitRawCommand() {
 	}
 	if g.chance(50) {
 		g.send(g.newRawRead(family))
-	} else if write := g.newRawWrite(family); !putsOverlongRawKey(write) {
-		g.send(write)
+	} else {
+		g.send(g.newRawWrite(family))
 	}
 }
 

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/gogo/protobuf/proto"
@@ -218,16 +219,25 @@ func (g *generator) emitLargeRawData() {
 			&kvrpcpb.RawBatchDeleteRequest{Keys: g.keys}, &kvrpcpb.RawDeleteRangeRequest{StartKey: all.StartKey, EndKey: all.EndKey}))
 }
 
-// putsOverlongRawKey reports an atomic raw put of a key above maxStoredKeyBytes. TiKV
-// forgets its own key limit there, and kvbridge refuses the key.
-func putsOverlongRawKey(request proto.Message) bool {
-	switch request := request.(type) {
-	case *kvrpcpb.RawCASRequest:
-		return len(request.Key) > maxStoredKeyBytes
+// exceedsStoreKeyLimit reports the uses of a key above maxStoredKeyBytes in which
+// kvbridge differs from TiKV, as docs/compatibility.md lists them.
+func exceedsStoreKeyLimit(request, response proto.Message) bool {
+	switch typed := request.(type) {
+	case *kvrpcpb.MvccGetByStartTsRequest:
+		return hasOverlongKey(response)
 	case *kvrpcpb.RawPutRequest:
-		return request.ForCas && len(request.Key) > maxStoredKeyBytes
+		return typed.ForCas && hasOverlongKey(request)
 	case *kvrpcpb.RawBatchPutRequest:
-		return request.ForCas && slices.ContainsFunc(request.Pairs, func(pair *kvrpcpb.KvPair) bool { return len(pair.Key) > maxStoredKeyBytes })
+		return typed.ForCas && hasOverlongKey(request)
+	case *kvrpcpb.RawCASRequest, *kvrpcpb.SplitRegionRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest:
+		return hasOverlongKey(request)
 	}
 	return false
+}
+
+func hasOverlongKey(message proto.Message) (isFound bool) {
+	visitValues(reflect.ValueOf(message), field{}, func(value reflect.Value, f field) {
+		isFound = isFound || (slices.Contains(keyFieldNames, f.name) && value.Len() > maxStoredKeyBytes)
+	})
+	return isFound
 }
