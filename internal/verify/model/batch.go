@@ -73,6 +73,11 @@ func (e *execution) putLongValue(key string, l lock, isDeleted bool) {
 	if len(l.value) <= maxShortValueBytes {
 		return
 	}
+	if slices.ContainsFunc(e.keys[key].records, func(r record) bool {
+		return r.startTS == l.startTS && len(r.value) > maxShortValueBytes && r.value != l.value
+	}) {
+		e.result.UnsafeReason = "a prewrite replaces the long value that its transaction has already committed"
+	}
 	if isDeleted {
 		l.value = ""
 	}
