@@ -137,7 +137,7 @@ func (g *generator) emitSharedLocks(transactionCount, primaryBytes int) {
 // emitManySharedLocks makes a resolution rewrite far more than one Raft entry holds.
 func (g *generator) emitManySharedLocks() {
 	g.setKeys(pick(g, 256, 260), 5)
-	g.emitSharedLocks(40, 1)
+	g.emitSharedLocks(40, 40)
 }
 
 // emitLargeSharedLock gives one key's lock more bytes than a store value, or more members than a step.
