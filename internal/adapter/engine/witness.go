@@ -16,7 +16,7 @@ import (
 const (
 	// maxWitnessedEntryBytes keeps large entries from delaying the witnesses' syncs.
 	maxWitnessedEntryBytes = 32 << 10
-	// sealTimeout bounds one call of Witnesses.Recover.
+	// sealTimeout bounds one call of Witnesses.Recover, and doubles each time that it expires.
 	sealTimeout = 2 * time.Second
 	// witnessPollInterval separates two such calls, and two looks at the log's header.
 	witnessPollInterval = 50 * time.Millisecond
@@ -95,6 +95,8 @@ func (w *writer) answerEarly(grantsLock bool) {
 	case isLockOnly && e.config.KeepPessimisticLocksInMemory:
 		w.completeEarly()
 	case (isLockOnly || grantsLock) && e.reserveWitnesses(request.Bytes, grantsLock):
+		// One commit in each interval may leave early. That is left to the holder's prewrite.
+		request.SkipsCommitInterval = request.SkipsCommitInterval && !isLockOnly
 		w.isWitnessed = true
 		e.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), func() { w.onWitnessed(isLockOnly) })
 	}
@@ -157,9 +159,12 @@ func (w *writer) settleWitnessed(err error) error {
 // sealWitnesses repeats Witnesses.Recover. It returns no entries once another adapter has
 // recovered the log, and so replaced the header unrecovered.
 func (e *Engine) sealWitnesses(ctx context.Context, incarnation uint64, unrecovered kv.Mutation) ([][]byte, error) {
-	for {
-		limited, cancel := context.WithTimeout(ctx, sealTimeout)
+	for timeout := sealTimeout; ; {
+		limited, cancel := context.WithTimeout(ctx, timeout)
 		entries, sealErr := e.config.Witnesses.Recover(limited, incarnation)
+		if limited.Err() != nil {
+			timeout *= 2
+		}
 		if cancel(); sealErr == nil || clock.Sleep(ctx, witnessPollInterval) != nil {
 			return entries, sealErr
 		}

@@ -90,6 +90,12 @@ func (c *witnessedCluster) restartWitness(index int, changeDisk func(*witnesstes
 	require.NoError(c.t, member.Start(c.t.Context()))
 }
 
+func (c *witnessedCluster) restartWitnesses() {
+	for index := range c.Members {
+		c.restartWitness(index, nil)
+	}
+}
+
 func emptyDisk(disk *witnesstest.Disk) { disk.SetContent(nil) }
 
 // replaceWitness starts a member on a new disk, and leaves its previous process running.

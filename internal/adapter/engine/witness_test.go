@@ -77,9 +77,7 @@ func TestWitnessedLocksSurvivePowerLossOfEverything(t *testing.T) {
 		}
 		c.KillAll()
 		successor := c.crash()
-		for index := range c.Members {
-			c.restartWitness(index, nil)
-		}
+		c.restartWitnesses()
 		for index := range lockCount {
 			require.EqualValues(t, 20, successor.getLockStartTS(fmt.Sprint("key", index)), "lock %d", index)
 		}
@@ -123,12 +121,17 @@ func TestSealedWitnessesRefuseDeposedOwner(t *testing.T) {
 func TestRestartedWitnessesRefuseDeposedOwner(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
 		c.faults.CutOff()
+		c.registryDB.CutOff()
+		c.holdRequests(0, 1, 2)
+		locked := c.startLock("row", 20)
+		requireBlocked(t, locked)
+		c.restartWitnesses()
 		require.Zero(t, c.depose().getLockStartTS("row"))
-		for index := range c.Members {
-			c.restartWitness(index, nil)
-		}
+		// The owner sends its lock again, to witnesses that have lost their seals.
+		c.restartWitnesses()
+		c.registryDB.Reconnect()
 		time.Sleep(settlePeriod)
-		requireBlocked(t, c.startLock("row", 20))
+		requireBlocked(t, locked)
 	})
 }
 
@@ -304,9 +307,7 @@ func TestWitnessesAreUsedOnlyWhileTheHeaderNeedsThem(t *testing.T) {
 		c.KillAll()
 		c.engine.WaitUntilWitnessesUnneeded()
 		c.faults.CutOff()
-		for index := range c.Members {
-			c.restartWitness(index, nil)
-		}
+		c.restartWitnesses()
 		time.Sleep(settlePeriod)
 		requireBlocked(t, c.startLock("row", 20))
 		c.KillAll()
