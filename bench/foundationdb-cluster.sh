@@ -10,16 +10,24 @@
 #
 #   FDB_LAYOUT            double (default): two copies; 3 log, 4 storage and 5 stateless processes
 #                         stock: three copies; 3 log, 6 storage and 5 stateless processes
+#                         tuned: three copies; 3 log, 6 storage and 1 stateless process, a cluster controller and a
+#                         data distributor; the cache size and knobs of deploy/foundationdb/foundationdb.conf
 #   FDB_PROCESS_COUNTS    "LOG STORAGE STATELESS", in place of the layout's
 #   FDB_ENGINE            storage engine (default ssd-redwood-1)
 #   FDB_SERVER_FLAGS      extra flags of each fdbserver
 set -euo pipefail
 # Redwood's default cleanup window lets each storage file grow by gigabytes beyond its data.
 layout_flags="--cache-memory 1GiB --knob-redwood-remap-cleanup-window-bytes 268435456"
+declare -A counts # processes of each class
 case ${FDB_LAYOUT:-double} in
 double) redundancy=double process_counts="3 4 5" ;;
 stock) redundancy=triple process_counts="3 6 5" ;;
-*) echo "unknown FDB_LAYOUT $FDB_LAYOUT, expected double or stock" >&2 && exit 2 ;;
+tuned)
+  redundancy=triple process_counts="3 6 1"
+  counts=([cluster_controller]=1 [data_distributor]=1)
+  layout_flags=$(sed -nE 's/^(cache-memory|knob-[a-z-]+) = ([^[:space:]]+).*/--\1 \2/p' "$(dirname "$0")/../deploy/foundationdb/foundationdb.conf" | xargs)
+  ;;
+*) echo "unknown FDB_LAYOUT $FDB_LAYOUT, expected double, stock or tuned" >&2 && exit 2 ;;
 esac
 
 print_server_flags() {
@@ -57,11 +65,10 @@ start_process() {
 
 start_cluster() {
   local port=$1 class index
-  local -A counts
   read -r 'counts[log]' 'counts[storage]' 'counts[stateless]' <<<"${FDB_PROCESS_COUNTS:-$process_counts}"
   print_server_flags >"$directory/server_flags"
   echo "test:c$RANDOM$RANDOM@127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))" >"$cluster_file"
-  for class in log storage stateless; do
+  for class in log storage stateless cluster_controller data_distributor; do
     for ((index = 0; index < counts[$class]; index++, port++)); do
       echo "$class" >"$directory/$port.class"
       start_process "$port"

@@ -3,7 +3,7 @@
 # python3 on PATH, and about 20 GB of disk under TMPDIR.
 #
 #   FDB_BASE_PORT   first of FoundationDB's ports (default 11900)
-#   FDB_LAYOUT      see foundationdb-cluster.sh (default stock, which keeps three copies)
+#   FDB_LAYOUT      see foundationdb-cluster.sh (default tuned, which keeps three copies)
 #   GC_FLAGS        garbage collection during a run (default "--gc-interval 10s --gc-life-time 20s")
 #   DATA_DIRECTORY  keeps the data after the script, so that its next run skips the import. Ports,
 #                   layout and fdbserver flags stay as in the first run (default: a temporary directory)
@@ -11,7 +11,7 @@
 #
 # cluster.sh lists more settings. CORE_PLAN defaults to none here.
 
-export GOFLAGS="${GOFLAGS:-} -tags=fdb" FDB_LAYOUT=${FDB_LAYOUT:-stock} CORE_PLAN=${CORE_PLAN:-none}
+export GOFLAGS="${GOFLAGS:-} -tags=fdb" FDB_LAYOUT=${FDB_LAYOUT:-tuned} CORE_PLAN=${CORE_PLAN:-none}
 source "$(dirname "${BASH_SOURCE[0]}")/cluster.sh"
 fdb_script=$repository/bench/foundationdb-cluster.sh
 data_directory=$(realpath -m "${DATA_DIRECTORY:-$work_directory}")
@@ -42,7 +42,7 @@ list_processes() {
   local path
   jq -r '.nodes[] | "\(.role) \(.pid)"' "$cluster_directory/cluster.json"
   for path in "$fdb_directory"/*.pid; do
-    echo "fdb_$(<"${path%.pid}.class") $(<"$path")"
+    echo "fdb_$(sed -E '/^(log|storage)$/!c stateless' "${path%.pid}.class") $(<"$path")"
   done
 }
 

@@ -18,7 +18,7 @@ write_cluster_file() {
 start_fdb_processes() {
   local address port server_flags
   address=$(resolve_host "$host")
-  read -ra server_flags < <("$script_directory/../foundationdb-cluster.sh" flags)
+  read -ra server_flags < <(FDB_LAYOUT=${FDB_LAYOUT:-tuned} "$script_directory/../foundationdb-cluster.sh" flags)
   : >"$pid_file"
   for ((port = fdb_base_port; port < fdb_base_port + ${process_count:-1}; port++)); do
     mkdir -p "$data_directory/$port" "$data_directory/logs"

@@ -23,7 +23,7 @@
 #   DATA_DIRECTORY      the server's data (default ./data)
 #   OUTPUT_DIRECTORY    logs, reports and samples (default ./output)
 #   FDB_CLUSTER_FILE    use an existing FoundationDB instead of machines in HOSTS_FILE
-#   FDB_LAYOUT, FDB_ENGINE, FDB_SERVER_FLAGS   see ../foundationdb-cluster.sh
+#   FDB_LAYOUT, FDB_ENGINE, FDB_SERVER_FLAGS   see ../foundationdb-cluster.sh (default layout: tuned)
 #   FRONTENDS           front ends on each load machine (default 4)
 set -euo pipefail
 if [ $# -lt 3 ]; then
