@@ -15,6 +15,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
+	"github.com/tikv/pd/client/clients/router"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -130,8 +131,7 @@ func (f *feed) subscribeRanges() error {
 	// Going backward keeps the indexes of the remaining ranges valid.
 	for index, current := range slices.Backward(ranges) {
 		ctx, cancel := context.WithTimeout(f.ctx, placementTimeout)
-		//nolint:staticcheck // BatchScanRegions, its replacement, adds nothing for one range.
-		regions, err := f.cluster.store.GetPDClient().ScanRegions(ctx, current.span.Start, current.span.End, regionPageSize)
+		regions, err := f.cluster.store.GetPDClient().BatchScanRegions(ctx, []router.KeyRange{{StartKey: current.span.Start, EndKey: current.span.End}}, regionPageSize)
 		cancel()
 		if err != nil {
 			return err
