@@ -132,7 +132,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
 		ReadClock: config.ReadClock,
-		Witnesses: &witnessclient.Config{DB: config.DB, Dial: dial, Mode: config.WitnessMode, ReadBusyTime: readBusyTime},
+		Witnesses: &witnessclient.Config{DB: config.DB, Dial: dial, Mode: config.WitnessMode, ReadBusyTimes: readBusyTimes},
 	})
 	if err != nil {
 		return nil, err
@@ -167,6 +167,10 @@ func readBusyTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+}
+
+func readBusyTimes() witnessclient.BusyTimes {
+	return witnessclient.BusyTimes{Process: readBusyTime(), Machine: witnessclient.ReadMachineBusyTime()}
 }
 
 // Address returns the advertised address.

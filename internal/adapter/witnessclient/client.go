@@ -34,8 +34,8 @@ type Config struct {
 	Dial func(address string) (*grpc.ClientConn, error)
 	// Mode defaults to ModeAuto.
 	Mode Mode
-	// ReadBusyTime returns the adapter's CPU time divided by its core count. It may be nil.
-	ReadBusyTime func() time.Duration
+	// ReadBusyTimes may be nil, which stands for idle CPUs.
+	ReadBusyTimes func() BusyTimes
 }
 
 // Client implements engine.Witnesses for one incarnation.
@@ -102,13 +102,13 @@ func (c *Client) runMaintenance(ctx context.Context) {
 
 // checkSessions ends the sessions that have timed out, and reports whether every member has one.
 func (c *Client) checkSessions() bool {
-	var busyTime time.Duration
-	if c.config.ReadBusyTime != nil {
-		busyTime = c.config.ReadBusyTime()
+	var busyTimes BusyTimes
+	if c.config.ReadBusyTimes != nil {
+		busyTimes = c.config.ReadBusyTimes()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.policy.measureLoad(time.Now(), busyTime)
+	c.policy.measureLoad(time.Now(), busyTimes)
 	for _, s := range c.sessions {
 		if s != nil && len(s.inFlight) > 0 && time.Since(s.inFlight[0].sendTime) > responseTimeout {
 			s.end(errTimeout)

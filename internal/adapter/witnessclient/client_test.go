@@ -50,26 +50,30 @@ func TestWitnessesAreOffUntilEveryMemberHasRegistered(t *testing.T) {
 
 func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
 	for name, test := range map[string]struct {
-		mode                    Mode
-		lockRate                int
-		storeLatency            time.Duration
-		isSaturated, grantsLock bool
-		expectsWitnesses        bool
+		mode                       Mode
+		lockRate                   int
+		storeLatency               time.Duration
+		processShare, machineShare int64
+		grantsLock                 bool
+		expectsWitnesses           bool
 	}{
-		"low rate":               {lockRate: 800, storeLatency: ms, expectsWitnesses: true},
-		"low rate, faster store": {lockRate: 800, storeLatency: ms / 10},
-		"high rate, slow store":  {lockRate: 4000, storeLatency: 8 * ms, expectsWitnesses: true},
-		"high rate, fast store":  {lockRate: 4000, storeLatency: 3 * ms},
-		"saturated":              {lockRate: 800, storeLatency: 8 * ms, isSaturated: true},
-		"saturated, grants":      {lockRate: 800, storeLatency: 8 * ms, isSaturated: true, grantsLock: true, expectsWitnesses: true},
-		"saturated, always":      {lockRate: 800, storeLatency: 8 * ms, isSaturated: true, mode: ModeAlways, expectsWitnesses: true},
-		"never":                  {lockRate: 800, storeLatency: 8 * ms, mode: ModeNever},
+		"low rate":                {lockRate: 800, storeLatency: ms, expectsWitnesses: true},
+		"low rate, faster store":  {lockRate: 800, storeLatency: ms / 10},
+		"high rate, slow store":   {lockRate: 4000, storeLatency: 8 * ms, expectsWitnesses: true},
+		"high rate, fast store":   {lockRate: 4000, storeLatency: 3 * ms},
+		"saturated":               {lockRate: 800, storeLatency: 8 * ms, processShare: 1},
+		"saturated, grants":       {lockRate: 800, storeLatency: 8 * ms, processShare: 1, grantsLock: true, expectsWitnesses: true},
+		"saturated, always":       {lockRate: 800, storeLatency: 8 * ms, processShare: 1, mode: ModeAlways, expectsWitnesses: true},
+		"high rate, busy machine": {lockRate: 4000, storeLatency: 8 * ms, machineShare: 1},
+		"low rate, busy machine":  {lockRate: 800, storeLatency: 8 * ms, machineShare: 1, expectsWitnesses: true},
+		"never":                   {lockRate: 800, storeLatency: 8 * ms, mode: ModeNever},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				config, startTime := Config{Mode: test.mode}, time.Now()
-				if test.isSaturated {
-					config.ReadBusyTime = func() time.Duration { return time.Since(startTime) }
+				config.ReadBusyTimes = func() BusyTimes {
+					elapsed := int64(time.Since(startTime))
+					return BusyTimes{Process: time.Duration(test.processShare * elapsed), Machine: time.Duration(test.machineShare * elapsed)}
 				}
 				client, group := startClient(t, config, 3)
 				var durableCount atomic.Int64

@@ -30,8 +30,9 @@ const (
 	// The cost of witnesses follows the number of batches, which these intervals bound.
 	batchInterval, highRateBatchInterval = time.Millisecond, 3 * time.Millisecond
 	// highLockRate, in locks a second, selects highRateBatchInterval.
-	highLockRate = 1500
-	// maxUtilization is the share of its cores above which an adapter sends only grants.
+	highLockRate = 1000
+	// maxUtilization is the share of its cores above which an adapter sends only grants. Above
+	// highLockRate it also applies to the whole machine, which may run the store and the witnesses.
 	maxUtilization = 0.75
 	// probeInterval is the longest time without an entry, so that the estimates stay current.
 	probeInterval = 50 * time.Millisecond
@@ -57,16 +58,20 @@ type policy struct {
 	lastAdmitTime time.Time
 
 	isHighRate, isSaturated bool
-	// lockCount counts the calls of admitEntry since measureTime, when the adapter had used busyTime.
+	// lockCount counts the calls of admitEntry since measureTime, when busyTimes was read.
 	lockCount   int
 	measureTime time.Time
-	busyTime    time.Duration
+	busyTimes   BusyTimes
 }
 
-func (p *policy) measureLoad(now time.Time, busyTime time.Duration) {
+func (p *policy) measureLoad(now time.Time, busyTimes BusyTimes) {
 	seconds := now.Sub(p.measureTime).Seconds()
-	p.isHighRate, p.isSaturated = float64(p.lockCount) > highLockRate*seconds, (busyTime-p.busyTime).Seconds() > maxUtilization*seconds
-	p.lockCount, p.measureTime, p.busyTime = 0, now, busyTime
+	busyTime := busyTimes.Process - p.busyTimes.Process
+	if p.isHighRate = float64(p.lockCount) > highLockRate*seconds; p.isHighRate {
+		busyTime = max(busyTime, busyTimes.Machine-p.busyTimes.Machine)
+	}
+	p.isSaturated = busyTime.Seconds() > maxUtilization*seconds
+	p.lockCount, p.measureTime, p.busyTimes = 0, now, busyTimes
 }
 
 func (p *policy) getBatchInterval() time.Duration {
