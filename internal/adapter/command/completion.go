@@ -117,11 +117,6 @@ func (c *Completion) GrantsLock() bool {
 	return len(c.wakeUps) > 0 && !slices.ContainsFunc(c.wakeUps, func(wakeUp *lockwait.WakeUp) bool { return !wakeUp.IsGrant() })
 }
 
-// OnWitnessed implements engine.WriteObserver.
-func (c *Completion) OnWitnessed() {
-	c.notifyWaiters(nil)
-}
-
 // OnSettled implements engine.WriteObserver.
 func (c *Completion) OnSettled(err error) {
 	if c.ownsPermit {

@@ -41,6 +41,7 @@ func (s *stream) takeCheckpointStep(maxBytes int) (request groupcommit.Request, 
 		}
 		// An entry is published before it is settled, so the snapshot has all below the floor.
 		state.nextFloor, state.startTime, state.remaining = settled, time.Now(), s.overlay.ListFrom(state.floor)
+		s.waitForHandOvers()
 	}
 	count := 0
 	for request.Bytes = floorEntryBytes; count < len(state.remaining); count++ {

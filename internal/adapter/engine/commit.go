@@ -48,6 +48,9 @@ func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
 		if mutations = append(mutations, group[index].Step...); group[index].Entry.Sequence != 0 {
 			s.record.Add(&group[index].Entry)
 		}
+		for _, entry := range group[index].CarriedEntries {
+			s.record.Add(&entry)
+		}
 	}
 	mutations = s.record.Finish(mutations, s.engine.lease.Incarnation(), s.engine.format.Load().Limits.ValueBytes)
 	s.commit.Mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: s.marker.Begin, Value: sequence})

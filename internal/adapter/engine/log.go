@@ -47,6 +47,8 @@ type stream struct {
 	engine  *Engine
 	id      uint64
 	overlay overlay.Overlay
+	// handOvers is replaced under logState.mutex.
+	handOvers atomic.Pointer[handOverList]
 
 	// logState.mutex guards these. dirtyElement is nil while the tables hold every
 	// entry; otherwise they hold those below dirtySequence.

@@ -249,7 +249,6 @@ func TestReadRepeatsWhenValueIsReplaced(t *testing.T) {
 // discardObserver calls onDiscarded and ignores the other events.
 type discardObserver struct{ onDiscarded func() }
 
-func (discardObserver) OnWitnessed()      {}
 func (discardObserver) GrantsLock() bool  { return false }
 func (discardObserver) OnPrepared()       {}
 func (discardObserver) OnSettled(error)   {}

@@ -90,6 +90,9 @@ func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
 			return err
 		}
 	}
+	if err := s.waitForHandOvers(); err != nil {
+		return err
+	}
 	if err := s.store.verifyOwnership(); err != nil {
 		return err
 	}

@@ -97,19 +97,17 @@ func (w *writer) answerEarly(grantsLock bool) {
 	case (isLockOnly || grantsLock) && e.reserveWitnesses(request.Bytes, grantsLock):
 		// One commit in each interval may leave early. That is left to the holder's prewrite.
 		request.SkipsCommitInterval = request.SkipsCommitInterval && !isLockOnly
-		w.isWitnessed = true
-		e.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), func() { w.onWitnessed(isLockOnly) })
+		if w.isWitnessed = true; !isLockOnly {
+			w.handOver = &handOver{outcome: write{done: make(chan struct{})}, updates: w.batch.Updates, request: request}
+		}
+		e.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), w.onWitnessed)
 	}
 }
 
-func (w *writer) onWitnessed(isLockOnly bool) {
-	switch {
-	case w.region.engine.checkLease() != nil:
-		// After a long pause the quorum can consist of replaced witnesses, which no recovery seals.
-	case isLockOnly:
+func (w *writer) onWitnessed() {
+	// After a long pause the quorum can consist of replaced witnesses, which no recovery seals.
+	if w.region.engine.checkLease() == nil {
 		w.completeEarly()
-	default:
-		w.answerGrantedWaiters()
 	}
 }
 
@@ -120,24 +118,6 @@ func (w *writer) completeEarly() {
 		earlyAnswers.Inc()
 		SendSignal(w.request.Signal)
 	}
-}
-
-// answerGrantedWaiters leaves every other answer about the write's keys to its store commit.
-func (w *writer) answerGrantedWaiters() {
-	w.completionMutex.Lock()
-	defer w.completionMutex.Unlock()
-	if w.isCompleted {
-		return
-	}
-	// Reads take no latches, and would still find the released lock and the older version.
-	r := w.region
-	r.mutex.Lock()
-	for _, update := range w.batch.Updates {
-		r.markPending(&w.write, update.Key, 0)
-	}
-	r.mutex.Unlock()
-	earlyAnswers.Inc()
-	w.observer.OnWitnessed()
 }
 
 // settleWitnessed takes the outcome of the store commit of a witnessed write, and returns that of the write.

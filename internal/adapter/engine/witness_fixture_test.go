@@ -148,23 +148,27 @@ type grantObserver struct {
 	answered chan struct{}
 }
 
-func (grantObserver) OnPrepared()       {}
-func (grantObserver) OnDiscarded()      {}
-func (grantObserver) GrantsLock() bool  { return true }
-func (g grantObserver) OnWitnessed()    { g.answered <- struct{}{} }
-func (grantObserver) OnSettled(error)   {}
-func (grantObserver) OnCompleted(error) {}
+func (grantObserver) OnPrepared()         {}
+func (grantObserver) OnDiscarded()        {}
+func (grantObserver) GrantsLock() bool    { return true }
+func (grantObserver) OnSettled(error)     {}
+func (g grantObserver) OnCompleted(error) { g.answered <- struct{}{} }
 
-// startHandOver commits "new" to "row" at 25 and grants its lock to transaction 30, with
-// the store commit held. It returns once the waiter is answered.
-func (c *witnessedCluster) startHandOver() (release <-chan error, hold *faultkv.Hold) {
-	observer, key := grantObserver{make(chan struct{}, 1)}, []byte("row")
+// startHandOver commits "new" to "row" and otherKeys at commitTS, and grants the lock of "row" to
+// transaction commitTS+5, with the store commit held. It returns once the waiter is answered.
+func (c *witnessedCluster) startHandOver(commitTS uint64, otherKeys ...string) (release <-chan error, hold *faultkv.Hold) {
+	observer, keys := grantObserver{make(chan struct{}, 1)}, [][]byte{[]byte("row")}
+	for _, key := range otherKeys {
+		keys = append(keys, []byte(key))
+	}
 	hold = c.faults.HoldCommit(nil, faultkv.BeforeStore)
 	c.t.Cleanup(hold.Release)
 	release = startAsync(func() error {
-		return c.Write(context.Background(), WriteOptions{Keys: [][]byte{key}, Observer: observer}, func(w mvcc.Writer) error {
-			w.PutRecord(key, makePut(25, "new"))
-			w.PutLock(key, makePessimisticLock(30))
+		return c.Write(context.Background(), WriteOptions{Keys: keys, Observer: observer}, func(w mvcc.Writer) error {
+			for _, key := range keys {
+				w.PutRecord(key, makePut(commitTS, "new"))
+			}
+			w.PutLock(keys[0], makePessimisticLock(commitTS+5))
 			return nil
 		})
 	})

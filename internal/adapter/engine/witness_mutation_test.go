@@ -76,8 +76,8 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "early answer without the lease", File: "witness.go", Test: "TestPausedOwnerIgnoresQuorumOfReplacedWitnesses",
-			Original:    "w.region.engine.checkLease() != nil",
-			Replacement: "false",
+			Original:    "w.region.engine.checkLease() == nil",
+			Replacement: "true",
 		},
 		{
 			Name: "fenced witnessed entry is reported as not applied", File: "witness.go", Test: "TestFencedCommitOfWitnessedEntryHasUnknownOutcome",
@@ -100,14 +100,49 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
-			Name: "read passes a witnessed hand-over", File: "witness.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
-			Original:    "r.markPending(&w.write, update.Key, 0)",
-			Replacement: "_ = update",
+			Name: "read passes a witnessed hand-over", File: "read.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "s.waitForHandOvers()",
+			Replacement: "error(nil)",
 		},
 		{
-			Name: "release is answered with its grant", File: "witness.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
-			Original:    "w.onWitnessed(isLockOnly)",
-			Replacement: "w.onWitnessed(true)",
+			Name: "scan passes a witnessed hand-over", File: "handover.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "!s.hasScanned && len(s.states) > 0",
+			Replacement: "true",
+		},
+		{
+			Name: "release is answered with its grant", File: "handover.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "case w.handOver != nil:",
+			Replacement: "case false:",
+		},
+		{
+			Name: "write without changes passes a witnessed hand-over", File: "handover.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "case len(w.carried) > 0:",
+			Replacement: "case false:",
+		},
+		{
+			Name: "error passes a witnessed hand-over", File: "handover.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "prepareErr == nil && ",
+			Replacement: "",
+		},
+		{
+			Name: "bulk write passes a witnessed hand-over", File: "handover.go", Test: "TestHandOverAnswersOnlyTheWaiterBeforeTheStore",
+			Original:    "!options.IsBulk && ",
+			Replacement: "",
+		},
+		{
+			Name: "write lands without the hand-over that it saw", File: "write.go", Test: "TestWriteThatOvertakesWitnessedHandOversCarriesThem",
+			Original:    "w.carryEntries()",
+			Replacement: "",
+		},
+		{
+			Name: "write carries only the latest hand-over", File: "handover.go", Test: "TestWriteThatOvertakesWitnessedHandOversCarriesThem",
+			Original:    " || slices.ContainsFunc(latest.request.CarriedEntries, h.hasEntry)",
+			Replacement: "",
+		},
+		{
+			Name: "checkpoint takes a hand-over that the log lacks", File: "checkpoint.go", Test: "TestCheckpointWaitsForWitnessedHandOver",
+			Original:    "s.waitForHandOvers()",
+			Replacement: "",
 		},
 		{
 			Name: "witnesses are used before the header needs them", File: "log.go", Test: "TestWitnessesAreUsedOnlyWhileTheHeaderNeedsThem",

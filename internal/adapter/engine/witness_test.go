@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -266,34 +268,78 @@ func TestCloseWaitsUntilTheStoreHasWitnessedLock(t *testing.T) {
 	})
 }
 
+// restore returns the owner of a backup that is taken now and restored.
+func (c *witnessedCluster) restore() *owner {
+	successor, ctx := c.crash(), c.t.Context()
+	require.NoError(c.t, witnessproto.Transact(ctx, c.store, func(tx *kv.Transaction) error { return witness.DetachStore(ctx, tx) }))
+	return successor
+}
+
 func TestRestoredStoreRecoversWithoutWitnesses(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		// The store is in the state of a backup from before the hand-over.
-		c.startHandOver()
-		successor := c.crash()
-		require.NoError(t, witnessproto.Transact(t.Context(), c.store, func(tx *kv.Transaction) error { return witness.DetachStore(t.Context(), tx) }))
-		require.Zero(t, successor.getLockStartTS("row"))
-		require.Equal(t, "old", successor.getAt("row", 40))
+		c.startHandOver(25)
+		restored := c.restore()
+		require.Zero(t, restored.getLockStartTS("row"))
+		require.Equal(t, "old", restored.getAt("row", 40))
 	})
 }
 
 func TestHandOverAnswersOnlyTheWaiterBeforeTheStore(t *testing.T) {
+	for name, run := range map[string]func(c *witnessedCluster) bool{
+		"get": func(c *witnessedCluster) bool { return c.getAt("row", 40) == "new" },
+		"scan": func(c *witnessedCluster) bool {
+			keys, err := c.scanKeys(mvcc.ScanOptions{Timestamp: 40}, func() {})
+			return err == nil && len(keys) == 1
+		},
+		"write without changes": func(c *witnessedCluster) bool { return c.write("row", func(mvcc.Writer, []byte) {}) == nil },
+		"refused write": func(c *witnessedCluster) bool {
+			return errors.Is(c.Write(c.t.Context(), WriteOptions{Keys: [][]byte{[]byte("row")}}, func(mvcc.Writer) error { return io.EOF }), io.EOF)
+		},
+		"bulk write": func(c *witnessedCluster) bool { return c.putInBulk("row", 35, "newer") == nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+				released, hold := c.startHandOver(25)
+				isCorrect := startAsync(func() bool { return run(c) })
+				requireBlocked(t, released)
+				requireBlocked(t, isCorrect)
+				require.Equal(t, "absent", c.getAt("other", 40))
+				hold.Release()
+				require.NoError(t, receive(t, released))
+				require.True(t, receive(t, isCorrect))
+			})
+		})
+	}
+}
+
+func TestWriteThatOvertakesWitnessedHandOversCarriesThem(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		released, hold := c.startHandOver()
-		read, locked := startAsync(func() string { return c.getAt("row", 40) }), c.startLock("row", 30)
-		requireBlocked(t, released)
-		requireBlocked(t, read)
-		requireBlocked(t, locked)
+		c.startHandOver(25, "secondary")
+		c.startHandOver(35, "other")
+		// A waiting command without changes does not delay the holder's.
+		requireBlocked(t, startAsync(func() error { return c.write("other", func(mvcc.Writer, []byte) {}) }))
+		require.NoError(t, receive(t, startAsync(func() error { return c.put("other", 45, "newer") })))
+		restored := c.restore()
+		require.Equal(t, "newer", restored.getAt("other", 50))
+		require.Equal(t, "new", restored.getAt("secondary", 50))
+		require.EqualValues(t, 40, restored.getLockStartTS("row"))
+		restored.checkStore()
+	})
+}
+
+func TestCheckpointWaitsForWitnessedHandOver(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		_, hold := c.startHandOver(25)
+		checkpointed := startAsync(func() error { return c.Checkpoint(t.Context()) })
+		requireBlocked(t, checkpointed)
 		hold.Release()
-		require.NoError(t, receive(t, released))
-		require.Equal(t, "new", receive(t, read))
-		require.NoError(t, receive(t, locked))
+		require.NoError(t, receive(t, checkpointed))
 	})
 }
 
 func TestWitnessedHandOverSurvivesCrash(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		c.startHandOver()
+		c.startHandOver(25)
 		successor := c.crash()
 		require.EqualValues(t, 30, successor.getLockStartTS("row"))
 		require.Equal(t, "new", successor.getAt("row", 40))

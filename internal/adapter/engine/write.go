@@ -43,10 +43,8 @@ type WriteObserver interface {
 	// OnDiscarded is called instead of OnPrepared when the command ends in that way.
 	OnDiscarded()
 	// GrantsLock is called after OnPrepared. It reports whether the write hands a lock to a waiter.
+	// If so, OnSettled and OnCompleted can come once witnesses have it, before its PendingWrite ends.
 	GrantsLock() bool
-	// OnWitnessed may be called before OnSettled of a write that grants a lock, once
-	// the write can no longer be lost.
-	OnWitnessed()
 	// OnSettled is called with the outcome of a PendingWrite's commit, before it is published.
 	OnSettled(err error)
 	// OnCompleted follows OnSettled once the latches are released, before WriteOptions.Signal.
@@ -71,6 +69,10 @@ type writer struct {
 	request groupcommit.Request
 	// isWitnessed means that a copy of the request's entry has left for the witnesses.
 	isWitnessed bool
+	// handOver is set for a witnessed write that changes more than pessimistic locks.
+	handOver *handOver
+	// carried holds the hand-overs that the write has seen and has not waited for.
+	carried handOverList
 	// completionMutex guards isCompleted. The store and the witnesses race to set it.
 	completionMutex sync.Mutex
 	isCompleted     bool
@@ -129,7 +131,7 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 		}
 	}()
 
-	err = w.prepare(rule)
+	err = w.orderAfterHandOvers(options, w.prepare(rule))
 	w.countLookups(err)
 	if leaseErr := w.store.verifyOwnership(); leaseErr != nil {
 		err = leaseErr
@@ -141,12 +143,13 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 	default:
 		options.Observer.OnDiscarded()
 	}
-	if err != nil || len(w.batch.Updates) == 0 {
+	if err != nil {
 		return pending, err
 	}
-	isHandedOff = true
-	w.commit(options)
-	return PendingWrite{region: r, write: &w.write}, nil
+	if isHandedOff = len(w.batch.Updates) > 0; isHandedOff {
+		w.commit(options)
+	}
+	return w.getPendingWrite(), nil
 }
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
@@ -242,6 +245,7 @@ func (w *writer) commit(options WriteOptions) {
 		e.bulk.Submit(w.request)
 	} else {
 		w.request.SkipsCommitInterval = options.SkipsCommitInterval
+		w.carryEntries()
 		w.answerEarly(w.observer != nil && w.observer.GrantsLock())
 		e.foreground.Submit(w.request)
 	}
@@ -252,6 +256,9 @@ func (w *writer) onCommitted(version kv.Version, err error) {
 		err = w.settleWitnessed(err)
 	}
 	w.completeOnce(version, err)
+	if w.handOver != nil {
+		w.region.stream.endHandOver(w.handOver, err)
+	}
 }
 
 // completeOnce publishes the request, unless that was done before. version is 0 until the store commit is settled.
@@ -260,6 +267,9 @@ func (w *writer) completeOnce(version kv.Version, err error) (isFirst bool) {
 	defer w.completionMutex.Unlock()
 	s := &w.region.stream
 	if isFirst, w.isCompleted = !w.isCompleted, true; isFirst && err == nil {
+		if w.handOver != nil && version == 0 {
+			s.addHandOver(w.handOver)
+		}
 		s.publish(&w.request, version, w.wasUnlocked)
 	}
 	if version != 0 || err != nil {

@@ -15,6 +15,8 @@ type Request struct {
 	// Step is written as it is, and Entry, unless its Sequence is 0, into the log.
 	Step  mvcc.Step
 	Entry commitlog.Entry
+	// CarriedEntries are earlier entries, in flight in other requests, that must not land after Entry.
+	CarriedEntries []commitlog.Entry
 	// Bytes is what the request adds to the size of a commit.
 	Bytes int
 	// SkipsCommitInterval makes the group leave at once, at most once in each Config.Interval.
