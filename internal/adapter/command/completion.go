@@ -114,7 +114,10 @@ func (c *Completion) OnDiscarded() {
 
 // GrantsLock implements engine.WriteObserver. Any other answer to a waiter must wait for the store.
 func (c *Completion) GrantsLock() bool {
-	return len(c.wakeUps) > 0 && !slices.ContainsFunc(c.wakeUps, func(wakeUp *lockwait.WakeUp) bool { return !wakeUp.IsGrant() })
+	return len(c.wakeUps) > 0 && !slices.ContainsFunc(c.wakeUps, func(wakeUp *lockwait.WakeUp) bool {
+		// LockOnlyIfExists can succeed without a lock, and no prewrite of the key then carries the release.
+		return !wakeUp.IsGrant() || wakeUp.GetFairWaiter().Request.LockOnlyIfExists
+	})
 }
 
 // OnSettled implements engine.WriteObserver.

@@ -86,6 +86,14 @@ func (s *snapshot) waitForHandOvers() error {
 	return seen.waitForStore(&s.store)
 }
 
+// Prefetch implements mvcc.KeyReader. It waits for the hand-overs of s.states, which keyReader.Prefetch drops.
+func (s *snapshot) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
+	if err := s.region.stream.listHandOvers().selectSeen(&s.keyReader).waitForStore(&s.store); err != nil {
+		return err
+	}
+	return s.keyReader.Prefetch(keys, depth)
+}
+
 // orderAfterHandOvers follows prepare, and returns its error or that of a wait.
 func (w *writer) orderAfterHandOvers(options WriteOptions, prepareErr error) error {
 	unsettled := w.region.stream.listHandOvers()

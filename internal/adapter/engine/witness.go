@@ -85,14 +85,24 @@ func (w *writer) changesOnlyPessimisticLocks() bool {
 	})
 }
 
+// removesLock reports whether the loss of the write would revive a lock. Its transaction
+// could then prewrite over a later commit without a conflict check.
+func (w *writer) removesLock() bool {
+	return slices.ContainsFunc(w.batch.Updates, func(update mvcc.KeyUpdate) bool { return update.HasLockChange && update.Lock == nil })
+}
+
 // answerEarly lets a pessimistic lock be answered before its store commit, which follows in any case.
 func (w *writer) answerEarly(grantsLock bool) {
 	e, request := w.region.engine, &w.request
 	if request.Entry.Sequence == 0 || len(request.Step) > 0 {
 		return
 	}
+	if len(request.CarriedEntries) > 0 && len(w.batch.Updates) < len(w.states) {
+		// The answer can reveal a hand-over of an unchanged key, which no later prewrite carries.
+		return
+	}
 	switch isLockOnly := w.changesOnlyPessimisticLocks(); {
-	case isLockOnly && e.config.KeepPessimisticLocksInMemory:
+	case isLockOnly && e.config.KeepPessimisticLocksInMemory && !w.removesLock():
 		w.completeEarly()
 	case (isLockOnly || grantsLock) && e.reserveWitnesses(request.Bytes, grantsLock):
 		// One commit in each interval may leave early. That is left to the holder's prewrite.
