@@ -55,7 +55,7 @@ One reader thread or no histograms saved it 5 to 10%; reused iterators nothing c
 | storage cores | 3.8 | 4.4, 4.4 |
 | storage writes, MB/s | 358 | 270, 289 |
 
-So `tuned` moves CPU from the stateless processes to storage, and saved bytes only at the higher rate. With 9 storage processes it
+So `tuned` moves CPU from the stateless processes to storage, and saved bytes only at the higher rate. With 9 storage processes, and our throttle off, it
 took 5.1 cores and 330 MB/s, and fell behind in the last seconds, for a reason that was not found.
 
 No run at 12,000/s was clean. `stock` ended with four lock wait timeouts in `bill`, probably because 2 million rows make the
