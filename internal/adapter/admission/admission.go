@@ -4,11 +4,13 @@ package admission
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
@@ -30,6 +32,8 @@ const (
 	BulkRead
 	// BulkFinish is Finish on many keys. It shares Bulk's window, but not its budget.
 	BulkFinish
+	// queued is the new work that waits at the gate, before it is admitted to its own class.
+	queued
 	classCount
 )
 
@@ -38,6 +42,9 @@ const (
 	commandOverheadBytes = 8 << 10
 	// keyOverheadBytes is charged for the working state of each key.
 	keyOverheadBytes = 256
+
+	// maxGateWait is well below the 30 s for which client-go waits for a response.
+	maxGateWait = 10 * time.Second
 
 	// A window bounds the cost of the bulk commands that run beside a busy
 	// foreground. See journal/bulk-work.md.
@@ -55,6 +62,7 @@ var classes = [classCount]struct {
 	Bulk:       {"bulk", 256 << 20},
 	BulkRead:   {"bulk_read", 128 << 20},
 	BulkFinish: {"bulk_finish", 256 << 20},
+	queued:     {"queued", 128 << 20},
 }
 
 // IsBulk reports whether the class's commands wait for a window.
@@ -94,12 +102,14 @@ type Controller struct {
 		_ [48]byte
 	}
 	// queues has nil for the foreground's classes.
-	queues [classCount]*windowQueue
+	queues                    [classCount]*windowQueue
+	gate                      *gate
+	writeLatency, intakeDelay latencySamples
 }
 
 // NewController returns a Controller with nothing in progress.
 func NewController() *Controller {
-	c := &Controller{}
+	c := &Controller{gate: newGate()}
 	for class, limits := range classes {
 		c.budgets[class].Capacity = limits.budgetBytes
 	}
@@ -119,46 +129,120 @@ func (c *Controller) getForegroundBytes() int64 {
 	return c.GetUsedBytes(Read) + c.GetUsedBytes(Write) + c.GetUsedBytes(Finish)
 }
 
-// Permit is what an admitted command holds until it ends.
-type Permit struct {
-	budget *fairshare.Budget
-	share  *fairshare.Share
-	size   int64
-	// window is nil for a foreground command, and otherwise has granted weight.
-	window *window
-	weight int64
+// Command describes a command to Admit.
+type Command struct {
+	Class      Class
+	Keys       [][]byte
+	ValueBytes int
+	// NewWorkTS is the start timestamp of a transaction that is not known to hold
+	// locks, and otherwise 0. In overload such commands wait, oldest first.
+	NewWorkTS uint64
+	// NoWait makes Admit return engine.ErrWouldBlock instead of waiting.
+	NoWait bool
 }
 
-// Admit reserves a command's budget and, if class is bulk, waits for its window.
-func (c *Controller) Admit(ctx context.Context, class Class, keys [][]byte, valueBytes int) (p Permit, err error) {
-	p = Permit{budget: &c.budgets[class].Budget, size: int64(commandOverheadBytes + ComputeRequestBytes(keys, valueBytes))}
-	if client, isKnown := ctx.Value(clientKey{}).(*Client); isKnown {
-		p.share = &client.shares[class]
+// Permit is what an admitted command holds until it ends.
+type Permit struct {
+	controller *Controller
+	class      Class
+	share      *fairshare.Share
+	size       int64
+	// weight is a bulk command's part of its window, and slot a foreground command's part of the gate.
+	weight int64
+	slot   slot
+	// startTime is set for the class Write.
+	startTime time.Time
+}
+
+// Admit reserves a command's budget. A bulk command waits for its window, and new work for the gate.
+func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error) {
+	size := int64(commandOverheadBytes + ComputeRequestBytes(command.Keys, command.ValueBytes))
+	if command.Class.IsBulk() {
+		return c.admitBulk(ctx, command, size) // A window bounds the working state itself.
 	}
-	queue := c.queues[class]
-	if queue == nil { // A window bounds the working state itself.
-		p.size += int64(keyOverheadBytes * len(keys))
+	held, err := c.passGate(ctx, command, size)
+	if err != nil {
+		return Permit{}, err
 	}
-	if !p.budget.TryAcquire(p.share, p.size) {
-		refusedCounter.WithLabelValues(classes[class].name).Inc()
-		return Permit{}, regionerror.NewBusy()
+	p, err := c.reserveBudget(ctx, command.Class, size+int64(keyOverheadBytes*len(command.Keys)))
+	if err != nil {
+		c.gate.leave(held)
+		return Permit{}, err
 	}
-	if queue != nil {
-		if p.weight, err = queue.acquire(ctx, keys, valueBytes); err != nil {
-			p.Release()
-			return Permit{}, err
-		}
-		p.window = queue.window
+	if p.slot = held; command.Class == Write {
+		p.startTime = time.Now()
 	}
 	return p, nil
 }
 
+func (c *Controller) reserveBudget(ctx context.Context, class Class, size int64) (Permit, error) {
+	p := Permit{controller: c, class: class, size: size}
+	if client, isKnown := ctx.Value(clientKey{}).(*Client); isKnown {
+		p.share = &client.shares[class]
+	}
+	if !c.budgets[class].TryAcquire(p.share, size) {
+		return Permit{}, refuseCommand(class)
+	}
+	return p, nil
+}
+
+func refuseCommand(class Class) error {
+	refusedCounter.WithLabelValues(classes[class].name).Inc()
+	return regionerror.NewBusy()
+}
+
+func (c *Controller) admitBulk(ctx context.Context, command Command, size int64) (Permit, error) {
+	if command.NoWait {
+		return Permit{}, engine.ErrWouldBlock
+	}
+	p, err := c.reserveBudget(ctx, command.Class, size)
+	if err != nil {
+		return Permit{}, err
+	}
+	weight, err := c.queues[command.Class].acquire(ctx, command.Keys, command.ValueBytes)
+	if err != nil {
+		p.Release()
+		return Permit{}, err
+	}
+	p.weight = weight
+	return p, nil
+}
+
+func (c *Controller) passGate(ctx context.Context, command Command, size int64) (slot, error) {
+	if held, hasEntered := c.gate.tryEnter(command.NewWorkTS != 0); hasEntered {
+		return held, nil
+	} else if command.NoWait {
+		return slot{}, engine.ErrWouldBlock
+	}
+	p, err := c.reserveBudget(ctx, queued, size)
+	if err != nil {
+		return slot{}, err
+	}
+	defer p.Release()
+	waiter, timeout := c.gate.enqueue(command.NewWorkTS), time.NewTimer(maxGateWait)
+	defer timeout.Stop()
+	select {
+	case held := <-waiter.granted:
+		return held, nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-timeout.C:
+		err = refuseCommand(queued)
+	}
+	c.gate.cancel(waiter)
+	return slot{}, err
+}
+
 // Release must be called once for each Permit that Admit returned without an error.
 func (p Permit) Release() {
-	if p.window != nil {
-		p.window.capacity.Release(p.weight)
+	c := p.controller
+	if p.weight != 0 {
+		c.queues[p.class].capacity.Release(p.weight)
+	} else if p.class == Write {
+		c.writeLatency.add(time.Since(p.startTime))
 	}
-	p.budget.Release(p.share, p.size)
+	c.budgets[p.class].Release(p.share, p.size)
+	c.gate.leave(p.slot)
 }
 
 // ComputeRequestBytes returns the size of a command's keys and values.

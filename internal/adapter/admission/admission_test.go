@@ -12,12 +12,12 @@ func TestOneClientExhaustsNoBudget(t *testing.T) {
 		controller, admittedCount := NewController(), 0
 		for range connectionCount {
 			greedy := WithClient(t.Context(), &Client{})
-			for _, err := controller.Admit(greedy, class, nil, 0); err == nil; _, err = controller.Admit(greedy, class, nil, 0) {
+			for _, err := controller.Admit(greedy, Command{Class: class}); err == nil; _, err = controller.Admit(greedy, Command{Class: class}) {
 				admittedCount++
 			}
 		}
 		require.Greater(t, admittedCount, 10_000)
-		_, err := controller.Admit(WithClient(t.Context(), &Client{}), class, nil, 0)
+		_, err := controller.Admit(WithClient(t.Context(), &Client{}), Command{Class: class})
 		require.NoError(t, err)
 	}
 }

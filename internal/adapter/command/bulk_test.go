@@ -24,7 +24,7 @@ const (
 func (f *fixture) holdPermit(class admission.Class, byteCount int) admission.Permit {
 	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
 	defer cancel()
-	permit, err := f.admission.Admit(ctx, class, nil, byteCount)
+	permit, err := f.admission.Admit(ctx, admission.Command{Class: class, ValueBytes: byteCount})
 	require.NoError(f.t, err)
 	return permit
 }

@@ -28,6 +28,8 @@ type writeCommand struct {
 	keys       [][]byte
 	valueBytes int
 	class      admission.Class
+	// newWorkTS is admission.Command.NewWorkTS.
+	newWorkTS uint64
 	// lockTS, unless 0, raises max_ts before the rule runs. It is a timestamp that
 	// the client took from a lock.
 	lockTS uint64
@@ -68,7 +70,8 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()
 	}
-	permit, err := s.admitCommand(ctx, command.Options, command.class, command.keys, command.valueBytes)
+	permit, err := s.admission.Admit(ctx, admission.Command{
+		Class: command.class, Keys: command.keys, ValueBytes: command.valueBytes, NewWorkTS: command.newWorkTS, NoWait: command.NoWait})
 	if err != nil {
 		return nil, err
 	}

@@ -71,11 +71,13 @@ func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
 	}
 	l.command.returnsValues = l.request.ReturnValues
 	l.command.skipsCommitInterval = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
-	l.command.Options = options
+	if l.command.Options = options; l.request.IsFirstLock {
+		l.command.newWorkTS = l.request.StartVersion
+	}
 	// A waiter holds no latch and no admission budget.
 	for err = l.attempt(ctx); err == nil && l.waiter != nil; {
 		waiter := l.waiter
-		l.waiter = nil
+		l.waiter, l.command.newWorkTS = nil, 0
 		switch outcome := l.service.waits.Wait(ctx, waiter); outcome.Kind {
 		case lockwait.Resumed:
 			err = l.attempt(ctx)

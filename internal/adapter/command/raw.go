@@ -174,7 +174,7 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	}
 	command.MaxEntryBytes = s.config.MaxEntryBytes
 	valueBytes := admission.ComputeRequestBytes(command.Values, 0)
-	permit, err := s.admission.Admit(ctx, admission.Write, command.Keys, valueBytes)
+	permit, err := s.admission.Admit(ctx, admission.Command{Class: admission.Write, Keys: command.Keys, ValueBytes: valueBytes})
 	if err != nil {
 		return err
 	}

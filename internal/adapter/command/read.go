@@ -21,6 +21,8 @@ type readCommand struct {
 	keys   [][]byte
 	class  admission.Class
 	lookup ownership.LookupOptions
+	// newWorkTS is admission.Command.NewWorkTS.
+	newWorkTS uint64
 	// options.NoWait applies to all steps of the command.
 	options engine.ReadOptions
 }
@@ -32,7 +34,7 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 		command.class = admission.BulkRead
 	}
 	options := Options{NoWait: command.options.NoWait}
-	permit, err := s.admitCommand(ctx, options, command.class, command.keys, 0)
+	permit, err := s.admission.Admit(ctx, admission.Command{Class: command.class, Keys: command.keys, NewWorkTS: command.newWorkTS, NoWait: options.NoWait})
 	if err != nil {
 		return err
 	}
@@ -67,8 +69,13 @@ func (s *Service) readAt(
 	// Without locks or a fixed timestamp, only one store snapshot keeps several
 	// keys consistent with each other.
 	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
+	// A read does not say whether its transaction holds locks. If so, its age lets it pass new transactions.
+	newWorkTS := ts
+	if ts == mvcc.MaxTimestamp {
+		newWorkTS = s.timestamps.latest.Load()
+	}
 	return s.read(ctx, readCommand{
-		context: request, keys: keys, lookup: ownership.LookupOptions{Key: firstKey, ReadTS: ts},
+		context: request, keys: keys, newWorkTS: newWorkTS, lookup: ownership.LookupOptions{Key: firstKey, ReadTS: ts},
 		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, NoWait: options.NoWait},
 	}, rule)
 }

@@ -85,6 +85,7 @@ func NewService(config Config) (*Service, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, admission: admission.NewController(), waits: lockwait.NewManager(), claims: newClaimTable(), stopBackground: cancel}
 	s.timestamps.getTimestamp = config.GetTimestamp
+	s.background.Go(func() { s.admission.RunOverloadControl(ctx) })
 	s.background.Go(func() { s.timestamps.runProbes(ctx) })
 	s.background.Go(func() {
 		s.waits.Detector.RunClient(ctx, deadlock.Config{Locate: s.locateDetector, Dial: config.Dial})
@@ -95,6 +96,11 @@ func NewService(config Config) (*Service, error) {
 // RegisterDeadlockService adds kvproto's deadlock service to the adapter's server.
 func (s *Service) RegisterDeadlockService(server *grpc.Server) {
 	s.waits.Detector.RegisterService(server)
+}
+
+// RecordIntakeDelay reports how long a message has waited before its commands could start.
+func (s *Service) RecordIntakeDelay(delay time.Duration) {
+	s.admission.RecordIntakeDelay(delay)
 }
 
 // Close stops the background work.
@@ -148,13 +154,6 @@ func (s *Service) runWithOptions(
 	}
 	s.config.Regions.RecordRequest(region, lookup)
 	return err
-}
-
-func (s *Service) admitCommand(ctx context.Context, options Options, class admission.Class, keys [][]byte, valueBytes int) (admission.Permit, error) {
-	if options.NoWait && class.IsBulk() {
-		return admission.Permit{}, engine.ErrWouldBlock
-	}
-	return s.admission.Admit(ctx, class, keys, valueBytes)
 }
 
 func (s *Service) validateTimestamp(ctx context.Context, options Options, ts uint64, drift time.Duration) error {

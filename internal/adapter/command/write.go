@@ -84,6 +84,9 @@ func newPrewriteCommand(request *kvrpcpb.PrewriteRequest) (writeCommand, error) 
 	}
 	command, err := newLockingCommand("prewrite", request.Context, mutations)
 	command.skipsCommitInterval = isLateInTransaction(request.StartVersion, request.ForUpdateTs)
+	if request.ForUpdateTs == 0 && request.TryOnePc {
+		command.newWorkTS = request.StartVersion
+	}
 	if isPartOfLargeTransaction(request, command) {
 		command.class = admission.Bulk
 	}

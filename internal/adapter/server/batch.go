@@ -14,6 +14,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 const (
@@ -74,8 +75,10 @@ func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 // their responses and returns io.EOF.
 func (b *batchStream) receive() error {
 	var message tikvpb.BatchCommandsRequest
+	backlog := backlogMeter{connection: transport.GetConnection(b.ctx), recordDelay: b.service.RecordIntakeDelay}
 	for {
 		message = tikvpb.BatchCommandsRequest{Requests: message.Requests[:0], RequestIds: message.RequestIds[:0]}
+		backlog.beginReceive()
 		if err := b.stream.RecvMsg(&message); err != nil {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
@@ -85,7 +88,9 @@ func (b *batchStream) receive() error {
 			return err
 		}
 		startTime := time.Now()
+		backlog.endReceive(startTime)
 		b.service.throttle.wait(startTime)
+		backlog.recordStart()
 		// As in TiKV, a request without an id is dropped.
 		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {
 			b.reserve()

@@ -116,6 +116,9 @@ func (c *Connection) GetState(create func() any) any {
 	return c.state
 }
 
+// GetReceivedBytes returns the count of bytes read so far.
+func (c *Connection) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
+
 // GetSentBytes returns the count of bytes written so far.
 func (c *Connection) GetSentBytes() int64 { return c.sentBytes.Load() }
 

@@ -1,0 +1,205 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+)
+
+// See journal/overload.md for these values.
+const (
+	tickInterval = 100 * time.Millisecond
+	// The gate becomes active when the moving average of loadSample.latency has exceeded
+	// overloadLatency for overloadDuration, and inactive when nothing has been queued for idleDuration.
+	overloadLatency    = 25 * time.Millisecond
+	smoothingTickCount = 8
+	overloadDuration   = 3 * time.Second
+	idleDuration       = 5 * time.Second
+
+	// The limit is adjusted until that mean is latencyFactor times its value without
+	// load, or minTargetLatency if that is more.
+	latencyFactor    = 3
+	minTargetLatency = 20 * time.Millisecond
+	// A target outlasts the gate's activity by targetLifetime, so that a store that
+	// is slow at any load is rarely probed.
+	targetLifetime = time.Minute
+	// maxLimitStep bounds the factor by which one tick changes the limit.
+	maxLimitStep = 1.25
+
+	// A probe measures the latency without load, with a limit of 0. Probes start at
+	// multiples of probeInterval on the wall clock, so that all adapters relieve the
+	// store together. One ends after probeTickCount ticks that began with at most
+	// drainedCommandCount small writes running, or after maxProbeDuration.
+	probeInterval       = 10 * time.Second
+	probeTickCount      = 2
+	drainedCommandCount = 8 * minNewCommandCount
+	maxProbeDuration    = 3 * time.Second
+
+	// generationInterval is the time after which a running command may stop counting.
+	generationInterval = time.Second
+)
+
+var (
+	queuedGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "kvbridge_command_overload_queued", Help: "Commands of transactions without locks that wait because the adapter is overloaded."})
+	limitGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "kvbridge_command_overload_limit", Help: "Running commands at which new work waits, or 0 without overload."})
+)
+
+// latencySamples accumulates durations between two ticks.
+type latencySamples struct {
+	count, total atomic.Int64
+}
+
+func (s *latencySamples) add(duration time.Duration) {
+	s.total.Add(int64(duration))
+	s.count.Add(1)
+}
+
+// takeMean returns 0 if there is no sample.
+func (s *latencySamples) takeMean() time.Duration {
+	if count := s.count.Swap(0); count > 0 {
+		return time.Duration(s.total.Swap(0) / count)
+	}
+	return 0
+}
+
+// overloadControl moves the backlog of a lasting overload from the queues that all
+// commands share, in the adapter and the store, to the gate. Locks are then held
+// about as briefly as without overload.
+type overloadControl struct {
+	gate *gate
+	// latency is the moving average while the gate is inactive.
+	latency time.Duration
+	// overloadStart is the first of the consecutive slow ticks of an inactive gate, or zero.
+	overloadStart time.Time
+	// lastQueued is the latest tick with a queued command.
+	lastQueued time.Time
+	lastTick   time.Time
+	limit      float64
+	target     time.Duration
+	// probe is nil between probes.
+	probe *latencyProbe
+}
+
+type latencyProbe struct {
+	start            time.Time
+	minLatency       time.Duration
+	isDrained        bool
+	drainedTickCount int
+}
+
+// RunOverloadControl holds new work back during lasting overload, until ctx ends.
+func (c *Controller) RunOverloadControl(ctx context.Context) {
+	control := overloadControl{gate: c.gate}
+	defer control.deactivate()
+	for clock.Sleep(ctx, tickInterval) == nil {
+		sample := loadSample{
+			latency: c.writeLatency.takeMean(), intakeDelay: c.intakeDelay.takeMean(), writeBytes: c.GetUsedBytes(Write) + c.GetUsedBytes(Finish),
+		}
+		if sample.latency > 0 {
+			sample.latency += sample.intakeDelay
+		}
+		control.tick(time.Now(), sample)
+	}
+}
+
+// RecordIntakeDelay reports how long a message has waited before its commands could start.
+func (c *Controller) RecordIntakeDelay(delay time.Duration) {
+	c.intakeDelay.add(delay)
+}
+
+// loadSample describes the time since the previous tick.
+type loadSample struct {
+	// latency is intakeDelay plus the mean duration of the Write commands, or 0 if none has ended.
+	latency, intakeDelay time.Duration
+	// writeBytes is the budget that foreground writes hold now.
+	writeBytes int64
+}
+
+func (o *overloadControl) tick(now time.Time, sample loadSample) {
+	latency := sample.latency
+	hasCrossed := func(interval time.Duration) bool { return !now.Truncate(interval).Equal(o.lastTick.Truncate(interval)) }
+	defer func() { o.lastTick = now }()
+	queuedCount := o.gate.getQueuedCount()
+	if queuedGauge.Set(float64(queuedCount)); queuedCount > 0 {
+		o.lastQueued = now
+	}
+	switch {
+	case !o.gate.isActive.Load():
+		if !o.detectOverload(now, latency) {
+			return
+		}
+		o.limit, o.lastQueued, o.probe = drainedCommandCount, now, &latencyProbe{start: now}
+		o.gate.isActive.Store(true)
+	case o.probe != nil:
+		o.continueProbe(now, sample)
+	case now.Sub(o.lastQueued) >= idleDuration:
+		o.deactivate()
+		return
+	case hasCrossed(probeInterval) && queuedCount > 0:
+		o.probe = &latencyProbe{start: now}
+	default:
+		o.adjustLimit(latency, queuedCount)
+	}
+	limit := int(o.limit)
+	if limitGauge.Set(o.limit); o.probe != nil {
+		limit = 0
+	}
+	o.gate.update(limit, hasCrossed(generationInterval))
+}
+
+func (o *overloadControl) detectOverload(now time.Time, latency time.Duration) bool {
+	if latency == 0 {
+		return false
+	}
+	// The cap keeps one long stall from passing for a lasting overload.
+	o.latency += (min(latency, 4*max(o.target, overloadLatency)) - o.latency) / smoothingTickCount
+	switch {
+	case o.latency <= overloadLatency:
+		o.overloadStart, o.target = time.Time{}, 0
+	case o.latency <= o.target && now.Sub(o.lastQueued) < targetLifetime:
+		o.overloadStart = time.Time{}
+	case o.overloadStart.IsZero():
+		o.overloadStart = now
+	}
+	return !o.overloadStart.IsZero() && now.Sub(o.overloadStart) >= overloadDuration
+}
+
+func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
+	// Without load there is no intake delay.
+	probe, latency := o.probe, sample.latency-sample.intakeDelay
+	if latency > 0 {
+		if probe.minLatency == 0 || latency < probe.minLatency {
+			probe.minLatency = latency
+		}
+		if probe.isDrained {
+			probe.drainedTickCount++
+		}
+	}
+	probe.isDrained = sample.writeBytes <= drainedCommandCount*commandOverheadBytes
+	if probe.drainedTickCount == probeTickCount || now.Sub(probe.start) >= maxProbeDuration {
+		o.target, o.probe = max(minTargetLatency, latencyFactor*probe.minLatency), nil
+	}
+}
+
+func (o *overloadControl) adjustLimit(latency time.Duration, queuedCount int) {
+	// The square root halves each correction, since its effect shows a tick later.
+	step := math.Sqrt(float64(o.target) / float64(max(latency, 1)))
+	if step < 1 || queuedCount > 0 {
+		o.limit = max(minNewCommandCount, o.limit*min(max(step, 1/maxLimitStep), maxLimitStep))
+	}
+}
+
+func (o *overloadControl) deactivate() {
+	o.gate.isActive.Store(false)
+	o.gate.update(math.MaxInt, false)
+	o.overloadStart, o.latency = time.Time{}, 0
+	limitGauge.Set(0)
+}

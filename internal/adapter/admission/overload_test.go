@@ -1,0 +1,129 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+)
+
+// loadModel is sessions that lock, prewrite and commit through several adapters, on
+// one store that runs storeConcurrency commands at a time in order of arrival.
+type loadModel struct {
+	sessionCount, storeConcurrency int
+	storeLatency                   time.Duration
+}
+
+// measure returns the share of the best possible throughput, and the mean time for
+// which a lock is held, in the last third of a minute.
+func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Duration) {
+	const adapterCount, commandCount, warmUp, duration = 3, 3, 40 * time.Second, 20 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var controllers [adapterCount]*Controller
+		for index := range controllers {
+			controllers[index] = NewController()
+			go controllers[index].RunOverloadControl(t.Context())
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		store := make(chan struct{}, m.storeConcurrency)
+		runCommand := func(controller *Controller, command Command) {
+			for ctx.Err() == nil {
+				if permit, err := controller.Admit(ctx, command); err == nil {
+					store <- struct{}{}
+					time.Sleep(m.storeLatency)
+					<-store
+					permit.Release()
+					return
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		var lastTS atomic.Uint64
+		var commitCount, totalHoldTime atomic.Int64
+		var sessions sync.WaitGroup
+		for range m.sessionCount {
+			sessions.Go(func() {
+				for ctx.Err() == nil {
+					startTS := lastTS.Add(1)
+					controller := controllers[startTS%adapterCount]
+					runCommand(controller, Command{Class: Write, NewWorkTS: startTS})
+					lockTime := time.Now()
+					runCommand(controller, Command{Class: Write})
+					runCommand(controller, Command{Class: Finish})
+					commitCount.Add(1)
+					totalHoldTime.Add(int64(time.Since(lockTime)))
+				}
+			})
+		}
+		time.Sleep(warmUp)
+		commitCount.Store(0)
+		totalHoldTime.Store(0)
+		time.Sleep(duration)
+		bestCount := float64(min(m.sessionCount, m.storeConcurrency)) * float64(duration/m.storeLatency) / commandCount
+		efficiency, holdTime = float64(commitCount.Load())/bestCount, time.Duration(totalHoldTime.Load()/commitCount.Load())
+		cancel()
+		sessions.Wait()
+		time.Sleep(2 * idleDuration)
+		for _, controller := range controllers {
+			require.False(t, controller.gate.isActive.Load())
+			require.Zero(t, controller.getForegroundBytes()+controller.GetUsedBytes(queued))
+		}
+	})
+	t.Logf("%+v: efficiency %.3f, locks held for %v", m, efficiency, holdTime)
+	return efficiency, holdTime
+}
+
+func TestOverloadKeepsLocksBriefAndThroughputHigh(t *testing.T) {
+	// In order of arrival, each command would take 1 s.
+	model := loadModel{sessionCount: 5000, storeConcurrency: 100, storeLatency: 20 * time.Millisecond}
+	efficiency, holdTime := model.measure(t)
+	require.Greater(t, efficiency, 0.9)
+	require.Less(t, holdTime, 200*time.Millisecond)
+}
+
+func TestSlowStoreWithSpareCapacityIsNotThrottled(t *testing.T) {
+	efficiency, _ := loadModel{sessionCount: 1000, storeConcurrency: 1000, storeLatency: 250 * time.Millisecond}.measure(t)
+	require.Greater(t, efficiency, 0.98)
+}
+
+func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewController()
+		c.gate.isActive.Store(true)
+		var running Permit
+		for range minNewCommandCount {
+			var err error
+			running, err = c.Admit(t.Context(), Command{NewWorkTS: 1})
+			require.NoError(t, err)
+		}
+		_, err := c.Admit(t.Context(), Command{NewWorkTS: 1, NoWait: true})
+		require.ErrorIs(t, err, engine.ErrWouldBlock)
+		_, err = c.Admit(t.Context(), Command{Class: Write, NoWait: true})
+		require.NoError(t, err)
+
+		results := map[uint64]chan error{20: make(chan error), 10: make(chan error)}
+		for _, startTS := range []uint64{20, 10} {
+			go func() {
+				_, err := c.Admit(t.Context(), Command{NewWorkTS: startTS})
+				results[startTS] <- err
+			}()
+			synctest.Wait()
+		}
+		running.Release()
+		require.NoError(t, <-results[10])
+		require.Equal(t, regionerror.NewBusy(), <-results[20])
+
+		// Commands that have run for two generations no longer count.
+		c.gate.update(0, true)
+		c.gate.update(0, true)
+		_, err = c.Admit(t.Context(), Command{NewWorkTS: 30, NoWait: true})
+		require.NoError(t, err)
+	})
+}
