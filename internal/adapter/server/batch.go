@@ -75,6 +75,7 @@ func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 // their responses and returns io.EOF.
 func (b *batchStream) receive() error {
 	var message tikvpb.BatchCommandsRequest
+	var turnStart time.Time
 	backlog := backlogMeter{connection: transport.GetConnection(b.ctx), recordDelay: b.service.RecordIntakeDelay}
 	for {
 		message = tikvpb.BatchCommandsRequest{Requests: message.Requests[:0], RequestIds: message.RequestIds[:0]}
@@ -89,7 +90,10 @@ func (b *batchStream) receive() error {
 		}
 		startTime := time.Now()
 		backlog.endReceive(startTime)
-		b.service.throttle.wait(startTime)
+		if startTime.Sub(turnStart) >= throttleQuantum {
+			b.service.throttle.wait(startTime)
+			turnStart = time.Now()
+		}
 		backlog.recordStart()
 		// As in TiKV, a request without an id is dropped.
 		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {

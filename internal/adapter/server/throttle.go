@@ -11,6 +11,9 @@ const (
 	probeInterval = 50 * time.Millisecond
 	// maxRunQueueDelay is the wait for a processor above which streams are throttled.
 	maxRunQueueDelay = 40 * time.Millisecond
+	// throttleQuantum is how long a stream may start messages between two calls of wait.
+	// With one message a turn, each response would cost its own system call.
+	throttleQuantum = 500 * time.Microsecond
 	// throttlePeriod is how long throttling outlasts the last long wait.
 	throttlePeriod = 200 * time.Millisecond
 )
