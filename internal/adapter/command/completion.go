@@ -48,11 +48,6 @@ func (c *Completion) HasOutcome() bool {
 	return c.write.HasOutcome()
 }
 
-// WaitForSignal receives from signal, or returns when the adapter has lost its lease.
-func (c *Completion) WaitForSignal(signal <-chan struct{}) {
-	c.write.WaitForSignal(signal)
-}
-
 // Wait returns nil once the write is durable, and the command's response then
 // holds. Every error but engine.ErrUnknownOutcome means that nothing was applied.
 func (c *Completion) Wait() error {

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
@@ -15,6 +17,9 @@ const (
 	maxInlineReadKeys = 64
 	// maxUncollectedCalls bounds the requests that wait for finishPending to look at them.
 	maxUncollectedCalls = 256
+	// pendingPollInterval is how soon finishPending notices a lost lease, which sends
+	// no signal, or that the stream is idle.
+	pendingPollInterval = 200 * time.Millisecond
 )
 
 // pendingCall is an inline write whose response waits for its commit.
@@ -119,9 +124,25 @@ func (b *batchStream) finishOnWorker(call pendingCall) {
 }
 
 // finishPending answers the pending writes as their commits end, those of one
-// commit in one message. It returns when none is left, even if the stream has ended.
+// commit in one message. It returns when it has had none for pendingPollInterval, so a
+// write on a busy stream costs one goroutine wake-up.
 func (b *batchStream) finishPending() {
-	for b.collectPending() {
+	var isPollDue atomic.Bool
+	poll := time.AfterFunc(pendingPollInterval, func() {
+		isPollDue.Store(true)
+		engine.SendSignal(b.signal)
+	})
+	defer poll.Stop()
+	for wasBusy := false; ; <-b.signal {
+		isIdle := false
+		if isPollDue.Swap(false) {
+			isIdle, wasBusy = !wasBusy, false
+			poll.Reset(pendingPollInterval)
+		}
+		if !b.collectPending(isIdle) {
+			return
+		}
+		wasBusy = wasBusy || len(b.pending) > 0
 		remaining := b.pending[:0]
 		for _, call := range b.pending {
 			if call.completion.HasOutcome() {
@@ -132,19 +153,17 @@ func (b *batchStream) finishPending() {
 		}
 		clear(b.pending[len(remaining):])
 		b.pending = remaining
-		if b.flush(); len(remaining) > 0 {
-			remaining[0].completion.WaitForSignal(b.signal)
-		}
+		b.flush()
 	}
 }
 
-// collectPending moves b.newPending to b.pending and reports whether that has any call.
-func (b *batchStream) collectPending() bool {
+// collectPending moves b.newPending to b.pending and reports whether finishPending must continue.
+func (b *batchStream) collectPending(isIdle bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.pending = append(b.pending, b.newPending...)
 	clear(b.newPending)
-	b.newPending, b.isFinishing = b.newPending[:0], len(b.pending) > 0
+	b.newPending, b.isFinishing = b.newPending[:0], len(b.pending) > 0 || !isIdle
 	return b.isFinishing
 }
 
