@@ -29,3 +29,5 @@ Every wait already honours its context and leaves nothing applied, so no list of
 | 5 ms, 2 ms | 0.372 | 0.055 | 0.515 | 19 |
 
 The best case saves 6% of all CPU and slows every lock hand-over, so neither timer was kept (`experiments/adapter-pacing.patch`). A set-associative status cache would have saved about 2% of the adapter, but could forget a commit within the 30 s that guard against late prewrites, and was dropped.
+
+**The cancelled context was replaced.** It caused three bugs, because merely checking a context counted as a wait, and a command that fell back was counted twice. `command.Options.NoWait` and `engine.ErrWouldBlock` now say the same explicitly. Waiters are woken from the engine's completion callback, so a write that wakes them no longer needs a worker.

@@ -1,0 +1,57 @@
+# Lasting overload, and the cost of a message
+
+## Problem
+
+Offered twice its capacity, a cluster lost throughput and failed transactions with lock wait timeouts. Every command of a lock holder waited
+behind new transactions, so a popular row changed hands less often than it was asked for.
+
+All figures are from an otherwise idle 32-core virtual machine and the stand-in store: `freight` on 1 million rows, 16 front ends, three adapters
+on one core each (`CORE_PLAN="1 2 3"`). Overload is 18,000 a second for 27 s with up to 8,192 sessions. The lock wait timeout was 20 s instead of 50 s, so that
+a short run shows the failure. Peak is a closed loop of 512 sessions for 6 s, just before. The variants ran in turn, three times each.
+
+## Results
+
+| Variant | Peak, a second | Overload, a second | Adapter CPU in overload, ms a transaction | Failed transactions |
+|---|---|---|---|---|
+| Before | 6,428, 7,152, 8,068 | 6,052, 5,481, 6,058 | 0.479, 0.534, 0.479 | 351, 634, 323 |
+| A throttled stream runs for 0.5 ms, not for one message | 6,860, 8,140, 7,838 | 6,793, 6,876, 6,688 | 0.436, 0.428, 0.442 | 518, 511, 486 |
+| That, and new work waits at a gate | 7,843, 7,919, 8,237 | 6,437, 7,324, 7,031 | 0.435, 0.389, 0.400 | 0, 0, 0 |
+| Those, and a stream keeps its finishing goroutine | 8,478, 8,217, 8,520 | not run | | |
+
+The gate costs memory: the largest adapter peaked at 980 to 990 MB against 815 to 840 MB. The last change saves 4% of the adapter's CPU at the peak
+(0.344, 0.352, 0.338 ms against 0.367, 0.364, 0.349), and nothing measurable with 40 front ends at 3,000 a second (0.766, 0.784, 0.739 against 0.774, 0.762, 0.762).
+
+## Options for the gate
+
+| Option | Outcome |
+|---|---|
+| Refuse new work at once with `ServerIsBusy` | Not built. client-go then sleeps 1 to 10 s, too coarse to control a queue, and an unlucky transaction is refused again and again. |
+| A fixed limit on running commands | Not built. The right value differs tenfold between a small cluster and a large one. |
+| A limit that follows a fixed target latency | Not built. A store that is slow at any load would drive it to its minimum. |
+| A target relative to the latency without load, measured by short probes as in BBR (chosen) | The probes are aligned on the wall clock, because the other adapters' load on the store would otherwise count as the base. |
+
+With a target of 10 ms, one adapter carried 2,998 a second without a failure, against 3,402 with 388 failures without the gate (one run each).
+Short queues make small batches, so the least target is 20 ms, which is about the latency at the peak.
+
+## Wrong guesses
+
+Three versions of the gate did nothing, because they could not see the backlog:
+
+| Signal | In overload |
+|---|---|
+| Duration of locks and prewrites | About 10 ms, less than at the peak |
+| That, and the wait for a processor | 1 to 5 ms more |
+| That, and the wait in the intake throttle | 3 to 8 ms more |
+
+A goroutine profile showed 63 of 64 streams in the intake throttle. It keeps the run queue short by design, so the backlog was in gRPC's receive
+buffers, many messages deep. The signal that works is the time since a stream's buffer was last empty. At first a probe counted that delay as part of the base
+latency, got a target of 294 ms, and let everything through.
+
+## The cost of a message
+
+With 40 front ends nearly every command has its own message. In a profile from a busy machine, socket writes took 10.5% of an adapter, socket reads 7.5%,
+decoding 4%, and gRPC's hand-offs between its goroutines about 13%. Only the last part is avoidable, and only with an HTTP/2 server of our own, which was not built.
+
+## Not measured
+
+The gate was not run on FoundationDB. A store-bound overload is covered only by a queueing model in virtual time (`overload_test.go`).
