@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"context"
-
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 )
 
@@ -29,11 +27,6 @@ func (p PendingWrite) Wait() error {
 // HasOutcome reports whether Wait would return without blocking.
 func (p PendingWrite) HasOutcome() bool {
 	return p.write.isReleased.Load() || p.region.engine.lease.Context().Err() != nil
-}
-
-// WaitForSignal receives from signal, or returns when the write's lease is lost.
-func (p PendingWrite) WaitForSignal(signal <-chan struct{}) {
-	_ = p.region.engine.wait(context.Background(), signal) // HasOutcome reports the lost lease.
 }
 
 // SendSignal sends to a channel of capacity 1, unless it is full or nil.

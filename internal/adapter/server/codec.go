@@ -56,3 +56,12 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	defer buffer.Free()
 	return message.Unmarshal(buffer.ReadOnlyData())
 }
+
+// responseCodec decodes from memory of its own. The generated code of
+// coprocessor.Response keeps slices of its input, which a pool would reuse.
+type responseCodec struct{ codec }
+
+// Unmarshal implements encoding.CodecV2.
+func (responseCodec) Unmarshal(data mem.BufferSlice, value any) error {
+	return value.(generatedMessage).Unmarshal(data.Materialize())
+}

@@ -95,7 +95,7 @@ func serveRead[Request contextRequest, Response any](
 	if allowsFollower(request.GetContext()) {
 		var response *Response
 		isForwarded := s.forwardRead(ctx, request, func(ctx context.Context, client tikvpb.TikvClient) (err error) {
-			response, err = remote(client, ctx, request)
+			response, err = remote(client, ctx, request, peerCallOption)
 			return err
 		})
 		if isForwarded && !replybudget.IsExhausted() {
@@ -125,7 +125,7 @@ func (s *service) CoprocessorStream(request *coprocessor.Request, stream tikvpb.
 func relayCoprocessorStream(
 	ctx context.Context, client tikvpb.TikvClient, request *coprocessor.Request, stream tikvpb.Tikv_CoprocessorStreamServer,
 ) (sentCount int, err error) {
-	responses, err := client.CoprocessorStream(ctx, request)
+	responses, err := client.CoprocessorStream(ctx, request, peerCallOption)
 	for err == nil {
 		var response *coprocessor.Response
 		if response, err = responses.Recv(); err == nil {

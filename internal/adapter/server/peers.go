@@ -38,3 +38,6 @@ func (p *peerConnections) close() {
 		_ = connection.Close() // It fails only if the connection is closed already.
 	}
 }
+
+// peerCallOption must be passed to every call on these connections.
+var peerCallOption = grpc.ForceCodecV2(responseCodec{})

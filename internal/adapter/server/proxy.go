@@ -73,7 +73,7 @@ func (s *service) proxyUnary(ctx context.Context, target *topology.Adapter, meth
 	proxiedCalls.Inc()
 	response := new(rawMessage)
 	return response, s.callAdapter(ctx, target.StoreID, func(ctx context.Context, connection *grpc.ClientConn) error {
-		return connection.Invoke(ctx, method, request, response, grpc.ForceCodecV2(codec{}))
+		return connection.Invoke(ctx, method, request, response, peerCallOption)
 	})
 }
 
@@ -81,7 +81,7 @@ func (s *service) proxyUnary(ctx context.Context, target *topology.Adapter, meth
 func (s *service) proxyStream(client grpc.ServerStream, target *topology.Adapter, method string) error {
 	proxiedCalls.Inc()
 	return s.callAdapter(client.Context(), target.StoreID, func(ctx context.Context, connection *grpc.ClientConn) error {
-		server, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodecV2(codec{}))
+		server, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, peerCallOption)
 		if err != nil {
 			return err
 		}
