@@ -1,0 +1,25 @@
+# An append-only archive of old versions
+
+## Problem
+
+Of 295 random store writes in 100 `freight` transactions, 115 were old versions and garbage markers. Collecting them took as many clears again, and a read of each head. A sorted checkpoint hardly helps: 15 minutes of history at 12,000 transactions a second are about 500,000 pages, and a sweep has 140,000 writes. These are counts and estimates, not measurements.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The previous version inside the head | No further page, but updated rows stay twice as large until a random write removes it. |
+| One global sequence, with pointers from the head | Purely sequential, but a range clear would have to be ordered against every adapter's overlay and log. |
+| Generations, with a list of timestamp intervals in the head | A Put below newer Lock records falls into an interval whose generation may be collected already. Overlapping intervals fix that, and then a range deletion's leftovers can reappear inside a new interval. |
+| Generations, with one exact pointer for each record | Built. A pointer is written with its record, so leftovers are unreachable, and a pointer to a collected record is harmless. |
+
+Only inline Puts are archived. Lock, Rollback and Delete records become garbage when the safe point passes their own timestamp, not their successor's; archiving them made collection inexact. Chunked values would leak under a range clear. A head has at most 8 pointers, and further versions go to the history table, so a key with 1,000 versions is read with one round trip as before.
+
+## What failed
+
+- The generation that contains the safe point was first skipped whenever it was large. A single collection then left garbage, which a client-go test noticed. It is now skipped only when safe points are about a minute apart or less.
+- The range clear first ran after the removal of Deletes, which revived rows; see [the commit log](commit-log.md#what-was-wrong).
+
+## Cost
+
+A range deletion leaves its archived values in the store, unreachable, until the next collection passes them.
