@@ -19,7 +19,7 @@ Each source was compared with TiKV's tables for all 1,112,064 code points.
 | `unicode_ci` | Vitess | U+FFFF, which TiKV weighs as unassigned |
 | `0900_ai_ci` | Vitess | 880, all from U+2CEA1, where TiKV's table ends. It weighs later code points as unassigned and panics at that one. |
 | `gbk_bin` | `x/text` | none |
-| `gb18030_bin` | `x/text` | 2,069, nearly all in the private use area; not added |
-| `gbk_chinese_ci`, `gb18030_chinese_ci` | neither library has them | not added |
+| `gb18030_bin` | `x/text` | 2,069, nearly all in the private use area; listed as exceptions |
+| `gbk_chinese_ci`, `gb18030_chinese_ci` | TiKV's tables, because neither library has them | none |
 
 Ending each table where TiKV's does removes the differences of the first two. Reading TiKV's `LIKE` again also corrected `general_ci` with two binary or `latin1` arguments: a byte above ASCII matches every byte, not only another such byte.

@@ -21,8 +21,10 @@ A 64-bit coefficient would have been simpler, but `SUM` of `BIGINT` leaves it qu
 - A product that does not fit drops fraction words from its operands before multiplying. The result therefore depends on the order of the operands, and TiKV's tests fix both orders.
 - Operands that cancel give a zero without stored fraction digits.
 
-## Comparison with TiKV's tests
+## Comparison with TiKV
 
-Of about 210 cases, three differ, and `decimal/testdata/tikv.txt` lists them. One expects a remainder larger than its divisor; the value here agrees with exact integer arithmetic. One ignores an overflow status. One reports an exact zero as truncated, a status that SQL multiplication ignores.
+Of about 210 cases in TiKV's tests, two differ, and `decimal/testdata/tikv.txt` lists them.
 
-TiKV counts an operand's words from its storage, which can include leading zeros. Here they are counted from the value. The two can differ only when a result needs more than eight of the nine words.
+The first version counted an operand's words from its value and cut a product to its display scale. Both were wrong. TiKV counts words from the operand's storage, which can include leading zeros, and a product keeps hidden digits that later operations read. A value now carries both.
+
+TiKV's long multiplication carries at most 1 from a sum of three words, which can need 2. For example, 0.9449994949² leaves a word of ten digits. The products here come from exact integer arithmetic, so the comparison test predicts the lost carry and accepts a difference only then.

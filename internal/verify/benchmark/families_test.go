@@ -231,7 +231,7 @@ func BenchmarkFamilies(b *testing.B) {
 						results[index] = slices.Sorted(slices.Values(plantest.FormatRows(schema, rows)))
 					}
 					require.NotEmpty(b, results[0])
-					require.Equal(b, results[1], results[0])
+					require.Equal(b, results[1], results[0], "partial results are comparable only while neither engine has split the table")
 				}
 				for index, name := range []string{"kvbridge", "tikv"} {
 					scale := 1e9 / float64(int64(b.N)*size.rowCount*size.requestCount)

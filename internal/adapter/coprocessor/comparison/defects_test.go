@@ -186,12 +186,37 @@ func (c *testCase) explainDifference(expected, actual string) string {
 		if message.TopN != nil && slices.ContainsFunc(listExpressions(message), c.hasUnorderedStrings) {
 			return "undefined: invalid UTF-8 has no order under a case-insensitive collation"
 		}
+		if slices.ContainsFunc(message.Aggregation.GetAggFunc(), c.losesCarryInVariance) {
+			return "wrong: a variance whose squares include a decimal product with a lost carry"
+		}
 		encodesDatums := c.dag.EncodeType == tipb.EncodeType_TypeDefault || len(message.Aggregation.GetGroupBy()) > 1
 		if encodesDatums && slices.ContainsFunc(listExpressions(message), c.hasUnencodableTimestamp) {
 			return "wrong: a valid TIMESTAMP is refused or zeroed when it is encoded"
 		}
 	}
 	return c.findTiKVDefect("wrong")
+}
+
+// losesCarryInVariance applies losesCarry to each square that an ungrouped decimal VAR_POP of integers computes.
+func (c *testCase) losesCarryInVariance(call *tipb.Expr) bool {
+	if call.Tp != tipb.ExprType_VarPop || getResultTypes(call)[0].Kind != sqltype.KindDecimal || getResultTypes(call.Children[0])[0].Kind != sqltype.KindInt {
+		return false
+	}
+	var sum decimal.Decimal
+	var count int64
+	for _, row := range c.evaluateOnRows(plan.NewCall(tipb.ScalarFuncSig_CastIntAsDecimal, plantest.ParseType("decimal"), call.Children[0])) {
+		if row[0].IsNull {
+			continue
+		}
+		count++
+		sum, _ = sum.Add(row[0].Decimal)
+		scaled, _ := row[0].Decimal.Multiply(decimal.FromInt(count))
+		deviation, _ := scaled.Subtract(sum)
+		if words := listWords(deviation); len(words) > 0 && losesCarry(words, words, 0, 0) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *testCase) hasUnorderedStrings(key *tipb.Expr) bool {
