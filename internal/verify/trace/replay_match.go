@@ -48,7 +48,8 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 		for _, raise := range raises {
 			matches = appendDistinct(matches, r.predictMatches(c, response, raise)...)
 		}
-	} else if len(matches) > 1 {
+	} else if len(matches) > 1 && r.section[c.index].Op != "prepare_flashback" {
+		// TiKV drops the in-memory locks of a flashback only after its reply, so no probe can tell then.
 		locks = r.probeLocks(ctx, c)
 	}
 	if len(matches) > 0 && len(c.lost) == 0 && (c.expected.Response == nil || r.compare(c.request, c.expected, response) != nil) {
