@@ -146,6 +146,11 @@ func (e *execution) putCommit(key string, l lock, commitTS uint64) {
 // apply publishes the batch and then serves the waiters that it affects.
 func (e *execution) apply() *failure {
 	if err := e.checkEntrySize(true); err != nil {
+		for key := range e.changes {
+			if e.hasInMemoryLock(key) {
+				e.result.Unspecified = "a refused write leaves an in-memory lock marked as deleted, so a leader move loses it"
+			}
+		}
 		return err
 	}
 	applied := e.batch

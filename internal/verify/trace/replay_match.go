@@ -181,7 +181,7 @@ func (r *run) listVariations(request proto.Message) []model.Variation {
 	}
 	switch request.(type) {
 	case *kvrpcpb.PrewriteRequest:
-		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}}
+		return []model.Variation{{}, {MissesStatusCache: true}, {SharesStatusCache: true}, {HasInMemoryLocks: true}}
 	case *kvrpcpb.ResolveLockRequest, *kvrpcpb.ScanLockRequest, *kvrpcpb.MvccGetByKeyRequest, *kvrpcpb.MvccGetByStartTsRequest,
 		*kvrpcpb.PessimisticLockRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest, *kvrpcpb.PrepareFlashbackToVersionRequest:
 		return []model.Variation{{}, {HasInMemoryLocks: true}}
