@@ -144,8 +144,8 @@ type Result struct {
 	// PanicReason is set if the request would crash TiKV. The model then changes
 	// no lock or record and answers with an error.
 	PanicReason string
-	// UnsafeReason is set if TiKV would crash, hang, change a committed value or detect deadlocks
-	// wrongly on a request that the rules can answer. The model gives that answer.
+	// UnsafeReason is set if TiKV would crash, hang or give a provably wrong result
+	// for a request that the rules can answer. The model gives that answer.
 	UnsafeReason string
 	// HasRepeatedWrite is set if one Raft entry puts a key's lock or a record of it
 	// twice. TiKV applies and answers it, and then panics unless resolved-ts.enable is false.

@@ -114,6 +114,9 @@ func (e *execution) readUnderOwnLock(request *kvrpcpb.PessimisticLockRequest, m 
 	}
 	put, exists := e.keys[string(m.Key)].records.sliceAt(readTS).findValue()
 	if exists && m.Assertion == kvrpcpb.Assertion_NotExist {
+		if newest, _ := e.keys[string(m.Key)].records.findChange(); put.hasOverlappedRollback && newest != put {
+			e.result.UnsafeReason = "a repeated lock request reads an older Put, which TiKV takes for absent if it has a GC fence"
+		}
 		if put.commitTS > request.ForUpdateTs {
 			return nil, newRetryConflict(request, m, put)
 		}
