@@ -81,3 +81,13 @@ On FoundationDB 7.4.11, the scenarios passed, and a run with a quota of 100,000 
 ## Several processes on one cluster
 
 Each process counted its ranges of logical timestamps from 1, so two processes that started together used the same range at the same time. A random range would still collide in one of 64 overlaps. A lock in etcd would refuse the second process and outlive a killed one. The counter now is the version of one etcd key, which gives processes the same separation that replayers of one process had.
+
+## Runs on real processes and on FoundationDB
+
+On 6 cores of one machine, at commit `e7d9c69`:
+
+| Run | Commands | Mismatches | Abandoned sections |
+|---|---|---|---|
+| `RunningCluster` on `kvbridge cluster --storage-nodes 5` | 210,468 | 0 | 44 of about 700 |
+| `RunningCluster` on FoundationDB 7.4.11 | 105,319 | 0 | 22 of about 350 |
+| `FoundationDB`: three adapter configurations | 20,541 | 0 | 1 |
