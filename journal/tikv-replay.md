@@ -88,7 +88,7 @@ The generator had missed two defects because its keys and commands were small. `
 110 KB and seven scenarios of tens of megabytes. On the earlier adapter they show both: the failed rollback of a long
 key, and `RaftEntryTooLarge` from a resolution, and from a flashback too. The first version of the shared-lock
 scenario passed on that adapter: with one-byte primaries and a third of the members not prewritten, it stayed below 8 MiB.
-They also found that the adapter ended a resolution's step after 256 keys, where TiKV counts members.
+They also found that the adapter did not end a resolution's step inside a shared lock, as TiKV does.
 
 ## Recorded answers
 
