@@ -174,3 +174,112 @@ With `--rate-mib 0`, on one shared 32-core machine that also ran the stand-in st
 | Storage node killed, frozen or stopped | 160 ms at most |
 
 These were measured with one client that reads five keys and writes one, against `kvbridge cluster` on a shared 32-core machine. They predate `e7d9c69`, which changed how storage nodes move between log nodes.
+
+## Checks of the guarantees
+
+**No run had a wrong answer or lost a commit.** Seven of those below failed by waiting over 50 s for a lock. The runs on one machine were short of CPU; fault testing gives the conditions.
+
+| Run on commit `e7d9c69` | Size | Failed transactions | Violations or mismatches |
+|---|---|---|---|
+| Fault suite on the stand-in with five and with three storage nodes, 500 a second | 40 minutes, 207 faults, 106,201 recorded transactions | 0 | 0 |
+| Fault suite on FoundationDB 7.4.11, 500 a second | 15 minutes, 78 faults, 18,991 recorded transactions | **175**, beside 454,568 commits | 0 |
+| Large transactions, hot rows, a lock storm and long locks under faults, on the stand-in | 7 runs, 66 faults | 0, but **the hot account's waits exceeded 50 s** | 0 |
+| The same on FoundationDB, without long locks | 6 runs, 32 faults | **631** in three runs; **the hot account's waits exceeded 50 s, and the lock storm did not finish** | 0 |
+| Rolling upgrade from `0c77dec`, 500 a second | 14 nodes, 8,088 recorded transactions | 0 | 0 |
+| Separate machines at 300 a second, with kills, partitions and power loss | 5 minutes, 12 faults, 14,771 recorded transactions | 0 of 90,945 | 0 |
+| Replay against the model | 210,000 commands on the stand-in, 126,000 on FoundationDB, 305,000 in memory | | 0 |
+| Injected bugs | 13, all found | | |
+
+The larger runs are on `0c77dec`. Its servers differ only in the stand-in: how a storage node selects a log node, and the size of Raft's window.
+
+| Run on commit `0c77dec` | Size | Failed transactions | Violations |
+|---|---|---|---|
+| Fault suite on FoundationDB, 500 a second | 30 minutes, 179 faults, 129,901 recorded transactions | 0 | 0 |
+| Separate machines at 4,500 a second, with kills, partitions and power loss | 5.5 minutes, 14 faults, 25,218 recorded transactions | 0 of 1.5 million | 0 |
+| The same load in overload, on 14 server cores instead of 34 | 9 minutes, 14 faults, 18,919 recorded transactions | **1,957**, beside 1.8 million commits | 0 |
+
+At 4,500 a second, the rate was back within 4 s of each fault of a single node. **Two faults of the log leader missed the recovery goal of 3 s**, because the rate dipped for another second when that node returned. The changes in `e7d9c69` address that dip, but the run at 300 a second is too small to show that the goal is now met.
+
+**Neither commit was tested under faults at 15,000 a second on separate machines.** On earlier commits, one series at that rate failed none of 7.1 million, and another failed 756 of 9.3 million.
+
+## Saturated rows
+
+- **Progress on a saturated row.** A transaction fails after waiting 50 s for a lock. That happens when requests for a row arrive faster than it changes hands, as in lasting overload, or when outages follow each other before the backlog has drained. Waits above 20 s slow the row further, because client-go then locks the key again. On machines 2.7 ms apart, 5.5 requests a second were enough. So were 500 transactions a second on a machine short of CPU, and 2,000 waiters on one account on a busy host.
+- **2,000 waiters for one account on FoundationDB. This is an open failure**, also without faults: `test/hot-account.sh` ends with status 3. The last waiter needs 2,000 hand-overs, each of up to five store commits in series, because every lock is durable before it is acknowledged. At the 4 to 5 ms of a bare commit on the test machine, that alone is 40 to 50 s ([analysis](hot-account-on-foundationdb.md)). There are two settings:
+  - Raise TiDB's `innodb_lock_wait_timeout` above the time that the whole queue takes. With the load generator's equivalent at ten minutes, every waiter committed, the last after 91 s.
+  - Set `adapter --in-memory-pessimistic-locks`. With 20 waiters it raised the hand-overs from 27 to 30 a second to 45 to 53; it was not measured with 2,000. A change of owner then loses pessimistic locks, and their transactions fail at commit.
+- **2,000 waiters for one row on FoundationDB without fair locking.** This is an open failure too. With fair locking, TiDB's default, the same run passes.
+
+## Fault suite and recovery times
+
+**No run had a wrong answer, but six failed by waiting over 50 s for a lock.** Each ran once on commit `e7d9c69`, with `freight` at 500 transactions a second, two at a time on one 32-core virtual machine. *Steal* is the share of all CPU time that its host withheld. Sizing has faults on separate machines.
+
+| Run | Steal | Faults | Commits | Recorded transactions | Failed |
+|---|---|---|---|---|---|
+| Stand-in, five storage nodes, every fault for 30 minutes | about 55% | 152 | 907,731 | 79,217 | 0 |
+| Stand-in, three storage nodes, each fault once, on 6 cores | up to 29% | 55 | 297,601 | 26,984 | 0 |
+| Stand-in, `long-locks`: 32 transactions hold locks for ten minutes, on 8 cores | about 55% | 31 | 301,996 | 21,780 | 0 |
+| Stand-in, five storage nodes, rolling upgrade from `0c77dec` with storage first, on 6 cores | about 25% | 14 restarts | 497 a second for 120 s | 8,088 | 0 |
+| FoundationDB 7.4.11, every fault for 15 minutes, with partitions and 16 faults of its own processes | about 55% | 78 | 454,568 | 18,991 | **175** |
+
+FoundationDB's failures all fell in the first five minutes, when `bill` had a median of 670 ms. On `0c77dec`, whose server code for FoundationDB is the same, that suite ran for 30 minutes without a failure (179 faults, 908,637 commits, 129,901 recorded transactions), and so did `long-locks` (34 faults).
+
+The other workloads ran beside `freight` on 200,000 rows, with `--faults kill/adapter --fault-hold 1500ms`, at a steal of 0 to 22% and a load average of 26 to 43. Large transactions had `--fault-gap 500ms --fault-duration 30s`, and the others `--fault-duration 25s`. The cores are those of the whole run, clients and store included.
+
+| Workload | Cores | Stand-in: kills | Failed | Time or rate | FoundationDB: kills | Failed | Time or rate |
+|---|---|---|---|---|---|---|---|
+| 200 MB transaction, optimistic: statements and commit | 6 | 12 | 0 | 37 s | 10 | **2** of `freight` | 85 s |
+| The same, pipelined | 6 | 11 | 0 | 33 s | 10 | 0 | 69 s |
+| 1 million expired locks, 2,000 readers: resolution | 6 | 3 | 0 | 93 s | 3 | **439** of `freight` | **unfinished after about 240 s** |
+| Hot row, 2,000 fair waiters | 12 | 3 | 0 | 132/s | 3 | 0 | 38/s |
+| Hot row, 2,000 normal waiters | 12 | 3 | 0 | 87/s | 3 | **190** | 15/s |
+| `test/hot-account.sh`: longest wait | 12 | 3 | **status 3** | 77 s | 3 | **status 3** | 91 s |
+
+- Apart from cancellations at the end of FoundationDB's lock storm, every logged error is a lock wait timeout. That storm saturated its cores and was stopped by a timeout, so it has the history checker's verdict but no final check. `kvbridge check` found no problem after any other run.
+- The hot account met its other limits on both stores: no waiter was overtaken, and the longest gap was 2.4 s.
+- The stand-in's hot account shared the disk with a 200 MB transaction. A control with the same seed, alone on 23 cores, had a longest wait of 43.6 s and status 0; it does not replace the failure. FoundationDB fails on an idle machine too.
+- FoundationDB's other failed stress runs each had one such control, at a steal of 0 to 13%. The lock storm finished in 125 s and the 200 MB transaction in 24 s, with no failure. **The normal waiters failed again**: 65 timeouts, at 26 hand-overs a second. Its suite had no control.
+- With 10 to 23 cores, on `0c77dec`, [only FoundationDB's hot account failed](fault-testing.md#figures-of-0c77dec-that-this-check-replaced).
+
+### Recovery times
+
+*Takeover* is the time until other nodes have the role. *Rate* is the time until `freight` again commits 90% of 500 offered transactions a second, with a resolution of 1 s. Each cell has the median and the maximum of two to five faults of 1 to 8 s. Performance has recovery at higher rates. On the stand-in, in the run of 30 minutes above:
+
+| Target | Takeover after a kill | Rate after a kill | frozen | isolated | cut off from the store |
+|---|---|---|---|---|---|
+| Adapter | 1.5 s, 1.5 s | 1.0 s, 1.8 s | 2.1 s, 2.1 s | 3.3 s, 3.9 s | 1.7 s, 2.4 s |
+| Placement leader | 1.2 s, 1.2 s | 1.7 s, 1.7 s | 3.5 s, 4.0 s | 3.2 s, 3.5 s | 3.6 s, 3.6 s |
+| Log leader | 0.7 s, 0.9 s | no drop, 0.3 s | 0.7 s, 2.9 s | 0.4 s, 0.4 s | |
+| Log or placement follower, storage node | | no drop | no drop, 1.7 s | no drop, 1.9 s | |
+
+These times end with the first drop. Later seconds also fell below 90% after faults of every role, up to 18.7 s after the fault began. That run cannot tell them from the effect of its steal.
+
+A frozen or isolated adapter's regions move at once, but its clients wait until it returns or they give up the silent connection. That takes client-go up to 14 s, and the PD client 3 s. In that run, the first drop after a SIGTERM ended within 0.3 s for every role.
+
+On FoundationDB with 12 local processes, in its run of 30 minutes on `0c77dec`:
+
+| Process | Rate after a kill | frozen for 1 to 8 s |
+|---|---|---|
+| Master | 4.6 s, 5.3 s | 1.9 s, 3.6 s |
+| Log | 5.6 s, 6.3 s | 5.6 s, 8.0 s |
+| Commit proxy | 5.6 s, 5.8 s | |
+| Storage | no drop | no drop |
+| Cluster controller | no drop | |
+
+A master or log that stays frozen stops commits until FoundationDB replaces it.
+
+[The journal](fault-testing.md) lists all runs, including those with failed transactions.
+
+## Timestamps
+
+These figures are from `kvbridge cluster` on one shared 32-core machine with a load average of 70, with one PD client asking for a timestamp every millisecond:
+
+| Fault | Longest wait for a timestamp |
+|---|---|
+| Leader killed | 1.52 s in 3 of 3 runs |
+| Leader terminated | 0.15 s, 0.19 s, 1.02 s |
+| Leader frozen | 3.01 s in 3 of 3 runs, which is the client's timeout |
+| One log node killed | 11 ms at most in 3 runs |
+| Store frozen for 5 s | 4.2 s; the leader was kept |
+
+With 40 streams of unbatched requests on that machine, a leader with `--max-procs 2` answers 19,000 to 22,000 requests a second, at 42 to 50 µs of CPU each. With client and server in one process on 8 cores it is 67,000 to 84,000 (`go test ./internal/placement -run '^$' -bench Tso -cpu 8`). Clients batch waiting callers into one request, so they get more timestamps than that.
