@@ -64,9 +64,9 @@ const (
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
-		CommitsInFlight:      8,
+		CommitsInFlight:      16,
 		CommitInterval:       1500 * time.Microsecond,
-		BulkCommitsInFlight:  2,
+		BulkCommitsInFlight:  8,
 		MaxCommandsPerCommit: 4096,
 		LogBytes:             128 << 20,
 		CheckpointDelay:      20 * time.Second,

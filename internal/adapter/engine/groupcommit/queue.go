@@ -33,10 +33,13 @@ type CommitFunc func(group []Request) (kv.Version, error)
 
 // Config bounds the groups of a Queue.
 type Config struct {
-	// Interval is the least time between two small commits that overlap.
+	// Interval is the least time between two small commits that overlap. It grows
+	// to a third of the commits' duration, up to maxIntervalFactor times.
 	Interval                  time.Duration
 	MaxRequestCount, MaxBytes int
 }
+
+const maxIntervalFactor = 3
 
 // Queue sends a request at once if no commit is in flight. Otherwise the request
 // joins the next group, which leaves when the last commit returns or, on a free
@@ -51,17 +54,21 @@ type Queue struct {
 	lastStart time.Time
 	// lastEarlyStart is when a request last shortened the interval.
 	lastEarlyStart time.Time
-	timer          *time.Timer
-	isTimerArmed   bool
-	requests       []Request
-	requestBytes   int
-	idleSlots      []*slot
+	// meanDuration is a moving average over the commits.
+	meanDuration time.Duration
+	timer        *time.Timer
+	isTimerArmed bool
+	requests     []Request
+	requestBytes int
+	idleSlots    []*slot
 }
 
 // slot carries one store commit at a time.
 type slot struct {
 	commit CommitFunc
 	group  []Request
+	// lastDuration is how long the previous commit took.
+	lastDuration time.Duration
 }
 
 // NewQueue returns a queue that has one commit in flight for each of slots.
@@ -125,10 +132,10 @@ func (q *Queue) isGroupDue(inFlightCount int, skipsInterval bool) bool {
 	if len(q.requests) == 0 {
 		return false
 	}
-	now := time.Now()
+	now, interval := time.Now(), min(max(q.config.Interval, q.meanDuration/3), maxIntervalFactor*q.config.Interval)
 	isLarge := len(q.requests) >= q.config.MaxRequestCount || q.requestBytes >= q.config.MaxBytes/2
-	if remaining := q.config.Interval - now.Sub(q.lastStart); inFlightCount > 0 && !isLarge && remaining > 0 {
-		if !skipsInterval || now.Sub(q.lastEarlyStart) < q.config.Interval {
+	if remaining := interval - now.Sub(q.lastStart); inFlightCount > 0 && !isLarge && remaining > 0 {
+		if !skipsInterval || now.Sub(q.lastEarlyStart) < interval {
 			if !q.isTimerArmed {
 				q.isTimerArmed = true
 				q.timer.Reset(remaining)
@@ -145,6 +152,9 @@ func (q *Queue) isGroupDue(inFlightCount int, skipsInterval bool) bool {
 func (q *Queue) takeGroup(s *slot, isDue bool) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !isDue {
+		q.meanDuration += (s.lastDuration - q.meanDuration) / 16
+	}
 	if len(q.requests) == 0 || !isDue && !q.isGroupDue(q.slotCount-len(q.idleSlots)-1, false) {
 		q.idleSlots = append(q.idleSlots, s)
 		return false
@@ -167,7 +177,9 @@ func (q *Queue) takeGroup(s *slot, isDue bool) bool {
 
 func (q *Queue) runSlot(s *slot) {
 	for isFirst := true; q.takeGroup(s, isFirst); isFirst = false {
+		start := time.Now()
 		version, err := s.commit(s.group)
+		s.lastDuration = time.Since(start)
 		for _, request := range s.group {
 			request.OnDone(version, err)
 		}

@@ -23,6 +23,10 @@ type handle struct {
 	idle     []binding.Transaction
 	active   map[binding.Transaction]struct{}
 	isClosed bool
+
+	// snapshotMutex is taken before mutex. snapshots is ordered by last use.
+	snapshotMutex sync.Mutex
+	snapshots     []*sharedSnapshot
 }
 
 func newHandle(database binding.Database) *handle {

@@ -34,6 +34,10 @@ func (db *DB) runReadOnly(ctx context.Context, queryCount int64, run func(bindin
 	stopCancellation := context.AfterFunc(ctx, transaction.Cancel)
 	err = run(transaction)
 	current.releaseTransaction(transaction, stopCancellation())
+	return db.translateReadError(ctx, err)
+}
+
+func (db *DB) translateReadError(ctx context.Context, err error) error {
 	switch {
 	case err == nil:
 		return nil
@@ -80,23 +84,21 @@ func (db *DB) Read(ctx context.Context, version kv.Version, queries []kv.Query) 
 			return nil, err
 		}
 	}
-	results := make([]kv.Result, len(queries))
-	err := db.runReadOnly(ctx, int64(len(queries)), func(transaction binding.Transaction) (err error) {
-		if err := transaction.Options().SetReadYourWritesDisable(); err != nil {
-			return err
-		}
-		transaction.SetReadVersion(int64(version))
-		pending := make([]pendingQuery, len(queries))
-		for index, query := range queries {
-			pending[index] = startQuery(transaction.Snapshot(), query)
-		}
-		for index := 0; index < len(queries) && err == nil; index++ {
-			results[index], err = pending[index].waitForResult(queries[index])
-		}
-		return err
-	})
+	threadIndex := db.threadLoads.acquireThread(int64(len(queries)))
+	defer db.threadLoads.releaseThread(threadIndex, int64(len(queries)))
+	shared, err := db.handles[threadIndex].acquireSnapshot(ctx, version)
 	if err != nil {
-		return nil, err
+		return nil, db.translateReadError(ctx, err)
+	}
+	pending, results := make([]pendingQuery, len(queries)), make([]kv.Result, len(queries))
+	for index, query := range queries {
+		pending[index] = startQuery(shared.transaction.Snapshot(), query)
+	}
+	for index := 0; index < len(queries) && err == nil; index++ {
+		results[index], err = pending[index].waitForResult(queries[index])
+	}
+	if db.handles[threadIndex].releaseSnapshot(shared, err != nil); err != nil {
+		return nil, db.translateReadError(ctx, err)
 	}
 	return results, nil
 }
