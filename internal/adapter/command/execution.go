@@ -77,6 +77,7 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	}
 	e := executionPool.Get().(*execution)
 	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, ctx, command, startTime, &s.statusCache
+	e.inputs.UndecidedLocks = &s.undecidedLocks
 	defer func() {
 		if e.recycle(); pending == nil {
 			permit.Release()

@@ -22,9 +22,14 @@ import (
 // foreground and bulk priorities, and can hold them back.
 type countingStore struct {
 	kv.DB
-	commitCount atomic.Int64
+	readCount, commitCount atomic.Int64
 	// gate, if set, blocks those commits until it is closed.
 	gate atomic.Pointer[chan struct{}]
+}
+
+func (s *countingStore) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	s.readCount.Add(1)
+	return s.DB.Read(ctx, version, queries)
 }
 
 func (s *countingStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {

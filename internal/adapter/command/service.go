@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
@@ -65,10 +66,13 @@ type Service struct {
 	admission   *admission.Controller
 	timestamps  timestampTracker
 	statusCache statusCache
-	pipelined   pipelinedTable
-	waits       *lockwait.Manager
-	resolvers   resolverTable
-	claims      *claimTable
+	// statusReads is keyed by start timestamp.
+	statusReads    singleflight.Group
+	undecidedLocks txn.UndecidedLocks
+	pipelined      pipelinedTable
+	waits          *lockwait.Manager
+	resolvers      resolverTable
+	claims         *claimTable
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup

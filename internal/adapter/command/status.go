@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -24,7 +25,7 @@ var errRollbackDeferred = errors.New("rollback is deferred after a store outage"
 func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
 	command := newFinishCommand(request.Context, request.PrimaryKey)
 	command.lockTS = txn.GetStatusCheckTS(request)
-	response, err := s.readStatus(ctx, command, request)
+	response, err := s.readStatusAfterConcurrent(ctx, command, request)
 	if response == nil && err == nil {
 		err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
 			response, err = txn.CheckTxnStatus(batch, request)
@@ -38,6 +39,23 @@ func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTx
 	return response, err
 }
 
+// readStatusAfterConcurrent lets a running check of the same transaction finish first. All
+// waiters of a hot row check its holder together, and only the first searches the row's records.
+func (s *Service) readStatusAfterConcurrent(
+	ctx context.Context, command writeCommand, request *kvrpcpb.CheckTxnStatusRequest,
+) (response *kvrpcpb.CheckTxnStatusResponse, err error) {
+	isFirst := false
+	_, _, _ = s.statusReads.Do(strconv.FormatUint(request.LockTs, 10), func() (any, error) {
+		isFirst = true
+		response, err = s.readStatus(ctx, command, request)
+		return response, err
+	})
+	if isFirst {
+		return response, err
+	}
+	return s.readStatus(ctx, command, request)
+}
+
 // readStatus returns nil if the check needs the latch.
 func (s *Service) readStatus(
 	ctx context.Context, command writeCommand, request *kvrpcpb.CheckTxnStatusRequest,
@@ -49,7 +67,7 @@ func (s *Service) readStatus(
 		context: command.context, keys: command.keys, class: command.class,
 		lookup: ownership.LookupOptions{Key: request.PrimaryKey}, options: engine.ReadOptions{Timestamp: command.lockTS},
 	}, func(reader *txn.Reader) (err error) {
-		response, err = txn.ReadTxnStatus(reader, request)
+		response, err = txn.ReadTxnStatus(reader, txn.Inputs{UndecidedLocks: &s.undecidedLocks}, request)
 		return err
 	})
 	if err == nil && response.GetCommitVersion() != 0 {

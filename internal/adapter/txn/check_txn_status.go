@@ -52,8 +52,8 @@ func CheckTxnStatus(b *Batch, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.
 // check writes nothing and finds either the transaction's lock or its final record.
 // The first answer holds at the instant at which the lock was read, and the second
 // from the record's commit on. See journal/lock-waits.md.
-func ReadTxnStatus(r *Reader, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
-	b := Batch{reader: r.snapshot, region: &r.Region, keys: r.Region.SelectKeys([][]byte{request.PrimaryKey})}
+func ReadTxnStatus(r *Reader, inputs Inputs, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	b := Batch{reader: r.snapshot, inputs: inputs, region: &r.Region, keys: r.Region.SelectKeys([][]byte{request.PrimaryKey})}
 	response, err := CheckTxnStatus(&b, request)
 	if b.err != nil || err != nil || len(b.locks)+len(b.records) > 0 {
 		return nil, b.err
@@ -101,12 +101,14 @@ func (c statusCheck) checkPrimaryLock(lock *mvcc.Lock) error {
 		return nil
 	}
 	isPessimistic := lock.Type == mvcc.LockPessimistic
-	if isPessimistic && lock.IsLockedWithConflict {
+	if isPessimistic && lock.IsLockedWithConflict && !c.inputs.UndecidedLocks.hasLock(lock) {
 		// A delayed fair request can lock the key after its transaction ended.
 		if state := c.findTxnState(key, lock.StartTS); state.isDecided() {
 			c.releaseLock(key, lock, lock.StartTS, 0)
 			c.response.CommitVersion = state.commitTS
 			return nil
+		} else if c.err == nil {
+			c.inputs.UndecidedLocks.addLock(lock)
 		}
 	}
 	switch {

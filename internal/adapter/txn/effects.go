@@ -6,6 +6,8 @@ import "fmt"
 type Inputs struct {
 	// Commits knows the transactions that recently appeared in Effects.Committed.
 	Commits interface{ IsKnownCommitted(startTS uint64) bool }
+	// UndecidedLocks may be nil.
+	UndecidedLocks *UndecidedLocks
 	// IsSpanKnown means that IsSpanEmpty answers the SpanUnknownError of an earlier run.
 	IsSpanKnown, IsSpanEmpty bool
 }

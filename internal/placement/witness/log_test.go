@@ -95,11 +95,12 @@ func TestAdaptersShareOneSync(t *testing.T) {
 	file := newTearingFile()
 	entries, err := loadTable(file, 1)
 	require.NoError(t, err)
+	require.Equal(t, 1, file.syncCount, "the loaded blocks must be durable")
 	addEntry(t, entries, 7, 1, 1)
 	addEntry(t, entries, 8, 1, 1)
 	require.NoError(t, entries.sync(t.Context()))
 	require.NoError(t, entries.sync(t.Context()))
-	require.Equal(t, 1, file.syncCount)
+	require.Equal(t, 2, file.syncCount)
 }
 
 func TestReopenedFileHasTheEntriesFromTheFloor(t *testing.T) {

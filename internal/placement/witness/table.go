@@ -61,6 +61,10 @@ func loadTable(file File, clusterID uint64) (*table, error) {
 		maxEntryBytes: file.GetSize() / entryShareDivisor, maxIncarnationCount: file.GetSize() / batchShareDivisor / batchOverheadBytes,
 		incarnations: map[uint64]*incarnationState{}, syncLock: semaphore.NewWeighted(1), log: blockLog{file: file, clusterID: clusterID},
 	}
+	// A killed process can leave the newest half unsynced, and the next snapshot overwrites the other.
+	if err := file.Sync(); err != nil {
+		return nil, err
+	}
 	payloads, err := t.log.load()
 	if err != nil {
 		return nil, err
@@ -74,7 +78,6 @@ func loadTable(file File, clusterID uint64) (*table, error) {
 		if err != nil {
 			return nil, err
 		}
-		// The loaded entries count as unsynced, since a killed process leaves its writes in the page cache.
 		t.raiseFloor(state, batch.Floor)
 		t.appendEntries(state, state.selectNew(batch.Entries))
 	}
