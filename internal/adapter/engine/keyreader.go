@@ -245,7 +245,7 @@ func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) e
 	e := k.region.engine
 	k.cacheMissCount += len(states)
 	position := e.publishedCount.Load()
-	results, err := k.store.ReadStore(queries)
+	results, err := k.readRecords(queries, len(queries) == len(states))
 	if err != nil {
 		return err
 	}

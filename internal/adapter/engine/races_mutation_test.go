@@ -24,6 +24,11 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "case false:",
 		},
 		{
+			Name: "span of a large write omits its last key", File: "emptyspan.go", Test: "TestLargeWriteFindsSingleRowInItsSpan",
+			Original:    "kv.KeyAfter(lastKey)",
+			Replacement: "lastKey",
+		},
+		{
 			Name: "get ignores a pending mark", File: "keyreader.go", Test: "TestReadsWaitForPendingWrite",
 			Original:    "GetBlocker(k.waitTS)",
 			Replacement: "GetBlocker(0)",
