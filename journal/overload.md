@@ -31,7 +31,16 @@ The gate costs memory: the largest adapter peaked at 980 to 990 MB against 815 t
 | A target relative to the latency without load, measured by short probes as in BBR (chosen) | The probes are aligned on the wall clock, because the other adapters' load on the store would otherwise count as the base. |
 
 With a target of 10 ms, one adapter carried 2,998 a second without a failure, against 3,402 with 388 failures without the gate (one run each).
-Short queues make small batches, so the least target is 20 ms, which is about the latency at the peak.
+Short queues make small batches, so the least target was first set to 20 ms, as in the table above. The short runs hid that this was too high:
+the busiest accounts served slightly fewer transactions than they were offered, and sessions collected there over minutes. Overload for 5 minutes
+with the default timeout of 50 s, one run each:
+
+| Least target | Peak just before | Overload, a second | Failed transactions | Largest adapter, start and peak |
+|---|---|---|---|---|
+| 20 ms | 6,780, 7,279 (9,542 afterwards) | 6,032 | 2,691 | 771, 1,596 MB |
+| 8 ms (chosen) | 7,670, 6,804 | 6,178 | 0 | 814, 1,457 MB |
+
+In the second run one adapter held the whole queue throughout, and the other two were never overloaded. Its host was also disturbed by other tenants.
 
 ## Wrong guesses
 

@@ -25,7 +25,7 @@ const (
 	// The limit is adjusted until that mean is latencyFactor times its value without
 	// load, or minTargetLatency if that is more.
 	latencyFactor    = 3
-	minTargetLatency = 20 * time.Millisecond
+	minTargetLatency = 8 * time.Millisecond
 	// A target outlasts the gate's activity by targetLifetime, so that a store that
 	// is slow at any load is rarely probed.
 	targetLifetime = time.Minute
