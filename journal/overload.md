@@ -61,6 +61,22 @@ latency, got a target of 294 ms, and let everything through.
 With 40 front ends nearly every command has its own message. In a profile from a busy machine, socket writes took 10.5% of an adapter, socket reads 7.5%,
 decoding 4%, and gRPC's hand-offs between its goroutines about 13%. Only the last part is avoidable, and only with an HTTP/2 server of our own, which was not built.
 
-## Not measured
+## On FoundationDB and separate machines
 
-The gate was not run on FoundationDB. A store-bound overload is covered only by a queueing model in virtual time (`overload_test.go`).
+Five adapters of 8 cores had held 15,000 a second with warm caches, at a mean of 47 ms for locks and prewrites. That is about twice the 25 ms that
+started the gate. In each row below all adapters were restarted and then offered 15,000 a second at once, which overloads cold adapters. The figures are
+single runs of 25 s after 30 to 35 s, and the builds also differed in their commit slots and commit interval.
+
+| Target | Committed a second | p50 | Failed |
+|---|---|---|---|
+| 3 times the latency without load, at least 20 ms | 11,840, with a growing backlog | 12 s | 0 |
+| 12 times | 16,127, with a shrinking backlog | 0.7 s | 0 |
+| No gate | 11,195 | 14 s | 12 |
+
+So the gate helps, but a low target holds the rate below the offered load, and the overload then never ends. A factor of 12 everywhere failed the queueing
+model, and would undo the 8 ms above. `computePeakLatency` is a line fitted to those two clusters, not a law. A limit that climbs along the measured
+throughput would need no such constants; it was not built.
+
+The same work found that the moving average restarted from 0 when the gate became inactive. That discarded the target, so a slow store was probed again after 3 s.
+
+Wrong guess: the first row was blamed on the gate alone, because the machines showed a third of their CPU idle. These virtual machines saturate at that reading.

@@ -16,7 +16,8 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	// The gate becomes active when the moving average of loadSample.latency has exceeded
-	// overloadLatency for overloadDuration, and inactive when nothing has been queued for idleDuration.
+	// overloadLatency and computePeakLatency for overloadDuration, and inactive when
+	// nothing has been queued for idleDuration.
 	overloadLatency    = 25 * time.Millisecond
 	smoothingTickCount = 8
 	overloadDuration   = 3 * time.Second
@@ -26,6 +27,14 @@ const (
 	// load, or minTargetLatency if that is more.
 	latencyFactor    = 3
 	minTargetLatency = 8 * time.Millisecond
+	// With a store on other machines, the rate peaks only at a far higher latency, which
+	// fills messages and batches: remoteLatencyFactor times the part of the latency
+	// without load that exceeds localLatency, up to maxPeakLatency.
+	remoteLatencyFactor = 16
+	localLatency        = 2 * time.Millisecond
+	maxPeakLatency      = 85 * time.Millisecond
+	// baseGrowthFactor bounds the growth of baseLatency in a tick. It doubles in 140 s.
+	baseGrowthFactor = 1.0005
 	// A target outlasts the gate's activity by targetLifetime, so that a store that
 	// is slow at any load is rarely probed.
 	targetLifetime = time.Minute
@@ -77,6 +86,8 @@ type overloadControl struct {
 	gate *gate
 	// latency is the moving average while the gate is inactive.
 	latency time.Duration
+	// commandLatency is that average without the intake delay, and baseLatency its recent minimum.
+	commandLatency, baseLatency time.Duration
 	// overloadStart is the first of the consecutive slow ticks of an inactive gate, or zero.
 	overloadStart time.Time
 	// lastQueued is the latest tick with a queued command.
@@ -133,7 +144,7 @@ func (o *overloadControl) tick(now time.Time, sample loadSample) {
 	}
 	switch {
 	case !o.gate.isActive.Load():
-		if !o.detectOverload(now, latency) {
+		if !o.detectOverload(now, sample) {
 			return
 		}
 		o.limit, o.lastQueued, o.probe = drainedCommandCount, now, &latencyProbe{start: now}
@@ -155,14 +166,16 @@ func (o *overloadControl) tick(now time.Time, sample loadSample) {
 	o.gate.update(limit, hasCrossed(generationInterval))
 }
 
-func (o *overloadControl) detectOverload(now time.Time, latency time.Duration) bool {
-	if latency == 0 {
+func (o *overloadControl) detectOverload(now time.Time, sample loadSample) bool {
+	if sample.latency == 0 {
 		return false
 	}
+	o.updateBaseLatency(sample.latency - sample.intakeDelay)
+	threshold := max(overloadLatency, computePeakLatency(o.baseLatency))
 	// The cap keeps one long stall from passing for a lasting overload.
-	o.latency += (min(latency, 4*max(o.target, overloadLatency)) - o.latency) / smoothingTickCount
+	o.latency += (min(sample.latency, 4*max(o.target, threshold)) - o.latency) / smoothingTickCount
 	switch {
-	case o.latency <= overloadLatency:
+	case o.latency <= threshold:
 		o.overloadStart, o.target = time.Time{}, 0
 	case o.latency <= o.target && now.Sub(o.lastQueued) < targetLifetime:
 		o.overloadStart = time.Time{}
@@ -170,6 +183,19 @@ func (o *overloadControl) detectOverload(now time.Time, latency time.Duration) b
 		o.overloadStart = now
 	}
 	return !o.overloadStart.IsZero() && now.Sub(o.overloadStart) >= overloadDuration
+}
+
+func (o *overloadControl) updateBaseLatency(commandLatency time.Duration) {
+	if o.baseLatency == 0 {
+		o.commandLatency, o.baseLatency = commandLatency, commandLatency
+	}
+	o.commandLatency += (commandLatency - o.commandLatency) / smoothingTickCount
+	o.baseLatency = min(o.commandLatency, time.Duration(float64(o.baseLatency)*baseGrowthFactor))
+}
+
+// computePeakLatency is negative for a baseLatency below localLatency.
+func computePeakLatency(baseLatency time.Duration) time.Duration {
+	return min(remoteLatencyFactor*(baseLatency-localLatency), maxPeakLatency)
 }
 
 func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
@@ -185,7 +211,8 @@ func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
 	}
 	probe.isDrained = sample.writeBytes <= drainedCommandCount*commandOverheadBytes
 	if probe.drainedTickCount == probeTickCount || now.Sub(probe.start) >= maxProbeDuration {
-		o.target, o.probe = max(minTargetLatency, latencyFactor*probe.minLatency), nil
+		o.baseLatency, o.probe = probe.minLatency, nil
+		o.target = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency))
 	}
 }
 
@@ -200,6 +227,7 @@ func (o *overloadControl) adjustLimit(latency time.Duration, queuedCount int) {
 func (o *overloadControl) deactivate() {
 	o.gate.isActive.Store(false)
 	o.gate.update(math.MaxInt, false)
-	o.overloadStart, o.latency = time.Time{}, 0
+	// An average that restarted from 0 would discard the target at the next tick.
+	o.overloadStart, o.latency = time.Time{}, o.target
 	limitGauge.Set(0)
 }

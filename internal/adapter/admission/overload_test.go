@@ -93,6 +93,24 @@ func TestSlowStoreWithSpareCapacityIsNotThrottled(t *testing.T) {
 	require.Greater(t, efficiency, 0.98)
 }
 
+// The latencies are those of FoundationDB on separate machines, from idle to 15,000 transactions a second.
+func TestLatencyBelowPeakRateDoesNotActivateGate(t *testing.T) {
+	control, now := overloadControl{gate: newGate()}, time.Unix(0, 0)
+	isActivatedBy := func(latency time.Duration) bool {
+		for range time.Minute / tickInterval {
+			now = now.Add(tickInterval)
+			if control.tick(now, loadSample{latency: latency}); control.gate.isActive.Load() {
+				return true
+			}
+		}
+		return false
+	}
+	for _, latency := range []time.Duration{8 * time.Millisecond, 34 * time.Millisecond, 47 * time.Millisecond} {
+		require.False(t, isActivatedBy(latency), "latency %v", latency)
+	}
+	require.True(t, isActivatedBy(time.Second))
+}
+
 func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController()
