@@ -21,6 +21,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/routing"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -72,7 +73,7 @@ type Adapter struct {
 	IsCutOffFromPlacement atomic.Bool
 
 	server   *grpc.Server
-	listener *pipeListener
+	listener *transporttest.PipeListener
 }
 
 // Run runs test on a new cluster in simulated time.
@@ -123,7 +124,7 @@ func (c *Cluster) RestartRouter() {
 func (c *Cluster) dialAdapter(address string) (*grpc.ClientConn, error) {
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
 		if adapter := c.findAdapter(func(adapter *Adapter) bool { return adapter.Address == address }); adapter != nil {
-			return adapter.listener.dial(ctx)
+			return adapter.listener.DialContext(ctx)
 		}
 		return nil, fmt.Errorf("nothing listens on %s", address)
 	}
@@ -187,7 +188,7 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 	if err != nil {
 		return nil, errors.Join(err, adapter.DB.Close())
 	}
-	adapter.server, adapter.listener = grpc.NewServer(), newPipeListener()
+	adapter.server, adapter.listener = grpc.NewServer(), transporttest.NewPipeListener()
 	adapter.RegisterService(adapter.server)
 	go func() { _ = adapter.server.Serve(adapter.listener) }()
 	c.mutex.Lock()

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/format/witnessproto"
 	"github.com/parvane/kvbridge/internal/placement/witness"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -24,8 +24,7 @@ const (
 	// DefaultSyncLatency is the first Disk.SyncLatency of a member.
 	DefaultSyncLatency = 200 * time.Microsecond
 
-	connectionBufferBytes = 16 << 10
-	holdPollInterval      = 10 * time.Millisecond
+	holdPollInterval = 10 * time.Millisecond
 )
 
 var memberNames = []string{"a", "b", "c"}
@@ -37,7 +36,7 @@ type Group struct {
 	db         kv.DB
 	clusterID  uint64
 	startCount atomic.Int64
-	// listeners maps the address of each running process to its *bufconn.Listener.
+	// listeners maps the address of each running process to its *transporttest.PipeListener.
 	listeners sync.Map
 }
 
@@ -77,7 +76,7 @@ func (g *Group) Dial(address string) (*grpc.ClientConn, error) {
 		if !isRunning {
 			return nil, fmt.Errorf("nothing listens on %s", address)
 		}
-		return listener.(*bufconn.Listener).DialContext(ctx)
+		return listener.(*transporttest.PipeListener).DialContext(ctx)
 	}))
 }
 
@@ -97,7 +96,7 @@ func (m *Member) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p, listener := &Process{}, bufconn.Listen(connectionBufferBytes)
+	p, listener := &Process{}, transporttest.NewPipeListener()
 	server := grpc.NewServer(grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		return handler(server, heldStream{stream, p})
 	}))
