@@ -49,6 +49,9 @@ const (
 	probeTickCount      = 2
 	drainedCommandCount = 8 * minNewCommandCount
 	maxProbeDuration    = 3 * time.Second
+	// A probe of a remote store stops new work for most of a second, so its target is
+	// reused for remoteTargetLifetime, unless the limit falls to drainedCommandCount.
+	remoteTargetLifetime = 10 * time.Minute
 
 	// generationInterval is the time after which a running command may stop counting.
 	generationInterval = time.Second
@@ -95,6 +98,9 @@ type overloadControl struct {
 	lastTick   time.Time
 	limit      float64
 	target     time.Duration
+	// remoteTarget is the last target that came from computePeakLatency. It is valid until remoteTargetExpiry.
+	remoteTarget       time.Duration
+	remoteTargetExpiry time.Time
 	// probe is nil between probes.
 	probe *latencyProbe
 }
@@ -147,14 +153,18 @@ func (o *overloadControl) tick(now time.Time, sample loadSample) {
 		if !o.detectOverload(now, sample) {
 			return
 		}
-		o.limit, o.lastQueued, o.probe = drainedCommandCount, now, &latencyProbe{start: now}
+		// The limit descends from the present load, so that the rate does not dip while it settles.
+		o.limit, o.lastQueued = float64(max(drainedCommandCount, sample.writeBytes/commandOverheadBytes)), now
+		if o.target = o.remoteTarget; o.needsProbe(now) {
+			o.probe = &latencyProbe{start: now}
+		}
 		o.gate.isActive.Store(true)
 	case o.probe != nil:
 		o.continueProbe(now, sample)
 	case now.Sub(o.lastQueued) >= idleDuration:
 		o.deactivate()
 		return
-	case hasCrossed(probeInterval) && queuedCount > 0:
+	case hasCrossed(probeInterval) && queuedCount > 0 && o.needsProbe(now):
 		o.probe = &latencyProbe{start: now}
 	default:
 		o.adjustLimit(latency, queuedCount)
@@ -213,7 +223,14 @@ func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
 	if probe.drainedTickCount == probeTickCount || now.Sub(probe.start) >= maxProbeDuration {
 		o.baseLatency, o.probe = probe.minLatency, nil
 		o.target = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency))
+		if o.remoteTargetExpiry = now; o.target > max(overloadLatency, latencyFactor*o.baseLatency) {
+			o.remoteTarget, o.remoteTargetExpiry = o.target, now.Add(remoteTargetLifetime)
+		}
 	}
+}
+
+func (o *overloadControl) needsProbe(now time.Time) bool {
+	return !now.Before(o.remoteTargetExpiry) || o.limit <= drainedCommandCount
 }
 
 func (o *overloadControl) adjustLimit(latency time.Duration, queuedCount int) {

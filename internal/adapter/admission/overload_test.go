@@ -111,6 +111,34 @@ func TestLatencyBelowPeakRateDoesNotActivateGate(t *testing.T) {
 	require.True(t, isActivatedBy(time.Second))
 }
 
+func TestRemoteStoreIsProbedAgainOnlyAfterLimitCollapses(t *testing.T) {
+	const runningCount = 1500
+	control, now := overloadControl{gate: newGate()}, time.Unix(0, 0)
+	countProbes := func(baseLatency, loadedLatency time.Duration) (probeCount int) {
+		for range 3 * probeInterval / tickInterval {
+			sample := loadSample{latency: loadedLatency, writeBytes: runningCount * commandOverheadBytes}
+			wasProbing := control.probe != nil
+			if wasProbing {
+				sample = loadSample{latency: baseLatency}
+			} else if !control.gate.isActive.Load() {
+				sample.latency = time.Second
+			}
+			for control.gate.getQueuedCount() == 0 {
+				control.gate.enqueue(1)
+			}
+			now = now.Add(tickInterval)
+			if control.tick(now, sample); control.probe != nil && !wasProbing {
+				probeCount++
+			}
+		}
+		return probeCount
+	}
+	require.Equal(t, 1, countProbes(10*time.Millisecond, maxPeakLatency))
+	require.InDelta(t, runningCount, control.limit, 1)
+	require.Positive(t, countProbes(200*time.Millisecond, 600*time.Millisecond))
+	require.Equal(t, 600*time.Millisecond, control.target)
+}
+
 func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController()
