@@ -286,7 +286,7 @@ Both added tests fail under their overlays. No overlay delayed only the read ver
 
 ### Runs
 
-`docs/sizing.md` and [a later section](#figures-of-0c77dec-that-this-check-replaced) have the figures. No run had a violation or a mismatch, and no run that failed on its own was repeated.
+`separate-machines-stand-in.md` and [a later section](#figures-of-0c77dec-that-this-check-replaced) have the figures. No run had a violation or a mismatch, and no run that failed on its own was repeated.
 
 | Promise | Run that checked it |
 |---|---|
@@ -474,7 +474,7 @@ In the stand-in's suite with five storage nodes (seed 606306133), the transactio
 The design and the criteria were fixed before the run, which ran once: no failed or unstarted transaction, no violation, no problem, 95% of the rate in the 12 s before the first fault and overall, and no transaction above 5 s in the last 10 s.
 It passed with seeds 384307221 and 1006471626, at 298 a second in both intervals, and with 0.6 s at the end. It has a fifteenth of the earlier run's rate and a sixtieth of its rows.
 
-The criteria overlooked that arrivals are random. `bench/recovery.py` reports 11 to 42 s for ten of the twelve faults, from single seconds of 246 to 269 commits; the 21 s before the first fault had one too, its first. The threshold of 80% in `docs/sizing.md` was chosen
+The criteria overlooked that arrivals are random. `bench/recovery.py` reports 11 to 42 s for ten of the twelve faults, from single seconds of 246 to 269 commits; the 21 s before the first fault had one too, its first. The threshold of 80% in `separate-machines-stand-in.md` was chosen
 afterwards, and is no pass criterion. The second in which the killed log leader restarted had 246 commits and a transaction of 1.1 s. That may be the remaining cost of its catch-up, or the start of a process on the placement leader's only core; it was not traced.
 
 ### Figures of 0c77dec that this check replaced

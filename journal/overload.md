@@ -80,3 +80,5 @@ throughput would need no such constants; it was not built.
 The same work found that the moving average restarted from 0 when the gate became inactive. That discarded the target, so a slow store was probed again after 3 s.
 
 Wrong guess: the first row was blamed on the gate alone, because the machines showed a third of their CPU idle. These virtual machines saturate at that reading.
+
+[peak-on-foundationdb.md](peak-on-foundationdb.md#faults) has the two later changes: the limit's initial value, and fewer probes of a remote store.

@@ -1,6 +1,6 @@
 # Running on separate machines
 
-The goals were 15,000 transactions a second on 32 server cores and 60,000 on 128, each at a p99 of 100 ms, on 300 million rows. Both rates are now at the edge of capacity, and the p99 is missed at every size. [docs/sizing.md](../docs/sizing.md) has the figures; this entry has what led to them.
+The goals were 15,000 transactions a second on 32 server cores and 60,000 on 128, each at a p99 of 100 ms, on 300 million rows. Both rates are now at the edge of capacity, and the p99 is missed at every size. [separate-machines-stand-in.md](separate-machines-stand-in.md) has the figures; this entry has what led to them.
 
 ## Two series
 
