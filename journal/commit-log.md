@@ -37,3 +37,27 @@ A cache for range reads came almost free. The overlay holds every change since t
 | The same | The change feed could omit a commit when its lock scan outlived a hand-over. |
 
 The wrong guess was that a clean simulation meant much for races of a few instructions: virtual time does not preempt a goroutine between two memory operations.
+
+## Gains
+
+FoundationDB, 5 million rows, garbage collection every 10 s, 768 sessions in a closed loop, on a machine where 4bdd5e7 has a p99 of 67 to 111 ms at 2,000 a second. On another machine of the same size it had 29 ms.
+
+| Build | Transactions a second | Storage CPU, ms | Storage KB | Mutations |
+|---|---|---|---|---|
+| 4bdd5e7 | 2,626, 2,616, 4,157 | 2.06, 2.04, 1.32 | 64, 59, 41 | 9.7 |
+| All other changes, with `--commit-log-mib 0` | 2,415 | 2.16 | 72 | 10.3 |
+| With the log | 8,810, 8,901, 9,422 | 0.59, 0.57, 0.53 | 22, 23, 22 | 3.2 |
+
+So the archive and the scan cache gain nothing without the log. Their gains on top of it were not measured alone. The scan cache answered about 7,000 pages in 10 s of one adapter at 2,300 transactions a second, which make about 10,000 scans.
+
+Single runs at 6,000 or 7,000 a second:
+
+| Change | Effect | Kept |
+|---|---|---|
+| One FoundationDB transaction for all reads of a version | Adapter CPU 1.26 to 1.22 ms, which is within the noise; `cgocall` 16% of an earlier profile with more commits, 9% afterwards | Yes |
+| `--commit-interval 4ms` | 0.12 commits a transaction, against about 0.25; log CPU 0.21 to 0.19 ms; no clear change of p99 | As an interval of a third of the commit latency |
+| 3 Go threads and one client thread for each adapter | Adapter CPU 1.43 to 1.32 ms; p99 107 to 174 ms | No |
+| Every process pinned | 8,014 of 12,000 a second, against 11,656 | No |
+| Filling the record cache from the key filter's pages | Not built. It would warm 5 million rows for the length of a benchmark, and do nothing for 8 TB. | |
+
+The target of 12,000 a second at a p99 of 50 ms was missed. The adapters used 7.3 cores at 3,000 a second and 10 at 11,656, so most of their cost on this machine is wake-ups and not work. The p99 of read-only transactions is 50 to 60 ms at 6,000 a second, which points at reads that wait for a storage process; that was not traced.

@@ -37,8 +37,10 @@ var replaySettings = []string{
 type tikvOptions struct {
 	binary              string
 	cacheMiB, coreCount int
-	isForReplay         bool
-	settings            []string
+	// isForReplay makes TiKV's answers depend only on the requests, as an exact replay needs. It is off
+	// because those settings are not TiKV's defaults and change its speed. See journal/tikv-reference.md.
+	isForReplay bool
+	settings    []string
 }
 
 func (o *tikvOptions) addFlags(flags *pflag.FlagSet) {
