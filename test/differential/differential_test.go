@@ -114,10 +114,10 @@ func (v variant) startCluster(t *testing.T, seed uint64) (*testcluster.Cluster, 
 	for index, store := range faultyStores {
 		store.SetFaults(faultkv.NewErrorFaults(seed + uint64(index)))
 	}
-	return cluster, connect(t, cluster.PlacementAddresses())
+	return cluster, connectCluster(t, cluster.PlacementAddresses())
 }
 
-func connect(t *testing.T, pdAddresses []string) *trace.RemoteCluster {
+func connectCluster(t *testing.T, pdAddresses []string) *trace.RemoteCluster {
 	remote, err := trace.Connect(t.Context(), pdAddresses, transport.Security{})
 	require.NoError(t, err)
 	t.Cleanup(remote.Close)

@@ -17,7 +17,7 @@ func TestRunningCluster(t *testing.T) {
 	if *pdAddresses == "" {
 		t.Skip("-pd is not set")
 	}
-	remote := connect(t, strings.Split(*pdAddresses, ","))
+	remote := connectCluster(t, strings.Split(*pdAddresses, ","))
 	stats := variant{isShared: true}.runReplayers(t, remote, *replayerCount, *firstSeed, *commandCount, func(<-chan struct{}) {})
 	t.Log(stats)
 	requireFewAbandoned(t, stats)

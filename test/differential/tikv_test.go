@@ -28,7 +28,7 @@ const (
 func (v variant) lacksResolver() bool { return v.tikvFlags == noResolverFlag }
 
 func (v variant) startTiKV(t *testing.T) *trace.RemoteCluster {
-	return connect(t, tikvtest.Start(t, append(strings.Fields(v.tikvFlags), "--for-replay", "--cores=4", "--cache-mib=128")...).PDAddresses)
+	return connectCluster(t, tikvtest.Start(t, append(strings.Fields(v.tikvFlags), "--for-replay", "--cores=4", "--cache-mib=128")...).PDAddresses)
 }
 
 func TestTiKVGeneratedTraces(t *testing.T) {

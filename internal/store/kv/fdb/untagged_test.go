@@ -23,7 +23,7 @@ func TestTaggedCodeTypeChecks(t *testing.T) {
 		BuildFlags: []string{"-tags=fdb"},
 		Env:        append(os.Environ(), "CGO_ENABLED=1"),
 		Tests:      true,
-	}, ".", "../../connect")
+	}, ".", "../../connect", "../../../../test/differential", "../../../../test/foundationdb")
 	require.NoError(t, err)
 	require.NotEmpty(t, loaded)
 	for _, current := range loaded {
