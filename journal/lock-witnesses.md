@@ -61,7 +61,7 @@ It is CURP (Park and Ousterhout, NSDI 2019), with BookKeeper's sealing.
 
 ## 2,000 waiters under faults
 
-**`test/hot-account.sh` has not passed yet.** No finished run had a violation or a failed transaction. The load average was 130 to 195, and a witness took 7 to 8 ms in the last run.
+The first runs of `test/hot-account.sh` failed. No finished run had a violation or a failed transaction. The load average was 130 to 195, and a witness took 7 to 8 ms in the last run.
 
 | Store | Seed | Longest wait | Status |
 |---|---|---|---|
@@ -74,3 +74,17 @@ The missing kill was the suite's wait for a restarted adapter's warm-up, which i
 
 The last run collapsed after a kill. 1,449 waiters were in `CheckTxnStatus` of the holder. A lock that was granted with a conflict makes each check search all versions since its start timestamp: 19 store reads a check, 4.1 million in all.
 Commits then took 156 ms on average and read versions timed out, so the hand-overs stayed slow and the waiters kept checking. Two adapters also sent 0.9 million `NotLeader` answers each, probably because the busy one could not refresh its topology.
+
+The adapter now remembers that a holder's lock has no record, and concurrent checks of one transaction wait for the first. Runs after that change, with unchanged seeds:
+
+| Run | Machine | Longest wait | Result |
+|---|---|---|---|
+| FoundationDB | Quiet | 43.3 s | Passed |
+| FoundationDB, 5 ms added | Quiet | 46.3 s | Passed |
+| FoundationDB, normal waiters | Quiet | 36.7 s | Passed |
+| Stand-in; with 5 ms added; normal waiters | Beside the FoundationDB fault suite | 42.1; 44.8; 38.5 s | Passed |
+| Stand-in; with 5 ms added | 8 cores beside CI, the first also beside compilations | 49.8; 46.3 s | Passed |
+| Stand-in, 4bdd5e7 | The same 8 cores | 36.2 s | Passed |
+| Stand-in, normal waiters | 5 cores with 28 to 43% steal time | | **1,721 failed transactions** |
+
+The added 5 ms costs about 1.5 ms a hand-over, so the store is no longer what limits this queue: 20 waiters get 75 to 107 hand-overs a second, and 2,000 about 45. That gap was not traced. Whether witnesses make the stand-in slower than 4bdd5e7 is undecided; the one pair above was unevenly disturbed.
