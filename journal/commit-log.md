@@ -61,3 +61,18 @@ Single runs at 6,000 or 7,000 a second:
 | Filling the record cache from the key filter's pages | Not built. It would warm 5 million rows for the length of a benchmark, and do nothing for 8 TB. | |
 
 The target of 12,000 a second at a p99 of 50 ms was missed. The adapters used 7.3 cores at 3,000 a second and 10 at 11,656, so most of their cost on this machine is wake-ups and not work. The p99 of read-only transactions is 50 to 60 ms at 6,000 a second, which points at reads that wait for a storage process; that was not traced.
+
+## On the stand-in
+
+Three alternated closed-loop runs with 1 million rows gave a median of 14,520 a second, against 14,855 for 4bdd5e7 and 14,174 without witnesses. The ranges overlap, and the median CPU is 7% higher.
+
+On a faster machine, pinned, with 5 million rows and 20,000 a second offered, one run of 20 s each:
+
+| Build | Committed | p99 ms | Server CPU ms | Steal % |
+|---|---|---|---|---|
+| Defaults | 16,428 | 5,636 | 0.661 | 16.7 |
+| 4bdd5e7 | 19,983 | 56 | 0.612 | 2.1 |
+| `--commit-log-mib 0` | 19,971 | 97 | 0.626 | 5.5 |
+| `--lock-witnesses never` | 20,064 | 106 | 0.624 | 1.5 |
+
+An earlier series had 28 to 43% steal time and committed 4,720 to 12,826 in no useful order. So a worse p99 at the stand-in's peak is likely, and not shown. No default was changed.
