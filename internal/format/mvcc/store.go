@@ -1,31 +1,12 @@
 package mvcc
 
 import (
-	"context"
-
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // StoreReader reads the store at a version no older than any it used before.
 type StoreReader interface {
 	ReadStore(queries []kv.Query) ([]kv.Result, error)
-}
-
-// versionReader reads the store at one version.
-type versionReader struct {
-	ctx     context.Context
-	db      kv.DB
-	version kv.Version
-}
-
-// NewVersionReader returns a StoreReader that reads db at version.
-func NewVersionReader(ctx context.Context, db kv.DB, version kv.Version) StoreReader {
-	return versionReader{ctx, db, version}
-}
-
-// ReadStore implements StoreReader.
-func (r versionReader) ReadStore(queries []kv.Query) ([]kv.Result, error) {
-	return r.db.Read(r.ctx, r.version, queries)
 }
 
 // ScanPageBytes bounds one range read of a scan.
