@@ -137,7 +137,7 @@ func (m *Member) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		isRotation := errors.Is(err, errAuthoritiesChanged)
+		isRotation := errors.Is(err, errCredentialsChanged)
 		if !isRotation && !errors.Is(err, errQuorumLost) {
 			return err
 		}
@@ -205,10 +205,14 @@ func (m *Member) stopAndPublish(ctx context.Context, isGraceful bool) error {
 func (m *Member) startNextServer(ctx context.Context) error {
 	logTime := time.Now()
 	for {
+		credentials := m.readCredentialFiles()
 		start, err := m.planStart(ctx)
 		if err == nil {
 			started, err := start()
 			m.server.Store(started)
+			if err != nil && credentials != m.readCredentialFiles() {
+				return fmt.Errorf("%w: %w", errCredentialsChanged, err)
+			}
 			return err
 		}
 		if isPermanent(err) {
@@ -216,7 +220,7 @@ func (m *Member) startNextServer(ctx context.Context) error {
 		}
 		if time.Since(logTime) > waitLogInterval {
 			logTime = time.Now()
-			m.config.Logger.Warn("etcd waits for a quorum of the other members, or for all of them to start", "error", err)
+			m.config.Logger.Warn("etcd waits for valid TLS files, and for a quorum of the other members or for all of them to start", "error", err)
 		}
 		if err := clock.Sleep(ctx, retryInterval); err != nil {
 			return err
@@ -227,6 +231,10 @@ func (m *Member) startNextServer(ctx context.Context) error {
 // planStart makes one attempt to be recorded as running. It returns the function
 // that then starts etcd.
 func (m *Member) planStart(ctx context.Context) (func() (*server, error), error) {
+	// etcd reads the PEM files itself, and fails between the replacement of a certificate and of its key.
+	if err := m.config.Security.Validate(); err != nil {
+		return nil, err
+	}
 	current, err := m.loadMemberList(ctx)
 	if err != nil {
 		return nil, err
@@ -296,7 +304,7 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 				"peer_url", m.config.PeerURL)
 		}
 		if err == nil && m.shouldReloadAuthorities(ctx, current, members) {
-			return errAuthoritiesChanged
+			return errCredentialsChanged
 		}
 		setServingGauge(hasQuorum && m.IsServing())
 		interval := retryInterval

@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -298,4 +299,27 @@ func TestOpenRefusesMismatchedConfiguration(t *testing.T) {
 	require.NoError(t, os.WriteFile(logs[0], []byte("\x08\x00\x00\x00\x00\x00\x00\x00corrupt!"), 0o600))
 	_, err = Open(context.Background(), c.newConfig(0))
 	require.ErrorContains(t, err, "is unreadable")
+}
+
+func TestStartWaitsUntilCertificateAndKeyMatch(t *testing.T) {
+	t.Parallel()
+	authority := transporttest.NewAuthority(t)
+	files, renewed := authority.Issue(t, "kvbridge"), authority.Issue(t, "kvbridge")
+	config := (&testCluster{t: t, db: memkv.New(), directory: t.TempDir()}).newConfig(0)
+	config.MemberNames, config.Security = memberNames[:1], files
+	config.PeerURL, config.ClientURL = "https://127.0.0.1:1", "https://127.0.0.1:1"
+	member, err := Open(t.Context(), config)
+	require.NoError(t, err)
+
+	require.NoError(t, os.Rename(renewed.CertPath, files.CertPath))
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- member.Run(ctx) }()
+	require.Never(t, func() bool { return len(result) > 0 }, 500*time.Millisecond, time.Millisecond, "Run has returned")
+	require.NoError(t, os.Rename(renewed.KeyPath, files.KeyPath))
+	require.Eventually(t, member.IsServing, testTimeout, time.Millisecond)
+
+	cancel()
+	require.NoError(t, <-result)
+	require.NoError(t, member.Abort())
 }

@@ -15,7 +15,17 @@ import (
 // together, so that the others keep a quorum.
 const rotationStagger = 3 * time.Second
 
-var errAuthoritiesChanged = errors.New("the CA file has changed")
+var errCredentialsChanged = errors.New("a TLS file has changed")
+
+// readCredentialFiles returns the contents of the PEM files; an unreadable one is empty.
+func (m *Member) readCredentialFiles() (contents [3]string) {
+	security := m.config.Security
+	for index, path := range []string{security.CAPath, security.CertPath, security.KeyPath} {
+		content, _ := os.ReadFile(path)
+		contents[index] = string(content)
+	}
+	return contents
+}
 
 // readAuthorities returns the CA file, or nil without TLS or while the file is unusable.
 func (m *Member) readAuthorities() []byte {
