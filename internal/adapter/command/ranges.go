@@ -14,11 +14,12 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
-// routingRetryDelay is the base of the backoff while this adapter's routing is stale.
-const routingRetryDelay = 10 * time.Millisecond
+// routingBackoff paces the retries while this adapter's routing is stale.
+var routingBackoff = retry.Backoff{InitialDelay: 10 * time.Millisecond, MaxDelay: 2 * time.Second}
 
 // KvDeleteRange removes the locks and all versions in a range of one region.
 func (s *Service) KvDeleteRange(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) (*kvrpcpb.DeleteRangeResponse, error) {
@@ -80,10 +81,8 @@ func (d *rangeDestroyer) destroyRange(ctx context.Context, start, end []byte) er
 		if _, isStale := errors.AsType[*txn.RegionError](err); !isStale || attempt == maxLookupAttempts {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(routingRetryDelay << attempt):
+		if err := routingBackoff.Sleep(ctx, attempt); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -150,7 +150,7 @@ func (c *checkpointer) runRound() error {
 
 // expireOverlays frees the mutations that table reads now find in the store.
 func (c *checkpointer) expireOverlays() {
-	applied := c.engine.versions.applied.get()
+	applied := c.engine.versions.applied.Load()
 	for len(c.expiries) > 0 && c.expiries[0].version <= applied {
 		expiry := c.expiries[0]
 		expiry.stream.overlay.RemoveBelow(expiry.floor, expiry.version)

@@ -75,7 +75,7 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 	if e.lifetime.Err() != nil {
 		return 0, ErrNotOwner
 	}
-	s.commit.ReadVersion, s.commit.Priority = e.versions.verified.get(), s.priority
+	s.commit.ReadVersion, s.commit.Priority = e.versions.verified.Load(), s.priority
 	mayBeApplied := false
 	for attempt := 0; ; attempt++ {
 		version, err := e.db.Commit(e.lifetime, &s.commit)
@@ -115,7 +115,7 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 func (s *slot) prepareRetry(attempt int, sequence []byte) (isApplied bool, err error) {
 	e := s.engine
 	for ; ; attempt++ {
-		if err := backOff(e.lifetime, attempt); err != nil {
+		if err := storeBackoff.Sleep(e.lifetime, attempt); err != nil {
 			return false, err
 		}
 		version, results, err := e.readFresh(e.lifetime, e.makeFenceQuery(), kv.Query{Begin: s.marker.Begin})

@@ -26,6 +26,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -92,7 +93,7 @@ type Engine struct {
 	log     logState
 	revoked revokedLogs
 
-	maxTS atomic.Uint64
+	maxTS atomicmax.Value[uint64]
 	// publishedCount counts the writes of records that have reached the overlay or the tables.
 	publishedCount atomic.Uint64
 	// lastID numbers chunk identifiers, streams and cache epochs.
@@ -143,10 +144,8 @@ func (e *Engine) Close() {
 // RaiseMaxTS makes every later async or one-phase commit take a timestamp above
 // ts. It ignores mvcc.MaxTimestamp.
 func (e *Engine) RaiseMaxTS(ts uint64) {
-	for ts != mvcc.MaxTimestamp {
-		if current := e.maxTS.Load(); current >= ts || e.maxTS.CompareAndSwap(current, ts) {
-			return
-		}
+	if ts != mvcc.MaxTimestamp {
+		e.maxTS.Raise(ts)
 	}
 }
 

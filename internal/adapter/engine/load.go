@@ -82,7 +82,7 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 		}
 	}
 	// The shared read sees no overlay.
-	version := e.versions.latest.get()
+	version := e.versions.latest.Load()
 	hasIntents, logs, firstPages, err := e.readFirstPages(loads)
 	for index, load := range loads {
 		switch {

@@ -113,7 +113,7 @@ func (s *stream) assignSequence(entry *commitlog.Entry, byteCount int) {
 // publish makes a durable request visible to reads of the tables.
 func (s *stream) publish(request *groupcommit.Request, version kv.Version, wasUnlocked func(storeKey []byte) bool) {
 	// The marker can prove a commit at a version that has not passed the fence check.
-	s.engine.versions.latest.raise(version)
+	s.engine.versions.latest.Raise(version)
 	if !slices.ContainsFunc(request.Step, func(m kv.Mutation) bool { return mvcc.GetTableClass(m.Key) != mvcc.DirectClass }) {
 		version = 0
 	}

@@ -235,7 +235,7 @@ func TestTablesAreReadAtAppliedVersionUntilOverlayShrinks(t *testing.T) {
 		require.NoError(t, o.put("key", 10, "value"))
 		query := []kv.Query{{Begin: []byte("hother")}}
 		minVersion := o.stream.overlay.Capture(query, 0).Version
-		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.versions.latest.get())
+		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.versions.latest.Load())
 		require.NoError(t, o.Checkpoint(t.Context()))
 		require.Equal(t, "value", o.getAt("key", 10))
 	})

@@ -55,7 +55,7 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	e.versions.raiseVerified(ownedVersion)
 	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
 	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, r.cacheEpoch, semaphore.NewWeighted(1)
-	r.stream.overlay.Publish(&commitlog.Entry{}, e.versions.latest.get(), nil)
+	r.stream.overlay.Publish(&commitlog.Entry{}, e.versions.latest.Load(), nil)
 	r.filter.budget = &e.filterBudget
 	if predecessor == nil || predecessor.engine != e {
 		return r

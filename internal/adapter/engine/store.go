@@ -49,11 +49,11 @@ func (s *storeAccess) begin() error {
 			ctx := e.getStoreContext()
 			version, err := e.db.GetReadVersion(ctx, kv.PriorityDefault)
 			if err == nil {
-				e.versions.latest.raise(version)
+				e.versions.latest.Raise(version)
 				s.needsFenceRead = true
 				return nil
 			}
-			if !kv.IsRetryable(err) || backOff(ctx, attempt) != nil {
+			if !kv.IsRetryable(err) || storeBackoff.Sleep(ctx, attempt) != nil {
 				return e.translateReadError(err)
 			}
 		}
@@ -129,14 +129,14 @@ func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) ([]kv.
 			return results[:queryCount], err
 		case err == nil:
 			return results, nil
-		case !kv.IsRetryable(err) || backOff(ctx, attempt) != nil:
+		case !kv.IsRetryable(err) || storeBackoff.Sleep(ctx, attempt) != nil:
 			return nil, e.translateReadError(err)
 		}
 		if err := e.refreshVersion(s.request); err != nil {
 			return nil, err
 		}
 		if errors.Is(err, kv.ErrTooOld) {
-			e.versions.applied.raise(e.versions.latest.get())
+			e.versions.applied.Raise(e.versions.latest.Load())
 		}
 	}
 }
@@ -151,7 +151,7 @@ func (s *storeAccess) checkCanWait() error {
 func (s *storeAccess) chooseVersion(queries []kv.Query) kv.Version {
 	isUnlogged := func(query kv.Query) bool { return mvcc.GetTableClass(query.Begin) == mvcc.DirectClass }
 	if s.stream == nil || s.readsLatest || slices.ContainsFunc(queries, isUnlogged) {
-		return s.engine.versions.latest.get()
+		return s.engine.versions.latest.Load()
 	}
-	return s.engine.versions.applied.get()
+	return s.engine.versions.applied.Load()
 }

@@ -9,7 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -18,13 +19,13 @@ import (
 type versionTracker struct {
 	// latest covers every published write of this engine, and everything that was
 	// committed before one of its ranges was loaded.
-	latest atomicVersion
+	latest atomicmax.Value[kv.Version]
 	// applied follows latest by one or two versionLagIntervals. Storage has usually
 	// reached it, so a read at it does not wait.
-	applied atomicVersion
+	applied atomicmax.Value[kv.Version]
 	// verified is a version at which the fence was not revoked. A commit that
 	// reads at it and conflicts on the fence cannot land after a revocation.
-	verified atomicVersion
+	verified atomicmax.Value[kv.Version]
 
 	storeContext atomic.Pointer[storeContext]
 
@@ -35,25 +36,9 @@ type versionTracker struct {
 	isRefreshing bool
 }
 
-type atomicVersion struct {
-	value atomic.Int64
-}
-
-func (v *atomicVersion) get() kv.Version {
-	return kv.Version(v.value.Load())
-}
-
-func (v *atomicVersion) raise(version kv.Version) {
-	for {
-		if current := v.value.Load(); current >= int64(version) || v.value.CompareAndSwap(current, int64(version)) {
-			return
-		}
-	}
-}
-
 func (t *versionTracker) raiseVerified(version kv.Version) {
-	t.latest.raise(version)
-	t.verified.raise(version)
+	t.latest.Raise(version)
+	t.verified.Raise(version)
 }
 
 // sharedCall is the result of work that several callers wait for.
@@ -101,15 +86,15 @@ func (e *Engine) keepVersionFresh() {
 			return
 		case <-ticker.C:
 		}
-		e.versions.applied.raise(previousLatest)
-		if previousLatest = e.versions.latest.get(); tickCount%ticksPerRefresh != 0 {
+		e.versions.applied.Raise(previousLatest)
+		if previousLatest = e.versions.latest.Load(); tickCount%ticksPerRefresh != 0 {
 			continue
 		}
 		e.renewStoreContext()
-		if e.versions.verified.get() == previousVerified {
+		if e.versions.verified.Load() == previousVerified {
 			e.startRefresh()
 		}
-		previousVerified = e.versions.verified.get()
+		previousVerified = e.versions.verified.Load()
 	}
 }
 
@@ -163,7 +148,7 @@ func (e *Engine) readFresh(ctx context.Context, queries ...kv.Query) (kv.Version
 		if !kv.IsRetryable(err) {
 			return version, results, err
 		}
-		if err := backOff(ctx, attempt); err != nil {
+		if err := storeBackoff.Sleep(ctx, attempt); err != nil {
 			return 0, nil, err
 		}
 	}
@@ -191,11 +176,6 @@ func (e *Engine) translateReadError(err error) error {
 	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 }
 
-// backOff sleeps before retry number attempt. The first retries are immediate.
-func backOff(ctx context.Context, attempt int) error {
-	const immediateRetryCount, maxDoublingCount = 2, 6
-	if attempt < immediateRetryCount {
-		return ctx.Err()
-	}
-	return clock.Sleep(ctx, time.Millisecond<<min(attempt-immediateRetryCount, maxDoublingCount))
-}
+// storeBackoff paces the retries of store calls. The first retries are immediate,
+// because most failures are one expired version or one conflict.
+var storeBackoff = retry.Backoff{ImmediateCount: 2, InitialDelay: time.Millisecond, MaxDelay: 64 * time.Millisecond}

@@ -110,7 +110,7 @@ func decodeRecord(data []byte) (*Record, error) {
 	var record Record
 	d := newDecoder(data)
 	d.readRecord(&record)
-	return &record, d.finish("record")
+	return &record, d.checkEnd("record")
 }
 
 // Bits of a lock's first byte.
@@ -201,7 +201,7 @@ func DecodeLock(store StoreReader, key, data []byte) (*Lock, error) {
 	if len(data) > 0 && data[0] == lockOverflowHeader {
 		d := newDecoder(data[1:])
 		overflow = d.readValue()
-		if err := d.finish("lock overflow"); err != nil {
+		if err := d.checkEnd("lock overflow"); err != nil {
 			return nil, err
 		}
 		var err error
@@ -212,5 +212,5 @@ func DecodeLock(store StoreReader, key, data []byte) (*Lock, error) {
 	d := newDecoder(data)
 	lock := d.readLock(LockShared)
 	lock.overflow = overflow
-	return lock, d.finish("lock")
+	return lock, d.checkEnd("lock")
 }

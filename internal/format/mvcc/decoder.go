@@ -13,7 +13,7 @@ func newDecoder(data []byte) decoder {
 	return decoder{binaryreader.Reader{Rest: data}}
 }
 
-func (d *decoder) finish(kind string) error {
+func (d *decoder) checkEnd(kind string) error {
 	if d.IsInvalid || len(d.Rest) > 0 {
 		return fmt.Errorf("%w: invalid %s encoding", ErrCorrupt, kind)
 	}

@@ -165,5 +165,5 @@ func decodeHead(data []byte, storage *Record) (Head, error) {
 	if flags&headUnusedBits != 0 {
 		d.Fail()
 	}
-	return head, d.finish("head")
+	return head, d.checkEnd("head")
 }

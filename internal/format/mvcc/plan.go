@@ -148,7 +148,7 @@ func decodeIntent(pair kv.Pair) (intent, error) {
 	if !decoded.steps.isChunked() {
 		d.Fail()
 	}
-	return decoded, d.finish("intent")
+	return decoded, d.checkEnd("intent")
 }
 
 func encodeSteps(steps []Step) []byte {
@@ -176,7 +176,7 @@ func decodeSteps(data []byte) ([]Step, error) {
 		}
 		steps = append(steps, step)
 	}
-	return steps, d.finish("intent steps")
+	return steps, d.checkEnd("intent steps")
 }
 
 // ReplayIntents passes to commit the remaining steps of each interrupted

@@ -182,7 +182,7 @@ func (c *Catalog) Update(ctx context.Context, build func(*Change) error) (*Topol
 		case errors.Is(err, kv.ErrUnknownResult) || !isTransient(ctx, err):
 			return nil, err
 		}
-		if err := sleepBeforeRetry(ctx, attempt); err != nil {
+		if err := storeBackoff.Sleep(ctx, attempt); err != nil {
 			return nil, err
 		}
 	}

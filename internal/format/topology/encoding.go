@@ -134,7 +134,7 @@ func (d *decoder) getError() error {
 	return d.cause
 }
 
-func (d *decoder) finish() error {
+func (d *decoder) checkEnd() error {
 	if len(d.Rest) > 0 {
 		d.recordError(fmt.Errorf("%w: %d trailing bytes", ErrCorrupt, len(d.Rest)))
 	}
@@ -147,7 +147,7 @@ func decodeHeader(value []byte) (header, error) {
 	if !d.IsInvalid {
 		h.clusterFormat = value[0]
 	}
-	return h, d.finish()
+	return h, d.checkEnd()
 }
 
 func decodeRegion(value []byte) (*Region, error) {
@@ -176,7 +176,7 @@ func decodeRegion(value []byte) (*Region, error) {
 	if len(end) > 0 {
 		r.EndKey = slices.Clip(keys[len(start):])
 	}
-	return r, d.finish()
+	return r, d.checkEnd()
 }
 
 func decodeAdapter(value []byte) (*Adapter, error) {
@@ -185,7 +185,7 @@ func decodeAdapter(value []byte) (*Adapter, error) {
 	if err := json.Unmarshal(d.readBytes(), adapter); err != nil {
 		d.recordError(fmt.Errorf("%w: %w", ErrCorrupt, err))
 	}
-	return adapter, d.finish()
+	return adapter, d.checkEnd()
 }
 
 func decodeDelta(value []byte) (*delta, error) {
@@ -199,7 +199,7 @@ func decodeDelta(value []byte) (*delta, error) {
 	for range d.ReadCount() {
 		result.deletedRegionIDs = append(result.deletedRegionIDs, d.ReadUvarint())
 	}
-	return result, d.finish()
+	return result, d.checkEnd()
 }
 
 func decodeRecords[T any](d *decoder, decode func([]byte) (T, error)) []T {

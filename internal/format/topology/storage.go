@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -21,6 +20,8 @@ const (
 	// records is cheaper.
 	maxLogBytes = 32 << 20
 )
+
+var storeBackoff = retry.Backoff{InitialDelay: time.Millisecond, MaxDelay: 64 * time.Millisecond, HasJitter: true}
 
 // errLogUnavailable means that the changes asked for were trimmed or are too large.
 var errLogUnavailable = errors.New("topology changes are not available from the log")
@@ -36,15 +37,10 @@ func retryTransient(ctx context.Context, operation func() error) error {
 		if err := operation(); err == nil || !isTransient(ctx, err) {
 			return err
 		}
-		if err := sleepBeforeRetry(ctx, attempt); err != nil {
+		if err := storeBackoff.Sleep(ctx, attempt); err != nil {
 			return err
 		}
 	}
-}
-
-// sleepBeforeRetry backs off with full jitter, from 1 ms up to 64 ms.
-func sleepBeforeRetry(ctx context.Context, attempt int) error {
-	return clock.Sleep(ctx, rand.N(time.Millisecond<<min(attempt, 6)))
 }
 
 func getReadVersion(ctx context.Context, db kv.DB) (kv.Version, error) {

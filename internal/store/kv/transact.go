@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/base/retry"
 )
 
-const (
-	initialBackoff = time.Millisecond
-	maxBackoff     = 250 * time.Millisecond
-)
+var transactBackoff = retry.Backoff{InitialDelay: time.Millisecond, MaxDelay: 250 * time.Millisecond, HasJitter: true}
 
 // TransactOptions configure Transact. The zero value never applies a
 // transaction twice.
@@ -35,16 +34,15 @@ type TransactOptions struct {
 // The error matches ErrUnknownResult exactly when some attempt may have been
 // applied. It then satisfies neither IsRetryable nor IsNotCommitted.
 func Transact(ctx context.Context, db DB, options TransactOptions, run func(*Transaction) error) (Version, error) {
-	var delay backoff
 	mayBeApplied := false
-	for {
+	for attempt := 0; ; attempt++ {
 		version, isUnknown, err := attemptTransaction(ctx, db, options.Priority, run)
 		if err == nil {
 			return version, nil
 		}
 		mayBeApplied = mayBeApplied || isUnknown
 		if (isUnknown && options.RetryUnknown) || (!isUnknown && IsRetryable(err)) {
-			waitErr := delay.wait(ctx)
+			waitErr := transactBackoff.Sleep(ctx, attempt)
 			if waitErr == nil {
 				continue
 			}
@@ -104,8 +102,7 @@ func newAbortRange() Range {
 // abortCommit commits a write conflict on abortRange, after which a commit in
 // flight that read-conflicts on it cannot be applied.
 func abortCommit(ctx context.Context, db DB, priority Priority, abortRange Range) error {
-	var delay backoff
-	for {
+	for attempt := 0; ; attempt++ {
 		version, err := db.GetReadVersion(ctx, priority)
 		if err == nil {
 			_, err = db.Commit(ctx, &Commit{ReadVersion: version, WriteConflicts: []Range{abortRange}, Priority: priority})
@@ -113,24 +110,8 @@ func abortCommit(ctx context.Context, db DB, priority Priority, abortRange Range
 		if !IsRetryable(err) && !errors.Is(err, ErrUnknownResult) {
 			return err
 		}
-		if err := delay.wait(ctx); err != nil {
+		if err := transactBackoff.Sleep(ctx, attempt); err != nil {
 			return err
 		}
 	}
-}
-
-// backoff is an exponential delay with full jitter.
-type backoff struct {
-	ceiling time.Duration
-}
-
-func (b *backoff) wait(ctx context.Context) error {
-	b.ceiling = min(max(2*b.ceiling, initialBackoff), maxBackoff)
-	timer := time.NewTimer(rand.N(b.ceiling))
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err()
 }

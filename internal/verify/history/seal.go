@@ -30,7 +30,7 @@ func (c *Checker) seal(store *tikv.KVStore, r *round) error {
 	if err := s.begin(&transactionRecord{mode: pessimistic, lockTTL: longLockTTL, remainingWriteCount: -1}); err != nil {
 		return err
 	}
-	if s.finish(s.lockKeys(r.keys)); s.record.outcome != committed {
+	if s.commitOrRollBack(s.lockKeys(r.keys)); s.record.outcome != committed {
 		return errors.New(s.record.errorText)
 	}
 	if err := s.begin(&transactionRecord{mode: optimistic}); err != nil {

@@ -67,7 +67,7 @@ func (s *session) runTransaction() {
 		// A commit that is still running must not appear below the snapshot.
 		err = s.readSnapshot(s.round.keys)
 	}
-	s.finish(err)
+	s.commitOrRollBack(err)
 }
 
 func (s *session) begin(record *transactionRecord) (err error) {
@@ -90,8 +90,8 @@ func (s *session) begin(record *transactionRecord) (err error) {
 	return nil
 }
 
-// finish commits, unless a statement failed with statementError, and records the outcome.
-func (s *session) finish(statementError error) {
+// commitOrRollBack commits, unless a statement failed with statementError, and records the outcome.
+func (s *session) commitOrRollBack(statementError error) {
 	record := s.record
 	if statementError != nil {
 		record.errorText = statementError.Error()

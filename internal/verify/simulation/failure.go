@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"runtime/pprof"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/base/retry"
 )
 
 const (
@@ -60,13 +62,14 @@ func requireCompletion(description string, operation func()) {
 // The attempt's context never ends, since a cancellation could hide a deadlock.
 func retryUntilSuccess(description string, attempt func(context.Context) error) {
 	requireCompletion(description, func() {
-		for delay := retryDelay; ; delay = min(2*delay, time.Second) {
+		backoff := retry.Backoff{InitialDelay: retryDelay, MaxDelay: time.Second}
+		for failureCount := 0; ; failureCount++ {
 			err := attempt(context.Background())
 			if err == nil {
 				return
 			}
 			slog.Info("simulation retries", "operation", description, "error", err)
-			time.Sleep(delay)
+			time.Sleep(backoff.GetDelay(failureCount))
 		}
 	})
 }

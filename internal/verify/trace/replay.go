@@ -13,6 +13,7 @@ import (
 	"github.com/gogo/protobuf/proto"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
@@ -315,17 +316,20 @@ func (r *run) retry(ctx context.Context, attempt func() error) error {
 	}
 }
 
+var replayBackoff = retry.Backoff{InitialDelay: 400 * time.Microsecond, MaxDelay: 200 * time.Millisecond}
+
+// backoff applies replayBackoff until a deadline.
 type backoff struct {
-	deadline time.Time
-	delay    time.Duration
+	deadline     time.Time
+	attemptCount int
 }
 
 func newBackoff(timeout time.Duration) *backoff {
-	return &backoff{time.Now().Add(timeout), 200 * time.Microsecond}
+	return &backoff{deadline: time.Now().Add(timeout)}
 }
 
 // wait sleeps and reports whether another attempt is allowed.
 func (b *backoff) wait(ctx context.Context) bool {
-	b.delay = min(2*b.delay, 200*time.Millisecond)
-	return time.Now().Before(b.deadline) && clock.Sleep(ctx, b.delay) == nil
+	b.attemptCount++
+	return time.Now().Before(b.deadline) && replayBackoff.Sleep(ctx, b.attemptCount-1) == nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
@@ -27,7 +27,8 @@ var errSplitNotListed = errors.New("PD does not list the split yet")
 // could give the cluster time to merge the new regions again, every time.
 func (r *run) loadRegions(ctx context.Context) error {
 	err := r.loadOrSplitRegions(ctx)
-	for attempt := 0; attempt < 4 && errors.Is(err, errSplitNotListed) && clock.Sleep(ctx, time.Millisecond<<attempt) == nil; attempt++ {
+	splitBackoff := retry.Backoff{InitialDelay: time.Millisecond, MaxDelay: 8 * time.Millisecond}
+	for attempt := 0; attempt < 4 && errors.Is(err, errSplitNotListed) && splitBackoff.Sleep(ctx, attempt) == nil; attempt++ {
 		err = r.loadOrSplitRegions(ctx)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/discovery"
 	"github.com/parvane/kvbridge/internal/store/standin/wire"
@@ -17,8 +18,6 @@ const (
 	// retryInterval is the longest wait for a new view before a request is sent again.
 	retryInterval = 20 * time.Millisecond
 	// A throttled request is sent again after a delay that doubles within these bounds.
-	minThrottleDelay = 2 * time.Millisecond
-	maxThrottleDelay = 50 * time.Millisecond
 )
 
 // Config describes how to reach the store.
@@ -40,7 +39,7 @@ type DB struct {
 
 	readVersions [kv.PriorityImmediate + 1]readVersionQueue
 	// highestVersion is the newest version that this client has received.
-	highestVersion atomic.Int64
+	highestVersion atomicmax.Value[kv.Version]
 	bulkCount      atomic.Uint32
 
 	routesMutex sync.Mutex
@@ -106,13 +105,4 @@ func (db *DB) waitForShards(ctx context.Context) (*discovery.View, error) {
 // waitForRetry pauses after view proved outdated. The caller then rechecks ctx.
 func (db *DB) waitForRetry(ctx context.Context, view *discovery.View) {
 	_ = db.tracker.Refresh(ctx, view, retryInterval)
-}
-
-func (db *DB) observeVersion(version kv.Version) {
-	for {
-		highest := db.highestVersion.Load()
-		if int64(version) <= highest || db.highestVersion.CompareAndSwap(highest, int64(version)) {
-			return
-		}
-	}
 }

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/discovery"
 	"github.com/parvane/kvbridge/internal/store/standin/protocol"
 	"github.com/parvane/kvbridge/internal/store/standin/wire"
 )
+
+var throttleBackoff = retry.Backoff{InitialDelay: 2 * time.Millisecond, MaxDelay: 50 * time.Millisecond}
 
 // bulkCommitBytes is the encoded size above which a commit uses a bulk lane.
 const bulkCommitBytes = 256 << 10
@@ -39,7 +42,7 @@ func (db *DB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error)
 	encoder := commitEncoders.Get().(*commitEncoder)
 	defer commitEncoders.Put(encoder)
 	var encodedMap *protocol.ClusterMap
-	for delay := minThrottleDelay; ; {
+	for throttledCount := 0; ; {
 		view, err := db.waitForShards(ctx)
 		if err != nil {
 			return 0, err
@@ -56,10 +59,10 @@ func (db *DB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error)
 		case errors.Is(err, protocol.ErrNotLeader), errors.Is(err, protocol.ErrStaleMap):
 			db.waitForRetry(ctx, view)
 		case errors.Is(err, kv.ErrThrottled):
-			if clock.Sleep(ctx, delay) != nil {
+			if throttleBackoff.Sleep(ctx, throttledCount) != nil {
 				return 0, errors.Join(err, ctx.Err())
 			}
-			delay = min(2*delay, maxThrottleDelay)
+			throttledCount++
 		default:
 			return version, err
 		}
@@ -96,7 +99,7 @@ func (db *DB) decodeVersionReply(reply wire.Frame) (kv.Version, error) {
 		return 0, err
 	}
 	version, err := protocol.DecodeVersion(reply.Payload)
-	db.observeVersion(version)
+	db.highestVersion.Raise(version)
 	return version, err
 }
 

@@ -170,7 +170,7 @@ func (db *DB) markSuspect(node *storageNode) {
 func (db *DB) probeNode(node *storageNode) bool {
 	ctx, cancel := context.WithTimeout(db.ctx, probeTimeout)
 	defer cancel()
-	highestVersion := kv.Version(db.highestVersion.Load())
+	highestVersion := db.highestVersion.Load()
 	reply, err := node.endpoint.Call(ctx, protocol.KindProbe, nil)
 	if err != nil {
 		return false

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -16,7 +15,8 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/ops/txnclient"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
@@ -34,7 +34,7 @@ type Frontend struct {
 	LockWaitTimeout time.Duration
 
 	// maxCommitTS is the greatest commit timestamp acknowledged to any front end of the pool.
-	maxCommitTS *atomic.Uint64
+	maxCommitTS *atomicmax.Value[uint64]
 	// activeStartTS holds the start timestamps of the running Execute calls.
 	activeMutex   sync.Mutex
 	activeStartTS map[uint64]struct{}
@@ -58,7 +58,7 @@ func Connect(ctx context.Context, pdAddresses []string) (*tikv.KVStore, error) {
 // OpenPool opens count front ends, each on its own result of connect.
 func OpenPool(ctx context.Context, count int, connect func(context.Context) (*tikv.KVStore, error)) (Pool, error) {
 	pool, failures := make(Pool, count), make([]error, count)
-	maxCommitTS := new(atomic.Uint64)
+	maxCommitTS := new(atomicmax.Value[uint64])
 	var group sync.WaitGroup
 	for i := range pool {
 		pool[i] = &Frontend{LockWaitTimeout: DefaultLockWaitTimeout, maxCommitTS: maxCommitTS, activeStartTS: map[uint64]struct{}{}}
@@ -123,15 +123,6 @@ func (f *Frontend) GetTimestamp(ctx context.Context) (uint64, error) {
 	return timestamp, err
 }
 
-func (f *Frontend) observeCommit(commitTS uint64) {
-	for {
-		current := f.maxCommitTS.Load()
-		if commitTS <= current || f.maxCommitTS.CompareAndSwap(current, commitTS) {
-			return
-		}
-	}
-}
-
 // retryTimeout bounds how long Retry outlasts an outage.
 const retryTimeout = 2 * time.Minute
 
@@ -143,7 +134,8 @@ var ErrPermanent = errors.New("cannot continue")
 // transactions never use it.
 func Retry(ctx context.Context, step func() error) error {
 	var deadline time.Time
-	for delay := 10 * time.Millisecond; ; delay = min(2*delay, time.Second) {
+	backoff := retry.Backoff{InitialDelay: 10 * time.Millisecond, MaxDelay: time.Second}
+	for attempt := 0; ; attempt++ {
 		err := step()
 		if err == nil || measure.IsViolation(err) || errors.Is(err, ErrPermanent) {
 			return err
@@ -154,7 +146,7 @@ func Retry(ctx context.Context, step func() error) error {
 		if time.Now().After(deadline) {
 			return err
 		}
-		if err := clock.Sleep(ctx, delay); err != nil {
+		if err := backoff.Sleep(ctx, attempt); err != nil {
 			return err
 		}
 	}

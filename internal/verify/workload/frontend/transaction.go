@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -13,6 +12,7 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
+	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 	"github.com/parvane/kvbridge/internal/verify/workload/table"
 )
@@ -72,6 +72,8 @@ func (f *Frontend) Begin(ctx context.Context, mode Mode) (*Transaction, error) {
 	return &Transaction{KVTxn: txn, frontend: f, mode: mode}, nil
 }
 
+var conflictBackoff = retry.Backoff{InitialDelay: time.Millisecond, MaxDelay: 100 * time.Millisecond, HasJitter: true}
+
 // Execute runs body in a transaction and commits it. As in TiDB, only an
 // optimistic transaction is run again after a conflict.
 func (f *Frontend) Execute(ctx context.Context, mode Mode, body func(*Transaction) error) (commitTS uint64, err error) {
@@ -80,7 +82,7 @@ func (f *Frontend) Execute(ctx context.Context, mode Mode, body func(*Transactio
 		if err == nil || mode != Optimistic || attempt == commitRetryLimit || !isConflict(err) {
 			return commitTS, err
 		}
-		time.Sleep(rand.N(min(time.Millisecond<<attempt, 100*time.Millisecond)))
+		time.Sleep(conflictBackoff.GetDelay(attempt))
 	}
 }
 
@@ -104,7 +106,7 @@ func (t *Transaction) Commit(ctx context.Context) (uint64, error) {
 		return 0, classifyError(fmt.Errorf("commit of start_ts %d: %w", t.StartTS(), err))
 	}
 	commitTS := transaction.TxnProbe{KVTxn: t.KVTxn}.GetCommitTS()
-	t.frontend.observeCommit(commitTS)
+	t.frontend.maxCommitTS.Raise(commitTS)
 	return commitTS, nil
 }
 
