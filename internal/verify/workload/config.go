@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/verify/workload/freight"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
@@ -60,6 +62,7 @@ type Config struct {
 	SessionCount  int
 	Seed          uint64
 	StartAt       int64
+	Mix           string
 	RangeReads    string
 	RegionCount   int
 	Stress        StressConfig
@@ -84,7 +87,7 @@ type Config struct {
 // NewConfig returns the defaults, with a new seed.
 func NewConfig() Config {
 	return Config{
-		Workloads: []string{"freight"}, Phase: PhaseAll, RangeReads: RangeReadsScan,
+		Workloads: []string{"freight"}, Phase: PhaseAll, Mix: freight.StandardMix, RangeReads: RangeReadsScan,
 		Duration: 30 * time.Second, WarmUp: 3 * time.Second, FrontendCount: 4, LockWaitTimeout: frontend.DefaultLockWaitTimeout,
 		Seed: uint64(rand.Uint32()), GCLifeTime: 10 * time.Minute, Progress: io.Discard, Stress: newStressConfig(),
 	}
@@ -105,6 +108,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Phase, "phase", c.Phase, "all, or only one of load, run and check")
 	flags.IntVar(&c.FirstFrontend, "first-frontend", 0, "number of this process's first front end, when a run is spread over machines")
 	flags.Int64Var(&c.StartAt, "start-at", 0, "Unix time at which the warm-up starts, to align machines")
+	flags.StringVar(&c.Mix, "mix", c.Mix, "shares and key skew of freight's transactions: standard or month-end")
 	flags.StringVar(&c.RangeReads, "range-reads", c.RangeReads, "send freight's range reads as scan or coprocessor requests")
 	flags.IntVar(&c.RegionCount, "regions", 0, "split the first workload's data into at least this many regions after loading")
 	flags.DurationVar(&c.LockWaitTimeout, "lock-wait-timeout", c.LockWaitTimeout, "time for which a statement waits for locks, as TiDB's innodb_lock_wait_timeout")
@@ -121,6 +125,7 @@ func (c *Config) Validate() error {
 	err := cmp.Or(
 		c.validateWorkloads(),
 		checkChoice("phase", c.Phase, PhaseAll, PhaseLoad, PhaseRun, PhaseCheck),
+		checkChoice("mix", c.Mix, slices.Sorted(maps.Keys(freight.Mixes))...),
 		checkChoice("range-reads", c.RangeReads, RangeReadsScan, RangeReadsCoprocessor),
 		checkRange("rate", c.Rate, 0, maxRate),
 		checkRange("frontends", c.FrontendCount, 1, maxFrontendCount),

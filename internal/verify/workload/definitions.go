@@ -38,7 +38,9 @@ var definitions = []definition{
 	{
 		name: "freight", summary: "the shipment and billing mix",
 		defaultRowCount: 100_000, minRowCount: freight.MinRowCount,
-		create: func(_ *Config, e *dataset.Environment, d *dataset.Dataset) workload { return freight.New(e, d) },
+		create: func(c *Config, e *dataset.Environment, d *dataset.Dataset) workload {
+			return freight.New(e, d, freight.Mixes[c.Mix])
+		},
 	},
 	{
 		name: "wide-rows", summary: "reads of 27 KB rows, and one update in four",

@@ -84,6 +84,29 @@ func TestWorkloadsRunBesideFreight(t *testing.T) {
 	}
 }
 
+func TestMixSetsSharesOfTransactions(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for mix, expectedShares := range map[string]map[string]float64{
+		"standard":  {"track": 0.40, "scan_event": 0.25, "bill": 0.20, "book": 0.10, "statement": 0.05},
+		"month-end": {"track": 0.15, "scan_event": 0.10, "bill": 0.40, "book": 0.20, "statement": 0.15},
+	} {
+		config := newReducedConfig(cluster, "freight")
+		config.Mix = mix
+		commitCounts, totalCount := map[string]float64{}, 0.0
+		// With 1,000 commits, the tolerance is over four standard deviations.
+		for ; totalCount < 1000; config.Seed++ {
+			for name, kind := range requireCleanRun(t, config).Workloads[0].Kinds {
+				commitCounts[name] += float64(kind.Commits)
+				totalCount += float64(kind.Commits)
+			}
+		}
+		for name, expectedShare := range expectedShares {
+			assert.InDelta(t, expectedShare, commitCounts[name]/totalCount, 0.07, "%s in mix %s", name, mix)
+		}
+	}
+}
+
 func TestRunSpreadOverProcesses(t *testing.T) {
 	t.Parallel()
 	base := newReducedConfig(testcluster.Start(t, testcluster.Options{}), "freight")

@@ -34,7 +34,7 @@ func newFixture(t *testing.T, pool frontend.Pool) *fixture {
 	environment := &dataset.Environment{Pool: pool, Recorder: measure.NewRecorder("freight"), Progress: io.Discard}
 	data, err := dataset.CreateTemporary(ctx, pool[0], MinRowCount)
 	require.NoError(t, err)
-	w := New(environment, data)
+	w := New(environment, data, Mixes[StandardMix])
 	require.NoError(t, data.Import(ctx, environment, w.GetStreams()))
 	require.NoError(t, w.Prepare(ctx))
 	s := w.newSession(0, rand.New(rand.NewPCG(1, 2)))
@@ -127,7 +127,7 @@ func TestCheckDetectsEachBrokenInvariant(t *testing.T) {
 			test.corrupt(f)
 			require.NoError(t, f.CompleteLedgers(t.Context()))
 			// A second workload has only the stored ledgers, as a check on another machine.
-			require.NoError(t, New(f.environment, f.data).Check(t.Context()))
+			require.NoError(t, New(f.environment, f.data, Mixes[StandardMix]).Check(t.Context()))
 			messages := f.environment.Recorder.Finish().ViolationMessages
 			if test.expected == "" {
 				assert.Empty(t, messages)

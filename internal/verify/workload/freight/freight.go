@@ -14,6 +14,7 @@ type Workload struct {
 	*schema
 	environment *dataset.Environment
 	data        *dataset.Dataset
+	mix         Mix
 	ledgers     []*dataset.LedgerWriter
 
 	readShipments, readLines, writtenShipments, writtenAccounts *dataset.Zipf
@@ -21,14 +22,14 @@ type Workload struct {
 }
 
 // New returns the workload on data, which has at least MinRowCount rows.
-func New(environment *dataset.Environment, data *dataset.Dataset) *Workload {
+func New(environment *dataset.Environment, data *dataset.Dataset, mix Mix) *Workload {
 	s := newSchema(data)
 	return &Workload{
-		schema: s, environment: environment, data: data,
-		readShipments:    dataset.NewZipf(s.shipmentCount, dataset.ReadSkew),
-		readLines:        dataset.NewZipf(s.lineCount-statementLineCount+1, dataset.ReadSkew),
-		writtenShipments: dataset.NewZipf(s.shipmentCount, dataset.WriteSkew),
-		writtenAccounts:  dataset.NewZipf(s.accountCount, dataset.WriteSkew),
+		schema: s, environment: environment, data: data, mix: mix,
+		readShipments:    dataset.NewZipf(s.shipmentCount, mix.readSkew),
+		readLines:        dataset.NewZipf(s.lineCount-statementLineCount+1, mix.readSkew),
+		writtenShipments: dataset.NewZipf(s.shipmentCount, mix.writeSkew),
+		writtenAccounts:  dataset.NewZipf(s.accountCount, mix.writeSkew),
 		shipmentVersions: dataset.NewVersionTracker(&s.shipment),
 		accountVersions:  dataset.NewVersionTracker(&s.account),
 	}

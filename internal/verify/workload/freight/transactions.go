@@ -30,19 +30,20 @@ type session struct {
 }
 
 func (s *session) runNext(ctx context.Context) (measure.Kind, error) {
+	mix := &s.mix
 	switch percentile := s.random.IntN(100); {
-	case percentile < 40:
+	case percentile < mix.trackPercent:
 		return measure.Kind{Name: "track"}, s.track(ctx, s.readShipments.DrawID(s.random))
-	case percentile < 65:
+	case percentile < mix.trackPercent+mix.scanEventPercent:
 		return measure.Kind{Name: "scan_event", IsWrite: true}, s.scanEvent(ctx, s.writtenShipments.DrawID(s.random))
-	case percentile < 85:
+	case percentile < mix.trackPercent+mix.scanEventPercent+mix.billPercent:
 		payerID, payeeID := s.writtenAccounts.DrawID(s.random), s.writtenAccounts.DrawID(s.random)
 		for payeeID == payerID {
 			payeeID = s.writtenAccounts.DrawID(s.random)
 		}
 		_, err := s.bill(ctx, frontend.Pessimistic, payerID, payeeID)
 		return measure.Kind{Name: "bill", IsWrite: true}, err
-	case percentile < 95:
+	case percentile < mix.trackPercent+mix.scanEventPercent+mix.billPercent+mix.bookPercent:
 		return measure.Kind{Name: "book", IsWrite: true}, s.book(ctx)
 	default:
 		return measure.Kind{Name: "statement"}, s.readStatement(ctx, s.readLines.DrawID(s.random))

@@ -61,7 +61,7 @@ func NewHotRow(e *dataset.Environment, d *dataset.Dataset, config HotRowConfig) 
 
 // NewHotAccount returns the workload of freight's bill transactions on one account of d.
 func NewHotAccount(e *dataset.Environment, d *dataset.Dataset, config HotRowConfig) *HotRow {
-	w := freight.New(e, d)
+	w := freight.New(e, d, freight.Mixes[freight.StandardMix])
 	return &HotRow{
 		contendedData: w, environment: e, waiterCount: config.WaiterCount, kind: measure.Kind{Name: "bill", IsWrite: true},
 		update: func(ctx context.Context, frontendIndex int, random *rand.Rand) (int64, error) {
