@@ -9,7 +9,19 @@
 | Replay transactions in commit order, as TiCDC does | Not built. It must match prewrites with commits and sort a day's backlog on disk. It gives a target that is always consistent, which nobody reads. |
 | **Collect changed keys, and read their values from the source at the resolved timestamp** | Chosen. Repeats and reordering are harmless, memory is bounded by writing early, and a hot row is written once a round. It costs the source one batched read for each changed key. |
 
-Each round stores a pair of timestamps at which the clusters are equal. `compare` reads such a pair beside the load, so the pause needs only `cut-over`: 1.3 to 3.3 s, of which 1 s is the check that the source is quiet.
+Each round stores a pair of timestamps at which the clusters are equal. `compare` reads such a pair beside the load, so the pause needs only `cut-over --reuse-compare`: 1.3 to 3.3 s, of which 1 s is the check that the source is quiet.
+
+## What cut-over verifies
+
+The first `cut-over` checked only that the source was quiet. `follow` does not see ingested files or range deletions, so an operator who skipped `compare`, or ran it before an `ADD INDEX`, was told to start the front ends on a target without that index. The manual warned of it; the command did not.
+
+| Option | Result |
+|---|---|
+| Require a `compare` that passed earlier | Not enough for a default: a range deletion after it goes unnoticed. |
+| The same, and TiDB's schema version must not have changed since | Kept as `--reuse-compare`. It covers `ADD INDEX`, `MODIFY COLUMN` and restores, which change the schema, but not an import into an existing table. No TiDB has run against this check. |
+| Compare the first row of each region during the pause | Not built: it misses an import that starts inside a region. |
+| Compare in full only when the earlier `compare` was quick | Not built: a rehearsal on little data would be checked more strictly than production. |
+| **Compare in full during the pause** | The default. It is the only exact check. An operator who sees hours of "time left" interrupts it, which changes nothing, and chooses the other way knowingly. |
 
 ## Changes from kvbridge
 

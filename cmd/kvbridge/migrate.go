@@ -21,13 +21,13 @@ func init() {
 		Long: `Move a live cluster's data between TiKV and kvbridge, in either direction.
 
 Run copy, then leave follow running, and run compare. Stop all front ends, run
-cut-over, and start them on the target. To keep a way back, run follow with
---from-pd and --to-pd exchanged. Every command can be killed and run again, on
-any machine. docs/migration.md has the procedure.`,
+cut-over, which compares again, and start them on the target. To keep a way back,
+run follow with --from-pd and --to-pd exchanged. Every command can be killed and
+run again, on any machine. docs/migration.md has the procedure.`,
 	}
 	command.AddCommand(newCopyCommand(), newCompareCommand(),
 		newMigrateCommand("follow", "Apply the source's later commits to the target, until cut-over", runFollow),
-		newMigrateCommand("cut-over", "Wait until follow has applied the last commit of a stopped source, and end it", runCutOver),
+		newCutOverCommand(),
 		newMigrateCommand("release", "Give up resuming and the way back, and let both clusters collect garbage",
 			func(ctx context.Context, migration *migrate.Migration) error { return migration.Release(ctx) }))
 	rootCommand.AddCommand(command)
@@ -41,7 +41,11 @@ func newMigrateCommand(name, summary string, run func(context.Context, *migrate.
 	flags.StringSliceVar(&config.SourceAddresses, "from-pd", nil, "HOST:PORT of the source's PD or placement members (required)")
 	flags.StringSliceVar(&config.TargetAddresses, "to-pd", nil, "HOST:PORT of the target's PD or placement members (required)")
 	config.Security.AddClientFlags(flags)
-	if name == "copy" || name == "follow" || name == "compare" {
+	if name == "cut-over" {
+		// The source has no other load, and the writes are paused.
+		rateMiB = 0
+	}
+	if name != "release" {
 		flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "reads and writes in flight")
 		flags.IntVar(&rateMiB, "rate-mib", rateMiB, "limit on the MiB read from the source in a second; 0 is unlimited")
 	}
@@ -118,10 +122,17 @@ func runFollow(ctx context.Context, migration *migrate.Migration) error {
 	return nil
 }
 
-func runCutOver(ctx context.Context, migration *migrate.Migration) error {
-	point, err := migration.CutOver(ctx)
-	if err == nil {
-		fmt.Printf("The target has the source's last commit. Start the front ends on it.\n%v\n", point)
-	}
-	return err
+func newCutOverCommand() *cobra.Command {
+	var options migrate.CutOverOptions
+	command := newMigrateCommand("cut-over", "Wait for the last commit of a stopped source, compare both clusters, and end follow",
+		func(ctx context.Context, migration *migrate.Migration) error {
+			point, err := migration.CutOver(ctx, options)
+			if err == nil {
+				fmt.Printf("The target has the source's last commit. Start the front ends on it.\n%v\n", point)
+			}
+			return err
+		})
+	command.Flags().BoolVar(&options.ReusesCompare, "reuse-compare", false,
+		"accept an earlier passed compare of all keys instead of comparing during the write pause; an import since then goes unnoticed")
+	return command
 }

@@ -62,7 +62,7 @@ func (p *procedure) moveAndReturn(original, replacement *runningCluster) {
 	restartTarget()
 	require.Contains(p.t, p.requireMigrate("copy", original, replacement, "--rate-mib", "0"), "resuming the snapshot")
 
-	stopLoad = p.followAndCutOver(original, replacement, stopLoad)
+	stopLoad = p.followAndCutOver(original, replacement, stopLoad, "--reuse-compare")
 	stopLoad = p.followAndCutOver(replacement, original, stopLoad)
 	stopLoad()
 	p.requirePhase(original, workload.PhaseCheck)
@@ -70,7 +70,7 @@ func (p *procedure) moveAndReturn(original, replacement *runningCluster) {
 }
 
 // followAndCutOver moves the load from source to target, and returns the function that stops it there.
-func (p *procedure) followAndCutOver(source, target *runningCluster, stopLoad func()) func() {
+func (p *procedure) followAndCutOver(source, target *runningCluster, stopLoad func(), cutOverFlags ...string) func() {
 	follower := p.startMigrate("follow", source, target)
 	follower.waitForOutput(caughtUpPattern)
 	follower.requireKill()
@@ -86,12 +86,12 @@ func (p *procedure) followAndCutOver(source, target *runningCluster, stopLoad fu
 
 	stopTime := time.Now()
 	stopLoad()
-	p.requireMigrate("cut-over", source, target)
+	p.requireMigrate("cut-over", source, target, cutOverFlags...)
 	compareTime := time.Now()
 	require.Contains(p.t, p.requireMigrate("compare", source, target), "present content")
 	compareDuration := time.Since(compareTime)
 	stopLoad = p.startLoad(target)
-	p.t.Logf("write pause: %.1f s, including %.1f s for the optional last compare", time.Since(stopTime).Seconds(), compareDuration.Seconds())
+	p.t.Logf("write pause with cut-over %v: %.1f s", cutOverFlags, (time.Since(stopTime) - compareDuration).Seconds())
 	p.t.Logf("follow: %s", getLastLine(follower.requireSuccess()))
 	p.requireMigrate("compare", source, target, "--at-sync-point")
 	return stopLoad

@@ -92,6 +92,11 @@ func (m *Migration) Compare(ctx context.Context, options CompareOptions) (Compar
 	if err != nil {
 		return Comparison{}, err
 	}
+	return m.compareAndRecord(ctx, options.Span, point)
+}
+
+// compareAndRecord compares span at point, which it protects from garbage collection, and stores the result.
+func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point SyncPoint) (Comparison, error) {
 	serviceID := "kvbridge-compare-" + rand.Text()
 	retainSnapshots := func(ctx context.Context) error {
 		return errors.Join(m.source.setSafePoint(ctx, serviceID, point.SourceTS, comparisonRetention),
@@ -107,11 +112,14 @@ func (m *Migration) Compare(ctx context.Context, options CompareOptions) (Compar
 	}
 	// The last call of retainSnapshots reports a lapse.
 	defer startPeriodicTask(ctx, maxRenewalInterval, func(ctx context.Context) { _ = retainSnapshots(ctx) })()
-	result, err := m.compareSnapshots(ctx, options.Span, point)
+	result, err := m.compareSnapshots(ctx, span, point)
+	if err == nil {
+		err = retainSnapshots(ctx)
+	}
 	if err != nil {
 		return Comparison{}, err
 	}
-	return result, retainSnapshots(ctx)
+	return result, m.recordComparison(ctx, span, result)
 }
 
 func (m *Migration) selectSnapshots(ctx context.Context, usesLastSyncPoint bool) (point SyncPoint, err error) {

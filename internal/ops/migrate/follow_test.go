@@ -86,11 +86,11 @@ func TestFollowThroughFaultsAndReturn(t *testing.T) {
 	require.Zero(t, requireComparison(t, forward, CompareOptions{}).DifferenceCount)
 	stopWrites()
 
-	final, err := forward.CutOver(t.Context())
+	final, err := forward.CutOver(t.Context(), CutOverOptions{})
 	require.NoError(t, err)
 	require.NoError(t, waitForSecond())
 	require.Equal(t, source.readAll(), target.readAll())
-	repeated, err := forward.CutOver(t.Context())
+	repeated, err := forward.CutOver(t.Context(), CutOverOptions{})
 	require.NoError(t, err)
 	require.Equal(t, final, repeated)
 	require.ErrorIs(t, forward.Follow(t.Context()), ErrCutOver)
@@ -109,11 +109,11 @@ func TestCutOverRefusesASourceThatIsWritten(t *testing.T) {
 	source, target := startSide(t), startSide(t)
 	m := openMigration(source, target)
 	requireCopy(t, m, false)
-	_, err := m.CutOver(t.Context())
+	_, err := m.CutOver(t.Context(), CutOverOptions{})
 	require.ErrorIs(t, err, ErrNotFollowing)
 	startFollow(t, m)
 	defer source.startWrites(2)()
-	_, err = m.CutOver(t.Context())
+	_, err = m.CutOver(t.Context(), CutOverOptions{})
 	require.ErrorIs(t, err, ErrSourceIsWritten)
 	requireEqualSyncPoints(t, m, source, target)
 }
@@ -143,7 +143,7 @@ func TestFollowCompletesTheTransactionsOfCrashedClients(t *testing.T) {
 	reply := source.sendRequest("primary", tikvrpc.CmdCommit,
 		&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte("primary")}, StartVersion: startTS, CommitVersion: source.getTimestamp()})
 	require.Nil(t, reply.(*kvrpcpb.CommitResponse).Error)
-	_, err := m.CutOver(t.Context())
+	_, err := m.CutOver(t.Context(), CutOverOptions{})
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"primary": "prewritten", "secondary": "prewritten"}, target.readAll())
 }

@@ -14,17 +14,22 @@ func isAdjacent(left, right mvcc.Span) bool {
 	return len(left.End) > 0 && bytes.Equal(left.End, right.Start)
 }
 
-// add returns a new set that includes span, which must overlap no member.
+// add returns a new set that includes span, which must not be empty.
 func (s spanSet) add(span mvcc.Span) (merged spanSet) {
 	index, _ := slices.BinarySearchFunc(s, span, func(a, b mvcc.Span) int { return bytes.Compare(a.Start, b.Start) })
 	for _, member := range slices.Insert(slices.Clone(s), index, span) {
-		if last := len(merged) - 1; last >= 0 && isAdjacent(merged[last], member) {
-			merged[last].End = member.End
-		} else {
+		if last := len(merged) - 1; last < 0 || isSeparated(merged[last], member) {
 			merged = append(merged, member)
+		} else if len(member.End) == 0 || !merged[last].Contains(member.End) {
+			merged[last].End = member.End
 		}
 	}
 	return merged
+}
+
+// isSeparated reports whether some key is above left and below right.
+func isSeparated(left, right mvcc.Span) bool {
+	return len(left.End) > 0 && bytes.Compare(left.End, right.Start) < 0
 }
 
 // listGaps returns the keys that no member contains.
@@ -43,7 +48,7 @@ func (s spanSet) listGaps() (gaps []mvcc.Span) {
 
 func (s spanSet) isValid() bool {
 	for index, member := range s {
-		if member.IsEmpty() || index > 0 && (len(s[index-1].End) == 0 || bytes.Compare(s[index-1].End, member.Start) >= 0) {
+		if member.IsEmpty() || index > 0 && !isSeparated(s[index-1], member) {
 			return false
 		}
 	}

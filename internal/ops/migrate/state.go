@@ -43,6 +43,8 @@ type state struct {
 	// HasLaterWrites means that the migration may have written after SyncPoint.TargetTS.
 	// Otherwise any later commit on the target is another client's.
 	HasLaterWrites bool `json:"has_later_writes,omitempty"`
+	// Compared lets a cut-over reuse the comparisons that ran beside follow.
+	Compared compareRecord `json:"compared,omitzero"`
 	// IsCutOver means that the target now belongs to the application.
 	IsCutOver bool `json:"is_cut_over,omitempty"`
 	// LastChangeTS is the newest commit that the source's change feed has reported.
@@ -64,8 +66,8 @@ func decodeState(encoded []byte) (decoded state, _ error) {
 	if decoded.Version != stateVersion {
 		return state{}, fmt.Errorf("version is %d, this release supports %d", decoded.Version, stateVersion)
 	}
-	if !decoded.Copied.isValid() {
-		return state{}, errors.New("the copied ranges are empty, unordered or overlapping")
+	if !decoded.Copied.isValid() || !decoded.Compared.Spans.isValid() {
+		return state{}, errors.New("the copied or compared ranges are empty, unordered or overlapping")
 	}
 	return decoded, nil
 }

@@ -31,6 +31,23 @@ func TestSpanSetAndItsGapsPartitionTheKeys(t *testing.T) {
 	}
 }
 
+func TestSpanSetIsTheUnionOfOverlappingSpans(t *testing.T) {
+	bounds := [][]byte{nil, {1}, {1, 0}, {2}, {3}, {4}, {255}, nil}
+	for seed := range uint64(500) {
+		var set spanSet
+		var added []mvcc.Span
+		for random := rand.New(rand.NewPCG(seed, 0)); len(added) < 4; {
+			start := random.IntN(len(bounds) - 1)
+			span := mvcc.Span{Start: bounds[start], End: bounds[min(start+1+random.IntN(3), len(bounds)-1)]}
+			set, added = set.add(span), append(added, span)
+			require.True(t, set.isValid(), "seed %d", seed)
+			for _, key := range bounds {
+				require.Equal(t, containsKey(added, key), containsKey(set, key), "seed %d", seed)
+			}
+		}
+	}
+}
+
 func TestMergedRangeResumesFromTheOlderTimestamp(t *testing.T) {
 	middle := []byte("m")
 	require.Equal(t, []feedRange{{resolvedTS: 1}}, mergeRanges([]feedRange{{mvcc.Span{Start: middle}, 1}, {mvcc.Span{End: middle}, 2}}))

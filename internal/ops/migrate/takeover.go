@@ -73,6 +73,10 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (*writer, stat
 		if current.WriterID != w.id && (current.WriterID != stored.WriterID || current.IsCutOver != stored.IsCutOver) {
 			return ErrSuperseded
 		}
+		if next.Generation == current.Generation && next.hasSyncPoint() {
+			// A comparison may have ended since stored was read.
+			next.Compared = current.Compared
+		}
 		*current = next
 		return nil
 	})
