@@ -14,7 +14,6 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
-	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -59,6 +58,8 @@ type stream struct {
 	lastSequence uint64
 	// unsettled lists the entries whose store commit has no outcome yet.
 	unsettled []uint64
+	// settled is set while waitUntilSettled waits, and closed when unsettled becomes empty.
+	settled chan struct{}
 
 	// checkpointMutex is held from the choice of a checkpoint's step until its commit
 	// is settled, so no checkpoint of a key can land over a newer one.
@@ -105,7 +106,7 @@ func (s *stream) assignSequence(entry *commitlog.Entry, byteCount int) {
 	}
 	if s.dirtyElement == nil {
 		s.dirtyElement, s.dirtySequence, s.dirtyTime = log.dirtyStreams.PushBack(s), entry.Sequence, time.Now()
-		SendSignal(log.hasWork)
+		groupcommit.SendSignal(log.hasWork)
 	}
 	s.engine.updateBackPressure()
 }
@@ -128,7 +129,10 @@ func (s *stream) settle(entry *commitlog.Entry) {
 	s.engine.log.mutex.Lock()
 	defer s.engine.log.mutex.Unlock()
 	index := slices.Index(s.unsettled, entry.Sequence)
-	s.unsettled = slices.Delete(s.unsettled, index, index+1)
+	if s.unsettled = slices.Delete(s.unsettled, index, index+1); len(s.unsettled) == 0 && s.settled != nil {
+		close(s.settled)
+		s.settled = nil
+	}
 }
 
 // getSettledSequence returns the sequence number below which all of the stream's
@@ -142,15 +146,19 @@ func (s *stream) getSettledSequence() uint64 {
 
 // waitUntilSettled waits for the entries of writes that released their latches early.
 func (s *stream) waitUntilSettled(ctx context.Context) error {
-	for {
-		s.engine.log.mutex.Lock()
-		isSettled := len(s.unsettled) == 0
-		s.engine.log.mutex.Unlock()
-		if isSettled {
-			return nil
-		} else if clock.Sleep(ctx, time.Millisecond) != nil {
-			return ErrNotOwner
-		}
+	s.engine.log.mutex.Lock()
+	if len(s.unsettled) > 0 && s.settled == nil {
+		s.settled = make(chan struct{})
+	}
+	settled := s.settled
+	if s.engine.log.mutex.Unlock(); settled == nil {
+		return nil
+	}
+	select {
+	case <-settled:
+		return nil
+	case <-ctx.Done():
+		return ErrNotOwner
 	}
 }
 

@@ -1,9 +1,5 @@
 package engine
 
-import (
-	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
-)
-
 // PendingWrite is a write that has begun to commit. The zero value is a write
 // that needed no commit.
 type PendingWrite struct {
@@ -27,9 +23,4 @@ func (p PendingWrite) Wait() error {
 // HasOutcome reports whether Wait would return without blocking.
 func (p PendingWrite) HasOutcome() bool {
 	return p.write.isReleased.Load() || p.region.engine.lease.Context().Err() != nil
-}
-
-// SendSignal sends to a channel of capacity 1, unless it is full or nil.
-func SendSignal(signal chan<- struct{}) {
-	groupcommit.SendSignal(signal)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -126,7 +127,7 @@ func (w *writer) onWitnessed() {
 func (w *writer) completeEarly() {
 	if w.completeOnce(0, nil) {
 		earlyAnswers.Inc()
-		SendSignal(w.request.Signal)
+		groupcommit.SendSignal(w.request.Signal)
 	}
 }
 

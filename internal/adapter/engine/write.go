@@ -30,7 +30,7 @@ type WriteOptions struct {
 	ReturnsValues bool
 	// Observer may be nil.
 	Observer WriteObserver
-	// Signal, unless nil, is passed to SendSignal once a PendingWrite is settled.
+	// Signal, unless nil, is passed to groupcommit.SendSignal once a PendingWrite is settled.
 	Signal chan<- struct{}
 }
 
@@ -234,7 +234,7 @@ func (w *writer) commit(options WriteOptions) {
 	if len(plan.Steps) > 1 {
 		go func() {
 			w.runPlan(plan)
-			SendSignal(options.Signal)
+			groupcommit.SendSignal(options.Signal)
 		}()
 		return
 	}

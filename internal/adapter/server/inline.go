@@ -10,6 +10,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 )
 
 const (
@@ -107,7 +108,7 @@ func (b *batchStream) addPending(call pendingCall) {
 	hasMissedSignal := call.completion.HasOutcome()
 	b.mutex.Unlock()
 	if hasMissedSignal {
-		engine.SendSignal(b.signal)
+		groupcommit.SendSignal(b.signal)
 	}
 	if !wasFinishing {
 		b.service.workers.start(b.finishPending)
@@ -130,7 +131,7 @@ func (b *batchStream) finishPending() {
 	var isPollDue atomic.Bool
 	poll := time.AfterFunc(pendingPollInterval, func() {
 		isPollDue.Store(true)
-		engine.SendSignal(b.signal)
+		groupcommit.SendSignal(b.signal)
 	})
 	defer poll.Stop()
 	for wasBusy := false; ; <-b.signal {
