@@ -149,5 +149,20 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 			Original:    "usesWitnesses && state.isAnnounced",
 			Replacement: "usesWitnesses",
 		},
+		{
+			Name: "read forgets the hand-overs of an earlier prefetch", File: "handover.go", Test: "TestReadWithSeveralPrefetchesWaitsForHandOverOfEarlierKey",
+			Original:    "selectSeen(&s.keyReader).waitForStore(&s.store)",
+			Replacement: "selectSeen(&keyReader{region: s.region}).waitForStore(&s.store)",
+		},
+		{
+			Name: "early lock reveals the hand-over of an unchanged key", File: "witness.go", Test: "TestLockWriteWaitsForHandOverOfKeyThatItOnlyReads",
+			Original:    "len(request.CarriedEntries) > 0 && len(w.batch.Updates) < len(w.states)",
+			Replacement: "false",
+		},
+		{
+			Name: "removal of an in-memory lock is answered early", File: "witness.go", Test: "TestCrashRevivesNoInMemoryLockBelowLaterCommit",
+			Original:    " && !w.removesLock()",
+			Replacement: "",
+		},
 	})
 }
