@@ -128,5 +128,15 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Original:    " && queryCount == 1",
 			Replacement: "",
 		},
+		{
+			Name: "rewritten record leaves the archive", File: "../../format/mvcc/batch.go", Test: "TestReadFindsArchivedVersionThatRollbackRewrites",
+			Original:    "replaced != nil && e.rewriteArchived(head, change.Record)",
+			Replacement: "false",
+		},
+		{
+			Name: "rewritten archived value is chunked", File: "../../format/mvcc/batch.go", Test: "TestReadFindsArchivedVersionThatRollbackRewrites",
+			Original:    "maxInlineBytes = e.Format.Limits.ValueBytes",
+			Replacement: "",
+		},
 	})
 }

@@ -156,3 +156,32 @@ func TestLockScanThatRequiresOpenRangeFailsAfterHandOver(t *testing.T) {
 	})
 	require.ErrorIs(t, err, ErrRangeClosed, "the scan saw %d of %d locks", lockCount, len(keys))
 }
+
+// flagOverlappedRollback is the rollback of a transaction whose start timestamp equals commitTS.
+func (o *owner) flagOverlappedRollback(key string, commitTS uint64) error {
+	return o.write(key, func(w mvcc.Writer, key []byte) {
+		record, err := w.SeekRecord(key, commitTS, commitTS)
+		require.NoError(o.t, err)
+		flagged := *record
+		flagged.HasOverlappedRollback = true
+		w.PutRecord(key, &flagged)
+	})
+}
+
+func TestReadFindsArchivedVersionThatRollbackRewrites(t *testing.T) {
+	for _, inlineValueBytes := range []int{DefaultConfig().InlineValueBytes, 0} {
+		o, key := startOwner(t, memkv.New(), newTestConfig()), []byte("key")
+		require.NoError(t, errors.Join(o.put("key", 10, "old"), o.put("key", 20, "new")))
+		o.engine.config.InlineValueBytes = inlineValueBytes
+		o = o.failOver()
+		var version *mvcc.Record
+		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 15}, func(s mvcc.Snapshot) (err error) {
+			require.NoError(t, errors.Join(s.Prefetch([][]byte{key}, mvcc.PrefetchRecords), o.flagOverlappedRollback("key", 10)))
+			version, err = s.GetVersion(key, 15)
+			return err
+		}))
+		require.NotNil(t, version, "the row was absent with inline values of up to %d bytes", inlineValueBytes)
+		require.True(t, version.HasOverlappedRollback)
+		require.Equal(t, 2, o.checkStore().RecordCount)
+	}
+}

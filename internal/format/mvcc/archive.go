@@ -129,6 +129,19 @@ func (e *keyEncoder) archive(head *Head, record *Record) bool {
 	return true
 }
 
+// rewriteArchived replaces an archived record under its store key, and reports whether it could.
+// A reader that has an older head would take a moved record for a collected one. record may be nil.
+func (e *keyEncoder) rewriteArchived(head *Head, record *Record) bool {
+	if record == nil || record.Type != RecordPut || record.Value.isChunked() || e.hasRemovedVersion || head.holds(record.CommitTS) {
+		return false
+	}
+	p, isFound := head.pointers.seek(record.CommitTS, record.CommitTS)
+	if isFound {
+		e.put(p.makeKey(e.state.Key), encodeRecord(record))
+	}
+	return isFound
+}
+
 // removeArchived removes the archived record at commitTS, and reports whether head pointed to one.
 func (e *keyEncoder) removeArchived(head *Head, commitTS uint64) bool {
 	p, isFound := head.pointers.seek(commitTS, commitTS)

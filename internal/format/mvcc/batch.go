@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -84,6 +85,8 @@ type keyEncoder struct {
 	state *KeyState
 	// The chunks of a released value are removed unless it is also retained.
 	released, retained []Value
+	// hasRemovedVersion is set from the newest change that removes a Put or Delete.
+	hasRemovedVersion bool
 }
 
 // AddKey encodes the buffered changes of state. Its lock must be loaded if the
@@ -147,11 +150,11 @@ func (b *Batch) addChunks(keyspace Keyspace, key, data []byte) Value {
 }
 
 // retain returns value in its stored form.
-func (e *keyEncoder) retain(value Value) Value {
+func (e *keyEncoder) retain(value Value, maxInlineBytes int) Value {
 	if value.isChunked() {
 		value.data = nil
 		e.retained = append(e.retained, value)
-	} else if value.length > max(0, min(e.Format.InlineValueBytes, e.Format.Limits.ValueBytes-maxHeadOverheadBytes-len(e.state.head.pointers))) {
+	} else if value.length > max(0, min(maxInlineBytes, e.Format.Limits.ValueBytes-maxHeadOverheadBytes-len(e.state.head.pointers))) {
 		return e.addChunks(e.state.Keyspace, e.state.Key, value.data)
 	}
 	return value
@@ -189,7 +192,7 @@ func (e *keyEncoder) encodeLockChange() *Lock {
 		e.put(LockKey(e.state.Key), nil)
 		return nil
 	}
-	if value := e.retain(lock.Value); value.isChunked() || lock.overflow.isChunked() {
+	if value := e.retain(lock.Value, e.Format.InlineValueBytes); value.isChunked() || lock.overflow.isChunked() {
 		stored := *lock
 		stored.Value, stored.overflow = value, Value{}
 		lock = &stored
@@ -265,7 +268,7 @@ func (e *keyEncoder) encodeMarkerChange(head *Head) {
 	}
 }
 
-// retainRecordChanges returns the record changes, after giving each its stored value.
+// retainRecordChanges returns the record changes, newest first, after giving each its stored value.
 func (e *keyEncoder) retainRecordChanges() []*Change {
 	changes := make([]*Change, 0, len(e.state.changes))
 	for index := range e.state.changes {
@@ -274,7 +277,12 @@ func (e *keyEncoder) retainRecordChanges() []*Change {
 			continue
 		}
 		if change.Record != nil {
-			if value := e.retain(change.Record.Value); value.isChunked() {
+			maxInlineBytes := e.Format.InlineValueBytes
+			if _, isArchived := e.state.head.pointers.seek(change.CommitTS, change.CommitTS); isArchived {
+				// rewriteArchived needs an inline value, even if InlineValueBytes was lowered.
+				maxInlineBytes = e.Format.Limits.ValueBytes
+			}
+			if value := e.retain(change.Record.Value, maxInlineBytes); value.isChunked() {
 				stored := *change.Record
 				stored.Value = value
 				change.Record = &stored
@@ -282,6 +290,7 @@ func (e *keyEncoder) retainRecordChanges() []*Change {
 		}
 		changes = append(changes, change)
 	}
+	slices.SortFunc(changes, func(a, b *Change) int { return cmp.Compare(b.CommitTS, a.CommitTS) })
 	return changes
 }
 
@@ -293,6 +302,7 @@ func (e *keyEncoder) encodeRecordChange(change *Change, head *Head) error {
 	if replaced != nil {
 		e.release(replaced.Value)
 		if replaced.IsVersion() && (change.Record == nil || !change.Record.IsVersion()) {
+			e.hasRemovedVersion = true
 			if err := e.unarchiveBelow(head, change.CommitTS); err != nil {
 				return err
 			}
@@ -300,6 +310,9 @@ func (e *keyEncoder) encodeRecordChange(change *Change, head *Head) error {
 	}
 	if change.Record != nil && change.Record.IsRollback() {
 		head.rollbacks.add(change.CommitTS)
+	}
+	if replaced != nil && e.rewriteArchived(head, change.Record) {
+		return nil
 	}
 	wasArchived := e.removeArchived(head, change.CommitTS)
 	if change.Record != nil && !head.holds(change.CommitTS) {
