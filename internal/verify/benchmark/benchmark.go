@@ -21,13 +21,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/verify/workload/dataset"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
-const backoffMilliseconds = 20000
+const (
+	backoffMilliseconds = 20000
+	// checkpointTimeout exceeds the time for which adapters keep a write only in their commit logs.
+	checkpointTimeout      = 2 * time.Minute
+	checkpointPollInterval = 2 * time.Second
+)
+
+var errRecordCount = errors.New("the store's tables do not hold the imported rows")
 
 // Config describes one benchmark.
 type Config struct {
@@ -70,12 +78,38 @@ func Run(ctx context.Context, config Config) error {
 	if err = r.scatterRegions(ctx); err != nil {
 		return fmt.Errorf("scatter regions: %w", err)
 	}
-	return r.compareMethods(ctx, computeExpectedTotals(config.RowCount))
+	expected := computeExpectedTotals(config.RowCount)
+	if err = r.waitForTables(ctx, expected); err != nil {
+		return err
+	}
+	return r.compareMethods(ctx, expected)
+}
+
+// waitForTables runs both methods untimed, and returns once scanStore finds every row.
+// It reads only the store's tables, which a row reaches after its lock has been resolved
+// and its adapter has checkpointed the commit log.
+func (r *runner) waitForTables(ctx context.Context, expected totals) error {
+	parts, err := r.splitByRegion(ctx)
+	if err != nil {
+		return err
+	}
+	if err = r.runAggregate(ctx, parts, expected); err != nil {
+		return fmt.Errorf("aggregate: %w", err)
+	}
+	for deadline := time.Now().Add(checkpointTimeout); ; {
+		if err = r.scanStore(ctx, parts); !errors.Is(err, errRecordCount) || time.Now().After(deadline) {
+			return err
+		}
+		_, _ = fmt.Fprintf(r.Progress, "waiting for the adapters' checkpoints: %v\n", err)
+		if err = clock.Sleep(ctx, checkpointPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (r *runner) compareMethods(ctx context.Context, expected totals) error {
 	var rawRates, aggregateRates []float64
-	for run := range r.RepeatCount + 1 {
+	for run := 1; run <= r.RepeatCount; run++ {
 		parts, err := r.splitByRegion(ctx)
 		if err != nil {
 			return err
@@ -87,9 +121,6 @@ func (r *runner) compareMethods(ctx context.Context, expected totals) error {
 		switchTime := time.Now()
 		if err = r.runAggregate(ctx, parts, expected); err != nil {
 			return fmt.Errorf("aggregate: %w", err)
-		}
-		if run == 0 {
-			continue
 		}
 		rawRate, aggregateRate := float64(r.RowCount)/switchTime.Sub(startTime).Seconds(), float64(r.RowCount)/time.Since(switchTime).Seconds()
 		rawRates, aggregateRates = append(rawRates, rawRate), append(aggregateRates, aggregateRate)
@@ -160,7 +191,7 @@ func (r *runner) scanStore(ctx context.Context, parts []mvcc.Span) error {
 		return err
 	})
 	if err == nil && rowCount.Load() != r.RowCount {
-		err = fmt.Errorf("store has %d records, expected %d: do the store flags name the cluster of --pd?", rowCount.Load(), r.RowCount)
+		err = fmt.Errorf("%w: they have %d records, expected %d; do the store flags name the cluster of --pd?", errRecordCount, rowCount.Load(), r.RowCount)
 	}
 	return err
 }

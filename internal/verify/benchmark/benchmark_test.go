@@ -5,10 +5,12 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikv"
 
+	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
@@ -32,4 +34,14 @@ func TestBenchmarkChecksItsResult(t *testing.T) {
 		return transaction.Set(codec.EncodeRowKey(charges.FirstTableID, 1), plan.EncodeRowV2(columns, make([]sqltype.Value, len(columns))))
 	}))
 	require.ErrorContains(t, Run(t.Context(), config), "wrong result")
+}
+
+func TestBenchmarkWaitsForRowsInTheCommitLog(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{AdapterCount: 1, ConfigureAdapter: func(_ int, config *adapter.Config) {
+		config.Engine.CheckpointDelay = 3 * time.Second
+	}})
+	pool, err := frontend.OpenPool(t.Context(), 1, func(context.Context) (*tikv.KVStore, error) { return cluster.NewClient().KVStore, nil })
+	require.NoError(t, err)
+	// So small an import is not bulk work, which would bypass the log.
+	require.NoError(t, Run(t.Context(), Config{Pool: pool, Store: cluster.DB, RowCount: 10, Concurrency: 1, RepeatCount: 1, Output: io.Discard, Progress: io.Discard}))
 }
