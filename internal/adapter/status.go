@@ -19,7 +19,8 @@ const engineType = "raft-kv"
 // RegisterStatusHandlers adds readiness and the endpoints of TiKV's status port
 // that TiDB calls.
 func (n *Node) RegisterStatusHandlers(status *statusserver.Server) {
-	status.SetReadyCheck(func() error { return cmp.Or(n.CheckReady(), n.checkWarmedUp()) })
+	status.SetWarmUpCheck(n.checkWarmedUp)
+	status.SetReadyCheck(n.CheckReady)
 	status.Handle("GET /status", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	status.Handle("GET /engine_type", http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprint(response, engineType) // A failed write means that the client has gone.

@@ -19,10 +19,10 @@ import (
 
 // Server is a running status port. Its methods are safe for concurrent use.
 type Server struct {
-	mux        *http.ServeMux
-	httpServer *http.Server
-	listener   net.Listener // nil when the port is disabled
-	readyCheck atomic.Pointer[func() error]
+	mux                     *http.ServeMux
+	httpServer              *http.Server
+	listener                net.Listener // nil when the port is disabled
+	readyCheck, warmUpCheck atomic.Pointer[func() error]
 }
 
 // Start serves /metrics (the default Prometheus registry), /debug/pprof/ and
@@ -66,6 +66,10 @@ func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pat
 // SetReadyCheck makes /ready answer 200 while check returns nil, and 503 with the error otherwise.
 func (s *Server) SetReadyCheck(check func() error) { s.readyCheck.Store(&check) }
 
+// SetWarmUpCheck adds a second condition to /ready, for a node that already serves but
+// cannot yet replace a peer. /ready?exclude=warm-up skips it.
+func (s *Server) SetWarmUpCheck(check func() error) { s.warmUpCheck.Store(&check) }
+
 // SetReady makes /ready answer 200.
 func (s *Server) SetReady() { s.SetReadyCheck(func() error { return nil }) }
 
@@ -87,8 +91,12 @@ func (s *Server) Close() error {
 	return err
 }
 
-func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if err := (*s.readyCheck.Load())(); err != nil {
+func (s *Server) serveReady(w http.ResponseWriter, request *http.Request) {
+	err := (*s.readyCheck.Load())()
+	if check := s.warmUpCheck.Load(); err == nil && check != nil && request.URL.Query().Get("exclude") != "warm-up" {
+		err = (*check)()
+	}
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -1,6 +1,7 @@
 package statusserver
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"testing"
@@ -27,7 +28,13 @@ func TestEndpoints(t *testing.T) {
 			assert.Contains(t, string(body), content)
 		}
 		expectResponse("/ready", http.StatusServiceUnavailable, "starting")
+		warmUpErr := errors.New("warming up")
+		server.SetWarmUpCheck(func() error { return warmUpErr })
+		expectResponse("/ready?exclude=warm-up", http.StatusServiceUnavailable, "starting")
 		server.SetReady()
+		expectResponse("/ready", http.StatusServiceUnavailable, "warming up")
+		expectResponse("/ready?exclude=warm-up", http.StatusOK, "ready")
+		server.SetWarmUpCheck(func() error { return nil })
 		server.Handle("/extra", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "added") }))
 		expectResponse("/ready", http.StatusOK, "ready")
 		expectResponse("/extra", http.StatusOK, "added")

@@ -158,6 +158,15 @@ func (n *Node) terminate(signal syscall.Signal) {
 
 // WaitUntilReady polls the node's /ready endpoint. It fails at once if the process exits.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
+	return n.pollReadiness(ctx, "/ready")
+}
+
+// WaitUntilServing is WaitUntilReady without the seconds for which a restarted adapter takes no regions.
+func (n *Node) WaitUntilServing(ctx context.Context) error {
+	return n.pollReadiness(ctx, "/ready?exclude=warm-up")
+}
+
+func (n *Node) pollReadiness(ctx context.Context, path string) error {
 	p := n.getProcess()
 	if p == nil {
 		return fmt.Errorf("%s was never started", n.Name)
@@ -165,7 +174,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	client := n.security.NewHTTPClient(statusTimeout)
 	defer client.CloseIdleConnections()
 	for {
-		_, err := fetch(client, n.security, n.StatusAddress, "/ready")
+		_, err := fetch(client, n.security, n.StatusAddress, path)
 		if err == nil {
 			return nil
 		}

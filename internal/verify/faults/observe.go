@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -142,7 +141,8 @@ func (s *suite) waitUntilHealthy(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	for _, node := range s.cluster.Nodes {
-		if err := waitUntilServing(ctx, node); err != nil {
+		// Waiting for an adapter's warm-up would lengthen Config.GapTime.
+		if err := node.WaitUntilServing(ctx); err != nil {
 			return err
 		}
 	}
@@ -150,20 +150,6 @@ func (s *suite) waitUntilHealthy(ctx context.Context) error {
 		return nil
 	}
 	return waitUntil(ctx, s.checkReplicas)
-}
-
-// waitUntilServing is Node.WaitUntilReady without the 5 s for which a restarted adapter
-// reports that it takes no regions. Those would lengthen Config.GapTime.
-func waitUntilServing(ctx context.Context, node *launcher.Node) error {
-	for {
-		attempt, cancel := context.WithTimeout(ctx, pollInterval)
-		err := node.WaitUntilReady(attempt)
-		if cancel(); err == nil || strings.Contains(err.Error(), "adapter has just restarted") {
-			return nil
-		} else if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return err
-		}
-	}
 }
 
 func (s *suite) checkReplicas(ctx context.Context) error {
