@@ -152,6 +152,9 @@ func TestIdleRegionsAndPeersSpreadAndThenCostNothing(t *testing.T) {
 				require.LessOrEqual(t, store.RegionCount, regionCount*45/100+16)
 			}
 			adapter := c.ListAdapters()[1]
+			// The adapter's timers fire at multiples of 10 ms. A window that began
+			// at one would count the requests of that instant only sometimes.
+			time.Sleep(3 * time.Millisecond)
 			before := adapter.DB.GetStats()
 			time.Sleep(10 * time.Second)
 			after := adapter.DB.GetStats()
@@ -159,5 +162,5 @@ func TestIdleRegionsAndPeersSpreadAndThenCostNothing(t *testing.T) {
 			require.Empty(t, adapter.ListOpenRegions())
 		})
 	}
-	require.InDelta(t, requestCounts[100], requestCounts[3000], 3)
+	require.Equal(t, requestCounts[100], requestCounts[3000])
 }
