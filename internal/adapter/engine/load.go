@@ -89,7 +89,7 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 		case err != nil:
 			load.installLocks(func(*lockTable) error { return err })
 		case hasIntents || firstPages[index].More || load.region.stream.overlay.HasChangedSince(version) ||
-			slices.ContainsFunc(logs, func(log *revokedLog) bool { return len(log.selectStreams(load.region.bounds)) > 0 }):
+			slices.ContainsFunc(logs, func(log *revokedLog) bool { return log.canAffect(load.region.bounds) }):
 			go load.installLocks(func(table *lockTable) error { return load.region.replayAndScanLocks(logs, table) })
 		default:
 			load.installLocks(func(table *lockTable) error { return e.addStoredLocks(table, firstPages[index].Pairs) })

@@ -48,6 +48,9 @@ type stream struct {
 	overlay overlay.Overlay
 	// handOvers is replaced under logState.mutex.
 	handOvers atomic.Pointer[handOverList]
+	// startKey is the region's, and isRegistered means that the store has it under commitlog.RegistrationKey.
+	startKey     []byte
+	isRegistered atomic.Bool
 
 	// logState.mutex guards these. dirtyElement is nil while the tables hold every
 	// entry; otherwise they hold those below dirtySequence.
@@ -85,6 +88,7 @@ func (s *stream) route(step mvcc.Step, prefersTables bool) groupcommit.Request {
 	}
 	request.Step, request.Entry = direct, commitlog.Entry{Stream: s.id, Mutations: logged}
 	s.assignSequence(&request.Entry, request.Bytes-direct.Size())
+	s.addRegistration(&request)
 	return request
 }
 
@@ -115,6 +119,7 @@ func (s *stream) assignSequence(entry *commitlog.Entry, byteCount int) {
 func (s *stream) publish(request *groupcommit.Request, version kv.Version, wasUnlocked func(storeKey []byte) bool) {
 	// The marker can prove a commit at a version that has not passed the fence check.
 	s.engine.versions.latest.Raise(version)
+	s.recordRegistration(request)
 	if !slices.ContainsFunc(request.Step, func(m kv.Mutation) bool { return mvcc.GetTableClass(m.Key) != mvcc.DirectClass }) {
 		version = 0
 	}

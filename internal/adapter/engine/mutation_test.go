@@ -118,5 +118,10 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Original:    "version >= mvcc.LoggedFormatVersion && ",
 			Replacement: "",
 		},
+		{
+			Name: "adoption ignores the log's bound", File: "recovery.go", Test: "TestAdoptionWaitsForLogSpace",
+			Original:    "r.engine.waitForLogSpace(r.engine.lifetime, false)",
+			Replacement: "error(nil)",
+		},
 	})
 }

@@ -55,6 +55,7 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	e.versions.raiseVerified(ownedVersion)
 	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
 	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, r.cacheEpoch, semaphore.NewWeighted(1)
+	r.stream.startKey = bounds.GetSpan(mvcc.Raw).Start
 	r.stream.overlay.Publish(&commitlog.Entry{}, e.versions.latest.Load(), nil)
 	r.filter.budget = &e.filterBudget
 	if predecessor == nil || predecessor.engine != e {
@@ -111,11 +112,14 @@ func (r *Range) Reopen() {
 // Release closes the range and frees its locks. Call it after opening the successors.
 func (r *Range) Release() {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.isClosed = true
 	r.isLoaded.Store(false)
 	r.filter.close()
 	r.locks.Spill()
+	isDrained := len(r.writes) == 0
+	if r.mutex.Unlock(); isDrained {
+		r.stream.removeRegistration()
+	}
 }
 
 // checkOpen returns why the range's memory cannot be used. The caller holds r.mutex.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -30,6 +31,17 @@ type revokedLog struct {
 	// streams and regionKeys are parallel, and ordered by the latter.
 	streams    []commitlog.Stream
 	regionKeys [][]byte
+
+	// unrecovered is the copy of a log that needed witnesses when it was read, and otherwise
+	// nil. They can add entries only to the regions of registeredKeys, which are in order.
+	unrecovered    *commitlog.Log
+	registeredKeys [][]byte
+	// recovered is the log with those entries. revokedLogs.mutex guards the pointer.
+	recovered *revokedLog
+}
+
+func newRevokedLog(incarnation uint64) *revokedLog {
+	return &revokedLog{sharedCall: sharedCall{done: make(chan struct{})}, incarnation: incarnation}
 }
 
 // readStore reads at the engine's latest version, for no request. It is safe for concurrent use.
@@ -37,7 +49,7 @@ func (e *Engine) readStore(queries []kv.Query) ([]kv.Result, error) {
 	return (&storeAccess{engine: e, request: e.lifetime}).ReadStore(queries)
 }
 
-// getRevokedLogs returns the logs among headers whose incarnation is revoked.
+// getRevokedLogs returns the logs among headers whose incarnation is revoked. It needs no witness.
 func (e *Engine) getRevokedLogs(headers []commitlog.Header) (logs []*revokedLog, err error) {
 	for _, header := range headers {
 		if header.Incarnation != e.lease.Incarnation() && e.lease.IsRevoked(header.Incarnation) {
@@ -57,7 +69,7 @@ func (e *Engine) startLogRead(incarnation uint64) *revokedLog {
 	defer e.revoked.mutex.Unlock()
 	log := e.revoked.logs[incarnation]
 	if log == nil {
-		log = &revokedLog{sharedCall: sharedCall{done: make(chan struct{})}, incarnation: incarnation}
+		log = newRevokedLog(incarnation)
 		e.revoked.logs[incarnation] = log
 		go func() {
 			if log.err = e.readRevokedLog(log); log.err != nil {
@@ -83,12 +95,8 @@ func (e *Engine) readRevokedLog(log *revokedLog) error {
 	if err := e.refreshVersion(e.lifetime); err != nil {
 		return err
 	}
-	results, err := e.readStore([]kv.Query{{Begin: commitlog.HeaderKey(log.incarnation)}})
-	if err != nil || len(results[0].Pairs) == 0 {
-		return err
-	}
-	header, err := commitlog.DecodeHeader(results[0].Pairs[0])
-	if err != nil {
+	header, isFound, err := e.readHeader(log.incarnation)
+	if !isFound {
 		return err
 	}
 	var stored commitlog.Log
@@ -96,37 +104,109 @@ func (e *Engine) readRevokedLog(log *revokedLog) error {
 		return err
 	}
 	if header.NeedsWitnesses {
-		if err := e.recoverWitnessed(header, &stored); err != nil {
+		log.unrecovered = &stored
+		if log.registeredKeys, err = commitlog.ReadRegisteredRegions(e.readStore, log.incarnation); err != nil {
 			return err
 		}
 	}
-	log.streams = stored.ListStreams()
-	keys := make(map[uint64][]byte, len(log.streams))
-	for _, s := range log.streams {
+	return log.setStreams(&stored)
+}
+
+func (e *Engine) readHeader(incarnation uint64) (header commitlog.Header, isFound bool, err error) {
+	results, err := e.readStore([]kv.Query{{Begin: commitlog.HeaderKey(incarnation)}})
+	if err != nil || len(results[0].Pairs) == 0 {
+		return header, false, err
+	}
+	header, err = commitlog.DecodeHeader(results[0].Pairs[0])
+	return header, err == nil, err
+}
+
+// completeLog returns log with the entries that only witnesses had. It fails while too few of them respond.
+func (e *Engine) completeLog(log *revokedLog) (*revokedLog, error) {
+	if log.unrecovered == nil {
+		return log, nil
+	}
+	e.revoked.mutex.Lock()
+	recovered := log.recovered
+	if recovered == nil {
+		recovered = newRevokedLog(log.incarnation)
+		log.recovered = recovered
+		go func() {
+			if recovered.err = e.readRecoveredLog(recovered, log.unrecovered); recovered.err != nil {
+				e.revoked.mutex.Lock()
+				log.recovered = nil
+				e.revoked.mutex.Unlock()
+			}
+			close(recovered.done)
+		}()
+	}
+	e.revoked.mutex.Unlock()
+	return recovered, e.waitForCall(e.lifetime, &recovered.sharedCall)
+}
+
+func (e *Engine) readRecoveredLog(log *revokedLog, stored *commitlog.Log) error {
+	// Another adapter may have recovered the log, or deleted it.
+	header, isFound, err := e.readHeader(log.incarnation)
+	if !isFound {
+		return err
+	}
+	if header.NeedsWitnesses {
+		if err := e.recoverWitnessed(header, stored); err != nil {
+			return err
+		}
+	}
+	if err := stored.Update(e.readStore, header); err != nil {
+		return err
+	}
+	return log.setStreams(stored)
+}
+
+func (l *revokedLog) setStreams(stored *commitlog.Log) (err error) {
+	l.streams = stored.ListStreams()
+	keys := make(map[uint64][]byte, len(l.streams))
+	for _, s := range l.streams {
 		if keys[s.ID], err = mvcc.GetRegionKey(s.GetKey()); err != nil {
 			return err
 		}
 	}
-	slices.SortFunc(log.streams, func(a, b commitlog.Stream) int { return bytes.Compare(keys[a.ID], keys[b.ID]) })
-	for _, s := range log.streams {
-		log.regionKeys = append(log.regionKeys, keys[s.ID])
+	slices.SortFunc(l.streams, func(a, b commitlog.Stream) int { return bytes.Compare(keys[a.ID], keys[b.ID]) })
+	for _, s := range l.streams {
+		l.regionKeys = append(l.regionKeys, keys[s.ID])
 	}
 	return nil
 }
 
-// selectStreams returns the streams that have a key in bounds.
-func (l *revokedLog) selectStreams(bounds mvcc.Bounds) []commitlog.Stream {
-	start, _ := slices.BinarySearchFunc(l.regionKeys, bounds.GetSpan(mvcc.Raw).Start, bytes.Compare)
-	end := start
-	for end < len(l.regionKeys) && bounds.ContainsRegionKey(l.regionKeys[end]) {
+// findRegionKeys returns the indexes [start, end) of the ordered regionKeys that lie in bounds.
+func findRegionKeys(regionKeys [][]byte, bounds mvcc.Bounds) (start, end int) {
+	start, _ = slices.BinarySearchFunc(regionKeys, bounds.GetSpan(mvcc.Raw).Start, bytes.Compare)
+	for end = start; end < len(regionKeys) && bounds.ContainsRegionKey(regionKeys[end]); {
 		end++
 	}
+	return start, end
+}
+
+// selectStreams returns the streams that have a key in bounds.
+func (l *revokedLog) selectStreams(bounds mvcc.Bounds) []commitlog.Stream {
+	start, end := findRegionKeys(l.regionKeys, bounds)
 	return l.streams[start:end]
 }
 
-// adoptStreams takes over the range's live entries in log. A live stream lies within one
-// region, because a region is loaded before it splits.
+// canAffect reports whether the log or its witnesses can have an entry in bounds.
+func (l *revokedLog) canAffect(bounds mvcc.Bounds) bool {
+	start, end := findRegionKeys(l.registeredKeys, bounds)
+	return start < end || len(l.selectStreams(bounds)) > 0
+}
+
+// adoptStreams takes over the range's live entries in log. A live or registered stream lies
+// within one region, because a region is loaded before it splits.
 func (r *Range) adoptStreams(log *revokedLog) error {
+	if !log.canAffect(r.bounds) {
+		return nil
+	}
+	log, err := r.engine.completeLog(log)
+	if err != nil {
+		return err
+	}
 	for _, s := range log.selectStreams(r.bounds) {
 		adoptionKey := commitlog.AdoptionKey(log.incarnation, s.ID)
 		locks := mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional))
@@ -142,6 +222,9 @@ func (r *Range) adoptStreams(log *revokedLog) error {
 		// A checkpoint can run between two steps, so they keep its order.
 		mvcc.SortForCheckpoint(mutations)
 		for _, step := range mvcc.PackSteps(append(mutations, kv.Mutation{Key: adoptionKey, Value: []byte{}}), r.engine.stepBytes) {
+			if err := r.engine.waitForLogSpace(r.engine.lifetime, false); err != nil {
+				return err
+			}
 			if r.stream.commitStep(r.engine.background, step, false) != nil {
 				// The waiting commands have not run, whatever became of the step.
 				return ErrNotOwner
@@ -164,7 +247,7 @@ func dropAbsentLocks(mutations []kv.Mutation, storedLocks kv.Result) []kv.Mutati
 
 // CollectRevokedLogs deletes the logs of revoked incarnations that have no live entry. It
 // returns a key, in the form of region bounds, for each live stream of the others; loading
-// that key's region adopts the stream.
+// that key's region adopts the stream. The keys are valid beside an error.
 func (e *Engine) CollectRevokedLogs() (regionKeys [][]byte, err error) {
 	headers, err := commitlog.ReadHeaders(e.readStore)
 	if err != nil {
@@ -177,18 +260,25 @@ func (e *Engine) CollectRevokedLogs() (regionKeys [][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// A log that waits for witnesses does not keep the others.
 	for _, log := range logs {
-		live, err := commitlog.SelectUnadopted(e.readStore, log.incarnation, log.streams)
-		if err == nil && len(live) == 0 {
-			_, err = e.background.Commit(commitlog.Delete(log.incarnation))
-		}
-		if err != nil {
-			return nil, err
-		}
+		live, collectErr := e.collectLog(log)
 		for _, s := range live {
-			key, _ := mvcc.GetRegionKey(s.GetKey()) // readRevokedLog has parsed it.
+			key, _ := mvcc.GetRegionKey(s.GetKey()) // setStreams has parsed it.
 			regionKeys = append(regionKeys, key)
 		}
+		err = errors.Join(err, collectErr)
 	}
-	return regionKeys, nil
+	return regionKeys, err
+}
+
+// collectLog returns the live streams of log, and deletes it if there are none.
+func (e *Engine) collectLog(log *revokedLog) (live []commitlog.Stream, err error) {
+	if log, err = e.completeLog(log); err != nil {
+		return nil, err
+	}
+	if live, err = commitlog.SelectUnadopted(e.readStore, log.incarnation, log.streams); err == nil && len(live) == 0 {
+		_, err = e.background.Commit(commitlog.Delete(log.incarnation))
+	}
+	return live, err
 }

@@ -168,7 +168,7 @@ func (e *Engine) sealWitnesses(ctx context.Context, incarnation uint64, unrecove
 
 // recoverWitnessed adds to a revoked log, of which stored is a copy, the entries that only
 // witnesses have. Two majorities can hold different unacknowledged entries, so only the
-// first recovery changes the log.
+// first recovery changes the log. Later reads of the engine see the result.
 func (e *Engine) recoverWitnessed(header commitlog.Header, stored *commitlog.Log) error {
 	if e.config.Witnesses == nil {
 		return fmt.Errorf("%w: the log of incarnation %d needs lock witnesses", ErrUnavailable, header.Incarnation)
@@ -206,8 +206,5 @@ func (e *Engine) recoverWitnessed(header commitlog.Header, stored *commitlog.Log
 	if err != nil {
 		return e.translateReadError(err)
 	}
-	if err := e.refreshVersion(e.lifetime); err != nil {
-		return err
-	}
-	return stored.Update(e.readStore, header)
+	return e.refreshVersion(e.lifetime)
 }

@@ -164,5 +164,30 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 			Original:    " && !w.removesLock()",
 			Replacement: "",
 		},
+		{
+			Name: "every region waits for the witnesses", File: "recovery.go", Test: "TestOnlyRegionsOfCrashedOwnerWaitForItsWitnesses",
+			Original:    "return start < end ||",
+			Replacement: "return start < end || l.unrecovered != nil ||",
+		},
+		{
+			Name: "registered region does not wait for the witnesses", File: "recovery.go", Test: "TestOnlyRegionsOfCrashedOwnerWaitForItsWitnesses",
+			Original:    "return start < end ||",
+			Replacement: "return start > end ||",
+		},
+		{
+			Name: "moved region stays registered", File: "range.go", Test: "TestOnlyRegionsOfCrashedOwnerWaitForItsWitnesses",
+			Original:    "r.stream.removeRegistration()",
+			Replacement: "",
+		},
+		{
+			Name: "lock is witnessed before its stream is registered", File: "witness.go", Test: "TestFirstLockOfRegionWaitsForItsRegistration",
+			Original:    " || len(request.Step) > 0",
+			Replacement: "",
+		},
+		{
+			Name: "registration is removed before the store has the entries", File: "registration.go", Test: "TestReleasedRangeStaysRegisteredWhileOnlyWitnessesHaveItsLock",
+			Original:    "len(s.unsettled) == 0",
+			Replacement: "true",
+		},
 	})
 }

@@ -22,6 +22,7 @@ const (
 	headerTable   = 'g' // incarnation
 	recordTable   = 'w' // stripe, incarnation, highest sequence number, part index (2 bytes)
 	adoptionTable = 'x' // incarnation, stream
+	streamTable   = 'y' // incarnation, stream
 )
 
 // Records are spread over stripeCount key ranges, so that the store can serve one log from several shards.
@@ -55,8 +56,14 @@ func AdoptionKey(incarnation, stream uint64) []byte {
 	return appendNumbers([]byte{adoptionTable}, incarnation, stream)
 }
 
-func makeAdoptionRange(incarnation uint64) kv.Range {
-	return kv.PrefixRange(appendNumbers([]byte{adoptionTable}, incarnation))
+// RegistrationKey returns the key that exists while lock witnesses may hold entries of the
+// stream that the log lacks. Its value is the start key of the stream's region.
+func RegistrationKey(incarnation, stream uint64) []byte {
+	return appendNumbers([]byte{streamTable}, incarnation, stream)
+}
+
+func makeIncarnationRange(table byte, incarnation uint64) kv.Range {
+	return kv.PrefixRange(appendNumbers([]byte{table}, incarnation))
 }
 
 func makeRecordPrefix(stripe int, incarnation, sequence uint64) []byte {
@@ -73,7 +80,7 @@ func makeRecordKey(incarnation, sequence uint64, partIndex int) []byte {
 
 // clearRecords removes the records whose highest sequence number is in [start, end).
 func clearRecords(incarnation, start, end uint64) []kv.Mutation {
-	mutations := make([]kv.Mutation, stripeCount, stripeCount+2)
+	mutations := make([]kv.Mutation, stripeCount, stripeCount+3)
 	for stripe := range mutations {
 		mutations[stripe] = kv.Mutation{
 			Type: kv.ClearRange, Key: makeRecordPrefix(stripe, incarnation, start), Value: makeRecordPrefix(stripe, incarnation, end)}
@@ -88,8 +95,9 @@ func Truncate(header Header, previousFloor uint64) []kv.Mutation {
 
 // Delete returns the mutations that remove a log.
 func Delete(incarnation uint64) []kv.Mutation {
-	adoptions := makeAdoptionRange(incarnation)
+	adoptions, registrations := makeIncarnationRange(adoptionTable, incarnation), makeIncarnationRange(streamTable, incarnation)
 	return append(clearRecords(incarnation, 0, math.MaxUint64),
 		kv.Mutation{Type: kv.ClearRange, Key: adoptions.Begin, Value: adoptions.End},
+		kv.Mutation{Type: kv.ClearRange, Key: registrations.Begin, Value: registrations.End},
 		kv.Mutation{Type: kv.Clear, Key: HeaderKey(incarnation)})
 }

@@ -47,6 +47,16 @@ func ReadHeaders(read ReadFunc) (headers []Header, err error) {
 	return headers, err
 }
 
+// ReadRegisteredRegions returns, in order, the values of an incarnation's registration keys.
+func ReadRegisteredRegions(read ReadFunc, incarnation uint64) (startKeys [][]byte, err error) {
+	err = read.scan(makeIncarnationRange(streamTable, incarnation), func(pair kv.Pair) error {
+		startKeys = append(startKeys, pair.Value)
+		return nil
+	})
+	slices.SortFunc(startKeys, bytes.Compare)
+	return startKeys, err
+}
+
 // Log is a copy in memory of a stored log.
 type Log struct {
 	mutex   sync.Mutex
@@ -149,7 +159,7 @@ func (l *Log) ListStreams() (streams []Stream) {
 // SelectUnadopted returns those of an incarnation's streams that have no adoption key.
 func SelectUnadopted(read ReadFunc, incarnation uint64, streams []Stream) ([]Stream, error) {
 	isAdopted := map[string]bool{}
-	err := read.scan(makeAdoptionRange(incarnation), func(pair kv.Pair) error {
+	err := read.scan(makeIncarnationRange(adoptionTable, incarnation), func(pair kv.Pair) error {
 		isAdopted[string(pair.Key)] = true
 		return nil
 	})

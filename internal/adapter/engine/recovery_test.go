@@ -1,0 +1,107 @@
+package engine
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+)
+
+// splitInThree divides the first owner's range at "m" and "t". Each part has a logged row.
+func (c *witnessedCluster) splitInThree() (left, middle, right *owner) {
+	left, middle, right = c.reopen("", "m", false), c.openRange("m", "t", nil), c.openRange("t", "", nil)
+	require.NoError(c.t, errors.Join(left.put("a", 10, "value"), middle.put("n", 10, "value"), right.put("z", 10, "value")))
+	time.Sleep(settlePeriod)
+	return left, middle, right
+}
+
+func TestOnlyRegionsOfCrashedOwnerWaitForItsWitnesses(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		_, checkpointed, moved := c.splitInThree()
+		require.NoError(t, errors.Join(checkpointed.Checkpoint(t.Context()), moved.Close(t.Context())))
+		moved.Release()
+		time.Sleep(settlePeriod)
+		// The stored log has no live entry of this region.
+		c.faults.CutOff()
+		require.NoError(t, receive(t, checkpointed.startLock("n", 20)))
+		successor := c.crash()
+		c.KillAll()
+
+		require.Equal(t, "value", successor.openRange("t", "", nil).getAt("z", 10))
+		left, middle := successor.openRange("", "m", nil), successor.openRange("m", "t", nil)
+		require.ErrorIs(t, left.Load(t.Context()), ErrUnavailable)
+		require.ErrorIs(t, middle.Load(t.Context()), ErrUnavailable)
+		c.restartWitnesses()
+		require.EqualValues(t, 20, middle.getLockStartTS("n"))
+		require.Equal(t, "value", left.getAt("a", 10))
+
+		_, err := successor.engine.CollectRevokedLogs()
+		require.NoError(t, err)
+		require.Len(t, successor.listStoredKeys('y'), 2, "the successor has two streams")
+	})
+}
+
+func TestFirstLockOfRegionWaitsForItsRegistration(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		c.splitInThree()
+		unregistered := c.openRange("m", "t", nil)
+		require.NoError(t, unregistered.Load(t.Context()))
+		c.faults.CutOff()
+		requireBlocked(t, unregistered.startLock("o", 20))
+		requireBlocked(t, unregistered.startLock("p", 20))
+	})
+}
+
+// An incarnation that is ending releases its ranges without a drain.
+func TestReleasedRangeStaysRegisteredWhileOnlyWitnessesHaveItsLock(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		_, middle, _ := c.splitInThree()
+		require.NoError(t, middle.Checkpoint(t.Context()))
+		t.Cleanup(c.faults.HoldCommit(nil, faultkv.BeforeStore).Release)
+		require.NoError(t, receive(t, middle.startLock("n", 20)))
+		synctest.Wait()
+		middle.Release()
+		time.Sleep(blockedPeriod)
+		require.EqualValues(t, 20, c.crash().openRange("m", "t", nil).getLockStartTS("n"))
+	})
+}
+
+func TestLogIsCollectedWhileAnotherWaitsForWitnesses(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		other := startUnloadedOwner(t, c.store, newTestConfig())
+		other.stop()
+		other.revoke()
+		successor := c.crash()
+		c.KillAll()
+		_, err := successor.engine.CollectRevokedLogs()
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Len(t, successor.listStoredKeys('g'), 2, "the logs of the first owner and its successor")
+	})
+}
+
+func TestAdoptionWaitsForLogSpace(t *testing.T) {
+	runWithOwner(t, newSmallStore, func(t *testing.T, o *owner) {
+		keys, value := makeKeys(1000), strings.Repeat("v", 40)
+		for _, key := range keys {
+			require.NoError(t, o.put(string(key), 10, value))
+		}
+		o.stop()
+		o.revoke()
+		config := newTestConfig()
+		config.LogBytes, config.CheckpointDelay = 10_000, 20*time.Second
+		successor := startUnloadedOwner(t, o.store, config)
+		checkpoint := successor.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("hkey")), faultkv.BeforeStore)
+		t.Cleanup(checkpoint.Release)
+		require.ErrorIs(t, successor.Load(t.Context()), ErrUnavailable)
+		require.Less(t, int(successor.GetLoggedBytes()), maxLogOverrun*config.LogBytes+successor.engine.stepBytes)
+		checkpoint.Release()
+		for _, key := range keys {
+			require.Equal(t, value, successor.getAt(string(key), 10))
+		}
+	})
+}
