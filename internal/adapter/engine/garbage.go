@@ -68,7 +68,7 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 				keys, err = mvcc.RemoveGarbage(&w.store, w.states, safePoint)
 			}
 			// The removal of the Puts that such a Delete hides may be only in the log.
-			w.prefersLog = slices.ContainsFunc(w.states, func(state *mvcc.KeyState) bool { return state.RemovesHistoryDelete })
+			w.prefersLog = slices.ContainsFunc(w.states, func(state *mvcc.KeyState) bool { return state.RemovesDeleteAboveHistory })
 			return err
 		}))
 	}

@@ -123,6 +123,22 @@ func TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses(t *testing.T)
 	})
 }
 
+func TestDeletedRowStaysAbsentInTablesAfterCollectionOfItsHeadDelete(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		o.closeArchive()
+		for commitTS := uint64(10); commitTS < 200; commitTS += 2 {
+			require.NoError(t, o.put("key", commitTS, "deleted"))
+		}
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordDelete, 300),
+			o.putEmptyRecord("key", mvcc.RecordLock, reinsertTS-2), o.Checkpoint(t.Context())))
+		// The first pass removes this logged record, and so uses the log. It leaves the head unchanged.
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordLock, 191), o.CollectGarbage(t.Context(), deletedRowSafePoint)))
+		require.NoError(t, o.putInBulk("key", reinsertTS, "new"))
+		tablesOnly := o.openRange("", "", nil)
+		require.Equal(t, "absent", tablesOnly.getAt("key", deletedRowSafePoint))
+	})
+}
+
 // A query whose first page the overlay has cleared is continued alone. It must stay
 // in the snapshot of the other queries.
 func TestReadOfSeveralQueriesUsesNoCachedPage(t *testing.T) {

@@ -125,7 +125,7 @@ func (k *KeyState) removeGarbage(store StoreReader, safePoint uint64) (isFinishe
 	// A Delete goes last, so that an interrupted collection exposes no older Put.
 	if latestVersion != nil && latestVersion.Type == RecordDelete {
 		k.PushChange(Change{CommitTS: latestVersion.CommitTS})
-		k.RemovesHistoryDelete = !k.head.holds(latestVersion.CommitTS)
+		k.RemovesDeleteAboveHistory = k.head.history.isSet
 	}
 	return true, nil
 }

@@ -7,9 +7,9 @@ type KeyState struct {
 	Keyspace Keyspace
 	// HasLockLoaded and HasHeadLoaded tell whether SetLock and SetHead were called.
 	HasLockLoaded, HasHeadLoaded bool
-	// RemovesHistoryDelete means that RemoveGarbage removes a Delete that is not in the head.
-	RemovesHistoryDelete bool
-	Key                  []byte
+	// RemovesDeleteAboveHistory means that RemoveGarbage removes a Delete of a key that has used the history table.
+	RemovesDeleteAboveHistory bool
+	Key                       []byte
 
 	lock    *Lock
 	head    Head
