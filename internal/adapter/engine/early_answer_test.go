@@ -52,6 +52,34 @@ func TestLockWriteWaitsForHandOverOfKeyThatItOnlyReads(t *testing.T) {
 	})
 }
 
+// A status check that removes a stale lock answers with the commit timestamp that it has read.
+func TestEndOfLockWaitsForHandOverThatItHasRead(t *testing.T) {
+	for _, nextLock := range []*mvcc.Lock{nil, makePessimisticLock(40)} {
+		runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+			c.startHandOver(25)
+			hold := c.faults.HoldCommit(nil, faultkv.BeforeStore)
+			t.Cleanup(hold.Release)
+			observer := grantObserver{make(chan struct{}, 1)}
+			ended := startAsync(func() error {
+				options := WriteOptions{Keys: [][]byte{[]byte("row")}}
+				if nextLock != nil {
+					options.Observer = observer
+				}
+				return c.Write(t.Context(), options, func(w mvcc.Writer) error {
+					w.PutLock(options.Keys[0], nextLock)
+					_, err := w.GetVersion(options.Keys[0], 40)
+					return err
+				})
+			})
+			if requireBlocked(t, ended); nextLock != nil {
+				receive(t, observer.answered)
+			}
+			hold.Release()
+			require.NoError(t, receive(t, ended))
+		})
+	}
+}
+
 // A revived lock would let its transaction prewrite without a conflict check, over the later commit.
 func TestCrashRevivesNoInMemoryLockBelowLaterCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

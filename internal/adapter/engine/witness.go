@@ -92,6 +92,15 @@ func (w *writer) removesLock() bool {
 	return slices.ContainsFunc(w.batch.Updates, func(update mvcc.KeyUpdate) bool { return update.HasLockChange && update.Lock == nil })
 }
 
+// endsLockAfterHandOver reports whether the write ends a transaction's lock after it has read a hand-over
+// that the store may lack. Its answer can reveal the hand-over, and no prewrite of that transaction follows.
+func (w *writer) endsLockAfterHandOver() bool {
+	return len(w.request.CarriedEntries) > 0 && slices.ContainsFunc(w.batch.Updates, func(update mvcc.KeyUpdate) bool {
+		stored := w.findState(update.Key).GetStoredLock()
+		return stored != nil && (update.Lock == nil || update.Lock.StartTS != stored.StartTS)
+	})
+}
+
 // answerEarly lets a pessimistic lock be answered before its store commit, which follows in any case.
 func (w *writer) answerEarly(grantsLock bool) {
 	e, request := w.region.engine, &w.request
@@ -102,7 +111,7 @@ func (w *writer) answerEarly(grantsLock bool) {
 		// The answer can reveal a hand-over of an unchanged key, which no later prewrite carries.
 		return
 	}
-	switch isLockOnly := w.changesOnlyPessimisticLocks(); {
+	switch isLockOnly := w.changesOnlyPessimisticLocks() && !w.endsLockAfterHandOver(); {
 	case isLockOnly && e.config.KeepPessimisticLocksInMemory && !w.removesLock():
 		w.completeEarly()
 	case (isLockOnly || grantsLock) && e.reserveWitnesses(request.Bytes, grantsLock):

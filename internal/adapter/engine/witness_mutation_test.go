@@ -189,5 +189,15 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 			Original:    "len(s.unsettled) == 0",
 			Replacement: "true",
 		},
+		{
+			Name: "removal of a lock reveals a hand-over", File: "witness.go", Test: "TestEndOfLockWaitsForHandOverThatItHasRead",
+			Original:    " && !w.endsLockAfterHandOver()",
+			Replacement: "",
+		},
+		{
+			Name: "replacement of a lock reveals a hand-over", File: "witness.go", Test: "TestEndOfLockWaitsForHandOverThatItHasRead",
+			Original:    " || update.Lock.StartTS != stored.StartTS",
+			Replacement: "",
+		},
 	})
 }
