@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
@@ -103,5 +104,17 @@ func TestAdoptionWaitsForLogSpace(t *testing.T) {
 		for _, key := range keys {
 			require.Equal(t, value, successor.getAt(string(key), 10))
 		}
+	})
+}
+
+func TestRangeDeletionCoversWitnessedLock(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		hold := c.faults.HoldCommit(nil, faultkv.BeforeStore)
+		require.NoError(t, receive(t, c.startLock("row", 20)))
+		receive(t, hold.Reached())
+		time.AfterFunc(time.Second, hold.Release)
+		require.NoError(t, c.DeleteRange(t.Context(), mvcc.Transactional, nil, nil))
+		time.Sleep(settlePeriod)
+		require.Zero(t, c.crash().getLockStartTS("row"))
 	})
 }

@@ -199,5 +199,10 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 			Original:    " || update.Lock.StartTS != stored.StartTS",
 			Replacement: "",
 		},
+		{
+			Name: "range deletion passes a witnessed lock", File: "deleterange.go", Test: "TestRangeDeletionCoversWitnessedLock",
+			Original:    "r.stream.waitUntilSettled(e.lifetime)",
+			Replacement: "error(nil)",
+		},
 	})
 }
