@@ -19,6 +19,8 @@ Only inline Puts are archived. Lock, Rollback and Delete records become garbage 
 
 - The generation that contains the safe point was first skipped whenever it was large. A single collection then left garbage, which a client-go test noticed. It is now skipped only when safe points are about a minute apart or less.
 - The range clear first ran after the removal of Deletes, which revived rows; see [the commit log](commit-log.md#what-was-wrong).
+- A rewritten record moved from the archive to the history table. A protected rollback rewrites the Put that another transaction committed at its start timestamp. A read that held the older head followed its pointer, took the missing record for collected, and returned an older version or no row. "A pointer to a collected record is harmless" holds only if nothing else removes the record. It is now rewritten in place. Letting the reader look in the history table too was rejected: a checkpoint clears the archive's key first.
+- Only the removal of a Delete in the history table was forced through the log. A head's Delete could be removed directly while the removal of the Puts below it was only in the log, and a later direct write exposed them to a scan that had outlived a move. The rule now covers every key that has used the history table.
 
 ## Cost
 

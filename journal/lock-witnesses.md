@@ -58,6 +58,20 @@ It is CURP (Park and Ousterhout, NSDI 2019), with BookKeeper's sealing.
 - **A witnessed lock used up the interval's one early commit**, which the prewrite needs.
 - **Each sync was accounted as 0.4 to 2 MiB of writes**, because creating the file leaves large folios in the page cache. Dropping them after the load gives 4 KiB. `O_DIRECT` gave the same, at 46 to 70 µs of CPU against 65 to 71, but needs a fallback.
 - **`auto` looked only at the adapter's own cores.** On a saturated machine, at 4,400 transactions a second, placement's CPU rose from 0.13 to 0.31 ms a transaction. At high rates it now looks at the machine too. That was not measured again.
+- **A status check that removed a stale lock was answered from witnesses**, with the commit timestamp of a hand-over that the store lacked. No prewrite follows such an answer, so a backup could hold the secondary keys without their primary. A write that has read such a hand-over and ends a lock now waits for the store. A third review by reading found it.
+
+## Which regions wait for a recovery
+
+Every load read every revoked log, and reading included the recovery. So one crash without enough witnesses stopped every first use of a region and every move in the cluster. The stored log does not say which regions are affected: a stream's only live entry can be on the witnesses.
+
+| Option | Verdict |
+|---|---|
+| Use witnesses only while the stored log has a live entry of the stream | No new record, but the first lock after each checkpoint waits for the store. With many quiet regions that is most locks. |
+| Keep the previous owner in the region's record | It must survive further moves and merges of a region that was never loaded, which is the chain of logs that [the commit log](commit-log.md) avoided. |
+| A stream's first log record also stores its region's start key | Built. It costs one small write and one clear for each period of ownership, and that first write does not use witnesses. |
+| The same key also decides who reads the stored log | Unrelated loads would not wait for that read either. But a missing key would then lose commits and not only locks, and the read needs only the store. |
+
+Nothing here was timed. `TestOnlyRegionsOfCrashedOwnerWaitForItsWitnesses` covers it.
 
 ## 2,000 waiters under faults
 
