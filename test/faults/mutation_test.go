@@ -114,7 +114,7 @@ var simulationBugs = []mutation.Bug{
 	},
 	{
 		Name: "recovery skips the witnesses", File: "adapter/engine/recovery.go",
-		Original: "if header.NeedsWitnesses {", Replacement: "if false {",
+		Original: "if log.unrecovered == nil {", Replacement: "if true {",
 	},
 	{
 		Name: "recovery trusts a restarted witness", File: "adapter/witnessclient/recover.go",
