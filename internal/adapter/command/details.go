@@ -14,20 +14,19 @@ import (
 type readDetails struct {
 	details kvrpcpb.ExecDetailsV2
 	scan    kvrpcpb.ScanDetailV2
-	time    kvrpcpb.TimeDetailV2
+	time    kvrpcpb.TimeDetail
+	timeV2  kvrpcpb.TimeDetailV2
 }
 
 // newReadDetails returns the details of a rule that began to run at startTime.
-func newReadDetails(startTime time.Time) *readDetails {
-	elapsed := uint64(time.Since(startTime))
-	d := &readDetails{time: kvrpcpb.TimeDetailV2{ProcessWallTimeNs: elapsed, KvReadWallTimeNs: elapsed}}
-	d.details.ScanDetailV2, d.details.TimeDetailV2 = &d.scan, &d.time
-	return d
-}
-
-// addRow counts a returned row as TiKV does, with its key in encoded form.
-func (d *readDetails) addRow(key, value []byte) {
-	d.scan.ProcessedVersions++
-	d.scan.TotalVersions++
-	d.scan.ProcessedVersionsSize += uint64(txn.GetEncodedKeyLength(key) + len(value))
+func newReadDetails(startTime time.Time, statistics txn.GetStatistics) *kvrpcpb.ExecDetailsV2 {
+	elapsed := time.Since(startTime)
+	d := &readDetails{
+		scan: kvrpcpb.ScanDetailV2{
+			ProcessedVersions: statistics.VersionCount, ProcessedVersionsSize: statistics.RowBytes, TotalVersions: statistics.SeekCount},
+		time:   kvrpcpb.TimeDetail{ProcessWallTimeMs: uint64(elapsed.Milliseconds()), KvReadWallTimeMs: uint64(elapsed.Milliseconds())},
+		timeV2: kvrpcpb.TimeDetailV2{ProcessWallTimeNs: uint64(elapsed), KvReadWallTimeNs: uint64(elapsed)},
+	}
+	d.details.ScanDetailV2, d.details.TimeDetail, d.details.TimeDetailV2 = &d.scan, &d.time, &d.timeV2
+	return &d.details
 }

@@ -237,6 +237,10 @@ func (e *execution) grantLock(wakeUp *lockwait.WakeUp) error {
 	if waiter == nil {
 		return nil
 	}
+	if request := waiter.Request.Context; request.GetRegionId() != e.owned.ID || request.GetRegionEpoch().GetVersion() != e.region.Record.Version {
+		// The region has split or merged during the wait, which the waiter's own run reports.
+		return nil
+	}
 	var batch txn.Batch
 	batch.Reset(&e.writer, e.inputs, &e.region, [][]byte{waiter.Mutation.Key})
 	result, blocker, err := txn.ResumePessimisticLock(&batch, waiter.Request)

@@ -11,6 +11,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
@@ -31,7 +32,7 @@ func (s *Service) KvDeleteRange(ctx context.Context, request *kvrpcpb.DeleteRang
 			if err != nil || request.NotifyOnly {
 				return err
 			}
-			return region.Range.DeleteRange(ctx, mvcc.Transactional, request.StartKey, request.EndKey)
+			return deleteRange(ctx, region, mvcc.Span{Start: request.StartKey, End: request.EndKey})
 		})
 	}
 	regionError, text, err := splitErrorText(err)
@@ -130,7 +131,7 @@ func (d *rangeDestroyer) destroyLocally(ctx context.Context, regionID uint64, st
 	if err := checkDeletedRange(region, txn.EncodeKey(start), txn.EncodeKey(end)); err != nil {
 		return err
 	}
-	return convertEngineError(region.Range.DeleteRange(ctx, mvcc.Transactional, start, end), regionID)
+	return convertEngineError(deleteRange(ctx, region, mvcc.Span{Start: start, End: end}), regionID)
 }
 
 func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, request *kvrpcpb.DeleteRangeRequest) (err error) {
@@ -153,10 +154,43 @@ func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, re
 	return nil
 }
 
-// GetStoreSafeTS returns the cluster's safe timestamp if this adapter is a peer of
-// a region in the request's range, whose keys are memcomparable.
+// deleteRange removes the transactional data of a span inside region.
+func deleteRange(ctx context.Context, region *ownership.Region, span mvcc.Span) error {
+	interior, hasInterior, edges := txn.DivideDeletion(span)
+	for _, edge := range edges {
+		if err := deleteLongKeys(ctx, region, edge); err != nil {
+			return err
+		}
+	}
+	if !hasInterior {
+		return nil
+	}
+	return region.Range.DeleteRange(ctx, mvcc.Transactional, interior.Start, interior.End)
+}
+
+// deleteLongKeys removes the rollback records of an edge of txn.DivideDeletion, key by key.
+func deleteLongKeys(ctx context.Context, region *ownership.Region, span mvcc.Span) error {
+	const stepKeyCount = 64
+	for {
+		var keys [][]byte
+		err := region.Range.Read(ctx, historyReadOptions, func(snapshot mvcc.Snapshot) (err error) {
+			keys, err = txn.ListKeys(snapshot, span, stepKeyCount)
+			return err
+		})
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		err = region.Range.Write(ctx, engine.WriteOptions{Keys: keys}, func(writer mvcc.Writer) error { return txn.DeleteOldestRecords(writer, keys) })
+		if err != nil {
+			return err
+		}
+		span.Start = keys[0]
+	}
+}
+
+// GetStoreSafeTS returns the least safe timestamp of this adapter's peers in the
+// request's range, whose keys are memcomparable.
 func (s *Service) GetStoreSafeTS(ctx context.Context, request *kvrpcpb.StoreSafeTSRequest) (*kvrpcpb.StoreSafeTSResponse, error) {
 	keys := mvcc.Span{Start: request.KeyRange.GetStartKey(), End: request.KeyRange.GetEndKey()}
-	safeTS, err := s.config.Regions.ReadSafeTS(ctx, keys)
-	return &kvrpcpb.StoreSafeTSResponse{SafeTs: safeTS}, err
+	return &kvrpcpb.StoreSafeTSResponse{SafeTs: s.safeTS.ReadSafeTS(ctx, keys)}, nil
 }

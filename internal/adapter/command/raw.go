@@ -40,6 +40,11 @@ func (s *Service) readRaw(ctx context.Context, name string, request *kvrpcpb.Con
 	})
 }
 
+// scanRaw is readRaw for a rule that may read several pages.
+func (s *Service) scanRaw(ctx context.Context, name string, request *kvrpcpb.Context, columnFamily string, rule func(*txn.Reader) error) error {
+	return s.rawWrites.runScan(ctx, request.GetRegionId(), func() error { return s.readRaw(ctx, name, request, columnFamily, rule) })
+}
+
 // RawGet reads one raw key.
 func (s *Service) RawGet(ctx context.Context, request *kvrpcpb.RawGetRequest) (*kvrpcpb.RawGetResponse, error) {
 	response := &kvrpcpb.RawGetResponse{}
@@ -80,7 +85,7 @@ func (s *Service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) 
 	response := &kvrpcpb.RawScanResponse{}
 	ranges := []*kvrpcpb.KeyRange{{StartKey: request.StartKey, EndKey: request.EndKey}}
 	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.Limit)}
-	err := s.readRaw(ctx, "raw_scan", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
+	err := s.scanRaw(ctx, "raw_scan", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
 		response.Kvs, err = txn.RawScan(reader, ranges, options)
 		return err
 	})
@@ -93,7 +98,7 @@ func (s *Service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) 
 func (s *Service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchScanRequest) (*kvrpcpb.RawBatchScanResponse, error) {
 	response := &kvrpcpb.RawBatchScanResponse{}
 	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.EachLimit)}
-	err := s.readRaw(ctx, "raw_batch_scan", request.Context, request.Cf, func(reader *txn.Reader) error {
+	err := s.scanRaw(ctx, "raw_batch_scan", request.Context, request.Cf, func(reader *txn.Reader) error {
 		ranges, err := txn.CompleteRawRanges(request.Ranges, request.Reverse)
 		if err == nil {
 			response.Kvs, err = txn.RawScan(reader, ranges, options)
@@ -107,7 +112,7 @@ func (s *Service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchSca
 
 // RawChecksum sums ranges of the default column family.
 func (s *Service) RawChecksum(ctx context.Context, request *kvrpcpb.RawChecksumRequest) (response *kvrpcpb.RawChecksumResponse, err error) {
-	err = s.readRaw(ctx, "raw_checksum", request.Context, "", func(reader *txn.Reader) (err error) {
+	err = s.scanRaw(ctx, "raw_checksum", request.Context, "", func(reader *txn.Reader) (err error) {
 		response, err = txn.RawChecksum(reader, request.Ranges)
 		return err
 	})
@@ -183,13 +188,15 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
 		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}
-		return owned.Range.Write(ctx, options, func(writer mvcc.Writer) error {
-			if command.condition != nil {
-				if isMet, err := command.condition(writer, &region); err != nil || !isMet {
-					return err
+		return s.rawWrites.runWrite(ctx, owned.ID, func() error {
+			return owned.Range.Write(ctx, options, func(writer mvcc.Writer) error {
+				if command.condition != nil {
+					if isMet, err := command.condition(writer, &region); err != nil || !isMet {
+						return err
+					}
 				}
-			}
-			return command.Apply(writer, &region)
+				return command.Apply(writer, &region)
+			})
 		})
 	})
 }
@@ -272,7 +279,7 @@ func (s *Service) RawDeleteRange(ctx context.Context, request *kvrpcpb.RawDelete
 			if err := checkDeletedRange(region, request.StartKey, request.EndKey); err != nil {
 				return err
 			}
-			return region.Range.DeleteRange(ctx, keyspace, request.StartKey, request.EndKey)
+			return s.rawWrites.runWrite(ctx, region.ID, func() error { return region.Range.DeleteRange(ctx, keyspace, request.StartKey, request.EndKey) })
 		})
 	}
 	regionError, text, err := splitErrorText(err)

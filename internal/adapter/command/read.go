@@ -60,7 +60,7 @@ func (s *Service) readAt(
 	}
 	if request.GetStaleRead() && options.NoWait {
 		return engine.ErrWouldBlock
-	} else if request.GetStaleRead() && !s.CanServeStaleRead(ctx, ts) {
+	} else if request.GetStaleRead() && !s.CanServeStaleRead(ctx, request, ts) {
 		return s.refuseStaleRead(ctx, request, ts)
 	}
 	if err := s.validateTimestamp(ctx, options, ts, maxTimestampDrift); err != nil {
@@ -83,17 +83,22 @@ func (s *Service) readAt(
 // CanServeStaleRead reports whether a stale read at ts may run as an ordinary read.
 // It must raise max_ts, or a delayed one-phase commit could land below it. A ts from
 // the future must not, or later commits would be invisible at fresh timestamps.
-func (s *Service) CanServeStaleRead(ctx context.Context, ts uint64) bool {
+// As in TiKV, a follower serves it only up to the region's safe timestamp.
+func (s *Service) CanServeStaleRead(ctx context.Context, request *kvrpcpb.Context, ts uint64) bool {
+	owner, isKnown := s.config.Regions.GetOwnerByRegionID(request.RegionId)
+	if isKnown && !owner.IsLocal && owner.Region.Version == request.RegionEpoch.GetVersion() {
+		return ts <= s.safeTS.ReadRegionSafeTS(ctx, request.RegionId, ts)
+	}
 	return ts == mvcc.MaxTimestamp || s.timestamps.isIssued(ctx, ts)
 }
 
 // refuseStaleRead returns DataIsNotReady, after the region checks that apply to any peer.
 func (s *Service) refuseStaleRead(ctx context.Context, request *kvrpcpb.Context, ts uint64) error {
-	regions := s.config.Regions
-	if _, regionError := regions.Lookup(ctx, request, ownership.LookupOptions{ReadTS: ts}); regionError != nil && regionError.NotLeader == nil {
+	_, regionError := s.config.Regions.Lookup(ctx, request, ownership.LookupOptions{ReadTS: ts})
+	if regionError != nil && regionError.NotLeader == nil {
 		return &txn.RegionError{Wire: regionError}
 	}
-	safeTS, _ := regions.ReadSafeTS(ctx, mvcc.Span{}) // 0 is a valid answer.
+	safeTS := s.safeTS.ReadRegionSafeTS(ctx, request.RegionId, ts)
 	return regionerror.NewDataIsNotReady(request.RegionId, request.Peer.GetId(), min(safeTS, ts-1))
 }
 
@@ -121,14 +126,10 @@ func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrp
 func (s *Service) StartGet(ctx context.Context, request *kvrpcpb.GetRequest, options Options) (response *kvrpcpb.GetResponse, _ *Completion, err error) {
 	err = s.readAt(ctx, options, "get", request.Context, request.Version, request.Key, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
-		if response, err = txn.Get(reader, request); err != nil {
-			return err
+		if response, err = txn.Get(reader, request); err == nil {
+			response.ExecDetailsV2 = newReadDetails(startTime, reader.GetStatistics)
 		}
-		details := newReadDetails(startTime)
-		if response.ExecDetailsV2 = &details.details; !response.NotFound {
-			details.addRow(request.Key, response.Value)
-		}
-		return nil
+		return err
 	})
 	if err != nil {
 		response = &kvrpcpb.GetResponse{}
@@ -145,24 +146,19 @@ func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetReque
 
 // StartBatchGet is KvBatchGet with options. Its Completion is nil.
 func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest, options Options) (*kvrpcpb.BatchGetResponse, *Completion, error) {
-	var details *readDetails
+	var details *kvrpcpb.ExecDetailsV2
 	pairs, err := s.claims.readOnceResolved(ctx, options, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
 		err = s.readAt(ctx, options, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
 			startTime := time.Now()
 			pairs, err = txn.BatchGet(reader, request)
-			details = newReadDetails(startTime)
+			details = newReadDetails(startTime, reader.GetStatistics)
 			return err
 		})
 		return pairs, err
 	})
 	response := &kvrpcpb.BatchGetResponse{Pairs: selectPairs(pairs, err)}
 	if err == nil {
-		response.ExecDetailsV2 = &details.details
-		for _, pair := range pairs {
-			if pair.Error == nil {
-				details.addRow(pair.Key, pair.Value)
-			}
-		}
+		response.ExecDetailsV2 = details
 	}
 	response.RegionError, response.Error, err = txn.SplitError(err)
 	return response, nil, err
@@ -174,7 +170,7 @@ func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferB
 	err := s.readAt(ctx, Options{}, "buffer_batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
-		response.ExecDetailsV2 = &newReadDetails(startTime).details
+		response.ExecDetailsV2 = newReadDetails(startTime, txn.GetStatistics{})
 		return err
 	})
 	if err != nil {

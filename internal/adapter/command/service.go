@@ -30,6 +30,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/adapter/safets"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -73,6 +74,8 @@ type Service struct {
 	waits          *lockwait.Manager
 	resolvers      resolverTable
 	claims         *claimTable
+	rawWrites      *rawWriteTable
+	safeTS         safets.Reader
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -88,7 +91,7 @@ func NewService(config Config) (*Service, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, admission: admission.NewController(), waits: lockwait.NewManager(), claims: newClaimTable(), stopBackground: cancel}
-	s.timestamps.getTimestamp = config.GetTimestamp
+	s.timestamps.getTimestamp, s.safeTS.Regions, s.rawWrites = config.GetTimestamp, config.Regions, newRawWriteTable()
 	s.background.Go(func() { s.admission.RunOverloadControl(ctx) })
 	s.background.Go(func() { s.timestamps.runProbes(ctx) })
 	s.background.Go(func() {

@@ -365,5 +365,5 @@ func (k *keyReader) HasRollback(key []byte, startTS uint64) (bool, error) {
 
 // LoadValue implements mvcc.KeyReader.
 func (k *keyReader) LoadValue(key []byte, value mvcc.Value) ([]byte, error) {
-	return mvcc.LoadValue(&k.store, k.keyspace, key, value)
+	return mvcc.LoadValue(&k.store, k.keyspace, k.shortenKey(key), value)
 }

@@ -217,23 +217,32 @@ func checkRequest(view *topology.Topology, request *kvrpcpb.Context, options Loo
 			return newMismatchPeerIDError(request.GetPeer().GetId(), peer.ID)
 		}
 	}
+	epoch := request.GetRegionEpoch()
 	if err := checkOwner(view, id, storeID); err != nil {
+		// Each of TiKV's peers checks the flashback mark when a current request takes a snapshot.
+		if err.NotLeader != nil && !options.IsBlindWrite && !options.checksConfVersion &&
+			epoch.GetVersion() == record.Version && isBlockedByFlashback(record, options) {
+			return newFlashbackInProgressError(record)
+		}
 		return err
 	}
 	if term := request.GetTerm(); term != 0 && term < record.Term-1 {
 		return newStaleCommandError()
 	}
-	epoch := request.GetRegionEpoch()
 	if epoch.GetVersion() != record.Version || options.checksConfVersion && epoch.GetConfVer() != record.ConfVersion {
 		err := newEpochNotMatchError(record, epoch, collectSiblings(view, record, epoch.GetVersion()))
 		err.dependsOnPeers = epoch.GetVersion() == record.Version
 		return err
 	}
-	isEarlierRead := options.ReadTS != 0 && options.ReadTS < record.FlashbackStartTS
-	if record.IsInFlashback && !options.IsFlashback && !isEarlierRead {
+	if isBlockedByFlashback(record, options) {
 		return newFlashbackInProgressError(record)
 	}
 	return nil
+}
+
+func isBlockedByFlashback(record *topology.Region, options LookupOptions) bool {
+	isEarlierRead := options.ReadTS != 0 && options.ReadTS < record.FlashbackStartTS
+	return record.IsInFlashback && !options.IsFlashback && !isEarlierRead
 }
 
 // maxSiblingCount is TiKV's bound on the neighbors in an EpochNotMatch.

@@ -2,26 +2,18 @@ package ownership
 
 import (
 	"context"
-	"time"
 
-	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
-// safeTSReadTimeout is the period at which client-go asks for the safe timestamp.
-const safeTSReadTimeout = 2 * time.Second
-
-// ReadSafeTS returns the cluster's safe timestamp, or 0 if the adapter is a peer
-// of no region that overlaps the memcomparable keys.
-func (m *Manager) ReadSafeTS(ctx context.Context, keys mvcc.Span) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, safeTSReadTimeout)
-	defer cancel()
-	for record := range m.Topology().ScanRegions(keys.Start, keys.End) {
-		if record.HasPeer(m.StoreID()) {
-			return topology.ReadClusterSafeTS(ctx, m.config.DB)
-		}
+// ReadSafeTSRecords returns the stored safe timestamps. Topology is afterwards at
+// least as recent as each of their reports.
+func (m *Manager) ReadSafeTSRecords(ctx context.Context) (topology.SafeTSRecords, error) {
+	records, err := topology.ReadSafeTSRecords(ctx, m.config.DB)
+	if err == nil {
+		_, err = m.RefreshTopology(ctx, records.GetSequence())
 	}
-	return 0, nil
+	return records, err
 }
 
 // RefreshTopology returns a topology with at least the given committed sequence number.

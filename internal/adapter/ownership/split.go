@@ -10,7 +10,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/util/codec"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -23,12 +25,16 @@ const maxSizeSplitParts = 64
 // SplitRegion answers TiKV's SplitRegion RPC. An error means that the outcome
 // is unknown, and must fail the transport.
 //
-// Region bounds are always memcomparable forms of non-empty keys, so the keys
-// of an is_raw_kv request are encoded too, and an empty key is dropped.
+// Region bounds are always memcomparable forms of non-empty keys, since the
+// transactional client cannot decode others. A key of an is_raw_kv request that
+// does not begin with such a form is therefore encoded too.
 func (m *Manager) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
 	keys := slices.SortedFunc(slices.Values(request.SplitKeys), bytes.Compare)
 	if key := request.SplitKey; len(key) > 0 {
 		keys = [][]byte{key}
+	}
+	if request.IsRawKv {
+		keys = decodeRawSplitKeys(keys)
 	}
 	id := request.GetContext().GetRegionId()
 	parts, err := m.splitRegion(ctx, id, keys, func(record *topology.Region) *regionError {
@@ -52,19 +58,54 @@ func (m *Manager) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionR
 	return response, nil
 }
 
+// decodeRawSplitKeys drops what follows the memcomparable form in a key, as TiKV does.
+func decodeRawSplitKeys(keys [][]byte) [][]byte {
+	for index, key := range keys {
+		if _, decoded, err := codec.DecodeBytes(key, nil); err == nil && len(decoded) > 0 {
+			keys[index] = decoded
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys
+}
+
 func checkSplitRequest(record *topology.Region, request *kvrpcpb.SplitRegionRequest, keys [][]byte) *regionError {
 	if len(keys) == 0 {
-		return newMessageError("[region %d] no split key is specified.", record.ID)
+		return newRefusal(regionerror.NewMissingSplitKey(record.ID, record.Leader().Id))
 	}
 	if epoch := request.GetContext().GetRegionEpoch(); epoch.GetVersion() != record.Version {
 		return newEpochNotMatchError(record, epoch, nil)
 	}
 	for _, key := range keys {
 		if len(key) == 0 && request.IsRawKv {
-			return newMessageError("[region %d] split key should not be empty", record.ID)
+			return newRefusal(regionerror.NewEmptySplitKey(record.ID, record.Leader().Id))
 		}
 		if !record.Contains(topology.EncodeKey(key)) {
 			return newKeyNotInRegionError(record, key)
+		}
+	}
+	return nil
+}
+
+func newRefusal(err *regionerror.Error) *regionError {
+	return &regionError{kind: "other", wireError: *err.Wire}
+}
+
+// checkLongRawKeys refuses a bound among raw keys that the store orders by their digests.
+// The region must be closed, so that the tables have all of its rows.
+func (m *Manager) checkLongRawKeys(ctx context.Context, bounds [][]byte) error {
+	for _, bound := range bounds {
+		for _, keys := range mvcc.ListLongRawRanges(bound) {
+			var pairs []kv.Pair
+			_, err := kv.Transact(ctx, m.config.DB, kv.TransactOptions{}, func(transaction *kv.Transaction) (err error) {
+				pairs, err = transaction.GetRange(ctx, keys, 1)
+				return err
+			})
+			if err != nil {
+				return err
+			} else if len(pairs) > 0 {
+				return newMessageError("a split key shares its first %d bytes with a longer raw key", mvcc.OrderedKeyBytes)
+			}
 		}
 	}
 	return nil
@@ -131,7 +172,7 @@ func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, che
 		}
 	}
 	if len(encodedKeys) == 0 {
-		return nil, newMessageError("no valid key found for split.")
+		return nil, newRefusal(regionerror.NewUselessSplit())
 	}
 	if err := topology.CheckSplitSize(m.config.DB.Limits(), encodedKeys); err != nil {
 		return nil, err
@@ -144,6 +185,9 @@ func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, che
 	t.splitting = found.Record
 	var parts []*topology.Region
 	err = current.runTransition("split", t, func() error {
+		if err := m.checkLongRawKeys(ctx, encodedKeys); err != nil {
+			return err
+		}
 		return current.commitChange(func(change *topology.Change) (err error) {
 			parts, err = change.Split(id, encodedKeys)
 			return err

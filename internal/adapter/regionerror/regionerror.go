@@ -30,6 +30,31 @@ func NewMessage(format string, arguments ...any) *Error {
 	return &Error{&errorpb.Error{Message: fmt.Sprintf(format, arguments...)}}
 }
 
+// newStoreError returns a message that TiKV v8.5.8 builds at location, a file and line of its raftstore.
+func newStoreError(location, format string, arguments ...any) *Error {
+	return NewMessage(`"[components/raftstore/src/%s]: %s"`, location, fmt.Sprintf(format, arguments...))
+}
+
+// NewInvertedDeletion refuses the deletion of an empty range, whose bounds are formatted.
+func NewInvertedDeletion(start, end string) *Error {
+	return newStoreError("store/fsm/apply.rs:1979", "invalid delete range command, start_key: %s, end_key: %s", start, end)
+}
+
+// NewMissingSplitKey refuses a split without keys.
+func NewMissingSplitKey(regionID, peerID uint64) *Error {
+	return newStoreError("store/util.rs:1834", "[region %d] %d no split key is specified.", regionID, peerID)
+}
+
+// NewEmptySplitKey refuses a split at the empty raw key.
+func NewEmptySplitKey(regionID, peerID uint64) *Error {
+	return newStoreError("store/util.rs:1856", "[region %d] %d split key should not be empty", regionID, peerID)
+}
+
+// NewUselessSplit refuses a split whose only key is the region's start.
+func NewUselessSplit() *Error {
+	return NewMessage(`Coprocessor [components/raftstore/src/coprocessor/split_observer.rs:153]: no valid key found for split.`)
+}
+
 // NewStoreNotMatch refuses a request for another adapter.
 func NewStoreNotMatch(requestStoreID, actualStoreID uint64) *Error {
 	return &Error{&errorpb.Error{

@@ -1,10 +1,8 @@
 package safets
 
 import (
-	"bytes"
 	"context"
 	"math"
-	"sort"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -23,47 +21,22 @@ type Aggregator struct {
 // keyBounds assigns a safe timestamp to every key.
 type keyBounds struct {
 	// moved holds, in key order, the regions that their owner's report did not cover.
-	moved []movedRegion
+	moved []topology.HeldSpan
 	// otherSafeTS applies to all other keys.
 	otherSafeTS uint64
 }
 
-type movedRegion struct {
-	*topology.Region
-	safeTS uint64
-}
-
-// getSafeTS returns the minimum over the keys of region.
-func (b *keyBounds) getSafeTS(region *topology.Region) uint64 {
-	first := sort.Search(len(b.moved), func(index int) bool {
-		end := b.moved[index].EndKey
-		return len(end) == 0 || bytes.Compare(end, region.StartKey) > 0
-	})
-	safeTS := b.otherSafeTS
-	for _, moved := range b.moved[first:] {
-		if len(region.EndKey) > 0 && bytes.Compare(moved.StartKey, region.EndKey) >= 0 {
-			break
-		}
-		safeTS = min(safeTS, moved.safeTS)
-	}
-	return safeTS
-}
-
 // Aggregate raises the stored safe timestamp. Calls must not overlap.
 func (a *Aggregator) Aggregate(ctx context.Context) error {
-	reports, err := topology.ReadSafeTSReports(ctx, a.DB)
-	if err != nil || len(reports) == 0 {
+	records, err := topology.ReadSafeTSRecords(ctx, a.DB)
+	if err != nil || len(records.Reports) == 0 {
 		return err
 	}
-	var sequence uint64
-	for _, report := range reports {
-		sequence = max(sequence, report.Sequence)
-	}
-	view, err := a.RefreshTopology(ctx, sequence)
+	view, err := a.RefreshTopology(ctx, records.GetSequence())
 	if err != nil {
 		return err
 	}
-	return topology.RaiseClusterSafeTS(ctx, a.DB, a.applyReports(view, reports))
+	return topology.RaiseClusterSafeTS(ctx, a.DB, a.applyReports(view, records.Reports))
 }
 
 // applyReports updates a.bounds and returns their minimum. A region that has moved
@@ -77,8 +50,9 @@ func (a *Aggregator) applyReports(view *topology.Topology, reports map[uint64]to
 			next.otherSafeTS = min(next.otherSafeTS, report.SafeTS)
 			continue
 		}
-		moved := movedRegion{region, a.bounds.getSafeTS(region)}
-		next.moved, movedSafeTS = append(next.moved, moved), min(movedSafeTS, moved.safeTS)
+		safeTS := topology.GetOverlappingSafeTS(a.bounds.moved, a.bounds.otherSafeTS, region)
+		next.moved = append(next.moved, topology.HeldSpan{StartKey: region.StartKey, EndKey: region.EndKey, SafeTS: safeTS})
+		movedSafeTS = min(movedSafeTS, safeTS)
 	}
 	a.bounds = next
 	return min(next.otherSafeTS, movedSafeTS)

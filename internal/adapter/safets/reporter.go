@@ -1,9 +1,9 @@
 // Package safets advances the cluster's safe timestamp: a timestamp at or below
 // which no transaction can commit any more.
 //
-// Each adapter's Reporter stores a bound for the regions that it owns. One
-// adapter's Aggregator combines the reports and raises the stored value, which all
-// adapters and placement serve. See journal/safe-timestamp.md.
+// Each adapter's Reporter stores bounds for the regions that it owns, and each
+// adapter's Reader serves them. One adapter's Aggregator combines the reports and
+// raises the cluster's value, which placement serves. See journal/safe-timestamp.md.
 package safets
 
 import (
@@ -88,12 +88,12 @@ func (r *Reporter) Report(ctx context.Context) error {
 		} else if err != nil {
 			break
 		}
-		report := topology.SafeTSReport{Sequence: view.Sequence(), SafeTS: now}
-		for _, record := range owned {
-			report.SafeTS = min(report.SafeTS, results[getEpoch(record)])
+		spans := make([]topology.HeldSpan, len(owned))
+		for index, record := range owned {
+			spans[index] = topology.HeldSpan{StartKey: record.StartKey, EndKey: record.EndKey, SafeTS: results[getEpoch(record)]}
 		}
 		r.previous = results
-		return topology.WriteSafeTSReport(ctx, r.DB, storeID, report)
+		return topology.WriteSafeTSReport(ctx, r.DB, storeID, topology.NewSafeTSReport(r.DB.Limits(), view.Sequence(), now, spans))
 	}
 	return err
 }

@@ -1,9 +1,12 @@
 package safets_test
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,6 +67,7 @@ func TestSafeTSPassesNoLockInAnyOrderOfReportsAndMoves(t *testing.T) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			random, locks := rand.New(rand.NewPCG(seed, 0)), map[string]uint64{}
 			var safeTS uint64
+			reader, regionSafeTS := &safets.Reader{Regions: f.ListAdapters()[0].Manager}, map[string]uint64{}
 			for range 300 {
 				key := ownershiptest.FormatKey(random.IntN(regionCount))
 				switch action := random.IntN(10); {
@@ -83,6 +87,11 @@ func TestSafeTSPassesNoLockInAnyOrderOfReportsAndMoves(t *testing.T) {
 					f.setLock(key, 0)
 					delete(locks, key)
 				}
+				time.Sleep(100 * time.Millisecond) // The reader's records expire.
+				previousTS := regionSafeTS[key]
+				regionSafeTS[key] = reader.ReadRegionSafeTS(t.Context(), f.GetRoute(key).Region.Id, math.MaxUint64)
+				require.GreaterOrEqual(t, regionSafeTS[key], previousTS, "seed %d", seed)
+				require.LessOrEqual(t, regionSafeTS[key], cmp.Or(locks[key], math.MaxUint64), "seed %d", seed)
 			}
 			require.Positive(t, safeTS)
 		})

@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
@@ -80,7 +79,12 @@ func (b *batchStream) receive() error {
 	for {
 		message = tikvpb.BatchCommandsRequest{Requests: message.Requests[:0], RequestIds: message.RequestIds[:0]}
 		backlog.beginReceive()
-		if err := b.stream.RecvMsg(&message); err != nil {
+		err := b.stream.RecvMsg(&message)
+		if err == nil && slices.ContainsFunc(message.Requests, isCommandUndecodable) {
+			// TiKV takes a message that it cannot decode as the end of the requests.
+			err = io.EOF
+		}
+		if err != nil {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			for errors.Is(err, io.EOF) && b.unansweredCount > 0 {
@@ -128,13 +132,13 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 	if c.name != "" {
 		elapsed := time.Since(c.startTime)
 		if observeCommand(c.name, elapsed); c.err == nil {
-			setTotalTime(c.result, elapsed)
+			completeDetails(c.result, batchTime, elapsed)
 		}
 	}
-	if err := convertError(c.name, c.err); err != nil {
-		if response.Cmd = nil; status.Code(err) == codes.InvalidArgument {
-			// TiKV ends the stream for a wrong cluster id.
-			b.cancel(err)
+	if convertError(c.name, c.err) != nil {
+		response.Cmd = nil
+		if mismatch, isMismatch := errors.AsType[clusterMismatchError](c.err); isMismatch {
+			b.cancel(mismatch.toStreamError())
 		}
 	}
 	size := response.Size()

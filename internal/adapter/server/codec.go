@@ -54,7 +54,11 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
-	return message.Unmarshal(buffer.ReadOnlyData())
+	err := message.Unmarshal(buffer.ReadOnlyData())
+	if err == nil && hasUnknownEnum(message) {
+		return errUnknownEnum
+	}
+	return err
 }
 
 // responseCodec decodes from memory of its own. The generated code of

@@ -30,10 +30,10 @@ func (s *service) canForwardStaleRead(ctx context.Context, request any) bool {
 		GetVersion() uint64
 	}:
 		// TiKV ignores stale_read at version 0.
-		return (request.GetVersion() != 0 || request.GetContext().GetReplicaRead()) && s.CanServeStaleRead(ctx, request.GetVersion())
+		return (request.GetVersion() != 0 || request.GetContext().GetReplicaRead()) && s.CanServeStaleRead(ctx, request.GetContext(), request.GetVersion())
 	case *coprocessor.Request:
 		// Without start_ts, the timestamp is inside the query, which only its owner parses.
-		return request.StartTs != 0 && s.CanServeStaleRead(ctx, request.StartTs)
+		return request.StartTs != 0 && s.CanServeStaleRead(ctx, request.Context, request.StartTs)
 	}
 	return true // Raw reads and history lookups have no timestamp.
 }

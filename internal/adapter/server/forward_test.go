@@ -127,9 +127,23 @@ func TestStaleReadFromTheFutureHidesNoCommit(t *testing.T) {
 	require.Less(t, f.prewriteRow(true).OnePcCommitTs, future)
 	client, peer := f.dialPeer(f.follower)
 	peer.StaleRead = true
-	response, err := client.KvGet(t.Context(), &kvrpcpb.GetRequest{Context: peer, Key: rowKey, Version: f.getTimestamp()})
+	ts := f.getTimestamp()
+	f.waitForSafeTS(ts)
+	response, err := client.KvGet(t.Context(), &kvrpcpb.GetRequest{Context: peer, Key: rowKey, Version: ts})
 	require.NoError(t, err)
 	require.Equal(t, rowValue, response.Value)
+}
+
+func TestFollowerReportsFlashback(t *testing.T) {
+	f := startPeerFixture(t)
+	owner, leader := f.dialPeer(f.owner)
+	_, err := owner.KvPrepareFlashbackToVersion(t.Context(), &kvrpcpb.PrepareFlashbackToVersionRequest{
+		Context: leader, EndKey: []byte("z"), Version: 1, StartTs: f.getTimestamp()})
+	require.NoError(t, err)
+	client, peer := f.dialPeer(f.follower)
+	response, err := client.KvGet(t.Context(), &kvrpcpb.GetRequest{Context: peer, Key: rowKey, Version: f.getTimestamp()})
+	require.NoError(t, err)
+	require.NotNil(t, response.RegionError.GetFlashbackInProgress(), response)
 }
 
 func TestForwardedReadFollowsFailover(t *testing.T) {
@@ -191,16 +205,20 @@ func TestForwardedHostReachesOnlyRegisteredAdapters(t *testing.T) {
 
 func TestResponsesCarryExecutionDetails(t *testing.T) {
 	f := startPeerFixture(t)
-	require.Positive(t, f.prewriteRow(true).ExecDetailsV2.GetTimeDetailV2().GetTotalRpcWallTimeNs())
-	for command, request := range map[tikvrpc.CmdType]any{
-		tikvrpc.CmdGet:      &kvrpcpb.GetRequest{Key: rowKey, Version: f.getTimestamp()},
-		tikvrpc.CmdBatchGet: &kvrpcpb.BatchGetRequest{Keys: [][]byte{rowKey, []byte("missing")}, Version: f.getTimestamp()},
+	written := f.prewriteRow(true).ExecDetailsV2
+	require.Positive(t, written.GetTimeDetailV2().GetTotalRpcWallTimeNs())
+	require.Equal(t, written.TimeDetailV2.TotalRpcWallTimeNs, written.GetTimeDetail().GetTotalRpcWallTimeNs())
+	require.True(t, written.ScanDetailV2 != nil && written.WriteDetail != nil)
+	for keyCount, request := range map[uint64]any{
+		1: &kvrpcpb.GetRequest{Key: rowKey, Version: f.getTimestamp()},
+		2: &kvrpcpb.BatchGetRequest{Keys: [][]byte{rowKey, []byte("missing")}, Version: f.getTimestamp()},
 	} {
+		command := map[uint64]tikvrpc.CmdType{1: tikvrpc.CmdGet, 2: tikvrpc.CmdBatchGet}[keyCount]
 		details := (&tikvrpc.Response{Resp: f.sendRequest(command, request)}).GetExecDetailsV2()
 		const encodedKeyBytes = 9
-		expected := &kvrpcpb.ScanDetailV2{ProcessedVersions: 1, TotalVersions: 1, ProcessedVersionsSize: uint64(encodedKeyBytes + len(rowValue))}
+		expected := &kvrpcpb.ScanDetailV2{ProcessedVersions: 1, TotalVersions: keyCount, ProcessedVersionsSize: uint64(encodedKeyBytes + len(rowValue))}
 		require.Equal(t, expected, details.GetScanDetailV2())
 		require.Positive(t, details.TimeDetailV2.ProcessWallTimeNs)
-		require.Greater(t, details.TimeDetailV2.TotalRpcWallTimeNs, details.TimeDetailV2.ProcessWallTimeNs)
+		require.Greater(t, details.GetTimeDetail().GetTotalRpcWallTimeNs(), details.TimeDetailV2.ProcessWallTimeNs)
 	}
 }

@@ -1,12 +1,15 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
+
+	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
 // listSafeTSReaders returns a function for placement and one for each adapter but the first owner.
@@ -44,14 +47,15 @@ func TestSafeTSStaysBelowLockOfMovedRegionOnEveryPeer(t *testing.T) {
 	f.waitForSafeTS(previous)
 	f.owner = f.FindOwner(rowKey)
 	readers := f.listSafeTSReaders()
+	highest := slices.Repeat([]uint64{previous}, len(readers))
 	stopped := make(chan error, 1)
 	go func() { stopped <- f.Adapter(f.owner).Shutdown(t.Context()) }()
 	for len(stopped) == 0 {
-		for _, readSafeTS := range readers {
+		for index, readSafeTS := range readers {
 			safeTS := readSafeTS()
-			require.GreaterOrEqual(t, safeTS, previous)
+			require.GreaterOrEqual(t, safeTS, highest[index])
 			require.Less(t, safeTS, minCommitTS)
-			previous = safeTS
+			highest[index] = safeTS
 		}
 	}
 	require.NoError(t, <-stopped)
@@ -72,4 +76,38 @@ func TestBroadcastMinCommitTSAdvancesSafeTS(t *testing.T) {
 	require.NoError(t, err)
 	f.waitForSafeTS(minCommitTS - 1)
 	require.Equal(t, minCommitTS-1, f.listSafeTSReaders()[0]())
+}
+
+func TestLockHoldsBackOnlyTheSafeTSOfItsRegion(t *testing.T) {
+	f := startPeerFixture(t)
+	f.prewriteRow(false)
+	_, err := f.client.SplitRegions(t.Context(), [][]byte{[]byte("a")}, false, nil)
+	require.NoError(t, err)
+	now, bound := f.getTimestamp(), txn.EncodeKey([]byte("a"))
+	for index := range peerCount {
+		client, _ := f.dialPeer(index)
+		readSafeTS := func(keys *kvrpcpb.KeyRange) uint64 {
+			response, err := client.GetStoreSafeTS(t.Context(), &kvrpcpb.StoreSafeTSRequest{KeyRange: keys})
+			require.NoError(t, err)
+			return response.SafeTs
+		}
+		require.Eventually(t, func() bool { return readSafeTS(&kvrpcpb.KeyRange{EndKey: bound}) >= now }, time.Minute, 10*time.Millisecond)
+		require.Less(t, readSafeTS(&kvrpcpb.KeyRange{StartKey: bound}), now)
+		require.Less(t, readSafeTS(nil), now)
+	}
+}
+
+func TestFollowerRefusesStaleReadAboveItsSafeTS(t *testing.T) {
+	f := startPeerFixture(t)
+	earlierTS := f.getTimestamp()
+	f.prewriteRow(false)
+	f.waitForSafeTS(earlierTS)
+	client, peer := f.dialPeer(f.follower)
+	peer.StaleRead = true
+	response, err := client.KvGet(t.Context(), &kvrpcpb.GetRequest{Context: peer, Key: []byte("other"), Version: f.getTimestamp()})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, response.RegionError.GetDataIsNotReady().GetSafeTs(), earlierTS)
+	response, err = client.KvGet(t.Context(), &kvrpcpb.GetRequest{Context: peer, Key: []byte("other"), Version: earlierTS})
+	require.NoError(t, err)
+	require.True(t, response.NotFound, response)
 }

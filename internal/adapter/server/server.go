@@ -106,7 +106,7 @@ func serve[Request contextRequest, Response any](
 	response, err := invoke(ctx, s, name, request, handle)
 	elapsed := time.Since(start)
 	if observeCommand(name, elapsed); err == nil {
-		setTotalTime(response, elapsed)
+		completeDetails(response, unaryTime, elapsed)
 	}
 	return response, convertError(name, err)
 }
@@ -115,8 +115,8 @@ func serve[Request contextRequest, Response any](
 func invoke[Request contextRequest, Response any](
 	ctx context.Context, s *service, name string, request Request, handle func(context.Context, Request) (Response, error),
 ) (response Response, err error) {
-	if id := request.GetContext().GetClusterId(); id != 0 && id != s.config.ClusterID {
-		return response, status.Errorf(codes.InvalidArgument, "cluster ID mismatch: request has %d, cluster is %d", id, s.config.ClusterID)
+	if id := request.GetContext().GetClusterId(); id != 0 && id != s.config.ClusterID && !ignoresClusterID(request) {
+		return response, clusterMismatchError{requestID: id, clusterID: s.config.ClusterID}
 	}
 	if s.isRefusing.Load() {
 		return response, status.Error(codes.Unavailable, "adapter is shutting down")

@@ -104,6 +104,22 @@ func TestWrongClusterIDIsInvalidArgument(t *testing.T) {
 	_, err = f.exchange(t, &batchMessage{RequestIds: []uint64{1},
 		Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_Get{Get: request}}}})
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	f.region.ClusterId = 1
+	split, err := f.client.SplitRegion(t.Context(), &kvrpcpb.SplitRegionRequest{Context: f.region, SplitKeys: [][]byte{[]byte("a")}})
+	require.NoError(t, err, "TiKV does not check the cluster of a split")
+	require.Len(t, split.Regions, 2)
+}
+
+func TestUnknownEnumValueFailsTheTransport(t *testing.T) {
+	f := startFixture(t)
+	f.region.IsolationLevel = 7
+	request := &kvrpcpb.GetRequest{Context: f.region}
+	_, err := f.client.KvGet(t.Context(), request)
+	require.Equal(t, codes.Internal, status.Code(err))
+	responses, err := f.exchange(t, &batchMessage{RequestIds: []uint64{1, 2},
+		Requests: []*batchRequest{{}, {Cmd: &tikvpb.BatchCommandsRequest_Request_Get{Get: request}}}})
+	require.ErrorIs(t, err, io.EOF)
+	require.Empty(t, responses)
 }
 
 func TestUnknownOutcomeFailsOnlyItsTransportAndTheHealthCheck(t *testing.T) {

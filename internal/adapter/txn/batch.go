@@ -116,7 +116,7 @@ func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int
 	}
 	for _, change := range b.records {
 		if change.record != nil {
-			b.writer.PutRecord(change.key, change.record)
+			b.writer.PutRecord(change.key, mvcc.AttachKey(change.key, change.record))
 		} else {
 			b.writer.DeleteRecord(change.key, change.commitTS)
 		}

@@ -167,9 +167,19 @@ func NewInvalidRequestError(format string, arguments ...any) *KeyError {
 	return newAbortError(message, fmt.Sprintf("Error(Txn(Error(Other(%q))))", message))
 }
 
-// newInvalidMutationError is NewInvalidRequestError for the checks that TiKV makes for each key.
-func newInvalidMutationError(format string, arguments ...any) *KeyError {
-	message := fmt.Sprintf(format, arguments...)
+// newLocatedError is NewInvalidRequestError for a check that TiKV makes at location,
+// a file and line under src/storage/txn of v8.5.8, which is part of its text.
+func newLocatedError(location, format string, arguments ...any) *KeyError {
+	return NewInvalidRequestError(addTxnLocation(location, format), arguments...)
+}
+
+func addTxnLocation(location, message string) string {
+	return "[src/storage/txn/" + location + "]: " + message
+}
+
+// newInvalidMutationError is newLocatedError for the checks that TiKV makes for each key.
+func newInvalidMutationError(location, format string, arguments ...any) *KeyError {
+	message := fmt.Sprintf(addTxnLocation(location, format), arguments...)
 	return newAbortError(message, formatMvccError("Other(%q)", message))
 }
 

@@ -10,7 +10,7 @@ import (
 // writes the other keys when it returns the errors of locked ones.
 func Flush(b *Batch, request *kvrpcpb.FlushRequest) ([]*kvrpcpb.KeyError, error) {
 	if request.Generation == 0 {
-		return nil, NewInvalidRequestError("generation should be greater than 0 for Flush requests")
+		return nil, newLocatedError("commands/flush.rs:74", "generation should be greater than 0 for Flush requests")
 	}
 	p := prewriter{
 		Batch: b, mutations: request.Mutations, generation: request.Generation,

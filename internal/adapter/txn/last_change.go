@@ -6,12 +6,8 @@ import "github.com/parvane/kvbridge/internal/format/mvcc"
 // reads. Here the head record serves that purpose, and the reference only appears
 // in MvccGetByKey and in entry sizes.
 
-const (
-	// minSkippedVersionCount is the distance from which TiKV follows a reference instead of walking.
-	minSkippedVersionCount = 8
-	// maxCountedVersions bounds the records that one lock reads for its estimate. TiKV has no bound.
-	maxCountedVersions = 64
-)
+// minSkippedVersionCount is the distance from which TiKV follows a reference instead of walking.
+const minSkippedVersionCount = 8
 
 // noLastChange is the reference of a key without a row.
 var noLastChange = mvcc.LastChange{VersionCount: 1}
@@ -32,7 +28,7 @@ func (b *Batch) findLastChange(key []byte) mvcc.LastChange {
 		return noLastChange
 	}
 	lastChange := mvcc.LastChange{CommitTS: version.CommitTS, VersionCount: 1}
-	for record := newest; record != nil && record.LastChange.VersionCount < minSkippedVersionCount && lastChange.VersionCount < maxCountedVersions; {
+	for record := newest; record != nil && record.LastChange.VersionCount < minSkippedVersionCount; {
 		if record.LastChange == noLastChange {
 			return noLastChange
 		}

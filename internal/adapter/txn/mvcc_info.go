@@ -42,12 +42,16 @@ func GetMvccInfo(r *Reader, key []byte, maxTS uint64) (*kvrpcpb.MvccInfo, error)
 		}
 	}
 	var records []*mvcc.Record
-	if err := r.visitRecords(key, 0, func(record *mvcc.Record) bool { records = append(records, record); return true }); err != nil {
+	if err := visitRecords(r.snapshot, key, 0, func(record *mvcc.Record) bool { records = append(records, record); return true }); err != nil {
 		return nil, err
 	}
 	for _, record := range records {
+		value := record.Value
+		if record.Type != mvcc.RecordPut {
+			value = mvcc.Value{}
+		}
 		if record.CommitTS > maxTS {
-			if _, err := r.describeValue(info, key, record.StartTS, record.Value); err != nil {
+			if _, err := r.describeValue(info, key, record.StartTS, value); err != nil {
 				return nil, err
 			}
 			continue
@@ -56,7 +60,7 @@ func GetMvccInfo(r *Reader, key []byte, maxTS uint64) (*kvrpcpb.MvccInfo, error)
 		info.Writes = append(info.Writes, write)
 		if record.IsProtected {
 			write.ShortValue = []byte(protectedRollbackValue)
-		} else if write.ShortValue, err = r.describeValue(info, key, record.StartTS, record.Value); err != nil {
+		} else if write.ShortValue, err = r.describeValue(info, key, record.StartTS, value); err != nil {
 			return nil, err
 		}
 	}
@@ -81,9 +85,9 @@ func (r *Reader) describeValue(info *kvrpcpb.MvccInfo, key []byte, startTS uint6
 
 // visitRecords calls visit for the records of key from the newest down to minTS,
 // until it returns false.
-func (r *Reader) visitRecords(key []byte, minTS uint64, visit func(*mvcc.Record) bool) error {
+func visitRecords(reader mvcc.KeyReader, key []byte, minTS uint64, visit func(*mvcc.Record) bool) error {
 	for maxTS := mvcc.MaxTimestamp; ; {
-		record, err := r.snapshot.SeekRecord(key, minTS, maxTS)
+		record, err := reader.SeekRecord(key, minTS, maxTS)
 		if record == nil || err != nil {
 			return err
 		}
@@ -118,7 +122,7 @@ func FindKeyByStartTS(r *Reader, startTS uint64, start []byte) (KeySearch, error
 	}
 	for _, key := range keys {
 		search := KeySearch{Key: key, IsFinished: true}
-		err := r.visitRecords(key, startTS, func(record *mvcc.Record) bool {
+		err := visitRecords(r.snapshot, key, startTS, func(record *mvcc.Record) bool {
 			search.IsFound, search.CommitTS = record.StartTS == startTS, record.CommitTS
 			return !search.IsFound
 		})
@@ -135,13 +139,13 @@ func FindKeyByStartTS(r *Reader, startTS uint64, start []byte) (KeySearch, error
 // listKeysWrittenSince returns up to searchStepKeyCount keys from start that have
 // a record at or above startTS. It stops at one whose newest record has that start timestamp.
 func listKeysWrittenSince(r *Reader, startTS uint64, start []byte) (keys [][]byte, err error) {
-	rows := scanRows(r.snapshot, ScanOptions{Start: start, KeyOnly: true, ExpectedRowCount: searchStepKeyCount}, mvcc.MaxTimestamp)
+	rows := scanWholeKeys(r.snapshot, ScanOptions{Start: start, KeyOnly: true, ExpectedRowCount: searchStepKeyCount}, mvcc.MaxTimestamp)
 	for len(keys) < searchStepKeyCount {
 		row, err := rows.Next()
 		if row == nil || err != nil {
 			return keys, err
 		}
-		if row.Newest != nil && row.Newest.CommitTS >= startTS {
+		if row.Newest != nil && row.Newest.CommitTS >= startTS && r.Region.Contains(row.Key) {
 			// The key would otherwise keep its whole page in memory.
 			keys = append(keys, bytes.Clone(row.Key))
 			if row.Newest.StartTS == startTS {

@@ -51,7 +51,8 @@ func ValidateLockMutations(mutations []*kvrpcpb.Mutation) error {
 func PessimisticLock(b *Batch, request *kvrpcpb.PessimisticLockRequest) (*kvrpcpb.PessimisticLockResponse, *Blocker, error) {
 	isFair := IsFair(request)
 	if isFair && len(request.Mutations) > 1 {
-		return nil, nil, NewInvalidRequestError("multiple keys in a single request with allowed_lock_with_conflict set is not allowed")
+		return nil, nil, newLocatedError("commands/acquire_pessimistic_lock.rs:85",
+			"multiple keys in a single request with allowed_lock_with_conflict set is not allowed")
 	}
 	response := &kvrpcpb.PessimisticLockResponse{}
 	for _, mutation := range request.Mutations {

@@ -111,7 +111,7 @@ func (p *prewriter) prepare() error {
 	}
 	for _, constraint := range request.ForUpdateTsConstraints {
 		if int(constraint.GetIndex()) >= len(p.mutations) {
-			return NewInvalidRequestError("prewrite request invalid: for_update_ts constraint set for index %d while %d mutations were given",
+			return newLocatedError("commands/prewrite.rs:418", "prewrite request invalid: for_update_ts constraint set for index %d while %d mutations were given",
 				constraint.GetIndex(), len(p.mutations))
 		}
 		p.expectedForUpdateTS[constraint.GetIndex()] = constraint.GetExpectedForUpdateTs()

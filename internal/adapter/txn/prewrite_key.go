@@ -28,7 +28,7 @@ func (p *prewriter) prewriteKey(index int) (minCommitTS uint64, isTooLarge bool,
 	isCheckOnly := k.mutation.Op == kvrpcpb.Op_CheckNotExists
 	if p.isPessimistic() {
 		if isCheckOnly {
-			return 0, false, newInvalidMutationError("cannot handle checkNotExists in pessimistic prewrite")
+			return 0, false, newInvalidMutationError("actions/prewrite.rs:390", "cannot handle checkNotExists in pessimistic prewrite")
 		}
 		k.action = p.request.PessimisticActions[index]
 	}
@@ -112,7 +112,7 @@ func (k *keyPrewrite) checkSharedLock() *KeyError {
 	case k.lock != nil && !isShared(k.lock), !isSharedMutation && k.own == nil:
 		return NewLockedError(BuildLockInfo(k.key, k.lock))
 	case !isSharedMutation:
-		return newInvalidMutationError("use Op::SharedLock to prewrite on a shared lock")
+		return newInvalidMutationError("actions/prewrite.rs:120", "use Op::SharedLock to prewrite on a shared lock")
 	case k.own == nil:
 		return k.newLockNotFoundError(reasonLockMissingAmendFail)
 	}
@@ -275,11 +275,11 @@ func (k *keyPrewrite) writeLock() (minCommitTS uint64, isTooLarge bool, err *Key
 	}
 	switch {
 	case k.generation > 0:
-		return 0, false, newInvalidMutationError("shared lock prewrite does not support non-zero generation, generation: %d", k.generation)
+		return 0, false, newInvalidMutationError("actions/prewrite.rs:731", "shared lock prewrite does not support non-zero generation, generation: %d", k.generation)
 	case minCommitTS != 0 && k.tryOnePC:
-		return 0, false, newInvalidMutationError("shared lock prewrite is incompatible with one-phase commit")
+		return 0, false, newInvalidMutationError("actions/prewrite.rs:738", "shared lock prewrite is incompatible with one-phase commit")
 	case minCommitTS != 0:
-		return 0, false, newInvalidMutationError("shared lock prewrite cannot use async-commit, falling back to 2PC")
+		return 0, false, newInvalidMutationError("actions/prewrite.rs:744", "shared lock prewrite cannot use async-commit, falling back to 2PC")
 	}
 	k.updateLock(k.key, k.setMember(k.lock, lock))
 	return 0, isTooLarge, nil

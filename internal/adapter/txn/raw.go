@@ -13,12 +13,20 @@ import (
 // The raw commands use a key space without locks or history. Their keys compare
 // directly with the region's wire bounds.
 
+func getRawVersion(reader mvcc.KeyReader, key []byte) (*mvcc.Record, error) {
+	version, err := reader.GetVersion(key, mvcc.RawTimestamp)
+	if err == nil {
+		_, version, err = mvcc.DetachKey(reader, key, version)
+	}
+	return version, err
+}
+
 // RawGet returns the value of key, if it has one.
 func RawGet(r *Reader, key []byte) (Pair, bool, error) {
 	if !r.Region.Contains(key) {
 		return Pair{}, false, r.Region.newRawKeyOutsideRegionError(key)
 	}
-	version, err := r.snapshot.GetVersion(key, mvcc.RawTimestamp)
+	version, err := getRawVersion(r.snapshot, key)
 	if err != nil {
 		return Pair{}, false, err
 	}
@@ -57,7 +65,7 @@ func (r *Reader) visitRawPairs(keys *kvrpcpb.KeyRange, options ScanOptions, visi
 			return nil
 		}
 	}
-	scanner := Scanner{reader: r, options: options, rows: scanRows(r.snapshot, options, mvcc.RawTimestamp)}
+	scanner := Scanner{reader: r, options: options, rows: scanWholeKeys(r.snapshot, options, mvcc.RawTimestamp)}
 	for {
 		pair, found, err := scanner.Next()
 		if !found || !visit(Pair{Key: pair.Key, Value: pair.Value}) {
@@ -99,7 +107,7 @@ func CompleteRawRanges(ranges []*kvrpcpb.KeyRange, isReverse bool) ([]*kvrpcpb.K
 			end = ranges[index+1].GetStartKey()
 		}
 		if order := bytes.Compare(start, end); len(end) > 0 && (order == 0 || (order < 0) == isReverse) {
-			return nil, newAbortError("Invalid KeyRanges", `Error(Other("Invalid KeyRanges"))`)
+			return nil, newAbortError("Invalid KeyRanges", `Error(Other("[src/storage/mod.rs:2930]: Invalid KeyRanges"))`)
 		}
 		completed[index] = &kvrpcpb.KeyRange{StartKey: start, EndKey: end}
 	}
@@ -162,8 +170,8 @@ func (w *RawWrite) Apply(writer mvcc.Writer, region *Region) error {
 		case w.Values == nil:
 			writer.DeleteRecord(key, mvcc.RawTimestamp)
 		default:
-			writer.PutRecord(key, &mvcc.Record{
-				Type: mvcc.RecordPut, StartTS: mvcc.RawTimestamp, CommitTS: mvcc.RawTimestamp, Value: mvcc.NewValue(w.Values[index])})
+			writer.PutRecord(key, mvcc.AttachKey(key, &mvcc.Record{
+				Type: mvcc.RecordPut, StartTS: mvcc.RawTimestamp, CommitTS: mvcc.RawTimestamp, Value: mvcc.NewValue(w.Values[index])}))
 		}
 	}
 	return nil
@@ -175,7 +183,7 @@ func RawCompare(writer mvcc.Writer, region *Region, request *kvrpcpb.RawCASReque
 	if !region.Contains(request.Key) {
 		return nil, region.newRawKeyOutsideRegionError(request.Key)
 	}
-	version, err := writer.GetVersion(request.Key, mvcc.RawTimestamp)
+	version, err := getRawVersion(writer, request.Key)
 	if err != nil || version == nil {
 		return &kvrpcpb.RawCASResponse{PreviousNotExist: true, Succeed: request.PreviousNotExist}, err
 	}

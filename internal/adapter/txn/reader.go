@@ -31,6 +31,18 @@ type Reader struct {
 	resolvedLocks, committedLocks timestampSet
 	// ReadBytes is the size of the rows returned so far.
 	ReadBytes int
+	// GetStatistics describes the point reads so far.
+	GetStatistics GetStatistics
+}
+
+// GetStatistics holds the counts that TiKV reports for point reads.
+type GetStatistics struct {
+	// SeekCount counts the searches in a key's records.
+	SeekCount uint64
+	// VersionCount counts the rows that were read from a record and not from a lock.
+	VersionCount uint64
+	// RowBytes is the size of all rows, with their keys in encoded form.
+	RowBytes uint64
 }
 
 // NewReader returns a Reader of snapshot at ts.
@@ -74,6 +86,14 @@ func (r *Reader) Get(key []byte) (Pair, bool, error) {
 
 // get does not read through a committed lock if needsCommitTS is set.
 func (r *Reader) get(key []byte, needsCommitTS bool) (Pair, bool, error) {
+	pair, found, err := r.findRow(key, needsCommitTS)
+	if found {
+		r.GetStatistics.RowBytes += uint64(GetEncodedKeyLength(key) + len(pair.Value))
+	}
+	return pair, found, err
+}
+
+func (r *Reader) findRow(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	level := r.context.GetIsolationLevel()
 	if !r.Region.Contains(key) {
 		if level == kvrpcpb.IsolationLevel_RC {
@@ -88,7 +108,7 @@ func (r *Reader) get(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	if r.isBlockedBy(key, lock) {
 		return r.readLock(key, lock, needsCommitTS, false)
 	}
-	if level == kvrpcpb.IsolationLevel_RCCheckTS {
+	if r.GetStatistics.SeekCount++; level == kvrpcpb.IsolationLevel_RCCheckTS {
 		newest, err := r.snapshot.SeekRecord(key, r.ts, mvcc.MaxTimestamp)
 		if err != nil {
 			return Pair{}, false, err
@@ -99,6 +119,8 @@ func (r *Reader) get(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	version, err := r.snapshot.GetVersion(key, r.ts)
 	if err != nil {
 		return Pair{}, false, err
+	} else if version != nil && version.Type == mvcc.RecordPut {
+		r.GetStatistics.VersionCount++
 	}
 	return r.readVersion(key, version, false)
 }

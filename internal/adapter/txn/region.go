@@ -41,7 +41,7 @@ func (r *Region) checkSeek(key []byte) error {
 func (r *Region) CheckDeletedRange(start, end []byte) error {
 	switch {
 	case isEmptyRange(start, end):
-		return regionerror.NewMessage(`"invalid delete range command, start_key: %s, end_key: %s"`, formatBytes(start), formatBytes(end))
+		return regionerror.NewInvertedDeletion(formatBytes(start), formatBytes(end))
 	case !r.Contains(start):
 		return r.NewKeyNotInRegionError(start)
 	case r.IsPastEnd(end) || (len(end) == 0 && len(r.End) > 0):

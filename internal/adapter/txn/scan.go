@@ -94,7 +94,7 @@ func (s *Scanner) checkNewerRecords(row *mvcc.Row) error {
 	const reverseSeekBound = 16
 	r, newer, olderCount := s.reader, row.Newest, 0
 	if s.options.Reverse {
-		err := r.visitRecords(row.Key, 0, func(record *mvcc.Record) bool {
+		err := visitRecords(r.snapshot, row.Key, 0, func(record *mvcc.Record) bool {
 			if record.CommitTS > r.ts {
 				newer = record
 			} else {

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -14,7 +13,7 @@ import (
 // best, although it allows 100 kB.
 const maxChunkBytes = 16 << 10
 
-// LoggedFormatVersion is the first format with the commit log, the archive and LastChange.
+// LoggedFormatVersion is the first format with the commit log, the archive, LastChange and HasKey.
 const LoggedFormatVersion = 2
 
 // Format holds the choices that a writer makes. Readers need none of them.
@@ -33,21 +32,6 @@ type Format struct {
 func (f *Format) ShortenSpan(span Span) Span {
 	maxBytes := f.Limits.KeyBytes
 	return Span{Start: span.Start[:min(len(span.Start), maxBytes)], End: span.End[:min(len(span.End), maxBytes)]}
-}
-
-// getMaxKeyBytes returns the length of the longest key whose store keys all fit.
-func (f *Format) getMaxKeyBytes() int {
-	return (f.Limits.KeyBytes-maxKeyOverheadBytes)/9*8 - 1
-}
-
-// ShortenKey returns the key under which the records of key are stored. A key too long for
-// the store can never be locked, but can be rolled back; a digest replaces its tail.
-func (f *Format) ShortenKey(key []byte) []byte {
-	if len(key) <= f.getMaxKeyBytes() {
-		return key
-	}
-	digest := sha256.Sum256(key)
-	return slices.Concat(key[:max(f.getMaxKeyBytes()-len(digest), 0)], digest[:])
 }
 
 // Batch turns the buffered changes of one command into store mutations.
@@ -98,8 +82,14 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 		return nil
 	}
 	maxBytes := b.Format.getMaxKeyBytes()
+	if len(state.Key) != maxBytes || b.Format.Version < LoggedFormatVersion {
+		// Only a result of ShortenKey needs the whole key, and format 1 cannot store it.
+		if err := state.dropAttachedKeys(); err != nil {
+			return err
+		}
+	}
 	if len(state.Key) >= maxBytes && slices.ContainsFunc(state.changes, func(change Change) bool {
-		return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback
+		return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback && !change.Record.HasKey
 	}) {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrKeyTooLarge, maxBytes-1)
 	}

@@ -57,7 +57,8 @@ const (
 	recordHasOverlap    = 0x08
 	recordHasSource     = 0x10
 	recordHasLastChange = 0x20
-	recordUnusedBits    = 0xc0
+	recordHasKey        = 0x40
+	recordUnusedBits    = 0x80
 
 	// maxRecordOverheadBytes bounds an encoded record without its inline content.
 	maxRecordOverheadBytes = 64
@@ -66,14 +67,14 @@ const (
 func appendRecord(buffer []byte, record *Record) []byte {
 	buffer = append(buffer, byte(record.Type)|getFlag(record.IsProtected, recordIsProtected)|
 		getFlag(record.HasOverlappedRollback, recordHasOverlap)|getFlag(record.TxnSource != 0, recordHasSource)|
-		getFlag(record.LastChange.VersionCount != 0, recordHasLastChange))
+		getFlag(record.LastChange.VersionCount != 0, recordHasLastChange)|getFlag(record.HasKey, recordHasKey))
 	buffer = binary.BigEndian.AppendUint64(buffer, record.CommitTS)
 	buffer = binary.AppendUvarint(buffer, record.CommitTS-record.StartTS)
 	if record.TxnSource != 0 {
 		buffer = binary.AppendUvarint(buffer, record.TxnSource)
 	}
 	buffer = appendLastChange(buffer, record.LastChange)
-	if record.Type == RecordPut {
+	if record.Type == RecordPut || record.HasKey {
 		buffer = appendValue(buffer, record.Value)
 	}
 	return buffer
@@ -88,6 +89,7 @@ func (d *decoder) readRecord(record *Record) {
 		Type:                  RecordType(flags & recordTypeMask),
 		IsProtected:           flags&recordIsProtected != 0,
 		HasOverlappedRollback: flags&recordHasOverlap != 0,
+		HasKey:                flags&recordHasKey != 0,
 		CommitTS:              d.ReadBigEndian(),
 	}
 	record.StartTS = record.CommitTS - d.ReadUvarint()
@@ -97,7 +99,7 @@ func (d *decoder) readRecord(record *Record) {
 	if flags&recordHasLastChange != 0 {
 		record.LastChange = d.readLastChange()
 	}
-	if record.Type == RecordPut {
+	if record.Type == RecordPut || record.HasKey {
 		record.Value = d.readValue()
 	}
 }

@@ -80,10 +80,13 @@ func (h *Head) makeMarkerKey(key []byte) []byte {
 
 // computeMaxBytes bounds the length of the encoded head.
 func (h *Head) computeMaxBytes() int {
-	if h.Version == nil {
-		return maxHeadOverheadBytes + len(h.pointers)
+	byteCount := maxHeadOverheadBytes + len(h.pointers)
+	for _, record := range h.listRecords() {
+		if record != nil {
+			byteCount += len(record.Value.data)
+		}
 	}
-	return maxHeadOverheadBytes + len(h.pointers) + len(h.Version.Value.data)
+	return byteCount
 }
 
 // Bits of a head's first byte.

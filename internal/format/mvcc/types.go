@@ -82,6 +82,8 @@ type Record struct {
 	Type                  RecordType
 	IsProtected           bool
 	HasOverlappedRollback bool
+	// HasKey marks a result of AttachKey. Such a record has a Value, whatever its type.
+	HasKey bool
 
 	StartTS   uint64
 	CommitTS  uint64

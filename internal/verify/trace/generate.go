@@ -223,7 +223,7 @@ func (g *generator) emit(step Step) model.Result {
 	result := trial.apply(step, len(g.trace))
 	crashesTiKV := result.PanicReason != "" || result.UnsafeReason != "" || (result.HasRepeatedWrite && !g.options.HasRepeatedWrites)
 	if result.Unspecified != "" || (crashesTiKV && !g.options.HasInvalidRequests) || g.dependsOnTiming(step, trial) ||
-		exceedsStoreKeyLimit(step.Request, result.Response) {
+		exceedsStoreKeyLimit(step.Request) {
 		return model.Result{}
 	}
 	g.sim, g.trace = trial, append(g.trace, step)

@@ -219,20 +219,11 @@ func (g *generator) emitLargeRawData() {
 			&kvrpcpb.RawBatchDeleteRequest{Keys: g.keys}, &kvrpcpb.RawDeleteRangeRequest{StartKey: all.StartKey, EndKey: all.EndKey}))
 }
 
-// exceedsStoreKeyLimit reports the uses of a key above maxStoredKeyBytes in which
-// kvbridge differs from TiKV, as docs/compatibility.md lists them.
-func exceedsStoreKeyLimit(request, response proto.Message) bool {
-	switch typed := request.(type) {
-	case *kvrpcpb.MvccGetByStartTsRequest:
-		return hasOverlongKey(response)
-	case *kvrpcpb.RawPutRequest:
-		return typed.ForCas && hasOverlongKey(request)
-	case *kvrpcpb.RawBatchPutRequest:
-		return typed.ForCas && hasOverlongKey(request)
-	case *kvrpcpb.RawCASRequest, *kvrpcpb.SplitRegionRequest, *kvrpcpb.DeleteRangeRequest, *kvrpcpb.UnsafeDestroyRangeRequest:
-		return hasOverlongKey(request)
-	}
-	return false
+// exceedsStoreKeyLimit reports a split at a key above maxStoredKeyBytes, after which
+// kvbridge differs from TiKV, as docs/compatibility.md says.
+func exceedsStoreKeyLimit(request proto.Message) bool {
+	_, isSplit := request.(*kvrpcpb.SplitRegionRequest)
+	return isSplit && hasOverlongKey(request)
 }
 
 func hasOverlongKey(message proto.Message) (isFound bool) {

@@ -1,0 +1,56 @@
+package command
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+)
+
+// sendSplit makes f.context address the last part of a successful split.
+func (f *fixture) sendSplit(key []byte, isRaw bool) *kvrpcpb.SplitRegionResponse {
+	response, err := f.SplitRegion(f.ctx, &kvrpcpb.SplitRegionRequest{Context: f.context, SplitKeys: [][]byte{key}, IsRawKv: isRaw})
+	require.NoError(f.t, err)
+	if right := response.Right; right != nil {
+		f.context = &kvrpcpb.Context{RegionId: right.Id, RegionEpoch: right.RegionEpoch, Peer: f.context.Peer}
+	}
+	return response
+}
+
+func TestRawSplitKeepsMemcomparableKeyAndEncodesOthers(t *testing.T) {
+	f := newFixture(t)
+	bound := txn.EncodeKey([]byte("a"))
+	require.Equal(t, bound, f.sendSplit(append(bytes.Clone(bound), "suffix"...), true).Right.StartKey)
+	require.Equal(t, txn.EncodeKey([]byte("b")), f.sendSplit([]byte("b"), true).Right.StartKey)
+}
+
+func TestSplitDoesNotSeparateLongRawKeyFromItsRow(t *testing.T) {
+	f := newFixture(t)
+	splitKey := bytes.Repeat([]byte("k"), 9000)
+	key := append(txn.EncodeKey(splitKey), 'x')
+	put, err := f.RawPut(f.ctx, &kvrpcpb.RawPutRequest{Context: f.context, Key: key, Value: []byte("v"), ForCas: true})
+	require.NoError(t, err)
+	require.Equal(t, &kvrpcpb.RawPutResponse{}, put)
+	require.Contains(t, f.sendSplit(splitKey, false).RegionError.GetMessage(), "longer raw key")
+	require.Nil(t, f.sendSplit(splitKey[:7000], false).RegionError)
+	get, err := f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: f.context, Key: key})
+	require.NoError(t, err)
+	require.Equal(t, &kvrpcpb.RawGetResponse{Value: []byte("v")}, get)
+}
+
+func TestFairWaiterGetsEpochNotMatchAfterSplit(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("z")
+		holderTS := f.prewriteKeys("0", key)
+		responses := f.startLockRequest(f.buildLockRequest(key, fairMode))
+		f.sendSplit([]byte("m"), false)
+		f.commitKeys(holderTS, key)
+		require.NotNil(t, (<-responses).RegionError.GetEpochNotMatch())
+		locks, err := f.KvScanLock(f.ctx, &kvrpcpb.ScanLockRequest{Context: f.context, MaxVersion: f.allocateTS()})
+		require.NoError(t, err)
+		require.Equal(t, &kvrpcpb.ScanLockResponse{}, locks)
+	})
+}

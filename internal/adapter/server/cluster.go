@@ -1,0 +1,38 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// clusterMismatchError refuses a request whose context names another cluster.
+type clusterMismatchError struct {
+	requestID, clusterID uint64
+}
+
+func (e clusterMismatchError) Error() string {
+	return fmt.Sprintf("cluster of request=%d does not match TiKV cluster id=%d", e.requestID, e.clusterID)
+}
+
+// GRPCStatus returns the status of a unary call.
+func (clusterMismatchError) GRPCStatus() *status.Status {
+	return status.New(codes.InvalidArgument, "the cluster id of the request does not match the TiKV cluster")
+}
+
+// toStreamError returns the status that ends a BatchCommands stream.
+func (e clusterMismatchError) toStreamError() error {
+	return status.Error(codes.InvalidArgument, "RpcFailure: 3-INVALID_ARGUMENT "+e.Error())
+}
+
+// ignoresClusterID reports whether TiKV runs request whatever cluster its context names.
+// Neither request changes a row.
+func ignoresClusterID(request contextRequest) bool {
+	switch request.(type) {
+	case *kvrpcpb.SplitRegionRequest, *kvrpcpb.GetLockWaitInfoRequest:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,143 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// Rollbacks and atomic raw writes accept keys of any length. The store orders such a
+// key only by its first mvcc.OrderedKeyBytes, and its records carry the whole key.
+
+// longKeyIterator returns rows with their whole keys, in the order of those.
+type longKeyIterator struct {
+	snapshot mvcc.Snapshot
+	rows     mvcc.Iterator
+	options  ScanOptions
+	// ready holds rows in scan order, and lookahead the stored row that follows them.
+	ready     []*mvcc.Row
+	lookahead *mvcc.Row
+	isAtEnd   bool
+}
+
+// scanWholeKeys is scanRows for the scans that can return a long key.
+func scanWholeKeys(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) mvcc.Iterator {
+	if isEmptyRange(options.Start, options.End) {
+		return emptyIterator{}
+	}
+	stored := options
+	stored.Start = mvcc.GetOrderedSpan(options.Start).Start
+	if mvcc.IsLongKey(options.End) {
+		stored.End = mvcc.GetOrderedSpan(options.End).End
+	}
+	return &longKeyIterator{snapshot: snapshot, rows: scanRows(snapshot, stored, ts), options: options}
+}
+
+func (i *longKeyIterator) Next() (*mvcc.Row, error) {
+	for len(i.ready) == 0 && !i.isAtEnd {
+		if err := i.readGroup(); err != nil {
+			return nil, err
+		}
+	}
+	if len(i.ready) == 0 {
+		return nil, nil
+	}
+	row := i.ready[0]
+	i.ready = i.ready[1:]
+	return row, nil
+}
+
+// readGroup reads one short key, or all long keys that share an ordered prefix.
+func (i *longKeyIterator) readGroup() (err error) {
+	var prefix []byte
+	for isComplete := false; !isComplete; {
+		row := i.lookahead
+		if i.lookahead = nil; row == nil {
+			if row, err = i.rows.Next(); err != nil {
+				return err
+			}
+		}
+		if i.isAtEnd = row == nil; i.isAtEnd || !bytes.HasPrefix(row.Key, prefix) {
+			i.lookahead = row
+			break
+		}
+		if isComplete = !mvcc.IsLongKey(row.Key); !isComplete {
+			prefix = row.Key[:mvcc.OrderedKeyBytes]
+			if row, err = i.restoreKey(row); err != nil {
+				return err
+			}
+		}
+		if (mvcc.Span{Start: i.options.Start, End: i.options.End}).Contains(row.Key) {
+			i.ready = append(i.ready, row)
+		}
+	}
+	slices.SortFunc(i.ready, func(a, b *mvcc.Row) int { return bytes.Compare(a.Key, b.Key) })
+	if i.options.Reverse {
+		slices.Reverse(i.ready)
+	}
+	return nil
+}
+
+func (i *longKeyIterator) restoreKey(row *mvcc.Row) (*mvcc.Row, error) {
+	if err := i.snapshot.ReserveReply(len(row.Key)); err != nil || row.Newest == nil || !row.Newest.HasKey {
+		return row, err
+	}
+	if err := i.snapshot.ReserveReply(row.Newest.Value.Len()); err != nil {
+		return nil, err
+	}
+	key, record, err := mvcc.DetachKey(i.snapshot, row.Key, row.Newest)
+	restored := &mvcc.Row{Key: key, Newest: record}
+	if row.Version != nil {
+		// Only a raw key has a version, which is its only record.
+		restored.Version = record
+	}
+	return restored, err
+}
+
+// DivideDeletion divides span into the part that the store can clear as a range, if
+// there is one, and the edges, in which a long bound lies among other long keys.
+func DivideDeletion(span mvcc.Span) (interior mvcc.Span, hasInterior bool, edges []mvcc.Span) {
+	interior = span
+	if mvcc.IsLongKey(span.Start) {
+		group := mvcc.GetOrderedSpan(span.Start)
+		if edges = append(edges, span.Intersect(group)); group.Contains(span.End) || len(group.End) == 0 {
+			return mvcc.Span{}, false, edges
+		}
+		interior.Start = group.End
+	}
+	if mvcc.IsLongKey(span.End) {
+		group := mvcc.GetOrderedSpan(span.End)
+		edges, interior.End = append(edges, span.Intersect(group)), group.Start
+	}
+	return interior, !interior.IsEmpty(), edges
+}
+
+// ListKeys returns up to limit keys of span that have a record.
+func ListKeys(snapshot mvcc.Snapshot, span mvcc.Span, limit int) (keys [][]byte, err error) {
+	rows := scanWholeKeys(snapshot, ScanOptions{Start: span.Start, End: span.End, KeyOnly: true}, mvcc.MaxTimestamp)
+	for len(keys) < limit {
+		row, err := rows.Next()
+		if row == nil || err != nil {
+			return keys, err
+		}
+		if row.Newest != nil {
+			keys = append(keys, row.Key)
+		}
+	}
+	return keys, nil
+}
+
+// DeleteOldestRecords removes one record of each key. The writes of one key must fit
+// in a store transaction, and each record of a long key repeats that key.
+func DeleteOldestRecords(writer mvcc.Writer, keys [][]byte) error {
+	for _, key := range keys {
+		var oldest *mvcc.Record
+		if err := visitRecords(writer, key, 0, func(record *mvcc.Record) bool { oldest = record; return true }); err != nil {
+			return err
+		} else if oldest != nil {
+			writer.DeleteRecord(key, oldest.CommitTS)
+		}
+	}
+	return nil
+}

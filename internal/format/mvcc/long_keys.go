@@ -1,0 +1,97 @@
+package mvcc
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/base/binaryreader"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// OrderedKeyBytes is the length up to which stored keys are in the order of the user
+// keys. It is TiKV's max-key-size, so a longer key can have no lock.
+const OrderedKeyBytes = 8192
+
+// IsLongKey reports whether key may be stored under a digest.
+func IsLongKey(key []byte) bool {
+	return len(key) > OrderedKeyBytes
+}
+
+// GetOrderedSpan returns the keys that begin with the first OrderedKeyBytes of key.
+func GetOrderedSpan(key []byte) Span {
+	prefix := key[:min(len(key), OrderedKeyBytes)]
+	for length := len(prefix); length > 0; length-- {
+		if last := prefix[length-1]; last != 0xff {
+			return Span{Start: prefix, End: append(prefix[:length-1:length-1], last+1)}
+		}
+	}
+	return Span{Start: prefix}
+}
+
+// getMaxKeyBytes returns the length of the longest key whose store keys all fit.
+func (f *Format) getMaxKeyBytes() int {
+	return (f.Limits.KeyBytes-maxKeyOverheadBytes)/9*8 - 1
+}
+
+// ShortenKey returns the key under which the records of key are stored. A digest
+// replaces the tail of a key that is too long for the store.
+func (f *Format) ShortenKey(key []byte) []byte {
+	if len(key) <= f.getMaxKeyBytes() {
+		return key
+	}
+	digest := sha256.Sum256(key)
+	return slices.Concat(key[:max(f.getMaxKeyBytes()-len(digest), 0)], digest[:])
+}
+
+// AttachKey returns record in the form to write under key. The content of its value must be in memory.
+func AttachKey(key []byte, record *Record) *Record {
+	if !IsLongKey(key) {
+		return record
+	}
+	attached := *record
+	attached.HasKey = true
+	attached.Value = NewValue(append(binaryreader.AppendPrefixed(nil, key[OrderedKeyBytes:]), record.Value.data...))
+	return &attached
+}
+
+// DetachKey reverses AttachKey for a record, or nil, of the stored or the whole key.
+func DetachKey(reader KeyReader, key []byte, record *Record) (wholeKey []byte, _ *Record, err error) {
+	if record == nil || !record.HasKey {
+		return key, record, nil
+	}
+	data, err := reader.LoadValue(key, record.Value)
+	if err != nil {
+		return nil, nil, err
+	}
+	tail, detached, err := splitKeyTail(record, data)
+	return slices.Concat(GetOrderedSpan(key).Start, tail), detached, err
+}
+
+func splitKeyTail(record *Record, data []byte) (tail []byte, _ *Record, err error) {
+	d, detached := newDecoder(data), *record
+	tail = d.ReadPrefixed()
+	detached.HasKey, detached.Value = false, NewValue(d.ReadBytes(uint64(len(d.Rest))))
+	return tail, &detached, d.checkEnd("value of a long key")
+}
+
+// dropAttachedKeys reverses AttachKey for the buffered records.
+func (k *KeyState) dropAttachedKeys() (err error) {
+	for index := 0; index < len(k.changes) && err == nil; index++ {
+		if change := &k.changes[index]; change.Record != nil && change.Record.HasKey {
+			_, change.Record, err = splitKeyTail(change.Record, change.Record.Value.data)
+		}
+	}
+	return err
+}
+
+// ListLongRawRanges returns the store keys of the raw rows that a region bound could
+// separate from their whole keys. bound is memcomparable.
+func ListLongRawRanges(bound []byte) (ranges []kv.Range) {
+	if IsLongKey(bound) {
+		span := GetOrderedSpan(bound)
+		for keyspace := Raw; keyspace < KeyspaceCount; keyspace++ {
+			ranges = append(ranges, HeadRange(keyspace, Span{Start: kv.KeyAfter(span.Start), End: span.End}))
+		}
+	}
+	return ranges
+}
