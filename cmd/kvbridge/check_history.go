@@ -38,7 +38,9 @@ after a violation, or if a part of the record could not be checked.`,
 	flags.SortFlags = false
 	flags.StringSliceVar(&config.PDAddresses, "pd", nil, "placement addresses (HOST:PORT,...)")
 	flags.DurationVar(&duration, "duration", time.Minute, "length of the run")
-	flags.IntVar(&config.LaneCount, "lanes", config.LaneCount, "independent sets of contended keys")
+	flags.IntVar(&config.WorkerCount, "workers", config.WorkerCount, "rounds that run at the same time, each on its own contended keys")
+	flags.IntVar(&config.WorkerCount, "lanes", config.WorkerCount, "")
+	_ = flags.MarkDeprecated("lanes", "use --workers") // It fails only for an unknown flag.
 	flags.DurationVar(&config.DisruptionInterval, "disruption-interval", config.DisruptionInterval, "split or move a region of the contended keys this often; 0 turns that off")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "random seed")
 	flags.Lookup("seed").DefValue = "new for each run"

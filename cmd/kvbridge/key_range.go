@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -34,7 +33,7 @@ func (o *keyRangeOptions) parseSpan() (span mvcc.Span, err error) {
 		return span, fmt.Errorf("--end-key: %w", err)
 	}
 	if span.IsEmpty() {
-		return span, errors.New("--start-key is not below --end-key")
+		return span, fmt.Errorf("--start-key is not below --end-key: they are %s and %s", admin.Key(span.Start), admin.Key(span.End))
 	}
 	return span, nil
 }

@@ -65,7 +65,7 @@ func init() {
 	flags.Uint32Var(&shardMiB, "shard-mib", balancer.DefaultShardBytes>>20, "size above which a shard splits")
 	flags.Uint32Var(&stagingMiB, "staging-mib-per-second", log.DefaultStagingBytesPerSecond>>20,
 		"commit traffic above which large blocks bypass the log, given five or more storage nodes")
-	flags.DurationVar(&repairDelay, "repair-delay", balancer.DefaultRepairDelay, "silence after which a storage node's shards are rebuilt on other nodes")
+	flags.DurationVar(&repairDelay, "repair-delay", balancer.DefaultRepairDelay, "time without a report after which a storage node's shards are rebuilt on other nodes")
 	command.AddCommand(newStoreAdminCommand("replace OLD_ADDRESS NEW_ADDRESS", "Replace a log node that is gone for good", 2, replaceLogMember))
 	rootCommand.AddCommand(command)
 }

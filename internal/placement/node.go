@@ -260,7 +260,7 @@ func (n *Node) handOverLeadership() {
 	}
 }
 
-// Kill stops the node as a crash would: it tells neither the store nor its peers.
+// Kill stops the node as a crash would: it neither releases the leader's lease nor leaves etcd.
 func (n *Node) Kill() error {
 	return n.shutDown(n.coordinator.Etcd.Abort)
 }

@@ -49,7 +49,7 @@ type scenario struct {
 	checker *history.Checker
 }
 
-func startScenario(t *testing.T, options testcluster.Options, laneCount int, disruptionInterval time.Duration) *scenario {
+func startScenario(t *testing.T, options testcluster.Options, workerCount int, disruptionInterval time.Duration) *scenario {
 	s := &scenario{t: t}
 	options.ConfigureAdapter = func(index int, config *adapter.Config) {
 		s.stores[index] = faultkv.Wrap(config.DB)
@@ -60,7 +60,7 @@ func startScenario(t *testing.T, options testcluster.Options, laneCount int, dis
 	}
 	s.Cluster = testcluster.Start(t, options)
 	config := history.NewConfig()
-	config.PDAddresses, config.LaneCount, config.DisruptionInterval = s.PlacementAddresses(), laneCount, disruptionInterval
+	config.PDAddresses, config.WorkerCount, config.DisruptionInterval = s.PlacementAddresses(), workerCount, disruptionInterval
 	config.OutputDirectory = os.Getenv("KVBRIDGE_HISTORY_DIRECTORY")
 	var err error
 	s.checker, err = history.Start(t.Context(), config)
@@ -138,7 +138,7 @@ func TestCommitReplyIsLostUntilDeposition(t *testing.T) {
 	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.AfterStore) })
 }
 
-// With one lane, a region's new owner has seen no recent read, so its own max_ts is low.
+// With one worker, a region's new owner has seen no recent read, so its own max_ts is low.
 func TestFrequentMoves(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, testcluster.Options{}, 1, 15*time.Millisecond)

@@ -145,7 +145,7 @@ func (c *Change) Revoke(storeID uint64, heartbeat []byte) {
 	c.ReleaseFence(storeID)
 }
 
-// ReleaseFence gives up the fence of an incarnation that has ended its lease.
+// ReleaseFence clears the fence of an incarnation that has ended its lease.
 func (c *Change) ReleaseFence(storeID uint64) {
 	c.UpdateAdapter(storeID, func(adapter *Adapter) { adapter.State = AdapterRevoked })
 	c.fenceWrites = append(c.fenceWrites,

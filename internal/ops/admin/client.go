@@ -45,7 +45,7 @@ func Connect(ctx context.Context, addresses []string, security transport.Securit
 	finished := make(chan int, len(addresses))
 	for index, address := range addresses {
 		go func() {
-			failures[index] = c.call(ctx, http.MethodGet, address, placementPrefix+"ping", nil, nil)
+			failures[index] = c.callJSON(ctx, http.MethodGet, address, placementPrefix+"ping", nil, nil)
 			finished <- index
 		}()
 	}
@@ -69,11 +69,11 @@ func (c *Client) Close() {
 
 // callPlacement calls a path of PD's HTTP API.
 func (c *Client) callPlacement(ctx context.Context, method, path string, body, result any) error {
-	return c.call(ctx, method, c.placementAddress, placementPrefix+path, body, result)
+	return c.callJSON(ctx, method, c.placementAddress, placementPrefix+path, body, result)
 }
 
-// call sends body as JSON and decodes the response into result. Either may be nil.
-func (c *Client) call(ctx context.Context, method, address, path string, body, result any) error {
+// callJSON sends body as JSON and decodes the response into result. Either may be nil.
+func (c *Client) callJSON(ctx context.Context, method, address, path string, body, result any) error {
 	var encoded bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {

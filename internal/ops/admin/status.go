@@ -127,7 +127,7 @@ func (s *statusCollector) addProblem(format string, arguments ...any) {
 func (s *statusCollector) fetch(ctx context.Context, subject, address, path string, result any) (isFetched bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := s.client.call(ctx, http.MethodGet, address, path, nil, result)
+	err := s.client.callJSON(ctx, http.MethodGet, address, path, nil, result)
 	if err != nil {
 		s.addProblem("cannot read the %s: %v", subject, err)
 	}
@@ -173,7 +173,7 @@ func (s *statusCollector) collectMembers(ctx context.Context) {
 func (s *statusCollector) probeMember(ctx context.Context, member *Member) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := s.client.call(ctx, http.MethodGet, member.Address, placementPrefix+"ready", nil, nil)
+	err := s.client.callJSON(ctx, http.MethodGet, member.Address, placementPrefix+"ready", nil, nil)
 	_, isUnreachable := errors.AsType[*url.Error](err)
 	if member.IsRunning, member.IsReady = !isUnreachable, err == nil; isUnreachable {
 		s.addProblem("placement member %s is down: %v", member.Name, err)

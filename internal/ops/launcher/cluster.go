@@ -3,10 +3,6 @@ package launcher
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -46,25 +42,6 @@ type Config struct {
 	ExtraFlags map[string][]string
 	// EditNode, if set, may change each node's Argv before its first start.
 	EditNode func(*NodeInfo)
-}
-
-// Info is the content of InfoFileName.
-type Info struct {
-	PDAddresses []string   `json:"pd"`
-	Nodes       []NodeInfo `json:"nodes"`
-}
-
-// ReadInfo returns the description of the cluster that runs in directory.
-func ReadInfo(directory string) (Info, error) {
-	var info Info
-	encoded, err := os.ReadFile(filepath.Join(directory, InfoFileName))
-	if err == nil {
-		err = json.Unmarshal(encoded, &info)
-	}
-	if err != nil {
-		return info, fmt.Errorf("no running cluster in %s: %w", directory, err)
-	}
-	return info, nil
 }
 
 // Cluster is a set of running nodes. It never restarts a node by itself.
@@ -186,15 +163,6 @@ func (c *Cluster) GetPDAddresses() []string { return c.layout.getAddresses(RoleP
 // GetDataDirectory returns the absolute data directory.
 func (c *Cluster) GetDataDirectory() string { return c.directory.Path }
 
-// GetInfo describes the cluster, with each node's latest process id.
-func (c *Cluster) GetInfo() Info {
-	info := Info{PDAddresses: c.GetPDAddresses()}
-	for _, node := range c.Nodes {
-		info.Nodes = append(info.Nodes, node.getInfo())
-	}
-	return info
-}
-
 // KillNodes sends SIGKILL to all nodes at once and waits for them. StartNodes restarts them.
 func (c *Cluster) KillNodes() { forEachNode(c.Nodes, (*Node).Kill) }
 
@@ -219,13 +187,6 @@ func (c *Cluster) release(stopNodes func()) {
 		}
 		_ = c.directory.Close()
 	})
-}
-
-func (c *Cluster) removeInfo() error {
-	if err := os.Remove(filepath.Join(c.directory.Path, InfoFileName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 func forEachNode(nodes []*Node, action func(*Node)) {

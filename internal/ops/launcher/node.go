@@ -174,7 +174,7 @@ func (n *Node) pollReadiness(ctx context.Context, path string) error {
 	client := n.security.NewHTTPClient(statusTimeout)
 	defer client.CloseIdleConnections()
 	for {
-		_, err := fetch(client, n.security, n.StatusAddress, path)
+		_, err := fetchStatusPage(client, n.security, n.StatusAddress, path)
 		if err == nil {
 			return nil
 		}
@@ -211,8 +211,8 @@ func (n *Node) ReadLogTail() string {
 	return strings.TrimSpace(string(tail))
 }
 
-// fetch returns the body of a successful GET on a status port.
-func fetch(client *http.Client, security transport.Security, address, path string) ([]byte, error) {
+// fetchStatusPage returns the body of a successful GET on a status port.
+func fetchStatusPage(client *http.Client, security transport.Security, address, path string) ([]byte, error) {
 	response, err := client.Get(security.URLScheme() + "://" + address + path)
 	if err != nil {
 		return nil, err

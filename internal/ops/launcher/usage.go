@@ -89,7 +89,7 @@ func (u *Usage) addSample(role string, previous, sample map[string]float64) {
 
 // scrapeMetrics returns the process metrics and the store counters of a node, by series.
 func scrapeMetrics(client *http.Client, security transport.Security, node NodeInfo) (map[string]float64, error) {
-	body, err := fetch(client, security, node.StatusAddress, "/metrics")
+	body, err := fetchStatusPage(client, security, node.StatusAddress, "/metrics")
 	if err != nil {
 		return nil, err
 	}

@@ -140,7 +140,7 @@ func (e *Elector) GetLeaderName() string {
 func (e *Elector) Run(ctx context.Context) error {
 	wasFailing := false
 	for ctx.Err() == nil {
-		err := e.step(ctx)
+		err := e.updateLease(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -168,8 +168,8 @@ func (e *Elector) getStepInterval(stepErr error) time.Duration {
 	return pollInterval
 }
 
-// step renews the lease, or polls it and takes it over when that is due.
-func (e *Elector) step(ctx context.Context) error {
+// updateLease renews the lease, or polls it and takes it over when that is due.
+func (e *Elector) updateLease(ctx context.Context) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)

@@ -95,7 +95,7 @@ func (s *simulation) advance(duration time.Duration) {
 			if member.isPaused || s.now < member.nextStepTime {
 				continue
 			}
-			err := member.elector.step(context.Background())
+			err := member.elector.updateLease(context.Background())
 			member.nextStepTime = s.now + member.elector.getStepInterval(err)
 		}
 	}
@@ -238,7 +238,7 @@ func TestLateRenewalReplyGrantsNothing(t *testing.T) {
 		require.True(t, ok)
 		return nil
 	}
-	require.NoError(t, leader.elector.step(context.Background()))
+	require.NoError(t, leader.elector.updateLease(context.Background()))
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	require.Error(t, leader.elector.GetTerm().ConfirmLease(ctx))
@@ -251,7 +251,7 @@ func TestTakeoverConflictsWithRenewal(t *testing.T) {
 	leader.isPaused = true
 	follower.beforeCommit = func() error {
 		leader.isPaused = false
-		return leader.elector.step(context.Background())
+		return leader.elector.updateLease(context.Background())
 	}
 	s.advance(3 * time.Second)
 	require.False(t, leader.isPaused)

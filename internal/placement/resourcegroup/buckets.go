@@ -77,7 +77,7 @@ func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Tim
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	state := b.getBucket(group, now)
-	state.fill(limits, now)
+	state.refillTokens(limits, now)
 	tokens := request.Tokens
 	if tokens > state.tokens {
 		periodTokens := float64(limits.GetFillRate()) * request.Period.Seconds()
@@ -90,7 +90,7 @@ func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Tim
 	return granted
 }
 
-func (s *bucket) fill(limits *rmpb.TokenLimitSettings, now time.Time) {
+func (s *bucket) refillTokens(limits *rmpb.TokenLimitSettings, now time.Time) {
 	if now.After(s.fillTime) {
 		s.tokens += float64(limits.GetFillRate()) * now.Sub(s.fillTime).Seconds()
 		s.fillTime = now

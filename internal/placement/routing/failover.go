@@ -31,7 +31,7 @@ type failureDetector struct {
 //
 // heartbeatAge never exceeds the time since the value was first read, which is what
 // makes a revocation safe. It is less where the store was unavailable, so that
-// an outage deposes nobody.
+// a store outage revokes no fence.
 type observation struct {
 	adapter      *topology.Adapter
 	heartbeat    []byte
@@ -67,7 +67,7 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 	d.publishSuspects()
 	healthy := d.listSuccessors()
 	if len(healthy) == 0 {
-		// Nobody could take the regions, so a revocation would only add delay.
+		// No adapter could take the regions, so a revocation would only add delay.
 		return nil
 	}
 	delayFactor := 1

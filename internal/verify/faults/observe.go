@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -129,7 +128,7 @@ func (s *suite) waitForTakeover(ctx context.Context, node *launcher.Node) bool {
 		err := queryPlacement(ctx, s.cluster.GetNodes(launcher.RolePlacement)[0], "stores", &reply)
 		for _, store := range reply.Stores {
 			if store.Store.Address == node.Address && store.Status.LeaderCount > 0 {
-				return errors.New("the adapter still owns regions")
+				return fmt.Errorf("%s still owns %d regions", node.Name, store.Status.LeaderCount)
 			}
 		}
 		return err

@@ -28,8 +28,8 @@ func (c *Checker) holdSafePoint(ctx context.Context) {
 	defer update(0, 0)
 	for delay := min(time.Second, interval); clock.Sleep(ctx, delay) == nil; delay = interval {
 		safePoint := c.timestamps.getFloor().issued
-		for lane := range c.rounds {
-			if r := c.rounds[lane].Load(); r != nil {
+		for worker := range c.rounds {
+			if r := c.rounds[worker].Load(); r != nil {
 				r.mutex.Lock()
 				for startTS := range r.transactions {
 					safePoint = min(safePoint, startTS)
@@ -45,7 +45,7 @@ func (c *Checker) holdSafePoint(ctx context.Context) {
 
 // disruptRegions splits and moves the regions of the running rounds.
 func (c *Checker) disruptRegions(ctx context.Context) {
-	random := rand.New(rand.NewPCG(c.config.Seed, maxLaneCount))
+	random := rand.New(rand.NewPCG(c.config.Seed, maxWorkerCount))
 	httpClient := c.config.Security.NewHTTPClient(operationTimeout)
 	defer httpClient.CloseIdleConnections()
 	for clock.Sleep(ctx, c.config.DisruptionInterval) == nil {
@@ -80,7 +80,7 @@ func (c *Checker) moveRegion(ctx context.Context, httpClient *http.Client, key [
 		}
 	}
 	if len(storeIDs) == 0 {
-		return errors.New("the region has no follower")
+		return fmt.Errorf("region %d has no follower", region.Meta.Id)
 	}
 	body := fmt.Appendf(nil, `{"name":"transfer-leader","region_id":%d,"to_store_id":%d}`, region.Meta.Id, choose(random, storeIDs...))
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, placement.GetLeaderURL()+"/pd/api/v1/operators", bytes.NewReader(body))

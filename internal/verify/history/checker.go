@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	clientCount  = 3
-	sessionCount = 4
-	maxLaneCount = 256
+	clientCount    = 3
+	sessionCount   = 4
+	maxWorkerCount = 256
 	// A round starts transactions for roundDuration, and at most roundTransactionCount for each session.
 	roundDuration         = time.Second
 	roundTransactionCount = 20
@@ -42,8 +42,8 @@ type Config struct {
 	Security    transport.Security
 	// Connect, if set, opens each client in place of a connection to PDAddresses.
 	Connect func(context.Context) (*tikv.KVStore, error)
-	// LaneCount is the number of rounds that run at the same time.
-	LaneCount int
+	// WorkerCount is the number of rounds that run at the same time.
+	WorkerCount int
 	// DisruptionInterval, if positive, is the time between splits or moves of the rounds' regions.
 	DisruptionInterval time.Duration
 	Seed               uint64
@@ -54,9 +54,10 @@ type Config struct {
 	// UsesReplicaReads makes some reads follower reads or stale reads.
 	UsesReplicaReads bool
 	// AllowsMemoryLocks accepts a read that reports the unwritten lock of a prewrite in progress, as
-	// TiKV does. It is off because it also hides a lock that outlives its removal; see journal/fault-testing.md.
+	// TiKV does. It is off because it also hides a lock that outlives its removal. Turn it on only
+	// to check TiKV. See journal/fault-testing.md.
 	AllowsMemoryLocks bool
-	// RetainedRoundCount is how many later rounds a lane runs before it reads a round's data again and deletes it.
+	// RetainedRoundCount is how many later rounds a worker runs before it reads a round's data again and deletes it.
 	RetainedRoundCount int
 	// SafePointMargin is how far the run's service safe point stays below its oldest running round.
 	SafePointMargin time.Duration
@@ -65,7 +66,7 @@ type Config struct {
 // NewConfig returns the defaults, with a new seed.
 func NewConfig() Config {
 	return Config{
-		LaneCount: 3, DisruptionInterval: 250 * time.Millisecond, Seed: uint64(rand.Uint32()),
+		WorkerCount: 3, DisruptionInterval: 250 * time.Millisecond, Seed: uint64(rand.Uint32()),
 		RetainedRoundCount: 64, SafePointMargin: 10 * time.Second,
 	}
 }
@@ -77,11 +78,11 @@ type Checker struct {
 	timestamps timestampChecker
 	// keyPrefix is unique to this run.
 	keyPrefix string
-	// rounds holds the current round of each lane.
+	// rounds holds the current round of each worker.
 	rounds []atomic.Pointer[round]
 
-	stopLanes, stopBackground context.CancelFunc
-	lanes, background         sync.WaitGroup
+	stopWorkers, stopBackground context.CancelFunc
+	workers, background         sync.WaitGroup
 
 	mutex  sync.Mutex
 	report Report
@@ -89,23 +90,23 @@ type Checker struct {
 
 // Start connects and starts the transactions. ctx only bounds the start.
 func Start(ctx context.Context, config Config) (*Checker, error) {
-	if config.LaneCount < 1 || config.LaneCount > maxLaneCount {
-		return nil, fmt.Errorf("--lanes is %d, expected 1 to %d", config.LaneCount, maxLaneCount)
+	if config.WorkerCount < 1 || config.WorkerCount > maxWorkerCount {
+		return nil, fmt.Errorf("--workers is %d, expected 1 to %d", config.WorkerCount, maxWorkerCount)
 	}
 	if config.Connect == nil {
 		config.Connect = func(ctx context.Context) (*tikv.KVStore, error) { return frontend.Connect(ctx, config.PDAddresses) }
 	}
-	c := &Checker{config: config, keyPrefix: fmt.Sprintf("history/%016x/", rand.Uint64()), rounds: make([]atomic.Pointer[round], config.LaneCount)}
+	c := &Checker{config: config, keyPrefix: fmt.Sprintf("history/%016x/", rand.Uint64()), rounds: make([]atomic.Pointer[round], config.WorkerCount)}
 	c.report = Report{Seed: config.Seed, CommitsByProtocol: map[string]int64{}}
 	var err error
 	if c.clients, err = frontend.OpenPool(ctx, clientCount, c.connect); err != nil {
 		return nil, err
 	}
-	var laneContext, backgroundContext context.Context
-	laneContext, c.stopLanes = context.WithCancel(context.Background())
+	var workerContext, backgroundContext context.Context
+	workerContext, c.stopWorkers = context.WithCancel(context.Background())
 	backgroundContext, c.stopBackground = context.WithCancel(context.Background())
-	for lane := range config.LaneCount {
-		c.lanes.Go(func() { c.runLane(laneContext, lane) })
+	for worker := range config.WorkerCount {
+		c.workers.Go(func() { c.runWorker(workerContext, worker) })
 	}
 	for _, client := range c.clients {
 		c.background.Go(func() { c.probeTimestamps(backgroundContext, client.Store) })
@@ -132,8 +133,8 @@ func (c *Checker) connect(ctx context.Context) (*tikv.KVStore, error) {
 
 // Stop finishes the running rounds, reads back the retained ones and returns the result.
 func (c *Checker) Stop() Report {
-	c.stopLanes()
-	c.lanes.Wait()
+	c.stopWorkers()
+	c.workers.Wait()
 	c.stopBackground()
 	c.background.Wait()
 	c.clients.Close()
@@ -149,8 +150,8 @@ func (c *Checker) GetReport() Report {
 
 // ListActiveKeys returns the keys of the running rounds.
 func (c *Checker) ListActiveKeys() (keys []string) {
-	for lane := range c.rounds {
-		if r := c.rounds[lane].Load(); r != nil {
+	for worker := range c.rounds {
+		if r := c.rounds[worker].Load(); r != nil {
 			keys = append(keys, r.keys...)
 		}
 	}
@@ -182,15 +183,15 @@ func (c *Checker) recordFailure(err error) {
 	})
 }
 
-// runLane runs one round after another until ctx ends.
-func (c *Checker) runLane(ctx context.Context, lane int) {
-	random := rand.New(rand.NewPCG(c.config.Seed, uint64(lane)))
-	store := c.clients.Get(lane).Store
+// runWorker runs one round after another until ctx ends.
+func (c *Checker) runWorker(ctx context.Context, worker int) {
+	random := rand.New(rand.NewPCG(c.config.Seed, uint64(worker)))
+	store := c.clients.Get(worker).Store
 	var digests []digest
 	for index := 0; ctx.Err() == nil; index++ {
-		r := newRound(fmt.Sprintf("%s%03d/%08d/", c.keyPrefix, lane, index))
+		r := newRound(fmt.Sprintf("%s%03d/%08d/", c.keyPrefix, worker, index))
 		r.allowsMemoryLocks = c.config.AllowsMemoryLocks
-		c.rounds[lane].Store(r)
+		c.rounds[worker].Store(r)
 		c.runSessions(ctx, r, random)
 		if err := retry(func() error { return c.seal(store, r) }); err != nil {
 			c.recordFailure(fmt.Errorf("seal round %s: %w", r.prefix, err))

@@ -57,8 +57,8 @@ func (c *recordingClient) SendRequest(ctx context.Context, address string, reque
 // findRound returns the running round that request belongs to, or nil.
 func (c *Checker) findRound(request any) *round {
 	keys, startTS, isRecorded := describeRequest(request)
-	for lane := 0; isRecorded && lane < len(c.rounds); lane++ {
-		r := c.rounds[lane].Load()
+	for worker := 0; isRecorded && worker < len(c.rounds); worker++ {
+		r := c.rounds[worker].Load()
 		if r == nil {
 			continue
 		}

@@ -35,9 +35,9 @@ type settings struct {
 	losesReplies     bool
 	usesReplicaReads bool
 
-	// laneCount is the number of concurrent rounds of the history checker.
-	laneCount  int
-	tableCount int
+	// historyWorkerCount is the number of concurrent rounds of the history checker.
+	historyWorkerCount int
+	tableCount         int
 	// maxTableThinkTime bounds the pause between two operations of a table's writer or reader.
 	maxTableThinkTime time.Duration
 
@@ -57,7 +57,7 @@ func drawSettings(random *rand.Rand) settings {
 		unaryProbability:       choose(random, 0, 0, 0.2, 1),
 		losesReplies:           random.IntN(4) == 0,
 		usesReplicaReads:       random.IntN(2) == 0,
-		laneCount:              choose(random, 1, 1, 2),
+		historyWorkerCount:     choose(random, 1, 1, 2),
 		tableCount:             choose(random, 0, 1, 1, 2),
 		maxTableThinkTime:      choose(random, 50*ms, 200*ms),
 	}

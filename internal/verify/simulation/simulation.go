@@ -114,7 +114,7 @@ func (s *simulation) startClients(seed uint64, historyDirectory string) {
 		s.tables = append(s.tables, table)
 	}
 	s.checker, err = history.Start(context.Background(), history.Config{
-		Connect: s.cluster.connectClient, Seed: seed, LaneCount: s.settings.laneCount, OutputDirectory: historyDirectory,
+		Connect: s.cluster.connectClient, Seed: seed, WorkerCount: s.settings.historyWorkerCount, OutputDirectory: historyDirectory,
 		RetainedRoundCount: 3, SafePointMargin: gcLifetime, UsesReplicaReads: s.settings.usesReplicaReads,
 		LosesReplies: func() bool { return s.settings.losesReplies && s.cluster.hasStoreFaults.Load() },
 	})

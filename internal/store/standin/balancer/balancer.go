@@ -4,7 +4,7 @@ package balancer
 
 import (
 	"cmp"
-	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -27,14 +27,14 @@ type Config struct {
 	// ShardLoad is the load, in operations a second, below which no shard is split
 	// or moved because of load.
 	ShardLoad float64
-	// RepairDelay is the silence after which a node's shards are rebuilt elsewhere.
+	// RepairDelay is the time without a report after which a node's shards are rebuilt elsewhere.
 	RepairDelay time.Duration
 }
 
 const (
-	// liveTimeout is the silence after which a node gets no new shards and does not count for lag.
+	// liveTimeout is the time without a report after which a node gets no new shards and does not count for lag.
 	liveTimeout = 1500 * time.Millisecond
-	// catchUpLag is the lag above which a replica is recovering and delays nobody by itself.
+	// catchUpLag is the lag above which a replica is recovering and does not by itself delay commits.
 	catchUpLag = 3 * kv.VersionsPerSecond
 )
 
@@ -95,10 +95,10 @@ func (b *Balancer) Exclude(clusterMap *protocol.ClusterMap, request protocol.Exc
 		}
 	}
 	if !isFound {
-		return nil, errors.New("no storage node has this address")
+		return nil, fmt.Errorf("no storage node has the address %s", request.Address)
 	}
 	if request.IsExcluded && next.CountFailureDomains() < protocol.ReplicaCount {
-		return nil, errors.New("fewer than three failure domains would remain")
+		return nil, fmt.Errorf("excluding %s would leave %d failure domains, expected at least %d", request.Address, next.CountFailureDomains(), protocol.ReplicaCount)
 	}
 	return next, nil
 }

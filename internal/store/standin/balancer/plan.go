@@ -143,7 +143,7 @@ func (p *plan) createFirstShard() {
 	p.shards, p.next.MinWriteEpoch, p.isChanged = []*shardView{shard}, p.next.Epoch, true
 }
 
-// removeLostNodes forgets silent nodes that hold nothing.
+// removeLostNodes removes the nodes that have stopped reporting and hold no shard.
 func (p *plan) removeLostNodes() {
 	count := len(p.next.Nodes)
 	p.next.Nodes = slices.DeleteFunc(p.next.Nodes, func(node protocol.StorageNode) bool {

@@ -16,7 +16,7 @@ import (
 
 var throttleBackoff = retry.Backoff{InitialDelay: 2 * time.Millisecond, MaxDelay: 50 * time.Millisecond}
 
-// bulkCommitBytes is the encoded size above which a commit uses a bulk lane.
+// bulkCommitBytes is the encoded size above which a commit uses a bulk connection.
 const bulkCommitBytes = 256 << 10
 
 // commitEncoder holds the reusable buffers of one commit.
@@ -54,7 +54,7 @@ func (db *DB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error)
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
-		version, err := db.sendCommit(ctx, view.Leader.Lanes[db.chooseLane(commit.Priority, len(encoder.payload))], encoder.payload)
+		version, err := db.sendCommit(ctx, view.Leader.Endpoints[db.chooseConnection(commit.Priority, len(encoder.payload))], encoder.payload)
 		switch {
 		case errors.Is(err, protocol.ErrNotLeader), errors.Is(err, protocol.ErrStaleMap):
 			db.waitForRetry(ctx, view)
@@ -69,14 +69,14 @@ func (db *DB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error)
 	}
 }
 
-func (db *DB) chooseLane(priority kv.Priority, byteCount int) discovery.Lane {
+func (db *DB) chooseConnection(priority kv.Priority, byteCount int) discovery.ConnectionIndex {
 	switch {
 	case priority == kv.PriorityBatch || byteCount > bulkCommitBytes:
-		return discovery.LaneFirstBulk + discovery.Lane(db.bulkCount.Add(1)%discovery.BulkLaneCount)
+		return discovery.FirstBulkConnection + discovery.ConnectionIndex(db.bulkCount.Add(1)%discovery.BulkConnectionCount)
 	case priority == kv.PriorityImmediate:
-		return discovery.LaneControl
+		return discovery.ControlConnection
 	}
-	return discovery.LaneDefault
+	return discovery.DefaultConnection
 }
 
 // sendCommit reports a request that was never sent as protocol.ErrNotLeader.

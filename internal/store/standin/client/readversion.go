@@ -74,9 +74,9 @@ func (db *DB) runReadVersionRounds(queue *readVersionQueue, priority kv.Priority
 
 // requestReadVersion retries until the DB is closed.
 func (db *DB) requestReadVersion(priority kv.Priority) (kv.Version, error) {
-	lane := discovery.LaneDefault
+	connectionIndex := discovery.DefaultConnection
 	if priority == kv.PriorityImmediate {
-		lane = discovery.LaneControl
+		connectionIndex = discovery.ControlConnection
 	}
 	for {
 		view, err := db.waitForShards(db.ctx)
@@ -84,7 +84,7 @@ func (db *DB) requestReadVersion(priority kv.Priority) (kv.Version, error) {
 			return 0, err
 		}
 		var version kv.Version
-		reply, err := view.Leader.Lanes[lane].Call(db.ctx, protocol.KindGetReadVersion, []byte{byte(priority)})
+		reply, err := view.Leader.Endpoints[connectionIndex].Call(db.ctx, protocol.KindGetReadVersion, []byte{byte(priority)})
 		if err == nil {
 			version, err = db.decodeVersionReply(reply)
 		}

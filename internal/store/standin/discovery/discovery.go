@@ -22,29 +22,29 @@ const (
 	minPollInterval = 2 * time.Millisecond
 	// searchInterval separates polls while no leader answers.
 	searchInterval = 20 * time.Millisecond
-	// hedgeDelay is the silence of the leader after which all members are asked.
+	// hedgeDelay is how long a poll waits for the leader before it asks all members.
 	hedgeDelay  = 100 * time.Millisecond
 	pollTimeout = 5 * time.Second
 	logInterval = 10 * time.Second
 )
 
-// Lane selects one of the connections to the leader, so that a large commit does
+// ConnectionIndex selects one of the connections to the leader, so that a large commit does
 // not delay a small request.
-type Lane int
+type ConnectionIndex int
 
-// Lanes of a Leader. The bulk lanes follow LaneFirstBulk.
+// Indexes of Leader.Endpoints. The other bulk connections follow FirstBulkConnection.
 const (
-	LaneDefault Lane = iota
-	LaneControl
-	LaneFirstBulk
-	BulkLaneCount = 3
-	laneCount     = int(LaneFirstBulk) + BulkLaneCount
+	DefaultConnection ConnectionIndex = iota
+	ControlConnection
+	FirstBulkConnection
+	BulkConnectionCount = 3
+	connectionCount     = int(FirstBulkConnection) + BulkConnectionCount
 )
 
 // Leader is the log leader. Its connections close when another one is found.
 type Leader struct {
-	Address string
-	Lanes   [laneCount]*wire.Endpoint
+	Address   string
+	Endpoints [connectionCount]*wire.Endpoint
 }
 
 // View is an immutable snapshot of what is known.
@@ -125,7 +125,7 @@ func (t *Tracker) CallLeader(ctx context.Context, kind wire.Kind, request, respo
 	if leader == nil {
 		return protocol.ErrNotLeader
 	}
-	return protocol.CallJSON(ctx, leader.Lanes[LaneControl], kind, request, response)
+	return protocol.CallJSON(ctx, leader.Endpoints[ControlConnection], kind, request, response)
 }
 
 // Close stops polling and closes all connections.
@@ -255,15 +255,15 @@ func (t *Tracker) applyAnswer(received answer) (err error) {
 
 func (t *Tracker) newLeader(address string) *Leader {
 	leader := &Leader{Address: address}
-	for lane := range leader.Lanes {
-		leader.Lanes[lane] = wire.NewEndpoint(t.dial, address)
+	for index := range leader.Endpoints {
+		leader.Endpoints[index] = wire.NewEndpoint(t.dial, address)
 	}
 	return leader
 }
 
 func (l *Leader) close() {
 	if l != nil {
-		for _, endpoint := range l.Lanes {
+		for _, endpoint := range l.Endpoints {
 			endpoint.Close()
 		}
 	}

@@ -2,7 +2,6 @@ package log
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -40,7 +39,7 @@ const (
 	warningInterval = 5 * time.Second
 )
 
-func (p pressure) delays(priority kv.Priority) bool {
+func (p pressure) isDelayed(priority kv.Priority) bool {
 	return p >= pressureBatch && priority == kv.PriorityBatch || p == pressureDefault && priority != kv.PriorityImmediate
 }
 
@@ -173,7 +172,7 @@ func (n *Node) receiveReport(report protocol.Report) (protocol.ReportResponse, e
 		return response, nil
 	}
 	if report.Node.Address == "" || report.Node.FailureDomain == "" {
-		return response, errors.New("storage node has no address or failure domain")
+		return response, fmt.Errorf("storage node reports the address %q and the failure domain %q, expected both to be set", report.Node.Address, report.Node.FailureDomain)
 	}
 	id, next := leader.balancer.Register(leader.clusterMap, report.Node)
 	if next != nil {

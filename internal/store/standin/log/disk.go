@@ -30,12 +30,12 @@ func (d *diskLimiter) refill(writableBytes int64, isLimited bool, now time.Time)
 	d.lastRefillTime = now
 }
 
-func (d *diskLimiter) delays(priority kv.Priority) bool {
+func (d *diskLimiter) isDelayed(priority kv.Priority) bool {
 	return d.isLimited && d.budgetBytes <= 0 && priority != kv.PriorityImmediate
 }
 
-// charge exempts immediate commits, so that lease renewals cannot starve the others.
-func (d *diskLimiter) charge(byteCount int, priority kv.Priority) {
+// chargeBudget exempts immediate commits, so that lease renewals cannot starve the others.
+func (d *diskLimiter) chargeBudget(byteCount int, priority kv.Priority) {
 	if d.isLimited && priority != kv.PriorityImmediate {
 		d.budgetBytes -= float64(byteCount)
 	}

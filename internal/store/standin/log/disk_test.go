@@ -16,8 +16,8 @@ func TestDiskLimiterNeverAdmitsMoreThanTheWritableBytes(t *testing.T) {
 	runFor := func(duration time.Duration) {
 		for endTime := now.Add(duration); now.Before(endTime); now = now.Add(tickInterval) {
 			limiter.refill(max(writableBytes, 0), true, now)
-			for ; !limiter.delays(kv.PriorityDefault); writableBytes -= commitBytes {
-				limiter.charge(commitBytes, kv.PriorityDefault)
+			for ; !limiter.isDelayed(kv.PriorityDefault); writableBytes -= commitBytes {
+				limiter.chargeBudget(commitBytes, kv.PriorityDefault)
 			}
 		}
 	}
@@ -25,8 +25,8 @@ func TestDiskLimiterNeverAdmitsMoreThanTheWritableBytes(t *testing.T) {
 	require.InEpsilon(t, 0.37*initialBytes, writableBytes, 0.05)
 	runFor(20 * diskFillTime)
 	require.GreaterOrEqual(t, writableBytes, int64(-commitBytes))
-	require.True(t, limiter.delays(kv.PriorityBatch))
-	require.False(t, limiter.delays(kv.PriorityImmediate))
+	require.True(t, limiter.isDelayed(kv.PriorityBatch))
+	require.False(t, limiter.isDelayed(kv.PriorityImmediate))
 	limiter.refill(0, false, now)
-	require.False(t, limiter.delays(kv.PriorityBatch))
+	require.False(t, limiter.isDelayed(kv.PriorityBatch))
 }

@@ -92,10 +92,10 @@ func (n *Node) checkLeadership() {
 	n.leader = nil
 	slog.Info("log node no longer leads", "address", n.config.Address, "term", leader.term)
 	for _, commit := range leader.commits {
-		n.reply(commit.caller, protocol.StatusUnknownResult, nil)
+		n.sendReply(commit.caller, protocol.StatusUnknownResult, nil)
 	}
 	for _, read := range append(leader.queuedReads, leader.confirmingReads...) {
-		n.reply(read, protocol.StatusNotLeader, nil)
+		n.sendReply(read, protocol.StatusNotLeader, nil)
 	}
 }
 
@@ -107,7 +107,7 @@ func (n *Node) getServingLeader() *leaderState {
 	return n.leader
 }
 
-func (n *Node) reply(destination caller, status wire.Kind, payload []byte) {
+func (n *Node) sendReply(destination caller, status wire.Kind, payload []byte) {
 	destination.conn.Enqueue(status, destination.requestID, payload)
 	n.markDirty(destination.conn)
 }
@@ -175,7 +175,7 @@ func (n *Node) startCommit(destination caller, request *protocol.CommitRequest) 
 		return protocol.StatusFutureVersion
 	case leader.conflicts.isTooOld(request.ReadVersion, version):
 		return protocol.StatusTooOld
-	case n.getPressure().delays(request.Priority), leader.diskLimiter.delays(request.Priority):
+	case n.getPressure().isDelayed(request.Priority), leader.diskLimiter.isDelayed(request.Priority):
 		return protocol.StatusThrottled
 	case leader.conflicts.hasConflict(request.ReadConflicts, request.ReadVersion):
 		return protocol.StatusConflict
@@ -185,7 +185,7 @@ func (n *Node) startCommit(destination caller, request *protocol.CommitRequest) 
 	leader.commits = append(leader.commits, pendingCommit{destination, version, len(request.Entry)})
 	leader.uncommittedBytes += len(request.Entry)
 	leader.offeredBytes += int64(len(request.Entry) + request.StagedBytes)
-	leader.diskLimiter.charge(len(request.Entry)+request.StagedBytes, request.Priority)
+	leader.diskLimiter.chargeBudget(len(request.Entry)+request.StagedBytes, request.Priority)
 	return protocol.StatusOK
 }
 
@@ -196,7 +196,7 @@ func (n *Node) acknowledgeCommits() {
 			break
 		}
 		var payload [8]byte
-		n.reply(commit.caller, protocol.StatusOK, protocol.AppendVersion(payload[:0], commit.version))
+		n.sendReply(commit.caller, protocol.StatusOK, protocol.AppendVersion(payload[:0], commit.version))
 		leader.uncommittedBytes -= commit.byteCount
 		count++
 	}
@@ -210,7 +210,7 @@ func (n *Node) startReadVersion(destination caller, priority kv.Priority) wire.K
 	if leader == nil {
 		return protocol.StatusNotLeader
 	}
-	if n.getPressure().delays(priority) {
+	if n.getPressure().isDelayed(priority) {
 		return protocol.StatusThrottled
 	}
 	leader.queuedReads = append(leader.queuedReads, destination)
@@ -228,7 +228,7 @@ func (n *Node) answerReadVersions(states []raft.ReadState) {
 		}
 		payload := protocol.AppendVersion(nil, n.applied.Version)
 		for _, read := range leader.confirmingReads {
-			n.reply(read, protocol.StatusOK, payload)
+			n.sendReply(read, protocol.StatusOK, payload)
 		}
 		readVersionCount.Add(float64(len(leader.confirmingReads)))
 		leader.confirmingReads = leader.confirmingReads[:0]

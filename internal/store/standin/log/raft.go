@@ -46,8 +46,8 @@ func (n *Node) newRawNode() (*raft.RawNode, error) {
 	})
 }
 
-// step passes a message to Raft, whose errors only say that it was dropped.
-func (n *Node) step(message *raftpb.Message) { _ = n.raft.Step(*message) }
+// stepRaft passes a message to Raft, whose errors only say that it was dropped.
+func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raft.Step(*message) }
 
 // processReady acts on all of Raft's pending output.
 func (n *Node) processReady() {
@@ -82,13 +82,13 @@ func (n *Node) processReady() {
 func (n *Node) acknowledgeApply(message *raftpb.Message) {
 	response := &message.Responses[0]
 	if n.raft.BasicStatus().Commit <= response.Entries[len(response.Entries)-1].Index {
-		n.step(response)
+		n.stepRaft(response)
 		return
 	}
 	n.Tasks.Go(func() {
 		n.mutex.Lock()
 		defer n.unlockAndFlush()
-		n.step(response)
+		n.stepRaft(response)
 	})
 }
 
@@ -133,7 +133,7 @@ func (n *Node) appendToStore(message *raftpb.Message) {
 		n.store.appendEntries(message.Entries)
 	}
 	if last := len(request.responses) - 1; last >= 0 && request.responses[last].Type == raftpb.MsgStorageAppendResp {
-		n.step(&request.responses[last])
+		n.stepRaft(&request.responses[last])
 		request.responses = request.responses[:last]
 	}
 	if len(request.entries) > 0 || len(request.responses) > 0 || request.checkpoint != nil || request.hardState.Term != 0 {
@@ -144,7 +144,7 @@ func (n *Node) appendToStore(message *raftpb.Message) {
 // deliverMessage routes a response whose state is now durable.
 func (n *Node) deliverMessage(message *raftpb.Message) {
 	if message.To == n.getRaftID() {
-		n.step(message)
+		n.stepRaft(message)
 	} else {
 		n.sendMessage(message)
 	}
@@ -192,7 +192,7 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	}
 	n.peers[message.From-1].lastMessageTime = time.Now()
 	n.hasHeartbeatResponse = n.hasHeartbeatResponse || message.Type == raftpb.MsgHeartbeatResp
-	n.step(message)
+	n.stepRaft(message)
 }
 
 // applyEntries applies committed entries. Storage nodes hear of them before the

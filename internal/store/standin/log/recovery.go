@@ -90,7 +90,7 @@ func (n *Node) pollPeers() (states []protocol.RecoveryState, err error) {
 		states = append(states, state)
 	}
 	if err == nil && states[0].MemberIndex == states[1].MemberIndex {
-		err = errors.New("both peer addresses lead to the same node")
+		err = fmt.Errorf("both peer addresses lead to the same node, member %d", states[0].MemberIndex)
 	}
 	return states, err
 }
@@ -160,7 +160,7 @@ func (n *Node) hasLostAcknowledgedEntries(state protocol.RecoveryState) bool {
 // a follower's match index within a term.
 func (n *Node) restartTerm(peerID uint64) {
 	term := n.raft.BasicStatus().Term + 1
-	n.step(&raftpb.Message{Type: raftpb.MsgAppResp, From: peerID, To: n.getRaftID(), Term: term})
-	n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow, From: peerID, To: n.getRaftID(), Term: term})
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: peerID, To: n.getRaftID(), Term: term})
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow, From: peerID, To: n.getRaftID(), Term: term})
 	n.processReady()
 }

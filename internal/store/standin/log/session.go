@@ -116,7 +116,7 @@ func (s *session) handleRaftMessage(frame wire.Frame) error {
 		return nil
 	}
 	if s.id < node.peers[message.From-1].minSessionID {
-		return errors.New("peer has restarted since it opened this connection")
+		return fmt.Errorf("member %d has restarted since it opened session %d", message.From-1, s.id)
 	}
 	node.receiveMessage(&message)
 	return nil

@@ -60,8 +60,8 @@ func (s *diskState) getMissing() rangeSet {
 	return s.Assigned.subtract(getReadable(s.Held, s.Assigned))
 }
 
-// advance returns the state after Pebble has received the mutations through next.
-func (s *diskState) advance(next logState) *diskState {
+// advanceTo returns the state after Pebble has received the mutations through next.
+func (s *diskState) advanceTo(next logState) *diskState {
 	held := getReadable(s.Held, next.Assigned)
 	for _, copied := range s.Held {
 		if copied.Version > next.Version {

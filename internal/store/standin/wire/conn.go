@@ -115,8 +115,8 @@ func readFrame(reader *bufio.Reader) (Frame, error) {
 	if _, err := io.ReadFull(reader, frame.Payload); err != nil {
 		return Frame{}, err
 	}
-	if crc32.Update(checksum, castagnoli, frame.Payload) != expected {
-		return Frame{}, errors.New("frame fails its checksum")
+	if actual := crc32.Update(checksum, castagnoli, frame.Payload); actual != expected {
+		return Frame{}, fmt.Errorf("frame %d of %d bytes has checksum %08x, expected %08x", frame.ID, length, actual, expected)
 	}
 	return frame, nil
 }

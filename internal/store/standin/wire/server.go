@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -71,7 +72,7 @@ func serveConn(conn *Conn, handler Handler) error {
 		return ignoreDisconnect(err)
 	}
 	if string(received) != preamble {
-		return errors.New("peer does not use version 1 of the stand-in store protocol")
+		return fmt.Errorf("peer does not use version 1 of the stand-in store protocol: it sent %q, expected %q", received, preamble)
 	}
 	for {
 		frame, err := conn.ReadFrame()
