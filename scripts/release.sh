@@ -27,7 +27,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 mkdir "$staging_directory/$name"
 CGO_ENABLED=$([ -n "${TAGS:-}" ] && echo 1 || echo 0) go build -trimpath -tags "${TAGS:-}" \
   -ldflags "-X main.version=$version" -o "$staging_directory/$name/kvbridge" ./cmd/kvbridge
-cp -R ./*.md docs journal deploy "$staging_directory/$name"
+xargs cp -R -t "$staging_directory/$name" <scripts/archive-contents.txt
 tar -C "$staging_directory" --owner=0 --group=0 -czf "$output_directory/$name.tar.gz" "$name"
 (cd "$output_directory" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
 echo "$output_directory/$name.tar.gz"
