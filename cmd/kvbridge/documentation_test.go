@@ -41,3 +41,10 @@ func TestDocumentedCommandsAndFlagsExist(t *testing.T) {
 	}
 	require.Greater(t, invocationCount, len(pages))
 }
+
+func TestEveryCommandHasAHelpGroup(t *testing.T) {
+	assignHelpGroups(rootCommand)
+	for _, command := range rootCommand.Commands() {
+		assert.Equal(t, command.Name() == "version", command.GroupID == "", command.Name())
+	}
+}

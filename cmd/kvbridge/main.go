@@ -36,6 +36,7 @@ func main() {
 	// Restoring the default handlers lets a second signal end a slow shutdown.
 	context.AfterFunc(ctx, stop)
 	rootCommand.Version = getVersion()
+	assignHelpGroups(rootCommand)
 	addUsageToArgumentErrors(rootCommand)
 	if command, err := rootCommand.ExecuteContextC(ctx); err != nil {
 		if err != errReported { //nolint:errorlint // a wrapper adds text that must be printed
