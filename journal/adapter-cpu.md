@@ -28,3 +28,7 @@ All figures are from one 32-vCPU virtual machine with 1 or 2 million rows and 4 
 | 32 MiB/s | 7.0, 7.0, 7.5 | 114, 76, 411 |
 
 The third pair had high host steal. Neither setting meets both goals, 5 s and 50 ms. A window has since replaced the limit; see [bulk-work.md](bulk-work.md).
+
+## An idle cluster
+
+A local cluster of twelve processes uses 0.76 cores when idle: 0.04 for each adapter, 0.05 to 0.09 for each placement member and storage node, and 0.06 to 0.13 for each log node (`/proc/PID/task/*/schedstat` over 10 s, at a load average of 65). The guess was one fast poller. Execution traces show none: the fastest timers run 20 to 40 times a second, and each process has about ten. Most are leases, heartbeats, Raft ticks and stall checks, whose periods set the failover times. They cause 1,100 to 2,700 thread wake-ups a second in each process, at about 35 µs each on this virtual machine. Nothing was changed: the few timers that could be stopped when idle are about a tenth of the total.

@@ -70,3 +70,5 @@ Those never rewrite the file, so one more, idle handle is opened from the file.
 
 `TestProcessFaults` ran twice, before and after the window was added, and passed both times. Commits stalled for 4.5 to 5.7 s
 after SIGKILL of a log or the master, and 17.2 to 19.7 s after SIGSTOP. Of the 50 unknown results, 16 had been applied.
+
+In the overload test, 90 s on 8 cores with three copies, the storage queue settles between 910 and 960 MB. With FoundationDB on one machine, a recovery took 4 to 6 s after a killed log or master process, and 17 to 20 s after a frozen one.

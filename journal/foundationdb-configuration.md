@@ -61,3 +61,8 @@ took 5.1 cores and 330 MB/s, and fell behind in the last seconds, for a reason t
 No run at 12,000/s was clean. `stock` ended with four lock wait timeouts in `bill`, probably because 2 million rows make the
 busiest account too hot. The `tuned` runs were stopped while they waited for their last transactions; the one whose progress was
 kept held the rate.
+
+## Load of the processes
+
+A storage process uses one core. At 12,000 `freight` transactions a second, six were each 44 to 96% busy, and one process with
+all stateless roles was 65% busy. The RocksDB engine wrote a quarter fewer bytes than Redwood with default settings, for 47% more storage CPU.

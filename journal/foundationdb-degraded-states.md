@@ -53,3 +53,17 @@ with 9. With 24 processes, 5 million rows took 92 s, and the rate rose only as s
 The roofline, from FoundationDB's source: a storage queue holds 5 s of writes at about 1 KB a mutation, so its 1,000 MB target
 allows about 120,000 keys a second for each team of three. At the import's 220 bytes a key that is 26 MB/s. 200 MB/s needs eight
 teams that are busy from the start, and a new database has one. Splitting shards before an import was not tried.
+
+## Latency with a machine down
+
+The following ran on 13 shared virtual machines of 8 cores: 3 log, 4 storage with 6 processes each, 1 stateless, 3 adapters,
+1 placement member and 1 load generator. It had the `stock` settings, 5 million rows and `freight` at 2,000 a second with
+garbage collection. No run had an error or a violation.
+
+| State | `freight` p50, p99 | Commit of a 200 MB transaction |
+|---|---|---|
+| Healthy, 2 minutes | 28, 148 ms | 13.1 to 14.4 s (3 transactions) |
+| One storage machine killed in maintenance mode, 10 minutes | 30, 155 ms | 10.2 to 14.0 s (15 transactions) |
+
+The import into that empty database ran at 25 MB/s. A new database is one shard on three storage processes, and FoundationDB
+takes minutes to spread it.

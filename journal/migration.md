@@ -51,3 +51,13 @@ A key in the target's data would make the clusters differ, and a local file ties
 - TiKV's change-data service treats every key that starts with `r` as a raw key, in any API version. Such keys arrived in two trials, so the reading of the source seemed wrong. They arrived only because decoding failed and the region was scanned again. A one-phase commit whose value ends in a zero byte decodes, and is dropped silently. `follow` now compares that range in each round.
 - `status` first listed locks with a `ScanLock` on every region. That counts as load, so polling `status` kept every region from being idle, and a balancing test never finished. Adapters now report which regions have locks.
 - Four of eight injected bugs survived the first tests. Each now has a test that fails on it.
+
+## The whole procedure under faults
+
+`test/migration`, when `cut-over` did not yet compare. These figures are from three runs on one shared 32-core machine at a load average of 80 to 240, so they say little about dedicated machines.
+
+| Quantity | To kvbridge | Back to TiKV |
+|---|---|---|
+| Write pause, less a last `compare` that the test adds | 2.2 to 3.8 s | 1.9 to 2.3 s |
+| Write pause with that `compare` | 3.2 to 8.6 s | 6.1 to 8.3 s |
+| `copy` of 200-byte entries, under load | 2.6 to 6.2 MiB/s | not needed |

@@ -68,3 +68,9 @@ An earlier run had failed at 2,000 a second on an overloaded machine. That did n
 | 8,000 | 6,903 | 11.7% | 5% |
 
 Low-priority jobs on the load generator's cores cut it to about 5,000 a second. In the run without them, the generator used all of its 11 cores for 14,000 a second before any restart, and the rate halved while storage nodes and adapters were restarted only 2 s apart. Whether a restarted storage node slows the cluster for longer than that was not separated from the noise.
+
+## Split keys on FoundationDB
+
+On separate machines, placement logged "no valid key found for split" about every 15 s. The cause was found by reading FoundationDB's source, not on that cluster. `getRangeSplitPoints` divides each shard by itself and adds the shard boundaries. Asked for halves of a region whose shards are each smaller than a half, it returns only the boundaries. Those are the shortest prefixes that separate two keys, so in the history and chunk tables they did not decode and were dropped: the region kept growing, and was tried again at each new size estimate. In the head table they decoded, but the first ones were taken, which split unevenly. The in-memory store and the stand-in return whole, evenly spaced keys, so no test saw it.
+
+`FindSplitKeys` now asks for 16 points a part, takes evenly spaced ones, and reads a truncated point as the prefix of a key. A region whose largest table belongs to a single key still has no split key, and is still logged.

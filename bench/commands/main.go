@@ -1,8 +1,35 @@
 // Command commands times every storage command through gRPC, unary and batched,
 // on a cluster of its own, and checks each answer against the reference model.
-// docs/command-latency.md describes the method.
 //
-//	go build -o bin/ ./cmd/kvbridge && go run ./bench/commands --binary bin/kvbridge
+//	go build -o bin/ ./cmd/kvbridge
+//	go run ./bench/commands                        # about two minutes; --run REGEXP selects cases
+//	go run ./bench/commands --fdb-cluster-file F   # an empty FoundationDB; build with -tags fdb
+//
+// # Method
+//
+// The cluster has replication and fsync, one adapter and one region. One command is sent
+// at a time, alternately as a unary call and on a BatchCommands stream: 200 times for one
+// key, 20 times for larger inputs. An error or a difference from the model ends the run.
+// Of a split's answer only the region count is checked.
+//
+// The data is 100,000 rows of 1 KB, 100 rows with 1,000 versions each, one value of 1 MiB
+// and about 30,000 locks. The adapter's cache is 32 MiB and each stand-in storage node's is
+// 16 MiB. The page cache and FoundationDB's cache hold everything. The inputs are:
+//
+//   - cached: keys that were just read;
+//   - cold: keys that exist and have left the adapter's cache;
+//   - new: keys without a committed version;
+//   - 1,000 versions: read at the newest version, or at the 500th for an old snapshot or transaction.
+//
+// It omits the coprocessor, and the commands that answer a constant or from a counter:
+// RawGetKeyTTL, RawCoprocessor, GetStoreSafeTS and GetHealthFeedback.
+//
+// # Output
+//
+// Each row has a command, its input, the median time as a unary call and in a batch, the
+// fastest and slowest time, and the adapter's store reads, queries and commits for one
+// command. The counts do not depend on the machine's load, but include the adapter's
+// background work during a long command.
 package main
 
 import (
