@@ -53,7 +53,7 @@ type nodeState struct {
 	shards map[string]protocol.ShardStatistics
 }
 
-// New returns a balancer that has heard from no node.
+// New returns a balancer without any node's report.
 func New(config Config, now time.Time) *Balancer {
 	config.ShardBytes = cmp.Or(config.ShardBytes, DefaultShardBytes)
 	config.ShardLoad = cmp.Or(config.ShardLoad, 4000)

@@ -14,11 +14,8 @@ import (
 	"github.com/parvane/kvbridge/internal/store/standin/wire"
 )
 
-const (
-	// retryInterval is the longest wait for a new view before a request is sent again.
-	retryInterval = 20 * time.Millisecond
-	// A throttled request is sent again after a delay that doubles within these bounds.
-)
+// retryInterval is the longest wait for a new view before a request is sent again.
+const retryInterval = 20 * time.Millisecond
 
 // Config describes how to reach the store.
 type Config struct {

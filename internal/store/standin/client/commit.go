@@ -14,6 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/standin/wire"
 )
 
+// throttleBackoff paces the resending of a commit that the log has refused with kv.ErrThrottled.
 var throttleBackoff = retry.Backoff{InitialDelay: 2 * time.Millisecond, MaxDelay: 50 * time.Millisecond}
 
 // bulkCommitBytes is the encoded size above which a commit uses a bulk connection.

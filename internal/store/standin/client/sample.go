@@ -52,7 +52,7 @@ func (db *DB) sampleRange(ctx context.Context, keys kv.Range, partBytes int64) (
 		err = protocol.CallJSON(callContext, node.bulkEndpoint, protocol.KindSample, request, &response)
 		cancel()
 		if err != nil {
-			// Otherwise each further shard of a silent node would cost a timeout.
+			// Otherwise each further shard of an unresponsive node would cost a timeout.
 			if ctx.Err() == nil && !errors.Is(err, protocol.ErrStaleMap) {
 				db.markSuspect(node)
 			}

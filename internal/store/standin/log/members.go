@@ -62,7 +62,7 @@ func (n *Node) connectPeers() {
 	}
 }
 
-// mergeMembers adopts replacements that this node has not heard of.
+// mergeMembers adopts replacements that identity.Members lacks.
 func (n *Node) mergeMembers(members protocol.Members) {
 	merged := n.identity.Members.Merge(members)
 	if merged == n.identity.Members {

@@ -195,8 +195,8 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	n.stepRaft(message)
 }
 
-// applyEntries applies committed entries. Storage nodes hear of them before the
-// clients do, because a client's next read waits for them.
+// applyEntries applies committed entries. It streams them to the storage nodes before it
+// answers the clients, because a client's next read waits for them.
 func (n *Node) applyEntries(entries []raftpb.Entry) {
 	n.checkLeadership()
 	truncationIndex := uint64(0)

@@ -26,7 +26,7 @@ const (
 	engineMonitorInterval = 500 * time.Millisecond
 )
 
-// engineState is what the node and Pebble's goroutines tell each other.
+// engineState holds the flags and counters that the node shares with Pebble's goroutines.
 type engineState struct {
 	compactions compactionScheduler
 	flushCount  atomic.Int64

@@ -87,7 +87,7 @@ func (n *Node) fetchRange(keys kv.Range, clusterMap *protocol.ClusterMap, shardI
 }
 
 // orderSources shuffles the replicas and puts last the one that a move replaces.
-// In a repair that one is silent, and each request to it would cost a timeout.
+// In a repair that one is unreachable, and each request to it would cost a timeout.
 func orderSources(shard protocol.Shard) []protocol.NodeID {
 	ids := shard.Replicas[:]
 	rand.Shuffle(len(ids), func(first, second int) { ids[first], ids[second] = ids[second], ids[first] })

@@ -18,7 +18,7 @@ const (
 	// maxStreamStallChecks checks is replaced by one from another log node.
 	streamCheckInterval  = 50 * time.Millisecond
 	maxStreamStallChecks = 8
-	// logProbeTimeout also bounds how long a silent log node delays the probe of a newly preferred one.
+	// logProbeTimeout also bounds how long an unresponsive log node delays the probe of a newly preferred one.
 	logProbeTimeout = 250 * time.Millisecond
 )
 
@@ -51,7 +51,7 @@ func findMemberIndex(members protocol.Members, address string) int {
 // selectNextAddress runs beside the stream from current. It returns the preferred
 // log node once that is up to date, or the member after current when ctx ends.
 // Half of the storage nodes prefer the same follower, so a change to one that is
-// silent or behind would stall all replicas of some shards.
+// unresponsive or behind would stall all replicas of some shards.
 func (s logSource) selectNextAddress(ctx context.Context, current string) string {
 	for clock.Sleep(ctx, streamCheckInterval) == nil {
 		if preferred := s.getPreferredAddress(); preferred != "" && preferred != current && s.isUpToDate(ctx, preferred) {
