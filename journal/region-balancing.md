@@ -71,6 +71,6 @@ Low-priority jobs on the load generator's cores cut it to about 5,000 a second. 
 
 ## Split keys on FoundationDB
 
-On separate machines, placement logged "no valid key found for split" about every 15 s. The cause was found by reading FoundationDB's source, not on that cluster. `getRangeSplitPoints` divides each shard by itself and adds the shard boundaries. Asked for halves of a region whose shards are each smaller than a half, it returns only the boundaries. Those are the shortest prefixes that separate two keys, so in the history and chunk tables they did not decode and were dropped: the region kept growing, and was tried again at each new size estimate. In the head table they decoded, but the first ones were taken, which split unevenly. The in-memory store and the stand-in return whole, evenly spaced keys, so no test saw it.
+On separate machines, placement logged "no valid key found for split" about every 15 s. That cluster was gone, so the cause comes from FoundationDB's source and a local reproduction. `getRangeSplitPoints` divides each shard by itself and adds the shard boundaries. Asked for halves of a region whose shards are each smaller than a half, it returns only the boundaries. Those are the shortest prefixes that separate two keys, so in the history and chunk tables they did not decode and were dropped: the region kept growing, and was tried again at each new size estimate. In the head table they decoded, but the first ones were taken, which split unevenly. The in-memory store and the stand-in return whole, evenly spaced keys, so no test saw it.
 
-`FindSplitKeys` now asks for 16 points a part, takes evenly spaced ones, and reads a truncated point as the prefix of a key. A region whose largest table belongs to a single key still has no split key, and is still logged.
+`FindSplitKeys` now asks for 16 points a part, takes evenly spaced ones, and reads a truncated point as the prefix of a key. On FoundationDB 7.4.11 with 400 MB in the history table, once its shards had split, the old request gave 22 points of which none decoded; the new one gave row 19,957 of 40,000. A region whose largest table belongs to a single key still has no split key, and is still logged.
