@@ -11,6 +11,7 @@ import (
 
 	"github.com/gogo/protobuf/proto"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/verify/pddouble/tikvtest"
@@ -51,14 +52,17 @@ var replacements = []struct {
 	pattern *regexp.Regexp
 	text    string
 }{
-	{regexp.MustCompile(`\[[\w/.-]+\.rs:\d+\]: `), ""},
 	{regexp.MustCompile(`(\b\w*id:?|\bconf_ver:|\bversion:|\bregion|\bmine|!=|\]) ?\d+`), "$1 N"},
 }
 
 // formatAnswer returns the text of a response without its execution details, or of a transport error.
 func formatAnswer(response proto.Message, err error) string {
 	if err != nil {
-		return "transport error " + status.Code(err).String()
+		text := "transport error " + status.Code(err).String()
+		if status.Code(err) == codes.InvalidArgument {
+			text += ": " + status.Convert(err).Message()
+		}
+		return text
 	}
 	for _, name := range []string{"ExecDetails", "ExecDetailsV2"} {
 		if field := reflect.ValueOf(response).Elem().FieldByName(name); field.IsValid() {

@@ -16,27 +16,31 @@ func init() {
 
 func compareContexts(s *session) {
 	edits := map[string]func(*kvrpcpb.Context){
-		"valid":         func(*kvrpcpb.Context) {},
-		"no context":    nil,
-		"empty context": func(c *kvrpcpb.Context) { c.Reset() },
-		"no region":     func(c *kvrpcpb.Context) { c.RegionId = 0 },
-		"other region":  func(c *kvrpcpb.Context) { c.RegionId = 1 << 50 },
-		"no peer":       func(c *kvrpcpb.Context) { c.Peer = nil },
-		"no peer id":    func(c *kvrpcpb.Context) { c.Peer.Id = 0 },
-		"no store id":   func(c *kvrpcpb.Context) { c.Peer.StoreId = 0 },
-		"other peer id": func(c *kvrpcpb.Context) { c.Peer.Id = s.follower.Id },
-		"other store":   func(c *kvrpcpb.Context) { c.Peer = s.follower },
-		"follower":      func(c *kvrpcpb.Context) { c.Peer = s.follower },
-		"no epoch":      func(c *kvrpcpb.Context) { c.RegionEpoch = nil },
-		"future epoch":  func(c *kvrpcpb.Context) { c.RegionEpoch.Version++ },
-		"no conf_ver":   func(c *kvrpcpb.Context) { c.RegionEpoch.ConfVer = 0 },
-		"old term":      func(c *kvrpcpb.Context) { c.Term = 1 },
-		"future term":   func(c *kvrpcpb.Context) { c.Term = 1000 },
-		"other cluster": func(c *kvrpcpb.Context) { c.ClusterId = 1 },
-		"API V1TTL":     func(c *kvrpcpb.Context) { c.ApiVersion = kvrpcpb.APIVersion_V1TTL },
-		"API V2":        func(c *kvrpcpb.Context) { c.ApiVersion = kvrpcpb.APIVersion_V2 },
-		"keyspace":      func(c *kvrpcpb.Context) { c.KeyspaceId = 7 },
-		"buckets":       func(c *kvrpcpb.Context) { c.BucketsVersion = 7 },
+		"valid":                   func(*kvrpcpb.Context) {},
+		"no context":              nil,
+		"empty context":           func(c *kvrpcpb.Context) { c.Reset() },
+		"no region":               func(c *kvrpcpb.Context) { c.RegionId = 0 },
+		"other region":            func(c *kvrpcpb.Context) { c.RegionId = 1 << 50 },
+		"no peer":                 func(c *kvrpcpb.Context) { c.Peer = nil },
+		"no peer id":              func(c *kvrpcpb.Context) { c.Peer.Id = 0 },
+		"no store id":             func(c *kvrpcpb.Context) { c.Peer.StoreId = 0 },
+		"other peer id":           func(c *kvrpcpb.Context) { c.Peer.Id = s.follower.Id },
+		"other store":             func(c *kvrpcpb.Context) { c.Peer = s.follower },
+		"follower":                func(c *kvrpcpb.Context) { c.Peer = s.follower },
+		"no epoch":                func(c *kvrpcpb.Context) { c.RegionEpoch = nil },
+		"future epoch":            func(c *kvrpcpb.Context) { c.RegionEpoch.Version++ },
+		"no conf_ver":             func(c *kvrpcpb.Context) { c.RegionEpoch.ConfVer = 0 },
+		"old term":                func(c *kvrpcpb.Context) { c.Term = 1 },
+		"future term":             func(c *kvrpcpb.Context) { c.Term = 1000 },
+		"other cluster":           func(c *kvrpcpb.Context) { c.ClusterId = 1 },
+		"API V1TTL":               func(c *kvrpcpb.Context) { c.ApiVersion = kvrpcpb.APIVersion_V1TTL },
+		"API V2":                  func(c *kvrpcpb.Context) { c.ApiVersion = kvrpcpb.APIVersion_V2 },
+		"keyspace":                func(c *kvrpcpb.Context) { c.KeyspaceId = 7 },
+		"unknown isolation level": func(c *kvrpcpb.Context) { c.IsolationLevel = 7 },
+		"unknown priority":        func(c *kvrpcpb.Context) { c.Priority = -1 },
+		"unknown peer role":       func(c *kvrpcpb.Context) { c.Peer.Role = 7 },
+		"unknown origin":          func(c *kvrpcpb.Context) { c.RequestOrigin = 7 },
+		"buckets":                 func(c *kvrpcpb.Context) { c.BucketsVersion = 7 },
 	}
 	for _, name := range slices.Sorted(maps.Keys(edits)) {
 		requests := append(s.buildKeyRequests(s.makeKey(name)), s.buildRawRequests(s.makeRawKey(name), "")...)
@@ -61,16 +65,24 @@ func compareContexts(s *session) {
 				text = formatAnswer(s.sendOnce(s.t.Context(), storeID, setContext(request, requestContext)))
 				return !s.isTiKV || !strings.Contains(text, "leader may None") && !strings.Contains(text, "FlashbackInProgress")
 			})
-			if _, isSplit := request.(*kvrpcpb.SplitRegionRequest); isSplit && name == "other cluster" {
-				s.checkDeviation("split for another cluster", text, "key_not_in_region", "InvalidArgument")
-				continue
-			}
 			s.recordText(fmt.Sprintf("%s: %T", name, request), text)
 		}
 	}
-	unknown := s.newContext()
-	unknown.IsolationLevel = 7
-	s.checkDeviation("unknown enum value", formatAnswer(s.sendRequest(&kvrpcpb.GetRequest{Context: unknown, Key: s.start})), "Internal", "not_found")
+	otherCluster := s.newContext()
+	otherCluster.ClusterId = 1
+	s.compareAnswer("other cluster", &kvrpcpb.GetLockWaitInfoRequest{Context: otherCluster})
+	s.compareAnswer("other cluster", &kvrpcpb.GetHealthFeedbackRequest{Context: otherCluster})
+	s.compareAnswer("other cluster", &kvrpcpb.BroadcastTxnStatusRequest{Context: otherCluster})
+	s.commitMutations(kvrpcpb.Op_Put, "v", s.start)
+	_, _ = s.sendRequest(&kvrpcpb.UnsafeDestroyRangeRequest{Context: otherCluster, StartKey: s.start, EndKey: s.end})
+	get := &kvrpcpb.GetRequest{Key: s.start, Version: s.allocateTS()}
+	s.checkDeviation("row after another cluster's deletion", formatAnswer(s.sendRequest(get)), "not_found", "value")
+	s.compareAnswer("unknown op", buildPrewrite(s.allocateTS(), 99, nil, s.start))
+	prewrite := buildPrewrite(s.allocateTS(), kvrpcpb.Op_Put, nil, s.makeKeys("", 2)...)
+	prewrite.ForUpdateTs, prewrite.PessimisticActions = s.lastTS, []kvrpcpb.PrewriteRequest_PessimisticAction{9, 0}
+	s.compareAnswer("unknown action", prewrite)
+	s.compareAnswer("unknown action", &kvrpcpb.ScanLockRequest{MaxVersion: s.lastTS})
+	s.compareAnswer("unknown algorithm", &kvrpcpb.RawChecksumRequest{Algorithm: 9})
 }
 
 func compareKeysOutsideRegion(s *session) {

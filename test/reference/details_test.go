@@ -16,40 +16,80 @@ func init() {
 	scenarios["unimplemented"] = compareUnimplementedRPCs
 }
 
-// compareExecutionDetails compares which responses have details, and the counts that resource control charges.
+// describeDetails returns which parts of exec_details_v2 a response has, and the counts that the history determines.
+func describeDetails(response any) string {
+	detailed, hasField := response.(interface{ GetExecDetailsV2() *kvrpcpb.ExecDetailsV2 })
+	if !hasField || detailed.GetExecDetailsV2() == nil {
+		return "no details"
+	}
+	d := detailed.GetExecDetailsV2()
+	return fmt.Sprintf("time=%t,%t timeV2=%t,%t write=%t scan=%t versions=%d seeks=%d bytes=%d",
+		d.TimeDetail != nil, d.TimeDetail.GetTotalRpcWallTimeNs() > 0, d.TimeDetailV2 != nil, d.TimeDetailV2.GetTotalRpcWallTimeNs() > 0,
+		d.WriteDetail != nil, d.ScanDetailV2 != nil,
+		d.ScanDetailV2.GetProcessedVersions(), d.ScanDetailV2.GetTotalVersions(), d.ScanDetailV2.GetProcessedVersionsSize())
+}
+
+// compareExecutionDetails covers successes, key errors and region errors on both transports.
 func compareExecutionDetails(s *session) {
-	short, long, deleted := s.makeKey("a"), s.makeKey("b"), s.makeKey("c")
+	short, long, deleted, locked := s.makeKey("a"), s.makeKey("b"), s.makeKey("c"), s.makeKey("d")
 	s.commitMutations(kvrpcpb.Op_Put, "old", short, long, deleted)
 	s.commitMutations(kvrpcpb.Op_Put, strings.Repeat("v", 1000), long)
 	s.commitMutations(kvrpcpb.Op_Del, "", deleted)
-	ts := s.allocateTS()
-	requests := []proto.Message{
-		&kvrpcpb.GetRequest{Key: short, Version: ts},
-		&kvrpcpb.GetRequest{Key: long, Version: ts},
-		&kvrpcpb.GetRequest{Key: deleted, Version: ts},
-		&kvrpcpb.BatchGetRequest{Keys: [][]byte{short, long, deleted, short}, Version: ts},
+	lockTS := s.allocateTS()
+	s.requireSuccess(buildPrewrite(lockTS, kvrpcpb.Op_Put, []byte("v"), locked))
+	edits := []func(*kvrpcpb.Context){
+		func(*kvrpcpb.Context) {},
+		func(c *kvrpcpb.Context) { c.RegionEpoch.Version-- },
+		func(c *kvrpcpb.Context) { c.CommittedLocks = []uint64{lockTS} },
+		func(c *kvrpcpb.Context) { c.IsolationLevel = kvrpcpb.IsolationLevel_RCCheckTS },
 	}
-	for index, request := range append(requests, s.buildKeyRequests(short)...) {
-		response, err := s.sendRequest(request)
-		require.NoError(s.t, err)
-		if detailed, hasField := response.(interface{ GetExecDetailsV2() *kvrpcpb.ExecDetailsV2 }); hasField {
-			details := detailed.GetExecDetailsV2()
-			label, scan := fmt.Sprintf("request %d: %T", index, request), details.GetScanDetailV2()
-			s.recordText(label, fmt.Sprintf("hasTime=%t versions=%d bytes=%d",
-				details.GetTimeDetailV2() != nil, scan.GetProcessedVersions(), scan.GetProcessedVersionsSize()))
-			if _, isCommit := request.(*kvrpcpb.CommitRequest); isCommit {
-				s.checkDeviation(label, fmt.Sprint(details.GetTimeDetail() != nil, scan != nil, details.GetWriteDetail() != nil),
-					"true true true", "false false false")
+	for editIndex, edit := range edits {
+		for _, isBatch := range []bool{false, true} {
+			keys, ts := [][]byte{short, long, deleted, locked, s.makeKey("missing"), short}, s.allocateTS()
+			requests := append(s.buildKeyRequests(s.makeKey("z")), &kvrpcpb.BatchGetRequest{Keys: keys, Version: ts})
+			for _, key := range keys {
+				requests = append(requests, &kvrpcpb.GetRequest{Key: key, Version: ts})
+			}
+			for index, request := range requests {
+				requestContext := s.newContext()
+				edit(requestContext)
+				label := fmt.Sprintf("context %d, isBatch=%t, request %d: %T", editIndex, isBatch, index, request)
+				if command := wrapCommand(setContext(request, requestContext)); !isBatch {
+					response, err := s.sendRequest(request)
+					require.NoError(s.t, err)
+					s.recordText(label, describeDetails(response))
+				} else if command != nil {
+					responses, _ := s.sendBatch(command)
+					s.recordText(label, describeDetails(unwrapResponse(responses[0])))
+				}
 			}
 		}
 	}
+	checkEngineStatistics(s)
+}
+
+// checkEngineStatistics shows that TiKV's other details differ between equal requests on
+// equal data, apart from total_versions, which counts the steps of a RocksDB iterator.
+func checkEngineStatistics(s *session) {
+	key := s.makeKey("statistics")
+	s.commitMutations(kvrpcpb.Op_Put, "v", key)
+	s.commitMutations(kvrpcpb.Op_Lock, "", key)
+	request, distinct := &kvrpcpb.GetRequest{Key: key, Version: s.allocateTS()}, map[string]bool{}
+	for range 5 {
+		response, err := s.sendRequest(request)
+		require.NoError(s.t, err)
+		scan := response.(*kvrpcpb.GetResponse).ExecDetailsV2.ScanDetailV2
+		s.checkDeviation("steps over a Lock record", fmt.Sprint(scan.TotalVersions), "^2$", "^1$")
+		distinct[scan.String()] = true
+	}
+	s.checkDeviation("distinct scan details of five equal gets", fmt.Sprint(len(distinct)), "[2-5]", "1")
 }
 
 func compareUnimplementedRPCs(s *session) {
 	for _, name := range []string{
 		"KvGC", "RegisterLockObserver", "CheckLockObserver", "RemoveLockObserver", "PhysicalScanLock", "ReadIndex", "GetLockWaitHistory",
 		"IsAlive", "ReportMPPTaskStatus", "Compact", "GetTiFlashSystemTable", "TryAddLock", "TryMarkDelete", "EstablishDisaggTask",
-		"CancelDisaggTask", "GetDisaggConfig",
+		"CancelDisaggTask", "GetDisaggConfig", "FetchDisaggPages",
 	} {
 		method, found := reflect.TypeFor[tikvpb.TikvClient]().MethodByName(name)
 		require.True(s.t, found, name)

@@ -36,8 +36,9 @@ func compareKeySizes(s *session) {
 			s.compareAnswer(fmt.Sprintf("key of %d bytes", length), request)
 		}
 	}
-	put := &kvrpcpb.RawPutRequest{Key: padKey(s.makeRawKey(""), 14_000), Value: []byte("v"), ForCas: true}
-	s.checkDeviation("atomic raw put of a long key", formatAnswer(s.sendRequest(put)), "^$", "^error:")
+	key := padKey(s.makeRawKey(""), 14_000)
+	s.compareAnswer("long key", &kvrpcpb.RawPutRequest{Key: key, Value: []byte("v"), ForCas: true})
+	s.compareAnswer("long key", &kvrpcpb.RawScanRequest{StartKey: s.region.StartKey, Limit: 9})
 }
 
 // compareEntrySize compares the size of a refused entry without its region, peer and epoch.

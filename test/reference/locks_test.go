@@ -5,13 +5,15 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
 func init() {
 	scenarios["last_change"] = compareLastChange
 	scenarios["memory_locks"] = checkInMemoryLocks
-	scenarios["waiters"] = checkFairWaiterAcrossSplit
+	scenarios["waiters"] = compareFairWaiterAcrossSplit
+	scenarios["flashback"] = compareFlashback
 }
 
 // compareLastChange builds random histories and compares each new lock's reference to the last change.
@@ -56,8 +58,7 @@ func compareLastChange(s *session) {
 		s.requireSuccess(&kvrpcpb.CleanupRequest{Key: key, StartVersion: s.allocateTS()})
 	}
 	s.requireSuccess(buildLockRequest(s.allocateTS(), kvrpcpb.Op_PessimisticLock, key))
-	s.checkDeviation("long run of rollbacks", formatAnswer(s.sendRequest(&kvrpcpb.MvccGetByKeyRequest{Key: key})),
-		"versions_to_last_change:71 ", "versions_to_last_change:64 ")
+	s.compareAnswer("long run of rollbacks", &kvrpcpb.MvccGetByKeyRequest{Key: key})
 }
 
 func (s *session) transferLeader() {
@@ -91,15 +92,52 @@ func checkInMemoryLocks(s *session) {
 	s.recordText("durable locks", describeLocks())
 }
 
-func checkFairWaiterAcrossSplit(s *session) {
+// startWaiter returns once request waits on the leader.
+func (s *session) startWaiter(request *kvrpcpb.PessimisticLockRequest) <-chan string {
+	request.Context, request.WaitTimeout = s.newContext(), 1000
+	result, storeID := make(chan string, 1), s.leader.StoreId
+	go func() { result <- formatAnswer(s.sendOnce(s.t.Context(), storeID, request)) }()
+	s.waitUntil("the waiter", func() bool {
+		return len(result) > 0 || formatAnswer(s.sendRequest(&kvrpcpb.GetLockWaitInfoRequest{})) != ""
+	})
+	return result
+}
+
+func compareFairWaiterAcrossSplit(s *session) {
 	key, holderTS := s.makeKey("z"), s.allocateTS()
 	s.requireSuccess(buildLockRequest(holderTS, kvrpcpb.Op_PessimisticLock, key))
 	waiter := buildLockRequest(s.allocateTS(), kvrpcpb.Op_PessimisticLock, key)
-	waiter.Context, waiter.WaitTimeout, waiter.WakeUpMode = s.newContext(), 1000, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock
-	result, storeID := make(chan string, 1), s.leader.StoreId
-	go func() { result <- formatAnswer(s.sendOnce(s.t.Context(), storeID, waiter)) }()
-	s.waitUntil("the waiter", func() bool { return formatAnswer(s.sendRequest(&kvrpcpb.GetLockWaitInfoRequest{})) != "" })
+	waiter.WakeUpMode = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock
+	result := s.startWaiter(waiter)
 	s.region = s.requireSuccess(&kvrpcpb.SplitRegionRequest{SplitKeys: [][]byte{s.makeKey("m")}}).(*kvrpcpb.SplitRegionResponse).Regions[1]
 	s.requireSuccess(&kvrpcpb.PessimisticRollbackRequest{StartVersion: holderTS, ForUpdateTs: holderTS, Keys: [][]byte{key}})
-	s.checkDeviation("fair waiter", <-result, "epoch_not_match|EpochNotMatch", "^results:<>$")
+	s.recordText("fair waiter", <-result)
+	s.compareAnswer("locks", &kvrpcpb.ScanLockRequest{MaxVersion: s.lastTS})
+}
+
+// compareFlashback covers a waiter whose holder a flashback rolls back, and the followers meanwhile.
+func compareFlashback(s *session) {
+	key, version, holderTS := s.makeKey("k"), s.lastTS, s.allocateTS()
+	s.requireSuccess(buildPrewrite(holderTS, kvrpcpb.Op_Put, nil, key))
+	result := s.startWaiter(buildLockRequest(s.allocateTS(), kvrpcpb.Op_PessimisticLock, key))
+	startTS := s.allocateTS()
+	s.requireSuccess(&kvrpcpb.PrepareFlashbackToVersionRequest{StartKey: s.start, EndKey: s.end, Version: version, StartTs: startTS})
+	s.recordText("waiter", <-result)
+
+	sendToFollower := func(request proto.Message) string {
+		requestContext := s.newContext()
+		requestContext.Peer = s.follower
+		return formatAnswer(s.sendOnce(s.t.Context(), s.follower.StoreId, setContext(request, requestContext)))
+	}
+	s.waitUntil("the follower's mark", func() bool {
+		return strings.Contains(sendToFollower(&kvrpcpb.GetRequest{Key: key, Version: startTS}), "FlashbackInProgress")
+	})
+	requests := append(s.buildKeyRequests(key), s.buildRawRequests(s.makeRawKey("k"), "")...)
+	for _, request := range append(requests, s.buildReads(key, version)...) {
+		// TiKV answers NotLeader without any other check while the previous write holds the latch.
+		var text string
+		s.waitUntil("a free latch", func() bool { text = sendToFollower(request); return !strings.Contains(text, "leader may None") })
+		s.recordText(fmt.Sprintf("follower: %T", request), text)
+	}
+	s.requireSuccess(&kvrpcpb.FlashbackToVersionRequest{StartKey: s.start, EndKey: s.end, Version: version, StartTs: startTS, CommitTs: s.allocateTS()})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/gogo/protobuf/proto"
+	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/mpp"
 	"github.com/stretchr/testify/require"
@@ -93,6 +94,9 @@ var fatalRequests = []fatalRequest{
 	{"raw_delete_without_keys", "^error", func(*session, []byte) proto.Message { return &kvrpcpb.RawBatchDeleteRequest{ForCas: true} }},
 	{"raw_ttl", "^error", func(s *session, _ []byte) proto.Message { return &kvrpcpb.RawGetKeyTTLRequest{Key: s.makeRawKey("k")} }},
 	{"import", "Unimplemented", func(*session, []byte) proto.Message { return &kvrpcpb.ImportRequest{} }},
+	{"import_in_batch", "not implemented", func(*session, []byte) proto.Message { return wrapCommand(&kvrpcpb.ImportRequest{}) }},
+	{"batch_coprocessor", "Unimplemented", func(*session, []byte) proto.Message { return &coprocessor.BatchRequest{} }},
+	{"mpp_connection", "Unimplemented", func(*session, []byte) proto.Message { return &mpp.EstablishMPPConnectionRequest{} }},
 	{"mpp_dispatch", "Unimplemented", func(*session, []byte) proto.Message { return &mpp.DispatchTaskRequest{} }},
 	{"mpp_cancel", "Unimplemented", func(*session, []byte) proto.Message { return &mpp.CancelTaskRequest{} }},
 }

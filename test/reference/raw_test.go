@@ -1,11 +1,25 @@
 package reference
 
 import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/client-go/v2/util/codec"
 )
 
-func init() { scenarios["raw"] = compareRawCommands }
+func init() {
+	scenarios["raw"] = compareRawCommands
+	scenarios["raw_split"] = compareRawSplit
+	scenarios["rawkey"] = checkUndecodableRawSplit
+	scenarios["raw_snapshot"] = compareRawScanBesideWrites
+}
 
 func compareRawCommands(s *session) {
 	a, b, c, value := s.makeRawKey("a"), s.makeRawKey("b"), s.makeRawKey("c"), []byte("v")
@@ -55,4 +69,58 @@ func compareRawCommands(s *session) {
 	s.commitMutations(kvrpcpb.Op_Put, "v", s.makeKey("row"))
 	scan := &kvrpcpb.RawScanRequest{StartKey: s.region.StartKey, Limit: 9, Cf: "write"}
 	s.checkDeviation("raw scan of transactional records", formatAnswer(s.sendRequest(scan)), "^kvs:", "^$")
+	// On TiKV a raw deletion removes an acknowledged commit.
+	s.requireSuccess(&kvrpcpb.RawDeleteRangeRequest{StartKey: s.region.StartKey, EndKey: s.region.EndKey, Cf: "write"})
+	get := &kvrpcpb.GetRequest{Key: s.makeKey("row"), Version: s.allocateTS()}
+	s.checkDeviation("row after a raw deletion", formatAnswer(s.sendRequest(get)), "not_found", "value")
+}
+
+// compareRawSplit splits at a memcomparable key, which both engines keep.
+func compareRawSplit(s *session) {
+	s.compareAnswer("raw split", &kvrpcpb.SplitRegionRequest{
+		SplitKeys: [][]byte{append(codec.EncodeBytes(nil, s.makeKey("m")), "suffix"...)}, IsRawKv: true})
+}
+
+// checkUndecodableRawSplit shows that a bound in another form ends transactions on TiKV.
+func checkUndecodableRawSplit(s *session) {
+	key, regionID := s.makeKey("a"), s.region.Id
+	s.commitMutations(kvrpcpb.Op_Put, "v", key)
+	s.requireSuccess(&kvrpcpb.SplitRegionRequest{SplitKeys: [][]byte{s.makeKey("m")}, IsRawKv: true})
+	s.waitUntil("the split", func() bool { return s.locateRegion(key) && s.region.Id != regionID })
+	client, err := txnkv.NewClient(s.pdAddresses)
+	require.NoError(s.t, err)
+	defer client.Close()
+	_, err = client.GetSnapshot(s.getTimestamp(s.t)).Get(s.t.Context(), key)
+	s.checkDeviation("transactional read", fmt.Sprint(err), "decode", "^<nil>$")
+	// Other scenarios scan the regions.
+	s.postJSON(s.t, "/pd/api/v1/operators", fmt.Sprintf(`{"name":"merge-region","source_region_id":%d,"target_region_id":%d}`, s.region.Id, regionID))
+	s.waitUntil("the merge", func() bool { return s.locateRegion(key) && s.region.Id == regionID })
+}
+
+// compareRawScanBesideWrites counts the scans that see a part of a batch.
+func compareRawScanBesideWrites(s *session) {
+	const keyCount = 3000
+	buildPut := func(value byte, indexes ...int) proto.Message {
+		request := &kvrpcpb.RawBatchPutRequest{Context: s.newContext()}
+		for _, index := range indexes {
+			request.Pairs = append(request.Pairs, &kvrpcpb.KvPair{Key: s.makeRawKey(fmt.Sprintf("%06d", index)), Value: bytes.Repeat([]byte{value}, 1000)})
+		}
+		return request
+	}
+	s.requireSuccess(buildPut(0, rand.Perm(keyCount)...))
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for value := byte(1); ctx.Err() == nil; value++ {
+			_, _ = s.sendOnce(ctx, s.leader.StoreId, buildPut(value, 0, keyCount-1))
+		}
+	})
+	defer writer.Wait()
+	defer cancel()
+	for range 30 {
+		response, err := s.sendRequest(&kvrpcpb.RawScanRequest{StartKey: s.region.StartKey, Limit: keyCount})
+		require.NoError(s.t, err)
+		pairs := response.(*kvrpcpb.RawScanResponse).Kvs
+		s.recordText("scan is one snapshot", pairs[0].Value[0] == pairs[keyCount-1].Value[0])
+	}
 }

@@ -3,16 +3,20 @@ package reference
 import (
 	"fmt"
 	"math"
+	"regexp"
 
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/util/codec"
 	"google.golang.org/grpc/metadata"
 )
 
 // secondTS is one second as a difference of timestamps.
 const secondTS = 1000 << 18
+
+var safeTSPattern = regexp.MustCompile(`(peer |safe_ts[: ])\d+`)
 
 func init() {
 	scenarios["follower_reads"] = compareFollowerReads
@@ -59,7 +63,12 @@ func compareFollowerReads(s *session) {
 // waitForSafeTS waits until each peer's safe timestamp reaches minTS, and requires that none exceeds maxTS.
 func (s *session) waitForSafeTS(minTS, maxTS uint64) {
 	s.t.Helper()
-	request := &kvrpcpb.StoreSafeTSRequest{KeyRange: &kvrpcpb.KeyRange{StartKey: s.makeRawKey("a"), EndKey: s.makeRawKey("b")}}
+	s.waitForRangeSafeTS(&kvrpcpb.KeyRange{StartKey: s.makeRawKey("a"), EndKey: s.makeRawKey("b")}, minTS, maxTS)
+}
+
+func (s *session) waitForRangeSafeTS(keys *kvrpcpb.KeyRange, minTS, maxTS uint64) {
+	s.t.Helper()
+	request := &kvrpcpb.StoreSafeTSRequest{KeyRange: keys}
 	for _, peer := range s.region.Peers {
 		s.waitUntil(fmt.Sprintf("safe timestamp %d on store %d", minTS, peer.StoreId), func() bool {
 			response, err := s.sendOnce(s.t.Context(), peer.StoreId, request)
@@ -101,8 +110,11 @@ func compareSafeTimestamps(s *session) {
 	now := s.getTimestamp(s.t)
 	for _, request := range s.buildReads(key, now) {
 		s.recordText(fmt.Sprintf("stale read above the leader's safe timestamp: %T", request), s.sendToPeer(s.leader, true, request))
-		s.checkDeviation("stale read above a follower's safe timestamp", s.sendToPeer(s.follower, true, request), "data_is_not_ready", `value:"v"`)
+		s.recordText(fmt.Sprintf("stale read above a follower's safe timestamp: %T", request),
+			safeTSPattern.ReplaceAllString(s.sendToPeer(s.follower, true, request), "${1}N"))
 	}
+	// The lock does not hold back the region before the session's.
+	s.waitForRangeSafeTS(&kvrpcpb.KeyRange{StartKey: codec.EncodeBytes(nil, s.start[:len(s.start)-1]), EndKey: s.region.StartKey}, now, math.MaxUint64)
 	require.Contains(s.t, s.sendToPeer(s.leader, true, &kvrpcpb.GetRequest{Key: locked, Version: now}), "error:<locked:")
 	future := &kvrpcpb.GetRequest{Key: key, Version: now + 30*secondTS}
 	require.Contains(s.t, s.sendToPeer(s.follower, true, future), "data_is_not_ready")

@@ -101,13 +101,6 @@ func (e *engine) openSession(t *testing.T, name string, baseTS uint64) *session 
 		return s.locateRegion(s.start) && formatAnswer(s.sendOnce(t.Context(), s.leader.StoreId,
 			&kvrpcpb.GetRequest{Context: s.newContext(), Key: s.start, Version: 1})) == "not_found:true"
 	})
-	if !e.isTiKV {
-		// A remaining lock would hold back the safe timestamp of all regions.
-		t.Cleanup(func() {
-			_, err := s.sendOnce(context.Background(), s.leader.StoreId, &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte(name), EndKey: s.end})
-			require.NoError(t, err)
-		})
-	}
 	return s
 }
 
@@ -158,15 +151,23 @@ func setContext(request proto.Message, requestContext *kvrpcpb.Context) proto.Me
 	return request
 }
 
-// sendOnce calls the unary RPC that takes request's type.
+// sendOnce calls the RPC that takes request's type. Of a response stream it returns only the first error.
 func (s *session) sendOnce(ctx context.Context, storeID uint64, request proto.Message) (proto.Message, error) {
+	if command, isCommand := request.(*batchCommand); isCommand {
+		responses, err := s.sendBatch(command)
+		return responses[0], err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, method := range reflect.ValueOf(tikvpb.NewTikvClient(s.connections[storeID])).Methods() {
 		if method.Type().In(1) == reflect.TypeOf(request) {
 			results := method.Call([]reflect.Value{reflect.ValueOf(ctx), reflect.ValueOf(request)})
 			err, _ := results[1].Interface().(error)
-			return results[0].Interface().(proto.Message), err
+			if stream, isStream := results[0].Interface().(grpc.ClientStream); isStream {
+				return &tikvpb.BatchCommandsEmptyResponse{}, stream.RecvMsg(&tikvpb.BatchCommandsEmptyResponse{})
+			}
+			response, _ := results[0].Interface().(proto.Message)
+			return response, err
 		}
 	}
 	s.t.Fatalf("no RPC takes a %T", request)

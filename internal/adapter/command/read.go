@@ -53,15 +53,16 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 // keys are the keys of a point read.
 func (s *Service) readAt(
 	ctx context.Context, options Options, name string, request *kvrpcpb.Context, ts uint64,
-	firstKey []byte, keys [][]byte, rule func(*txn.Reader) error,
+	lookup ownership.LookupOptions, keys [][]byte, rule func(*txn.Reader) error,
 ) error {
+	lookup.ReadTS = ts
 	if err := txn.CheckAPIVersion(request, name); err != nil {
 		return err
 	}
 	if request.GetStaleRead() && options.NoWait {
 		return engine.ErrWouldBlock
 	} else if request.GetStaleRead() && !s.CanServeStaleRead(ctx, request, ts) {
-		return s.refuseStaleRead(ctx, request, ts)
+		return s.refuseStaleRead(ctx, request, lookup)
 	}
 	if err := s.validateTimestamp(ctx, options, ts, maxTimestampDrift); err != nil {
 		return err
@@ -75,7 +76,7 @@ func (s *Service) readAt(
 		newWorkTS = s.timestamps.latest.Load()
 	}
 	return s.read(ctx, readCommand{
-		context: request, keys: keys, newWorkTS: newWorkTS, lookup: ownership.LookupOptions{Key: firstKey, ReadTS: ts},
+		context: request, keys: keys, newWorkTS: newWorkTS, lookup: lookup,
 		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, NoWait: options.NoWait},
 	}, rule)
 }
@@ -93,8 +94,9 @@ func (s *Service) CanServeStaleRead(ctx context.Context, request *kvrpcpb.Contex
 }
 
 // refuseStaleRead returns DataIsNotReady, after the region checks that apply to any peer.
-func (s *Service) refuseStaleRead(ctx context.Context, request *kvrpcpb.Context, ts uint64) error {
-	_, regionError := s.config.Regions.Lookup(ctx, request, ownership.LookupOptions{ReadTS: ts})
+func (s *Service) refuseStaleRead(ctx context.Context, request *kvrpcpb.Context, lookup ownership.LookupOptions) error {
+	ts := lookup.ReadTS
+	_, regionError := s.config.Regions.Lookup(ctx, request, lookup)
 	if regionError != nil && regionError.NotLeader == nil {
 		return &txn.RegionError{Wire: regionError}
 	}
@@ -102,18 +104,24 @@ func (s *Service) refuseStaleRead(ctx context.Context, request *kvrpcpb.Context,
 	return regionerror.NewDataIsNotReady(request.RegionId, request.Peer.GetId(), min(safeTS, ts-1))
 }
 
-func getFirstKey(keys [][]byte) []byte {
+// newKeyLookup returns the options of a lookup that counts toward the load on the first of keys.
+func newKeyLookup(keys ...[]byte) ownership.LookupOptions {
 	if len(keys) == 0 {
-		return nil
+		return ownership.LookupOptions{}
 	}
-	return keys[0]
+	return ownership.LookupOptions{Key: keys[0]}
 }
 
 // ReadSnapshot runs read on the request's region at ts, with the checks of KvScan.
 // It can run read more than once, so read must reset its outputs. txn.SplitError
 // gives the wire form of the error.
 func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error {
-	return s.readAt(ctx, Options{}, "scan", request, ts, nil, nil, read)
+	return s.readAt(ctx, Options{}, "scan", request, ts, ownership.LookupOptions{}, nil, read)
+}
+
+// ReadSnapshotDuringFlashback is ReadSnapshot, but it passes a flashback mark, as TiKV's checksum does.
+func (s *Service) ReadSnapshotDuringFlashback(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error {
+	return s.readAt(ctx, Options{}, "scan", request, ts, ownership.LookupOptions{IsFlashback: true}, nil, read)
 }
 
 // KvGet reads one key.
@@ -124,7 +132,7 @@ func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrp
 
 // StartGet is KvGet with options. Its Completion is nil.
 func (s *Service) StartGet(ctx context.Context, request *kvrpcpb.GetRequest, options Options) (response *kvrpcpb.GetResponse, _ *Completion, err error) {
-	err = s.readAt(ctx, options, "get", request.Context, request.Version, request.Key, [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
+	err = s.readAt(ctx, options, "get", request.Context, request.Version, newKeyLookup(request.Key), [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		if response, err = txn.Get(reader, request); err == nil {
 			response.ExecDetailsV2 = newReadDetails(startTime, reader.GetStatistics)
@@ -148,7 +156,7 @@ func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetReque
 func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest, options Options) (*kvrpcpb.BatchGetResponse, *Completion, error) {
 	var details *kvrpcpb.ExecDetailsV2
 	pairs, err := s.claims.readOnceResolved(ctx, options, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
-		err = s.readAt(ctx, options, "batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+		err = s.readAt(ctx, options, "batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 			startTime := time.Now()
 			pairs, err = txn.BatchGet(reader, request)
 			details = newReadDetails(startTime, reader.GetStatistics)
@@ -167,7 +175,7 @@ func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRe
 // KvBufferBatchGet reads the values that a pipelined transaction has flushed.
 func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
 	response := &kvrpcpb.BufferBatchGetResponse{}
-	err := s.readAt(ctx, Options{}, "buffer_batch_get", request.Context, request.Version, getFirstKey(request.Keys), request.Keys, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, Options{}, "buffer_batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
 		response.ExecDetailsV2 = newReadDetails(startTime, txn.GetStatistics{})
@@ -183,7 +191,7 @@ func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferB
 // KvScan reads a range.
 func (s *Service) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
 	response := &kvrpcpb.ScanResponse{}
-	err := s.readAt(ctx, Options{}, "scan", request.Context, request.Version, request.StartKey, nil, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, Options{}, "scan", request.Context, request.Version, newKeyLookup(request.StartKey), nil, func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.Scan(reader, request)
 		return err
 	})

@@ -44,7 +44,7 @@ func (s *Service) resolveRegion(ctx context.Context, id resolverID, request *kvr
 		if err != nil {
 			return err
 		} else if isLeader {
-			defer s.resolvers.leave(id)
+			defer s.resolvers.releaseResolver(id)
 		}
 	}
 	resolutions := txn.NewResolutions(request)
@@ -112,7 +112,7 @@ type resolverTable struct {
 	leaders map[resolverID]chan struct{}
 }
 
-// join makes the caller the leader, which must call leave, or waits for the leader.
+// join makes the caller the leader, which must call releaseResolver, or waits for the leader.
 func (t *resolverTable) join(ctx context.Context, id resolverID) (isLeader bool, err error) {
 	t.mutex.Lock()
 	done, found := t.leaders[id]
@@ -133,7 +133,7 @@ func (t *resolverTable) join(ctx context.Context, id resolverID) (isLeader bool,
 	}
 }
 
-func (t *resolverTable) leave(id resolverID) {
+func (t *resolverTable) releaseResolver(id resolverID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	close(t.leaders[id])

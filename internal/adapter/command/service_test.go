@@ -175,3 +175,13 @@ func TestMvccGetByStartTsSearchesInSteps(t *testing.T) {
 		require.Equal(t, expected, response.Key)
 	}
 }
+
+func TestPrewriteDropsUnknownPessimisticActions(t *testing.T) {
+	f := newFixture(t)
+	request := f.buildPrewrite(f.allocateTS(), nil, buildKeys(2)...)
+	request.ForUpdateTs, request.PessimisticActions = request.StartVersion, []kvrpcpb.PrewriteRequest_PessimisticAction{9, 0}
+	response, err := f.KvPrewrite(f.ctx, request)
+	require.NoError(t, err)
+	require.Equal(t, &kvrpcpb.PrewriteResponse{}, response)
+	require.Equal(t, map[string]int{"locked": 1}, f.countValues(f.allocateTS()))
+}

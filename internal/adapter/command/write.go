@@ -62,6 +62,7 @@ func (s *Service) StartPrewrite(
 ) (*kvrpcpb.PrewriteResponse, *Completion, error) {
 	var response *kvrpcpb.PrewriteResponse
 	var completion *Completion
+	txn.DropUnknownActions(request)
 	command, err := newPrewriteCommand(request)
 	if err == nil {
 		command.Options = options

@@ -155,7 +155,10 @@ func NewMaxTimestampNotSynced(regionID uint64) *Error {
 
 // NewDataIsNotReady refuses a stale read above safeTS.
 func NewDataIsNotReady(regionID, peerID, safeTS uint64) *Error {
-	return &Error{&errorpb.Error{DataIsNotReady: &errorpb.DataIsNotReady{RegionId: regionID, PeerId: peerID, SafeTs: safeTS}}}
+	return &Error{&errorpb.Error{
+		Message:        fmt.Sprintf("peer %d is not ready, safe_ts %d, region %d", peerID, safeTS, regionID),
+		DataIsNotReady: &errorpb.DataIsNotReady{RegionId: regionID, PeerId: peerID, SafeTs: safeTS},
+	}}
 }
 
 // NewKeyNotInRegion reports wireKey, which is in the form of the region's wire bounds.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
@@ -81,8 +83,8 @@ func (b *batchStream) receive() error {
 		backlog.beginReceive()
 		err := b.stream.RecvMsg(&message)
 		if err == nil && slices.ContainsFunc(message.Requests, isCommandUndecodable) {
-			// TiKV takes a message that it cannot decode as the end of the requests.
-			err = io.EOF
+			// TiKV cancels the stream at a message that it cannot decode.
+			err = status.Error(codes.Canceled, errUnknownEnum.Error())
 		}
 		if err != nil {
 			b.mutex.Lock()
@@ -138,7 +140,8 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 	if convertError(c.name, c.err) != nil {
 		response.Cmd = nil
 		if mismatch, isMismatch := errors.AsType[clusterMismatchError](c.err); isMismatch {
-			b.cancel(mismatch.toStreamError())
+			// TiKV cancels the stream for a wrong cluster id.
+			b.cancel(status.Error(codes.Canceled, mismatch.Error()))
 		}
 	}
 	size := response.Size()

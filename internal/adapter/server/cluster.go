@@ -14,7 +14,7 @@ type clusterMismatchError struct {
 }
 
 func (e clusterMismatchError) Error() string {
-	return fmt.Sprintf("cluster of request=%d does not match TiKV cluster id=%d", e.requestID, e.clusterID)
+	return fmt.Sprintf("cluster ID mismatch: request has %d, cluster is %d", e.requestID, e.clusterID)
 }
 
 // GRPCStatus returns the status of a unary call.
@@ -22,13 +22,8 @@ func (clusterMismatchError) GRPCStatus() *status.Status {
 	return status.New(codes.InvalidArgument, "the cluster id of the request does not match the TiKV cluster")
 }
 
-// toStreamError returns the status that ends a BatchCommands stream.
-func (e clusterMismatchError) toStreamError() error {
-	return status.Error(codes.InvalidArgument, "RpcFailure: 3-INVALID_ARGUMENT "+e.Error())
-}
-
 // ignoresClusterID reports whether TiKV runs request whatever cluster its context names.
-// Neither request changes a row.
+// TiKV does so for UnsafeDestroyRange too, which is refused here because it deletes committed rows.
 func ignoresClusterID(request contextRequest) bool {
 	switch request.(type) {
 	case *kvrpcpb.SplitRegionRequest, *kvrpcpb.GetLockWaitInfoRequest:

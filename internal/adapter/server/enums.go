@@ -13,7 +13,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 )
 
-// TiKV cannot decode a message with an enum value that the protocol does not define.
+// TiKV cannot decode a message with an enum value that the protocol does not define,
+// except in a list, which only pessimistic_actions is (see txn.DropUnknownActions).
 // Go's generated code accepts one, so requests are checked after decoding.
 
 var errUnknownEnum = errors.New("request has an enum value that the protocol does not define")
@@ -31,10 +32,7 @@ func hasUnknownEnum(request any) bool {
 	case *kvrpcpb.PessimisticLockRequest:
 		return isUnknown(request.WakeUpMode, kvrpcpb.PessimisticLockWakeUpMode_name) || slices.ContainsFunc(request.Mutations, isMutationUndecodable)
 	case *kvrpcpb.PrewriteRequest:
-		return isUnknown(request.AssertionLevel, kvrpcpb.AssertionLevel_name) || slices.ContainsFunc(request.Mutations, isMutationUndecodable) ||
-			slices.ContainsFunc(request.PessimisticActions, func(action kvrpcpb.PrewriteRequest_PessimisticAction) bool {
-				return isUnknown(action, kvrpcpb.PrewriteRequest_PessimisticAction_name)
-			})
+		return isUnknown(request.AssertionLevel, kvrpcpb.AssertionLevel_name) || slices.ContainsFunc(request.Mutations, isMutationUndecodable)
 	case *kvrpcpb.FlushRequest:
 		return isUnknown(request.AssertionLevel, kvrpcpb.AssertionLevel_name) || slices.ContainsFunc(request.Mutations, isMutationUndecodable)
 	case *kvrpcpb.RawChecksumRequest:

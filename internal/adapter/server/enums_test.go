@@ -45,7 +45,7 @@ func TestEveryEnumFieldOfACommandIsChecked(t *testing.T) {
 		visitEnums(variant.Elem(), "", func(path string, enum reflect.Value) {
 			require.False(t, isCommandUndecodable(&command), path)
 			enum.SetInt(99)
-			require.True(t, isCommandUndecodable(&command), path)
+			require.Equal(t, path != ".Prewrite.PessimisticActions", isCommandUndecodable(&command), path)
 			enum.SetInt(0)
 			fieldCount++
 		})

@@ -96,14 +96,14 @@ func TestBatchAnswersEveryRequestThatHasAnID(t *testing.T) {
 	require.NotNil(t, responses[emptyCount+2].GetGet().GetRegionError().GetStoreNotMatch())
 }
 
-func TestWrongClusterIDIsInvalidArgument(t *testing.T) {
+func TestWrongClusterIDFailsTheTransport(t *testing.T) {
 	f := startFixture(t)
 	request := &kvrpcpb.GetRequest{Context: &kvrpcpb.Context{ClusterId: 1}}
 	_, err := f.client.KvGet(t.Context(), request)
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 	_, err = f.exchange(t, &batchMessage{RequestIds: []uint64{1},
 		Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_Get{Get: request}}}})
-	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	require.Equal(t, codes.Canceled, status.Code(err))
 	f.region.ClusterId = 1
 	split, err := f.client.SplitRegion(t.Context(), &kvrpcpb.SplitRegionRequest{Context: f.region, SplitKeys: [][]byte{[]byte("a")}})
 	require.NoError(t, err, "TiKV does not check the cluster of a split")
@@ -118,7 +118,7 @@ func TestUnknownEnumValueFailsTheTransport(t *testing.T) {
 	require.Equal(t, codes.Internal, status.Code(err))
 	responses, err := f.exchange(t, &batchMessage{RequestIds: []uint64{1, 2},
 		Requests: []*batchRequest{{}, {Cmd: &tikvpb.BatchCommandsRequest_Request_Get{Get: request}}}})
-	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, codes.Canceled, status.Code(err))
 	require.Empty(t, responses)
 }
 

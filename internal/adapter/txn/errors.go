@@ -215,7 +215,8 @@ func (r *Region) newKeyOutsideRegionError(key []byte) *KeyError {
 
 func (r *Region) newRawKeyOutsideRegionError(key []byte) *KeyError {
 	// TiKV wraps this message twice, and each layer quotes it.
-	message := strconv.Quote(fmt.Sprintf(`"Key %X is out of [region %d] [%X, %X)"`, key, r.Record.ID, r.Record.StartKey, r.Record.EndKey))
+	const locations = `[components/tikv_kv/src/raftstore_impls.rs:86]: "[components/raftstore/src/store/region_snapshot.rs:289]: `
+	message := strconv.Quote(fmt.Sprintf(locations+`Key %X is out of [region %d] [%X, %X)"`, key, r.Record.ID, r.Record.StartKey, r.Record.EndKey))
 	err := newAbortError(fmt.Sprintf("key is not in region %d", r.Record.ID), "Error(Kv(Error(Other("+message+"))))")
 	err.text = "unknown error " + message
 	return err

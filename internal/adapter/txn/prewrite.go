@@ -50,6 +50,16 @@ func ValidatePrewriteMutations(mutations []*kvrpcpb.Mutation) error {
 	return nil
 }
 
+// DropUnknownActions removes the pessimistic actions that the protocol does not define, as TiKV's decoder does.
+func DropUnknownActions(request *kvrpcpb.PrewriteRequest) {
+	isUnknown := func(action kvrpcpb.PrewriteRequest_PessimisticAction) bool {
+		return action < kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK || action > kvrpcpb.PrewriteRequest_DO_CONSTRAINT_CHECK
+	}
+	if slices.ContainsFunc(request.PessimisticActions, isUnknown) {
+		request.PessimisticActions = slices.DeleteFunc(request.PessimisticActions, isUnknown)
+	}
+}
+
 // ListPrewriteMutations returns the mutations that Prewrite runs. TiKV drops
 // those of a pessimistic transaction that have no pessimistic action.
 func ListPrewriteMutations(request *kvrpcpb.PrewriteRequest) []*kvrpcpb.Mutation {

@@ -3,6 +3,7 @@ package trace
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"sync"
 
@@ -67,7 +68,7 @@ func (s *batchStream) receiveResponses() error {
 			return err
 		}
 		if len(batch.RequestIds) != len(batch.Responses) {
-			return errors.New("a BatchCommands message has unequal numbers of IDs and responses")
+			return fmt.Errorf("a BatchCommands message has %d IDs and %d responses", len(batch.RequestIds), len(batch.Responses))
 		}
 		for index, id := range batch.RequestIds {
 			if channel, isPending := s.pending.LoadAndDelete(id); isPending {

@@ -103,10 +103,10 @@ func Generate(seed uint64, options GeneratorOptions) Trace {
 func (g *generator) chooseProfile() {
 	g.profile = profile{
 		sharedPercent: pick(g, 0, 0, 0, 10, 60), pessimisticPercent: pick(g, 10, 50, 50, 90), asyncPercent: pick(g, 5, 40, 80),
-		disorderPercent: pick(g, 5, 25, 50), isRaw: g.chance(5), isBulk: g.chance(8), changesRegions: g.chance(25),
-		hasMaintenance: g.chance(25), collectsGarbage: g.options.HasSafePoints && g.chance(15),
+		disorderPercent: pick(g, 5, 25, 50), isRaw: g.drawBool(5), isBulk: g.drawBool(8), changesRegions: g.drawBool(25),
+		hasMaintenance: g.drawBool(25), collectsGarbage: g.options.HasSafePoints && g.drawBool(15),
 	}
-	if g.options.HasLockWaits && g.chance(15) {
+	if g.options.HasLockWaits && g.drawBool(15) {
 		g.waitPercent, g.pessimisticPercent = 70, 90
 	}
 	if g.isBulk {
@@ -120,13 +120,13 @@ func (g *generator) chooseProfile() {
 	}
 }
 
-func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
+func (g *generator) drawBool(percent int) bool { return g.IntN(100) < percent }
 
 func pick[Item any](g *generator, items ...Item) Item { return items[g.IntN(len(items))] }
 
 // pickIf returns value with the given probability, and the zero value otherwise.
 func pickIf[Value any](g *generator, percent int, value Value) (picked Value) {
-	if g.chance(percent) {
+	if g.drawBool(percent) {
 		return value
 	}
 	return picked
@@ -138,13 +138,13 @@ func (g *generator) emitNext() {
 	} else if g.waitStepCount++; g.waitStepCount > 12 {
 		g.drainWaiters()
 	}
-	if g.flashback != nil && g.chance(25) {
+	if g.flashback != nil && g.drawBool(25) {
 		g.finishFlashback()
 	}
 	switch roll := g.IntN(100); {
-	case g.waitPercent > 0 && g.chance(25):
+	case g.waitPercent > 0 && g.drawBool(25):
 		g.emitContention()
-	case g.waitStepCount > 0 && g.chance(10):
+	case g.waitStepCount > 0 && g.drawBool(10):
 		g.emit(Step{Op: "get_lock_wait_info", Request: &kvrpcpb.GetLockWaitInfoRequest{}, Route: g.pickKey()})
 	case roll < 1 && len(g.sim.ListWaiters()) == 0:
 		g.emitScenario()
@@ -174,7 +174,7 @@ func (g *generator) emitDuplicate() {
 		return
 	}
 	step.Request = cloneMessage(step.Request)
-	if g.chance(40) {
+	if g.drawBool(40) {
 		ensureContext(step.Request).IsRetryRequest = true
 	}
 	g.emit(step)
@@ -197,7 +197,7 @@ func (g *generator) send(request proto.Message) model.Result {
 	switch roll := g.IntN(1000); {
 	case roll < 15:
 		step.Routing = pick(g, routings...)
-		if step.Routing == RoutingFollower && g.chance(40) && getContext(request).GetIsolationLevel() != kvrpcpb.IsolationLevel_RCCheckTS {
+		if step.Routing == RoutingFollower && g.drawBool(40) && getContext(request).GetIsolationLevel() != kvrpcpb.IsolationLevel_RCCheckTS {
 			ensureContext(request).ReplicaRead = true
 		}
 	case getContext(request).GetReplicaRead() || getContext(request).GetStaleRead():
@@ -228,7 +228,7 @@ func (g *generator) emit(step Step) model.Result {
 	}
 	g.sim, g.trace = trial, append(g.trace, step)
 	if prewrite, isPrewrite := result.Response.(*kvrpcpb.PrewriteResponse); isPrewrite {
-		g.remember(max(prewrite.MinCommitTs, prewrite.OnePcCommitTs))
+		g.recordTimestamp(max(prewrite.MinCommitTs, prewrite.OnePcCommitTs))
 	}
 	return result
 }
@@ -273,7 +273,7 @@ func (g *generator) drainWaiters() {
 	}
 }
 
-func (g *generator) remember(ts uint64) uint64 {
+func (g *generator) recordTimestamp(ts uint64) uint64 {
 	if isRelative(ts) {
 		g.now = max(g.now, ts)
 		g.timestamps = append(g.timestamps[max(0, len(g.timestamps)-11):], ts)
@@ -284,12 +284,12 @@ func (g *generator) remember(ts uint64) uint64 {
 // nextTS is a fresh timestamp from PD. The logical part never restarts, so
 // arithmetic on timestamps stays within a millisecond.
 func (g *generator) nextTS() uint64 {
-	return g.remember(g.now + pick[uint64](g, 1, 1, 1, 2) + pickIf[uint64](g, 6, 1<<logicalBits))
+	return g.recordTimestamp(g.now + pick[uint64](g, 1, 1, 1, 2) + pickIf[uint64](g, 6, 1<<logicalBits))
 }
 
 // pickTS returns a fresh timestamp, or one at or beside a recent one.
 func (g *generator) pickTS(freshPercent int) uint64 {
-	if len(g.timestamps) == 0 || g.chance(freshPercent) {
+	if len(g.timestamps) == 0 || g.drawBool(freshPercent) {
 		return g.nextTS()
 	}
 	ts := pick(g, g.timestamps...) + pick[uint64](g, 0, 1, 1, 1, 2) - 1
@@ -317,10 +317,10 @@ func (g *generator) pickBound() []byte {
 // pickRange returns bounds that are usually in order and within one region.
 func (g *generator) pickRange() (start, end []byte) {
 	start, end = g.pickBound(), g.pickBound()
-	if len(end) > 0 && string(start) > string(end) && g.chance(92) {
+	if len(end) > 0 && string(start) > string(end) && g.drawBool(92) {
 		start, end = end, start
 	}
-	if len(end) > 0 && !g.isInOneRegion(start, end) && g.chance(70) {
+	if len(end) > 0 && !g.isInOneRegion(start, end) && g.drawBool(70) {
 		end = nil
 	}
 	return start, end
@@ -335,14 +335,14 @@ func (g *generator) pickKeys(keys [][]byte) [][]byte {
 	if g.IntN(300) == 0 {
 		return nil
 	}
-	limit, mixesRegions := pick(g, 1, 2, 3, len(keys), len(keys)), g.chance(2)
+	limit, mixesRegions := pick(g, 1, 2, 3, len(keys), len(keys)), g.drawBool(2)
 	var picked [][]byte
 	for _, index := range g.Perm(len(keys)) {
 		if len(picked) == 0 || (len(picked) < limit && (mixesRegions || g.isInOneRegion(picked[0], keys[index]))) {
 			picked = append(picked, keys[index])
 		}
 	}
-	if g.chance(2) {
+	if g.drawBool(2) {
 		picked = append(picked, pick(g, picked...))
 	}
 	return picked

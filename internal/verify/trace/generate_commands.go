@@ -12,10 +12,10 @@ import (
 func (g *generator) newReadContext() *kvrpcpb.Context {
 	context := &kvrpcpb.Context{
 		IsolationLevel: pickIf(g, 30, pick(g, kvrpcpb.IsolationLevel_RC, kvrpcpb.IsolationLevel_RCCheckTS)),
-		StaleRead:      g.chance(4),
+		StaleRead:      g.drawBool(4),
 	}
 	// TiKV does not combine replica reads with RCCheckTS.
-	context.ReplicaRead = g.chance(5) && context.IsolationLevel != kvrpcpb.IsolationLevel_RCCheckTS
+	context.ReplicaRead = g.drawBool(5) && context.IsolationLevel != kvrpcpb.IsolationLevel_RCCheckTS
 	if locks := g.sim.ListLocks(); len(locks) > 0 {
 		context.ResolvedLocks = pickIf(g, 15, []uint64{pick(g, locks...).LockVersion})
 		context.CommittedLocks = pickIf(g, 25, []uint64{pick(g, locks...).LockVersion, pick(g, locks...).LockVersion})
@@ -25,10 +25,10 @@ func (g *generator) newReadContext() *kvrpcpb.Context {
 
 func (g *generator) newRead() proto.Message {
 	context, ts := g.newReadContext(), g.pickRaisingTS()
-	if g.chance(10) {
+	if g.drawBool(10) {
 		ts = pick(g, model.MaxTimestamp, model.MaxTimestamp, model.MaxTimestamp, 0)
 	}
-	if context.StaleRead && g.chance(5) {
+	if context.StaleRead && g.drawBool(5) {
 		ts = firstAbsoluteTS
 	}
 	if g.floor != 0 && ts == 0 {
@@ -36,15 +36,15 @@ func (g *generator) newRead() proto.Message {
 	}
 	switch g.IntN(5) {
 	case 0, 1:
-		return &kvrpcpb.GetRequest{Context: context, Key: g.pickKey(), Version: ts, NeedCommitTs: g.chance(20)}
+		return &kvrpcpb.GetRequest{Context: context, Key: g.pickKey(), Version: ts, NeedCommitTs: g.drawBool(20)}
 	case 2:
-		return &kvrpcpb.BatchGetRequest{Context: context, Keys: g.pickKeys(g.keys), Version: ts, NeedCommitTs: g.chance(20)}
+		return &kvrpcpb.BatchGetRequest{Context: context, Keys: g.pickKeys(g.keys), Version: ts, NeedCommitTs: g.drawBool(20)}
 	}
 	request := &kvrpcpb.ScanRequest{
-		Context: context, Version: ts, Limit: pick[uint32](g, 0, 1, 2, 3, 256, 256, 1000), KeyOnly: g.chance(20),
+		Context: context, Version: ts, Limit: pick[uint32](g, 0, 1, 2, 3, 256, 256, 1000), KeyOnly: g.drawBool(20),
 		SampleStep: pickIf(g, 15, g.Uint32N(4)),
 		// What a reverse RCCheckTS scan sees depends on the number of old records.
-		Reverse: g.chance(40) && (g.floor == 0 || context.IsolationLevel != kvrpcpb.IsolationLevel_RCCheckTS),
+		Reverse: g.drawBool(40) && (g.floor == 0 || context.IsolationLevel != kvrpcpb.IsolationLevel_RCCheckTS),
 	}
 	request.StartKey, request.EndKey = g.pickScanRange(request.Reverse)
 	return request
@@ -55,7 +55,7 @@ func (g *generator) pickScanRange(isReverse bool) (start, end []byte) {
 	if !isReverse {
 		return start, end
 	}
-	if end == nil && g.chance(90) {
+	if end == nil && g.drawBool(90) {
 		end = []byte("\xff\xff\xff")
 	}
 	return end, start
@@ -93,11 +93,11 @@ func (g *generator) emitAdministration() {
 		g.emit(Step{Op: OpTransferLeader, Route: g.pickKey()})
 	case roll < 48 && len(g.sim.GetRegions()) > 1:
 		// Bounds at and beyond the region's.
-		step := NewStep(&kvrpcpb.DeleteRangeRequest{StartKey: g.pickKey(), EndKey: g.pickKey(), NotifyOnly: g.chance(50)})
+		step := NewStep(&kvrpcpb.DeleteRangeRequest{StartKey: g.pickKey(), EndKey: g.pickKey(), NotifyOnly: g.drawBool(50)})
 		step.Route = pickIf(g, 40, g.pickKey())
 		g.emit(step)
 	case roll < 55 && g.hasMaintenance:
-		g.send(&kvrpcpb.DeleteRangeRequest{StartKey: start, EndKey: pick(g, end, g.pickBound()), NotifyOnly: g.chance(20)})
+		g.send(&kvrpcpb.DeleteRangeRequest{StartKey: start, EndKey: pick(g, end, g.pickBound()), NotifyOnly: g.drawBool(20)})
 	case roll < 62 && g.hasMaintenance:
 		g.emit(NewStep(&kvrpcpb.UnsafeDestroyRangeRequest{StartKey: start, EndKey: end}))
 	case roll < 90 && g.hasMaintenance && g.flashback == nil:
@@ -108,7 +108,7 @@ func (g *generator) emitAdministration() {
 }
 
 func (g *generator) beginFlashback(start, end []byte) {
-	if g.chance(50) {
+	if g.drawBool(50) {
 		start, end = nil, nil
 	}
 	version, startTS := max(g.floor+1, g.pickTS(10)-pickIf(g, 50, g.now%(1<<logicalBits)/2)), g.nextTS()
@@ -129,7 +129,7 @@ func (g *generator) finishFlashback() {
 	step := *g.flashback
 	request := cloneMessage(step.Request).(*kvrpcpb.FlashbackToVersionRequest)
 	request.StartTs, request.CommitTs = request.StartTs-pickIf[uint64](g, 5, 1), g.nextTS()
-	if g.chance(6) {
+	if g.drawBool(6) {
 		request.CommitTs = request.StartTs
 	}
 	step.Request, step.Routing = request, pickIf(g, 10, pick(g, routings...))
@@ -167,15 +167,15 @@ func (g *generator) advanceSafePoint() {
 }
 
 func (g *generator) emitRawCommand() {
-	if g.changesRegions && g.chance(2) {
+	if g.changesRegions && g.drawBool(2) {
 		g.emit(pick(g, NewStep(&kvrpcpb.SplitRegionRequest{SplitKeys: [][]byte{g.pickKey()}}), Step{Op: OpTransferLeader, Route: g.pickKey()}))
 	}
 	family := pickIf(g, 15, pick(g, "default", "default", "default", "unknown"))
-	if g.options.HasInvalidRequests && g.chance(20) {
+	if g.options.HasInvalidRequests && g.drawBool(20) {
 		// TiKV accepts these too, and crashes when it later parses them as transactions.
 		family = pick(g, "lock", "write")
 	}
-	if g.chance(50) {
+	if g.drawBool(50) {
 		g.send(g.newRawRead(family))
 	} else {
 		g.send(g.newRawWrite(family))
@@ -183,8 +183,8 @@ func (g *generator) emitRawCommand() {
 }
 
 func (g *generator) newRawWrite(family string) proto.Message {
-	key, ttl, forCAS := g.pickKey(), pickIf[uint64](g, 3, 10), g.chance(20)
-	if g.chance(2) && !forCAS {
+	key, ttl, forCAS := g.pickKey(), pickIf[uint64](g, 3, 10), g.drawBool(20)
+	if g.drawBool(2) && !forCAS {
 		key = slices.Repeat([]byte("z"), 8193)
 	}
 	switch g.IntN(10) {
@@ -208,12 +208,12 @@ func (g *generator) newRawWrite(family string) proto.Message {
 	current := simulator{g.sim.Clone()}.apply(NewStep(&kvrpcpb.RawGetRequest{Key: key}), 0).Response.(*kvrpcpb.RawGetResponse)
 	return &kvrpcpb.RawCASRequest{
 		Cf: family, Key: key, Value: g.newValue(), Ttl: ttl,
-		PreviousValue: pickIf(g, 70, current.Value), PreviousNotExist: current.NotFound != g.chance(25),
+		PreviousValue: pickIf(g, 70, current.Value), PreviousNotExist: current.NotFound != g.drawBool(25),
 	}
 }
 
 func (g *generator) newRawRead(family string) proto.Message {
-	isReverse, limit := g.chance(40), pick[uint32](g, 0, 1, 2, 100, 1000)
+	isReverse, limit := g.drawBool(40), pick[uint32](g, 0, 1, 2, 100, 1000)
 	newRanges := func(isReverse bool) []*kvrpcpb.KeyRange {
 		var ranges []*kvrpcpb.KeyRange
 		for range pick(g, 1, 1, 2) {
@@ -229,9 +229,9 @@ func (g *generator) newRawRead(family string) proto.Message {
 		return &kvrpcpb.RawBatchGetRequest{Cf: family, Keys: g.pickKeys(g.keys)}
 	case roll < 70:
 		start, end := g.pickScanRange(isReverse)
-		return &kvrpcpb.RawScanRequest{Cf: family, StartKey: start, EndKey: end, Limit: limit, Reverse: isReverse, KeyOnly: g.chance(20)}
+		return &kvrpcpb.RawScanRequest{Cf: family, StartKey: start, EndKey: end, Limit: limit, Reverse: isReverse, KeyOnly: g.drawBool(20)}
 	case roll < 85:
-		return &kvrpcpb.RawBatchScanRequest{Cf: family, Ranges: newRanges(isReverse), EachLimit: limit, Reverse: isReverse, KeyOnly: g.chance(20)}
+		return &kvrpcpb.RawBatchScanRequest{Cf: family, Ranges: newRanges(isReverse), EachLimit: limit, Reverse: isReverse, KeyOnly: g.drawBool(20)}
 	case roll < 97:
 		return &kvrpcpb.RawChecksumRequest{Ranges: newRanges(false)}
 	}

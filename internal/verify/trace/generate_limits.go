@@ -66,7 +66,7 @@ func (g *generator) lockAllKeys(op kvrpcpb.Op, primary, value []byte, chunkSize 
 		prewrite := &kvrpcpb.PrewriteRequest{StartVersion: startTS, PrimaryLock: primary, Mutations: newMutations(op, keys, value)}
 		switch {
 		case isPessimistic:
-			lock.Mutations, lock.ReturnValues = newMutations(op, keys, nil), g.chance(50)
+			lock.Mutations, lock.ReturnValues = newMutations(op, keys, nil), g.drawBool(50)
 			g.emitRequests(lock)
 		case op == kvrpcpb.Op_SharedLock:
 			lock.Mutations, prewrite.ForUpdateTs = newMutations(kvrpcpb.Op_SharedPessimisticLock, keys, nil), startTS
@@ -143,7 +143,7 @@ func (g *generator) emitManySharedLocks() {
 // emitLargeSharedLock gives one key's lock more bytes than a store value, or more members than a step.
 func (g *generator) emitLargeSharedLock() {
 	g.setKeys(2, 5)
-	if g.chance(50) {
+	if g.drawBool(50) {
 		g.emitSharedLocks(20, 7000)
 	} else {
 		g.emitSharedLocks(pick(g, 250, 270), 1)
@@ -189,7 +189,7 @@ func (g *generator) emitEntrySizeBoundary() {
 			&kvrpcpb.FlushRequest{Context: context, StartTs: startTS, PrimaryKey: g.keys[0], Mutations: mutations, Generation: 1},
 			&kvrpcpb.PrewriteRequest{Context: context, StartVersion: startTS, PrimaryLock: g.keys[0], Mutations: mutations, LockTtl: 3000, TxnSize: 3},
 			&kvrpcpb.PrewriteRequest{
-				Context: context, StartVersion: startTS, PrimaryLock: g.keys[0], Mutations: mutations, UseAsyncCommit: true, Secondaries: g.keys[1:], TryOnePc: g.chance(50),
+				Context: context, StartVersion: startTS, PrimaryLock: g.keys[0], Mutations: mutations, UseAsyncCommit: true, Secondaries: g.keys[1:], TryOnePc: g.drawBool(50),
 			}), &kvrpcpb.BatchRollbackRequest{StartVersion: startTS, Keys: g.keys})
 	}
 }
@@ -211,7 +211,7 @@ func (g *generator) emitLargeRawData() {
 		if index < 2 {
 			size = model.MaxEntryBytes - g.IntN(120)
 		}
-		g.emitRequests(&kvrpcpb.RawPutRequest{Key: key, Value: slices.Repeat([]byte("v"), size), ForCas: g.chance(30)})
+		g.emitRequests(&kvrpcpb.RawPutRequest{Key: key, Value: slices.Repeat([]byte("v"), size), ForCas: g.drawBool(30)})
 	}
 	all := &kvrpcpb.KeyRange{StartKey: g.keys[0], EndKey: []byte("z")}
 	g.emitRequests(&kvrpcpb.RawScanRequest{StartKey: all.StartKey, Limit: 100}, &kvrpcpb.RawBatchGetRequest{Keys: g.keys},

@@ -29,7 +29,7 @@ func (g *generator) emitScenario() {
 
 // emitRequest leaves a step out at times, which gives the scenario's near misses.
 func (s scenario) emitRequest(request proto.Message) proto.Message {
-	if s.chance(4) {
+	if s.drawBool(4) {
 		return nil
 	}
 	step := NewStep(request)
@@ -84,9 +84,9 @@ func (s scenario) checkStatus(startTS uint64) {
 // async commit then commits.
 func (s scenario) overlapRollback() {
 	prewrite := s.newPrewrite(s.nextTS(), kvrpcpb.Op_Put)
-	prewrite.UseAsyncCommit, prewrite.MinCommitTs = s.chance(85), s.nextTS()
+	prewrite.UseAsyncCommit, prewrite.MinCommitTs = s.drawBool(85), s.nextTS()
 	s.emitRequest(prewrite)
-	ts := s.remember(s.now + pick[uint64](s.generator, 0, 0, 1))
+	ts := s.recordTimestamp(s.now + pick[uint64](s.generator, 0, 0, 1))
 	s.checkStatus(ts)
 	s.commit(prewrite.StartVersion, ts)
 	s.emitRequest(pick[proto.Message](s.generator, s.newPrewrite(ts, kvrpcpb.Op_Put), s.newLock(s.key, ts, ts, 0),
@@ -100,7 +100,7 @@ func (s scenario) repeatForcedLock() {
 	commitTS := s.write(pick(s.generator, kvrpcpb.Op_Put, kvrpcpb.Op_Put, kvrpcpb.Op_Del))
 	s.emitRequest(s.newLock(s.key, startTS, pick(s.generator, startTS, s.nextTS()), 100))
 	repeat := s.newLock(s.key, startTS, pick(s.generator, startTS, commitTS-1, commitTS), 85)
-	repeat.Mutations[0].Assertion, repeat.ReturnValues = pickIf(s.generator, 70, kvrpcpb.Assertion_NotExist), s.chance(50)
+	repeat.Mutations[0].Assertion, repeat.ReturnValues = pickIf(s.generator, 70, kvrpcpb.Assertion_NotExist), s.drawBool(50)
 	s.emitRequest(repeat)
 	s.emitRequest(&kvrpcpb.PessimisticRollbackRequest{Keys: [][]byte{s.key}, StartVersion: startTS, ForUpdateTs: s.nextTS()})
 }
@@ -115,8 +115,8 @@ func (s scenario) resendIndexPrewrite() {
 	if s.changesRegions && s.flashback == nil {
 		s.emit(Step{Op: OpTransferLeader, Route: s.key})
 	}
-	if s.chance(30) {
-		status := &kvrpcpb.TxnStatus{StartTs: startTS, CommitTs: pickIf(s.generator, 60, commitTS), RolledBack: s.chance(40)}
+	if s.drawBool(30) {
+		status := &kvrpcpb.TxnStatus{StartTs: startTS, CommitTs: pickIf(s.generator, 60, commitTS), RolledBack: s.drawBool(40)}
 		s.emitRequest(&kvrpcpb.BroadcastTxnStatusRequest{TxnStatus: []*kvrpcpb.TxnStatus{status}})
 	}
 	s.checkStatus(startTS)
@@ -130,7 +130,7 @@ func (s scenario) assertBeneathRollback() {
 	s.write(pick(s.generator, kvrpcpb.Op_Put, kvrpcpb.Op_Del, kvrpcpb.Op_Del, kvrpcpb.Op_Lock))
 	prewrite := s.newIndexPrewrite(s.nextTS())
 	s.checkStatus(s.nextTS())
-	prewrite.Context = &kvrpcpb.Context{IsRetryRequest: s.chance(70)}
+	prewrite.Context = &kvrpcpb.Context{IsRetryRequest: s.drawBool(70)}
 	prewrite.AssertionLevel, prewrite.Mutations[0].Assertion = kvrpcpb.AssertionLevel(1+s.IntN(2)), kvrpcpb.Assertion(1+s.IntN(2))
 	s.emitRequest(prewrite)
 	s.commit(prewrite.StartVersion, s.nextTS())
@@ -146,7 +146,7 @@ func (s scenario) handOverToWaiters() {
 	s.emitRequest(s.newLock(otherKey, secondTS, secondTS, 0))
 	wait := func(key []byte, startTS uint64, forcePercent int) {
 		request := s.newLock(key, startTS, s.nextTS(), forcePercent)
-		request.WaitTimeout, request.IsFirstLock = 0, s.chance(10)
+		request.WaitTimeout, request.IsFirstLock = 0, s.drawBool(10)
 		s.emitRequest(request)
 	}
 	wait(s.key, secondTS, 60)
@@ -154,7 +154,7 @@ func (s scenario) handOverToWaiters() {
 	s.emitRequest(&kvrpcpb.PessimisticRollbackRequest{Keys: [][]byte{s.key}, StartVersion: holderTS, ForUpdateTs: holderTS})
 	s.emitRequest(&kvrpcpb.GetLockWaitInfoRequest{})
 	wait(otherKey, firstTS, 50)
-	if s.chance(2) {
+	if s.drawBool(2) {
 		s.emit(Step{Op: OpAwait})
 	}
 	s.drainWaiters()
@@ -169,7 +169,7 @@ func (s scenario) stackLockRecords() {
 	s.write(pick(s.generator, kvrpcpb.Op_Put, kvrpcpb.Op_Put, kvrpcpb.Op_Del))
 	for range pick(s.generator, 2, 8, 12) {
 		s.write(kvrpcpb.Op_Lock)
-		if s.chance(25) {
+		if s.drawBool(25) {
 			s.checkStatus(s.nextTS())
 		}
 	}

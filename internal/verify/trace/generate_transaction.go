@@ -49,10 +49,10 @@ func (t *transaction) findStage() (stage, [][]byte) {
 func (g *generator) beginTransaction() *transaction {
 	t := &transaction{
 		startTS: g.pickTS(70), mutations: map[string]*kvrpcpb.Mutation{}, lockedAt: map[string]uint64{}, stages: map[string]stage{},
-		isForced: g.chance(45), usesAsyncCommit: g.chance(g.asyncPercent), usesOnePhase: g.chance(g.asyncPercent / 2),
+		isForced: g.drawBool(45), usesAsyncCommit: g.drawBool(g.asyncPercent), usesOnePhase: g.drawBool(g.asyncPercent / 2),
 	}
 	if t.forUpdateTS = pickIf(g, g.pessimisticPercent, t.startTS); !t.isPessimistic() {
-		t.isPipelined = g.chance(15)
+		t.isPipelined = g.drawBool(15)
 	}
 	keyCount := pick(g, 1, 1, 2, 2, 3)
 	if g.isBulk && g.floor == 0 {
@@ -63,14 +63,14 @@ func (g *generator) beginTransaction() *transaction {
 	}
 	if g.IntN(200) == 0 {
 		t.keys = append(t.keys, slices.Repeat([]byte("z"), maxRelativeKeyBytes+pick(g, 0, 9)))
-	} else if g.chance(g.sharedPercent) {
+	} else if g.drawBool(g.sharedPercent) {
 		// A shared lock cannot be the primary, so give the transaction one of its own.
 		t.keys = slices.Insert(t.keys, 0, append([]byte("p"), byte('a'+g.IntN(26))))
 	}
 	for index, key := range t.keys {
-		t.mutations[string(key)] = g.newMutation(t, key, index > 0 || g.chance(3))
+		t.mutations[string(key)] = g.newMutation(t, key, index > 0 || g.drawBool(3))
 		// A pessimistic transaction does not lock its index keys.
-		if !t.isPessimistic() || (index > 0 && g.chance(25)) {
+		if !t.isPessimistic() || (index > 0 && g.drawBool(25)) {
 			t.stages[string(key)] = stagePrewrite
 		}
 	}
@@ -81,17 +81,17 @@ func (g *generator) beginTransaction() *transaction {
 func (g *generator) newMutation(t *transaction, key []byte, canShare bool) *kvrpcpb.Mutation {
 	const put, del = kvrpcpb.Op_Put, kvrpcpb.Op_Del
 	m := &kvrpcpb.Mutation{Key: key, Op: put}
-	if isSimple := len(t.keys) > 3 && !g.chance(4); isSimple {
+	if isSimple := len(t.keys) > 3 && !g.drawBool(4); isSimple {
 		m.Value = g.newValue()
 		return m
 	}
 	m.Op = pick(g, put, put, put, put, put, del, del, kvrpcpb.Op_Lock, kvrpcpb.Op_Insert)
 	m.Assertion = pickIf(g, 25, pick(g, kvrpcpb.Assertion_Exist, kvrpcpb.Assertion_NotExist))
 	switch {
-	case canShare && g.chance(g.sharedPercent) && (t.isPessimistic() || g.chance(20)):
+	case canShare && g.drawBool(g.sharedPercent) && (t.isPessimistic() || g.drawBool(20)):
 		m.Op = kvrpcpb.Op_SharedLock
-		t.usesAsyncCommit, t.usesOnePhase = t.usesAsyncCommit && g.chance(15), t.usesOnePhase && g.chance(15)
-	case g.chance(6) && (!t.isPessimistic() || g.chance(10)):
+		t.usesAsyncCommit, t.usesOnePhase = t.usesAsyncCommit && g.drawBool(15), t.usesOnePhase && g.drawBool(15)
+	case g.drawBool(6) && (!t.isPessimistic() || g.drawBool(10)):
 		m.Op = kvrpcpb.Op_CheckNotExists
 	case m.Op == put || m.Op == kvrpcpb.Op_Insert:
 		m.Value = g.newValue()
@@ -106,9 +106,9 @@ func (g *generator) pickTransaction() *transaction {
 		return earliest == stageDone
 	})
 	switch {
-	case len(active) == 0 || (len(active) < 4 && g.chance(15)):
+	case len(active) == 0 || (len(active) < 4 && g.drawBool(15)):
 		return g.beginTransaction()
-	case g.chance(g.disorderPercent / 2):
+	case g.drawBool(g.disorderPercent / 2):
 		return pick(g, g.transactions...)
 	}
 	return pick(g, active...)
@@ -117,7 +117,7 @@ func (g *generator) pickTransaction() *transaction {
 func (g *generator) emitTransactionStep() {
 	t := g.pickTransaction()
 	current, keys := t.findStage()
-	if current == stageDone || g.chance(g.disorderPercent) {
+	if current == stageDone || g.drawBool(g.disorderPercent) {
 		g.send(g.newDisorderlyRequest(t))
 		return
 	}
@@ -160,7 +160,7 @@ func (g *generator) advanceTransaction(t *transaction, keys [][]byte, response p
 
 // abortTransaction rolls back, or leaves the locks as a crashed client does.
 func (g *generator) abortTransaction(t *transaction) {
-	if g.chance(75) {
+	if g.drawBool(75) {
 		g.send(&kvrpcpb.BatchRollbackRequest{StartVersion: t.startTS, Keys: g.pickKeys(t.keys)})
 	}
 	for _, key := range t.keys {
@@ -175,7 +175,7 @@ func (g *generator) newDisorderlyRequest(t *transaction) proto.Message {
 	case 0, 1:
 		return g.newLock(t, keys)
 	case 2, 3, 4:
-		if t.isPipelined && g.chance(80) {
+		if t.isPipelined && g.drawBool(80) {
 			return g.newFlush(t, keys)
 		}
 		return g.newPrewrite(t, keys)
@@ -194,8 +194,8 @@ func (g *generator) newDisorderlyRequest(t *transaction) proto.Message {
 	case 12:
 		return g.newFlush(t, keys)
 	}
-	status := &kvrpcpb.TxnStatus{StartTs: t.startTS, IsCompleted: g.chance(20)}
-	status.CommitTs, status.RolledBack = pickIf(g, 60, max(t.commitTS, t.startTS+1)), g.chance(20)
+	status := &kvrpcpb.TxnStatus{StartTs: t.startTS, IsCompleted: g.drawBool(20)}
+	status.CommitTs, status.RolledBack = pickIf(g, 60, max(t.commitTS, t.startTS+1)), g.drawBool(20)
 	return &kvrpcpb.BroadcastTxnStatusRequest{TxnStatus: []*kvrpcpb.TxnStatus{status}}
 }
 
@@ -203,7 +203,7 @@ func (g *generator) pickTTL() uint64 { return pick[uint64](g, 0, 1, 2, 5, 3000, 
 
 // pickPrimary is wrong at times, as after a change of the primary key.
 func (g *generator) pickPrimary(t *transaction) []byte {
-	if g.chance(5) {
+	if g.drawBool(5) {
 		return g.pickKey()
 	}
 	return t.keys[0]
@@ -212,22 +212,22 @@ func (g *generator) pickPrimary(t *transaction) []byte {
 func (g *generator) newLock(t *transaction, keys [][]byte) *kvrpcpb.PessimisticLockRequest {
 	request := &kvrpcpb.PessimisticLockRequest{
 		StartVersion: t.startTS, ForUpdateTs: max(t.startTS, g.pickTS(55)), PrimaryLock: g.pickPrimary(t), LockTtl: g.pickTTL(),
-		ReturnValues: g.chance(40), CheckExistence: g.chance(25), IsFirstLock: g.chance(10), WaitTimeout: -1,
+		ReturnValues: g.drawBool(40), CheckExistence: g.drawBool(25), IsFirstLock: g.drawBool(10), WaitTimeout: -1,
 	}
 	request.MinCommitTs = pickIf(g, 70, request.ForUpdateTs+1)
-	request.LockOnlyIfExists = g.chance(20) && (request.ReturnValues || g.chance(10))
-	if g.chance(g.waitPercent) {
+	request.LockOnlyIfExists = g.drawBool(20) && (request.ReturnValues || g.drawBool(10))
+	if g.drawBool(g.waitPercent) {
 		request.WaitTimeout, request.Context = 0, &kvrpcpb.Context{ResourceGroupTag: pickIf(g, 50, []byte("tag"))}
-	} else if g.chance(4) {
+	} else if g.drawBool(4) {
 		request.WaitTimeout = 1
 	}
-	if t.isForced != g.chance(10) && (len(keys) < 2 || t.mutations[string(keys[0])].GetOp() != kvrpcpb.Op_SharedLock) {
+	if t.isForced != g.drawBool(10) && (len(keys) < 2 || t.mutations[string(keys[0])].GetOp() != kvrpcpb.Op_SharedLock) {
 		request.WakeUpMode = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock
 		keys = keys[:min(len(keys), 1+pickIf(g, 3, 1))]
 	}
 	for _, key := range keys {
 		m := &kvrpcpb.Mutation{Key: key, Op: kvrpcpb.Op_PessimisticLock, Assertion: pickIf(g, 30/len(keys), kvrpcpb.Assertion(g.IntN(3)))}
-		if (t.mutations[string(key)].GetOp() == kvrpcpb.Op_SharedLock) != g.chance(g.sharedPercent/8/len(keys)) {
+		if (t.mutations[string(key)].GetOp() == kvrpcpb.Op_SharedLock) != g.drawBool(g.sharedPercent/8/len(keys)) {
 			m.Op = kvrpcpb.Op_SharedPessimisticLock
 		}
 		if g.IntN(500*len(keys)) == 0 {
@@ -255,12 +255,12 @@ func (g *generator) listMutations(t *transaction, keys [][]byte) []*kvrpcpb.Muta
 func (g *generator) newPrewrite(t *transaction, keys [][]byte) proto.Message {
 	request := &kvrpcpb.PrewriteRequest{
 		StartVersion: t.startTS, PrimaryLock: g.pickPrimary(t), Mutations: g.listMutations(t, keys), LockTtl: g.pickTTL(),
-		TxnSize: uint64(len(t.keys)), ForUpdateTs: pickIf(g, 97, t.forUpdateTS), SkipConstraintCheck: g.chance(4),
-		AssertionLevel: kvrpcpb.AssertionLevel(g.IntN(3)), UseAsyncCommit: t.usesAsyncCommit != g.chance(3),
-		TryOnePc:    t.usesOnePhase && (len(keys) == len(t.keys) || g.chance(20)),
+		TxnSize: uint64(len(t.keys)), ForUpdateTs: pickIf(g, 97, t.forUpdateTS), SkipConstraintCheck: g.drawBool(4),
+		AssertionLevel: kvrpcpb.AssertionLevel(g.IntN(3)), UseAsyncCommit: t.usesAsyncCommit != g.drawBool(3),
+		TryOnePc:    t.usesOnePhase && (len(keys) == len(t.keys) || g.drawBool(20)),
 		MinCommitTs: pick(g, 0, max(t.startTS, t.forUpdateTS)+1, max(t.startTS, t.forUpdateTS)+1, g.pickTS(50)),
 	}
-	if g.chance(15) {
+	if g.drawBool(15) {
 		request.Context = &kvrpcpb.Context{IsRetryRequest: true}
 	}
 	if request.UseAsyncCommit || request.TryOnePc {
@@ -276,7 +276,7 @@ func (g *generator) newPrewrite(t *transaction, keys [][]byte) proto.Message {
 			action = kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK
 		}
 		request.PessimisticActions = append(request.PessimisticActions, action)
-		if g.chance(30 / len(keys)) {
+		if g.drawBool(30 / len(keys)) {
 			request.ForUpdateTsConstraints = append(request.ForUpdateTsConstraints, &kvrpcpb.PrewriteRequest_ForUpdateTSConstraint{
 				Index: uint32(index + pickIf(g, 4, 1)), ExpectedForUpdateTs: pick(g, lockedAt, lockedAt, t.forUpdateTS),
 			})
@@ -299,7 +299,7 @@ func (g *generator) newFlush(t *transaction, keys [][]byte) proto.Message {
 
 // pickCommitTS usually keeps the transaction's first choice.
 func (g *generator) pickCommitTS(t *transaction) uint64 {
-	if t.commitTS == 0 || g.chance(15) {
+	if t.commitTS == 0 || g.drawBool(15) {
 		t.commitTS = g.pickTS(75)
 	}
 	return t.commitTS
@@ -322,11 +322,11 @@ func (g *generator) findTransaction(info *kvrpcpb.LockInfo) *transaction {
 func (g *generator) emitResolution() {
 	t := g.pickTransaction()
 	key := pick(g, t.keys...)
-	if locks := g.sim.ListLocks(); len(locks) > 0 && g.chance(70) {
+	if locks := g.sim.ListLocks(); len(locks) > 0 && g.drawBool(70) {
 		info := pick(g, locks...)
 		t, key = g.findTransaction(info), info.Key
 	}
-	if g.chance(20) {
+	if g.drawBool(20) {
 		t = &transaction{startTS: g.pickTS(25), keys: [][]byte{key}}
 	}
 	commitTS := pickIf(g, 45, g.pickCommitTS(t))
@@ -334,7 +334,7 @@ func (g *generator) emitResolution() {
 	case roll < 40:
 		g.send(&kvrpcpb.CheckTxnStatusRequest{
 			PrimaryKey: pick(g, t.keys[0], key), LockTs: t.startTS, CallerStartTs: g.pickOptionalTS(), CurrentTs: g.pickOptionalTS(),
-			RollbackIfNotExist: g.chance(60), ForceSyncCommit: g.chance(25), ResolvingPessimisticLock: g.chance(30), VerifyIsPrimary: g.chance(70),
+			RollbackIfNotExist: g.drawBool(60), ForceSyncCommit: g.drawBool(25), ResolvingPessimisticLock: g.drawBool(30), VerifyIsPrimary: g.drawBool(70),
 		})
 	case roll < 55:
 		g.send(&kvrpcpb.CheckSecondaryLocksRequest{StartVersion: g.keepOrRaise(t.startTS), Keys: g.pickKeys(t.keys)})
@@ -354,14 +354,14 @@ func (g *generator) emitResolution() {
 }
 
 func (g *generator) keepOrRaise(ts uint64) uint64 {
-	if g.chance(1) {
+	if g.drawBool(1) {
 		return firstAbsoluteTS
 	}
 	return ts
 }
 
 func (g *generator) pickOptionalTS() uint64 {
-	if g.chance(70) {
+	if g.drawBool(70) {
 		return g.pickRaisingTS()
 	}
 	return pick(g, 0, ^uint64(0))
@@ -375,7 +375,7 @@ func (g *generator) emitContention() {
 		return
 	}
 	t, target := g.findTransaction(pick(g, locks...)), pick(g, locks...)
-	if g.chance(35) {
+	if g.drawBool(35) {
 		t = g.beginTransaction()
 	} else if len(waiters) > 0 {
 		entry := pick(g, waiters...)
