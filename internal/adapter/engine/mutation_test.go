@@ -95,7 +95,7 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "history is read below its head's version", File: "overlay/overlay.go", Test: "TestReadThatSawUnpublishedHeadFindsItsHistory",
-			Original:    "o.minVersion = max(o.minVersion, preferredVersion); ",
+			Original:    "o.minVersion = max(o.minVersion, preferredVersion)",
 			Replacement: "",
 		},
 		{

@@ -3,8 +3,6 @@ package overlay
 
 import (
 	"bytes"
-	"hash/maphash"
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,35 +13,8 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-const (
-	treeDegree = 12
-	// removalsPerLock bounds how long RemoveBelow delays readers.
-	removalsPerLock = 64
-)
-
-// item is the latest logged mutation of a store key.
-type item struct {
-	kv.Mutation
-	sequence uint64
-	// absentEpoch, if it equals Overlay.epoch+1, means that the tables lack the key.
-	absentEpoch uint64
-}
-
-func (i *item) getBytes() int {
-	return len(i.Key) + len(i.Value)
-}
-
-type tree = btree.BTreeG[item]
-
-var freeNodes = btree.NewFreeListG[item](btree.DefaultFreeListSize)
-
-func isLess(a, b item) bool {
-	return bytes.Compare(a.Key, b.Key) < 0
-}
-
-func makeProbe(key []byte) item {
-	return item{Mutation: kv.Mutation{Key: key}}
-}
+// removalsPerLock bounds how long RemoveBelow delays readers.
+const removalsPerLock = 64
 
 // Overlay is safe for concurrent use. The zero Overlay is empty.
 //
@@ -51,20 +22,16 @@ func makeProbe(key []byte) item {
 // overlay applied, hold every published write.
 type Overlay struct {
 	mutex      sync.Mutex
-	trees      [mvcc.DirectClass]*tree
+	tables     [mvcc.DirectClass]table
 	minVersion kv.Version
 	// tableEpoch rises whenever the overlay stops covering a change of the tables.
 	tableEpoch uint64
-	// headBytes is the size of the heads.
+	// headBytes is the size of the heads in the tree.
 	headBytes int
 	// epoch counts the calls of ListFrom.
-	epoch uint64
-	// releasedLocks maps the hash of each lock key that came and went between two
-	// checkpoints to the sequence number of its removal. Only the log has those.
-	releasedLocks map[uint64]uint64
+	epoch         uint64
+	releasedLocks releasedLocks
 }
-
-var hashSeed = maphash.MakeSeed()
 
 // Publish applies, in one step, the mutations of a log entry and a write to the tables
 // at tableVersion, which may be 0. wasUnlocked may be nil; it reports whether a lock's
@@ -77,15 +44,35 @@ func (o *Overlay) Publish(entry *commitlog.Entry, tableVersion kv.Version, wasUn
 	}
 	for _, mutation := range entry.Mutations {
 		class := mvcc.GetTableClass(mutation.Key)
-		if o.trees[class] == nil {
-			o.trees[class] = btree.NewWithFreeListG(treeDegree, isLess, freeNodes)
+		next := &record{Mutation: mutation, sequence: entry.Sequence}
+		if class == mvcc.LockClass && wasUnlocked != nil && wasUnlocked(mutation.Key) {
+			next.absentEpoch = o.epoch + 1
 		}
-		if next := (item{Mutation: mutation, sequence: entry.Sequence}); class == mvcc.LockClass {
-			o.putLock(next, wasUnlocked)
-		} else if previous, _ := o.trees[class].ReplaceOrInsert(next); class == mvcc.HeadClass {
+		if o.tables[class].addPending(next); len(o.tables[class].pending) == maxPendingCount {
+			o.applyPending(class)
+		}
+	}
+}
+
+// applyPending returns the tree with every mutation of class, or nil if there is none. It requires the mutex.
+func (o *Overlay) applyPending(class mvcc.TableClass) *tree {
+	t := &o.tables[class]
+	if len(t.pending) == 0 {
+		return t.items
+	}
+	if t.items == nil {
+		t.items = btree.NewWithFreeListG(treeDegree, isLess, freeNodes)
+	}
+	for _, next := range t.pending {
+		if class == mvcc.LockClass {
+			o.putLock(next)
+		} else if previous, _ := t.items.ReplaceOrInsert(next); class == mvcc.HeadClass {
 			o.headBytes += next.getBytes() - previous.getBytes()
 		}
 	}
+	clear(t.pending)
+	t.pending, t.pendingHashes = t.pending[:0], t.pendingHashes[:0]
+	return t.items
 }
 
 func (o *Overlay) raiseTableVersion(version kv.Version) {
@@ -94,21 +81,15 @@ func (o *Overlay) raiseTableVersion(version kv.Version) {
 }
 
 // putLock drops a lock that is released before any checkpoint has taken it.
-func (o *Overlay) putLock(next item, wasUnlocked func([]byte) bool) {
-	locks := o.trees[mvcc.LockClass]
-	if previous, isFound := locks.Get(next); isFound {
+func (o *Overlay) putLock(next item) {
+	locks := o.tables[mvcc.LockClass].items
+	if previous, isFound := locks.ReplaceOrInsert(next); isFound {
 		next.absentEpoch = previous.absentEpoch
-	} else if wasUnlocked != nil && wasUnlocked(next.Key) {
-		next.absentEpoch = o.epoch + 1
 	}
-	if next.Type == kv.Set || next.absentEpoch != o.epoch+1 {
-		locks.ReplaceOrInsert(next)
-		return
+	if next.Type != kv.Set && next.absentEpoch == o.epoch+1 {
+		locks.Delete(next)
+		o.releasedLocks.addRecord(next.record)
 	}
-	if locks.Delete(next); o.releasedLocks == nil {
-		o.releasedLocks = map[uint64]uint64{}
-	}
-	o.releasedLocks[maphash.Bytes(hashSeed, next.Key)] = next.sequence
 }
 
 // HasAnyKey reports whether a checkpoint or a replay may still write a key of mutations.
@@ -117,8 +98,9 @@ func (o *Overlay) HasAnyKey(mutations []kv.Mutation) bool {
 	defer o.mutex.Unlock()
 	return slices.ContainsFunc(mutations, func(mutation kv.Mutation) bool {
 		class := mvcc.GetTableClass(mutation.Key)
-		return o.trees[class] != nil && o.trees[class].Has(item{Mutation: mutation}) ||
-			class == mvcc.LockClass && o.releasedLocks[maphash.Bytes(hashSeed, mutation.Key)] != 0
+		items := o.applyPending(class)
+		return items != nil && items.Has(makeProbe(mutation.Key)) ||
+			class == mvcc.LockClass && o.releasedLocks.hasKey(mutation.Key)
 	})
 }
 
@@ -126,6 +108,7 @@ func (o *Overlay) HasAnyKey(mutations []kv.Mutation) bool {
 func (o *Overlay) GetHeadBytes() int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.applyPending(mvcc.HeadClass)
 	return o.headBytes
 }
 
@@ -133,7 +116,7 @@ func (o *Overlay) GetHeadBytes() int {
 func (o *Overlay) HasChangedSince(version kv.Version) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.minVersion > version || o.trees != [len(o.trees)]*tree{}
+	return o.minVersion > version || slices.ContainsFunc(o.tables[:], func(t table) bool { return t.items != nil || len(t.pending) > 0 })
 }
 
 // View is what one read needs from the overlay.
@@ -159,24 +142,26 @@ func (o *Overlay) Capture(queries []kv.Query, preferredVersion kv.Version) View 
 		if class == mvcc.DirectClass {
 			continue
 		}
-		if o.minVersion = max(o.minVersion, preferredVersion); o.trees[class] != nil {
-			visit(o.trees[class], query, func(found item) bool {
-				if patches == nil {
-					patches = make([]commitlog.Patch, len(queries))
-				}
-				return patches[index].Add(query, found.Mutation)
-			})
-		}
+		o.minVersion = max(o.minVersion, preferredVersion)
+		o.visitRecords(class, query, func(found item) bool {
+			if patches == nil {
+				patches = make([]commitlog.Patch, len(queries))
+			}
+			return patches[index].Add(query, found.Mutation)
+		})
 	}
 	return View{Patches: patches, Version: max(preferredVersion, o.minVersion), TableEpoch: o.tableEpoch}
 }
 
-func visit(items *tree, query *kv.Query, visitor func(item) bool) {
-	switch {
-	case query.End == nil:
-		if found, isFound := items.Get(makeProbe(query.Begin)); isFound {
-			visitor(found)
+func (o *Overlay) visitRecords(class mvcc.TableClass, query *kv.Query, visitor func(item) bool) {
+	if query.End == nil {
+		if found := o.tables[class].findRecord(query.Begin); found != nil {
+			visitor(item{record: found})
 		}
+		return
+	}
+	switch items := o.applyPending(class); {
+	case items == nil:
 	case !query.Reverse:
 		items.AscendRange(makeProbe(query.Begin), makeProbe(query.End), visitor)
 	default:
@@ -188,9 +173,11 @@ func visit(items *tree, query *kv.Query, visitor func(item) bool) {
 
 // cloneTrees requires the mutex. The clones can be read without it.
 func (o *Overlay) cloneTrees() (clones []*tree) {
-	for _, items := range o.trees {
-		if items != nil {
-			clones = append(clones, items.Clone())
+	for class := range mvcc.DirectClass {
+		items := o.applyPending(class)
+		// An idle region keeps no buffers.
+		if o.tables[class] = (table{}); items != nil && items.Len() > 0 {
+			o.tables[class].items, clones = items, append(clones, items.Clone())
 		}
 	}
 	return clones
@@ -200,8 +187,8 @@ func (o *Overlay) cloneTrees() (clones []*tree) {
 // in which a checkpoint must write them.
 func (o *Overlay) ListFrom(floor uint64) (mutations []kv.Mutation) {
 	o.mutex.Lock()
-	o.epoch++
 	clones := o.cloneTrees()
+	o.epoch++
 	o.mutex.Unlock()
 	for _, items := range clones {
 		mutations = slices.Grow(mutations, items.Len())
@@ -221,9 +208,7 @@ func (o *Overlay) RemoveBelow(floor uint64, version kv.Version) {
 	o.mutex.Lock()
 	o.raiseTableVersion(version)
 	clones := o.cloneTrees()
-	if maps.DeleteFunc(o.releasedLocks, func(_, sequence uint64) bool { return sequence < floor }); len(o.releasedLocks) == 0 {
-		o.releasedLocks = nil
-	}
+	o.releasedLocks.removeBelow(floor)
 	o.mutex.Unlock()
 	batch := make([]item, 0, removalsPerLock)
 	for _, items := range clones {
@@ -246,14 +231,14 @@ func (o *Overlay) removeItems(batch []item) {
 	defer o.mutex.Unlock()
 	for _, expired := range batch {
 		class := mvcc.GetTableClass(expired.Key)
-		if items := o.trees[class]; items != nil {
+		if items := o.applyPending(class); items != nil {
 			if removed, isFound := items.Delete(expired); isFound && removed.sequence != expired.sequence {
 				items.ReplaceOrInsert(removed)
 			} else if class == mvcc.HeadClass {
 				o.headBytes -= removed.getBytes()
 			}
 			if items.Len() == 0 {
-				o.trees[class] = nil
+				o.tables[class] = table{}
 			}
 		}
 	}
