@@ -33,6 +33,8 @@ const (
 
 	lockEntryOverheadBytes = 144
 	lockTreeDegree         = 16
+	// maxUnorderedCount bounds the work of a table's first scan.
+	maxUnorderedCount = 256
 	// sharedSetGroup is the transaction under which shared sets are indexed.
 	sharedSetGroup = 0
 )
@@ -58,10 +60,11 @@ type Table[Write any] struct {
 	Budget *Budget
 	// IsSpilled means that the locks did not fit and must be read from the store.
 	IsSpilled bool
-	// tree and entries hold the same entries. A search of a large tree costs a
-	// cache miss for each comparison, so point lookups use the map.
-	tree    *btree.BTreeG[lockItem[Write]]
-	entries map[string]*Entry[Write]
+	// If isOrdered is set, tree holds the same entries as the map; otherwise it is empty. A
+	// search of the tree costs a cache miss for each comparison, so it serves only scans.
+	isOrdered bool
+	tree      *btree.BTreeG[lockItem[Write]]
+	entries   map[string]*Entry[Write]
 	// peakCount is the largest size that entries has had.
 	peakCount    int
 	transactions map[uint64]lockGroup[Write]
@@ -111,18 +114,34 @@ func (t *Table[Write]) getOrAdd(key []byte) *Entry[Write] {
 		t.entries, t.transactions = map[string]*Entry[Write]{}, map[uint64]lockGroup[Write]{}
 	}
 	entry := &Entry[Write]{Key: key}
-	t.tree.ReplaceOrInsert(lockItem[Write]{key: key, entry: entry})
 	t.entries[unsafe.String(unsafe.SliceData(key), len(key))] = entry
+	if t.isOrdered {
+		t.tree.ReplaceOrInsert(lockItem[Write]{key: key, entry: entry})
+	} else if len(t.entries) > maxUnorderedCount {
+		t.ensureOrdered()
+	}
 	t.peakCount = max(t.peakCount, len(t.entries))
 	return entry
+}
+
+// ensureOrdered fills the tree, which is then maintained until the table is empty.
+func (t *Table[Write]) ensureOrdered() {
+	if !t.isOrdered {
+		for _, entry := range t.entries {
+			t.tree.ReplaceOrInsert(lockItem[Write]{key: entry.Key, entry: entry})
+		}
+		t.isOrdered = true
+	}
 }
 
 func (t *Table[Write]) removeIfUnused(entry *Entry[Write]) {
 	if entry.Lock != nil || entry.pending != nil {
 		return
 	}
-	t.tree.Delete(lockItem[Write]{key: entry.Key})
-	delete(t.entries, string(entry.Key))
+	if delete(t.entries, string(entry.Key)); t.isOrdered {
+		t.tree.Delete(lockItem[Write]{key: entry.Key})
+		t.isOrdered = len(t.entries) > 0
+	}
 	if t.peakCount > minShrunkEntryCount && len(t.entries) < t.peakCount/shrinkDivisor {
 		entries := make(map[string]*Entry[Write], len(t.entries))
 		maps.Copy(entries, t.entries)
@@ -241,8 +260,10 @@ func (t *Table[Write]) RemoveLocks(span mvcc.Span) {
 
 // Visit calls visitor for the entries in span until it returns false.
 func (t *Table[Write]) Visit(span mvcc.Span, isReverse bool, visitor func(*Entry[Write]) bool) {
-	switch {
-	case t.tree == nil:
+	if len(t.entries) == 0 {
+		return
+	}
+	switch t.ensureOrdered(); {
 	case !isReverse:
 		t.tree.AscendGreaterOrEqual(lockItem[Write]{key: span.Start}, func(item lockItem[Write]) bool {
 			return span.Contains(item.key) && visitor(item.entry)
