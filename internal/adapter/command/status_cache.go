@@ -25,7 +25,9 @@ type statusCache struct {
 type statusShard struct {
 	mutex             sync.Mutex
 	current, previous map[uint64]bool
-	rotationTime      time.Time
+	// maxCurrentTS and maxPreviousTS bound the keys, and spare a new transaction the maps' cache misses.
+	maxCurrentTS, maxPreviousTS uint64
+	rotationTime                time.Time
 }
 
 func (c *statusCache) getShard(startTS uint64) *statusShard {
@@ -43,12 +45,14 @@ func (c *statusCache) add(startTS uint64, isCommitted bool) {
 	}
 	if len(shard.current) >= maxStatusShardEntries || time.Since(shard.rotationTime) >= statusRetention {
 		shard.previous, shard.current = shard.current, make(map[uint64]bool, len(shard.current))
-		shard.rotationTime = time.Now()
+		shard.maxPreviousTS, shard.maxCurrentTS, shard.rotationTime = shard.maxCurrentTS, 0, time.Now()
 	}
-	if earlier, found := shard.previous[startTS]; found {
-		isCommitted = earlier
+	if startTS <= shard.maxPreviousTS {
+		if earlier, found := shard.previous[startTS]; found {
+			isCommitted = earlier
+		}
 	}
-	shard.current[startTS] = isCommitted
+	shard.current[startTS], shard.maxCurrentTS = isCommitted, max(shard.maxCurrentTS, startTS)
 }
 
 // IsKnownCommitted implements txn.Inputs.Commits.
@@ -56,5 +60,5 @@ func (c *statusCache) IsKnownCommitted(startTS uint64) bool {
 	shard := c.getShard(startTS)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	return shard.current[startTS] || shard.previous[startTS]
+	return startTS <= shard.maxCurrentTS && shard.current[startTS] || startTS <= shard.maxPreviousTS && shard.previous[startTS]
 }
