@@ -9,6 +9,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/routing"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/verify/simulation/preempt"
 )
 
 // settings are the parameters of one run. None of them may change an answer.
@@ -43,6 +44,8 @@ type settings struct {
 
 	// One goroutine for each schedule injects its faults, one at a time.
 	schedules []faultSchedule
+	// preemption has an effect only in a binary that the -preempt flag has built.
+	preemption preempt.Schedule
 }
 
 // drawSettings draws every parameter of a run. A new setting of the adapter belongs here.
@@ -109,5 +112,8 @@ func drawSettings(random *rand.Rand) settings {
 	if s.witnessMode != witnessclient.ModeNever && s.engine.LogBytes > 0 && s.engine.CheckpointDelay > time.Second {
 		s.schedules = append(s.schedules, faultSchedule{witnessFaults, 2 * time.Second})
 	}
+	s.preemption = choose(random,
+		preempt.Schedule{Period: 4, MaxPause: 2 * ms}, preempt.Schedule{Period: 16, MaxPause: 20 * ms}, preempt.Schedule{Period: 64, MaxPause: 200 * ms})
+	s.preemption.SiteSalt = random.Uint64()
 	return s
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/verify/history"
+	"github.com/parvane/kvbridge/internal/verify/simulation/preempt"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
@@ -127,6 +128,7 @@ func (s *simulation) runFaults(random *rand.Rand) {
 	ctx, cancel := context.WithTimeout(context.Background(), faultDuration)
 	defer cancel()
 	s.cluster.setStoreFaults(true)
+	preempt.SetSchedule(&s.settings.preemption)
 	var schedules, workloads sync.WaitGroup
 	for _, table := range s.tables {
 		writer, reader := &tableSession{s, table, s.clients[0], forkRandom(random)}, &tableSession{s, table, s.clients[1], forkRandom(random)}
@@ -145,6 +147,8 @@ func (s *simulation) runFaults(random *rand.Rand) {
 	}
 	schedules.Wait()
 	s.cluster.setStoreFaults(false)
+	preempt.SetSchedule(nil)
+	s.addCount("preemptions", preempt.GetPauseCount())
 	slog.Info("simulation has ended its faults")
 	workloads.Wait()
 }

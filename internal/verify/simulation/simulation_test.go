@@ -28,6 +28,7 @@ var (
 	seedCount       = flag.Uint64("seeds", 12, "number of seeds; a single run prints its log and stays in this process")
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed")
 	repeatCount     = flag.Uint64("repeats", 1, "runs of each seed, which differ in Go's scheduling")
+	usesPreemption  = flag.Bool("preempt", false, "also pause the adapter's goroutines at their mutexes")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "directory for the log and the history record of a failed run")
 
 	countsPattern  = regexp.MustCompile(countsPrefix + "(.*)")
@@ -35,7 +36,7 @@ var (
 )
 
 func TestSimulation(t *testing.T) {
-	if *seedCount == 1 && *repeatCount == 1 {
+	if *seedCount == 1 && *repeatCount == 1 && !*usesPreemption {
 		counts, err := json.Marshal(Run(t, *firstSeed, *outputDirectory))
 		require.NoError(t, err)
 		fmt.Printf("%s%s\n", countsPrefix, counts)
@@ -43,13 +44,16 @@ func TestSimulation(t *testing.T) {
 	}
 	binary, err := os.Executable()
 	require.NoError(t, err)
+	if *usesPreemption {
+		binary = buildPreemptingBinary(t)
+	}
 	const maxFailureCount = 10
 	totals, failureCount := map[string]int64{}, 0
 	runSeeds(t.Context(), binary, func(result seedResult) bool {
 		if result.err != nil {
 			failureCount++
-			t.Errorf("seed %d: %.1000s\n%v; log in %s; to repeat: go test ./internal/verify/simulation -run 'TestSimulation$' -first-seed %d -seeds 1 -repeats 20",
-				result.seed, failurePattern.Find(result.output), result.err, writeLog(t, result), result.seed)
+			t.Errorf("seed %d: %.1000s\n%v; log in %s; to repeat: go test ./internal/verify/simulation -run 'TestSimulation$' -first-seed %d -seeds 1 -repeats 20 -preempt=%t",
+				result.seed, failurePattern.Find(result.output), result.err, writeLog(t, result), result.seed, *usesPreemption)
 			return failureCount < maxFailureCount
 		}
 		var counts map[string]int64
@@ -61,6 +65,7 @@ func TestSimulation(t *testing.T) {
 	})
 	t.Log(totals)
 	require.Positive(t, totals["transactions"])
+	require.Equal(t, *usesPreemption, totals["preemptions"] > 0)
 	if *seedCount >= minSeedCountForAllFaults && !t.Failed() {
 		for _, fault := range slices.Concat(regionChanges, requestFaults, outages, witnessFaults) {
 			require.Positive(t, totals[fault.name], "fault %s never took effect", fault.name)
