@@ -32,6 +32,18 @@ The history checker's rounds have five keys and end before the safe point reache
 
 On the first version of the commit log, 2,400 seeds with 3.2 million recorded commands had no failure, and twelve injected bugs were each found by seed 92.
 
+## Preemption
+
+Reviews by reading found races that thousands of seeds had missed, because a goroutine in virtual time runs until it blocks. `-preempt` compiles the adapter with a mutex that can sleep before it locks and after it unlocks. A run selects one call site in 16 and pauses there often. Hooks in the product were the other option; they cover only the races that someone has thought of.
+
+| Adapter | Without pauses | With pauses |
+|---|---|---|
+| Injected: the lock is removed before the cache has the new head | None of 200 seeds failed | 10 of 184; a prototype had 10 of 118 |
+| Injected: `max_ts` is read before the range's mutex | None of 200 | **None of 200**, with the prototype |
+| Unchanged | | None of 1,000, and none of 800 with the prototype |
+
+The first version replaced only the adapter's mutexes. The topology catalog calls the adapter under its own, so 10 of about 200 seeds stopped virtual time. Pauses also need a workload that has the race: none is aimed at a rollback whose start timestamp equals an archived version's commit timestamp.
+
 ## Wrong guesses and failures
 
 - **Stale reads of the tables did not find the stale-read defect** in 300 seeds. One reader and one writer on hundreds of rows rarely meet. The same reads on the history checker's five keys found it.
