@@ -111,7 +111,7 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 }
 
 // prepareRetry reads the fence and the marker at a fresh version, which becomes
-// the commit's read version. It fails only if the engine cannot go on.
+// the commit's read version. It fails only if the engine has stopped or lost its fence.
 func (s *slot) prepareRetry(attempt int, sequence []byte) (isApplied bool, err error) {
 	e := s.engine
 	for ; ; attempt++ {

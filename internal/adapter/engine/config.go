@@ -57,7 +57,8 @@ const (
 	// trustworthy. See journal/leased-reads.md.
 	CheckShared OwnershipCheck = "shared"
 	// CheckEachCommand gives each command its own fresh read version and reads
-	// the fence in that store transaction. It is part of the direct mapping.
+	// the fence in that store transaction. It gains nothing over CheckShared, and
+	// exists to measure the direct mapping. See journal/speed-steps.md.
 	CheckEachCommand OwnershipCheck = "each-command"
 )
 

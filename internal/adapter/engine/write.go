@@ -17,7 +17,7 @@ type WriteOptions struct {
 	Keyspace mvcc.Keyspace
 	// Keys are latched for the command. They may repeat.
 	Keys [][]byte
-	// IsBulk selects the bulk lane, which a large command uses in any case.
+	// IsBulk selects the bulk commit queue, which a large command uses in any case.
 	IsBulk bool
 	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
 	SkipsCommitInterval bool

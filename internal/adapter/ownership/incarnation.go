@@ -117,7 +117,7 @@ func (i *incarnation) runMaxTSSync() {
 }
 
 // handOverUnsynced transfers the regions that wait for a timestamp. An adapter
-// that reaches the store but not placement keeps its fence, so nobody else can.
+// that reaches the store but not placement keeps its fence, so no other node can.
 func (i *incarnation) handOverUnsynced() {
 	view := i.manager.Topology()
 	costs := topology.NewSuccessorCosts(view.ListAdapters())

@@ -2,7 +2,7 @@
 // process as an incarnation, holds its lease, checks requests against the
 // topology, and performs transfers, splits, merges and flashback marks.
 //
-// Invariant: while an incarnation holds its fence, nobody else changes the
+// Invariant: while an incarnation holds its fence, no other node changes the
 // bounds, owner or flashback mark of its regions, and it changes them only
 // after it has drained their engine.Range.
 package ownership
@@ -214,10 +214,10 @@ func (m *Manager) Shutdown(ctx context.Context) error {
 	if err := current.handOverAll(); err != nil && !errors.Is(err, errIncarnationEnded) {
 		return fmt.Errorf("hand regions over: %w", cmp.Or(ctx.Err(), err))
 	}
-	// Nobody then needs placement members to recover this incarnation's log.
+	// No successor then needs placement members to recover this incarnation's log.
 	current.closeWitnesses()
 	current.engine.WaitUntilWitnessesUnneeded()
-	// The lease must end first: nobody waits for it after the release.
+	// The lease must end first: no successor waits for it after the release.
 	current.lease.endLifetime()
 	_, err := m.catalog.Update(ctx, func(change *topology.Change) error {
 		if current.holdsFence(change.Base()) {
@@ -228,7 +228,7 @@ func (m *Manager) Shutdown(ctx context.Context) error {
 	return err
 }
 
-// Close stops serving at once and tells nobody, as a crash does.
+// Close cancels the lease without releasing the fence or transferring regions.
 func (m *Manager) Close() {
 	m.cancel()
 	m.goroutines.Wait()

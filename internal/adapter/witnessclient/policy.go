@@ -12,9 +12,10 @@ const (
 	// ModeAuto chooses for each lock, from the measured latencies and load.
 	ModeAuto Mode = "auto"
 	// ModeAlways gives locks the lowest latency, and spends CPU on that even when the adapter has none to spare.
+	// Use it where the latency of locks matters more than the peak rate.
 	ModeAlways Mode = "always"
 	// ModeNever lets a failover work with one placement member, and makes every lock wait for
-	// its store commit. journal/lock-witnesses.md compares the modes.
+	// its store commit. Use it where two members can fail together. journal/lock-witnesses.md compares the modes.
 	ModeNever Mode = "never"
 )
 

@@ -193,7 +193,7 @@ func (t *Table[Write]) SetLock(key []byte, lock *mvcc.Lock) {
 	if t.usedBytes < smallTableBytes {
 		limitBytes += limitBytes / overdraftDivisor
 	}
-	if t.account(entry, 1) > limitBytes || group.count >= MaxLocksPerTransaction {
+	if t.updateByteCount(entry, 1) > limitBytes || group.count >= MaxLocksPerTransaction {
 		spillCounter.Inc()
 		t.Spill()
 	}
@@ -206,9 +206,9 @@ func getGroupKey(lock *mvcc.Lock) uint64 {
 	return lock.StartTS
 }
 
-// account adds (sign 1) or subtracts (sign -1) the entry's lock and returns the
+// updateByteCount adds (sign 1) or subtracts (sign -1) the entry's lock and returns the
 // bytes that the engine then uses.
-func (t *Table[Write]) account(entry *Entry[Write], sign int64) int64 {
+func (t *Table[Write]) updateByteCount(entry *Entry[Write], sign int64) int64 {
 	lockBytes, valueBytes := entry.Lock.EstimateMemory()
 	entryBytes := sign * int64(lockBytes+len(entry.Key)+lockEntryOverheadBytes)
 	t.usedBytes += entryBytes
@@ -221,7 +221,7 @@ func (t *Table[Write]) unlink(entry *Entry[Write]) {
 	if entry.Lock == nil {
 		return
 	}
-	t.account(entry, -1)
+	t.updateByteCount(entry, -1)
 	groupKey := getGroupKey(entry.Lock)
 	group := t.transactions[groupKey]
 	if entry.previous != nil {
