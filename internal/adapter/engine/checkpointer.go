@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -53,13 +54,13 @@ func (e *Engine) runCheckpoints() {
 		}
 		now := time.Now()
 		isDirty := c.addCredit(now, now.Sub(lastRound))
-		if lastRound = now; c.runRound() != nil {
+		if lastRound = now; c.mustStop(c.runRound()) {
 			return
 		}
 		c.expireOverlays()
 		isIdle := !isDirty && len(c.expiries) == 0
 		if isIdle || now.Sub(lastTruncation) >= truncationInterval || e.log.truncated.Load() != nil {
-			if lastTruncation = now; e.truncateLog() != nil {
+			if lastTruncation = now; c.mustStop(e.truncateLog()) {
 				return
 			}
 		}
@@ -71,6 +72,16 @@ func (e *Engine) runCheckpoints() {
 			}
 		}
 	}
+}
+
+// mustStop takes the result of a commit. One that the store refused as invalid is repeated
+// after the next tick, since without checkpoints the log fills and all writes fail.
+func (c *checkpointer) mustStop(err error) bool {
+	if errors.Is(err, ErrUnavailable) {
+		c.creditBytes = 0
+		return false
+	}
+	return err != nil
 }
 
 // addCredit accounts for the entries and the time since the last round. A checkpoint

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/util/codec"
 
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -267,6 +268,20 @@ func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
 		require.Empty(t, o.listStoredKeys('w'))
 		patches := o.stream.overlay.Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}}, 0).Patches
 		require.Nil(t, patches)
+	})
+}
+
+func TestCheckpointerContinuesAfterRefusedCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.CheckpointDelay = time.Second
+		o := startOwner(t, memkv.New(), config)
+		o.faults.FailCommit(faultkv.MatchWrittenKey([]byte("hkey")), kv.ErrTransactionTooLarge)
+		o.faults.FailCommit(faultkv.MatchWrittenKey(commitlog.HeaderKey(o.lease.incarnation)), kv.ErrInvalidKey)
+		require.NoError(t, o.put("key", 10, "value"))
+		time.Sleep(time.Minute)
+		require.Equal(t, 2, o.faults.GetStats().ErrorCount)
+		require.Equal(t, []string{"hkey"}, slices.Concat(o.listStoredKeys('h'), o.listStoredKeys('w')))
 	})
 }
 

@@ -123,5 +123,10 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Original:    "r.engine.waitForLogSpace(r.engine.lifetime, false)",
 			Replacement: "error(nil)",
 		},
+		{
+			Name: "checkpointer ends at a refused commit", File: "checkpointer.go", Test: "TestCheckpointerContinuesAfterRefusedCommit",
+			Original:    "errors.Is(err, ErrUnavailable)",
+			Replacement: "errors.Is(err, ErrWouldBlock)",
+		},
 	})
 }
