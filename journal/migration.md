@@ -61,3 +61,5 @@ A key in the target's data would make the clusters differ, and a local file ties
 | Write pause, less a last `compare` that the test adds | 2.2 to 3.8 s | 1.9 to 2.3 s |
 | Write pause with that `compare` | 3.2 to 8.6 s | 6.1 to 8.3 s |
 | `copy` of 200-byte entries, under load | 2.6 to 6.2 MiB/s | not needed |
+
+With the comparing `cut-over`, one run at a load average of 50 to 140 and about 560,000 keys: the write pause was 2.2 s to kvbridge with `--reuse-compare`, and 4.5 s back to TiKV with the default. No comparison found a difference.
