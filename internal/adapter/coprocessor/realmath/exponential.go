@@ -33,26 +33,29 @@ func computeExponential(x extended) (significand extended, exponent int) {
 	return addExactly(sum.high, sum.low+linear.low+power.low*(1+r)+power.high*tail), (int(step) - index) / tableSteps
 }
 
-func roundExponential(x extended) float64 {
+func roundExponential(x extended, relativeError float64) (result float64, isKnown bool) {
 	significand, exponent := computeExponential(x)
 	if -1000 < exponent && exponent < 1000 {
-		return significand.high * math.Float64frombits(uint64(1023+exponent)<<52)
+		return significand.high * math.Float64frombits(uint64(1023+exponent)<<52), significand.hasKnownRounding(relativeError)
 	}
-	result := math.Ldexp(significand.high, exponent)
-	if result < 0x1p-1022 {
+	if result = math.Ldexp(significand.high, exponent); result <= 0x1p-1022 {
 		// A subnormal result has fewer bits. Adding the least normal value rounds it only once.
 		offset := math.Ldexp(1, -1022-exponent)
-		return math.Ldexp(significand.add(extend(offset)).high-offset, exponent)
+		sum := significand.add(extend(offset))
+		return math.Ldexp(sum.high-offset, exponent), result < 0x1p-1022 && sum.hasKnownRounding(relativeError)
 	}
-	return result
+	return result, significand.hasKnownRounding(relativeError)
 }
 
 // Exp returns e^x.
 func Exp(x float64) float64 {
-	if math.Abs(x) < maxExponentialArgument {
-		return roundExponential(extend(x))
+	if !(math.Abs(x) < maxExponentialArgument) {
+		return math.Exp(x)
 	}
-	return math.Exp(x)
+	if result, isKnown := roundExponential(extend(x), maxRelativeError); isKnown {
+		return result
+	}
+	return roundPrecise(computePreciseExponential(widen(x)))
 }
 
 func isPositiveAndFinite(x float64) bool { return x > 0 && x <= math.MaxFloat64 }
@@ -75,6 +78,9 @@ var logarithmTable = func() (table [logarithmSteps * 3 / 2]struct {
 	return table
 }()
 
+// maxLogarithmError bounds the absolute error of computeLogarithm.
+const maxLogarithmError = 0x1p-75
+
 func computeLogarithm(x float64) extended {
 	significand, exponent := math.Frexp(x)
 	if significand < math.Sqrt2/2 {
@@ -95,7 +101,10 @@ func Log(x float64) float64 {
 	if !isPositiveAndFinite(x) {
 		return math.Log(x)
 	}
-	return computeLogarithm(x).high
+	if result := computeLogarithm(x); result.hasKnownRounding(maxRelativeError) {
+		return result.high
+	}
+	return roundPrecise(computePreciseLogarithm(x))
 }
 
 // Log2 returns the binary logarithm of x.
@@ -103,7 +112,10 @@ func Log2(x float64) float64 {
 	if !isPositiveAndFinite(x) {
 		return math.Log(x)
 	}
-	return computeLogarithm(x).divide(ln2).high
+	if result := computeLogarithm(x).divide(ln2); result.hasKnownRounding(maxRelativeError) {
+		return result.high
+	}
+	return roundPrecise(divide(computePreciseLogarithm(x), computePreciseLogarithm(2)))
 }
 
 // Log10 returns the decimal logarithm of x. The GNU C library rounds the parts
@@ -134,10 +146,15 @@ func Pow(base, exponent float64) float64 {
 	if !(math.Abs(logarithm.high) < maxExponentialArgument) {
 		return math.Pow(base, exponent)
 	}
-	if base < 0 && math.Mod(exponent, 2) != 0 {
-		return -roundExponential(logarithm)
+	inheritedError := min(math.Abs(exponent)*maxLogarithmError, math.Abs(logarithm.high)*maxRelativeError)
+	result, isKnown := roundExponential(logarithm, maxRelativeError+inheritedError)
+	if !isKnown {
+		result = roundPrecise(computePreciseExponential(multiply(computePreciseLogarithm(magnitude), widen(exponent))))
 	}
-	return roundExponential(logarithm)
+	if base < 0 && math.Mod(exponent, 2) != 0 {
+		return -result
+	}
+	return result
 }
 
 // RaiseTenBySquaring returns 10^exponent with the rounding errors of repeated

@@ -1,8 +1,10 @@
-// Package realmath computes elementary functions with about 70 significant bits
-// and rounds them once, so that nearly every result is the nearest float64.
+// Package realmath computes correctly rounded elementary functions: each result is the
+// float64 nearest to the true value. It works with about 67 significant bits, and repeats
+// with 320 bits where those do not determine the rounding.
 //
-// TiKV calls the GNU C library, which has the same property. Package math does
-// not: its Log10(1000) is below 3, and a filter on that would select other rows.
+// TiKV calls the host's C library, which rounds nearly all results correctly, and the
+// others according to its version and the CPU. Package math misrounds far more: its
+// Log10(1000) is below 3, and a filter on that would select other rows.
 package realmath
 
 import "math"
@@ -10,6 +12,15 @@ import "math"
 // extended is the unevaluated sum of a rounded value and its rounding error.
 // Explicit conversions keep the compiler from fusing operations whose rounding matters.
 type extended struct{ high, low float64 }
+
+// maxRelativeError bounds the error of each function's extended result.
+const maxRelativeError = 0x1p-64
+
+// hasKnownRounding reports whether every value within relativeError of e rounds to e.high.
+func (e extended) hasKnownRounding(relativeError float64) bool {
+	margin := float64(e.high * relativeError)
+	return e.high+(e.low+margin) == e.high+(e.low-margin)
+}
 
 func extend(value float64) extended { return extended{high: value} }
 

@@ -15,8 +15,8 @@ var circleTable = func() (table [52]struct{ sine, cosine extended }) {
 	return table
 }()
 
-// reductionPrecision leaves 200 fraction bits in the quotient of any float64 and π/2.
-const reductionPrecision = 1280
+// reductionPrecision leaves 384 fraction bits in the quotient of any float64 and π/2.
+const reductionPrecision = 1408
 
 // getHalfPi sums Euler's series, of which each term adds one bit.
 var getHalfPi = sync.OnceValue(func() *big.Float {
@@ -35,15 +35,22 @@ func reduceAngle(angle float64) (rest extended, quadrant uint64) {
 	if angle < 0x1p40 {
 		count := math.RoundToEven(angle * (2 / math.Pi))
 		rest = extend(math.FMA(count, -halfPiHigh, angle)).add(multiplyExactly(count, -halfPiMiddle))
-		return rest.add(extend(count * -halfPiLow)), uint64(count)
+		// A rest near zero has lost too many bits to cancellation.
+		if rest = rest.add(extend(count * -halfPiLow)); math.Abs(rest.high) >= count*0x1p-80 {
+			return rest, uint64(count)
+		}
 	}
-	exact := big.NewFloat(angle).SetPrec(reductionPrecision)
-	quotient := new(big.Float).Quo(exact, getHalfPi())
-	count, _ := quotient.Add(quotient, big.NewFloat(0.5)).Int(nil)
-	exact.Sub(exact, quotient.Mul(quotient.SetInt(count), getHalfPi()))
+	exact, quadrant := reduceAnglePrecisely(angle)
 	rest.high, _ = exact.Float64()
 	rest.low, _ = exact.Sub(exact, big.NewFloat(rest.high)).Float64()
-	return rest, uint64(count.Bit(1)<<1 | count.Bit(0))
+	return rest, quadrant
+}
+
+func reduceAnglePrecisely(angle float64) (rest *big.Float, quadrant uint64) {
+	rest = big.NewFloat(angle).SetPrec(reductionPrecision)
+	quotient := new(big.Float).Quo(rest, getHalfPi())
+	count, _ := quotient.Add(quotient, big.NewFloat(0.5)).Int(nil)
+	return rest.Sub(rest, quotient.Mul(quotient.SetInt(count), getHalfPi())), uint64(count.Bit(1)<<1 | count.Bit(0))
 }
 
 func computeSineAndCosine(angle float64) (sine, cosine extended) {
@@ -74,8 +81,11 @@ func Sin(angle float64) float64 {
 	if !isPositiveAndFinite(math.Abs(angle)) {
 		return math.Sin(angle)
 	}
-	sine, _ := computeSineAndCosine(angle)
-	return sine.high
+	if sine, _ := computeSineAndCosine(angle); sine.hasKnownRounding(maxRelativeError) {
+		return sine.high
+	}
+	sine, _ := computePreciseSineAndCosine(angle)
+	return roundPrecise(sine)
 }
 
 // Cos returns the cosine of angle.
@@ -83,8 +93,11 @@ func Cos(angle float64) float64 {
 	if !isPositiveAndFinite(math.Abs(angle)) {
 		return math.Cos(angle)
 	}
-	_, cosine := computeSineAndCosine(angle)
-	return cosine.high
+	if _, cosine := computeSineAndCosine(angle); cosine.hasKnownRounding(maxRelativeError) {
+		return cosine.high
+	}
+	_, cosine := computePreciseSineAndCosine(angle)
+	return roundPrecise(cosine)
 }
 
 // Tan returns the tangent of angle.
@@ -93,15 +106,18 @@ func Tan(angle float64) float64 {
 		return math.Tan(angle)
 	}
 	sine, cosine := computeSineAndCosine(angle)
-	return sine.divide(cosine).high
+	if tangent := sine.divide(cosine); tangent.hasKnownRounding(maxRelativeError) {
+		return tangent.high
+	}
+	return roundPrecise(divide(computePreciseSineAndCosine(angle)))
 }
 
 // computeAngle corrects the estimate of package math by the angle that remains
 // after the point (x, y) is rotated back by it.
-func computeAngle(y, x extended) float64 {
+func computeAngle(y, x extended) extended {
 	estimate := math.Atan2(y.high, x.high)
 	sine, cosine := computeSineAndCosine(estimate)
-	return estimate + y.multiply(cosine).add(x.multiply(sine).negate()).high/(x.high*cosine.high+y.high*sine.high)
+	return addExactly(estimate, y.multiply(cosine).add(x.multiply(sine).negate()).high/(x.high*cosine.high+y.high*sine.high))
 }
 
 // negligibleRatio is an angle that equals its sine and its tangent in every bit.
@@ -113,7 +129,11 @@ func Atan2(y, x float64) float64 {
 		return math.Copysign(math.Atan2(y, x), y)
 	}
 	_, exponent := math.Frexp(x)
-	return computeAngle(extend(math.Ldexp(y, -exponent)), extend(math.Ldexp(x, -exponent)))
+	angle := computeAngle(extend(math.Ldexp(y, -exponent)), extend(math.Ldexp(x, -exponent)))
+	if angle.hasKnownRounding(maxRelativeError) {
+		return angle.high
+	}
+	return roundPrecise(computePreciseAngle(widen(y), widen(x), angle.high))
 }
 
 // Atan returns the arctangent of x.
@@ -126,16 +146,24 @@ func computeComplement(x float64) extended {
 
 // Asin returns the arcsine of x.
 func Asin(x float64) float64 {
-	if magnitude := math.Abs(x); negligibleRatio < magnitude && magnitude < 1 {
-		return computeAngle(extend(x), computeComplement(x))
+	if magnitude := math.Abs(x); !(negligibleRatio < magnitude && magnitude < 1) {
+		return math.Asin(x)
 	}
-	return math.Asin(x)
+	angle := computeAngle(extend(x), computeComplement(x))
+	if angle.hasKnownRounding(maxRelativeError) {
+		return angle.high
+	}
+	return roundPrecise(computePreciseAngle(widen(x), computePreciseComplement(x), angle.high))
 }
 
 // Acos returns the arccosine of x.
 func Acos(x float64) float64 {
-	if math.Abs(x) < 1 {
-		return computeAngle(computeComplement(x), extend(x))
+	if !(math.Abs(x) < 1) {
+		return math.Acos(x)
 	}
-	return math.Acos(x)
+	angle := computeAngle(computeComplement(x), extend(x))
+	if angle.hasKnownRounding(maxRelativeError) {
+		return angle.high
+	}
+	return roundPrecise(computePreciseAngle(computePreciseComplement(x), widen(x), angle.high))
 }
