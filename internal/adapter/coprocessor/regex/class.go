@@ -1,161 +1,16 @@
 package regex
 
 import (
-	"cmp"
-	"maps"
 	"regexp"
 	"regexp/syntax"
 	"slices"
-	"strings"
-	"sync"
 	"unicode"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/ucd"
 )
-
-// characterClass is a set of code points, as ascending and disjoint inclusive ranges.
-type characterClass [][2]rune
-
-// normalize sorts and joins ranges in place.
-func (c characterClass) normalize() characterClass {
-	slices.SortFunc(c, func(left, right [2]rune) int { return cmp.Compare(left[0], right[0]) })
-	joined := c[:0]
-	for _, bounds := range c {
-		if last := len(joined) - 1; last >= 0 && bounds[0] <= joined[last][1]+1 {
-			joined[last][1] = max(joined[last][1], bounds[1])
-		} else {
-			joined = append(joined, bounds)
-		}
-	}
-	return joined
-}
-
-func (c characterClass) unite(other characterClass) characterClass {
-	return slices.Concat(c, other).normalize()
-}
-
-func (c characterClass) negate() (complement characterClass) {
-	var next rune
-	for _, bounds := range c {
-		if bounds[0] > next {
-			complement = append(complement, [2]rune{next, bounds[0] - 1})
-		}
-		next = bounds[1] + 1
-	}
-	if next <= unicode.MaxRune {
-		complement = append(complement, [2]rune{next, unicode.MaxRune})
-	}
-	return complement
-}
-
-func (c characterClass) subtract(other characterClass) characterClass {
-	return c.negate().unite(other).negate()
-}
-
-// getCasedCharacters returns the ascending code points that have another case.
-var getCasedCharacters = sync.OnceValue(func() (characters []rune) {
-	for character := range rune(unicode.CaseRanges[len(unicode.CaseRanges)-1].Hi + 1) {
-		if unicode.SimpleFold(character) != character {
-			characters = append(characters, character)
-		}
-	}
-	return characters
-})
-
-// foldCase adds the other cases of each member, among the code points up to maxCharacter.
-func (c characterClass) foldCase(maxCharacter rune) characterClass {
-	folded, cased := slices.Clone(c), getCasedCharacters()
-	for _, bounds := range c {
-		index, _ := slices.BinarySearch(cased, bounds[0])
-		for ; index < len(cased) && cased[index] <= min(bounds[1], maxCharacter); index++ {
-			for other := unicode.SimpleFold(cased[index]); other != cased[index]; other = unicode.SimpleFold(other) {
-				if other <= maxCharacter && (other < bounds[0] || other > bounds[1]) {
-					folded = append(folded, [2]rune{other, other})
-				}
-			}
-		}
-	}
-	return folded.normalize()
-}
-
-func convertTables(tables ...*unicode.RangeTable) (class characterClass) {
-	addRange := func(first, last, stride rune) {
-		for ; stride > 1 && first < last; first += stride {
-			class = append(class, [2]rune{first, first})
-		}
-		class = append(class, [2]rune{first, last})
-	}
-	for _, table := range tables {
-		for _, bounds := range table.R16 {
-			addRange(rune(bounds.Lo), rune(bounds.Hi), rune(bounds.Stride))
-		}
-		for _, bounds := range table.R32 {
-			addRange(rune(bounds.Lo), rune(bounds.Hi), rune(bounds.Stride))
-		}
-	}
-	return class.normalize()
-}
-
-var (
-	alphabeticTables = []*unicode.RangeTable{unicode.L, unicode.Nl, unicode.Other_Alphabetic}
-	wordTables       = append([]*unicode.RangeTable{unicode.M, unicode.Nd, unicode.Pc, unicode.Join_Control}, alphabeticTables...)
-	getPerlClasses   = sync.OnceValue(func() map[rune]characterClass {
-		return map[rune]characterClass{'d': convertTables(unicode.Nd), 's': convertTables(unicode.White_Space), 'w': convertTables(wordTables...)}
-	})
-	asciiPerlClassNames   = map[rune]string{'d': "digit", 's': "space", 'w': "word"}
-	ignoredNameCharacters = regexp.MustCompile(`[-_ [:^ascii:]]`)
-)
-
-func normalizeName(name string) string {
-	return strings.ToLower(ignoredNameCharacters.ReplaceAllString(name, ""))
-}
-
-// scriptCodes has the ISO 15924 code of each script.
-const scriptCodes = `
-Adlm=Adlam Aghb=Caucasian_Albanian Arab=Arabic Armi=Imperial_Aramaic Armn=Armenian Avst=Avestan Bali=Balinese Bamu=Bamum
-Bass=Bassa_Vah Batk=Batak Beng=Bengali Bhks=Bhaiksuki Bopo=Bopomofo Brah=Brahmi Brai=Braille Bugi=Buginese Buhd=Buhid Cakm=Chakma
-Cans=Canadian_Aboriginal Cari=Carian Cher=Cherokee Chrs=Chorasmian Copt=Coptic Cpmn=Cypro_Minoan Cprt=Cypriot Cyrl=Cyrillic
-Deva=Devanagari Diak=Dives_Akuru Dogr=Dogra Dsrt=Deseret Dupl=Duployan Egyp=Egyptian_Hieroglyphs Elba=Elbasan Elym=Elymaic
-Ethi=Ethiopic Geor=Georgian Glag=Glagolitic Gong=Gunjala_Gondi Gonm=Masaram_Gondi Goth=Gothic Gran=Grantha Grek=Greek
-Gujr=Gujarati Guru=Gurmukhi Hang=Hangul Hani=Han Hano=Hanunoo Hatr=Hatran Hebr=Hebrew Hira=Hiragana Hluw=Anatolian_Hieroglyphs
-Hmng=Pahawh_Hmong Hmnp=Nyiakeng_Puachue_Hmong Hung=Old_Hungarian Ital=Old_Italic Java=Javanese Kali=Kayah_Li Kana=Katakana
-Khar=Kharoshthi Khmr=Khmer Khoj=Khojki Kits=Khitan_Small_Script Knda=Kannada Kthi=Kaithi Lana=Tai_Tham Laoo=Lao Latn=Latin
-Lepc=Lepcha Limb=Limbu Lina=Linear_A Linb=Linear_B Lyci=Lycian Lydi=Lydian Mahj=Mahajani Maka=Makasar Mand=Mandaic Mani=Manichaean
-Marc=Marchen Medf=Medefaidrin Mend=Mende_Kikakui Merc=Meroitic_Cursive Mero=Meroitic_Hieroglyphs Mlym=Malayalam Mong=Mongolian
-Mroo=Mro Mtei=Meetei_Mayek Mult=Multani Mymr=Myanmar Nand=Nandinagari Narb=Old_North_Arabian Nbat=Nabataean Nkoo=Nko Nshu=Nushu
-Ogam=Ogham Olck=Ol_Chiki Orkh=Old_Turkic Orya=Oriya Osge=Osage Osma=Osmanya Ougr=Old_Uyghur Palm=Palmyrene Pauc=Pau_Cin_Hau
-Perm=Old_Permic Phag=Phags_Pa Phli=Inscriptional_Pahlavi Phlp=Psalter_Pahlavi Phnx=Phoenician Plrd=Miao
-Prti=Inscriptional_Parthian Rjng=Rejang Rohg=Hanifi_Rohingya Runr=Runic Samr=Samaritan Sarb=Old_South_Arabian Saur=Saurashtra
-Sgnw=SignWriting Shaw=Shavian Shrd=Sharada Sidd=Siddham Sind=Khudawadi Sinh=Sinhala Sogd=Sogdian Sogo=Old_Sogdian
-Sora=Sora_Sompeng Soyo=Soyombo Sund=Sundanese Sylo=Syloti_Nagri Syrc=Syriac Tagb=Tagbanwa Takr=Takri Tale=Tai_Le Talu=New_Tai_Lue
-Taml=Tamil Tang=Tangut Tavt=Tai_Viet Telu=Telugu Tfng=Tifinagh Tglg=Tagalog Thaa=Thaana Tibt=Tibetan Tirh=Tirhuta Tnsa=Tangsa
-Ugar=Ugaritic Vaii=Vai Vith=Vithkuqi Wara=Warang_Citi Wcho=Wancho Xpeo=Old_Persian Xsux=Cuneiform Yezi=Yezidi Yiii=Yi
-Zanb=Zanabazar_Square Zinh=Inherited Zyyy=Common`
-
-// getUnicodeClasses returns the general categories, scripts and binary properties by normalized name.
-var getUnicodeClasses = sync.OnceValue(func() map[string]characterClass {
-	classes := map[string]characterClass{
-		"any": {{0, unicode.MaxRune}}, "ascii": {{0, unicode.MaxASCII}}, "assigned": convertTables(unicode.Cn).negate(),
-		"alphabetic": convertTables(alphabeticTables...), "math": convertTables(unicode.Sm, unicode.Other_Math),
-		"lowercase": convertTables(unicode.Ll, unicode.Other_Lowercase), "uppercase": convertTables(unicode.Lu, unicode.Other_Uppercase),
-	}
-	for _, tables := range []map[string]*unicode.RangeTable{unicode.Categories, unicode.Scripts, unicode.Properties} {
-		for name, table := range tables {
-			classes[normalizeName(name)] = convertTables(table)
-		}
-	}
-	aliases := map[string]string{"alpha": "alphabetic", "lower": "lowercase", "upper": "uppercase", "space": "whitespace"}
-	maps.Copy(aliases, unicode.CategoryAliases)
-	for pair := range strings.FieldsSeq(scriptCodes) {
-		code, name, _ := strings.Cut(pair, "=")
-		aliases[code] = name
-	}
-	for alias, name := range aliases {
-		classes[normalizeName(alias)] = classes[normalizeName(name)]
-	}
-	return classes
-})
 
 // lookupASCIIClass returns a class such as [:alpha:].
-func lookupASCIIClass(name string) (class characterClass, exists bool) {
+func lookupASCIIClass(name string) (class ucd.Set, exists bool) {
 	parsed, err := syntax.Parse("[[:"+name+":]]", syntax.Perl)
 	if err != nil {
 		return nil, false
@@ -164,4 +19,155 @@ func lookupASCIIClass(name string) (class characterClass, exists bool) {
 		class = append(class, [2]rune(bounds))
 	}
 	return class, true
+}
+
+var perlClassNames = map[rune]string{'d': "digit", 's': "space", 'w': "word"}
+
+// lookupPerlClass returns the read-only class \d, \s or \w.
+func lookupPerlClass(letter rune, isUnicode bool) (class ucd.Set) {
+	switch {
+	case !isUnicode:
+		class, _ = lookupASCIIClass(perlClassNames[letter])
+	case letter == 'w':
+		class = ucd.GetWordCharacters()
+	default:
+		class, _ = ucd.LookupName(perlClassNames[letter])
+	}
+	return class
+}
+
+func (p *parser) applyCaseFlag(class ucd.Set) ucd.Set {
+	switch {
+	case !p.hasFlag('i'):
+		return class
+	case p.hasFlag('u'):
+		return class.FoldCase(unicode.MaxRune)
+	}
+	return class.FoldCase(unicode.MaxASCII)
+}
+
+// negateIf completes the class from start to here.
+func (p *parser) negateIf(isNegated bool, class ucd.Set, start int) ucd.Set {
+	if class = p.applyCaseFlag(class); isNegated {
+		class = class.Negate()
+	}
+	if len(class) > 0 && class[len(class)-1][1] > unicode.MaxASCII && !p.hasFlag('u') {
+		p.reject(reasonInvalidUTF8, start)
+	}
+	// The constant term bounds the time that folding wide ranges takes.
+	p.addToSize(0, 16+len(class))
+	return class
+}
+
+// classUnion is the items between two class operators.
+type classUnion struct {
+	class             ucd.Set
+	itemCount         int
+	start, firstChild int
+}
+
+func (p *parser) startUnion() classUnion {
+	return classUnion{start: p.getOffset(), firstChild: len(p.constructs)}
+}
+
+// parseClassPrefix reads the characters that are literals only at the start of the class at start.
+func (p *parser) parseClassPrefix(start int) classUnion {
+	union := p.startUnion()
+	p.failAtEnd(reasonUnclosedClass, start)
+	for ; p.consumeWithComments("-"); union.itemCount++ {
+		if union.class = (ucd.Set{{'-', '-'}}); p.rest == "" {
+			p.fail(reasonUnclosedClass, span{start, start})
+		}
+	}
+	if union.itemCount == 0 && p.consumeWithComments("]") {
+		union.class, union.itemCount = ucd.Set{{']', ']'}}, 1
+	}
+	return union
+}
+
+// parseBracketedClass reads what follows the opening bracket at start.
+func (p *parser) parseBracketedClass(start int) ucd.Set {
+	defer p.enterLevel(start)()
+	p.skipComments()
+	isNegated := p.consumeWithComments("^")
+	first := p.parseClassPrefix(start)
+	opening := p.getSpanFrom(start)
+	class := p.parseUnion(first, opening)
+	for ; p.err == nil && !p.consume("]"); p.addToSize(0, len(class)) {
+		operator := p.rest[0]
+		p.rest = p.rest[2:]
+		switch right := p.parseUnion(p.startUnion(), opening); operator {
+		case '&':
+			class = class.Subtract(right.Negate())
+		case '-':
+			class = class.Subtract(right)
+		default:
+			class = class.Subtract(right).Unite(right.Subtract(class))
+		}
+		p.encloseConstructs(first.firstChild, first.start)
+	}
+	p.encloseConstructs(first.firstChild, start)
+	return p.negateIf(isNegated, class, start)
+}
+
+// parseUnion adds items to union until a class operator or the closing bracket.
+func (p *parser) parseUnion(union classUnion, opening span) ucd.Set {
+	for p.skipComments(); p.rest != "" && !p.isAtAnyOf("]", "&&", "--", "~~"); p.skipComments() {
+		union.class = append(union.class, p.parseClassItem(opening)...)
+		union.itemCount++
+		p.addToSize(0, 1)
+	}
+	if p.rest == "" {
+		p.fail(reasonUnclosedClass, opening)
+	}
+	if union.itemCount > 1 {
+		p.encloseConstructs(union.firstChild, union.start)
+	}
+	return p.applyCaseFlag(union.class.Normalize())
+}
+
+var asciiClassPattern = regexp.MustCompile(`^\[:(\^?)([a-z]{4,6}):\]`)
+
+func (p *parser) parseClassItem(opening span) ucd.Set {
+	start := p.getOffset()
+	if parts := asciiClassPattern.FindStringSubmatch(p.rest); parts != nil {
+		if class, exists := lookupASCIIClass(parts[2]); exists {
+			p.consume(parts[0])
+			return p.negateIf(parts[1] != "", class, start)
+		}
+	}
+	if p.consume("[") {
+		return p.parseBracketedClass(start)
+	}
+	first := p.parseClassOperand()
+	p.skipComments()
+	if afterHyphen := p.cursor; !afterHyphen.consumeWithComments("-") || afterHyphen.isAtAnyOf("]", "-") {
+		if first.condition != 0 && p.rest != "" {
+			p.fail("invalid escape sequence found in character class", first.span)
+		}
+		return first.class
+	}
+	if p.consumeWithComments("-"); p.rest == "" {
+		p.fail(reasonUnclosedClass, opening)
+	}
+	last := p.parseClassOperand()
+	for _, bound := range []operand{first, last} {
+		if !bound.isCharacter {
+			p.fail("invalid range boundary, must be a literal", bound.span)
+			return nil
+		}
+	}
+	if first.class[0][0] > last.class[0][0] {
+		p.fail("invalid character class range, the start must be <= the end", p.getSpanFrom(start))
+		return nil
+	}
+	return ucd.Set{{first.class[0][0], last.class[0][0]}}
+}
+
+func (p *parser) parseClassOperand() operand {
+	parsed := p.parseOperand()
+	if parsed.isCharacter && parsed.class[0][0] > unicode.MaxASCII && !p.hasFlag('u') {
+		p.reject(reasonNeedsUnicode, parsed.start)
+	}
+	return parsed
 }

@@ -1,20 +1,17 @@
 package regex
 
 import (
-	"errors"
-	"fmt"
-	"regexp"
+	"cmp"
 	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/ucd"
 )
 
 const (
-	// maxNestingDepth is TiKV's limit.
-	maxNestingDepth = 250
 	// maxProgramSize bounds the instructions, and maxRangeCount the ranges of all
 	// classes. TiKV's limit of 10 MiB on a compiled pattern is reached earlier.
 	maxProgramSize = 350_000
@@ -22,167 +19,169 @@ const (
 	endOfText      = -1
 )
 
-// parser builds a syntax tree. Its methods record the first failure in err and
-// then consume the remaining pattern, which ends every loop.
+// parser builds a syntax tree.
 type parser struct {
-	rest string
-	err  error
-	// flags has one bit for each letter in flagLetters.
-	flags        uint8
-	depth        int
+	cursor
+	depth int
+	// constructs are those whose parent has not ended yet.
+	constructs   []*construct
 	groupCount   int
-	groupNames   map[string]bool
+	groupNames   map[string]span
 	programSize  int
 	rangeCount   int
 	assertionSet assertion
 }
 
-const flagLetters = "imsxUuR"
-
-func (p *parser) hasFlag(letter byte) bool {
-	return p.flags>>strings.IndexByte(flagLetters, letter)&1 != 0
-}
-
-func (p *parser) fail(reason string) {
-	if p.err == nil {
-		p.err = errors.New(reason)
+// parsePattern returns the tree of the whole pattern, as group 0.
+func (p *parser) parsePattern() (*syntax.Regexp, error) {
+	tree := &syntax.Regexp{Op: syntax.OpCapture, Sub: []*syntax.Regexp{p.parseAlternation()}}
+	if character, location := p.readCharacter(); character != endOfText {
+		p.fail("unopened group", location)
 	}
-	p.rest = ""
-}
-
-func (p *parser) consume(token string) (isFound bool) {
-	p.rest, isFound = strings.CutPrefix(p.rest, token)
-	return isFound
-}
-
-func (p *parser) readCharacter() rune {
-	character, size := utf8.DecodeRuneInString(p.rest)
-	if p.rest = p.rest[size:]; size == 0 {
-		p.fail("unexpected end of the pattern")
-	}
-	return character
-}
-
-func (p *parser) readUntil(terminator string) string {
-	text, rest, isFound := strings.Cut(p.rest, terminator)
-	if p.rest = rest; !isFound {
-		p.fail("missing " + terminator)
-	}
-	return text
-}
-
-// skipComments skips whitespace and comments under the flag x.
-func (p *parser) skipComments() {
-	for p.hasFlag('x') {
-		if p.rest = strings.TrimLeftFunc(p.rest, unicode.IsSpace); !p.consume("#") {
-			return
-		}
-		_, p.rest, _ = strings.Cut(p.rest, "\n")
-	}
+	p.checkNesting(p.constructs, maxNestingDepth)
+	return tree, cmp.Or(p.err, p.meaningError)
 }
 
 func (p *parser) addToSize(instructionCount, rangeCount int) {
 	if p.programSize, p.rangeCount = p.programSize+instructionCount, p.rangeCount+rangeCount; p.programSize > maxProgramSize || p.rangeCount > maxRangeCount {
-		p.fail("compiled pattern exceeds the size limit")
+		p.stop(errTooBig)
 	}
 }
 
-func (p *parser) checkDepth(depth int) {
-	if depth > maxNestingDepth {
-		p.fail(fmt.Sprintf("pattern is nested deeper than %d levels", maxNestingDepth))
+// enterLevel accounts for the recursion into the group or class at start.
+func (p *parser) enterLevel(start int) (leaveLevel func()) {
+	if p.depth++; p.depth > maxRecursionDepth {
+		p.fail(reasonTooDeep, p.getSpanFrom(start))
 	}
+	return func() { p.depth-- }
 }
 
 func (p *parser) parseAlternation() *syntax.Regexp {
-	alternation := &syntax.Regexp{Op: syntax.OpAlternate}
+	alternation, start, firstChild := &syntax.Regexp{Op: syntax.OpAlternate}, p.getOffset(), len(p.constructs)
 	for hasBranch := true; hasBranch; hasBranch = p.consume("|") {
-		branch := &syntax.Regexp{Op: syntax.OpConcat}
-		for p.skipComments(); p.rest != "" && p.rest[0] != '|' && p.rest[0] != ')'; p.skipComments() {
-			previousSize := p.programSize
-			if atom := p.parseAtom(); atom != nil {
-				branch.Sub = append(branch.Sub, p.parseRepetitions(atom, previousSize))
-			}
-		}
-		p.addToSize(1, 0)
-		alternation.Sub = append(alternation.Sub, branch)
+		alternation.Sub = append(alternation.Sub, p.parseBranch())
+	}
+	if len(alternation.Sub) > 1 {
+		p.encloseConstructs(firstChild, start)
 	}
 	return alternation
 }
 
-// parseRepetitions applies the operators after atom, which started at previousSize.
-func (p *parser) parseRepetitions(atom *syntax.Regexp, previousSize int) *syntax.Regexp {
-	for depth := p.depth + 1; ; depth++ {
+func (p *parser) parseBranch() *syntax.Regexp {
+	branch, start, firstChild, itemCount := &syntax.Regexp{Op: syntax.OpConcat}, p.getOffset(), len(p.constructs), 0
+	for p.skipComments(); p.rest != "" && !p.isAtAnyOf("|", ")"); p.skipComments() {
+		if item := p.parseRepeatedAtom(); item != nil {
+			branch.Sub = append(branch.Sub, item)
+		}
+		itemCount++
+	}
+	if p.addToSize(1, 0); itemCount > 1 {
+		p.encloseConstructs(firstChild, start)
+	}
+	return branch
+}
+
+// parseRepeatedAtom returns nil for a group that only sets flags.
+func (p *parser) parseRepeatedAtom() *syntax.Regexp {
+	start, firstChild, previousSize := p.getOffset(), len(p.constructs), p.programSize
+	atom := p.parseAtom()
+	for atom != nil {
 		repetition := &syntax.Regexp{Op: syntax.OpRepeat, Max: -1, Sub: []*syntax.Regexp{atom}}
-		switch p.skipComments(); {
+		p.skipComments()
+		operatorStart := p.getOffset()
+		switch {
 		case p.consume("*"):
 		case p.consume("+"):
 			repetition.Min = 1
 		case p.consume("?"):
 			repetition.Max = 1
-		case p.consume("{"):
-			minimum, maximum, hasComma := strings.Cut(p.readUntil("}"), ",")
-			if repetition.Min = p.parseCount(minimum); !hasComma {
-				repetition.Max = repetition.Min
-			} else if maximum != "" {
-				if repetition.Max = p.parseCount(maximum); repetition.Max < repetition.Min {
-					p.fail("invalid repetition count range")
-				}
-			}
+		case p.consumeWithComments("{"):
+			repetition.Min, repetition.Max = p.parseCountRange(operatorStart)
 		default:
 			return atom
 		}
 		if p.consume("?") != p.hasFlag('U') {
 			repetition.Flags = syntax.NonGreedy
 		}
+		if repetition.Max >= 0 && repetition.Max < repetition.Min {
+			p.fail("invalid repetition count range, the start must be <= the end", p.getSpanFrom(operatorStart))
+		}
 		copyCount := max(repetition.Min, repetition.Max, 1)
 		p.addToSize((p.programSize-previousSize)*(copyCount-1)+copyCount-repetition.Min+1, 0)
-		p.checkDepth(depth)
+		p.encloseConstructs(firstChild, start)
 		atom = repetition
 	}
+	return nil
 }
 
-func (p *parser) parseCount(text string) int {
-	count, err := strconv.ParseUint(strings.TrimSpace(text), 10, 32)
-	if err != nil {
-		p.fail("repetition quantifier expects a valid decimal")
+// parseCountRange reads what follows the brace at start. The maximum -1 means no bound.
+func (p *parser) parseCountRange(start int) (minimum, maximum int) {
+	minimum, err := p.parseCount()
+	hasComma := p.consumeWithComments(",")
+	if p.failAtEnd(reasonUnclosedCount, start); err == nil {
+		if maximum = minimum; hasComma && p.isAtAnyOf("}") {
+			maximum = -1
+		} else if hasComma {
+			maximum, err = p.parseCount()
+		}
 	}
-	return int(count)
+	if err != nil {
+		p.stop(err)
+	} else if !p.consumeWithComments("}") {
+		p.fail(reasonUnclosedCount, p.getSpanFrom(start))
+	}
+	return minimum, maximum
+}
+
+func (p *parser) parseCount() (int, error) {
+	p.rest = strings.TrimLeftFunc(p.rest, unicode.IsSpace)
+	start := p.getOffset()
+	digits := p.readWhile(isASCIIDigit)
+	location := p.getSpanFrom(start)
+	p.readWhile(unicode.IsSpace)
+	count, err := strconv.ParseUint(digits, 10, 32)
+	if digits == "" {
+		return 0, &patternError{p.pattern, "repetition quantifier expects a valid decimal", []span{location}}
+	} else if err != nil {
+		return 0, &patternError{p.pattern, "decimal literal invalid", []span{location}}
+	}
+	return int(count), nil
 }
 
 // parseAtom returns nil for a group that only sets flags.
 func (p *parser) parseAtom() *syntax.Regexp {
-	switch character := p.readCharacter(); character {
-	case '(':
-		return p.parseGroup()
-	case '[':
-		return p.newClassNode(p.parseBracketedClass())
-	case '.':
-		var excluded characterClass
+	switch start := p.getOffset(); {
+	case p.consume("("):
+		return p.parseGroup(p.getSpanFrom(start))
+	case p.consume("["):
+		return p.newClassNode(p.parseBracketedClass(start))
+	case p.consume("."):
+		var excluded ucd.Set
 		if !p.hasFlag('s') {
-			if excluded = (characterClass{{'\n', '\n'}}); p.hasFlag('R') {
+			if excluded = (ucd.Set{{'\n', '\n'}}); p.hasFlag('R') {
 				excluded = append(excluded, [2]rune{'\r', '\r'})
 			}
 		}
-		return p.newClassNode(p.negateIf(true, excluded))
-	case '^':
+		return p.newClassNode(p.negateIf(true, excluded, start))
+	case p.consume("^"):
 		return p.newAnchorNode(atTextStart, atLineStart, atCRLFLineStart)
-	case '$':
+	case p.consume("$"):
 		return p.newAnchorNode(atTextEnd, atLineEnd, atCRLFLineEnd)
-	case '*', '+', '?', '{':
-		p.fail("repetition operator missing expression")
+	case p.isAtAnyOf("*", "+", "?", "{"):
+		p.fail(reasonMissingOperand, p.getEmptySpan())
 		return nil
-	case '\\':
-		if condition := p.parseEscapedAssertion(); condition != 0 {
-			return p.newAssertionNode(condition)
-		}
-		class, _ := p.parseEscape()
-		return p.newClassNode(p.applyCaseFlag(class))
+	}
+	switch parsed := p.parseOperand(); {
+	case parsed.condition == 0:
+		return p.newClassNode(p.applyCaseFlag(parsed.class))
+	case parsed.condition >= atWordBoundary && !p.hasFlag('u'):
+		return p.newAssertionNode(parsed.condition << asciiAssertionShift)
 	default:
-		return p.newClassNode(p.applyCaseFlag(characterClass{{character, character}}))
+		return p.newAssertionNode(parsed.condition)
 	}
 }
 
-func (p *parser) newClassNode(class characterClass) *syntax.Regexp {
+func (p *parser) newClassNode(class ucd.Set) *syntax.Regexp {
 	p.addToSize(1, len(class))
 	node := &syntax.Regexp{Op: syntax.OpCharClass}
 	for _, bounds := range class {
@@ -209,40 +208,19 @@ func (p *parser) newAssertionNode(condition assertion) *syntax.Regexp {
 	return &syntax.Regexp{Op: syntax.OpCapture, Cap: firstAssertionGroup + int(condition), Sub: []*syntax.Regexp{{Op: syntax.OpEmptyMatch}}}
 }
 
-var escapedAssertions = []struct {
-	text      string
-	condition assertion
-}{
-	{"A", atTextStart}, {"z", atTextEnd}, {"b{start}", atWordStart}, {"b{end}", atWordEnd}, {"<", atWordStart}, {">", atWordEnd},
-	{"b{start-half}", afterNonWord}, {"b{end-half}", beforeNonWord}, {"b", atWordBoundary}, {"B", atNoWordBoundary},
-}
-
-func (p *parser) parseEscapedAssertion() assertion {
-	for _, escaped := range escapedAssertions {
-		if !p.consume(escaped.text) {
-			continue
-		}
-		if escaped.condition >= atWordBoundary && !p.hasFlag('u') {
-			return escaped.condition << asciiAssertionShift
-		}
-		return escaped.condition
-	}
-	return 0
-}
-
-var groupNamePattern = regexp.MustCompile(`^[_\pL][_.\[\]\pL\pN]*$`)
-
-func (p *parser) parseGroup() *syntax.Regexp {
-	outerFlags, group := p.flags, &syntax.Regexp{Op: syntax.OpCapture}
+// parseGroup reads what follows the parenthesis at opening.
+func (p *parser) parseGroup(opening span) *syntax.Regexp {
+	defer p.enterLevel(opening.start)()
+	outerFlags, firstChild, group := p.flags, len(p.constructs), &syntax.Regexp{Op: syntax.OpCapture}
 	switch p.skipComments(); {
+	case slices.ContainsFunc([]string{"?=", "?!", "?<=", "?<!"}, p.consume):
+		p.fail("look-around, including look-ahead and look-behind, is not supported", p.getSpanFrom(opening.start))
 	case p.consume("?P<") || p.consume("?<"):
-		name := p.readUntil(">")
-		if !groupNamePattern.MatchString(name) || p.groupNames[name] {
-			p.fail("invalid or duplicate capture group name")
-		}
-		p.groupNames[name] = true
+		p.parseGroupName()
+	case p.isAtAnyOf("?)"):
+		p.fail(reasonMissingOperand, p.getEmptySpan())
 	case p.consume("?"):
-		if hasBody := p.parseFlags(); !hasBody {
+		if p.rest != "" && !p.parseFlags() {
 			return nil
 		}
 		group.Op = syntax.OpConcat
@@ -252,181 +230,66 @@ func (p *parser) parseGroup() *syntax.Regexp {
 		group.Cap = p.groupCount
 		p.addToSize(2, 0)
 	}
-	p.depth++
-	p.checkDepth(p.depth)
 	if group.Sub = []*syntax.Regexp{p.parseAlternation()}; !p.consume(")") {
-		p.fail("unclosed group")
+		p.fail(reasonUnclosedGroup, opening)
 	}
-	p.depth, p.flags = p.depth-1, outerFlags
+	p.encloseConstructs(firstChild, opening.start)
+	p.flags = outerFlags
 	return group
 }
 
+func isGroupNameCharacter(character rune, isFirst bool) bool {
+	letters, _ := ucd.LookupName("Alphabetic")
+	numbers, _ := ucd.LookupName("N")
+	return character == '_' || letters.Contains(character) || (!isFirst && (numbers.Contains(character) || strings.ContainsRune(".[]", character)))
+}
+
+func (p *parser) parseGroupName() {
+	start := p.getOffset()
+	character, location := p.readCharacter()
+	for isGroupNameCharacter(character, location.start == start) {
+		character, location = p.readCharacter()
+	}
+	name, nameSpan := p.pattern[start:location.start], span{start, location.start}
+	switch original, isDuplicate := p.groupNames[name]; {
+	case character == endOfText:
+		p.fail("unclosed capture group name", location)
+	case character != '>':
+		p.fail("invalid capture group character", location)
+	case name == "":
+		p.fail("empty capture group name", nameSpan)
+	case isDuplicate:
+		p.fail("duplicate capture group name", original, nameSpan)
+	}
+	p.groupNames[name] = nameSpan
+}
+
 func (p *parser) parseFlags() (hasBody bool) {
-	for seen := ""; p.err == nil; {
-		letter := p.readCharacter()
+	start := p.getOffset()
+	for p.err == nil {
+		letter, location := p.readCharacter()
+		previous := p.pattern[start:location.start]
+		original := start + strings.IndexRune(previous, letter)
 		switch index := strings.IndexRune(flagLetters, letter); {
-		case (letter == ':' || (letter == ')' && seen != "")) && !strings.HasSuffix(seen, "-"):
+		case letter == ':' || letter == ')':
+			if strings.HasSuffix(previous, "-") {
+				p.fail("dangling flag negation operator", span{location.start - 1, location.start})
+			}
 			return letter == ':'
-		case strings.ContainsRune(seen, letter) || (index < 0 && letter != '-'):
-			p.fail("unrecognized or repeated flag; look-around is not supported")
-		case strings.Contains(seen, "-"):
+		case letter == endOfText:
+			p.fail("expected flag but got end of regex", location)
+		case original >= start && letter == '-':
+			p.fail("flag negation operator repeated", span{original, original + 1}, location)
+		case original >= start:
+			p.fail("duplicate flag", span{original, original + 1}, location)
+		case letter == '-':
+		case index < 0:
+			p.fail("unrecognized flag", location)
+		case strings.Contains(previous, "-"):
 			p.flags &^= 1 << index
-		case index >= 0:
+		default:
 			p.flags |= 1 << index
 		}
-		seen += string(letter)
 	}
 	return false
-}
-
-func (p *parser) applyCaseFlag(class characterClass) characterClass {
-	switch {
-	case !p.hasFlag('i'):
-		return class
-	case p.hasFlag('u'):
-		return class.foldCase(unicode.MaxRune)
-	}
-	return class.foldCase(unicode.MaxASCII)
-}
-
-func (p *parser) negateIf(isNegated bool, class characterClass) characterClass {
-	if class = p.applyCaseFlag(class); isNegated {
-		class = class.negate()
-	}
-	if len(class) > 0 && class[len(class)-1][1] > unicode.MaxASCII && !p.hasFlag('u') {
-		p.fail("pattern can match invalid UTF-8")
-	}
-	// The constant term bounds the time that folding wide ranges takes.
-	p.addToSize(0, 16+len(class))
-	return class
-}
-
-// parseEscape reads what follows a backslash.
-func (p *parser) parseEscape() (class characterClass, isCharacter bool) {
-	character := p.readCharacter()
-	switch character {
-	case 'd', 's', 'w', 'D', 'S', 'W':
-		if class = getPerlClasses()[unicode.ToLower(character)]; !p.hasFlag('u') {
-			class, _ = lookupASCIIClass(asciiPerlClassNames[unicode.ToLower(character)])
-		}
-		return p.negateIf(unicode.IsUpper(character), class), false
-	case 'p', 'P':
-		return p.parseUnicodeClass(character == 'P'), false
-	case 'x', 'u', 'U':
-		character = p.parseCodePoint(2 << strings.IndexRune("xuU", character))
-	case 'a', 'f', 't', 'n', 'r', 'v':
-		character = rune("\a\f\t\n\r\v"[strings.IndexRune("aftnrv", character)])
-	default:
-		if character > unicode.MaxASCII || unicode.IsLetter(character) || unicode.IsDigit(character) || character == '<' || character == '>' {
-			p.fail("unrecognized escape sequence; backreferences are not supported")
-		}
-	}
-	return characterClass{{character, character}}, true
-}
-
-func (p *parser) parseCodePoint(digitCount int) rune {
-	var digits string
-	if p.consume("{") {
-		digits = p.readUntil("}")
-	} else if len(p.rest) >= digitCount {
-		digits, p.rest = p.rest[:digitCount], p.rest[digitCount:]
-	}
-	number, err := strconv.ParseUint(digits, 16, 31)
-	if err != nil || !utf8.ValidRune(rune(number)) {
-		p.fail("hexadecimal literal is not a Unicode scalar value")
-	}
-	return rune(number)
-}
-
-func (p *parser) parseUnicodeClass(isNegated bool) characterClass {
-	name := string(p.readCharacter())
-	if name == "{" {
-		name = p.readUntil("}")
-	}
-	name = normalizeName(name)
-	if property, propertyValue, hasValue := strings.Cut(strings.Replace(name, ":", "=", 1), "="); hasValue {
-		property, isUnequal := strings.CutSuffix(property, "!")
-		if slices.Contains([]string{"gc", "generalcategory", "sc", "script"}, property) {
-			name, isNegated = propertyValue, isNegated != isUnequal
-		}
-	}
-	class, exists := getUnicodeClasses()[strings.TrimPrefix(name, "is")]
-	if !exists || !p.hasFlag('u') {
-		p.fail("Unicode property not found")
-	}
-	return p.negateIf(isNegated, class)
-}
-
-// parseBracketedClass reads what follows an opening bracket.
-func (p *parser) parseBracketedClass() characterClass {
-	p.depth++
-	p.checkDepth(p.depth)
-	p.skipComments()
-	isNegated := p.consume("^")
-	var class characterClass
-	for p.skipComments(); p.consume("-"); p.skipComments() {
-		class = characterClass{{'-', '-'}}
-	}
-	if class == nil && p.consume("]") {
-		class = characterClass{{']', ']'}}
-	}
-	for class = p.parseUnion(class); !p.consume("]") && p.err == nil; p.addToSize(0, len(class)) {
-		operator := p.rest[0]
-		p.rest = p.rest[2:]
-		switch operand := p.parseUnion(nil); operator {
-		case '&':
-			class = class.subtract(operand.negate())
-		case '-':
-			class = class.subtract(operand)
-		default:
-			class = class.subtract(operand).unite(operand.subtract(class))
-		}
-	}
-	p.depth--
-	return p.negateIf(isNegated, class)
-}
-
-var asciiClassPattern = regexp.MustCompile(`^\[:(\^?)([a-z]{4,6}):\]`)
-
-func (p *parser) isAtAnyOf(tokens ...string) bool {
-	return slices.ContainsFunc(tokens, func(token string) bool { return strings.HasPrefix(p.rest, token) })
-}
-
-// parseUnion adds items to class until a set operator or the closing bracket.
-func (p *parser) parseUnion(class characterClass) characterClass {
-	for p.skipComments(); p.err == nil && !p.isAtAnyOf("]", "&&", "--", "~~"); p.skipComments() {
-		class = append(class, p.parseClassItem()...)
-		p.addToSize(0, 1)
-	}
-	return p.applyCaseFlag(class.normalize())
-}
-
-func (p *parser) parseClassItem() characterClass {
-	if parts := asciiClassPattern.FindStringSubmatch(p.rest); parts != nil {
-		if class, exists := lookupASCIIClass(parts[2]); exists {
-			p.consume(parts[0])
-			return p.negateIf(parts[1] != "", class)
-		}
-	}
-	if p.consume("[") {
-		return p.parseBracketedClass()
-	}
-	first, isFirstCharacter := p.parseClassOperand()
-	if p.skipComments(); p.isAtAnyOf("-]", "--") || !p.consume("-") {
-		return first
-	}
-	p.skipComments()
-	last, isLastCharacter := p.parseClassOperand()
-	if !isFirstCharacter || !isLastCharacter || first[0][0] > last[0][0] {
-		p.fail("invalid character class range")
-		return nil
-	}
-	return characterClass{{first[0][0], last[0][0]}}
-}
-
-func (p *parser) parseClassOperand() (class characterClass, isCharacter bool) {
-	if character := p.readCharacter(); character != '\\' {
-		return characterClass{{character, character}}, true
-	}
-	return p.parseEscape()
 }

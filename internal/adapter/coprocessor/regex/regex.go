@@ -12,6 +12,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/ucd"
 )
 
 // assertion is a set of conditions on the characters around a position.
@@ -59,7 +61,7 @@ func (r *Regex) classifyCharacter(character rune) characterKind {
 		return kindCarriageReturn
 	case syntax.IsWordChar(character):
 		return kindASCIIWord
-	case character > unicode.MaxASCII && unicode.In(character, wordTables...):
+	case character > unicode.MaxASCII && ucd.GetWordCharacters().Contains(character):
 		return kindUnicodeWord
 	}
 	return kindOther
@@ -129,13 +131,10 @@ type thread struct {
 // Compile compiles pattern, which must be valid UTF-8. Matching reports its steps
 // to chargeWork, and stops with its error.
 func Compile(pattern string, chargeWork func(stepCount int) error) (*Regex, error) {
-	p := &parser{rest: pattern, flags: 1 << strings.IndexByte(flagLetters, 'u'), groupNames: map[string]bool{}}
-	tree := &syntax.Regexp{Op: syntax.OpCapture, Sub: []*syntax.Regexp{p.parseAlternation()}}
-	if p.rest != "" {
-		p.fail("unopened group")
-	}
-	if p.err != nil {
-		return nil, p.err
+	p := &parser{cursor: cursor{pattern: pattern, rest: pattern, flags: 1 << strings.IndexByte(flagLetters, 'u')}, groupNames: map[string]span{}}
+	tree, err := p.parsePattern()
+	if err != nil {
+		return nil, err
 	}
 	program, err := syntax.Compile(tree.Simplify())
 	if err != nil {
