@@ -44,3 +44,23 @@ The comparison with the naive evaluator found one real defect, a panic when a Li
 ## Nesting
 
 The generated protobuf decoders recurse without a limit, and Go cannot recover from a stack overflow. A check that treats every length-delimited field as a message would refuse long string constants that happen to parse. The check therefore walks the wire form with a schema taken from the generated structs' tags.
+
+## TiKV's order without its vectors
+
+TiKV runs each function on a whole batch, so its warnings and its first error follow the expression, not the row. With the default limit of 64, even the set of warnings differed.
+
+Vectors were not needed to match that. Every row passes the same sequence of steps, because TiKV evaluates every argument. So a counter numbers the steps, a batch sorts its warnings by step, and an error no longer ends the batch: the one of the earliest step wins.
+
+Comparing these exactly exposed three differences that the looser comparison had hidden:
+
+- A zero date that only the chunk encoder decodes has code 1292, not 10000.
+- A stream aggregation computes its results after the whole batch, so an error in accumulating precedes one in an earlier group's result.
+- `IN` reorders its operands when it removes the constants.
+
+TopN now moves its heap as TiKV's does, which decides among equal rows. The naive evaluator cannot know that order, so its plans sort by all columns, and the comparison with TiKV lost its tie-breaking column instead.
+
+The order of groups was not copied. It needs TiKV's hash of each type and the bucket layout of Rust's hash table. That table gave another order with 8-byte probe groups, as on ARM, than with x86-64's 16: for 0 of 1,000 random key sets at up to 14 keys, 44 at 25 keys, 607 at 100 and 810 at 1,000.
+
+## Where a scan's CPU goes
+
+A profile of the integer filter on 150,000 rows gave 6.0 s to the adapters and 4.6 s to the storage nodes. Of the adapters' time, decoding columns and evaluating took 22%, the read path 40% and receiving pages 15%. So a free executor would save an eighth of the total. Read-ahead overlaps evaluation with the read path, but inside the read path the wait for a page and its decoding still alternate.

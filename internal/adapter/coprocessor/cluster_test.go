@@ -211,3 +211,19 @@ func TestAnalyzeChecksumAndStreamThroughClientGo(t *testing.T) {
 	require.EqualValues(t, 10, statistics.RowCollector.Count)
 	require.Len(t, statistics.RowCollector.Samples, 4)
 }
+
+func TestOnlyAChecksumPassesAFlashback(t *testing.T) {
+	client, request := startNumberCluster(t)
+	prepared := client.sendToKey(getRowKey(1), tikvrpc.NewRequest(tikvrpc.CmdPrepareFlashbackToVersion, &kvrpcpb.PrepareFlashbackToVersionRequest{
+		StartKey: getRowKey(1), EndKey: getRowKey(11), StartTs: client.getTimestamp(), Version: request.StartTs,
+	})).(*kvrpcpb.PrepareFlashbackToVersionResponse)
+	require.Empty(t, prepared.Error)
+	request.StartTs = client.getTimestamp()
+	_, err := client.SendReq(client.newBackoffer(), tikvrpc.NewRequest(tikvrpc.CmdCop, request), client.locate(getRowKey(1)), tikv.ReadTimeoutMedium)
+	require.ErrorContains(t, err, "flashback")
+
+	var checksum tipb.ChecksumResponse
+	request.Tp, request.Data = coprocessor.RequestTypeChecksum, marshal(t, &tipb.ChecksumRequest{})
+	require.NoError(t, checksum.Unmarshal(client.send(request).Data))
+	require.EqualValues(t, 10, checksum.TotalKvs)
+}

@@ -11,8 +11,8 @@ import (
 // NewServiceOnSnapshots returns a Service that reads from open instead of a region.
 func NewServiceOnSnapshots(memoryBytes int64, open func(request *kvrpcpb.Context, ts uint64) (scan.Snapshot, error)) *Service {
 	service := NewService(Config{MemoryBytes: memoryBytes})
-	service.readSnapshot = func(_ context.Context, request *kvrpcpb.Context, ts uint64, read func(scan.Snapshot) error) error {
-		snapshot, err := open(request, ts)
+	service.readSnapshot = func(_ context.Context, t task, read func(scan.Snapshot) error) error {
+		snapshot, err := open(t.context, t.query.startTS)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package coprocessor_test
 
 import (
+	"encoding/hex"
 	"math/big"
 	"slices"
 	"strconv"
@@ -75,6 +76,14 @@ func (g *planGenerator) generateLimit() (*tipb.Executor, naiveExecutor) {
 
 func (g *planGenerator) generateTopN(pagingSize uint64) (*tipb.Executor, naiveExecutor) {
 	key, descendingMask, rowCount := g.generateList(1+g.IntN(2)), g.IntN(4), choose(g.Rand, 1, 3, 20, 1000)
+	// The columns decide among equal keys, for which only the comparison with TiKV knows the order.
+	for index, kind := range g.schema {
+		column := naiveExpression{plan.NewColumnReference(index, kind.fieldType), func(row naiveRow) string { return row[index] }}
+		if kind == stringValues {
+			column = newNaiveCall("HexStrArg", kind, true, func(values []string) string { return hex.EncodeToString([]byte(values[0])) }, column)
+		}
+		key.kinds, key.messages, key.expressions = append(key.kinds, kind), append(key.messages, column.message), append(key.expressions, column)
+	}
 	message := plan.NewTopN(uint64(rowCount))
 	for index, expression := range key.messages {
 		message.TopN.OrderBy = append(message.TopN.OrderBy, &tipb.ByItem{Expr: expression, Desc: descendingMask>>index&1 == 1})

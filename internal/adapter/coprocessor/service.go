@@ -35,6 +35,7 @@ const (
 // than once. *command.Service implements it.
 type SnapshotReader interface {
 	ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error
+	ReadSnapshotDuringFlashback(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error
 }
 
 // Config configures a Service.
@@ -47,14 +48,18 @@ type Config struct {
 
 // Service serves the coprocessor methods of tikvpb.TikvServer. It is safe for concurrent use.
 type Service struct {
-	readSnapshot func(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(scan.Snapshot) error) error
+	readSnapshot func(ctx context.Context, t task, read func(scan.Snapshot) error) error
 	resources    sharedResources
 }
 
 // NewService returns a Service. It starts no goroutine.
 func NewService(config Config) *Service {
-	s := &Service{readSnapshot: func(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(scan.Snapshot) error) error {
-		return config.Reader.ReadSnapshot(ctx, request, ts, func(reader *txn.Reader) error { return read(regionSnapshot{reader}) })
+	s := &Service{readSnapshot: func(ctx context.Context, t task, read func(scan.Snapshot) error) error {
+		readRegion := config.Reader.ReadSnapshot
+		if t.query.kind == kindChecksum { // TiKV allows it for backup tools.
+			readRegion = config.Reader.ReadSnapshotDuringFlashback
+		}
+		return readRegion(ctx, t.context, t.query.startTS, func(reader *txn.Reader) error { return read(regionSnapshot{reader}) })
 	}}
 	s.resources.memoryLimit = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	// Long tasks spend about half of their time waiting for the store.
@@ -155,13 +160,13 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			t.context = copyContext(t.context)
 			t.context.CommittedLocks = nil
 		}
-		err = s.readSnapshot(ctx, t.context, t.query.startTS, func(snapshot scan.Snapshot) (err error) {
+		err = s.readSnapshot(ctx, t, func(snapshot scan.Snapshot) (err error) {
 			readAhead := &scan.ReadAhead{Snapshot: snapshot}
 			source.Snapshot = readAhead
 			responses, err = evaluateGuarded(t, source)
 			readAhead.Wait()
-			if region, isRegion := snapshot.(regionSnapshot); isRegion && err == nil {
-				return region.reserveResponses(responses)
+			if region, isRegion := snapshot.(regionSnapshot); isRegion && (err == nil || t.isStreamed) {
+				return cmp.Or(region.reserveResponses(responses), err)
 			}
 			return err
 		})
@@ -174,7 +179,11 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 		if err != nil {
 			return nil, err
 		}
-		responses = []*coprocessor.Response{response}
+		// As in TiKV, a stream has the parts before a lock. The read path reports a lock only under a valid lease.
+		if !t.isStreamed || response.Locked == nil {
+			responses = nil
+		}
+		responses = append(responses, response)
 	}
 	if len(responses) > 0 {
 		last := responses[len(responses)-1]

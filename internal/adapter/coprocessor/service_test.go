@@ -231,6 +231,23 @@ func TestStreamCoversTheRangeInParts(t *testing.T) {
 	require.Equal(t, request.Ranges[0].End, position)
 }
 
+func TestStreamHasThePartsBeforeALockButNotBeforeARegionError(t *testing.T) {
+	lock, notLeader := &kvrpcpb.LockInfo{LockVersion: 5}, &errorpb.Error{NotLeader: &errorpb.NotLeader{RegionId: 2}}
+	runStream := func(failure error) []*wire.Response {
+		snapshot, stream := newNumberTable(300), &recordingStream{}
+		snapshot.FailingKey, snapshot.Failure = codec.EncodeRowKey(plantest.TableID, 280), failure
+		require.NoError(t, newService(0, snapshot).CoprocessorStream(newDAGRequest(t, plan.NewDAG(1, numberScan)), stream))
+		return stream.responses
+	}
+	responses := runStream(txn.NewLockedError(lock))
+	require.Len(t, responses, 3)
+	require.Equal(t, append(codec.EncodeRowKey(plantest.TableID, 256), 0), responses[1].Range.End)
+	require.Equal(t, lock, responses[2].Locked)
+	responses = runStream(&txn.RegionError{Wire: notLeader})
+	require.Len(t, responses, 1)
+	require.Equal(t, notLeader, responses[0].RegionError)
+}
+
 func FuzzRequest(f *testing.F) {
 	table := newRandomTable(1)
 	for seed := range uint64(40) {

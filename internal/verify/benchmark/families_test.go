@@ -99,6 +99,12 @@ var familyFilters = map[string]func(q *queryBuilder) *tipb.Expr{
 	"mathematics": func(q *queryBuilder) *tipb.Expr {
 		return newCall("GTReal", "int", newCall("Pow", "real", q.referTo(weightColumn), newLiteral("real", "0.7")), newLiteral("real", "300"))
 	},
+	"trigonometry": func(q *queryBuilder) *tipb.Expr {
+		return newCall("GTReal", "int", newCall("Asin", "real", newCall("Sin", "real", q.referTo(weightColumn))), newLiteral("real", "0.3"))
+	},
+	"compression": func(q *queryBuilder) *tipb.Expr {
+		return newCall("GTInt", "int", newCall("Length", "int", newCall("Compress", "varchar", q.referTo(consigneeColumn))), newLiteral("int", "38"))
+	},
 	"string": func(q *queryBuilder) *tipb.Expr {
 		suffix := newCall("Substring2ArgsUTF8", "varchar", newCall("LowerUTF8", "varchar", q.referTo(consigneeColumn)), newLiteral("int", "-5"))
 		return newCall("EQString", "int", suffix, newLiteral("varchar", "7 ltd"))

@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
 // sliceOverheadBytes is the memory of a retained slice apart from its content.
@@ -54,7 +55,7 @@ func ComputeChecksum(request *tipb.ChecksumRequest, source *scan.Source) (*tipb.
 	return result, source.NewScanner(scan.Options{}, false).VisitPairs(func(pair *scan.Pair) error {
 		suffix, hasPrefix := bytes.CutPrefix(pair.Key, newPrefix)
 		if !hasPrefix {
-			return fmt.Errorf("wrong prefix, expected %v", newPrefix)
+			return fmt.Errorf("Wrong prefix expect: %s", sqltype.ListBytes(newPrefix)) //nolint:staticcheck // TiKV's wording.
 		}
 		result.Checksum ^= crc64.Update(crc64.Update(prefixChecksum, checksumTable, suffix), checksumTable, pair.Value)
 		result.TotalKvs++

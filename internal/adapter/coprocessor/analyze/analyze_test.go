@@ -180,5 +180,5 @@ func TestChecksum(t *testing.T) {
 
 	rule.NewPrefix = []byte("other")
 	_, err = ComputeChecksum(&tipb.ChecksumRequest{Rule: rule}, source)
-	require.ErrorContains(t, err, "wrong prefix")
+	require.ErrorContains(t, err, "Wrong prefix expect: [111, 116, 104, 101, 114]")
 }

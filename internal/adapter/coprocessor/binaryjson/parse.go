@@ -3,68 +3,142 @@ package binaryjson
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // maxTextDepth is the deepest nesting that TiKV parses.
 const maxTextDepth = 127
 
-// ErrSyntax means that text is not a JSON document that TiKV accepts.
-var ErrSyntax = errors.New("invalid data type: Illegal Json text")
+const (
+	reasonInvalidNumber = "invalid number"
+	reasonOutOfRange    = "number out of range"
+	reasonLoneSurrogate = "lone leading surrogate in hex escape"
+	reasonControl       = `control character (\u0000-\u001F) found while parsing a string`
+	reasonInvalidEscape = "invalid escape"
 
-// textParser converts text whose grammar has been checked.
-type textParser struct{ rest []byte }
+	inValue, inString, inArray, inObject = "a value", "a string", "a list", "an object"
+)
+
+type textParser struct {
+	text, rest []byte
+	// onlyChecksGrammar accepts unpaired surrogates.
+	onlyChecksGrammar bool
+}
 
 // Parse converts a JSON document, which must be valid UTF-8.
 func Parse(text []byte) (Value, error) {
-	if !json.Valid(text) {
-		return Value{}, ErrSyntax
-	}
-	return (&textParser{text}).parseValue(maxTextDepth)
+	return (&textParser{text: text, rest: text}).parseDocument()
 }
 
-// peekToken skips whitespace and separators, and returns the next byte.
-func (p *textParser) peekToken() byte {
-	for p.rest[0] <= ' ' || p.rest[0] == ',' || p.rest[0] == ':' {
-		p.rest = p.rest[1:]
+// CheckQuoted returns JSON_UNQUOTE's error if text, which starts with a quotation mark, is not one string.
+func CheckQuoted(text []byte) error {
+	_, err := (&textParser{text: text, rest: text, onlyChecksGrammar: true}).parseDocument()
+	return err
+}
+
+func (p *textParser) parseDocument() (Value, error) {
+	document, err := p.parseValue(maxTextDepth)
+	if p.peekToken(); err == nil && len(p.rest) > 0 {
+		return Value{}, p.refuseNext("trailing characters", inValue)
+	}
+	return document, err
+}
+
+// refuseConsumed returns an error, in TiKV's words, at the last byte that was read.
+func (p *textParser) refuseConsumed(reason string) error {
+	subject, consumed := "invalid data type: Illegal Json text", p.text[:len(p.text)-len(p.rest)]
+	if p.onlyChecksGrammar {
+		subject = "invalid json value"
+	}
+	line, column := 1+bytes.Count(consumed, []byte("\n")), len(consumed)-1-bytes.LastIndexByte(consumed, '\n')
+	return fmt.Errorf("%s: Error(%q, line: %d, column: %d)", subject, reason, line, column)
+}
+
+// refuseNext returns an error at the next byte, or one for the end of the text inside construct.
+func (p *textParser) refuseNext(reason, construct string) error {
+	if len(p.rest) == 0 {
+		return p.refuseConsumed("EOF while parsing " + construct)
+	}
+	p.rest = p.rest[1:]
+	return p.refuseConsumed(reason)
+}
+
+// peekByte returns 0 at the end of the text.
+func (p *textParser) peekByte() byte {
+	if len(p.rest) == 0 {
+		return 0
 	}
 	return p.rest[0]
 }
 
+// peekToken skips whitespace and returns the next byte.
+func (p *textParser) peekToken() byte {
+	for ; ; p.rest = p.rest[1:] {
+		if next := p.peekByte(); next != ' ' && next != '\n' && next != '\t' && next != '\r' {
+			return next
+		}
+	}
+}
+
+func (p *textParser) consumeByte(expected byte) bool {
+	isFound := p.peekByte() == expected
+	if isFound {
+		p.rest = p.rest[1:]
+	}
+	return isFound
+}
+
+// requireBytes consumes expected, or fails at the first byte that differs.
+func (p *textParser) requireBytes(expected, reason, construct string) error {
+	for index := range len(expected) {
+		if !p.consumeByte(expected[index]) {
+			return p.refuseNext(reason, construct)
+		}
+	}
+	return nil
+}
+
 func (p *textParser) parseValue(remainingDepth int) (Value, error) {
-	switch p.peekToken() {
-	case 'n':
-		p.rest = p.rest[len("null"):]
-		return Null, nil
-	case 't':
-		p.rest = p.rest[len("true"):]
-		return True, nil
-	case 'f':
-		p.rest = p.rest[len("false"):]
-		return False, nil
-	case '"':
+	switch first := p.peekToken(); {
+	case first == 'n':
+		return Null, p.requireBytes("null", "expected ident", inValue)
+	case first == 't':
+		return True, p.requireBytes("true", "expected ident", inValue)
+	case first == 'f':
+		return False, p.requireBytes("false", "expected ident", inValue)
+	case p.consumeByte('"'):
 		text, err := p.parseString()
 		return View(AppendString(make([]byte, 0, len(text)+4), text)), err
-	case '[', '{':
-		return p.parseContainer(remainingDepth)
+	case first == '-' || isDigit(first):
+		return p.parseNumber()
+	case first != '[' && first != '{':
+		return Value{}, p.refuseNext("expected value", inValue)
+	case remainingDepth == 0:
+		return Value{}, p.refuseNext("recursion limit exceeded", inValue)
 	}
-	return p.parseNumber()
+	return p.parseContainer(remainingDepth)
 }
 
 func (p *textParser) parseContainer(remainingDepth int) (container Value, err error) {
-	if remainingDepth == 0 {
-		return container, fmt.Errorf("%w: nested deeper than %d levels", ErrSyntax, maxTextDepth)
+	isObject, closing, construct := p.rest[0] == '{', byte(']'), inArray
+	if p.rest = p.rest[1:]; isObject {
+		closing, construct = '}', inObject
 	}
-	isObject := p.rest[0] == '{'
 	var members []Member
-	for p.rest = p.rest[1:]; p.peekToken() != ']' && p.peekToken() != '}'; {
+	for p.peekToken() != closing {
+		if len(p.rest) == 0 || (len(members) > 0 && !p.consumeByte(',')) {
+			return container, p.refuseNext("expected `,` or `"+string(closing)+"`", construct)
+		} else if p.peekToken() == closing {
+			return container, p.refuseNext("trailing comma", construct)
+		}
 		var member Member
 		if isObject {
-			if member.Key, err = p.parseString(); err != nil {
+			if member.Key, err = p.parseKey(); err != nil {
 				return container, err
 			}
 		}
@@ -79,23 +153,112 @@ func (p *textParser) parseContainer(remainingDepth int) (container Value, err er
 	return newContainer(TypeArray, members), nil
 }
 
-func (p *textParser) parseString() ([]byte, error) {
-	end, hasEscape := 1, false
-	for ; p.rest[end] != '"'; end++ {
-		if p.rest[end] == '\\' {
-			end, hasEscape = end+1, true
+// parseKey also consumes the colon.
+func (p *textParser) parseKey() ([]byte, error) {
+	if !p.consumeByte('"') {
+		return nil, p.refuseNext("key must be a string", inValue)
+	}
+	key, err := p.parseString()
+	if err != nil {
+		return nil, err
+	}
+	p.peekToken()
+	return key, p.requireBytes(":", "expected `:`", inObject)
+}
+
+// parseString reads what follows an opening quotation mark.
+func (p *textParser) parseString() (content []byte, err error) {
+	for {
+		length := 0
+		for length < len(p.rest) && p.rest[length] >= ' ' && p.rest[length] != '"' && p.rest[length] != '\\' {
+			length++
+		}
+		if content == nil {
+			content = p.rest[:length:length] // A string without an escape sequence is not copied.
+		} else {
+			content = append(content, p.rest[:length]...)
+		}
+		if p.rest = p.rest[length:]; p.consumeByte('"') {
+			return content, nil
+		} else if p.onlyChecksGrammar && len(p.rest) > 0 && p.rest[0] < ' ' {
+			return nil, p.refuseConsumed(reasonControl)
+		} else if !p.consumeByte('\\') {
+			return nil, p.refuseNext(reasonControl, inString)
+		}
+		character, err := p.parseEscape()
+		if err != nil {
+			return nil, err
+		}
+		content = utf8.AppendRune(content, character)
+	}
+}
+
+func (p *textParser) parseEscape() (rune, error) {
+	if index := strings.IndexByte(`"\/bfnrt`, p.peekByte()); index >= 0 {
+		p.rest = p.rest[1:]
+		return rune("\"\\/\b\f\n\r\t"[index]), nil
+	}
+	first, err := p.parseCodeUnit("u", reasonInvalidEscape)
+	if err != nil || p.onlyChecksGrammar || !utf16.IsSurrogate(first) {
+		return first, err
+	}
+	var second rune
+	if first < 0xdc00 {
+		if second, err = p.parseCodeUnit(`\u`, "unexpected end of hex escape"); err != nil {
+			return 0, err
 		}
 	}
-	text := p.rest[1:end]
-	if p.rest = p.rest[end+1:]; !hasEscape {
-		return text, nil
+	if character := utf16.DecodeRune(first, second); character != utf8.RuneError {
+		return character, nil
 	}
-	return appendUnescaped(nil, text, true)
+	return 0, p.refuseConsumed(reasonLoneSurrogate)
+}
+
+// parseCodeUnit reads prefix, whose absence has prefixReason, and four hexadecimal digits.
+func (p *textParser) parseCodeUnit(prefix, prefixReason string) (rune, error) {
+	if err := p.requireBytes(prefix, prefixReason, inString); err != nil {
+		return 0, err
+	} else if len(p.rest) < 4 {
+		p.rest = nil
+		return 0, p.refuseNext(reasonInvalidEscape, inString)
+	}
+	codeUnit, err := strconv.ParseUint(string(p.rest[:4]), 16, 16)
+	if p.rest = p.rest[4:]; err != nil {
+		return 0, p.refuseConsumed(reasonInvalidEscape)
+	}
+	return rune(codeUnit), nil
+}
+
+func isDigit(character byte) bool { return '0' <= character && character <= '9' }
+
+// readDigits requires at least one digit.
+func (p *textParser) readDigits() (digits []byte, err error) {
+	if digits, p.rest = cutDigits(p.rest); len(digits) == 0 {
+		return nil, p.refuseNext(reasonInvalidNumber, inValue)
+	}
+	return digits, nil
+}
+
+// parseExponent reads what follows the letter e. Beyond 31 bits, the number is zero or out of range.
+func (p *textParser) parseExponent(significand uint64) (exponent int, err error) {
+	isNegative := !p.consumeByte('+') && p.consumeByte('-')
+	start := p.rest
+	digits, err := p.readDigits()
+	for index, digit := range digits {
+		if exponent = min(10*exponent+int(digit-'0'), math.MaxInt32+1); exponent > math.MaxInt32 && !isNegative && significand != 0 {
+			p.rest = start[index+1:]
+			return 0, p.refuseConsumed(reasonOutOfRange)
+		}
+	}
+	if isNegative {
+		exponent = -exponent
+	}
+	return exponent, err
 }
 
 func cutDigits(text []byte) (digits, rest []byte) {
 	count := 0
-	for count < len(text) && '0' <= text[count] && text[count] <= '9' {
+	for count < len(text) && isDigit(text[count]) {
 		count++
 	}
 	return text[:count], text[count:]
@@ -115,24 +278,28 @@ func accumulateDigits(significand uint64, digits []byte) (result uint64, digitCo
 // parseNumber rounds a double as TiKV does: it converts the leading digits and
 // then scales them, which can miss the nearest double.
 func (p *textParser) parseNumber() (Value, error) {
-	rest, isNegative := bytes.CutPrefix(p.rest, []byte("-"))
-	integer, rest := cutDigits(rest)
-	significand, digitCount := accumulateDigits(0, integer)
-	exponent, integerRest := len(integer)-digitCount, rest
-	if len(rest) > 0 && rest[0] == '.' {
-		var fraction []byte
-		fraction, rest = cutDigits(rest[1:])
-		significand, digitCount = accumulateDigits(significand, fraction)
+	isNegative := p.consumeByte('-')
+	if len(p.rest) > 1 && p.rest[0] == '0' && isDigit(p.rest[1]) {
+		p.rest = p.rest[1:]
+		return Value{}, p.refuseNext(reasonInvalidNumber, inValue)
+	}
+	digits, err := p.readDigits()
+	significand, digitCount := accumulateDigits(0, digits)
+	exponent, integerRest := len(digits)-digitCount, p.rest
+	if err == nil && p.consumeByte('.') {
+		digits, err = p.readDigits()
+		significand, digitCount = accumulateDigits(significand, digits)
 		exponent -= digitCount
 	}
-	if len(rest) > 0 && rest[0]|0x20 == 'e' {
-		_, afterExponent := cutDigits(rest[2:])
-		// A range error gives the saturated exponent.
-		written, _ := strconv.ParseInt(string(rest[1:len(rest)-len(afterExponent)]), 10, 32)
-		exponent, rest = exponent+int(written), afterExponent
+	if err == nil && (p.consumeByte('e') || p.consumeByte('E')) {
+		var written int
+		written, err = p.parseExponent(significand)
+		exponent += written
 	}
-	p.rest = rest
-	isInteger := exponent == 0 && len(rest) == len(integerRest)
+	if err != nil {
+		return Value{}, err
+	}
+	isInteger := exponent == 0 && len(p.rest) == len(integerRest)
 	switch {
 	case isInteger && !isNegative && significand < math.MaxInt64:
 		return newNumber(TypeInt, significand), nil
@@ -143,7 +310,7 @@ func (p *textParser) parseNumber() (Value, error) {
 	}
 	number := scaleByPowerOfTen(float64(significand), exponent)
 	if math.IsInf(number, 0) {
-		return Value{}, fmt.Errorf("%w: number out of range", ErrSyntax)
+		return Value{}, p.refuseConsumed(reasonOutOfRange)
 	} else if isNegative {
 		number = -number
 	}

@@ -167,6 +167,35 @@ func (p *pathParser) parseNumber() (number int, isValid bool) {
 	return int(parsed), err == nil
 }
 
+// DescribeStructure returns the form in which TiKV's error messages show a path.
+func (p *Path) DescribeStructure() string {
+	legs, flags := make([]string, len(p.legs)), 0
+	for index, leg := range p.legs {
+		switch leg.kind {
+		case legKey:
+			legs[index] = fmt.Sprintf("Key(Key(%q))", leg.key)
+		case legIndex:
+			legs[index] = fmt.Sprintf("ArraySelection(Index(%s))", describeIndex(leg.first))
+		case legRange:
+			legs[index], flags = fmt.Sprintf("ArraySelection(Range(%s, %s))", describeIndex(leg.first), describeIndex(leg.last)), flags|4
+		case legAllKeys:
+			legs[index], flags = "Key(Asterisk)", flags|1
+		case legAllIndexes:
+			legs[index], flags = "ArraySelection(Asterisk)", flags|1
+		case legDescendants:
+			legs[index], flags = "DoubleAsterisk", flags|2
+		}
+	}
+	return fmt.Sprintf("PathExpression { legs: [%s], flags: %d }", strings.Join(legs, ", "), flags)
+}
+
+func describeIndex(index int) string {
+	if index < 0 {
+		return fmt.Sprintf("Right(%d)", -1-index)
+	}
+	return fmt.Sprintf("Left(%d)", index)
+}
+
 // selectElements returns the interval of v's elements that the leg selects. A
 // value that is not an array is its own element 0.
 func (l *pathLeg) selectElements(v Value) (start, end int, selectsValue bool) {

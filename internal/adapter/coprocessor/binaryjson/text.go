@@ -8,7 +8,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -91,22 +90,18 @@ func appendQuoted(output, text []byte) []byte {
 	return append(output, '"')
 }
 
-var errEscape = errors.New("JSON string has an incomplete or invalid escape sequence")
-
 // AppendUnescaped appends text with its escape sequences replaced, as JSON_UNQUOTE
 // does: an unknown one stands for its second character, and a surrogate is an error.
+//
+//nolint:staticcheck // The errors have TiKV's wording.
 func AppendUnescaped(output, text []byte) ([]byte, error) {
-	return appendUnescaped(output, text, false)
-}
-
-func appendUnescaped(output, text []byte, joinsSurrogates bool) ([]byte, error) {
 	for {
 		plain, rest, hasEscape := bytes.Cut(text, []byte(`\`))
 		switch output = append(output, plain...); {
 		case !hasEscape:
 			return output, nil
 		case len(rest) == 0:
-			return output, errEscape
+			return output, errors.New("Incomplete escaped sequence")
 		case rest[0] != 'u':
 			character := rest[0]
 			if index := strings.IndexByte(escapeLetters, character); index >= 0 {
@@ -114,26 +109,19 @@ func appendUnescaped(output, text []byte, joinsSurrogates bool) ([]byte, error) 
 			}
 			output, text = append(output, character), rest[1:]
 			continue
+		case len(rest) < len("u0000"):
+			return output, fmt.Errorf("Invalid unicode, byte len too short: %s", strings.ReplaceAll(fmt.Sprint(rest[1:]), " ", ", "))
 		}
-		character, rest := cutCodeUnit(rest[1:])
-		if second, hasSecond := bytes.CutPrefix(rest, []byte(`\u`)); hasSecond && joinsSurrogates && utf16.IsSurrogate(character) {
-			if low, afterPair := cutCodeUnit(second); utf16.DecodeRune(character, low) != utf8.RuneError {
-				character, rest = utf16.DecodeRune(character, low), afterPair
-			}
-		}
-		if !utf8.ValidRune(character) {
-			return output, errEscape
-		}
-		output, text = utf8.AppendRune(output, character), rest
-	}
-}
-
-// cutCodeUnit reads four hexadecimal digits, and returns -1 if there are none.
-func cutCodeUnit(text []byte) (codeUnit rune, rest []byte) {
-	if len(text) >= 4 {
-		if number, err := strconv.ParseUint(string(text[:4]), 16, 16); err == nil {
-			return rune(number), text[4:]
+		digits := rest[1:len("u0000")]
+		switch character, err := strconv.ParseUint(strings.TrimPrefix(string(digits), "+"), 16, 16); {
+		case !utf8.Valid(digits):
+			return output, errors.New("encoding failed")
+		case err != nil:
+			return output, errors.New("invalid digit found in string")
+		case !utf8.ValidRune(rune(character)):
+			return output, fmt.Errorf("invalid char from: %s", digits)
+		default:
+			output, text = utf8.AppendRune(output, rune(character)), rest[len("u0000"):]
 		}
 	}
-	return -1, nil
 }

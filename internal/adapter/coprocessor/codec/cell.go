@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"strings"
 
 	keycodec "github.com/tikv/client-go/v2/util/codec"
 
@@ -106,6 +107,16 @@ func (c *Cell) GetValue(context *sqltype.Context, fieldType *sqltype.FieldType) 
 	return &c.value, err
 }
 
+// ConvertToValue is GetValue for a column that an expression reads. As in TiKV, the
+// cell loses its stored form, so that AppendDatum encodes the value anew.
+func (c *Cell) ConvertToValue(context *sqltype.Context, fieldType *sqltype.FieldType) (*sqltype.Value, error) {
+	value, err := c.GetValue(context, fieldType)
+	if err == nil {
+		c.format = formatValue
+	}
+	return value, err
+}
+
 // datumFlagsByKind is the set of datum flags that each kind accepts.
 var datumFlagsByKind = [...]uint32{
 	sqltype.KindInt:      1<<FlagInt | 1<<FlagUint | 1<<FlagVarint | 1<<FlagUvarint,
@@ -173,6 +184,18 @@ func isStoredUnsigned(fieldType *sqltype.FieldType) bool {
 	return fieldType.Kind != sqltype.KindInt || fieldType.IsUnsigned()
 }
 
+// TimeError reports a stored time or duration that is not valid. It does not wrap Cause,
+// because TiKV shows that and its MySQL code only when it encodes a chunk.
+type TimeError struct {
+	Kind  sqltype.Kind
+	Cause error
+}
+
+// Error implements the error interface.
+func (e *TimeError) Error() string {
+	return "invalid data type: Failed to decode datum payload as " + strings.ToLower(e.Kind.String())
+}
+
 // ConvertInteger sets value from the stored integer of an integer, ENUM, time or duration.
 func ConvertInteger(value *sqltype.Value, context *sqltype.Context, fieldType *sqltype.FieldType, stored int64) error {
 	value.Int = stored
@@ -191,21 +214,17 @@ func ConvertInteger(value *sqltype.Value, context *sqltype.Context, fieldType *s
 	default:
 	}
 	fsp, err := fieldType.GetFSP()
-	if err != nil {
-		return err
-	}
-	if fieldType.Kind == sqltype.KindDuration {
+	if err == nil && fieldType.Kind == sqltype.KindDuration {
 		var duration sqltype.Duration
 		duration, err = sqltype.NewDuration(stored, fsp)
 		value.SetDuration(duration)
-	} else {
+	} else if err == nil {
 		var datetime sqltype.Time
 		datetime, err = context.UnpackTime(uint64(stored), fieldType.Code, fsp)
 		value.Int = int64(datetime)
 	}
 	if err != nil {
-		// The cause is formatted, not wrapped: its MySQL code must not reach the client.
-		return fmt.Errorf("invalid data type: Failed to decode datum payload as %s: %s", fieldType.Kind, err.Error())
+		return &TimeError{Kind: fieldType.Kind, Cause: err}
 	}
 	return nil
 }

@@ -2,11 +2,10 @@ package comparison
 
 import (
 	"bytes"
-	"compress/zlib"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -67,23 +66,20 @@ func (c *testCase) describeAnswer(response *wire.Response) string {
 	scanned := fmt.Sprintf("\nscanned %d rows of %d bytes", details.GetProcessedVersions(), details.GetProcessedVersionsSize())
 	switch {
 	case response.OtherError != "":
-		return "other_error"
+		return "other_error " + normalizeMessage(response.OtherError)
 	case c.analysis != nil:
 		return c.describeStatistics(response.Data) + scanned
 	case c.dag == nil:
 		return decodeMessage[tipb.ChecksumResponse](response.Data).String() + scanned
 	}
 	result := decodeMessage[tipb.SelectResponse](response.Data)
-	if result.Error != nil && c.isPlan {
-		return "error" // Of several errors, TiKV reports the first by expression and kvbridge the first by row.
-	} else if result.Error != nil {
+	if result.Error != nil {
 		return "error " + describeError(result.Error)
 	}
 	var warnings []string
 	for _, warning := range result.Warnings {
 		warnings = append(warnings, "warning "+describeError(warning))
 	}
-	slices.Sort(warnings)
 	if c.isPlan {
 		// TiKV counts the warnings of a filter or a projection again in each later batch.
 		result.WarningCount = new(int64(len(warnings)))
@@ -93,16 +89,31 @@ func (c *testCase) describeAnswer(response *wire.Response) string {
 	for _, executorSummary := range result.ExecutionSummaries {
 		summary += fmt.Sprint(" ", executorSummary.GetNumProducedRows())
 	}
+	if result.EncodeType == tipb.EncodeType_TypeDefault && !c.isUnordered && !volatilePattern.MatchString(c.family) && !transcendentalPattern.MatchString(c.family) {
+		var datums []byte
+		for _, chunk := range result.Chunks {
+			datums = append(datums, chunk.RowsData...)
+		}
+		summary += fmt.Sprintf("\ndatums %.40x/%x", datums, crc32.ChecksumIEEE(datums))
+	}
 	return strings.Join(append(append(c.describeRows(result), warnings...), summary), "\n") + scanned
 }
 
-// describeError omits the messages that hold locations in TiKV's source or Rust's debug output.
+var (
+	sourceLocationPattern = regexp.MustCompile(`\[[^\[\]]+\.rs:\d+\]: `)
+	// TiKV puts the flags before a pattern in the order of a randomly seeded hash set.
+	flagGroupPattern = regexp.MustCompile(`\(\?[ims]{2,3}\)`)
+)
+
+// normalizeMessage removes the locations in TiKV's source, and what differs between its runs.
+func normalizeMessage(message string) string {
+	return strconv.Quote(flagGroupPattern.ReplaceAllStringFunc(sourceLocationPattern.ReplaceAllString(message, ""), func(group string) string {
+		return string(slices.Sorted(slices.Values([]byte(group))))
+	}))
+}
+
 func describeError(err *tipb.Error) string {
-	hasNoCode := err.Code == sqltype.CodeOther || (err.Code == sqltype.CodeUnknown && !strings.HasPrefix(err.Msg, "evaluation failed"))
-	if hasNoCode || strings.HasPrefix(err.Msg, "Invalid regexp pattern") {
-		return fmt.Sprint(err.Code)
-	}
-	return fmt.Sprintf("%d %q", err.Code, err.Msg)
+	return fmt.Sprint(err.Code, " ", normalizeMessage(err.Msg))
 }
 
 func (c *testCase) describeRows(result *tipb.SelectResponse) (lines []string) {
@@ -139,13 +150,8 @@ func (c *testCase) describeValue(t sqltype.FieldType, value *sqltype.Value) stri
 		return "NULL"
 	case volatilePattern.MatchString(c.family):
 		return fmt.Sprint(len(value.Bytes), value.GetTime().GetFSP(), math.Floor(value.Real))
-	case c.family == "Compress" && len(value.Bytes) > 4:
-		reader, err := zlib.NewReader(bytes.NewReader(value.Bytes[4:]))
-		if err != nil {
-			return err.Error()
-		}
-		inflated, err := io.ReadAll(reader)
-		return fmt.Sprintf("%x %q %v", value.Bytes[:4], inflated, err)
+	case len(value.Bytes) > 1000:
+		return fmt.Sprintf("%d bytes/%x", len(value.Bytes), crc32.ChecksumIEEE(value.Bytes))
 	case t.Kind == sqltype.KindTime:
 		return fmt.Sprintf("%v/%x", value.GetTime().GetFields(), value.Int&0xf)
 	case t.Kind == sqltype.KindDuration || t.Kind == sqltype.KindEnum:

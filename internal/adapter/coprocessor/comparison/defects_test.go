@@ -10,12 +10,14 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	wire "github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/decimal"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan/plantest"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/ucd"
 )
 
 // tikvDefect describes calls on which TiKV panics or gives a wrong result. docs/coprocessor.md
@@ -40,7 +42,9 @@ var tikvDefects = []tikvDefect{
 		return int32(digitCount) > 308 || int32(digitCount) < -308
 	}},
 	{"panic or wrong position: INSTR in text whose lower case has another size", regexp.MustCompile(`^InstrUTF8`), func(_ *tipb.Expr, arguments []sqltype.Value) bool {
-		return bytes.Contains(arguments[0].Bytes, []byte("İ"))
+		return bytes.ContainsFunc(arguments[0].Bytes, func(character rune) bool {
+			return len(ucd.AppendLowercase(nil, []byte(string(character)))) != len(string(character))
+		})
 	}},
 	{"panic: a JSON path with a range, on an empty array", regexp.MustCompile(`^Json(Extract|Length|Keys|Contains|ArrayAppend)`), func(call *tipb.Expr, arguments []sqltype.Value) bool {
 		var text []byte
@@ -84,15 +88,7 @@ var tikvDefects = []tikvDefect{
 		return call.FieldType.Flen >= 0 && bytes.ContainsRune(arguments[0].Bytes, utf8.RuneError)
 	}},
 	{"panic or wrong digits: a decimal product with a lost carry", regexp.MustCompile(`^MultiplyDecimal`), func(_ *tipb.Expr, arguments []sqltype.Value) bool {
-		left, right := listWords(arguments[0].Decimal), listWords(arguments[1].Decimal)
-		// The operands of a product that may not fit nine words share the loss of their last words.
-		for excess := range max(len(left)+len(right)-7, 1) {
-			smaller, larger := excess/2, excess-excess/2
-			if losesCarry(left, right, smaller, larger) || losesCarry(left, right, larger, smaller) {
-				return true
-			}
-		}
-		return false
+		return productLosesCarry(arguments[0].Decimal, arguments[1].Decimal)
 	}},
 }
 
@@ -108,6 +104,18 @@ func listWords(number decimal.Decimal) (words []uint64) {
 		words = append(words, uint64(binary.LittleEndian.Uint32(chunk[4*index:])))
 	}
 	return words
+}
+
+func productLosesCarry(leftFactor, rightFactor decimal.Decimal) bool {
+	left, right := listWords(leftFactor), listWords(rightFactor)
+	// The operands of a product that may not fit nine words share the loss of their last words.
+	for excess := range max(len(left)+len(right)-7, 1) {
+		smaller, larger := excess/2, excess-excess/2
+		if losesCarry(left, right, smaller, larger) || losesCarry(left, right, larger, smaller) {
+			return true
+		}
+	}
+	return false
 }
 
 // losesCarry reports whether a long multiplication that carries at most 1 from
@@ -167,9 +175,6 @@ func (c *testCase) findTiKVDefect(prefix string) string {
 
 // explainDifference returns why the answers may differ, or "".
 func (c *testCase) explainDifference(expected, actual string) string {
-	if expected == "error 10000" && strings.HasPrefix(actual, "error") && c.hasUndecodableColumn() {
-		return "undefined: which of two errors is reported"
-	}
 	if c.analysis.GetIdxReq().GetBucketSize() == 1 {
 		return "wrong: a histogram of one bucket loses rows"
 	}
@@ -186,7 +191,7 @@ func (c *testCase) explainDifference(expected, actual string) string {
 		if message.TopN != nil && slices.ContainsFunc(listExpressions(message), c.hasUnorderedStrings) {
 			return "undefined: invalid UTF-8 has no order under a case-insensitive collation"
 		}
-		if slices.ContainsFunc(message.Aggregation.GetAggFunc(), c.losesCarryInVariance) {
+		if slices.ContainsFunc(message.Aggregation.GetAggFunc(), func(call *tipb.Expr) bool { return c.losesCarryInVariance(message, call) }) {
 			return "wrong: a variance whose squares include a decimal product with a lost carry"
 		}
 		encodesDatums := c.dag.EncodeType == tipb.EncodeType_TypeDefault || len(message.Aggregation.GetGroupBy()) > 1
@@ -197,22 +202,42 @@ func (c *testCase) explainDifference(expected, actual string) string {
 	return c.findTiKVDefect("wrong")
 }
 
-// losesCarryInVariance applies losesCarry to each square that an ungrouped decimal VAR_POP of integers computes.
-func (c *testCase) losesCarryInVariance(call *tipb.Expr) bool {
-	if call.Tp != tipb.ExprType_VarPop || getResultTypes(call)[0].Kind != sqltype.KindDecimal || getResultTypes(call.Children[0])[0].Kind != sqltype.KindInt {
+// listAggregatedRows returns the values of expressions for the rows that reach the plan's last executor.
+func (c *testCase) listAggregatedRows(expressions []*tipb.Expr) [][]sqltype.Value {
+	dag := *c.dag
+	dag.Executors = append(slices.Clone(dag.Executors[:len(dag.Executors)-1]), plan.NewProjection(expressions...))
+	dag.OutputOffsets, dag.EncodeType = plan.NewDAG(len(expressions)).OutputOffsets, tipb.EncodeType_TypeChunk
+	projected := testCase{request: &wire.Request{Ranges: c.request.Ranges}, dag: &dag}
+	return plantest.DecodeRows(decodeMessage[tipb.SelectResponse](projected.evaluateLocally().Data), getResultTypes(expressions...))
+}
+
+// losesCarryInVariance applies productLosesCarry to each square that a decimal VAR_POP computes.
+func (c *testCase) losesCarryInVariance(aggregation *tipb.Executor, call *tipb.Expr) bool {
+	if call.Tp != tipb.ExprType_VarPop || getResultTypes(call)[0].Kind != sqltype.KindDecimal {
 		return false
 	}
-	var sum decimal.Decimal
-	var count int64
-	for _, row := range c.evaluateOnRows(plan.NewCall(tipb.ScalarFuncSig_CastIntAsDecimal, plantest.ParseType("decimal"), call.Children[0])) {
+	operand, keyTypes := call.Children[0], getResultTypes(aggregation.Aggregation.GroupBy...)
+	if getResultTypes(operand)[0].Kind == sqltype.KindInt {
+		operand = plan.NewCall(tipb.ScalarFuncSig_CastIntAsDecimal, plantest.ParseType("decimal"), operand)
+	}
+	sums, counts := map[string]decimal.Decimal{}, map[string]int64{}
+	for _, row := range c.listAggregatedRows(append([]*tipb.Expr{operand}, aggregation.Aggregation.GroupBy...)) {
+		var key string
+		for index := range keyTypes {
+			ordering, _ := sqltype.NewOrdering(&keyTypes[index])
+			key += string(ordering.AppendHashKey(nil, &row[1+index]))
+		}
+		if aggregation.Tp == tipb.ExecType_TypeStreamAgg && counts[key] == 0 {
+			clear(sums)
+			clear(counts)
+		}
 		if row[0].IsNull {
 			continue
 		}
-		count++
-		sum, _ = sum.Add(row[0].Decimal)
-		scaled, _ := row[0].Decimal.Multiply(decimal.FromInt(count))
-		deviation, _ := scaled.Subtract(sum)
-		if words := listWords(deviation); len(words) > 0 && losesCarry(words, words, 0, 0) {
+		counts[key]++
+		sums[key], _ = sums[key].Add(row[0].Decimal)
+		scaled, _ := row[0].Decimal.Multiply(decimal.FromInt(counts[key]))
+		if deviation, _ := scaled.Subtract(sums[key]); productLosesCarry(deviation, deviation) {
 			return true
 		}
 	}
@@ -222,11 +247,4 @@ func (c *testCase) losesCarryInVariance(call *tipb.Expr) bool {
 func (c *testCase) hasUnorderedStrings(key *tipb.Expr) bool {
 	ordering, _ := sqltype.NewOrdering(&getResultTypes(key)[0])
 	return ordering.Collation.IsCaseInsensitive() && slices.ContainsFunc(c.evaluateOnRows(key), func(row []sqltype.Value) bool { return !utf8.Valid(row[0].Bytes) })
-}
-
-// hasUndecodableColumn reports whether the scan alone fails. TiKV decodes an expression's columns before it evaluates any call.
-func (c *testCase) hasUndecodableColumn() bool {
-	scanOnly := testCase{request: c.request, dag: plan.NewDAG(len(c.dag.Executors[0].TblScan.GetColumns()), c.dag.Executors[0])}
-	scanOnly.dag.Flags, scanOnly.dag.SqlMode, scanOnly.dag.EncodeType = c.dag.Flags, c.dag.SqlMode, tipb.EncodeType_TypeChunk
-	return decodeMessage[tipb.SelectResponse](scanOnly.evaluateLocally().Data).Error != nil
 }

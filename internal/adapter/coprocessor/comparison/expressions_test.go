@@ -96,7 +96,7 @@ var (
 		byKind := map[sqltype.Kind][]tipb.ScalarFuncSig{}
 		for _, signature := range signatures {
 			name, kind := signature.String(), prototypes[signature][0].Result
-			if !volatilePattern.MatchString(name) && !transcendentalPattern.MatchString(name) && name != "Compress" {
+			if !volatilePattern.MatchString(name) && !transcendentalPattern.MatchString(name) {
 				byKind[kind] = append(byKind[kind], signature)
 			}
 		}

@@ -33,7 +33,10 @@ type testCase struct {
 }
 
 // familyWeights has the families of cases other than one for each signature, and their relative case counts.
-var familyWeights = map[string]int{"nested": 100, "decimals": 20, "plan": 20, "analyze": 2, "checksum": 1, "clustered": 4}
+var familyWeights = map[string]int{
+	"nested": 100, "decimals": 20, "plan": 40, "analyze": 2, "checksum": 1, "clustered": 4,
+	"pattern": 40, "property": 13, "document": 20, "compression": 3, "lowercase": 4,
+}
 
 func listFamilies() []string {
 	families := slices.Sorted(maps.Keys(familyWeights))
@@ -62,6 +65,8 @@ func generateCase(family string, seed int) *testCase {
 		payload = g.generateProjection(c, g.generateExpression(g.generateKind(), plainText, 3))
 	case "decimals":
 		payload = g.generateProjection(c, g.generateDecimalArithmetic(3))
+	case "pattern", "property", "document", "compression", "lowercase":
+		payload = g.generateProjection(c, callGenerators[family](g, seed))
 	default:
 		payload = g.generateProjection(c, g.generateCall(tipb.ScalarFuncSig(tipb.ScalarFuncSig_value[family]), 1))
 	}
@@ -181,9 +186,8 @@ func (g *generator) generateAggregation(c *testCase) *tipb.Executor {
 
 func (g *generator) generatePlan(c *testCase, usesIndex bool) *tipb.DAGRequest {
 	c.isPlan = true
-	handle := plan.NewColumnReference(0, g.columns[0].Type)
 	if usesIndex {
-		g.columns, g.isSchemaFixed, handle = indexColumns, true, plan.NewColumnReference(2, g.columns[0].Type)
+		g.columns, g.isSchemaFixed = indexColumns, true
 	}
 	c.request.Ranges, c.request.PagingSize = g.generateRanges(usesIndex), choose[uint64](g, 0, 0, 0, 10, 100)
 	executors := []*tipb.Executor{nil}
@@ -200,15 +204,14 @@ func (g *generator) generatePlan(c *testCase, usesIndex bool) *tipb.DAGRequest {
 		executors = append(executors, g.generateAggregation(c))
 	case 3:
 		var order []*tipb.ByItem
-		// The handle decides among equal rows, of which TiKV keeps any.
-		for _, operand := range append(g.generateOperands(1+g.IntN(2)), handle) {
+		for _, operand := range g.generateOperands(1 + g.IntN(2)) {
 			order = append(order, &tipb.ByItem{Expr: operand, Desc: g.isOneIn(2)})
 		}
 		executors = append(executors, plan.NewTopN(rowLimit, order...))
 		executors[len(executors)-1].TopN.PartitionBy = partition
 	case 4:
 		executors = append(executors, plan.NewLimit(max(rowLimit, 1))) // TiKV panics at 0, which TiDB never sends.
-		executors[len(executors)-1].Limit.PartitionBy, c.isUnordered = partition, partition != nil
+		executors[len(executors)-1].Limit.PartitionBy = partition
 	case 5:
 		projected := g.generateOperands(1 + g.IntN(3))
 		executors, c.schema = append(executors, plan.NewProjection(projected...)), getResultTypes(projected...)
@@ -224,7 +227,7 @@ func (g *generator) generatePlan(c *testCase, usesIndex bool) *tipb.DAGRequest {
 		}
 	}
 	g.generateDAG(c, executors...).CollectExecutionSummaries = new(true)
-	c.dag.CollectRangeCounts = new(g.isOneIn(2))
+	c.dag.CollectRangeCounts, c.dag.MaxWarningCount = new(g.isOneIn(2)), new(choose[uint64](g, 5000, 64, 3))
 	return c.dag
 }
 

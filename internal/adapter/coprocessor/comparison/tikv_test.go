@@ -136,10 +136,7 @@ func (s *referenceServer) compareCase(t *testing.T, c *testCase) (expected, outc
 	for len(expectedLines) > 1 && len(actualLines) > 1 && expectedLines[0] == actualLines[0] {
 		expectedLines, actualLines = expectedLines[1:], actualLines[1:]
 	}
-	if strings.HasPrefix(expected, "error") {
-		expectedLines[0] = decodeMessage[tipb.SelectResponse](response.Data).Error.String()
-	}
-	t.Errorf("%s\nTiKV:     %s %s\nkvbridge: %s", c.describeRequest(), expectedLines[0], response.OtherError, actualLines[0])
+	t.Errorf("%s\nTiKV:     %s\nkvbridge: %s", c.describeRequest(), expectedLines[0], actualLines[0])
 	return expected, "unexplained"
 }
 

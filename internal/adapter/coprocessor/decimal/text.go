@@ -11,6 +11,9 @@ import (
 // ErrSyntax means that the text does not start with a number.
 var ErrSyntax = errors.New("text is not a decimal number")
 
+// ErrExponent means that the exponent of a number does not fit 64 bits.
+var ErrExponent = errors.New("exponent of a decimal number is out of range")
+
 const asciiWhitespace = " \t\n\f\r"
 
 // Parse reads the number at the start of text. Trailing characters other than
@@ -67,7 +70,7 @@ func applyExponent(value Decimal, status Status, text []byte) (Decimal, Status, 
 	digits, _ := cutDigits(text)
 	exponent, err := strconv.ParseInt("0"+string(digits), 10, 64)
 	if err != nil {
-		return Decimal{}, Exact, ErrSyntax
+		return Decimal{}, Exact, ErrExponent
 	}
 	if isNegative {
 		exponent = -exponent

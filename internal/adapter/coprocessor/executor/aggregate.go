@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -96,10 +97,9 @@ func (f *aggregateFunction) castToSummable() (err error) {
 	return err
 }
 
-func (f *aggregateFunction) accumulate(state *aggregateState, row codec.Row) error {
-	operand, err := f.argument.Evaluate(row)
-	if err != nil || (operand.IsNull && f.operation != tipb.ExprType_First) {
-		return err
+func (f *aggregateFunction) accumulate(state *aggregateState, operand *sqltype.Value) (err error) {
+	if f.context.Step++; operand.IsNull && f.operation != tipb.ExprType_First {
+		return nil
 	}
 	state.count++
 	switch f.operation {
@@ -170,7 +170,7 @@ func (f *aggregateFunction) addDeviation(state *aggregateState, operand *sqltype
 	term, termStatus := square.Divide(decimal.FromInt(pairCount), varianceScaleIncrement)
 	total, totalStatus := state.squaredDeviations.decimal.Add(term)
 	state.squaredDeviations.decimal = total
-	return sqltype.RequireExact(max(scaledStatus, deviationStatus, squareStatus, termStatus, totalStatus))
+	return sqltype.RequireExact(cmp.Or(scaledStatus, deviationStatus, squareStatus, termStatus, totalStatus))
 }
 
 // writeResult fills the first len(f.resultTypes) cells.

@@ -11,9 +11,10 @@ import (
 // then the group key. Empty input gives no row, also without GROUP BY.
 type aggregation struct {
 	*output
-	context   *sqltype.Context
 	functions []*aggregateFunction
 	groupBy   *sortKey
+	// operands is set for a stream aggregation with a key, and has the argument of each function.
+	operands []*sqltype.Value
 	// groupsByKey is nil if equal keys are adjacent, so that one group is open at a time.
 	groupsByKey map[string]*group
 	hashKey     []byte
@@ -30,7 +31,7 @@ type group struct {
 }
 
 func (p *Pipeline) buildAggregation(message *tipb.Aggregation, isSorted bool, out *output) (operator, error) {
-	a := &aggregation{output: out, context: p.context}
+	a := &aggregation{output: out}
 	var schema []sqltype.FieldType
 	for _, call := range message.GetAggFunc() {
 		function, err := compileAggregate(p.context, call, p.schema)
@@ -46,6 +47,8 @@ func (p *Pipeline) buildAggregation(message *tipb.Aggregation, isSorted bool, ou
 	}
 	if !isSorted && len(a.groupBy.expressions) > 0 {
 		a.groupsByKey = map[string]*group{}
+	} else if len(a.groupBy.expressions) > 0 {
+		a.operands = make([]*sqltype.Value, len(a.functions))
 	}
 	p.schema = appendResultTypes(schema, a.groupBy.expressions)
 	p.aggregation, p.readsAllRows = a, true
@@ -54,6 +57,9 @@ func (p *Pipeline) buildAggregation(message *tipb.Aggregation, isSorted bool, ou
 }
 
 func (a *aggregation) consume(row codec.Row) error {
+	if a.operands != nil {
+		return a.consumeSorted(row)
+	}
 	if err := a.groupBy.evaluate(row); err != nil {
 		return err
 	}
@@ -62,11 +68,39 @@ func (a *aggregation) consume(row codec.Row) error {
 		return err
 	}
 	for index, function := range a.functions {
-		if err := function.accumulate(&current.states[index], row); err != nil {
+		operand, err := function.argument.Evaluate(row)
+		if err == nil {
+			err = function.accumulate(&current.states[index], operand)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// consumeSorted has the steps of TiKV's stream aggregation, which decodes all
+// columns, then evaluates all expressions, and then accumulates.
+func (a *aggregation) consumeSorted(row codec.Row) error {
+	err := a.groupBy.decodeColumns(row)
+	for index := 0; index < len(a.functions) && err == nil; index++ {
+		err = a.functions[index].argument.DecodeColumns(row)
+	}
+	if err == nil {
+		err = a.groupBy.evaluateDecoded()
+	}
+	for index := 0; index < len(a.functions) && err == nil; index++ {
+		a.operands[index], err = a.functions[index].argument.EvaluateDecoded()
+	}
+	if err != nil {
+		return err
+	}
+	a.context.Step++
+	current, err := a.findGroup()
+	for index := 0; index < len(a.functions) && err == nil; index++ {
+		err = a.functions[index].accumulate(&current.states[index], a.operands[index])
+	}
+	return err
 }
 
 // findGroup returns the group of the current key, and opens it if necessary.
@@ -126,7 +160,15 @@ func (a *aggregation) replaceGroup() error {
 	return err
 }
 
+// emitGroup returns only a scan.AbortError. TiKV computes results after it has accumulated the batch.
 func (a *aggregation) emitGroup(completed *group) error {
+	if err := a.fillRow(completed); err != nil {
+		return a.failure.record(err, a.nextStep-1)
+	}
+	return a.emit(a.row)
+}
+
+func (a *aggregation) fillRow(completed *group) error {
 	cells := a.row
 	for index, function := range a.functions {
 		if err := function.writeResult(cells, &completed.states[index]); err != nil {
@@ -143,10 +185,10 @@ func (a *aggregation) emitGroup(completed *group) error {
 			}
 		}
 	}
-	return a.emit(a.row)
+	return nil
 }
 
-func (a *aggregation) finish() error {
+func (a *aggregation) flushRows() error {
 	for _, completed := range a.groups {
 		if err := a.emitGroup(completed); err != nil {
 			return err

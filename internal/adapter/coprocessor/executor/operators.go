@@ -11,7 +11,7 @@ import (
 // stateless is the base of operators that retain no rows.
 type stateless struct{ *output }
 
-func (stateless) finish() error { return nil }
+func (stateless) flushRows() error { return nil }
 
 type selection struct {
 	stateless

@@ -21,19 +21,49 @@ const maxExecutorCount = 256
 type operator interface {
 	// consume processes a row, which is valid only during the call.
 	consume(row codec.Row) error
-	// finish emits the retained rows after the last input.
-	finish() error
+	// flushRows emits the retained rows after the last input.
+	flushRows() error
 }
 
 // output connects a stage to the next one.
 type output struct {
-	next     operator
+	context *sqltype.Context
+	failure *failure
+	next    operator
+	// nextStep is the first step of next.
+	nextStep sqltype.Step
 	rowCount uint64
 }
 
+// emit passes row on. It records an evaluation error, and returns only a scan.AbortError.
 func (o *output) emit(row codec.Row) error {
 	o.rowCount++
-	return o.next.consume(row)
+	step := o.context.Step
+	o.context.Step = o.nextStep
+	err := o.next.consume(row)
+	if err != nil {
+		err = o.failure.record(err, o.context.Step)
+	}
+	o.context.Step = step
+	return err
+}
+
+// failure is the evaluation error of a batch that TiKV meets first: that of the
+// earliest step, and within it of the earliest row.
+type failure struct {
+	err  error
+	step sqltype.Step
+}
+
+// record returns err if it is a scan.AbortError, and otherwise nil.
+func (f *failure) record(err error, step sqltype.Step) error {
+	if err == nil || scan.IsAbort(err) {
+		return err
+	}
+	if f.err == nil || step < f.step {
+		f.err, f.step = err, step
+	}
+	return nil
 }
 
 type rowDecoder interface {
@@ -65,6 +95,7 @@ type Pipeline struct {
 	// isEmpty is set if a TopN has the limit 0.
 	isEmpty    bool
 	batchCount uint64
+	failure    failure
 }
 
 // NewPipeline compiles request. TiKV reports errors of this step as other_error.
@@ -81,14 +112,19 @@ func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint6
 	if err = p.buildScan(request.Executors[0], source); err != nil {
 		return nil, err
 	}
+	for index := range p.outputs {
+		p.outputs[index] = output{context: context, failure: &p.failure, nextStep: sqltype.GetFirstStep(index + 1)}
+	}
 	for index, message := range request.Executors[1:] {
-		previousContext := *context
-		stage, err := p.buildOperator(message, &p.outputs[index+1])
+		var stage operator
+		buildStage := func() { stage, err = p.buildOperator(message, &p.outputs[index+1]) }
+		if context.Step = p.outputs[index].nextStep; message.Tp == tipb.ExecType_TypeSelection || message.Tp == tipb.ExecType_TypeProjection {
+			buildStage()
+		} else {
+			context.RunWithoutWarnings(buildStage) // TiKV's other executors drop the warnings of decoding their constants.
+		}
 		if err != nil {
 			return nil, err
-		}
-		if message.Tp != tipb.ExecType_TypeSelection && message.Tp != tipb.ExecType_TypeProjection {
-			*context = previousContext // TiKV's other executors drop the warnings of decoding their constants.
 		}
 		p.outputs[index].next = stage
 		p.operators = append(p.operators, stage)
@@ -96,8 +132,7 @@ func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint6
 	if err = validateLinearPlan(request); err != nil {
 		return nil, err
 	}
-	// TiKV does not report the warnings of encoding the reply.
-	if p.encoder, err = newReplyEncoder(new(*context), p.schema, request.OutputOffsets, request.EncodeType); err != nil {
+	if p.encoder, err = newReplyEncoder(context, p.schema, request.OutputOffsets, request.EncodeType); err != nil {
 		return nil, err
 	}
 	p.outputs[len(p.outputs)-1].next = p.encoder

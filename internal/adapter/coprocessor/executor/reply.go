@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/pingcap/tipb/go-tipb"
@@ -19,7 +20,9 @@ const (
 
 // replyEncoder is the last operator. It encodes the output columns into chunks.
 type replyEncoder struct {
+	// context has none of the request's warnings, because TiKV does not report those of encoding.
 	context    *sqltype.Context
+	step       *sqltype.Step
 	schema     []sqltype.FieldType
 	offsets    []uint32
 	encodeType tipb.EncodeType
@@ -38,7 +41,7 @@ func newReplyEncoder(context *sqltype.Context, schema []sqltype.FieldType, offse
 	if len(offsets) > codec.MaxColumnCount {
 		return nil, fmt.Errorf("request has %d output offsets, limit %d", len(offsets), codec.MaxColumnCount)
 	}
-	e := &replyEncoder{context: context, schema: schema, offsets: offsets, encodeType: encodeType}
+	e := &replyEncoder{context: context.CloneWithoutWarnings(), step: &context.Step, schema: schema, offsets: offsets, encodeType: encodeType}
 	for _, offset := range offsets {
 		if int(offset) >= len(schema) {
 			return nil, fmt.Errorf("invalid output offset (schema has %d columns, access index %d)", len(schema), offset)
@@ -78,8 +81,12 @@ func (e *replyEncoder) appendCell(index int, cell *codec.Cell, fieldType *sqltyp
 		e.datums, err = cell.AppendDatum(e.datums, e.context, fieldType)
 		return len(e.datums) - previousSize, err
 	}
+	*e.step++ // TiKV encodes a chunk by column, and datums by row.
 	value, err := cell.GetValue(e.context, fieldType)
 	if err != nil {
+		if invalid, isTimeError := errors.AsType[*codec.TimeError](err); isTimeError {
+			err = invalid.Cause
+		}
 		return 0, err
 	}
 	return e.columns[index].Append(fieldType, value), nil
@@ -104,7 +111,7 @@ func (e *replyEncoder) closeChunk() {
 	e.datums, e.openRowCount, e.openBytes = nil, 0, 0
 }
 
-func (e *replyEncoder) finish() error {
+func (e *replyEncoder) flushRows() error {
 	e.closeChunk()
 	return nil
 }

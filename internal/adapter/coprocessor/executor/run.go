@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func (p *Pipeline) runPage() (isDrained bool, err error) {
 		}
 		batchSize = min(2*batchSize, maxBatchSize)
 	}
-	err = p.finishOperators()
+	err = p.flushOperators()
 	return (isDrained && !p.hasPageOfGroups()) || p.isLimitReached(), err
 }
 
@@ -89,7 +90,9 @@ func (p *Pipeline) isLimitReached() bool {
 // scan ends a batch early: otherwise the rest of the batch still raises its
 // errors and warnings, although a lock after the last needed row does not count.
 func (p *Pipeline) scanBatch(rowCount int) (isDrained bool, err error) {
-	p.batchCount++
+	if p.batchCount++; p.batchCount > 1 {
+		p.context.EndBatch()
+	}
 	if p.isEmpty {
 		return true, nil
 	}
@@ -99,24 +102,29 @@ func (p *Pipeline) scanBatch(rowCount int) (isDrained bool, err error) {
 		if pair != nil {
 			err = p.decoder.Decode(p.row, pair.Key, pair.Value, pair.CommitTS)
 		}
-		if err != nil && p.isLimitReached() {
-			return true, nil
-		} else if err != nil || pair == nil {
+		if err != nil && !p.isLimitReachedBeforeFailure() {
 			return true, err
+		} else if err != nil || pair == nil {
+			return true, p.failure.err
 		} else if err = p.outputs[0].emit(p.row); err != nil {
 			return false, err
 		}
 	}
-	return p.isLimitReached(), nil
+	return p.isLimitReached(), p.failure.err
 }
 
-func (p *Pipeline) finishOperators() error {
+// isLimitReachedBeforeFailure reports whether a Limit is reached whose input has not failed.
+func (p *Pipeline) isLimitReachedBeforeFailure() bool {
+	return slices.ContainsFunc(p.limits, func(l *limit) bool { return l.isReached && (p.failure.err == nil || p.failure.step >= l.nextStep) })
+}
+
+func (p *Pipeline) flushOperators() error {
 	for _, stage := range p.operators {
-		if err := stage.finish(); err != nil {
+		if err := cmp.Or(stage.flushRows(), p.failure.err); err != nil {
 			return err
 		}
 	}
-	return p.encoder.finish()
+	return p.encoder.flushRows()
 }
 
 // buildSummaries gives every executor the time of the whole pipeline, because
@@ -140,7 +148,7 @@ func convertError(err error) *tipb.Error {
 }
 
 // RunStream returns the messages of a streamed reply, which always uses the
-// default encoding. A returned error is a scan.AbortError.
+// default encoding. A returned error is a scan.AbortError, which follows the messages.
 func (p *Pipeline) RunStream() ([]*coprocessor.Response, error) {
 	p.encoder.encodeType = tipb.EncodeType_TypeDefault
 	var responses []*coprocessor.Response
@@ -152,11 +160,11 @@ func (p *Pipeline) RunStream() ([]*coprocessor.Response, error) {
 			rowCount = int(p.getReplyRowCount() - previousRowCount)
 		}
 		if isDrained && err == nil {
-			err = p.finishOperators()
+			err = p.flushOperators()
 		}
 		switch {
 		case scan.IsAbort(err):
-			return nil, err
+			return responses, err
 		case err != nil:
 			data, err := (&tipb.StreamResponse{Error: convertError(err)}).Marshal()
 			return append(responses, &coprocessor.Response{Data: data}), err

@@ -55,13 +55,30 @@ func (p *Pipeline) compileOrderedKey(items []*tipb.ByItem) (*sortKey, error) {
 }
 
 func (k *sortKey) evaluate(row codec.Row) error {
+	if err := k.decodeColumns(row); err != nil {
+		return err
+	}
+	return k.evaluateDecoded()
+}
+
+func (k *sortKey) decodeColumns(row codec.Row) error {
+	for _, compiled := range k.expressions {
+		if err := compiled.DecodeColumns(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *sortKey) evaluateDecoded() error {
 	for index, compiled := range k.expressions {
-		value, err := compiled.Evaluate(row)
+		value, err := compiled.EvaluateDecoded()
 		if err != nil {
 			return err
 		}
 		k.current[index] = *value
 	}
+	k.context.Step++ // The caller hashes or compares the key.
 	return nil
 }
 

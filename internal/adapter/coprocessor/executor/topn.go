@@ -1,10 +1,6 @@
 package executor
 
 import (
-	"cmp"
-	"container/heap"
-	"slices"
-
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
@@ -12,28 +8,28 @@ import (
 )
 
 // topN keeps the first rows in sort order of each run of equal partition keys.
-// Among equal rows it keeps the earliest.
+//
+// Which of several equal rows it keeps, and their order, follow from the moves in
+// the heap. They are those of TiKV's, which unlike container/heap descends to the
+// right one of two equal children.
 type topN struct {
 	*output
-	context          *sqltype.Context
 	rowLimit         uint64
 	order, partition *sortKey
 	partitionKey     []sqltype.Value
 	// entries is a heap with the last row in sort order at index 0.
 	entries []*topNEntry
 	// unused holds the entries of earlier partitions.
-	unused     []*topNEntry
-	inputCount uint64
+	unused []*topNEntry
 }
 
 type topNEntry struct {
-	key        []sqltype.Value
-	row        codec.Row
-	inputIndex uint64
+	key []sqltype.Value
+	row codec.Row
 }
 
 func (p *Pipeline) buildTopN(message *tipb.TopN, out *output) (operator, error) {
-	t := &topN{output: out, context: p.context, rowLimit: message.GetLimit()}
+	t := &topN{output: out, rowLimit: message.GetLimit()}
 	var err error
 	if t.order, err = p.compileOrderedKey(message.GetOrderBy()); err != nil {
 		return nil, err
@@ -56,87 +52,102 @@ func (p *Pipeline) buildTopN(message *tipb.TopN, out *output) (operator, error) 
 }
 
 func (t *topN) consume(row codec.Row) error {
-	if err := t.switchPartition(row); err != nil {
-		return err
-	}
-	if err := t.order.evaluate(row); err != nil {
-		return err
-	}
-	t.inputCount++
-	if uint64(len(t.entries)) >= t.rowLimit {
-		if t.order.compare(t.order.current, t.entries[0].key) >= 0 {
-			return nil
-		}
-		t.unused = append(t.unused, heap.Pop(t).(*topNEntry))
-	}
-	entry, err := t.retainRow(row)
+	err := t.evaluateKeys(row)
 	if err == nil {
-		heap.Push(t, entry)
+		err = t.switchPartition()
+	}
+	switch {
+	case err != nil:
+	case uint64(len(t.entries)) < t.rowLimit:
+		err = t.insertRow(row)
+	case t.order.compare(t.order.current, t.entries[0].key) < 0:
+		if err = t.retainRow(t.entries[0], row); err == nil {
+			t.siftDown(t.entries)
+		}
 	}
 	return err
 }
 
-func (t *topN) switchPartition(row codec.Row) error {
-	err := t.partition.evaluate(row)
-	if err != nil || (t.partitionKey != nil && t.partition.compare(t.partition.current, t.partitionKey) == 0) {
+func (t *topN) evaluateKeys(row codec.Row) error {
+	err := t.order.decodeColumns(row)
+	if err == nil {
+		err = t.partition.decodeColumns(row)
+	}
+	if err == nil {
+		err = t.order.evaluateDecoded()
+	}
+	if err != nil {
 		return err
+	}
+	return t.partition.evaluateDecoded()
+}
+
+func (t *topN) switchPartition() (err error) {
+	if t.partitionKey != nil && t.partition.compare(t.partition.current, t.partitionKey) == 0 {
+		return nil
 	}
 	if t.partitionKey, err = t.partition.retain(t.partitionKey); err != nil {
 		return err
 	}
-	return t.finish()
+	return t.flushRows()
 }
 
-func (t *topN) retainRow(row codec.Row) (entry *topNEntry, err error) {
+func (t *topN) insertRow(row codec.Row) (err error) {
+	var entry *topNEntry
 	if last := len(t.unused) - 1; last >= 0 {
 		entry, t.unused = t.unused[last], t.unused[:last]
 	} else {
 		entry = &topNEntry{}
 		if entry.row, err = allocateSlice[codec.Cell](t.context, len(row)); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	entry.inputIndex = t.inputCount
+	if err = t.retainRow(entry, row); err != nil {
+		return err
+	}
+	t.entries = append(t.entries, entry)
+	for index := len(t.entries) - 1; index > 0 && t.isAfter(entry, t.entries[(index-1)/2]); index = (index - 1) / 2 {
+		t.entries[index], t.entries[(index-1)/2] = t.entries[(index-1)/2], entry
+	}
+	return nil
+}
+
+func (t *topN) retainRow(entry *topNEntry, row codec.Row) (err error) {
 	for index := range row {
 		if err = t.context.ReserveMemory(entry.row[index].CopyFrom(&row[index])); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	entry.key, err = t.order.retain(entry.key)
-	return entry, err
+	return err
 }
 
-func (t *topN) finish() error {
+func (t *topN) isAfter(left, right *topNEntry) bool { return t.order.compare(left.key, right.key) > 0 }
+
+// siftDown restores the order of heap after its root has changed.
+func (t *topN) siftDown(heap []*topNEntry) {
+	for parent, child := 0, 1; child < len(heap); parent, child = child, 2*child+1 {
+		if child+1 < len(heap) && !t.isAfter(heap[child], heap[child+1]) {
+			child++
+		}
+		if !t.isAfter(heap[child], heap[parent]) {
+			return
+		}
+		heap[parent], heap[child] = heap[child], heap[parent]
+	}
+}
+
+func (t *topN) flushRows() error {
 	entries := t.entries
 	t.entries, t.unused = entries[:0], append(t.unused, entries...)
-	slices.SortFunc(entries, t.compareEntries)
+	for last := len(entries) - 1; last > 0; last-- {
+		entries[0], entries[last] = entries[last], entries[0]
+		t.siftDown(entries[:last])
+	}
 	for _, entry := range entries {
 		if err := t.emit(entry.row); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (t *topN) compareEntries(left, right *topNEntry) int {
-	return cmp.Or(t.order.compare(left.key, right.key), cmp.Compare(left.inputIndex, right.inputIndex))
-}
-
-// Len, Less, Swap, Push and Pop implement heap.Interface.
-func (t *topN) Len() int { return len(t.entries) }
-
-func (t *topN) Less(left, right int) bool {
-	return t.compareEntries(t.entries[left], t.entries[right]) > 0
-}
-
-func (t *topN) Swap(left, right int) {
-	t.entries[left], t.entries[right] = t.entries[right], t.entries[left]
-}
-
-func (t *topN) Push(entry any) { t.entries = append(t.entries, entry.(*topNEntry)) }
-
-func (t *topN) Pop() any {
-	entry := t.entries[len(t.entries)-1]
-	t.entries = t.entries[:len(t.entries)-1]
-	return entry
 }

@@ -71,7 +71,9 @@ func convertStringToJSON(call *Expression, text []byte) error {
 	}
 	if call.Type.Flags&sqltype.FlagParseToJSON == 0 {
 		return call.setBuffer(binaryjson.AppendString(call.buffer, text))
-	} else if err := call.prepareJSONParsing(text); err != nil {
+	} else if !utf8.Valid(text) {
+		return newInvalidSequenceError(text)
+	} else if err := call.reserveMemory(jsonParseFactor * len(text)); err != nil {
 		return err
 	}
 	document, err := binaryjson.Parse(text)
@@ -137,12 +139,12 @@ func (c *cast) convertJSONToDecimal(call *Expression, document binaryjson.Value)
 		}
 		return c.withSourceKind(realKind).convertToDecimal(result, result)
 	} else if !utf8.Valid(document.GetBytes()) {
-		return errInvalidUTF8
+		return sqltype.ErrEncoding
 	}
 	parsed, status, err := decimal.Parse(document.GetBytes())
 	if result.Decimal = parsed; err != nil || status != decimal.Exact {
 		result.Decimal = decimal.Decimal{}
-		if err = c.context.HandleTruncation(sqltype.NewError(sqltype.CodeOther, "%q is not an exact decimal number", document.GetBytes())); err != nil {
+		if err = c.context.HandleTruncation(newInexactDecimalError(document.GetBytes())); err != nil {
 			return err
 		}
 	}
@@ -152,7 +154,7 @@ func (c *cast) convertJSONToDecimal(call *Expression, document binaryjson.Value)
 // unescapeJSONString returns the content of a JSON string with its backslashes interpreted once more, as in TiKV.
 func unescapeJSONString(document binaryjson.Value) ([]byte, error) {
 	if !utf8.Valid(document.GetBytes()) {
-		return nil, errInvalidUTF8
+		return nil, sqltype.ErrEncoding
 	}
 	return binaryjson.AppendUnescaped(nil, document.GetBytes())
 }

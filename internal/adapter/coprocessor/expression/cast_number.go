@@ -2,9 +2,11 @@ package expression
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/decimal"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
@@ -231,7 +233,7 @@ func (c *cast) convertToDecimal(result, operand *value) (err error) {
 		if !c.isInUnion || operand.Real >= 0 {
 			var isExact bool
 			if number, isExact = decimal.FromFloat(operand.Real); !isExact {
-				return fmt.Errorf("%g cannot be converted to a decimal of %d digits", operand.Real, decimal.MaxPrecision)
+				return newInexactRealError(operand.Real)
 			}
 		}
 	case decimalKind:
@@ -283,4 +285,40 @@ func (c *cast) fitDecimal(number decimal.Decimal) (decimal.Decimal, error) {
 		return rounded, nil
 	}
 	return rounded, c.context.HandleTruncation(sqltype.ErrTruncated)
+}
+
+func newInexactRealError(number float64) error {
+	if math.IsInf(number, 0) {
+		return fmt.Errorf("invalid data type: %s can't be convert to decimal'", sqltype.FormatReal(number))
+	}
+	return newInexactDecimalError(strconv.AppendFloat(nil, number, 'f', -1, 64))
+}
+
+// newInexactDecimalError says, in TiKV's words, why text is not exactly a decimal.
+func newInexactDecimalError(text []byte) *sqltype.Error {
+	switch _, status, err := decimal.Parse(text); {
+	case errors.Is(err, decimal.ErrExponent):
+		return sqltype.NewOverflowError("BIGINT", "")
+	case err != nil && len(bytes.Trim(text, " \t\n\f\r")) == 0:
+		return sqltype.NewError(sqltype.CodeOther, `"%s" is empty`, escapeInOctal(text))
+	case err != nil:
+		return sqltype.NewError(sqltype.CodeOther, `"%s" is invalid number`, escapeInOctal(text))
+	case status == decimal.Overflow:
+		return sqltype.NewError(sqltype.CodeOther, "parsing %s will overflow", text)
+	}
+	return sqltype.NewError(sqltype.CodeOther, "parsing %s will truncated", text)
+}
+
+func escapeInOctal(text []byte) (escaped []byte) {
+	for _, character := range text {
+		switch index := strings.IndexByte("\n\r\t\"\\", character); {
+		case index >= 0:
+			escaped = append(escaped, '\\', `nrt"\`[index])
+		case character < ' ' || character > '~':
+			escaped = append(escaped, '\\', '0'+character>>6, '0'+character>>3&7, '0'+character&7)
+		default:
+			escaped = append(escaped, character)
+		}
+	}
+	return escaped
 }

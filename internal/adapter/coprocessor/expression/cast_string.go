@@ -45,7 +45,7 @@ func (c *cast) convertToString(result, operand *value) (err error) {
 
 func (c *cast) convertBitsToString(result *value, bits int64) error {
 	if c.target.Length < 1 || c.target.Length > 8 {
-		return fmt.Errorf("cast from BIT to a string of length %d, expected 1 to 8", c.target.Length)
+		return fmt.Errorf("Unsupported ret_field_type.Flen %d", c.target.Length) //nolint:staticcheck // TiKV's wording.
 	}
 	c.text = binary.BigEndian.AppendUint64(c.text[:0], uint64(bits))
 	result.Bytes = c.text[8-c.target.Length:]

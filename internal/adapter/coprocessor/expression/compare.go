@@ -2,6 +2,7 @@ package expression
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/collation"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
@@ -82,21 +83,30 @@ func buildIn(call *Expression, operandKind kind) (kernel, error) {
 		return nil, err
 	}
 	list := &inList{context: call.context, ordering: ordering, constants: map[string]struct{}{}}
-	var variables []*Expression
-	for index, argument := range call.arguments {
-		isUnsigned := operandKind == intKind && argument.declaredType.IsUnsigned()
-		switch {
-		case index == 0 || !argument.isConstant() || operandKind == jsonKind: // Equal JSON values can differ in their encoding.
-			variables = append(variables, argument)
-			list.isUnsigned = append(list.isUnsigned, isUnsigned)
+	isUnsigned := func(argument *Expression) bool { return operandKind == intKind && argument.declaredType.IsUnsigned() }
+	// Equal JSON values can differ in their encoding, so they are not hashed.
+	for index := len(call.arguments) - 1; index > 0 && operandKind != jsonKind; index-- {
+		switch argument := call.arguments[index]; {
+		case !argument.isConstant():
+			continue
 		case argument.result.IsNull:
 			list.hasNullConstant = true
 		default:
 			err = cmp.Or(err, ordering.CheckHashable(&argument.result))
-			list.constants[string(list.buildKey(&argument.result, isUnsigned))] = struct{}{}
+			list.constants[string(list.buildKey(&argument.result, isUnsigned(argument)))] = struct{}{}
+		}
+		// The order of the remaining operands decides that of their warnings. TiKV
+		// moves the last one into the gap, except in a list of times.
+		if last := len(call.arguments) - 1; operandKind != timeKind {
+			call.arguments[index], call.arguments = call.arguments[last], call.arguments[:last]
 		}
 	}
-	call.arguments = variables
+	if operandKind == timeKind {
+		call.arguments = append(call.arguments[:1], slices.DeleteFunc(call.arguments[1:], (*Expression).isConstant)...)
+	}
+	for _, argument := range call.arguments {
+		list.isUnsigned = append(list.isUnsigned, isUnsigned(argument))
+	}
 	return list.evaluate, err
 }
 

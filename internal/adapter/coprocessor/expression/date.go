@@ -87,7 +87,7 @@ func (r registry) addCalendarFunctions() {
 		const maxBytesPerLayoutByte = 6 // "%r" gives 11 bytes.
 		layout := arguments[1].Bytes
 		if !utf8.Valid(layout) {
-			return errInvalidUTF8
+			return sqltype.ErrEncoding
 		} else if err := call.reserveMemory(maxBytesPerLayoutByte * len(layout)); err != nil {
 			return err
 		}

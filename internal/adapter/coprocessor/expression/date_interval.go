@@ -119,7 +119,7 @@ func (c *intervalCall) formatInterval(interval *value) ([]byte, error) {
 		count, status := rounded.ToInt()
 		return appendInteger(nil, count, false), c.context.HandleDecimalStatus(status, newDecimalRangeError)
 	case !utf8.Valid(interval.Bytes):
-		return nil, errInvalidUTF8
+		return nil, sqltype.ErrEncoding
 	case c.unit.IsCompound():
 		return interval.Bytes, nil
 	case c.unit.IsSecond():

@@ -17,6 +17,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/deflate"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
@@ -87,23 +88,24 @@ func appendHexDigest(output []byte, algorithm crypto.Hash, data []byte) []byte {
 }
 
 func buildCompression(call *Expression) (method, error) {
-	const compressorBytes = 1 << 20
-	compressor := zlib.NewWriter(nil)
+	if err := call.context.ReserveMemory(deflate.EncoderBytes); err != nil {
+		return nil, err
+	}
+	encoder := new(deflate.Encoder)
 	return func(call *Expression, arguments []*value) error {
-		if len(arguments[0].Bytes) == 0 {
+		input := arguments[0].Bytes
+		if len(input) == 0 {
 			return call.setBytes(nil)
 		}
-		output := bytes.NewBuffer(binary.LittleEndian.AppendUint32(call.buffer, uint32(len(arguments[0].Bytes))))
-		compressor.Reset(output)
-		_, err := compressor.Write(arguments[0].Bytes)
-		if err = errors.Join(err, compressor.Close()); err != nil {
+		output, err := encoder.AppendStream(binary.LittleEndian.AppendUint32(call.buffer, uint32(len(input))), input, call.context.ChargeWork)
+		if err != nil {
 			return err
 		}
-		if bytes.HasSuffix(output.Bytes(), []byte(" ")) {
-			output.WriteByte('.') // A CHAR column would drop a trailing space.
+		if bytes.HasSuffix(output, []byte(" ")) {
+			output = append(output, '.') // A CHAR column would drop a trailing space.
 		}
-		return call.setBuffer(output.Bytes())
-	}, call.context.ReserveMemory(compressorBytes)
+		return call.setBuffer(output)
+	}, nil
 }
 
 // uncompressString allocates for the bytes that it has inflated, not for the declared length.

@@ -36,6 +36,10 @@ type Expression struct {
 	// columnIndex is -1 unless the expression is a column reference.
 	columnIndex int
 	result      value
+	// columns are the column references in the tree, from left to right. Only a root has them.
+	columns []*Expression
+	// output is the value of the last evaluation: result, or that of a column's cell.
+	output *value
 
 	// compute is nil unless the expression is a call.
 	compute        kernel
@@ -55,11 +59,34 @@ type Expression struct {
 // Compile checks message against the input schema and returns its evaluator.
 // The caller has bounded the depth of message.
 func Compile(context *sqltype.Context, message *tipb.Expr, schema []sqltype.FieldType) (*Expression, error) {
+	root, err := compileNode(context, message, schema)
+	if err == nil {
+		root.columns = root.appendColumns(nil)
+	}
+	return root, err
+}
+
+func (e *Expression) appendColumns(columns []*Expression) []*Expression {
+	if e.columnIndex >= 0 {
+		return append(columns, e)
+	}
+	for _, argument := range e.arguments {
+		columns = argument.appendColumns(columns)
+	}
+	return columns
+}
+
+func newExpression(context *sqltype.Context, fieldType sqltype.FieldType) *Expression {
+	e := &Expression{Type: fieldType, declaredType: fieldType, context: context, columnIndex: -1}
+	e.output = &e.result
+	return e
+}
+
+func compileNode(context *sqltype.Context, message *tipb.Expr, schema []sqltype.FieldType) (*Expression, error) {
 	if message == nil {
 		return nil, errors.New("expression is missing")
 	}
-	fieldType := sqltype.FromFieldTypeMessage(message.FieldType)
-	e := &Expression{Type: fieldType, declaredType: fieldType, context: context, columnIndex: -1}
+	e := newExpression(context, sqltype.FromFieldTypeMessage(message.FieldType))
 	var err error
 	switch message.Tp {
 	case tipb.ExprType_ColumnRef:
@@ -93,35 +120,56 @@ func (e *Expression) isConstant() bool { return e.columnIndex < 0 && e.compute =
 
 // Evaluate returns the value for row. It is valid until the next evaluation or row.
 func (e *Expression) Evaluate(row codec.Row) (*sqltype.Value, error) {
-	if e.columnIndex >= 0 {
-		cell, err := row[e.columnIndex].GetValue(e.context, &e.Type)
-		if err == nil && (e.Type.Kind == jsonKind || e.Type.Kind == vectorKind) {
-			err = cell.ValidateEncoding(e.Type.Kind)
+	if err := e.DecodeColumns(row); err != nil {
+		return nil, err
+	}
+	return e.EvaluateDecoded()
+}
+
+// DecodeColumns is the first half of Evaluate. As in TiKV, it precedes every call.
+func (e *Expression) DecodeColumns(row codec.Row) (err error) {
+	for _, column := range e.columns {
+		e.context.Step++
+		cell := &row[column.columnIndex]
+		if column.output, err = cell.ConvertToValue(e.context, &column.Type); err == nil && (column.Type.Kind == jsonKind || column.Type.Kind == vectorKind) {
+			err = column.output.ValidateEncoding(column.Type.Kind)
 		}
-		return cell, err
+		if err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// EvaluateDecoded is the second half of Evaluate.
+func (e *Expression) EvaluateDecoded() (*sqltype.Value, error) {
 	if e.compute == nil {
-		return &e.result, nil
+		return e.output, nil
 	}
+	return e.output, e.evaluateCall()
+}
+
+func (e *Expression) evaluateCall() error {
 	hasNull := false
 	for index, argument := range e.arguments {
-		argumentValue, err := argument.Evaluate(row)
+		argumentValue, err := argument.EvaluateDecoded()
 		if err == nil && len(argumentValue.Bytes) > 0 {
 			err = e.context.ChargeWork(len(argumentValue.Bytes))
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		e.argumentValues[index] = argumentValue
 		hasNull = hasNull || argumentValue.IsNull
 	}
+	e.context.Step++
 	if e.result.IsNull = hasNull && !e.acceptsNull; e.result.IsNull {
-		return &e.result, nil
+		return nil
 	}
 	if err := e.compute(&e.result, e.argumentValues); err != nil || len(e.result.Bytes) == 0 {
-		return &e.result, err
+		return err
 	}
-	return &e.result, e.context.ChargeWork(len(e.result.Bytes))
+	return e.context.ChargeWork(len(e.result.Bytes))
 }
 
 // EvaluateCondition reports whether the value for row is neither NULL nor zero.
@@ -130,7 +178,7 @@ func (e *Expression) EvaluateCondition(row codec.Row) (bool, error) {
 	if err != nil || result.IsNull {
 		return false, err
 	}
-	switch e.Type.Kind {
+	switch e.context.Step++; e.Type.Kind {
 	case sqltype.KindString:
 		if len(result.Bytes) == 0 {
 			return false, nil
@@ -222,7 +270,11 @@ func (e *Expression) compileConstant(message *tipb.Expr) error {
 	if err != nil {
 		return err
 	}
-	return codec.ConvertInteger(&e.result, e.context, &exactType, stored)
+	if err = codec.ConvertInteger(&e.result, e.context, &exactType, stored); err != nil && e.Type.Kind != sqltype.KindEnum {
+		name := map[kind]string{timeKind: "date time", durationKind: "duration"}[e.Type.Kind]
+		return fmt.Errorf("Unable to decode %s from the request", name) //nolint:staticcheck // TiKV's wording.
+	}
+	return err
 }
 
 func decodeBigEndian(data []byte) (number int64) {
@@ -237,22 +289,23 @@ func (e *Expression) compileCall(message *tipb.Expr, schema []sqltype.FieldType)
 	if !isSupported {
 		return fmt.Errorf("ScalarFunction %s is not supported in batch mode", message.Sig)
 	}
-	arguments, err := CompileAll(e.context, message.Children, schema)
-	if err != nil {
-		return err
+	arguments := make([]*Expression, len(message.Children))
+	for index, child := range message.Children {
+		var err error
+		if arguments[index], err = compileNode(e.context, child, schema); err != nil {
+			return err
+		}
 	}
 	e.metadata = message.Val
-	if err := e.bindFunction(definition, arguments); err != nil {
+	e.arguments = arguments
+	if err := definition.validateCall(e); err != nil {
 		return fmt.Errorf("invalid signature %s: %w", message.Sig, err)
 	}
-	return nil
+	return e.bindFunction(definition, arguments)
 }
 
 func (e *Expression) bindFunction(definition *function, arguments []*Expression) (err error) {
 	e.arguments, e.acceptsNull = arguments, definition.acceptsNull
-	if err = definition.validateCall(e); err != nil {
-		return err
-	}
 	e.compute, err = definition.build(e)
 	// build can remove arguments that it has already taken into account.
 	e.argumentValues = make([]*value, len(e.arguments))
@@ -262,7 +315,8 @@ func (e *Expression) bindFunction(definition *function, arguments []*Expression)
 // Cast returns an expression that converts e to target.
 func (e *Expression) Cast(target sqltype.FieldType) (*Expression, error) {
 	e.declaredType = e.Type
-	cast := &Expression{Type: target, declaredType: target, context: e.context, columnIndex: -1}
+	cast := newExpression(e.context, target)
+	cast.columns = e.columns
 	return cast, cast.bindFunction(castFunction, []*Expression{e})
 }
 

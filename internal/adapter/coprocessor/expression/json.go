@@ -2,7 +2,6 @@ package expression
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"slices"
 	"unicode/utf8"
@@ -89,19 +88,13 @@ func getJSONTypeName(document binaryjson.Value) string {
 	return jsonTypeNames[document.Type]
 }
 
-// prepareJSONParsing checks the encoding of text and reserves the memory to parse it.
-func (e *Expression) prepareJSONParsing(text []byte) error {
-	if !utf8.Valid(text) {
-		return errInvalidUTF8
-	}
-	return e.reserveMemory(jsonParseFactor * len(text))
-}
-
 func testJSONValidity(call *Expression, arguments []*value) error {
 	if argumentKind := call.arguments[0].Type.Kind; argumentKind != stringKind {
 		return call.setBool(argumentKind == jsonKind)
 	}
-	if err := call.prepareJSONParsing(arguments[0].Bytes); err != nil {
+	if !utf8.Valid(arguments[0].Bytes) {
+		return sqltype.ErrEncoding
+	} else if err := call.reserveMemory(jsonParseFactor * len(arguments[0].Bytes)); err != nil {
 		return err
 	}
 	_, err := binaryjson.Parse(arguments[0].Bytes)
@@ -112,8 +105,8 @@ func unquoteJSONString(call *Expression, arguments []*value) error {
 	text := arguments[0].Bytes
 	if len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
 		return call.setBytes(text)
-	} else if !json.Valid(text) {
-		return binaryjson.ErrSyntax
+	} else if err := binaryjson.CheckQuoted(text); err != nil {
+		return err
 	}
 	unquoted, err := binaryjson.AppendUnescaped(call.buffer, text[1:len(text)-1])
 	if err != nil {
@@ -134,9 +127,9 @@ func createJSONObject(call *Expression, arguments []*value) error {
 	members := make([]binaryjson.Member, 0, len(arguments)/2)
 	for pair := range slices.Chunk(arguments, 2) {
 		if pair[0].IsNull {
-			return errors.New("JSON documents may not contain NULL member names")
+			return errors.New("Data truncation: JSON documents may not contain NULL member names.") //nolint:staticcheck // TiKV's wording.
 		} else if !utf8.Valid(pair[0].Bytes) {
-			return errInvalidUTF8
+			return sqltype.ErrEncoding
 		}
 		members = append(members, binaryjson.Member{Key: pair[0].Bytes, Value: getJSONOrNull(pair[1])})
 	}

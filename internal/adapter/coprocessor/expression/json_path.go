@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/binaryjson"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
 // addJSONPaths adds the JSON functions that take path expressions.
@@ -44,7 +45,12 @@ type cachedPath struct {
 	text []byte
 }
 
-var errPathNotAllowed = errors.New("invalid path expression: this function accepts no wildcard or range, and JSON_REMOVE no root")
+//nolint:staticcheck // The wording is TiKV's.
+var errPathNotRemovable = errors.New("Invalid path expression")
+
+func newWildcardError(description string) error {
+	return errors.New("Invalid path expression: expected no asterisk, " + description)
+}
 
 // parsePaths parses every stride-th argument from firstIndex. It stops with false at NULL or at an error.
 func (c *pathCall) parsePaths(arguments []*value, firstIndex, stride int) (isParsed bool, err error) {
@@ -57,7 +63,7 @@ func (c *pathCall) parsePaths(arguments []*value, firstIndex, stride int) (isPar
 		case len(text) > 0 && bytes.Equal(cached.text, text):
 			continue
 		case !utf8.Valid(text):
-			return false, errInvalidUTF8
+			return false, sqltype.ErrEncoding
 		}
 		if err = c.context.ReserveMemory(bytesPerPathByte * max(len(text)-cap(cached.text), 0)); err != nil {
 			return false, err
@@ -128,7 +134,7 @@ func (c *pathCall) countElements(arguments []*value) error {
 func (c *pathCall) listKeys(arguments []*value) error {
 	document, isFound, err := c.findMatches(arguments, 1)
 	if err == nil && c.hasWildcard() {
-		return errPathNotAllowed
+		return newWildcardError("but [" + c.paths[1].DescribeStructure() + "]")
 	} else if !isFound || document.Type != binaryjson.TypeObject {
 		return c.setNullWith(err)
 	} else if err = c.reserveMemory(jsonRebuildFactor * len(document.Body)); err != nil {
@@ -166,8 +172,10 @@ func (c *pathCall) modifyDocument(arguments []*value, stride int, allowed binary
 	document, err := getJSONOrNull(arguments[0]), c.reserveJSONMemory(arguments)
 	for index := 1; index < len(arguments) && err == nil; index += stride {
 		path := &c.paths[index].Path
-		if path.HasWildcard || path.HasRange || (allowed == binaryjson.Remove && path.IsRoot()) {
-			return errPathNotAllowed
+		if isAmbiguous := path.HasWildcard || path.HasRange; allowed == binaryjson.Remove && (isAmbiguous || path.IsRoot()) {
+			return errPathNotRemovable
+		} else if isAmbiguous {
+			return newWildcardError("found " + path.DescribeStructure())
 		}
 		var newValue binaryjson.Value
 		if allowed != binaryjson.Remove {
@@ -196,7 +204,7 @@ func (c *pathCall) appendToArrays(arguments []*value) error {
 		if c.matches = path.AppendMatches(c.matches[:0], document); len(c.matches) == 0 {
 			continue
 		} else if path.HasWildcard || path.HasRange {
-			return errPathNotAllowed
+			return newWildcardError("found " + path.DescribeStructure())
 		}
 		array := c.matches[0]
 		if array.Type != binaryjson.TypeArray {

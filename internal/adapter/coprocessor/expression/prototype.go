@@ -1,7 +1,6 @@
 package expression
 
 import (
-	"errors"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -61,8 +60,6 @@ func (r registry) define(names, prototype string, compute method) {
 	r.defineBuilder(names, prototype, func(*Expression) (method, error) { return compute, nil })
 }
 
-var errInvalidUTF8 = errors.New("invalid input value: string argument is not valid UTF-8")
-
 // defineBuilder is define for a function that prepares state for each call.
 func (r registry) defineBuilder(names, prototype string, build func(call *Expression) (method, error)) {
 	f := parsePrototype(prototype)
@@ -74,7 +71,7 @@ func (r registry) defineBuilder(names, prototype string, build func(call *Expres
 		return func(_ *value, arguments []*value) error {
 			for _, index := range f.textIndexes {
 				if !arguments[index].IsNull && !utf8.Valid(arguments[index].Bytes) {
-					return errInvalidUTF8
+					return validateUTF8(arguments[index].Bytes)
 				}
 			}
 			return compute(call, arguments)

@@ -81,7 +81,7 @@ func (c *regexpCall) compilePattern(arguments []*value) (isCompiled bool, err er
 	if err != nil {
 		return false, err
 	} else if !utf8.Valid(pattern) {
-		return false, errInvalidUTF8
+		return false, newInvalidPatternError(pattern)
 	}
 	compiled, err := regex.Compile(prefix+string(pattern), c.context.ChargeWork)
 	if err != nil {
@@ -95,8 +95,8 @@ func (c *regexpCall) compilePattern(arguments []*value) (isCompiled bool, err er
 
 // convertMatchType returns MySQL's match_type as inline flags.
 func convertMatchType(matchType []byte, ignoresCase bool) (prefix string, err error) {
-	if !utf8.Valid(matchType) {
-		return "", errInvalidUTF8
+	if err = validateUTF8(matchType); err != nil {
+		return "", err
 	}
 	for _, letter := range string(matchType) {
 		switch {
@@ -105,13 +105,16 @@ func convertMatchType(matchType []byte, ignoresCase bool) (prefix string, err er
 		case letter != 'm' && letter != 's':
 			return "", newRegexpError("Invalid match type: %c in regexp", letter)
 		case !strings.ContainsRune(prefix, letter):
-			prefix += "(?" + string(letter) + ")"
+			prefix += string(letter)
 		}
 	}
 	if ignoresCase {
-		prefix += "(?i)"
+		prefix += "i"
 	}
-	return prefix, nil
+	if prefix == "" {
+		return "", nil
+	}
+	return "(?" + prefix + ")", nil
 }
 
 func (c *regexpCall) testMatch(arguments []*value) error {

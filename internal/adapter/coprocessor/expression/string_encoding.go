@@ -173,7 +173,7 @@ func buildCharsetEncoding(call *Expression) (method, error) {
 	return func(call *Expression, arguments []*value) error {
 		encoded, isValid := charset.AppendEncoded(call.buffer, arguments[0].Bytes)
 		if !isValid {
-			return errInvalidUTF8
+			return sqltype.ErrEncoding
 		}
 		return call.setBuffer(encoded)
 	}, err

@@ -79,7 +79,7 @@ func (u stringUnit) selectSubstring(call *Expression, text []byte, position, len
 		return call.setBytes(nil)
 	}
 	if u == characterUnit && !utf8.Valid(text) {
-		return errInvalidUTF8
+		return validateUTF8(text)
 	}
 	if position < 0 {
 		if position += int64(u.countUnits(text)) + 1; position < 1 {

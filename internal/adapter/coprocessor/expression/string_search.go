@@ -2,14 +2,11 @@ package expression
 
 import (
 	"bytes"
-	"unicode"
+	"cmp"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/language"
-
-	"github.com/parvane/kvbridge/internal/adapter/coprocessor/collation"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/ucd"
 )
 
 func (r registry) addStringSearches() {
@@ -18,7 +15,7 @@ func (r registry) addStringSearches() {
 	r.define("Locate2ArgsUTF8", "collated text text -> int", characterUnit.locateSubstring)
 	r.define("Locate3ArgsUTF8", "collated string string int -> int", func(call *Expression, arguments []*value) error {
 		if arguments[2].Int > 0 && (!utf8.Valid(arguments[0].Bytes) || !utf8.Valid(arguments[1].Bytes)) {
-			return errInvalidUTF8
+			return cmp.Or(validateUTF8(arguments[0].Bytes), validateUTF8(arguments[1].Bytes))
 		}
 		return characterUnit.locateSubstring(call, arguments)
 	})
@@ -37,20 +34,11 @@ func (r registry) addStringSearches() {
 	r.define("SubstringIndex", "string string int -> string", cutAtDelimiter)
 }
 
-// appendLowercase applies Unicode's full case mapping, which can change the count of characters.
-func appendLowercase(output, text []byte) []byte {
-	// Only these two characters differ from their simple mapping.
-	if bytes.Contains(text, []byte("İ")) || bytes.Contains(text, []byte("Σ")) {
-		return append(output, cases.Lower(language.Und).Bytes(text)...)
-	}
-	return collation.CharsetBinary.AppendWithCase(output, text, unicode.LowerCase)
-}
-
 // setPosition stores the position of target in text, whose first unit has firstPosition, or 0.
 func (u stringUnit) setPosition(call *Expression, text, target []byte, firstPosition int, ignoresCase bool) error {
 	if ignoresCase {
-		text = appendLowercase(call.buffer, text)
-		both := appendLowercase(text, target)
+		text = ucd.AppendLowercase(call.buffer, text)
+		both := ucd.AppendLowercase(text, target)
 		if err := call.setBuffer(both); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (r registry) addTimeArithmetic() {
 		r.define(prefix+"DatetimeAndDuration", "time duration -> time", operator.newTimeSum(sqltype.TypeDatetime, "DATETIME"))
 		r.define(prefix+"DatetimeAndString", "time string -> time", withDurationOperand(1, operator.newTimeSum(sqltype.TypeTimestamp, "DATETIME")))
 		r.define(prefix+"DurationAndString", "duration string -> duration", withDurationOperand(1, operator.newDurationSum("DURATION")))
-		r.define(prefix+"StringAndDuration", "text duration -> string", operator.addDurationToString)
+		r.define(prefix+"StringAndDuration", "string duration -> string", operator.addDurationToString)
 	}
 	r.define("AddDateAndString", "time string -> time", withDurationOperand(1, timeAddition.newTimeSum(sqltype.TypeDate, "DATE")))
 	r.define("AddDurationAndDuration", "duration duration -> duration", timeAddition.newDurationSum("DURATION"))
@@ -60,7 +60,7 @@ func (r registry) addTimeArithmetic() {
 func withDurationOperand(index int, compute method) method {
 	return func(call *Expression, arguments []*value) error {
 		if !utf8.Valid(arguments[index].Bytes) {
-			return errInvalidUTF8
+			return sqltype.ErrEncoding
 		}
 		duration, isValid := call.context.ParseDuration(arguments[index].Bytes, sqltype.MaxFSP, true)
 		if !isValid {
@@ -100,6 +100,9 @@ func subtractDurations(call *Expression, arguments []*value) error {
 
 // addDurationToString reads its first argument as a TIME if possible, and otherwise as a DATETIME.
 func (o timeOperator) addDurationToString(call *Expression, arguments []*value) error {
+	if !utf8.Valid(arguments[0].Bytes) {
+		return sqltype.ErrEncoding
+	}
 	text, operand := arguments[0].Bytes, arguments[1].GetDuration()
 	handleOverflow := func(typeName string, parsed fmt.Stringer) error {
 		return call.setNullWith(call.context.HandleOverflow(sqltype.NewOverflowError(typeName, fmt.Sprintf("%s %s %s", parsed, o, operand))))

@@ -32,14 +32,19 @@ const (
 )
 
 const (
-	defaultWarningLimit   = 64
-	defaultScaleIncrement = 4
-	// maxWarningLimit is MySQL's largest max_error_count.
-	maxWarningLimit = 65535
-	// maxWarningBytes bounds the retained messages; later warnings are only counted.
-	maxWarningBytes        = 1 << 20
+	defaultScaleIncrement  = 4
 	stepsPerInterruptCheck = 1 << 20
 )
+
+// Step numbers the operations on a row: the executor's index in the high half, and
+// in the low half the count of columns decoded and functions called by that executor.
+//
+// TiKV runs each step on a whole batch of rows before the next step. Ordering the
+// warnings and errors of a batch by step therefore gives TiKV's order.
+type Step uint64
+
+// GetFirstStep returns the step at which an executor receives a row.
+func GetFirstStep(executorIndex int) Step { return Step(executorIndex) << 32 }
 
 // Context is the evaluation state of one request. It is not safe for concurrent use.
 type Context struct {
@@ -56,10 +61,10 @@ type Context struct {
 	// ends, and returns an error at the limit.
 	ReserveMemory func(byteCount int) error
 
-	warnings     []*tipb.Error
-	warningCount int64
-	warningLimit int
-	warningBytes int
+	// Step is the operation in progress. It stays at the one that returns an error.
+	Step Step
+
+	warnings warningList
 	// uncheckedWork counts the steps since ChargeWork last called CheckInterrupt.
 	uncheckedWork int
 }
@@ -67,7 +72,7 @@ type Context struct {
 // NewContext returns the context of a request without flags, in UTC.
 func NewContext() *Context {
 	return &Context{
-		Location: time.UTC, ScaleIncrement: defaultScaleIncrement, warningLimit: defaultWarningLimit,
+		Location: time.UTC, ScaleIncrement: defaultScaleIncrement, warnings: warningList{limit: defaultWarningLimit},
 		GetCurrentTime: time.Now, CheckInterrupt: func() error { return nil },
 		ReserveMemory: func(int) error { return nil },
 	}
@@ -78,7 +83,7 @@ func NewRequestContext(request *tipb.DAGRequest) (*Context, error) {
 	c := NewContext()
 	c.Flags, c.SQLMode = request.Flags, request.GetSqlMode()
 	if request.MaxWarningCount != nil {
-		c.warningLimit = int(min(*request.MaxWarningCount, maxWarningLimit))
+		c.warnings.limit = int(min(*request.MaxWarningCount, maxWarningLimit))
 	}
 	if request.DivPrecisionIncrement != nil {
 		c.ScaleIncrement = int(uint8(*request.DivPrecisionIncrement))
@@ -134,26 +139,6 @@ func (c *Context) ChargeWork(stepCount int) error {
 	}
 	c.uncheckedWork = 0
 	return c.CheckInterrupt()
-}
-
-// AddWarning counts warning and retains it if the limits allow.
-func (c *Context) AddWarning(warning *Error) {
-	c.warningCount++
-	if len(c.warnings) < c.warningLimit && c.warningBytes < maxWarningBytes {
-		c.warningBytes += len(warning.Message)
-		message := &tipb.Error{Code: CodeUnknown, Msg: warning.Message}
-		if warning.Code != CodeOther {
-			message.Code, message.Msg = warning.Code, "evaluation failed: "+warning.Message
-		}
-		c.warnings = append(c.warnings, message)
-	}
-}
-
-// TakeWarnings returns and resets the retained warnings and the total count.
-func (c *Context) TakeWarnings() (warnings []*tipb.Error, count int64) {
-	warnings, count = c.warnings, c.warningCount
-	c.warnings, c.warningCount, c.warningBytes = nil, 0, 0
-	return warnings, count
 }
 
 // HasFlag reports whether any of the flags is set.

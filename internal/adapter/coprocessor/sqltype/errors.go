@@ -2,6 +2,7 @@ package sqltype
 
 import (
 	"fmt"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -72,4 +73,9 @@ func ReplaceInvalidUTF8(text []byte) []byte {
 		text, _ = unicode.UTF8.NewDecoder().Bytes(text) // The decoder accepts all input.
 	}
 	return text
+}
+
+// ListBytes formats the first 64 KiB of data for an error message, as [1, 2, 3].
+func ListBytes(data []byte) string {
+	return strings.ReplaceAll(fmt.Sprintf("%d", data[:min(len(data), 1<<16)]), " ", ", ")
 }
