@@ -121,7 +121,7 @@ func TestExcludedNodeLeavesAndReturns(t *testing.T) {
 	f.waitForShardsOnAllNodes()
 	address := f.Storage[0].Address
 	require.NoError(t, f.db.SetStorageExcluded(f.ctx, address, true))
-	require.ErrorContains(t, f.db.SetStorageExcluded(f.ctx, f.Storage[1].Address, true), "fewer than three failure domains")
+	require.ErrorContains(t, f.db.SetStorageExcluded(f.ctx, f.Storage[1].Address, true), "would leave 2 failure domains, expected at least 3")
 	f.waitForStatus("the node is empty", func(status protocol.Status) bool { return getShardCount(status, address) == 0 })
 	require.NoError(t, f.db.SetStorageExcluded(f.ctx, address, false))
 	f.waitForShardsOnAllNodes()
