@@ -15,3 +15,18 @@ func TestGrantTestsCatchBugs(t *testing.T) {
 		},
 	})
 }
+
+func TestRawSnapshotTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "batch get reads between two steps of a write", File: "../engine/write.go", Test: "TestRawBatchGetSeesNoPartOfLargePut",
+			Original:    "r.intentCount.Add(1)",
+			Replacement: "",
+		},
+		{
+			Name: "raw scan passes a write with an unknown outcome", File: "../engine/scan.go", Test: "TestRawScanSeesNoPartOfPutWithUnknownOutcome",
+			Original:    "s.keyspace != mvcc.Transactional && !s.hasScanned",
+			Replacement: "false",
+		},
+	})
+}

@@ -91,7 +91,7 @@ func (s *snapshot) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 	if err := s.region.stream.listHandOvers().selectSeen(&s.keyReader).waitForStore(&s.store); err != nil {
 		return err
 	}
-	return s.keyReader.Prefetch(keys, depth)
+	return s.prefetchWholeWrites(keys, depth)
 }
 
 // orderAfterHandOvers follows prepare, and returns its error or that of a wait.

@@ -29,7 +29,8 @@ type keyReader struct {
 	bypassesMemory bool
 	skipsCacheFill bool
 	hasSeenLock    bool
-	cacheEpoch     uint64
+	// cacheEpoch and intentCount are the range's at the last viewLocks.
+	cacheEpoch, intentCount uint64
 
 	filterHitCount, cacheHitCount, cacheMissCount int
 
@@ -124,7 +125,7 @@ func (k *keyReader) viewLocks(states []*mvcc.KeyState) error {
 		blocker := k.findBlocker(states)
 		if blocker == nil {
 			k.copyLocks(states)
-			k.cacheEpoch = r.cacheEpoch
+			k.cacheEpoch, k.intentCount = r.cacheEpoch, r.intentCount.Load()
 			r.mutex.Unlock()
 			return nil
 		}

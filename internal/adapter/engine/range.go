@@ -30,6 +30,8 @@ type Range struct {
 	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
 	firstGeneration atomic.Uint32
 	filter          keyFilter
+	// intentCount counts the writes whose keys change in several steps. It rises with their pending marks, under mutex.
+	intentCount atomic.Uint64
 
 	mutex    sync.Mutex
 	isClosed bool

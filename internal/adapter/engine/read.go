@@ -99,6 +99,16 @@ func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
 	return readErr
 }
 
+// prefetchWholeWrites repeats an atomic read of several keys whose store snapshot may lie between two steps of a write.
+func (s *snapshot) prefetchWholeWrites(keys [][]byte, depth mvcc.PrefetchDepth) error {
+	for {
+		err := s.keyReader.Prefetch(keys, depth)
+		if err != nil || !s.bypassesMemory || len(keys) < 2 || s.intentCount == s.region.intentCount.Load() {
+			return err
+		}
+	}
+}
+
 func (s *snapshot) waitForCommits() error {
 	r := s.region
 	for _, w := range r.listWrites(true) {

@@ -210,6 +210,12 @@ func (it *iterator) loadPage() error {
 	if err := s.store.request.Err(); err != nil {
 		return err
 	}
+	if s.keyspace != mvcc.Transactional && !s.hasScanned {
+		// The caller can exclude only running commands. One that has returned ErrUnknownOutcome could land between two pages.
+		if err := s.region.waitForWrites(s.store.request, true); err != nil {
+			return err
+		}
+	}
 	p, blocker, err := it.viewPage()
 	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.bypassesMemory && !s.store.noWait {
 		p, err = it.viewDetachedPage()

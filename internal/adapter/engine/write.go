@@ -292,6 +292,7 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 	multiStepCommands.Inc()
 	if plan.HasIntent {
 		r.mutex.Lock()
+		r.intentCount.Add(1)
 		for _, update := range w.batch.Updates {
 			r.markPending(&w.write, update.Key, 0)
 		}
