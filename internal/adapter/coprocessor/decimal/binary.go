@@ -84,6 +84,8 @@ func (d Decimal) AppendBinary(output []byte) []byte {
 
 // AppendBinaryWithPrecision appends d with at least minimumPrecision digits.
 func (d Decimal) AppendBinaryWithPrecision(output []byte, minimumPrecision int) []byte {
+	// As in TiKV, a negative product whose visible digits are all zero keeps its sign.
+	isNegative := d.isNegative
 	d = d.dropHiddenDigits()
 	var buffer digitBuffer
 	digits := d.appendCoefficient(buffer[:0], max(minimumPrecision, int(d.scale)))
@@ -92,7 +94,7 @@ func (d Decimal) AppendBinaryWithPrecision(output []byte, minimumPrecision int) 
 	for position := 0; position < len(digits); {
 		digitCount := getGroupDigits(position, len(digits)-int(d.scale), len(digits))
 		group := parseGroup(digits[position : position+digitCount])
-		if d.isNegative {
+		if isNegative {
 			group = ^group
 		}
 		for shift := 8 * (groupSizes[digitCount] - 1); shift >= 0; shift -= 8 {

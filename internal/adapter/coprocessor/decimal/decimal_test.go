@@ -175,3 +175,10 @@ func TestProductKeepsItsFourthFractionWord(t *testing.T) {
 	difference, _ := product.Subtract(parseExact(t, exact))
 	require.True(t, difference.IsZero())
 }
+
+func TestEncodingOfAProductKeepsTheSignOfItsHiddenDigits(t *testing.T) {
+	factor, _, err := decimal.Parse([]byte("0.0000000000000001"))
+	require.NoError(t, err)
+	product, _ := factor.Multiply(factor.Negate())
+	require.Equal(t, append([]byte{31, 31, 0x7f}, bytes.Repeat([]byte{0xff}, 13)...), product.AppendBinary(nil))
+}
