@@ -62,3 +62,7 @@ The limit of 10 MiB on a compiled pattern was not copied. It would need the libr
 ## Time zones
 
 TiKV's zone library, chrono-tz 0.5.3, was called for each of its 594 zones at every sixth hour from 1970 to 2038. It differs from tzdata 2025b in 72 zones. In 11 it also differs from its own 2020a source as `zic` compiles it: it puts Lisbon at UTC+2 in the winter of 1992, for example.
+
+## Result
+
+Comparing the default encoding's bytes found one more difference in 747,000 requests: a negative product whose 31 visible digits are zero keeps its sign. The predicate for TiKV's lost carry in a variance covered only ungrouped integers, and now covers decimals and groups.
