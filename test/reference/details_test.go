@@ -95,4 +95,5 @@ func compareUnimplementedRPCs(s *session) {
 		require.True(s.t, found, name)
 		s.compareAnswer(name, reflect.New(method.Type.In(1).Elem()).Interface().(proto.Message))
 	}
+	s.checkDeviation("call between TiKV nodes", formatAnswer(s.sendRequest(&kvrpcpb.CheckLeaderRequest{})), "^$", "Unimplemented")
 }

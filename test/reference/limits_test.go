@@ -8,7 +8,9 @@ import (
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 )
 
 const maxEntryBytes = 8 << 20
@@ -16,6 +18,7 @@ const maxEntryBytes = 8 << 20
 func init() {
 	scenarios["key_sizes"] = compareKeySizes
 	scenarios["entry_sizes"] = compareEntrySizes
+	scenarios["reply_size"] = checkReplyLimit
 	scenarios["resolve_steps"] = compareResolveSteps
 }
 
@@ -102,4 +105,14 @@ func compareResolveSteps(s *session) {
 			}
 		}
 	}
+}
+
+// checkReplyLimit repeats a key, since a region splits before it holds 512 MiB.
+func checkReplyLimit(s *session) {
+	key := s.makeKey("k")
+	s.commitMutations(kvrpcpb.Op_Put, strings.Repeat("v", 7<<20), key)
+	request := &kvrpcpb.BatchGetRequest{Context: s.newContext(), Keys: slices.Repeat([][]byte{key}, 75), Version: s.allocateTS()}
+	response, err := tikvpb.NewTikvClient(s.connections[s.leader.StoreId]).KvBatchGet(s.t.Context(), request, grpc.MaxCallRecvMsgSize(1<<30))
+	require.NoError(s.t, err)
+	s.checkDeviation("reply of 525 MiB", fmt.Sprint(len(response.Pairs), response.RegionError), "^75 ", "raft_entry_too_large")
 }

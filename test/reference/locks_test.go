@@ -14,6 +14,8 @@ func init() {
 	scenarios["memory_locks"] = checkInMemoryLocks
 	scenarios["waiters"] = compareFairWaiterAcrossSplit
 	scenarios["flashback"] = compareFlashback
+	scenarios["flashback_marker"] = compareWaiterBehindFlashbackMarker
+	scenarios["detector_move"] = checkDeadlockAcrossDetectorMove
 }
 
 // compareLastChange builds random histories and compares each new lock's reference to the last change.
@@ -140,4 +142,41 @@ func compareFlashback(s *session) {
 		s.recordText(fmt.Sprintf("follower: %T", request), text)
 	}
 	s.requireSuccess(&kvrpcpb.FlashbackToVersionRequest{StartKey: s.start, EndKey: s.end, Version: version, StartTs: startTS, CommitTs: s.allocateTS()})
+}
+
+// compareWaiterBehindFlashbackMarker lets a flashback replace the holder's lock by its own.
+func compareWaiterBehindFlashbackMarker(s *session) {
+	key, version := s.makeKey("k"), s.lastTS
+	s.commitMutations(kvrpcpb.Op_Put, "v", key)
+	s.requireSuccess(buildPrewrite(s.allocateTS(), kvrpcpb.Op_Put, nil, key))
+	result := s.startWaiter(buildLockRequest(s.allocateTS(), kvrpcpb.Op_PessimisticLock, key))
+	startTS := s.allocateTS()
+	s.requireSuccess(&kvrpcpb.PrepareFlashbackToVersionRequest{StartKey: s.start, EndKey: s.end, Version: version, StartTs: startTS})
+	s.recordText("waiter", <-result)
+	s.requireSuccess(&kvrpcpb.FlashbackToVersionRequest{StartKey: s.start, EndKey: s.end, Version: version, StartTs: startTS, CommitTs: s.allocateTS()})
+}
+
+// checkDeadlockAcrossDetectorMove shows that TiKV's answer to one cycle of waits
+// depends on whether PD moves the first region between the two requests.
+func checkDeadlockAcrossDetectorMove(s *session) {
+	first := *s
+	first.start = nil
+	keys, timestamps := s.makeKeys("", 2), []uint64{s.allocateTS(), s.allocateTS()}
+	for index, key := range keys {
+		s.requireSuccess(buildLockRequest(timestamps[index], kvrpcpb.Op_PessimisticLock, key))
+	}
+	findsDeadlock := func(movesDetector bool) (isFound, isValid bool) {
+		waiter := s.startWaiter(buildLockRequest(timestamps[0], kvrpcpb.Op_PessimisticLock, keys[1]))
+		if movesDetector && first.locateRegion(nil) {
+			first.transferLeader()
+		}
+		closing := buildLockRequest(timestamps[1], kvrpcpb.Op_PessimisticLock, keys[0])
+		closing.WaitTimeout = 300
+		isFound = strings.Contains(formatAnswer(s.sendRequest(closing)), "deadlock")
+		isValid = len(waiter) == 0
+		<-waiter
+		return isFound, isValid
+	}
+	s.waitUntil("a deadlock without a move", func() bool { isFound, _ := findsDeadlock(false); return isFound })
+	s.waitUntil("the engine's answer after a move", func() bool { isFound, isValid := findsDeadlock(true); return isValid && isFound != s.isTiKV })
 }
