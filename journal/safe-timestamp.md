@@ -31,8 +31,22 @@ advances its own every 20 s. An adapter of the previous version writes no report
 A scan used to give up at 16,384 locks, which every pipelined transaction exceeds. It now continues if the locks seen so far allow an
 advance of 5 s, and the next round pauses for four times the time that this took.
 
+## A value for each region
+
+One value for the cluster differed from TiKV, whose answer covers only the request's range.
+
+| Option | Outcome |
+|---|---|
+| Ask the owners of the range at each request | Not built. A follower's stale read would need a call, and a dead owner would stall every request. |
+| Store a value for every region | Not built. It writes megabytes a second at 80,000 regions. |
+| List only the regions that locks hold back, by their bounds, up to 16 KiB (chosen) | Bounds stay valid across a split, where region IDs would give the new part too high a value. |
+
+A moved region falls back to the cluster's value until its new owner reports, so each adapter remembers the highest value that it has given.
+
 ## Stale reads
 
 Serving stale reads only up to the safe timestamp would refuse the most recent second or two, and everything behind one old lock. A
 stale read now raises `max_ts` like any other, if placement has issued its timestamp, and gets `DataIsNotReady` otherwise. That check
 costs a request to placement only for a timestamp from the last 200 ms.
+
+That still holds for the owner. A follower now refuses above its region's safe timestamp, as TiKV's does. client-go then asks the owner, which costs the same round trip as forwarding did.
