@@ -36,6 +36,10 @@ func (r *Reader) Scan(options ScanOptions) (*Scanner, error) {
 	if bytes.Compare(options.Start, r.Region.Start) < 0 || r.Region.IsPastEnd(options.End) {
 		return nil, r.Region.newInvalidRangeError(options)
 	}
+	if r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS {
+		// Only this level reports a rollback record, which is all that a long key can have.
+		return &Scanner{reader: r, options: options, rows: scanWholeKeys(r.snapshot, options, r.ts)}, nil
+	}
 	options.reusesRows = true
 	return &Scanner{reader: r, options: options, rows: scanRows(r.snapshot, options, r.ts)}, nil
 }
