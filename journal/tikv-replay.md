@@ -96,3 +96,29 @@ A hash of the model's responses would be small, but any change of the generator 
 explain nothing. Partial `expect` values miss added fields. So the file holds whole requests and answers, made
 independent of the cluster: 20,007 commands in 445 KB. It has no stale reads, which may or may not raise `max_ts`, and no
 safe points. Restoring the `MvccGetByStartTs` misreading on both sides of a replay fails the check.
+
+## Removing the differences that had no reason
+
+A difference may stay only where TiKV panics, is wrong or breaks a promise. Many in the list were merely cheaper. Each was removed or run on TiKV.
+
+| Difference | Choice, and what was rejected |
+|---|---|
+| Execution details | The same parts for each response and transport; TiKV's unary `KvBatchGet` has no total time, and its batched rollbacks none. Five equal gets gave different scan details on TiKV. Exact `total_versions` was rejected: it needs the history behind every Lock record. |
+| Unknown enum values | Written out for each request, 63 ns for a prewrite; a test walks all fields by reflection. |
+| The bound of 64 on `versions_to_last_change` | Removed. A lock behind 2,000 rollbacks takes 12 store reads and 4 ms in memory. Counting at read time is not exact, since rollbacks can be inserted later. |
+| Keys beyond the store's limit | Their records carry the key, and scans sort the keys that share 8,192 bytes. A trie of key parts would keep the order in the store, but changes every table. A split among such keys remains different. |
+| Raw scans | A scan that meets a write runs again and excludes writes. Always excluding them would serialize the scans of a region. |
+| `KvScanLock`'s limit | Kept. One history gives two answers on TiKV, before and after a leader move. |
+
+Wrong guesses from the source, which the running TiKV corrected:
+
+- An undecodable batch ends the stream normally, and a wrong cluster id ends it with `InvalidArgument`. Both are `Canceled`, the second in 300 of 300 tries.
+- Every unknown enum value fails decoding. One in a list is dropped, which left a prewrite without mutations and crashed the node.
+- A waiter reports another holder than TiKV's after a flashback. The list said so, but both cases that were run agree.
+
+The long keys had a third use that the list lacked: an `RCCheckTS` scan reports rollback records, with their keys. Replay found it once the generator sent such keys everywhere.
+448 more sections at the limits also showed an error of the model: it measures a region-wide pessimistic rollback as one Raft entry, and TiKV, like the adapter, uses steps (seed 9100032).
+One of three recordings failed because TiKV missed a deadlock on the loaded machine.
+
+Cost, with `freight` at 8,000 transactions a second on the stand-in store, 300,000 rows, eight alternating runs of 15 s on 32 cores: adapter CPU a transaction
+rose from a median of 0.630 ms (0.616 to 0.652) to 0.649 ms (0.633 to 0.660). The details and the enum check explain about 0.005 ms of that; the rest was not found.

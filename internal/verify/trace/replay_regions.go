@@ -141,6 +141,9 @@ func (r *run) mergeRegion(ctx context.Context, step Step) error {
 	})
 }
 
+// maxRawBoundBytes is TiKV's max-key-size, which applies to the bounds of a RawDeleteRange.
+const maxRawBoundBytes = 8192
+
 // deleteData removes the section's keys, whose locks would otherwise hold back
 // garbage collection. The empty regions are left for the cluster to merge.
 func (r *run) deleteData(ctx context.Context) error {
@@ -164,6 +167,9 @@ func (r *run) deleteData(ctx context.Context) error {
 				// No key has changed since the highest version, so this only clears the mark.
 				request := &kvrpcpb.FlashbackToVersionRequest{StartKey: decodeStartKey(region), Version: model.MaxTimestamp, CommitTs: 1}
 				err = errors.Join(err, r.sendToRegion(ctx, request, region))
+			}
+			if max(len(region.Meta.StartKey), len(region.Meta.EndKey)) > maxRawBoundBytes {
+				continue // No raw deletion can name this region's bounds. Raw rows hold nothing back.
 			}
 			for _, family := range rawFamilies {
 				request := &kvrpcpb.RawDeleteRangeRequest{StartKey: region.Meta.StartKey, EndKey: region.Meta.EndKey, Cf: family}
