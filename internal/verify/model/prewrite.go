@@ -84,7 +84,7 @@ func (e *execution) prewrite(request *kvrpcpb.PrewriteRequest, response *kvrpcpb
 	if err != nil {
 		return err
 	}
-	return p.finish(response)
+	return p.completeResponse(response)
 }
 
 func (e *execution) flush(request *kvrpcpb.FlushRequest, response *kvrpcpb.FlushResponse) *failure {
@@ -225,7 +225,7 @@ func (p *prewriter) putPrewriteLock(key string, l lock, isNew bool) {
 	}
 }
 
-func (p *prewriter) finish(response *kvrpcpb.PrewriteResponse) *failure {
+func (p *prewriter) completeResponse(response *kvrpcpb.PrewriteResponse) *failure {
 	if p.usesAsyncCommit {
 		response.MinCommitTs = p.minCommitTS
 	}
