@@ -33,6 +33,12 @@ var replaySettings = []string{
 	"raftstore.merge-check-tick-interval=200ms", "log.level=error",
 }
 
+// smallPoolSettings had the lowest CPU time for each freight transaction with three nodes on 32 cores.
+var smallPoolSettings = []string{
+	"server.grpc-concurrency=2", "storage.scheduler-worker-pool-size=2", "readpool.unified.max-thread-count=2",
+	"raftstore.store-pool-size=1", "raftstore.apply-pool-size=1", "raftstore.store-io-pool-size=1",
+}
+
 // tikvOptions holds the flags that the cluster and node commands share.
 type tikvOptions struct {
 	binary              string
@@ -40,7 +46,10 @@ type tikvOptions struct {
 	// isForReplay makes TiKV's answers depend only on the requests, as an exact replay needs. It is off
 	// because those settings are not TiKV's defaults and change its speed. See journal/tikv-reference.md.
 	isForReplay bool
-	settings    []string
+	// hasSmallPools saves about 30% of freight's CPU time when three nodes and the clients share 32 cores. It is
+	// off because one apply thread can limit bulk writes and larger machines. See journal/tikv-reference.md.
+	hasSmallPools bool
+	settings      []string
 }
 
 func (o *tikvOptions) addFlags(flags *pflag.FlagSet) {
@@ -48,13 +57,14 @@ func (o *tikvOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.cacheMiB, "cache-mib", 512, "block cache of each node")
 	flags.IntVar(&o.coreCount, "cores", 0, "cores for which each node sizes its thread pools (default: all)")
 	flags.BoolVar(&o.isForReplay, "for-replay", false, "use durable pessimistic locks and no load-based splits, so that answers are deterministic")
+	flags.BoolVar(&o.hasSmallPools, "small-pools", false, "use one or two threads in each pool, which suits small transactions on a shared machine")
 	flags.StringArrayVar(&o.settings, "tikv-setting", nil, "TiKV setting as SECTION.KEY=VALUE; repeatable")
 }
 
 func (o *tikvOptions) formatFlags() []string {
 	flags := []string{
 		"--tikv-server", o.binary, "--cache-mib", strconv.Itoa(o.cacheMiB), "--cores", strconv.Itoa(o.coreCount),
-		"--for-replay=" + strconv.FormatBool(o.isForReplay),
+		"--for-replay=" + strconv.FormatBool(o.isForReplay), "--small-pools=" + strconv.FormatBool(o.hasSmallPools),
 	}
 	for _, setting := range o.settings {
 		flags = append(flags, "--tikv-setting", setting)
@@ -72,6 +82,9 @@ func (o *tikvOptions) buildConfigFile() ([]byte, error) {
 	}, commonSettings...)
 	if o.isForReplay {
 		settings = append(settings, replaySettings...)
+	}
+	if o.hasSmallPools {
+		settings = append(settings, smallPoolSettings...)
 	}
 	root := map[string]any{}
 	for _, setting := range append(settings, o.settings...) {

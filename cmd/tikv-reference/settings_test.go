@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/BurntSushi/toml"
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
 
@@ -21,6 +22,20 @@ func TestSettingsOverrideDefaults(t *testing.T) {
 		_, err := options.buildConfigFile()
 		require.ErrorContains(t, err, "--tikv-setting")
 	}
+}
+
+func TestNodeReceivesSmallPoolsAndOverrides(t *testing.T) {
+	clusterOptions := tikvOptions{cacheMiB: 64, hasSmallPools: true, settings: []string{"raftstore.apply-pool-size=3"}}
+	var nodeOptions tikvOptions
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	nodeOptions.addFlags(flags)
+	require.NoError(t, flags.Parse(clusterOptions.formatFlags()))
+	encoded, err := nodeOptions.buildConfigFile()
+	require.NoError(t, err)
+	var config struct{ Raftstore map[string]any }
+	require.NoError(t, toml.Unmarshal(encoded, &config))
+	require.Equal(t, int64(1), config.Raftstore["store-pool-size"])
+	require.Equal(t, int64(3), config.Raftstore["apply-pool-size"])
 }
 
 func TestOnlyLoopbackIsAllowedByDefault(t *testing.T) {
