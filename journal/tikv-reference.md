@@ -75,3 +75,35 @@ With durable locks there were none in 16,283.
 
 `hot-row` at 100 transactions a second, with all nodes frozen for 8 s, had a p99 of 38 s with fair locking and 40 s
 without. The machine was busy and the row was saturated before the freeze, so this decides nothing.
+
+## Thread pools of three nodes on one machine
+
+TiKV sizes its pools for a machine of its own, so the first comparison may have understated it. We ran `freight` on
+5 million rows with 256 sessions in a closed loop: a restart, 14 s of warm-up and 10 s of measurement, in alternating order.
+Each node had 5 GiB of block cache, a third of what three adapters and six FoundationDB storage processes have.
+
+**Other work kept the load average of the 32 cores at 39 to 235.** Rates went from 226 to 6,289 a second with that load and decide
+nothing. CPU a transaction moves with it too, so the last column divides it by the front ends' CPU in the same run.
+
+| Set-up | gRPC, scheduler, read, store, apply and I/O threads | Server CPU, ms a transaction | Ratio |
+|---|---|---|---|
+| TiKV's defaults for 32 cores | 14, 8, 25, 2, 2, 1 | 3.03, 2.97 | 3.5, 3.5 |
+| Larger Raft pools | 6, 6, 8, 3, 3, 2 | 4.59, 2.29 | 3.4, 2.8 |
+| `--cores 8` | 5, 4, 6, 2, 2, 1 | 2.35, 2.50 | 3.2, 2.5 |
+| The same without an I/O thread | 5, 4, 6, 2, 2, 0 | 2.25, 2.00 | 2.4, 2.6 |
+| `--cores 8`, each node pinned to 8 cores | 5, 4, 6, 2, 2, 1 | 2.28, 2.70 | 2.2, 2.4 |
+| `--cores 8` with `enable-async-apply-prewrite` | 5, 4, 6, 2, 2, 1 | 2.82, 2.25 | 2.2, 2.4 |
+| Medium pools | 3, 3, 3, 1, 2, 1 | 1.97, 1.89 | 2.0, 2.4 |
+| The same with asynchronous apply | 3, 3, 3, 1, 2, 1 | 1.95, 2.19 | 2.5, 2.4 |
+| That with one gRPC thread less | 2, 3, 3, 1, 2, 1 | 1.93, 1.97 | 2.1, 2.2 |
+| `--small-pools`, chosen | 2, 2, 2, 1, 1, 1 | 1.56, 1.58, 1.85, 1.93, 2.59 | 2.0, 1.9, 2.2, 2.3, 1.8 |
+| The same with asynchronous apply | 2, 2, 2, 1, 1, 1 | 1.72, 1.78, 2.28 | 1.8, 2.2, 1.8 |
+
+At an offered 4,000 a second, small pools used 2.13 and 2.56 ms, and `--cores 8` 3.23 and 3.25 ms. Those runs were meant to compare
+p99, but four of six fell behind on the busy machine, so the effect of asynchronous apply on latency is unknown.
+
+At 6,100 a second with small pools, the busiest node's apply thread used 0.54 cores and its two gRPC threads 0.92. By extrapolation they
+saturate near 11,000 a second. Bulk writes were not measured with them, so the flag is off by default.
+
+The double balances leaders by query rate. In one 20 s sample with `--cores 8`, the nodes got 9,400, 6,500 and 8,700 requests a second, and
+their CPU use was within 10%. When it runs as root, TiKV raises its priority to nice -1; kvbridge does not.
