@@ -15,7 +15,10 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
-const historyProgressInterval = 10 * time.Second
+const (
+	historyProgressInterval = 10 * time.Second
+	replicaReadsUsage       = "send one in five recorded reads to a follower, and one in five as a stale read; their pauses lower the contention"
+)
 
 func init() {
 	config := history.NewConfig()
@@ -45,6 +48,7 @@ after a violation, or if a part of the record could not be checked.`,
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "random seed")
 	flags.Lookup("seed").DefValue = "new for each run"
 	flags.StringVar(&config.OutputDirectory, "output-dir", ".", "directory for the record of each round that has a violation")
+	flags.BoolVar(&config.UsesReplicaReads, "replica-reads", false, replicaReadsUsage)
 	flags.BoolVar(&config.AllowsMemoryLocks, "allow-memory-locks", false, "accept a read that reports the unwritten lock of a prewrite in progress; only TiKV needs this weaker check")
 	config.Security.AddClientFlags(flags)
 	rootCommand.AddCommand(command)

@@ -48,6 +48,7 @@ Faults:
 	flags.StringSliceVar(&config.Faults, "faults", nil, "faults by name, action or target, such as kill,log-leader,freeze/adapter; or none (default: all)")
 	flags.StringArrayVar(&config.ExternalFaults, "external-fault", nil, "NAME=COMMAND: a further fault; the shell runs COMMAND with the argument prepare, begin, then heal")
 	flags.BoolVar(&config.UsesPartitions, "partitions", true, "give each node a private network namespace and include partitions; needs Linux, ip and nsenter")
+	flags.BoolVar(&config.UsesReplicaReads, "replica-reads", false, replicaReadsUsage)
 	flags.DurationVar(&config.Duration, "fault-duration", 0, "repeat the faults for this long (default: run each once)")
 	flags.DurationVar(&config.HoldTime, "fault-hold", 0, "length of each fault (default: drawn from 1s to 8s)")
 	flags.DurationVar(&config.GapTime, "fault-gap", 4*time.Second, "time from a return to health until the next fault; long faults need more, for the clients' backlog")

@@ -44,6 +44,8 @@ type Config struct {
 	StorageCount int
 	// UsesPartitions needs a private network namespace; see IsInPrivateNetwork.
 	UsesPartitions bool
+	// UsesReplicaReads makes some of the history checker's reads follower reads or stale reads.
+	UsesReplicaReads bool
 	// Faults selects faults by name, action or target. The default is all of them.
 	Faults []string
 	// ExternalFaults holds definitions of the form NAME=COMMAND.
@@ -87,7 +89,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	historyConfig := history.NewConfig()
 	historyConfig.PDAddresses, historyConfig.Seed, historyConfig.OutputDirectory = s.getPDAddresses(), config.Load.Seed, config.DataDirectory
-	historyConfig.LosesReplies = s.losesReplies.Load
+	historyConfig.LosesReplies, historyConfig.UsesReplicaReads = s.losesReplies.Load, config.UsesReplicaReads
 	checker, err := history.Start(ctx, historyConfig)
 	if err != nil {
 		return nil, err
