@@ -13,7 +13,7 @@ var bugs = []mutation.Bug{
 		Name: "no fence", File: "adapter/engine/commit.go",
 		Original:    "[]kv.Range{fence, marker}",
 		Replacement: "[]kv.Range{fence, marker}[1:]",
-		Test:        "TestCommitArrivesAfterDeposition",
+		Test:        "TestTableWriteArrivesAfterDeposition",
 	},
 	{
 		Name: "no max_ts sync", File: "adapter/ownership/incarnation.go",

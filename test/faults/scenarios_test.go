@@ -51,7 +51,11 @@ type scenario struct {
 
 func startScenario(t *testing.T, options testcluster.Options, workerCount int, disruptionInterval time.Duration) *scenario {
 	s := &scenario{t: t}
+	configureAdapter := options.ConfigureAdapter
 	options.ConfigureAdapter = func(index int, config *adapter.Config) {
+		if configureAdapter != nil {
+			configureAdapter(index, config)
+		}
 		s.stores[index] = faultkv.Wrap(config.DB)
 		config.DB = s.stores[index]
 		// The collection of a revoked adapter's commit markers also makes its late commits
@@ -129,6 +133,15 @@ func (s *scenario) deposeDuringCommit(point faultkv.HoldPoint) {
 func TestCommitArrivesAfterDeposition(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, testcluster.Options{}, 4, 0)
+	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.BeforeStore) })
+}
+
+// A late commit to the commit log changes no table, since nobody reads that log again.
+// Without the log, as in format 1, it would overwrite the successor's writes.
+func TestTableWriteArrivesAfterDeposition(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{ConfigureAdapter: func(_ int, config *adapter.Config) { config.Engine.LogBytes = 0 }}
+	s := startScenario(t, options, 4, 0)
 	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.BeforeStore) })
 }
 
