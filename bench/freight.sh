@@ -45,6 +45,7 @@ search_rate() {
   return 1
 }
 
+[ "${ENGINE:-}" != tikv ] || CLUSTER_FLAGS="--small-pools ${CLUSTER_FLAGS:-}"
 start_cluster
 load_rows
 # The first load after the import fills the key filters and balances the regions.
