@@ -129,6 +129,11 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
+			Name: "read ignores a range deletion", File: "read.go", Test: "TestReadThatOverlapsRangeDeletionReturnsNoSupersededVersion",
+			Original:    "deletionSequence != r.deletionSequence.Load()",
+			Replacement: "false",
+		},
+		{
 			Name: "rewritten record leaves the archive", File: "../../format/mvcc/batch.go", Test: "TestReadFindsArchivedVersionThatRollbackRewrites",
 			Original:    "replaced != nil && e.rewriteArchived(head, change.Record)",
 			Replacement: "false",

@@ -32,6 +32,8 @@ type Range struct {
 	filter          keyFilter
 	// intentCount counts the writes whose keys change in several steps. It rises with their pending marks, under mutex.
 	intentCount atomic.Uint64
+	// deletionSequence rises before and after each range deletion, so it is odd during one.
+	deletionSequence atomic.Uint64
 
 	mutex    sync.Mutex
 	isClosed bool

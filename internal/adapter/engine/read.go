@@ -38,8 +38,8 @@ type snapshot struct {
 	hasScanned bool
 }
 
-// Read runs read on the range. It runs it again if a value is removed between
-// the reading of its record and of its content, so read must reset its outputs.
+// Read runs read on the range. It runs it again if it overlaps a range deletion, or if a value
+// is removed between the reading of its record and of its content, so read must reset its outputs.
 // An error from read is returned only if the engine still holds its lease.
 func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Snapshot) error) error {
 	if err := r.ensureLoaded(ctx, options.NoWait); err != nil {
@@ -62,7 +62,12 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 			// This covers all present marks, and cannot starve behind later ones.
 			s.waitTS = e.GetMaxTS() + 1
 		}
+		deletionSequence := r.deletionSequence.Load()
 		err := s.run(read)
+		if err == nil && s.store.hasRead && (deletionSequence%2 == 1 || deletionSequence != r.deletionSequence.Load()) {
+			// A deletion spares the archive, so a head from before it can lead to a superseded version.
+			err = mvcc.ErrValueMissing
+		}
 		if err == nil && options.RequiresOpenRange {
 			return r.verifyOpen()
 		}

@@ -201,3 +201,18 @@ func TestReadFindsArchivedVersionThatRollbackRewrites(t *testing.T) {
 		require.Equal(t, 2, o.checkStore().RecordCount)
 	}
 }
+
+func TestReadThatOverlapsRangeDeletionReturnsNoSupersededVersion(t *testing.T) {
+	o, key := startOwner(t, memkv.New(), newTestConfig()), []byte("key")
+	require.NoError(t, errors.Join(o.put("key", 10, "archived"), o.put("key", 20, "in the history table")))
+	o.closeArchive()
+	require.NoError(t, o.put("key", 30, "in the head"))
+	deleteKey := sync.OnceValue(func() error { return o.DeleteRange(t.Context(), mvcc.Transactional, nil, nil) })
+	var version *mvcc.Record
+	require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 25}, func(s mvcc.Snapshot) (err error) {
+		require.NoError(t, errors.Join(s.Prefetch([][]byte{key}, mvcc.PrefetchRecords), deleteKey()))
+		version, err = s.GetVersion(key, 25)
+		return err
+	}))
+	require.Nil(t, version)
+}
