@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -68,6 +69,24 @@ func TestEqualSeparatesDataFromMaxTS(t *testing.T) {
 	require.True(t, first.Equal(second))
 	first.Execute(&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{[]byte("a")}, StartVersion: 3})
 	require.False(t, first.HasEqualData(second))
+}
+
+func TestRegionWidePessimisticRollbackExceedsOneEntry(t *testing.T) {
+	const keyBytes = 7000
+	reference := model.New()
+	listLocks := func() []*kvrpcpb.LockInfo {
+		return reference.Execute(&kvrpcpb.ScanLockRequest{MaxVersion: 10}).(*kvrpcpb.ScanLockResponse).Locks
+	}
+	lockCount := model.MaxEntryBytes/keyBytes + 1
+	for index := range lockCount {
+		mutation := &kvrpcpb.Mutation{Op: kvrpcpb.Op_PessimisticLock, Key: fmt.Appendf(nil, "%0*d", keyBytes, index)}
+		reference.Execute(&kvrpcpb.PessimisticLockRequest{
+			Mutations: []*kvrpcpb.Mutation{mutation}, PrimaryLock: []byte("a"), StartVersion: 5, ForUpdateTs: 5, LockTtl: 1000,
+		})
+	}
+	require.Equal(t, lockCount, len(listLocks()))
+	reference.Execute(&kvrpcpb.PessimisticRollbackRequest{StartVersion: 5, ForUpdateTs: 5})
+	require.Zero(t, len(listLocks()))
 }
 
 func TestEncodeKey(t *testing.T) {

@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
@@ -180,17 +181,32 @@ func (e *execution) pessimisticRollback(request *kvrpcpb.PessimisticRollbackRequ
 	if err := e.checkRegion(access{}); err != nil {
 		return err
 	}
-	keys := toStrings(request.Keys)
-	if len(keys) == 0 {
-		keys = e.listRegionKeys("", "")
+	if len(request.Keys) > 0 {
+		return e.rollBackPessimisticKeys(request, toStrings(request.Keys))
 	}
+	// TiKV writes one Raft entry for each maxStepLockCount matching keys, and keeps the entries before a refused one.
+	keys := slices.DeleteFunc(slices.Clone(e.listRegionKeys("", "")), func(key string) bool { return !matchesRollback(e.keys[key].locks, request) })
+	for stepKeys := range slices.Chunk(keys, maxStepLockCount) {
+		if err := e.rollBackPessimisticKeys(request, stepKeys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func matchesRollback(locks lockSet, request *kvrpcpb.PessimisticRollbackRequest) bool {
+	own, hasOwn := locks.findMember(request.StartVersion)
+	return hasOwn && own.isPessimistic() && own.forUpdateTS <= request.ForUpdateTs
+}
+
+func (e *execution) rollBackPessimisticKeys(request *kvrpcpb.PessimisticRollbackRequest, keys []string) *failure {
 	for _, key := range keys {
 		state, err := e.load(key)
 		if err != nil {
 			return err
 		}
-		if own, hasOwn := state.locks.findMember(request.StartVersion); hasOwn && own.isPessimistic() && own.forUpdateTS <= request.ForUpdateTs {
-			e.unlock(key, state.locks, own.startTS, 0)
+		if matchesRollback(state.locks, request) {
+			e.unlock(key, state.locks, request.StartVersion, 0)
 		}
 	}
 	return e.apply()
