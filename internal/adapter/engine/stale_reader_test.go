@@ -204,9 +204,9 @@ func TestReadFindsArchivedVersionThatRollbackRewrites(t *testing.T) {
 
 func TestReadThatOverlapsRangeDeletionReturnsNoSupersededVersion(t *testing.T) {
 	o, key := startOwner(t, memkv.New(), newTestConfig()), []byte("key")
-	require.NoError(t, errors.Join(o.put("key", 10, "archived"), o.put("key", 20, "in the history table")))
-	o.closeArchive()
-	require.NoError(t, o.put("key", 30, "in the head"))
+	// A chunked version goes to the history table.
+	chunkedValue := strings.Repeat("v", 2*DefaultConfig().InlineValueBytes)
+	require.NoError(t, errors.Join(o.put("key", 10, "archived"), o.put("key", 20, chunkedValue), o.put("key", 30, "newest")))
 	deleteKey := sync.OnceValue(func() error { return o.DeleteRange(t.Context(), mvcc.Transactional, nil, nil) })
 	var version *mvcc.Record
 	require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 25}, func(s mvcc.Snapshot) (err error) {
