@@ -82,3 +82,33 @@ The same work found that the moving average restarted from 0 when the gate becam
 Wrong guess: the first row was blamed on the gate alone, because the machines showed a third of their CPU idle. These virtual machines saturate at that reading.
 
 [peak-on-foundationdb.md](peak-on-foundationdb.md#faults) has the two later changes: the limit's initial value, and fewer probes of a remote store.
+
+## A store that is slow for another reason
+
+The gate takes any latency above its target for overload. When the store slows down by itself, as at the start of a backup, a lower limit does not help, and the limit collapses.
+
+The test cluster had the stand-in on separate machines: two adapters of 3 cores, 10 million rows and 24 front ends. *Slow store* is 3,000 to 3,500 transactions a second
+while 40 ms are added to all that the log machines send. *Overload* is 12,000 a second for 60 to 80 s, with 12,288 sessions. Each cell is one run, and the rows are from two sets of machines.
+
+| Variant | Slow store: worst p99 of 3 or 4 s | Overload: committed a second | Overload: failed |
+|---|---|---|---|
+| No gate (first set) | 0.8 s | 7,500 for 28 s, then falling to 3,600 | 20 in 60 s |
+| The present gate (first set) | 3.4 s | not run | |
+| A target that rises when the gate costs writes (first set) | 3.1 s | not run | |
+| The present gate (second set) | 17 s, with a twentieth of the rate for 9 s | 4,535 | 0 |
+| The rising target, a start after 10 s, a target that descends from the present latency, and no probe for 30 s (second set) | 2.4 s | 5,730 | **264** |
+
+The last variant is `experiments/overload-rate-guard.patch`. **It is not in the product**, because its failures are lock wait timeouts in the case that the gate exists for. Its first dip
+counted as a cost of the gate, so the target rose, the queue emptied, and the raised target then kept the gate inactive. The queueing model of the unit tests passed, because it has no popular row.
+The present gate pays for its zero with a fifth of the rate, and its limit swings between 8 and 1,000.
+
+Three earlier forms of the rising target failed that model:
+
+| Form | Failure |
+|---|---|
+| Compare the rate of locks and prewrites with the rate before the gate | Sessions start in a wave, so the earlier rate was out of reach, and the target rose without end. |
+| Compare all writes, once a second | Noise of 5% raised the target to 1.5 times the overload's latency. |
+| Sum the deficit | One adapter's raised target takes the store from the others, which then raise theirs. Ignoring the deficit once the latency has halved ended that. |
+
+Latency and rate cannot tell the two cases apart, since without a gate the rate holds for half a minute. What differs is the harm: waiters collect on a row that still changes hands.
+A gate that starts on that signal was not built. The row's owner would have to tell the adapter that is overloaded.
