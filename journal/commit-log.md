@@ -35,6 +35,9 @@ A cache for range reads came almost free. The overlay holds every change since t
 | The same | Garbage collection removed a Delete before the archived Put below it; a concurrent read, and a checkpoint's order, could expose that Put too. |
 | The same | A scan with spilled locks could use a cached page of another version. |
 | The same | The change feed could omit a commit when its lock scan outlived a hand-over. |
+| A third review | Two in [the archive](history-archive.md#what-failed) and one in [the witnesses](lock-witnesses.md). The checkpointer also exited silently after a commit that the store refused as invalid, and adoption ignored the log's bound. |
+| A fourth review | A batch get without a fixed timestamp could read between two steps of a write above 1 MiB, and a raw scan could straddle a write with an unknown outcome. Both are older than the log. |
+| The same | A read that overlapped a range deletion followed its old head past the cleared history table to a superseded version in the archive. It now repeats. A scan that has outlived a move cannot see the new owner's deletion, and is left as it is: TiKV's deletion drops files under running reads too. |
 
 The wrong guess was that a clean simulation meant much for races of a few instructions: virtual time does not preempt a goroutine between two memory operations.
 
