@@ -51,7 +51,7 @@ FoundationDB, 5 million rows, garbage collection every 10 s, 768 sessions in a c
 | All other changes, with `--commit-log-mib 0` | 2,415 | 2.16 | 72 | 10.3 |
 | With the log | 8,810, 8,901, 9,422 | 0.59, 0.57, 0.53 | 22, 23, 22 | 3.2 |
 
-So the archive and the scan cache gain nothing without the log. Their gains on top of it were not measured alone. The scan cache answered about 7,000 pages in 10 s of one adapter at 2,300 transactions a second, which make about 10,000 scans.
+So the archive and the scan cache gain nothing without the log. The scan cache answered about 7,000 pages in 10 s of one adapter at 2,300 transactions a second, which make about 10,000 scans.
 
 Single runs at 6,000 or 7,000 a second:
 
@@ -64,6 +64,44 @@ Single runs at 6,000 or 7,000 a second:
 | Filling the record cache from the key filter's pages | Not built. It would warm 5 million rows for the length of a benchmark, and do nothing for 8 TB. | |
 
 The target of 12,000 a second at a p99 of 50 ms was missed. The adapters used 7.3 cores at 3,000 a second and 10 at 11,656, so most of their cost on this machine is wake-ups and not work. The p99 of read-only transactions is 50 to 60 ms at 6,000 a second, which points at reads that wait for a storage process; that was not traced.
+
+## A second machine, with TiKV beside it
+
+The ratio of 3.3 above did not repeat. That series had both builds on one FoundationDB cluster. Here each had its own, and TiKV had [small thread pools](tikv-reference.md) and 5 GiB of cache a node. The host was slow: a pipe's round trip took 83 to 92 µs. `3c5d87f`, 5 million rows, garbage collection, three alternated rounds of 8 to 12 s:
+
+| | FoundationDB | 4bdd5e7 on it | TiKV |
+|---|---|---|---|
+| Closed loop, 768 sessions | 8,222, 7,430, 9,008 | 5,880, 6,278, 6,044 | 8,882, 9,311, 9,120 |
+| p99 there, ms | 256, 305, 217 | 762, 649, 684 | 231, 225, 226 |
+| Server CPU there, ms | 1.76, 1.75, 1.64 | 2.42, 2.30, 2.50 | 1.46, 1.54, 1.49 |
+| Highest rate at a p99 of 50 ms, in steps of 1,000 | 1,000, none, 1,000 | 1,000, none, 1,000 | 3,000, 2,000, 4,000 |
+| p99 at 2,500 a second, ms | 53, 56, 216 | 99, 58, 69 | |
+| `bill`'s p50 there, ms | 34, 33, 35 | 49, 42, 38 | |
+| Storage KB a transaction there | 20, 29, 23 | 52, 47, 50 | |
+| Closed loop, `--mix month-end` | 9,015, 8,379, 8,229 | 4,785, 4,616, 4,336 | |
+| Closed loop, `--range-reads coprocessor` | 9,299, 9,748, 9,271 | 6,365, 6,048, 6,722 | |
+
+An hour earlier, on `a314e3b`, both builds shared one FoundationDB on a nearly full disk: 5,913, 6,603 and 7,784 against 5,089, 5,644 and 5,391, and no rate held 50 ms. TiKV then had 7,226, 7,169 and 8,620, and held 50 ms at 3,000, 3,000 and 4,500. The stand-in had 13,116, 12,065 and 18,016, and held it at 7,000, 9,000 and 10,000.
+
+The first comparison with TiKV, with its default thread pools and 1 million rows, had shown kvbridge on FoundationDB 1.7 times as fast. That lead came from TiKV's set-up.
+
+Single runs without a gain: busy loops that keep idle cores awake (half the rate), transparent huge pages (8% less adapter CPU, the same rate), fewer generator threads, the client's knobs for a second read request, and fixed commit intervals of 1.5 and 4 ms. Pinning gained 9%.
+
+## Each part alone
+
+A noisy 8-core machine, 500,000 rows, 256 sessions in a closed loop, three alternated rounds:
+
+| Build | FoundationDB's layout | Transactions a second | Storage CPU, ms | Storage KB |
+|---|---|---|---|---|
+| 4bdd5e7 | stock | 1,963, 1,918, 2,347 | 1.51, 1.24, 1.22 | 111, 92, 106 |
+| 4bdd5e7 | tuned | 2,497, 2,230, 1,584 | 1.30, 1.38, 1.95 | 82, 90, 110 |
+| With the log | stock | 2,698, 2,787, 2,237 | 0.79, 0.57, 0.69 | 57, 40, 39 |
+| With the log | tuned | 2,418, 4,176, 2,443 | 0.71, 0.39, 0.75 | 37, 24, 43 |
+| Without the scan cache | tuned | 2,196, 3,081, 2,654 | | |
+| Without the archive | tuned | 2,475, 2,554, 2,252 | | 49, 40, 49 |
+| Without the log | tuned | 1,907, 2,356, 2,014 | 1.46, 1.25, 1.55 | 77, 74, 83 |
+
+The code halves storage's CPU and bytes. The layout saves about a tenth of the bytes, and no rate that this noise lets through. The scan cache lowers the store reads of a transaction from 0.59-0.71 to 0.37-0.40.
 
 ## On the stand-in
 

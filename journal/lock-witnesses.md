@@ -12,7 +12,7 @@ Every pessimistic lock waited for a store commit. A hot account's hand-over took
 | After two of three witnesses, or the store | Nothing | Two members; all three after a power loss | `always`, or `auto` (default) |
 | Before any sync | The newest locks | One member, with `--lock-witnesses never` | `--in-memory-pessimistic-locks` |
 
-`bench/lock-witnesses.sh` compares them. **Every figure below is from a 32-core machine at a load average of 110 to 335, and decides nothing by itself.** Peak rates, separate machines and real TiKV were not measured.
+`bench/lock-witnesses.sh` compares them. **The first figures are from a 32-core machine at a load average of 110 to 335, and decide nothing by themselves.** [Sizing](../docs/sizing.md#locks) has separate machines and TiKV.
 
 Medians in ms of one hand-over of `hot-account`, with 20 waiters on FoundationDB, from a scratch build of the generator. One run of 8 s each, at a load average of 110 to 131:
 
@@ -31,6 +31,18 @@ Three adapter kills failed no transaction in any of the ways, so that rate is to
 
 Locks in memory had left the hot account at 7.4 hand-overs a second on separate machines. They keep two store commits in the cycle, as the table shows. With that cluster's means (commit 36 ms, prewrite 35, four timestamps of 8.8, two round trips of 7) the limit is about 8 a second.
 Those means are from a higher load, and do not explain why durable locks reached 7.1.
+
+The ways on FoundationDB again, on a noisy 8-core machine that ran nothing else, with 200,000 rows and three alternated rounds:
+
+| Way | Hand-overs a second, 20 waiters | `bill`'s p50 at 500 a second, ms | Closed loop | Adapter and placement CPU at 1,500 a second, ms |
+|---|---|---|---|---|
+| 4bdd5e7 | 67, 49, 46 | 43, 53, 80 | 2,047, 1,629, 1,437 | 1.51, 1.50, 1.39 |
+| Store | 42, 51, 41 | 43, 32, 52 | 1,955, 4,427, 2,241 | 1.44, 1.57, 1.60 |
+| Witnesses | 69, 86, 51 | 42, 25, 72 | 2,506, 2,529, 1,669 | 1.81, 1.95, 1.64 |
+| `auto` | 91, 77, 47 | 44, 31, 88 | 2,647, 2,554, 1,924 | 1.89, 1.77, 1.58 |
+| Before any sync | 80, 61, 57 | 9, 26, 36 | 3,286, 2,330, 1,720 | 1.54, 1.60, 1.45 |
+
+No failover failed a transaction in any way.
 
 ## Protocol
 
