@@ -23,3 +23,14 @@ func NewServiceOnSnapshots(memoryBytes int64, open func(request *kvrpcpb.Context
 
 // GetReservedBytes returns the memory of the running requests.
 func (s *Service) GetReservedBytes() int64 { return s.resources.reservedBytes.Load() }
+
+// RepeatSuccessfulReads makes service discard each successful read once, as the read path does after a concurrent range deletion.
+func RepeatSuccessfulReads(service *Service) {
+	readOnce := service.readSnapshot
+	service.readSnapshot = func(ctx context.Context, t task, read func(scan.Snapshot) error) error {
+		if err := readOnce(ctx, t, read); err != nil {
+			return err
+		}
+		return readOnce(ctx, t, read)
+	}
+}

@@ -165,8 +165,11 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			source.Snapshot = readAhead
 			responses, err = evaluateGuarded(t, source)
 			readAhead.Wait()
-			if region, isRegion := snapshot.(regionSnapshot); isRegion && (err == nil || t.isStreamed) {
-				return cmp.Or(region.reserveResponses(responses), err)
+			if err != nil && t.isStreamed {
+				responses, err = endStreamAtLock(responses, err)
+			}
+			if region, isRegion := snapshot.(regionSnapshot); isRegion && err == nil {
+				return region.reserveResponses(responses)
 			}
 			return err
 		})
@@ -179,11 +182,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 		if err != nil {
 			return nil, err
 		}
-		// As in TiKV, a stream has the parts before a lock. The read path reports a lock only under a valid lease.
-		if !t.isStreamed || response.Locked == nil {
-			responses = nil
-		}
-		responses = append(responses, response)
+		responses = []*coprocessor.Response{response}
 	}
 	if len(responses) > 0 {
 		last := responses[len(responses)-1]
@@ -192,6 +191,15 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 		recordTask(t.query.kind, last, source, elapsed)
 	}
 	return responses, nil
+}
+
+// endStreamAtLock turns a lock error into the last response, because TiKV sends the parts before a lock.
+// The read must then succeed: the read path checks only a successful read for a concurrent range deletion.
+func endStreamAtLock(parts []*coprocessor.Response, cause error) ([]*coprocessor.Response, error) {
+	if response, _ := buildErrorResponse(cause); response.GetLocked() != nil {
+		return append(parts, response), nil
+	}
+	return nil, cause
 }
 
 // evaluateGuarded keeps a defect in the evaluation of one query from stopping the adapter.

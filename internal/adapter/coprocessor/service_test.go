@@ -248,6 +248,20 @@ func TestStreamHasThePartsBeforeALockButNotBeforeARegionError(t *testing.T) {
 	require.Equal(t, notLeader, responses[0].RegionError)
 }
 
+func TestPartsBeforeALockPassTheChecksOfASuccessfulRead(t *testing.T) {
+	locked, stream := newNumberTable(300), &recordingStream{}
+	locked.FailingKey, locked.Failure = codec.EncodeRowKey(plantest.TableID, 280), txn.NewLockedError(&kvrpcpb.LockInfo{LockVersion: 5})
+	next := locked
+	service := coprocessor.NewServiceOnSnapshots(0, func(*kvrpcpb.Context, uint64) (current scan.Snapshot, _ error) {
+		current, next = next, newNumberTable(1)
+		return current, nil
+	})
+	coprocessor.RepeatSuccessfulReads(service)
+	require.NoError(t, service.CoprocessorStream(newDAGRequest(t, plan.NewDAG(1, numberScan)), stream))
+	require.Len(t, stream.responses, 1)
+	require.Nil(t, stream.responses[0].Locked)
+}
+
 func FuzzRequest(f *testing.F) {
 	table := newRandomTable(1)
 	for seed := range uint64(40) {
