@@ -59,6 +59,7 @@ func TestHugeResultsAreRefusedBeforeTheirAllocation(t *testing.T) {
 		doubled, newCall("Repeat", "varchar", text, math.MaxInt64), newCall("Space", "varchar", 16<<20), newCall("Lpad", "varchar", "a", 16<<20, "b"),
 		newCall("Replace", "varchar", text, "a", text), newCall("RegexpReplaceSig", "varchar", text, "a", text),
 		newCall("Uncompress", "varchar", compressed.String()),
+		newCall("RegexpLikeSig", "int", "a", newCall("Concat", "varchar", ")", strings.Repeat("\n", 1<<19))), // The error numbers each line.
 		newCall("JsonExtractSig", "json", append([]any{newCall("CastStringAsJson", "json", `"`+text+`"`)}, slices.Repeat([]any{"$"}, 5000)...)...),
 	} {
 		context, reservedBytes := sqltype.NewContext(), 0
@@ -97,6 +98,14 @@ func TestQuadraticFunctionsCanBeInterrupted(t *testing.T) {
 		}
 		require.ErrorIs(t, evaluateConstantCall(t, context, call), errInterrupted, call.Sig.String())
 	}
+}
+
+// An error does not end its batch, so each row can repeat the compilation.
+func TestFailedPatternCompilationCanBeInterrupted(t *testing.T) {
+	context, errInterrupted := sqltype.NewContext(), errors.New("interrupted")
+	context.CheckInterrupt = func() error { return errInterrupted }
+	call := newCall("RegexpLikeSig", "int", "a", newCall("Repeat", "varchar", `(?i)\w`, 1000))
+	require.ErrorIs(t, evaluateConstantCall(t, context, call), errInterrupted)
 }
 
 // FuzzCalls passes arbitrary strings and numbers to each signature. A call must

@@ -85,12 +85,22 @@ func (c *regexpCall) compilePattern(arguments []*value) (isCompiled bool, err er
 	}
 	compiled, err := regex.Compile(prefix+string(pattern), c.context.ChargeWork)
 	if err != nil {
-		return false, newRegexpError("Invalid regexp pattern: %v", err)
+		return false, c.refusePattern(pattern, err)
 	}
 	growth := max(compiled.EstimateMemory()-c.compiledBytes, 0)
 	c.compiled, c.compiledBytes, c.pattern, c.flags = compiled, c.compiledBytes+growth, string(pattern), string(flags)
 	err = cmp.Or(c.context.ReserveMemory(growth), c.context.ChargeWork(compiled.EstimateMemory()))
 	return err == nil, err
+}
+
+// refusePattern accounts for a failed compilation, which each row of a batch can
+// repeat, and for the error text, which lists pattern with numbered lines.
+func (c *regexpCall) refusePattern(pattern []byte, cause error) error {
+	const compilationStepCount, bytesPerPatternByte = 1 << 20, 32
+	if err := cmp.Or(c.reserveMemory(bytesPerPatternByte*len(pattern)), c.context.ChargeWork(compilationStepCount)); err != nil {
+		return err
+	}
+	return newRegexpError("Invalid regexp pattern: %v", cause)
 }
 
 // convertMatchType returns MySQL's match_type as inline flags.
