@@ -57,7 +57,9 @@ Comparing these exactly exposed three differences that the looser comparison had
 - A stream aggregation computes its results after the whole batch, so an error in accumulating precedes one in an earlier group's result.
 - `IN` reorders its operands when it removes the constants.
 
-TopN now moves its heap as TiKV's does, which decides among equal rows. The naive evaluator cannot know that order, so its plans sort by all columns, and the comparison with TiKV lost its tie-breaking column instead.
+TopN now moves its heap as TiKV's does, which decides among equal rows. The naive evaluator cannot know that order, so its plans break ties, and the comparison with TiKV lost its tie-breaking column instead. Breaking ties by all columns was a mistake: it decodes every column, so a TopN that dropped undecoded cells passed that test. The plans now use only the handle where they have one.
+
+Continuing a batch after an error also let each row repeat a failed pattern compilation, with a deadline check only every 256 rows. A failure now checks the deadline.
 
 The order of groups was not copied. It needs TiKV's hash of each type and the bucket layout of Rust's hash table. That table gave another order with 8-byte probe groups, as on ARM, than with x86-64's 16: for 0 of 1,000 random key sets at up to 14 keys, 44 at 25 keys, 607 at 100 and 810 at 1,000.
 

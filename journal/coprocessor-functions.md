@@ -25,6 +25,8 @@ The running TiKV showed mistakes that reading its source had not, for example:
 
 One apparent difference came from the test itself. `coprocessor.Response.Data` aliases the buffer that it is decoded from, and gRPC's default codec reuses that buffer.
 
+The exemption for TiKV's lost carry in a variance first accepted any difference in the reply. Its predicate held for 384 of 300,000 plans, of which only 18 differed. It now ignores only the variance's column.
+
 ## Rounding
 
 The first `realmath` differed from TiKV in 92 of 280,000 cases, and nothing showed which side was wrong. Copying glibc's errors would need its tables, and would match one version on one CPU. So `realmath` now tests whether its error bound of 2⁻⁶⁴ decides the rounding, and otherwise repeats with 320 bits.

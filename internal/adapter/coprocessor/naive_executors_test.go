@@ -35,6 +35,7 @@ func (g *planGenerator) generatePlan() *randomPlan {
 	for _, index := range p.scannedColumns {
 		columns, g.schema = append(columns, tableColumns[index]), append(g.schema, tableTypes[index])
 	}
+	g.handleIndex = slices.Index(p.scannedColumns, 0)
 	messages := []*tipb.Executor{newScan(p.isDescending, columns...)}
 	generators := []func() (*tipb.Executor, naiveExecutor){
 		g.generateSelection, g.generateProjection, g.generateAggregation, g.generateSelection,
@@ -60,7 +61,7 @@ func (g *planGenerator) generateSelection() (*tipb.Executor, naiveExecutor) {
 
 func (g *planGenerator) generateProjection() (*tipb.Executor, naiveExecutor) {
 	list := g.generateList(1 + g.IntN(4))
-	g.schema = list.kinds
+	g.schema, g.handleIndex = list.kinds, -1
 	return plan.NewProjection(list.messages...), func(rows []naiveRow) []naiveRow {
 		for index, row := range rows {
 			rows[index] = list.evaluate(row)
@@ -77,7 +78,11 @@ func (g *planGenerator) generateLimit() (*tipb.Executor, naiveExecutor) {
 func (g *planGenerator) generateTopN(pagingSize uint64) (*tipb.Executor, naiveExecutor) {
 	key, descendingMask, rowCount := g.generateList(1+g.IntN(2)), g.IntN(4), choose(g.Rand, 1, 3, 20, 1000)
 	// The columns decide among equal keys, for which only the comparison with TiKV knows the order.
+	// The handle alone suffices, and leaves TopN the other columns to retain in their stored form.
 	for index, kind := range g.schema {
+		if g.handleIndex >= 0 && index != g.handleIndex {
+			continue
+		}
 		column := naiveExpression{plan.NewColumnReference(index, kind.fieldType), func(row naiveRow) string { return row[index] }}
 		if kind == stringValues {
 			column = newNaiveCall("HexStrArg", kind, true, func(values []string) string { return hex.EncodeToString([]byte(values[0])) }, column)
@@ -156,7 +161,7 @@ func (g *planGenerator) generateAggregation() (*tipb.Executor, naiveExecutor) {
 	}
 	message := plan.NewAggregation(key.messages)
 	message.Tp = choose(g.Rand, tipb.ExecType_TypeAggregation, tipb.ExecType_TypeStreamAgg)
-	g.schema = nil
+	g.schema, g.handleIndex = nil, -1
 	for index, kind := range arguments.kinds {
 		function := choose(g.Rand, tipb.ExprType_Count, tipb.ExprType_First, tipb.ExprType_Min, tipb.ExprType_Max)
 		if kind.isNumeric() && g.IntN(2) == 0 {

@@ -78,6 +78,8 @@ type planGenerator struct {
 	*rand.Rand
 	// schema is the output of the executors generated so far.
 	schema []*valueType
+	// handleIndex is the index of the handle in schema, or -1.
+	handleIndex int
 }
 
 func newPlanGenerator(seed uint64) *planGenerator {

@@ -89,7 +89,8 @@ func (c *testCase) describeAnswer(response *wire.Response) string {
 	for _, executorSummary := range result.ExecutionSummaries {
 		summary += fmt.Sprint(" ", executorSummary.GetNumProducedRows())
 	}
-	if result.EncodeType == tipb.EncodeType_TypeDefault && !c.isUnordered && !volatilePattern.MatchString(c.family) && !transcendentalPattern.MatchString(c.family) {
+	if result.EncodeType == tipb.EncodeType_TypeDefault && !c.isUnordered && c.ignoredColumns == nil &&
+		!volatilePattern.MatchString(c.family) && !transcendentalPattern.MatchString(c.family) {
 		var datums []byte
 		for _, chunk := range result.Chunks {
 			datums = append(datums, chunk.RowsData...)
@@ -134,7 +135,9 @@ func (c *testCase) describeRows(result *tipb.SelectResponse) (lines []string) {
 	for _, row := range plantest.DecodeRows(result, schema) {
 		line := "row"
 		for index := range row {
-			line += " " + c.describeValue(c.schema[index], &row[index])
+			if !slices.Contains(c.ignoredColumns, index) {
+				line += " " + c.describeValue(c.schema[index], &row[index])
+			}
 		}
 		lines = append(lines, line)
 	}

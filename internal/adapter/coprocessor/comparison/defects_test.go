@@ -173,8 +173,8 @@ func (c *testCase) findTiKVDefect(prefix string) string {
 	return ""
 }
 
-// explainDifference returns why the answers may differ, or "".
-func (c *testCase) explainDifference(expected, actual string) string {
+// explainDifference returns why expected, which describes TiKV's response, may differ from actual, or "".
+func (c *testCase) explainDifference(response *wire.Response, expected, actual string) string {
 	if c.analysis.GetIdxReq().GetBucketSize() == 1 {
 		return "wrong: a histogram of one bucket loses rows"
 	}
@@ -191,7 +191,7 @@ func (c *testCase) explainDifference(expected, actual string) string {
 		if message.TopN != nil && slices.ContainsFunc(listExpressions(message), c.hasUnorderedStrings) {
 			return "undefined: invalid UTF-8 has no order under a case-insensitive collation"
 		}
-		if slices.ContainsFunc(message.Aggregation.GetAggFunc(), func(call *tipb.Expr) bool { return c.losesCarryInVariance(message, call) }) {
+		if c.differsOnlyInWrongVariances(message, response) {
 			return "wrong: a variance whose squares include a decimal product with a lost carry"
 		}
 		encodesDatums := c.dag.EncodeType == tipb.EncodeType_TypeDefault || len(message.Aggregation.GetGroupBy()) > 1
@@ -200,6 +200,18 @@ func (c *testCase) explainDifference(expected, actual string) string {
 		}
 	}
 	return c.findTiKVDefect("wrong")
+}
+
+// differsOnlyInWrongVariances reports whether TiKV's response equals kvbridge's without the variances that lose a carry.
+func (c *testCase) differsOnlyInWrongVariances(aggregation *tipb.Executor, response *wire.Response) bool {
+	masked, columnCount := *c, 0
+	for _, call := range aggregation.Aggregation.GetAggFunc() {
+		columnCount += max(map[tipb.ExprType]int{tipb.ExprType_Avg: 2, tipb.ExprType_VarPop: 3}[call.Tp], 1)
+		if c.losesCarryInVariance(aggregation, call) {
+			masked.ignoredColumns = append(masked.ignoredColumns, columnCount-1)
+		}
+	}
+	return masked.ignoredColumns != nil && masked.describeAnswer(response) == masked.describeAnswer(c.evaluateLocally())
 }
 
 // listAggregatedRows returns the values of expressions for the rows that reach the plan's last executor.

@@ -30,6 +30,8 @@ type testCase struct {
 	isUnordered bool
 	// isPlan is set if the request can read several rows through any executors.
 	isPlan bool
+	// ignoredColumns are the indexes of the output columns that are not compared.
+	ignoredColumns []int
 }
 
 // familyWeights has the families of cases other than one for each signature, and their relative case counts.

@@ -129,7 +129,7 @@ func (s *referenceServer) compareCase(t *testing.T, c *testCase) (expected, outc
 	}
 	if expected = c.describeAnswer(response); expected == actual {
 		return expected, outcomeEqual
-	} else if reason := c.explainDifference(expected, actual); reason != "" {
+	} else if reason := c.explainDifference(response, expected, actual); reason != "" {
 		return expected, reason
 	}
 	expectedLines, actualLines := strings.Split(expected, "\n"), strings.Split(actual, "\n")
