@@ -541,3 +541,44 @@ The same model found these by reading. Each has a test in `engine/stale_reader_t
 | A checkpoint, or a direct second pass, removed the Delete from the tables before the older Puts. A scan that had outlived its region saw them. | Such a removal is logged, and checkpoints remove the oldest record first. |
 | A scan of heads and spilled locks could continue one query from a cached page of another version. | Only single queries use cached pages. |
 | The change feed's lock scan outlived its region, and missed a lock that the next owner had committed. The resolved timestamp could pass an unsent change. | That scan fails when its range closes. |
+
+## The check of stored format 2
+
+A model that wrote none of the product ran this check. Each run had virtual machines of its own and a new seed, and ran once. FoundationDB was 7.4.11, built from source, with Redwood.
+
+### Witnesses, restore and upgrade on ebaa52d
+
+`fault-suite --rate 300 --rows 100000 --replica-reads --faults witness-and-adapter,crash,combine --fault-duration 4m`, on 8 cores:
+
+| Store | Seed | Faults | Commits | Recorded transactions | Failed | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| FoundationDB | 3154568843 | 22 | 72,927 | 18,854 | 0 | 0 |
+| Stand-in | 3930488961 | 22 | 72,783 | 24,816 | 0 | 0 |
+
+`TestRestoreOfABackupTakenUnderLoad` and the three tests of the upgrade from 4bdd5e7 passed.
+
+**The suite exercises the witnesses only in part.** Its adapters run with `--lock-witnesses auto`, and on one machine the store is often as fast as the witnesses. In the last 5 s sample of each run,
+`kvbridge_scheduler_early_answers_total` rose by only 31 and 34 over all three adapters. The separate machines therefore ran with `always`.
+
+### Separate machines on fb2f49b
+
+Three machines each for logs, storage, placement and adapters had 2 cores, the clients' had 5, and FoundationDB's three stateless processes shared one of 3. FoundationDB kept three copies, and ran with
+`--knob-disable-posix-kernel-aio 1`, so that its writes pass through the page cache, which a power loss discards. `freight` ran at 500 a second on 200,000 rows, with garbage collection and a split and a move every second,
+beside two runs of `check-history --workers 2`, one with `--replica-reads`.
+
+| Second | Fault |
+|---|---|
+| 20, 45, 63 | An adapter, and then two placement members in turn, cut off for 8 to 10 s |
+| 83, 100, 118, 203 | Power loss of an adapter, a placement member, a log machine and a storage machine, for 5 s each |
+| 148, 170 | A storage machine and a log machine cut off. `long-locks` held its locks through all faults so far. |
+| 255, 293, 316 | Power loss of an adapter and a witness together. The witness returns with its own, an empty and an old disk. |
+| 273, 475 | An adapter and a witness cut off together, and frozen together |
+| 340, 385, 430 | Power loss of every server. One witness returns with its own, an old and an empty disk. |
+| 498 | The wall clocks of all placement members and one adapter step 60 s forward, and back after 10 s |
+
+| Store | Seeds: two loads, two histories | Recorded transactions | Failed | Violations |
+|---|---|--:|--:|--:|
+| FoundationDB | 1719566492, 1609028361, 2719999630, 1936078141 | 36,353 | 0 | 0 |
+| Stand-in | 3002257038, 823018789, 2975996642, 2881728681 | 57,468 | 0 | 0 |
+
+The ledger and `kvbridge check` had no finding. On FoundationDB the witnesses answered 46,812 locks before the store in the first 80 s.
