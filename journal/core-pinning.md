@@ -17,6 +17,8 @@
 
 Fewer threads are cheaper, because fewer cache lines change core. At 19,000 to 20,000 a second an adapter transaction cost 0.35 ms with five threads, 0.34 with four, 0.32 with three, and 0.27 with two in each of four adapters, which left too little headroom.
 
+With the commit log, 4, 1 and 3 cores give a higher closed-loop rate, but fell seconds behind in one run of six. The default is unchanged; see [stand-in-rate.md](stand-in-rate.md).
+
 The baseline is pinned too, with the best division found for it; see [baseline.md](baseline.md).
 
 **Transparent huge pages, second attempt.** They lower a miss in a 512 MB table from 385 to 271 ns. With 10 GB of the processes' memory collapsed into huge pages, the adapters went from 0.319 and 0.320 to 0.308 and 0.302 ms, and the front ends from 0.563 to 0.53 ms, in runs whose p99 the collapsing itself spoiled. That does not pay for code that advises the Go runtime's mappings. Setting the kernel's mode to `always` should give the same 4%, and was not measured.

@@ -41,3 +41,41 @@ The variants were interleaved. A time limit ended the series in its third round,
 | The last two together | 3 2 3 | 317, 236 | 0.355, 0.371 | 21,214, 18,411 | 0.1, 3.5 |
 
 None restores the release's p99. The guess behind the last three rows was that the overlay lengthens the collector's mark phase. They save 1 to 4% of the adapters' CPU, which is about the spread between runs, and cost memory. No code was changed; the packing is `experiments/packed-overlay.patch`.
+
+## Three versions
+
+The first version (`bench/BASELINE`), 4bdd5e7 and 9d2ace5 alternated for three rounds, under the load generator of 9d2ace5. Each run opened a copy of that version's import of 5 million rows, without garbage collection:
+
+```sh
+run_load --phase run --sessions 64 --warm-up 1s --duration 4s    # not measured
+run_load --phase run --sessions 256 --warm-up 1s --duration 5s
+run_load --phase run --rate RATE --warm-up 2s --duration 30s     # twice
+```
+
+No run had an error or a violation. The closed loop, with 256 sessions on each of two front ends:
+
+| Servers | `CORE_PLAN` | Transactions a second | p99 ms | Server CPU ms | Steal % |
+|---|---|---|---|---|---|
+| First version | 4 3 5 | 5,367, 7,111, 8,956 | 212, 324, 212 | 2.00, 2.11, 1.75 | 24.7, 0.1, 0.0 |
+| 4bdd5e7 | 3 2 3 | 19,296, 24,929, 24,954 | 74, 49, 51 | 0.61, 0.53, 0.53 | 8.4, 0.0, 0.0 |
+| 9d2ace5 | 3 2 3 | 17,552, 18,694, 16,890 | 96, 100, 97 | 0.71, 0.66, 0.73 | 0.9, 0.1, 2.3 |
+| 9d2ace5 | 4 1 3 | 17,876, 21,275, 22,167 | 88, 82, 79 | 0.78, 0.68, 0.65 | 2.7, 0.1, 0.0 |
+| First version | none | 5,375, 5,569, 6,014 | 652, 171, 223 | 2.82, 2.81, 2.62 | 0.4, 0.1, 0.1 |
+| 4bdd5e7 | none | 18,824, 20,863, 20,419 | 66, 59, 59 | 0.76, 0.70, 0.71 | 0.3, 0.1, 0.1 |
+| 9d2ace5 | none | 17,029, 17,715, 17,543 | 80, 79, 77 | 0.86, 0.85, 0.84 | 1.0, 0.2, 0.7 |
+
+`RATE` rose after a run with a p99 of 50 ms or less and fell after any other, across the rounds. 9d2ace5 with `3 2 3` ran only at each round's first rate of `4 1 3`. All runs, in order:
+
+| Servers | `CORE_PLAN` | Thousands a second | p99 ms | Server CPU ms | Steal % |
+|---|---|---|---|---|---|
+| First version | 4 3 5 | 4.2, 3.6, 3.0, 3.3, 3.6, 3.9 | 151, 89, 28, 28, 26, 29 | 2.66, 3.04, 4.05, 3.60, 3.47, 3.41 | 22.5, 18.6, then at most 0.2 |
+| 4bdd5e7 | 3 2 3 | 15, 13, 14, 15, 16, 17 | 66, 45, 26, 25, 28, 28 | 0.70, 0.83, 0.82, 0.76, 0.73, 0.70 | 13.3, 8.9, then at most 0.1 |
+| 9d2ace5 | 3 2 3 | 14, 10, 12 | 54, 29, 38 | 0.87, 1.11, 0.98 | at most 0.5 |
+| 9d2ace5 | 4 1 3 | 14, 12, 10, 11, 12, 13 | 4,358, 53, 27, 26, 29, 32 | 1.02, 1.02, 1.17, 1.08, 1.03, 0.96 | 3.8, 4.4, then at most 0.6 |
+| First version | none | 4.2, 4.8, 4.5, 4.2, 3.9, 3.6 | 37, 554, 155, 226, 57, 34 | 3.72, 3.30, 3.50, 3.66, 3.92, 4.04 | at most 0.3 |
+| 4bdd5e7 | none | 15, 17, 19, 21, 20, 19 | 37, 40, 48, 113, 479, 330 | 0.94, 0.83, 0.76, 0.69, 0.71, 0.73 | at most 0.2; the last two 1.5 |
+| 9d2ace5 | none | 13.5, 15.5, 14.5, 13.5, 14.5, 13.5 | 46, 75, 57, 33, 51, 34 | 1.06, 0.93, 1.02, 1.06, 1.01, 1.05 | 1.6, 1.4, then at most 0.4 |
+
+- **Without pinning, 9d2ace5 holds 50 ms at 13,500 a second.** That is 3.2 to 3.8 times the first version's 3,600 to 4,200, and 0.7 to 0.8 times 4bdd5e7's 17,000 to 19,000. The targets of 30,000 a second, 0.4 ms of CPU and four times the first version were all missed.
+- **The pinned search found no limit.** Carrying the rate across rounds was a mistake: steal time in the first round lowered it, and the remaining steps were too small to recover. Those rows are lower bounds. The pinned closed loop's median is 2.5 times the first version's, or 3.0 times with `4 1 3`.
+- **The default plan stays `3 2 3`.** `4 1 3` had the higher closed-loop rate in every round, but once committed only 12,150 of 14,000 a second. A storage node with one core is the suspected cause; it was not traced.
