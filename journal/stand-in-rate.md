@@ -79,3 +79,64 @@ No run had an error or a violation. The closed loop, with 256 sessions on each o
 - **Without pinning, 9d2ace5 holds 50 ms at 13,500 a second.** That is 3.2 to 3.8 times the first version's 3,600 to 4,200, and 0.7 to 0.8 times 4bdd5e7's 17,000 to 19,000. The targets of 30,000 a second, 0.4 ms of CPU and four times the first version were all missed.
 - **The pinned search found no limit.** Carrying the rate across rounds was a mistake: steal time in the first round lowered it, and the remaining steps were too small to recover. Those rows are lower bounds. The pinned closed loop's median is 2.5 times the first version's, or 3.0 times with `4 1 3`.
 - **The default plan stays `3 2 3`.** `4 1 3` had the higher closed-loop rate in every round, but once committed only 12,150 of 14,000 a second. A storage node with one core is the suspected cause; it was not traced.
+
+## Lock queues under faults
+
+Commit fb2f49b and 4bdd5e7, each under its own fault suite, repeated [the scenarios that failed on e7d9c69](fault-testing.md#the-failures). Each ran once, alone, on the stand-in:
+
+```sh
+test/hot-account.sh kvbridge --data-dir hot --seed 1773523915
+bench/build-with-commit-delay.sh delayed 5
+test/hot-account.sh ./delayed --data-dir delayed-hot --seed 1773523915
+suite="kvbridge fault-suite --rate 500 --rows 200000 --faults kill/adapter --fault-hold 1500ms"
+$suite --data-dir normal --workload freight,hot-row --waiters 2000 --wake-up-mode normal --fault-duration 25s --seed 1322136513
+$suite --data-dir large --workload freight,large-transaction --fault-gap 500ms --fault-duration 30s --seed 3833802889
+$suite --data-dir storm --workload freight,lock-storm --fault-duration 25s --seed 1478327184
+```
+
+| Scenario | fb2f49b | Suite's seconds | Steal % | 4bdd5e7 | Suite's seconds | Steal % |
+|---|---|---|---|---|---|---|
+| Hot account | Passed | 53 | 0.0 | Passed | 51 | 0.0 |
+| The same, 5 ms added to each commit | Passed | 67 | 0.1 | **Failed, status 1** | 122 | 3.1 |
+| 2,000 normal waiters | Passed | 57 | 15.5 | Passed | 47 | 22.0 |
+| 200 MB transaction | Passed, 11 kills | 39 | 23.7 | Passed, 12 kills | 37 | 14.6 |
+| Lock storm | Passed | 62 | 35.6 | Passed | 41 | 21.4 |
+
+The other runs had three kills. None of the ten had a failed transaction or a violation. A faulty output filter discarded the hand-over rates, the longest waits, and the name of the check that 4bdd5e7 failed. The runs were not repeated.
+
+### The ways of answering a lock
+
+On the same machine and commit. Steal time was not recorded here, and the first round was slower in every way.
+
+```sh
+STEPS="freight hot-account" STEP_SECONDS=5 bench/lock-witnesses.sh standin
+STEPS=failover ROUNDS=1 bench/lock-witnesses.sh standin
+```
+
+| Way | Hand-overs a second, 20 waiters | `bill`'s p50 at 2,000 a second, ms | `freight`'s p99 there, ms | Server CPU there, ms | p99 with three adapter kills, ms |
+|---|---|---|---|---|---|
+| Store | 84, 135, 147 | 28, 20, 13 | 48, 31, 19 | 2.59, 2.71, 2.83 | 1,537 |
+| Witnesses | 86, 156, 113 | 87, 13, 13 | 316, 21, 21 | 2.39, 3.01, 3.12 | 1,511 |
+| `auto` | 90, 154, 144 | 52, 13, 14 | 457, 21, 21 | 2.46, 3.09, 3.11 | 1,596 |
+| Before any sync | 126, 176, 169 | 15, 7, 9 | 36, 12, 23 | 2.72, 2.86, 2.96 | 1,517 |
+
+No run had a failed transaction or a violation. Witnesses show no gain over the stand-in's own commit.
+
+### 2,000 waiters beside `freight`
+
+On the same machine, with `CORE_PLAN="3 2 3"` and 5 million rows. Only two pairs ran:
+
+```sh
+run_load --phase run --rate 12000 --duration 20s --workload freight,hot-account
+```
+
+| Servers | Hand-overs a second | Longest transaction on the account, s | `freight` a second | Its p99, ms | Steal % |
+|---|---|---|---|---|---|
+| 4bdd5e7 | 72 | 25.7 | 12,012 | 29 | 0.1 |
+| fb2f49b | 17 | 43.2 | 9,026 | 5,145 | 15.0 |
+| 4bdd5e7 | 41 | 36.4 | 11,965 | 279 | 7.4 |
+| fb2f49b | 48 | 46.3 | 11,952 | 213 | 8.4 |
+
+No run had an error or a violation. Only the second pair had similar steal time. It misses both targets: twice the release's hand-overs, and a p99 of 50 ms.
+
+A last run of `freight` alone on fb2f49b had 37 to 39% steal time. It committed 2,680 a second in the closed loop, and 7,194 of 17,000 offered.
