@@ -582,3 +582,46 @@ beside two runs of `check-history --workers 2`, one with `--replica-reads`.
 | Stand-in | 3002257038, 823018789, 2975996642, 2881728681 | 57,468 | 0 | 0 |
 
 The ledger and `kvbridge check` had no finding. On FoundationDB the witnesses answered 46,812 locks before the store in the first 80 s.
+
+### One machine on ea47b4a
+
+This commit has the same code as fb2f49b. No run had a failed transaction, a violation or a problem. [The docs](../docs/fault-testing.md#results) have the settings and times. Steal was at most 14%, except 45% in the stand-in's witness run.
+
+| Run | FoundationDB: seed | Faults | Commits | Recorded | Stand-in: seed | Faults | Commits | Recorded |
+|---|---|--:|--:|--:|---|--:|--:|--:|
+| Default suite | 4159336380 | 63 | 181,540 | 39,834 | 3370683639 | 55 | 165,355 | 65,650 |
+| Three storage nodes, `--faults log-leader,storage --range-reads coprocessor` | | | | | 2270381703 | 16 | 58,640 | 39,262 |
+| Witnesses and long locks | 2487880111 | 29 | 90,104 | 43,913 | 2313759594 | 27 | 91,033 | 20,520 |
+| 200 MB, optimistic | 415634926 | 11 | 15,661 | 3,451 | 4222104520 | 12 | 9,856 | 3,310 |
+| 200 MB, pessimistic | 823101979 | 12 | 17,359 | 4,629 | 507732299 | 13 | 10,075 | 4,879 |
+| 200 MB, pipelined | 259506312 | 11 | 25,608 | 12,848 | 3153460640 | 13 | 9,929 | 4,950 |
+| Hot account | 1616600301 | 3 | 17,458 | 9,646 | 1326676036 | 3 | 17,375 | 10,799 |
+| Lock storm | 1717131491 | 3 | 64,655 | 7,824 | 2390505348 | 3 | 43,202 | 7,472 |
+
+`TestRunningCluster` replayed 405,253 commands on FoundationDB (first seed 1194458287, 26 abandoned sections) and 1,003,762 on the stand-in (1117838429, 52) without a mismatch. The simulation passed 400 seeds from 474540199.
+
+### Tests that failed
+
+| Test | Evidence | Cause |
+|---|---|---|
+| `TestRestoreByADisasterRecoverySwitch` | `fdbdr switch` exited with `Backup error`. Of six further runs with its trace log on, one failed, with `DBA_TagNotPresentInStatus` for `dr_backup`. | A race in the test, **not fixed by this check**. `listsRecoveryAgents` looks for substrings, which can appear before the source's status lists the tag. FoundationDB refuses before it changes anything. |
+| Four of the 12 tests in `test/identity` | `address already in use`, on ports 16500 to 30510 | That machine's ephemeral ports were 16384 to 32767, and `reserveAnyPorts` assumes Linux's default. In one run with the default range, on another machine, all 12 passed. |
+| `TestShortFaultSuite`, `TestStatusNamesAnUnsafeAndAnUnavailableFoundationDB` | They run `go build`, and the machine had no modules. | They count as not run. |
+
+### Promises
+
+| Promise | Checked by | Result |
+|---|---|---|
+| Durability, exact reads, one final state, snapshot isolation, increasing timestamps, "not applied" | The history checker and `freight`'s ledger in every run | Held |
+| The model's answers | The replays; linearizability of each history | Held |
+| Splits, moves and single faults fail no transaction; fencing; garbage collection changes no read; empty and old disks | The suites; the separate machines | Held |
+| Any number of nodes can lose power; a clock step changes no answer | The separate machines | Held |
+| Locks are durable with one bad witness, and last minutes | The witness runs; the separate machines; the simulation | Held, for up to 290 s |
+| Follower reads and stale reads are exact | `--replica-reads` in the default suites and on the separate machines | Held |
+| A 200 MB commit is atomic | Three modes on each store | Held |
+| 2,000 waiters are served in order | The hot account | Held within the script's limits; at most 20 transactions overtook a waiter |
+| Expired locks stall nobody for long | The lock storms | `freight`'s p99 stayed under 2 s, but resolution took 75 s on FoundationDB |
+| A backup under load restores consistently; restored data is refused under its old identity | `test/foundationdb`, `test/identity` | Held. These check `freight`'s invariants and record no history. |
+| A rolling restart, upgrade or downgrade fails no transaction | `test/identity` with 4bdd5e7; `terminate` | Held |
+| Key filters, store errors, memory bounds, reply limits, TLS, redaction | 10 tests of `test/faults` and 24 of `test/operations` | Held |
+| Full disks; migration; equality with a running TiKV; the injected bugs; rates above 500 a second; 8 TB | Not run | |
