@@ -597,8 +597,12 @@ This commit has the same code as fb2f49b. No run had a failed transaction, a vio
 | 200 MB, pipelined | 259506312 | 11 | 25,608 | 12,848 | 3153460640 | 13 | 9,929 | 4,950 |
 | Hot account | 1616600301 | 3 | 17,458 | 9,646 | 1326676036 | 3 | 17,375 | 10,799 |
 | Lock storm | 1717131491 | 3 | 64,655 | 7,824 | 2390505348 | 3 | 43,202 | 7,472 |
+| Hot row, normal wake-up | 3579222293 | 3 | 17,040 | 6,387 | 2654963940 | 3 | 20,735 | 7,015 |
 
 `TestRunningCluster` replayed 405,253 commands on FoundationDB (first seed 1194458287, 26 abandoned sections) and 1,003,762 on the stand-in (1117838429, 52) without a mismatch. The simulation passed 400 seeds from 474540199.
+
+The upgrade test records no history and uses only the stand-in. So a cluster of 4bdd5e7 on each store was also restarted node by node with the new binary under `freight` and `check-history`, raised to format 2, and had each adapter killed.
+Nothing failed. The seeds of the load and the history were 176755993 and 1298809774 on FoundationDB, and 150186275 and 3010410471 on the stand-in.
 
 ### Tests that failed
 
