@@ -103,6 +103,26 @@ A noisy 8-core machine, 500,000 rows, 256 sessions in a closed loop, three alter
 
 The code halves storage's CPU and bytes. The layout saves about a tenth of the bytes, and no rate that this noise lets through. The scan cache lowers the store reads of a transaction from 0.59-0.71 to 0.37-0.40.
 
+## The tail is the disk
+
+A third, faster machine. At 8,000 a second a second's p99 was 24 to 40 ms until the first checkpoints, and then 33 to 90 ms, with or without garbage collection. Store commits and witness syncs both slowed down, and they share only the disk. It takes 50,000 to 76,000 writes a second, and each sync waits behind storage's pages.
+
+The earlier guesses, CPU and reads that wait for a storage process, were wrong for this machine. Each row is one run after a restart of FoundationDB:
+
+| FoundationDB's knobs | Garbage collection | Committed of 8,000 | p99, ms | A commit's p99, at most, ms | A witness's | Disk writes a second; their wait, ms |
+|---|---|--:|--:|--:|--:|---|
+| Shipped: 64 disk requests in flight | no, 15 s | 8,033 | 103 | 51 | 32 | 53,000; 1.5 |
+| `max_outstanding` 4 | no, 15 s | 8,005 | 43 | 13 | 4 | 50,000; 0.2 |
+| The same, storage commit every 0.5 s | no, 15 s | 6,436 | 4,067 | 410 | 8 | 48,000; 0.2 |
+| Storage commit every 25 ms | no, 15 s | 8,040 | 97 | 26 | 16 | 64,000; 1.0 |
+| `max_outstanding` 10 | yes, 40 s | 5,553 | 16,065 | 819 | 8 | 60,000; 0.3 |
+| The same, a cleanup window of 1 GiB, updated pages stay cached | yes, 40 s | 7,570 | 2,564 | 102 | 16 | 44,000; 0.7 |
+| Only that window and cache | yes, 40 s | 7,979 | 100 | 51 | 32 | 76,000; 1.3 |
+
+A short queue shows the cause, and is no fix: storage falls behind, and a read that misses the cache waits behind all of a commit's writes (p99.9 above 400 ms in the second row). No knob was kept. A disk of their own for logs and witnesses removes the sharing, and this machine has one disk.
+
+Fewer page writes need another design. A sweep lasts about 15 s, in which few of a million shipments share a page, so each updated row costs one on each copy. Rows would have to stay in sorted runs that are merged later, as in TiKV's RocksDB, which writes 11 KB a transaction against 24 to 44. FoundationDB's own RocksDB engine [saved a quarter of the bytes](foundationdb-configuration.md); it was not run on this machine.
+
 ## On the stand-in
 
 Three alternated closed-loop runs with 1 million rows gave a median of 14,520 a second, against 14,855 for 4bdd5e7 and 14,174 without witnesses. The ranges overlap, and the median CPU is 7% higher.
@@ -116,4 +136,4 @@ On a faster machine, pinned, with 5 million rows and 20,000 a second offered, on
 | `--commit-log-mib 0` | 19,971 | 97 | 0.626 | 5.5 |
 | `--lock-witnesses never` | 20,064 | 106 | 0.624 | 1.5 |
 
-An earlier series had 28 to 43% steal time and committed 4,720 to 12,826 in no useful order. So a worse p99 at the stand-in's peak is likely, and not shown. No default was changed.
+An earlier series had 28 to 43% steal time and committed 4,720 to 12,826 in no useful order. [Later runs](stand-in-rate.md) confirmed the worse p99 at the stand-in's peak.
