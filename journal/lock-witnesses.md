@@ -114,3 +114,19 @@ The adapter now remembers that a holder's lock has no record, and concurrent che
 | Stand-in, normal waiters | 5 cores with 28 to 43% steal time | | **1,721 failed transactions** |
 
 The added 5 ms costs about 1.5 ms a hand-over, so the store is no longer what limits this queue: 20 waiters get 75 to 107 hand-overs a second, and 2,000 about 45. That gap was not traced. Whether witnesses make the stand-in slower than 4bdd5e7 is undecided; the one pair above was unevenly disturbed.
+
+## Both releases on a quiet machine
+
+FoundationDB with two copies, `9d2ace5` alternating with 4bdd5e7, and the seeds of [the failed runs](fault-testing.md#the-failures). One run each. No transaction failed, and no run had a violation.
+
+| Run | With witnesses | 4bdd5e7 |
+|---|---|---|
+| `test/hot-account.sh`: hand-overs a second; longest wait | 105; 19.8 s | 58; 33.5 s |
+| The same with 5 ms added to each commit | 57; 34.5 s | 22; **90.8 s**, and two searches of its history checker timed out |
+| 2,000 normal waiters | 162; 19.8 s | 139; 21.4 s |
+| 200 MB transaction, 12 kills | passed | passed |
+| Lock storm, 3 kills: resolution | 62 s | 60 s |
+
+`bill`'s median at 500 a second was 9.3 against 17.4 ms in the first pair, and 15.4 against 39.8 in the second. On three copies at 3,000 a second it was 0.51, 0.68 and 0.71 of 4bdd5e7's.
+
+So the factor of two is reached only on a slower store. One store commit stays in each cycle, with the client's timestamps and round trips, and on one machine a witness's sync [waits behind the same page writes](commit-log.md#the-tail-is-the-disk) as a commit. At 8,000 a second its median is up to 2 ms against 3 to 6, so `auto` leaves most locks to the store.

@@ -91,3 +91,8 @@ A new adapter that is the first ever to register under that release's placement 
 
 At 12,000 a second the three nodes committed 4,527 and failed 7 transactions. They could not reach the PD double by a name that only `/etc/hosts` had, so they were given addresses.
 The hot account's run without witnesses had one gap of 3.6 s between commits, which was not traced.
+
+## Not measured
+
+A run of 30 minutes on 300 million rows was started on a later build, and its output was lost before it was read. It counts for nothing.
+100,000 regions, and five minutes of twice the capacity, have no figure on FoundationDB.
