@@ -78,8 +78,8 @@ func TestLeaseEndsBeforeTheFenceIsRevoked(t *testing.T) {
 		c.WaitUntil(leaseDuration+time.Millisecond, "the lease ends", func() bool { return !owner.IsReady() })
 		select {
 		case <-revocation.Reached():
-			t.Fatal("the revocation was sent while the lease was valid")
-		case <-time.After(leaseDuration / 16):
+			t.Fatal("the revocation was sent within the lease or its margin of 12.5%")
+		case <-time.After(leaseDuration/8 - 2*time.Millisecond):
 		}
 		<-revocation.Reached()
 		require.NoError(t, revocation.ReleaseCommit())
