@@ -2,6 +2,7 @@ package foundationdb
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -56,11 +57,20 @@ func (s *privateServer) startProcess(t *testing.T, address, dataDirectory string
 }
 
 // listsRecoveryAgents reports whether the agents of both directions have published
-// their status, which they do every 30 s and a switch requires.
-func (s *privateServer) listsRecoveryAgents() bool {
+// their status, which they do every 30 s and a switch requires. The source must also list the tag.
+func (s *privateServer) listsRecoveryAgents(isSource bool) bool {
 	output, _ := exec.Command("fdbcli", "-C", s.clusterFile, "--timeout", "10", "--exec", "status json").Output()
-	status := string(output)
-	return strings.Contains(status, `"dr_backup"`) && strings.Contains(status, `"dr_backup_dest"`) && strings.Contains(status, `"mutation_stream_id"`)
+	var status struct {
+		Cluster struct {
+			Layers struct {
+				Source      struct{ Tags map[string]any } `json:"dr_backup"`
+				Destination map[string]any                `json:"dr_backup_dest"`
+			}
+		}
+	}
+	layers := &status.Cluster.Layers
+	return json.Unmarshal(output, &status) == nil && layers.Destination != nil && (!isSource || len(layers.Source.Tags) > 0) &&
+		strings.Contains(string(output), `"dr_backup"`) && strings.Contains(string(output), `"mutation_stream_id"`)
 }
 
 func runProgram(t *testing.T, program string, arguments ...string) string {
