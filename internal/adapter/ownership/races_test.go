@@ -73,6 +73,8 @@ func TestLeaseRunsFromBeforeItsHeartbeatWasSent(t *testing.T) {
 func TestLeaseEndsBeforeTheFenceIsRevoked(t *testing.T) {
 	runWithThreeAdapters(t, func(t *testing.T, c *cluster, owner, _ *ownershiptest.Adapter) {
 		time.Sleep(time.Second)
+		// A renewal that lands without its reply would delay the revocation by itself.
+		synctest.Wait()
 		owner.DB.CutOff()
 		revocation := c.RouterDB.HoldCommit(matchChange, faultkv.BeforeStore)
 		c.WaitUntil(leaseDuration+time.Millisecond, "the lease ends", func() bool { return !owner.IsReady() })
