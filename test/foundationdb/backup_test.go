@@ -237,7 +237,8 @@ func TestRestoreByADisasterRecoverySwitch(t *testing.T) {
 	f.takeBackup()
 	require.Eventually(t, func() bool {
 		output, _ := exec.Command("fdbdr", "status", "-s", f.source.clusterFile, "-d", standby.clusterFile).Output()
-		return strings.Contains(string(output), "is a complete copy") && f.source.listsRecoveryAgents(true) && standby.listsRecoveryAgents(false)
+		return strings.Contains(string(output), "is a complete copy") &&
+			f.source.listsRecoveryAgents() && f.source.listsRecoveryTag() && standby.listsRecoveryAgents()
 	}, backupTimeout, time.Second)
 	putProbe(t, f.original, "new")
 	config := f.selectTarget(standby, connect.DefaultKeyPrefix)

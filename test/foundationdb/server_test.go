@@ -56,21 +56,28 @@ func (s *privateServer) startProcess(t *testing.T, address, dataDirectory string
 		"--cluster-file", s.clusterFile, "--public-address", address, "--datadir", dataDirectory, "--logdir", t.TempDir())...)
 }
 
-// listsRecoveryAgents reports whether the agents of both directions have published
-// their status, which they do every 30 s and a switch requires. The source must also list the tag.
-func (s *privateServer) listsRecoveryAgents(isSource bool) bool {
+func (s *privateServer) readStatus() []byte {
 	output, _ := exec.Command("fdbcli", "-C", s.clusterFile, "--timeout", "10", "--exec", "status json").Output()
+	return output
+}
+
+// listsRecoveryAgents reports whether the agents of both directions have published
+// their status, which they do every 30 s and a switch requires.
+func (s *privateServer) listsRecoveryAgents() bool {
+	status := string(s.readStatus())
+	return strings.Contains(status, `"dr_backup"`) && strings.Contains(status, `"dr_backup_dest"`) && strings.Contains(status, `"mutation_stream_id"`)
+}
+
+// listsRecoveryTag reports whether the status has the copy's tag, which a switch requires of its source.
+func (s *privateServer) listsRecoveryTag() bool {
 	var status struct {
 		Cluster struct {
 			Layers struct {
-				Source      struct{ Tags map[string]any } `json:"dr_backup"`
-				Destination map[string]any                `json:"dr_backup_dest"`
+				Source struct{ Tags map[string]any } `json:"dr_backup"`
 			}
 		}
 	}
-	layers := &status.Cluster.Layers
-	return json.Unmarshal(output, &status) == nil && layers.Destination != nil && (!isSource || len(layers.Source.Tags) > 0) &&
-		strings.Contains(string(output), `"dr_backup"`) && strings.Contains(string(output), `"mutation_stream_id"`)
+	return json.Unmarshal(s.readStatus(), &status) == nil && len(status.Cluster.Layers.Source.Tags) > 0
 }
 
 func runProgram(t *testing.T, program string, arguments ...string) string {
