@@ -123,6 +123,14 @@ A short queue shows the cause, and is no fix: storage falls behind, and a read t
 
 Fewer page writes need another design. A sweep lasts about 15 s, in which few of a million shipments share a page, so each updated row costs one on each copy. Rows would have to stay in sorted runs that are merged later, as in TiKV's RocksDB, which writes 11 KB a transaction against 24 to 44. FoundationDB's own RocksDB engine [saved a quarter of the bytes](foundationdb-configuration.md); it was not run on this machine.
 
+Every probe of the search in [the docs](../docs/performance.md#beside-tikv), in order, as thousands a second and the p99 in ms. Each lasted 8 s:
+
+| Servers | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| 9d2ace5 | 6: 48, 7: 33, 9: 52, 8: 81 | 6: 45, 7: 114 | 6: 53, 5: 31 |
+| 4bdd5e7 | 4: 71, 3: 61, 1: 48, 2: 45 | 4: 62, 3: 70, 1: 45, 2: 35 | 4: 100, 3: 54, 1: 60 |
+| TiKV | 11: 40, 12: 42, 14: 126, 13: 182 | 11: 46, 12: 123 | 11: 76, 10: 74, 8: 40, 9: 40 |
+
 ## On the stand-in
 
 Three alternated closed-loop runs with 1 million rows gave a median of 14,520 a second, against 14,855 for 4bdd5e7 and 14,174 without witnesses. The ranges overlap, and the median CPU is 7% higher.

@@ -629,3 +629,9 @@ Nothing failed. The seeds of the load and the history were 176755993 and 1298809
 | A rolling restart, upgrade or downgrade fails no transaction | `test/identity` with 4bdd5e7; `terminate` | Held |
 | Key filters, store errors, memory bounds, reply limits, TLS, redaction | 10 tests of `test/faults` and 24 of `test/operations` | Held |
 | Full disks; migration; equality with a running TiKV; the injected bugs; rates above 500 a second; 8 TB | Not run | |
+
+## Two flaky tests
+
+`TestRestoreByADisasterRecoverySwitch` now also waits for the tag in the source's status.
+
+`TestLeaseEndsBeforeTheFenceIsRevoked` missed the injected bug "revocation has no margin" in 30 of 400 runs. The first guess was the failure detector's polling delay: requiring the whole margin instead of half still missed 21. The test cut the owner off in the virtual instant of a renewal. It now lets that renewal finish, and missed none of 400.
