@@ -38,6 +38,7 @@ A cache for range reads came almost free. The overlay holds every change since t
 | A third review | Two in [the archive](history-archive.md#what-failed) and one in [the witnesses](lock-witnesses.md). The checkpointer also exited silently after a commit that the store refused as invalid, and adoption ignored the log's bound. |
 | A fourth review | A batch get without a fixed timestamp could read between two steps of a write above 1 MiB, and a raw scan could straddle a write with an unknown outcome. Both are older than the log. |
 | The same | A read that overlapped a range deletion followed its old head past the cleared history table to a superseded version in the archive. It now repeats. A scan that has outlived a move cannot see the new owner's deletion, and is left as it is: TiKV's deletion drops files under running reads too. |
+| The preempting simulation, seed 518 | One adapter deleted an adopted log while another was between two parts of a record. The reader reported corruption, although nothing was lost. It now checks that the log still exists. |
 
 The wrong guess was that a clean simulation meant much for races of a few instructions: virtual time does not preempt a goroutine between two memory operations.
 

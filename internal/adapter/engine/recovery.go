@@ -100,7 +100,7 @@ func (e *Engine) readRevokedLog(log *revokedLog) error {
 		return err
 	}
 	var stored commitlog.Log
-	if err := stored.Update(e.readStore, header); err != nil {
+	if err := e.updateLogCopy(&stored, header); err != nil {
 		return err
 	}
 	if header.NeedsWitnesses {
@@ -110,6 +110,18 @@ func (e *Engine) readRevokedLog(log *revokedLog) error {
 		}
 	}
 	return log.setStreams(&stored)
+}
+
+// updateLogCopy reads each page at its own version, so the log's deletion can remove the
+// rest of a record. Only a log that still has its header is corrupt.
+func (e *Engine) updateLogCopy(stored *commitlog.Log, header commitlog.Header) error {
+	err := stored.Update(e.readStore, header)
+	if errors.Is(err, commitlog.ErrCorrupt) {
+		if _, isFound, headerErr := e.readHeader(header.Incarnation); !isFound {
+			return headerErr
+		}
+	}
+	return err
 }
 
 func (e *Engine) readHeader(incarnation uint64) (header commitlog.Header, isFound bool, err error) {
@@ -155,7 +167,7 @@ func (e *Engine) readRecoveredLog(log *revokedLog, stored *commitlog.Log) error 
 			return err
 		}
 	}
-	if err := stored.Update(e.readStore, header); err != nil {
+	if err := e.updateLogCopy(stored, header); err != nil {
 		return err
 	}
 	return log.setStreams(stored)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
@@ -117,4 +120,48 @@ func TestRangeDeletionCoversWitnessedLock(t *testing.T) {
 		time.Sleep(settlePeriod)
 		require.Zero(t, c.crash().getLockStartTS("row"))
 	})
+}
+
+// splitRecordStore ends a page of log records after its first part, and then calls afterPage.
+type splitRecordStore struct {
+	kv.DB
+	afterPage func()
+}
+
+func (s *splitRecordStore) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	results, err := s.DB.Read(ctx, version, queries)
+	if err == nil && len(queries) == 1 && queries[0].Begin[0] == 'w' && len(results[0].Pairs) > 1 {
+		results[0] = kv.Result{Pairs: results[0].Pairs[:1], More: true}
+		s.afterPage()
+	}
+	return results, err
+}
+
+func TestPartialRecordIsCorruptOnlyIfItsLogStillExists(t *testing.T) {
+	for keepsHeader, expected := range map[bool]error{false: nil, true: commitlog.ErrCorrupt} {
+		runWithOwner(t, newSmallStore, func(t *testing.T, o *owner) {
+			keys := makeKeys(15)
+			require.NoError(t, o.Write(t.Context(), WriteOptions{Keys: keys}, func(w mvcc.Writer) error {
+				for _, key := range keys {
+					w.PutRecord(key, makePut(10, "value"))
+				}
+				return nil
+			}))
+			o.stop()
+			o.revoke()
+			store := &splitRecordStore{DB: o.store}
+			reader := startUnloadedOwner(t, store, newTestConfig())
+			store.afterPage = func() {
+				o.changeFence(func(tx *kv.Transaction) {
+					if tx.ClearRange(kv.PrefixRange([]byte{'w'})); !keepsHeader {
+						tx.Clear(commitlog.HeaderKey(o.lease.incarnation))
+					}
+				})
+				reader.engine.versions.latest.Raise(o.getReadVersion())
+			}
+			_, err := reader.engine.CollectRevokedLogs()
+			require.ErrorIs(t, err, expected)
+			require.Empty(t, reader.listStoredKeys('w'))
+		})
+	}
 }
