@@ -23,9 +23,11 @@ const FlagName = "config"
 const (
 	maxFileBytes  = 64 << 10
 	securityTable = "security"
+	// allowedNamesSetting is a list whose elements can contain commas.
+	allowedNamesSetting = "cert-allowed-cn"
 )
 
-var securitySettings = []string{"ca-path", "cert-path", "key-path", "cert-allowed-cn", "insecure"}
+var securitySettings = []string{"ca-path", "cert-path", "key-path", allowedNamesSetting, "insecure"}
 
 // Apply sets each flag that the file at path names and the command line has not
 // set. The error names every unknown or invalid setting, except that one of
@@ -89,11 +91,14 @@ func applySetting(name string, value any, flags *pflag.FlagSet) error {
 		return fmt.Errorf("unknown setting %q: settings have the names of this command's flags", name)
 	}
 	texts, err := formatValue(value, flag)
-	if err == nil && !flag.Changed {
-		for _, text := range texts {
-			err = errors.Join(err, flag.Value.Set(text))
+	if err == nil && !flag.Changed && len(texts) > 0 {
+		if _, isArray := value.([]any); isArray {
+			// Set would split each element at its commas.
+			err = flag.Value.(pflag.SliceValue).Replace(texts)
+		} else {
+			err = flag.Value.Set(texts[0])
 		}
-		flag.Changed = len(texts) > 0
+		flag.Changed = true
 	}
 	if err != nil {
 		return fmt.Errorf("setting %q is invalid, expected %s: %w", name, describeType(flag), err)
@@ -101,8 +106,11 @@ func applySetting(name string, value any, flags *pflag.FlagSet) error {
 	return nil
 }
 
-// formatValue returns value as the arguments of one or more uses of flag.
+// formatValue returns the elements of an array for a list flag, or else value as the one argument of flag.
 func formatValue(value any, flag *pflag.Flag) (texts []string, err error) {
+	if text, _ := value.(string); flag.Name == allowedNamesSetting && (value == "" || strings.Contains(text, ",")) {
+		return nil, fmt.Errorf("the string %q can mean one name or a list of names", text)
+	}
 	elements, isArray := value.([]any)
 	if _, isList := flag.Value.(pflag.SliceValue); !isArray || !isList {
 		elements = []any{value}

@@ -70,6 +70,17 @@ func TestFlagsTakePrecedence(t *testing.T) {
 	require.Equal(t, "a:1", actual.listen)
 }
 
+func TestArrayElementsAreNotSplit(t *testing.T) {
+	actual, err := applyText(t, `cert-allowed-cn = ["billing, production", 'the "quoted" name', ""]`)
+	require.NoError(t, err)
+	require.Equal(t, []string{"billing, production", `the "quoted" name`, ""}, actual.allowedCommonNames)
+
+	actual, err = applyText(t, "pd = 'b:1,b:2'\ncert-allowed-cn = 'tidb'")
+	require.NoError(t, err)
+	require.Equal(t, []string{"b:1", "b:2"}, actual.addresses)
+	require.Equal(t, []string{"tidb"}, actual.allowedCommonNames)
+}
+
 func TestErrorNamesTheSetting(t *testing.T) {
 	for text, expected := range map[string]string{
 		`cache_mib = 1`:                            `unknown setting "cache_mib"`,
@@ -83,6 +94,8 @@ func TestErrorNamesTheSetting(t *testing.T) {
 		`listen = 20160`:                           `"listen" is invalid`,
 		`listen = ["a:1"]`:                         `"listen" is invalid`,
 		`pd = [["a:1"]]`:                           `"pd" is invalid`,
+		`cert-allowed-cn = "billing, production"`:  `"cert-allowed-cn" is invalid, expected an array`,
+		`cert-allowed-cn = ""`:                     `"cert-allowed-cn" is invalid, expected an array`,
 		`insecure = "maybe"`:                       `"insecure" is invalid`,
 		"\nlisten = a:1":                           `line 2 (last key "listen")`,
 		strings.Repeat("#", maxFileBytes+1):        "larger than",

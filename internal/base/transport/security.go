@@ -56,8 +56,9 @@ func (s Security) FormatFlags() []string {
 	if s.TLSEnabled() {
 		flags = append(flags, "--ca-path", s.CAPath, "--cert-path", s.CertPath, "--key-path", s.KeyPath)
 	}
-	if len(s.AllowedCommonNames) > 0 {
-		flags = append(flags, "--cert-allowed-cn", strings.Join(s.AllowedCommonNames, ","))
+	for _, name := range s.AllowedCommonNames {
+		// The flag's argument is a CSV record, and name can contain commas and quotes.
+		flags = append(flags, "--cert-allowed-cn", `"`+strings.ReplaceAll(name, `"`, `""`)+`"`)
 	}
 	if s.Insecure {
 		flags = append(flags, "--insecure")
