@@ -27,14 +27,14 @@ const (
 )
 
 // Configure sets client-go's process-wide TLS settings, and sends its log to
-// standard error, from logLevel up.
+// standard error, from logLevel up and without row keys.
 func Configure(security transport.Security, logLevel zapcore.Level) {
 	config.UpdateGlobal(func(global *config.Config) {
 		global.Security = config.NewSecurity(security.CAPath, security.CertPath, security.KeyPath, nil)
 	})
 	level := zap.NewAtomicLevelAt(logLevel)
 	core := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, level)
-	sampled := zapcore.NewSamplerWithOptions(core, time.Second, 3, 0)
+	sampled := zapcore.NewSamplerWithOptions(redactingCore{core}, time.Second, 3, 0)
 	log.ReplaceGlobals(zap.New(sampled), &log.ZapProperties{Core: sampled, Syncer: os.Stderr, Level: level})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
 
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
 	"github.com/parvane/kvbridge/internal/verify/workload/dataset"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
@@ -66,7 +67,7 @@ func (r *runner) repeatOperation(ctx context.Context, window *measure.Window, na
 			successCount++
 		} else if ctx.Err() == nil {
 			failureCount, lastError = failureCount+1, err
-			slog.Warn("periodic operation failed", "operation", name, "error", err.Error())
+			slog.Warn("periodic operation failed", "operation", name, "error", txnclient.RedactError(err))
 		}
 		select {
 		case <-ticker.C:
