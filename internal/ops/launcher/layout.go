@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -168,11 +167,10 @@ func (l layout) reservePorts() (net.Listener, error) {
 	return reservation, nil
 }
 
-// reserveAnyPorts sets l.BasePort to a free block below Linux's ephemeral ports.
+// reserveAnyPorts sets l.BasePort to a free block, if possible outside the ephemeral ports:
+// an outgoing connection can take one of those while its node is down.
 func (l *layout) reserveAnyPorts() (reservation net.Listener, err error) {
-	const firstPort, blockCount = 10000, 44
-	for _, block := range rand.Perm(blockCount) {
-		l.BasePort = firstPort + block*portBlockSize
+	for _, l.BasePort = range listBasePorts(readEphemeralPortRange()) {
 		if reservation, err = l.reservePorts(); err == nil {
 			break
 		}
