@@ -37,6 +37,9 @@ func ensureFormat(ctx context.Context, store kv.DB, prefix []byte, mustExist boo
 	// A node must be able to restart while the store throttles other requests.
 	options := kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}
 	_, err := kv.Transact(ctx, store, options, func(transaction *kv.Transaction) error {
+		if err := checkNotNested(ctx, transaction, prefix); err != nil {
+			return err
+		}
 		marker, found, err := transaction.Get(ctx, getFormatKey(prefix))
 		if err != nil {
 			return err
@@ -77,9 +80,9 @@ func checkMarker(marker []byte) error {
 	return nil
 }
 
-// checkUnused refuses a prefix that holds any key, and one that extends another
-// cluster's prefix, whose keys would interleave with its own.
-func checkUnused(ctx context.Context, transaction *kv.Transaction, prefix []byte) error {
+// checkNotNested refuses a prefix that extends another cluster's, whose keys would
+// interleave with its own. A restore can put a format marker under such a prefix.
+func checkNotNested(ctx context.Context, transaction *kv.Transaction, prefix []byte) error {
 	for length := range len(prefix) {
 		marker, _, err := transaction.Get(ctx, getFormatKey(prefix[:length]))
 		if err != nil {
@@ -89,6 +92,11 @@ func checkUnused(ctx context.Context, transaction *kv.Transaction, prefix []byte
 			return fmt.Errorf("%w (%q)", ErrNestedPrefix, prefix[:length])
 		}
 	}
+	return nil
+}
+
+// checkUnused refuses a prefix that holds any key.
+func checkUnused(ctx context.Context, transaction *kv.Transaction, prefix []byte) error {
 	pairs, err := transaction.GetRange(ctx, kv.PrefixRange(prefix), 1)
 	if err == nil && len(pairs) > 0 {
 		return ErrForeignData

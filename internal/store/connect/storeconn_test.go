@@ -140,3 +140,13 @@ func FuzzDecodeMarker(f *testing.F) {
 		}
 	})
 }
+
+func TestRestoredDataUnderANestedPrefixIsRefused(t *testing.T) {
+	store := &movableBackEnd{DB: memkv.New()}
+	setKey(t, store, "kb/F", "kvbridge format 2")
+	setKey(t, store, "kb/copy/F", "kvbridge format 2")
+	_, err := AttachLocated(t.Context(), store, "kb/copy/")
+	require.ErrorIs(t, err, ErrNestedPrefix)
+	_, err = AttachLocated(t.Context(), store, "kb/")
+	require.NoError(t, err)
+}
