@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/store/connect"
@@ -25,7 +26,7 @@ func init() {
 }
 
 // newStoreCommand returns a command that selects its store as `check` does, and needs no running node.
-func newStoreCommand(name, summary string, run func(context.Context, *connect.LocatedStore) error) *cobra.Command {
+func newStoreCommand(name, summary string, run func(context.Context, *connect.LocatedStore, transport.Security) error) *cobra.Command {
 	var options checkOptions
 	command := &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs,
@@ -42,7 +43,7 @@ func newStoreCommand(name, summary string, run func(context.Context, *connect.Lo
 				return err
 			}
 			defer store.Close()
-			return run(ctx, store)
+			return run(ctx, store, options.security)
 		},
 	}
 	command.Flags().StringVar(&options.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; selects its store")
@@ -51,7 +52,7 @@ func newStoreCommand(name, summary string, run func(context.Context, *connect.Lo
 	return command
 }
 
-func showIdentity(ctx context.Context, store *connect.LocatedStore) error {
+func showIdentity(ctx context.Context, store *connect.LocatedStore, _ transport.Security) error {
 	clusterID, err := coordinator.ReadClusterID(ctx, store)
 	if err != nil {
 		return err
@@ -64,17 +65,17 @@ func showIdentity(ctx context.Context, store *connect.LocatedStore) error {
 	return binding.CheckLocation(actual)
 }
 
-func resetIdentity(ctx context.Context, store *connect.LocatedStore) error {
-	if _, err := restore.ResetIdentity(ctx, store); err != nil {
+func resetIdentity(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {
+	if _, err := restore.ResetIdentity(ctx, store, security); err != nil {
 		return err
 	}
 	fmt.Println("Start the placement members with empty data directories, then the adapters, then the SQL layer.")
-	return showIdentity(ctx, store)
+	return showIdentity(ctx, store, security)
 }
 
-func confirmMove(ctx context.Context, store *connect.LocatedStore) error {
+func confirmMove(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {
 	if err := store.ConfirmMove(ctx); err != nil {
 		return err
 	}
-	return showIdentity(ctx, store)
+	return showIdentity(ctx, store, security)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/upgrade"
 	"github.com/parvane/kvbridge/internal/store/connect"
@@ -13,7 +14,7 @@ func init() {
 	rootCommand.AddCommand(newStoreCommand("upgrade-format", "Switch an upgraded cluster to this release's stored format; no downgrade is possible afterwards", upgradeFormat))
 }
 
-func upgradeFormat(ctx context.Context, store *connect.LocatedStore) error {
+func upgradeFormat(ctx context.Context, store *connect.LocatedStore, _ transport.Security) error {
 	if err := upgrade.RaiseFormat(ctx, store); err != nil {
 		return err
 	}

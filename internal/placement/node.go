@@ -106,6 +106,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		if err := waitForMajority(taskCtx, config, member); err != nil && taskCtx.Err() == nil {
 			return err
 		}
+		if err := waitForStoreVerification(taskCtx, config, member); err != nil && taskCtx.Err() == nil {
+			return err
+		}
 		return member.Elector.Run(taskCtx)
 	})
 	tasks.Go(func() error {

@@ -44,6 +44,14 @@ func loadWatermark(directory string) (saved watermark, err error) {
 	return saved, nil
 }
 
+func (w watermark) save(directory string) error {
+	encoded, err := json.Marshal(w)
+	if err != nil {
+		return err
+	}
+	return datadir.WriteFileAtomically(filepath.Join(directory, watermarkFileName), encoded)
+}
+
 func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64) error {
 	progress, err := election.ReadProgress(ctx, db)
 	if err == nil && w.ClusterID == clusterID && progress.Sequence < w.LeaseSequence {
@@ -65,10 +73,7 @@ func runWatermarkUpdates(ctx context.Context, directory string, member *coordina
 		if sequence <= savedSequence {
 			continue
 		}
-		encoded, err := json.Marshal(watermark{ClusterID: member.ClusterID, LeaseSequence: sequence})
-		if err == nil {
-			err = datadir.WriteFileAtomically(filepath.Join(directory, watermarkFileName), encoded)
-		}
+		err := watermark{ClusterID: member.ClusterID, LeaseSequence: sequence}.save(directory)
 		if err != nil && !wasFailing {
 			member.Logger.Warn("cannot save the store's watermark", "error", err)
 		}

@@ -11,29 +11,33 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// minIdleDuration exceeds the placement leader's lease.
-const minIdleDuration = 2 * time.Second
+const (
+	// minIdleDuration exceeds the placement leader's lease.
+	minIdleDuration = 2 * time.Second
+	// reconnectDuration is added on a store that admits nodes, which may be returning from an outage.
+	reconnectDuration = 3 * time.Second
+	probeInterval     = 100 * time.Millisecond
+)
 
 // ErrClusterRunning means that nodes write to the store.
 var ErrClusterRunning = errors.New("a cluster is running on this store; check --fdb-cluster-file, --log-addresses and --key-prefix, or stop its nodes")
 
 // ResetIdentity gives the data in store a new cluster ID, which it returns, and
-// removes every address of the cluster that wrote it. It contacts no node. If it
-// is interrupted, nodes refuse the store until it has been repeated.
-func ResetIdentity(ctx context.Context, store *connect.LocatedStore) (uint64, error) {
+// removes every address of the cluster that wrote it. It writes nothing if it finds
+// a running node. If it is interrupted, nodes refuse the store until it has been repeated.
+func ResetIdentity(ctx context.Context, store *connect.LocatedStore, security transport.Security) (uint64, error) {
 	catalog := topology.NewCatalog(store, nil)
-	heartbeats, err := waitForLeaseExpiry(ctx, store, catalog)
+	heartbeats, err := blockIdleStore(ctx, store, security, catalog)
 	if err != nil {
-		return 0, err
-	}
-	if err := store.BlockNodes(ctx, "a reset of the identity has not finished"); err != nil {
 		return 0, err
 	}
 	if err := retireAdapters(ctx, catalog, heartbeats); err != nil {
@@ -52,40 +56,88 @@ type renewals struct {
 	leaseSequence uint64
 }
 
-func readRenewals(ctx context.Context, db kv.DB) (renewals, error) {
-	heartbeats, err := topology.ReadHeartbeats(ctx, db)
-	if err != nil {
-		return renewals{}, err
+func readRenewals(ctx context.Context, transaction *kv.Transaction) (current renewals, err error) {
+	if current.heartbeats, err = topology.GetHeartbeats(ctx, transaction); err == nil {
+		current.leaseSequence, err = election.GetStoredSequence(ctx, transaction)
 	}
-	progress, err := election.ReadProgress(ctx, db)
-	return renewals{heartbeats: heartbeats, leaseSequence: progress.Sequence}, err
+	return current, err
 }
 
-// waitForLeaseExpiry returns the adapters' heartbeats once they have been
-// unchanged for every adapter's revocation delay, or ErrClusterRunning.
-func waitForLeaseExpiry(ctx context.Context, db kv.DB, catalog *topology.Catalog) (map[uint64][]byte, error) {
-	before, err := readRenewals(ctx, db)
+// blockIdleStore blocks the nodes and returns the adapters' last heartbeats, provided
+// that no node renews its lease before that commit. Otherwise it returns ErrClusterRunning.
+func blockIdleStore(ctx context.Context, store *connect.LocatedStore, security transport.Security, catalog *topology.Catalog) (map[uint64][]byte, error) {
+	var first renewals
+	err := record.Transact(ctx, store, func(transaction *kv.Transaction) (err error) {
+		first, err = readRenewals(ctx, transaction)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	view, err := catalog.Refresh(ctx)
+	checkIdle := func(transaction *kv.Transaction) error {
+		current, err := readRenewals(ctx, transaction)
+		if err == nil && (current.leaseSequence != first.leaseSequence || !maps.EqualFunc(current.heartbeats, first.heartbeats, bytes.Equal)) {
+			return ErrClusterRunning
+		}
+		return err
+	}
+	idleDuration, err := getLongestLease(ctx, catalog)
 	if err != nil {
 		return nil, err
 	}
-	delay := minIdleDuration
-	for _, adapter := range view.ListAdapters() {
-		if adapter.HoldsFence() {
-			delay = max(delay, adapter.RevocationDelay())
+	binding, actual, err := store.LoadBinding(ctx)
+	if err != nil {
+		return nil, err
+	}
+	admitsNodes := binding.CheckLocation(actual) == nil
+	if admitsNodes {
+		idleDuration += reconnectDuration
+	}
+	if err := commitProbes(ctx, store, idleDuration, checkIdle); err != nil {
+		return nil, err
+	}
+	if admitsNodes {
+		// Nodes that are partitioned from the store renew nothing.
+		if address, err := placement.FindRunningMember(ctx, store, security); err != nil {
+			return nil, err
+		} else if address != "" {
+			return nil, fmt.Errorf("the placement member at %s answers: %w", address, ErrClusterRunning)
 		}
 	}
-	if err := clock.Sleep(ctx, delay); err != nil {
-		return nil, err
+	return first.heartbeats, store.BlockNodesIf(ctx, "a reset of the identity has not finished", checkIdle)
+}
+
+// getLongestLease returns a duration after which every lease without a renewal has ended.
+func getLongestLease(ctx context.Context, catalog *topology.Catalog) (time.Duration, error) {
+	view, err := catalog.Refresh(ctx)
+	if err != nil {
+		return 0, err
 	}
-	after, err := readRenewals(ctx, db)
-	if err == nil && (after.leaseSequence != before.leaseSequence || !maps.EqualFunc(before.heartbeats, after.heartbeats, bytes.Equal)) {
-		err = ErrClusterRunning
+	duration := minIdleDuration
+	for _, adapter := range view.ListAdapters() {
+		if adapter.HoldsFence() {
+			duration = max(duration, adapter.RevocationDelay())
+		}
 	}
-	return before.heartbeats, err
+	return duration, nil
+}
+
+// commitProbes runs check in commits without mutations for duration. Only the intervals
+// between successful commits count, because no node can renew while commits stall.
+func commitProbes(ctx context.Context, db kv.DB, duration time.Duration, check func(*kv.Transaction) error) error {
+	for ; duration > 0; duration -= probeInterval {
+		err := record.Transact(ctx, db, func(transaction *kv.Transaction) error {
+			transaction.AddWriteConflict(kv.KeyRange([]byte("\xfeprobe")))
+			return check(transaction)
+		})
+		if err != nil {
+			return err
+		}
+		if err := clock.Sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func retireAdapters(ctx context.Context, catalog *topology.Catalog, heartbeats map[uint64][]byte) error {

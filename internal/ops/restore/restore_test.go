@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
@@ -62,7 +63,7 @@ func TestInterruptedResetKeepsNodesOutUntilItIsRepeated(t *testing.T) {
 			require.NoError(t, err)
 			connection.CutOffAfterCommits(commitCount)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			_, err = restore.ResetIdentity(ctx, located)
+			_, err = restore.ResetIdentity(ctx, located, transport.Security{})
 			cancel()
 			if err == nil {
 				require.Greater(t, commitCount, 3)
@@ -71,7 +72,7 @@ func TestInterruptedResetKeepsNodesOutUntilItIsRepeated(t *testing.T) {
 			if err := openAsNode(t.Context(), backEnd{store, "copy"}); err != nil {
 				require.ErrorIs(t, err, connect.ErrRestored)
 				connection.Reconnect()
-				_, err = restore.ResetIdentity(t.Context(), located)
+				_, err = restore.ResetIdentity(t.Context(), located, transport.Security{})
 				require.NoError(t, err)
 				require.NoError(t, openAsNode(t.Context(), backEnd{store, "copy"}))
 			}

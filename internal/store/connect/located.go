@@ -79,9 +79,14 @@ func (s *LocatedStore) updateBinding(ctx context.Context, modify func(*kv.Transa
 
 // BlockNodes stops every node that uses the data, and refuses new ones until ResetBinding.
 func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
+	return s.BlockNodesIf(ctx, reason, func(*kv.Transaction) error { return nil })
+}
+
+// BlockNodesIf is BlockNodes in a transaction that check can refuse.
+func (s *LocatedStore) BlockNodesIf(ctx context.Context, reason string, check func(*kv.Transaction) error) error {
 	return s.updateBinding(ctx, func(transaction *kv.Transaction, binding *Binding, _ Location) error {
 		blockNodes(transaction, binding, reason)
-		return nil
+		return check(transaction)
 	})
 }
 
@@ -92,7 +97,10 @@ func blockNodes(transaction *kv.Transaction, binding *Binding, reason string) {
 
 // ResetBinding admits nodes at the actual location. The data must have a new identity.
 func (s *LocatedStore) ResetBinding(ctx context.Context) error {
-	return s.updateBinding(ctx, func(_ *kv.Transaction, binding *Binding, actual Location) error {
+	return s.updateBinding(ctx, func(transaction *kv.Transaction, binding *Binding, actual Location) error {
+		if err := keepOriginalPrefix(ctx, transaction, binding.KeyPrefix); err != nil {
+			return err
+		}
 		*binding = Binding{Location: actual, ResetTime: time.Now().UTC()}
 		return nil
 	})

@@ -22,7 +22,8 @@ const (
 // must stop once Done is closed; Close then returns the reason.
 type NodeStore struct {
 	*continuity.Guard
-	located *LocatedStore
+	located        *LocatedStore
+	originalPrefix []byte
 	// resetTime is Binding.ResetTime as of the start.
 	resetTime   time.Time
 	stopMonitor context.CancelFunc
@@ -57,6 +58,9 @@ func AttachForNode(ctx context.Context, backEnd BackEnd, keyPrefix string, check
 			return err
 		}
 		if err := binding.CheckLocation(actual); err != nil {
+			return err
+		}
+		if s.originalPrefix, err = readOriginalPrefix(ctx, transaction, binding.KeyPrefix); err != nil {
 			return err
 		}
 		s.resetTime, binding.Location = binding.ResetTime, actual

@@ -14,6 +14,9 @@ type Limits struct {
 	TransactionBytes int
 	// VersionWindow is the age after which a version fails with ErrTooOld.
 	VersionWindow Version
+	// PrefixGrowthBytes is how much longer the key prefix is than the one under which the
+	// data was created. KeyBytes + PrefixGrowthBytes is the same for every copy of the data.
+	PrefixGrowthBytes int
 }
 
 // DefaultLimits returns FoundationDB's limits.

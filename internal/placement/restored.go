@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
+	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/placement/etcdmember"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	verificationPollInterval = 50 * time.Millisecond
+	verificationWarningDelay = 10 * time.Second
+)
+
+// FindRunningMember returns the address of a recorded member that answers with db's
+// cluster ID, which it does without the store. It returns "" if none answers, or if
+// db is demonstrably a copy of that member's store.
+func FindRunningMember(ctx context.Context, db kv.DB, security transport.Security) (string, error) {
+	clusterID, err := coordinator.ReadClusterID(ctx, db)
+	if err != nil {
+		return "", err
+	}
+	peers, err := etcdmember.ReadPeers(ctx, db)
+	if err != nil {
+		return "", err
+	}
+	var addresses []string
+	for _, peer := range peers {
+		if address := etcdmember.TrimScheme(peer.ClientURL); ProbeClusterID(ctx, security, []string{address}) == clusterID {
+			addresses = append(addresses, address)
+		}
+	}
+	if len(addresses) == 0 {
+		return "", nil
+	}
+	if err = CheckNotCopy(ctx, db, security, clusterID, addresses); errors.Is(err, ErrStoreIsCopy) {
+		return "", nil
+	}
+	return addresses[0], err
+}
+
+// waitForStoreVerification delays the election of a member that has no watermark, and so cannot
+// detect a restore, until its peers have accepted the store: one of them leads, or etcd serves.
+// It then saves the first watermark.
+func waitForStoreVerification(ctx context.Context, config Config, member *coordinator.Coordinator) error {
+	saved, err := loadWatermark(config.DataDirectory)
+	if err != nil || saved.ClusterID == member.ClusterID {
+		return err
+	}
+	defer time.AfterFunc(verificationWarningDelay, func() {
+		config.Logger.Warn("a member with an empty --data-dir cannot detect a restored store, and does not lead until the other members have started")
+	}).Stop()
+	first, err := election.ReadProgress(ctx, config.DB)
+	current := first
+	for err == nil && first.Sequence != 0 && current.Sequence == first.Sequence && !member.Etcd.IsServing() {
+		if err = clock.Sleep(ctx, verificationPollInterval); err == nil {
+			current, err = election.ReadProgress(ctx, config.DB)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return watermark{ClusterID: member.ClusterID, LeaseSequence: current.Sequence}.save(config.DataDirectory)
+}
