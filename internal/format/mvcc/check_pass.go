@@ -166,7 +166,7 @@ func (c *checker) addProblem(key []byte, format string, arguments ...any) {
 func (c *checker) readIncompleteCommands() error {
 	c.pending = map[string]bool{}
 	err := ScanStore(c.store, kv.PrefixRange([]byte{stagingTable}), func(pair kv.Pair) (bool, error) {
-		c.pending[string(pair.Key[min(len(pair.Key), 1+chunkIDBytes):])] = true
+		c.pending[string(getStagedChunkPrefix(pair))] = true
 		return true, nil
 	})
 	if err != nil {

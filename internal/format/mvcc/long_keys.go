@@ -28,9 +28,10 @@ func GetOrderedSpan(key []byte) Span {
 	return Span{Start: prefix}
 }
 
-// getMaxKeyBytes returns the length of the longest key whose store keys all fit.
+// getMaxKeyBytes returns the length of the longest key whose store keys all fit under
+// the original key prefix. It positions the digest, so a restore must not change it.
 func (f *Format) getMaxKeyBytes() int {
-	return (f.Limits.KeyBytes-maxKeyOverheadBytes)/9*8 - 1
+	return (f.Limits.KeyBytes+f.Limits.PrefixGrowthBytes-maxKeyOverheadBytes)/9*8 - 1
 }
 
 // ShortenKey returns the key under which the records of key are stored. A digest

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -106,11 +107,31 @@ func (b *Batch) stageChunks(stagingPrefix []byte, stepBytes int) []Step {
 	for _, chunk := range b.chunks {
 		if prefix := chunk.Key[:len(chunk.Key)-chunkIndexBytes]; !bytes.Equal(prefix, stagedPrefix) {
 			stagedPrefix = prefix
-			packer.add(kv.Mutation{Type: kv.Set, Key: append(bytes.Clone(stagingPrefix), prefix...), Value: []byte{}})
+			packer.add(b.makeStagingRecord(stagingPrefix, prefix))
 		}
 		packer.add(chunk)
 	}
 	return packer.steps
+}
+
+const stagingHeaderBytes = 1 + chunkIDBytes
+
+// makeStagingRecord puts chunkPrefix in the value if the key has no room for it, which
+// happens only after a restore under a longer key prefix.
+func (b *Batch) makeStagingRecord(stagingPrefix, chunkPrefix []byte) kv.Mutation {
+	if key := slices.Concat(stagingPrefix, chunkPrefix); len(key) <= b.Format.Limits.KeyBytes {
+		return kv.Mutation{Type: kv.Set, Key: key, Value: []byte{}}
+	}
+	table, chunkID := chunkPrefix[:1], chunkPrefix[len(chunkPrefix)-chunkIDBytes:]
+	return kv.Mutation{Type: kv.Set, Key: slices.Concat(stagingPrefix, table, chunkID), Value: chunkPrefix}
+}
+
+// getStagedChunkPrefix reverses makeStagingRecord.
+func getStagedChunkPrefix(record kv.Pair) []byte {
+	if len(record.Value) > chunkIDBytes {
+		return record.Value
+	}
+	return record.Key[min(len(record.Key), stagingHeaderBytes):]
 }
 
 // intent records a command whose remaining steps must be applied.
@@ -205,7 +226,6 @@ func ReplayIntents(store StoreReader, bounds Bounds, commit func(Step) error) er
 // isRevoked must be decided before the store is read: a staging record that is
 // read earlier may belong to a value that was published since.
 func CollectAbandoned(store StoreReader, isRevoked func(incarnation uint64) bool, stepBytes int, commit func(Step) error) error {
-	const stagingHeaderBytes = 1 + chunkIDBytes
 	packer := stepPacker{limit: stepBytes}
 	for _, table := range [...]byte{stagingTable, markerTable} {
 		err := ScanStore(store, kv.PrefixRange([]byte{table}), func(pair kv.Pair) (bool, error) {
@@ -215,7 +235,7 @@ func CollectAbandoned(store StoreReader, isRevoked func(incarnation uint64) bool
 				return false, fmt.Errorf("%w: invalid key in table %q", ErrCorrupt, table)
 			case !isRevoked(incarnation):
 			case table == stagingTable:
-				packer.add(clearRange(kv.PrefixRange(pair.Key[stagingHeaderBytes:])), kv.Mutation{Type: kv.Clear, Key: pair.Key})
+				packer.add(clearRange(kv.PrefixRange(getStagedChunkPrefix(pair))), kv.Mutation{Type: kv.Clear, Key: pair.Key})
 			default:
 				packer.add(kv.Mutation{Type: kv.Clear, Key: pair.Key})
 			}

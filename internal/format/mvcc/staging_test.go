@@ -1,0 +1,22 @@
+package mvcc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+func TestStagingRecordFitsUnderALongerKeyPrefix(t *testing.T) {
+	for _, growthBytes := range []int{0, 2} {
+		batch := Batch{Format: &Format{Limits: kv.DefaultLimits().WithKeyPrefix(3 + growthBytes)}}
+		batch.Format.Limits.PrefixGrowthBytes = growthBytes
+		key := batch.Format.ShortenKey(make([]byte, 20_000))
+		require.Equal(t, 8855, len(key))
+		chunkPrefix := makeChunkPrefix(Raw, key, ChunkID{1, 2})
+		record := batch.makeStagingRecord(make([]byte, stagingHeaderBytes), chunkPrefix)
+		require.LessOrEqual(t, len(record.Key), batch.Format.Limits.KeyBytes)
+		require.Equal(t, chunkPrefix, getStagedChunkPrefix(kv.Pair{Key: record.Key, Value: record.Value}))
+	}
+}

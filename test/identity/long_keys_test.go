@@ -1,0 +1,53 @@
+package identity
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/rawkv"
+
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+)
+
+func (f *fixture) withAtomicRawClient(use func(*rawkv.Client)) {
+	client, err := rawkv.NewClientWithOpts(f.ctx, f.GetPDAddresses())
+	require.NoError(f.t, err)
+	defer client.Close()
+	use(client.SetAtomicForCAS(true))
+}
+
+func TestLongRawKeysSurviveRestoresUnderPrefixesOfOtherLengths(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, launcher.Config{})
+	var keys [][]byte
+	value := []byte("value")
+	f.withAtomicRawClient(func(client *rawkv.Client) {
+		for _, length := range []int{8847, 8850, 8855, 8860, 20_000} {
+			keys = append(keys, bytes.Repeat([]byte("k"), length))
+			require.NoError(t, client.Put(f.ctx, keys[len(keys)-1], value))
+		}
+	})
+	for _, prefix := range []string{"copy/", "the-second-copy/"} {
+		f.forEachServingNode((*launcher.Node).Kill)
+		backup := f.takeBackup()
+		f.forEachServingNode(func(node *launcher.Node) { setFlag(node.Argv, "--key-prefix", prefix) })
+		f.restoreBackup(backup)
+		f.resetAndStart()
+		f.withAtomicRawClient(func(client *rawkv.Client) {
+			for _, key := range keys {
+				actual, err := client.Get(f.ctx, key)
+				require.NoError(t, err)
+				require.Equal(t, value, actual, "key of %d bytes under %s", len(key), prefix)
+				// A value above 1 MiB needs a staging record, which has the longest store key.
+				require.NoError(t, client.Put(f.ctx, key, make([]byte, 1<<20+1)))
+				require.NoError(t, client.Delete(f.ctx, key))
+				remaining, _, err := client.Scan(f.ctx, nil, nil, len(keys))
+				require.NoError(t, err)
+				require.Equal(t, len(keys)-1, len(remaining))
+				require.NoError(t, client.Put(f.ctx, key, value))
+			}
+		})
+	}
+	require.NoError(t, f.runOnStore("check"))
+}
