@@ -15,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/admin"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/placement/safepoint"
 	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
@@ -101,7 +102,11 @@ func runCheck(ctx context.Context, options checkOptions) error {
 		return err
 	}
 	defer db.Close()
+	dataOptions := mvcc.CheckOptions{Span: span, Concurrency: options.concurrency, OnProgress: newProgressLogger()}
+	unthrottled := db
+	dataOptions.GetSafePoint = func() (uint64, error) { return safepoint.GetGC(ctx, unthrottled) }
 	if options.rateMiB > 0 {
+		dataOptions.PageBytes = admin.GetThrottledPageBytes(options.rateMiB*mebibyte, options.concurrency)
 		db = admin.ThrottleReads(db, options.rateMiB*mebibyte)
 	}
 	view, err := topology.Check(ctx, db)
@@ -111,7 +116,7 @@ func runCheck(ctx context.Context, options checkOptions) error {
 	for _, problem := range view.Problems {
 		fmt.Println("regions:", problem)
 	}
-	data, err := mvcc.CheckSpan(ctx, db, mvcc.CheckOptions{Span: span, Concurrency: options.concurrency, OnProgress: newProgressLogger()})
+	data, err := mvcc.CheckSpan(ctx, db, dataOptions)
 	for _, problem := range data.Problems {
 		fmt.Printf("keyspace %v, key %X: %s\n", problem.Keyspace, problem.Key, problem.Description)
 	}

@@ -18,6 +18,7 @@ const (
 	DefaultCheckConcurrency = 16
 	// maxReportedProblems bounds CheckReport.Problems.
 	maxReportedProblems = 100
+	maxFailedPassCount  = 16
 )
 
 // CheckOptions configures CheckSpan.
@@ -26,6 +27,10 @@ type CheckOptions struct {
 	Span Span
 	// Concurrency is the count of parts that are read at once; 0 selects the default.
 	Concurrency int
+	// PageBytes, unless it is 0, lowers the byte limit of a range read.
+	PageBytes int
+	// GetSafePoint, if set, returns the current GC safe point, above which no archived version may be missing.
+	GetSafePoint func() (uint64, error)
 	// OnProgress, if set, is called after each part, by one goroutine at a time.
 	OnProgress func(finishedPartCount, partCount int, total CheckReport)
 }
@@ -79,7 +84,7 @@ func CheckSpan(ctx context.Context, db kv.DB, options CheckOptions) (total Check
 	finishedCount, snapshots := 0, &commitlog.SnapshotSource{DB: db}
 	for _, part := range parts {
 		group.Go(func() error {
-			report, err := part.check(ctx, snapshots)
+			report, err := part.check(ctx, snapshots, &options)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.add(report)
@@ -117,14 +122,22 @@ func findPartKeys(ctx context.Context, db kv.DB, keyspace Keyspace, span Span, c
 }
 
 // check reads the part in passes, each of which has its own store version.
-func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSource) (total CheckReport, err error) {
-	const maxFailedPassCount = 16
-	var snapshot *commitlog.Snapshot
+func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSource, options *CheckOptions) (total CheckReport, err error) {
+	// The first pass can start on a version that is about to expire.
+	const maxSingleVersionPassCount = 2
+	store := &checkReader{ctx: ctx, source: snapshots, pageBytes: options.PageBytes}
 	for failedCount := 0; ; {
-		snapshot, err = snapshots.GetSnapshot(ctx, snapshot)
-		pass := checker{store: snapshot, checkPart: p}
-		if err == nil {
+		pass := checker{store: store, checkPart: p, getSafePoint: options.GetSafePoint, maxProblemCount: maxReportedProblems}
+		if err = store.renewSnapshot(); err == nil && failedCount < maxSingleVersionPassCount {
 			err = pass.run()
+		} else if err == nil {
+			pass.store = renewingReader{store}
+			var hasMore bool
+			if hasMore, err = pass.checkFirstKey(); hasMore {
+				total.add(pass.report)
+				p, failedCount = pass.checkPart, 0
+				continue
+			}
 		}
 		if total.add(pass.report); err == nil {
 			return total, nil

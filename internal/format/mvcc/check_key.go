@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -97,7 +98,8 @@ func (c *checker) checkRecords(key *storedKey) {
 		c.report.KeyCount++
 	}
 	if key.hasMarker != head.hasGarbage() {
-		c.addProblem(userKey, "garbage marker present: %t, expected: %t", key.hasMarker, head.hasGarbage())
+		c.addProblem(userKey, "garbage marker present: %t, expected: %t, for the head at %d",
+			key.hasMarker, head.hasGarbage(), cmp.Or(head.Newest, &Record{}).CommitTS)
 	}
 	tableRecordCount := len(key.history)
 	for _, record := range key.state.archived {
@@ -148,7 +150,7 @@ func (c *checker) checkChunks(key *storedKey) {
 		if c.pending[prefix] {
 			c.report.StagedChunkCount += len(lengths)
 		} else {
-			c.addProblem(key.state.Key, "%d chunks have no owner", len(lengths))
+			c.addProblem(key.state.Key, "%d chunks of value %x have no owner", len(lengths), prefix[len(prefix)-chunkIDBytes:])
 		}
 	}
 }

@@ -14,6 +14,11 @@ type checker struct {
 	checkPart
 	store  StoreReader
 	report CheckReport
+	// maxProblemCount bounds report.Problems.
+	maxProblemCount int
+	// getSafePoint may be nil. safePoint is its last result.
+	getSafePoint func() (uint64, error)
+	safePoint    uint64
 	// pending holds the chunk prefixes of incomplete commands.
 	pending map[string]bool
 	// intentKeys holds the key of each intent in the span.
@@ -98,8 +103,28 @@ func (c *checker) checkKeys(keys []storedKey) error {
 		return err
 	}
 	for index := range keys {
+		if err := c.checkPointers(&keys[index].state); err != nil {
+			return err
+		}
 		c.checkRecords(&keys[index])
 		c.checkChunks(&keys[index])
+	}
+	return nil
+}
+
+// checkPointers reports the missing archived records that garbage collection cannot have removed.
+func (c *checker) checkPointers(state *KeyState) (err error) {
+	for pointer := range state.head.pointers.all {
+		if state.archived[pointer.commitTS] != nil || c.getSafePoint == nil || pointer.generation <= GetGeneration(c.safePoint) {
+			continue
+		}
+		// Only a safe point that is read after the record covers every earlier collection.
+		if c.safePoint, err = c.getSafePoint(); err != nil {
+			return err
+		}
+		if pointer.generation > GetGeneration(c.safePoint) {
+			c.addProblem(state.Key, "archived version at %d is missing, and was replaced after the GC safe point", pointer.commitTS)
+		}
 	}
 	return nil
 }
@@ -156,7 +181,7 @@ func (c *checker) fill(cursor *tableCursor) (err error) {
 }
 
 func (c *checker) addProblem(key []byte, format string, arguments ...any) {
-	if c.report.ProblemCount++; len(c.report.Problems) < maxReportedProblems {
+	if c.report.ProblemCount++; len(c.report.Problems) < c.maxProblemCount {
 		c.report.Problems = append(c.report.Problems, Problem{c.keyspace, bytes.Clone(key), fmt.Sprintf(format, arguments...)})
 	}
 }

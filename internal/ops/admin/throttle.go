@@ -27,6 +27,12 @@ func ThrottleReads(db kv.DB, bytesPerSecond int) kv.DB {
 	return throttledDB{db, rate.NewLimiter(rate.Limit(bytesPerSecond), throttleBurstBytes)}
 }
 
+// GetThrottledPageBytes returns the size of reads at which readerCount concurrent readers
+// keep to bytesPerSecond at all times, because each waits for less than maxReadDelay.
+func GetThrottledPageBytes(bytesPerSecond, readerCount int) int {
+	return max(1, int(float64(bytesPerSecond)*maxReadDelay.Seconds())/(2*readerCount))
+}
+
 // Unwrap implements kv.Wrapper.
 func (d throttledDB) Unwrap() kv.DB {
 	return d.DB
