@@ -17,10 +17,13 @@ import (
 
 	pingcaplog "github.com/pingcap/log"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"go.uber.org/zap"
 
 	"github.com/parvane/kvbridge/internal/base/configfile"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/base/zapslog"
+	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
 // version is set by a release build with -ldflags "-X main.version=...".
@@ -37,6 +40,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	rootCommand.Version = getVersion()
 	assignHelpGroups(rootCommand)
+	refuseUnknownSubcommands(rootCommand)
 	addUsageToArgumentErrors(rootCommand)
 	if command, err := rootCommand.ExecuteContextC(ctx); err != nil {
 		if err != errReported { //nolint:errorlint // a wrapper adds text that must be printed
@@ -93,7 +97,24 @@ func listIgnoredSettings(command *cobra.Command) []string {
 	if command.Flags().Lookup("cert-allowed-cn") != nil {
 		return nil
 	}
-	return []string{"pd", "log-addresses", "fdb-cluster-file", "key-prefix", "from-pd", "to-pd", "cert-allowed-cn", "insecure"}
+	names := []string{"pd", "cluster-dir", "from-pd", "to-pd"}
+	flags := pflag.NewFlagSet("shared", pflag.ContinueOnError)
+	new(connect.Config).AddFlags(flags)
+	new(transport.Security).AddFlags(flags)
+	flags.VisitAll(func(flag *pflag.Flag) { names = append(names, flag.Name) })
+	return names
+}
+
+// refuseUnknownSubcommands makes the command groups of parent fail on an argument. Cobra
+// validates no arguments of a command without a run function.
+func refuseUnknownSubcommands(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		if command.HasSubCommands() && !command.Runnable() {
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		refuseUnknownSubcommands(command)
+	}
 }
 
 // addUsageToArgumentErrors makes the subcommands of parent name the arguments that they expect.

@@ -7,7 +7,8 @@ import (
 )
 
 // Key is a row key or a value. Its text form is printable ASCII, in which \\ is
-// a backslash and \xNN is any byte, so it cannot control a terminal.
+// a backslash and \xNN is any byte, so it cannot control a terminal. It has no single
+// quote and no leading hyphen, so it can be quoted as a command's argument.
 type Key []byte
 
 // String returns the text form.
@@ -17,7 +18,7 @@ func (k Key) String() string {
 		switch {
 		case character == '\\':
 			text.WriteString(`\\`)
-		case character > ' ' && character <= '~':
+		case character > ' ' && character <= '~' && character != '\'' && (character != '-' || text.Len() > 0):
 			text.WriteByte(character)
 		default:
 			fmt.Fprintf(&text, `\x%02x`, character)

@@ -33,3 +33,7 @@ func FuzzKeyText(f *testing.F) {
 		require.Equal(t, string(data), string(parsed))
 	})
 }
+
+func TestKeyTextIsOneQuotableArgument(t *testing.T) {
+	require.Equal(t, `\x2da-b\x27\x27`, Key("-a-b''").String())
+}
