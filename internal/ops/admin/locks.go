@@ -134,7 +134,9 @@ func visitLocks(ctx context.Context, store *tikv.KVStore, spans []mvcc.Span, vis
 		}
 		parts = append(parts, spanParts...)
 	}
-	return runConcurrently(parts, func(span mvcc.Span) error { return txnclient.VisitLocks(ctx, store, span, now, visit) })
+	return runConcurrently(parts, func(span mvcc.Span) error {
+		return addFlashbackRemedy(ctx, store, span.Start, txnclient.VisitLocks(ctx, store, span, now, visit))
+	})
 }
 
 func addLocks(transactions map[uint64]*Transaction, locks []*txnlock.Lock) error {

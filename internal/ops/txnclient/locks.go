@@ -1,10 +1,10 @@
 package txnclient
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
-	"github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 
@@ -31,14 +31,19 @@ func ListRegionSpans(ctx context.Context, store *tikv.KVStore, span mvcc.Span) (
 // timestamp is at most maxStartTS.
 func VisitLocks(ctx context.Context, store *tikv.KVStore, span mvcc.Span, maxStartTS uint64, visit func([]*txnlock.Lock) error) error {
 	scanner := tikv.NewRegionLockResolver("kvbridge", store)
-	for {
-		locks, location, err := scanner.ScanLocksInOneRegion(NewBackoffer(ctx), span.Start, maxStartTS, lockPageSize)
+	for limit := lockPageSize; ; {
+		locks, location, err := scanner.ScanLocksInOneRegion(NewBackoffer(ctx), span.Start, maxStartTS, uint32(limit))
 		if err != nil {
 			return err
 		}
 		next := location.EndKey
-		if len(locks) >= lockPageSize {
-			next = kv.NextKey(locks[len(locks)-1].Key)
+		if len(locks) >= limit {
+			// A full page can end among the holders of a shared lock, so the next one repeats its last key.
+			next = locks[len(locks)-1].Key
+			if locks = slices.DeleteFunc(locks, func(lock *txnlock.Lock) bool { return bytes.Equal(lock.Key, next) }); len(locks) == 0 {
+				limit *= 2
+				continue
+			}
 		}
 		if locks = slices.DeleteFunc(locks, func(lock *txnlock.Lock) bool { return !span.Contains(lock.Key) }); len(locks) > 0 {
 			if err := visit(locks); err != nil {
