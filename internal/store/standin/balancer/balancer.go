@@ -36,6 +36,8 @@ const (
 	liveTimeout = 1500 * time.Millisecond
 	// catchUpLag is the lag above which a replica is recovering and does not by itself delay commits.
 	catchUpLag = 3 * kv.VersionsPerSecond
+	// failedTargetDelayRatio is the multiple of RepairDelay for which a node that could not copy gets no shard.
+	failedTargetDelayRatio = 3
 )
 
 // Balancer accumulates storage reports during one leader term.
@@ -43,6 +45,8 @@ type Balancer struct {
 	config    Config
 	startTime time.Time
 	nodes     map[protocol.NodeID]*nodeState
+	// truncationIndex is the highest index through which a log node may have dropped its entries.
+	truncationIndex uint64
 }
 
 type nodeState struct {
@@ -51,6 +55,11 @@ type nodeState struct {
 	lag        kv.Version
 	// shards is keyed by the first key.
 	shards map[string]protocol.ShardStatistics
+	// nextMoveTime is when a node that could not copy a shard becomes a target again.
+	nextMoveTime time.Time
+	// drainCapacityBytes is the highest sum of the free bytes and the shards' bytes during the
+	// node's drain, or 0. The space of a dropped shard is freed only by a later compaction.
+	drainCapacityBytes int64
 }
 
 // New returns a balancer without any node's report.
@@ -117,9 +126,16 @@ func (b *Balancer) RecordReport(id protocol.NodeID, report protocol.Report, lag 
 		}
 	}
 	state.report, state.reportTime, state.lag = report, now, max(lag, 0)
+	if report.CopyFailureDuration > b.config.RepairDelay {
+		state.nextMoveTime = now.Add(failedTargetDelayRatio * b.config.RepairDelay)
+	}
 }
 
-func (b *Balancer) isLive(id protocol.NodeID, now time.Time) bool {
+// RecordTruncation notes that log nodes may drop their entries through index.
+func (b *Balancer) RecordTruncation(index uint64) { b.truncationIndex = max(b.truncationIndex, index) }
+
+// IsLive reports whether the node has reported within liveTimeout.
+func (b *Balancer) IsLive(id protocol.NodeID, now time.Time) bool {
 	state := b.nodes[id]
 	return state != nil && now.Sub(state.reportTime) < liveTimeout
 }
@@ -139,6 +155,12 @@ func (b *Balancer) isComplete(id protocol.NodeID, keys kv.Range) bool {
 	return state != nil && state.report.DurableEpoch > 0 && !slices.ContainsFunc(state.report.Missing, keys.Overlaps)
 }
 
+// isRecoverable reports whether the node would still hold keys after a crash, which
+// requires that the log reaches back to its disk.
+func (b *Balancer) isRecoverable(id protocol.NodeID, keys kv.Range) bool {
+	return b.isComplete(id, keys) && b.nodes[id].report.DurableIndex >= b.truncationIndex
+}
+
 // isHolding is isComplete, or true for a node that serves all its shards from a
 // log that it has applied from the start and not yet flushed.
 func (b *Balancer) isHolding(id protocol.NodeID, keys kv.Range) bool {
@@ -147,7 +169,8 @@ func (b *Balancer) isHolding(id protocol.NodeID, keys kv.Range) bool {
 }
 
 // GetTruncationIndex returns the index through which no storage node needs the
-// log. If isLogFull, it is enough that two complete replicas of each shard do not.
+// log. If isLogFull, it is enough that two complete replicas of each shard and the
+// target of its move do not.
 func (b *Balancer) GetTruncationIndex(clusterMap *protocol.ClusterMap, isLogFull bool) uint64 {
 	if len(clusterMap.Shards) == 0 {
 		return 0
@@ -163,9 +186,9 @@ func (b *Balancer) GetTruncationIndex(clusterMap *protocol.ClusterMap, isLogFull
 		slices.Sort(durableIndexes[:])
 		if isLogFull {
 			truncationIndex = min(truncationIndex, durableIndexes[1])
-			continue
+		} else {
+			truncationIndex = min(truncationIndex, durableIndexes[0])
 		}
-		truncationIndex = min(truncationIndex, durableIndexes[0])
 		if target := b.nodes[shard.Move.Target]; target != nil {
 			truncationIndex = min(truncationIndex, target.report.DurableIndex)
 		}
@@ -179,7 +202,7 @@ func (b *Balancer) GetLag(clusterMap *protocol.ClusterMap, now time.Time) (slowe
 	for _, shard := range clusterMap.Shards {
 		lags := make([]kv.Version, 0, protocol.ReplicaCount)
 		for _, id := range shard.Replicas {
-			if !b.isLive(id, now) {
+			if !b.IsLive(id, now) {
 				continue
 			}
 			lag := b.nodes[id].lag
@@ -187,7 +210,7 @@ func (b *Balancer) GetLag(clusterMap *protocol.ClusterMap, now time.Time) (slowe
 				slowestLag = max(slowestLag, lag)
 			}
 		}
-		if target := shard.Move.Target; b.isLive(target, now) && b.nodes[target].lag < catchUpLag {
+		if target := shard.Move.Target; b.IsLive(target, now) && b.nodes[target].lag < catchUpLag {
 			slowestLag = max(slowestLag, b.nodes[target].lag)
 		}
 		if slices.Sort(lags); len(lags) > 0 {
@@ -200,7 +223,7 @@ func (b *Balancer) GetLag(clusterMap *protocol.ClusterMap, now time.Time) (slowe
 // IsCompactionBehind reports whether a live node is close to stalling its writes.
 func (b *Balancer) IsCompactionBehind(now time.Time) bool {
 	for id, state := range b.nodes {
-		if state.report.IsCompactionBehind && b.isLive(id, now) {
+		if state.report.IsCompactionBehind && b.IsLive(id, now) {
 			return true
 		}
 	}
@@ -215,14 +238,14 @@ func (b *Balancer) FillStatus(clusterMap *protocol.ClusterMap, status *protocol.
 		if shard.Move.Target != 0 {
 			status.MovingShardCount++
 		}
-		if slices.ContainsFunc(shard.Replicas[:], func(id protocol.NodeID) bool { return !b.isLive(id, now) || !b.isHolding(id, shard.keys) }) {
+		if slices.ContainsFunc(shard.Replicas[:], func(id protocol.NodeID) bool { return !b.IsLive(id, now) || !b.isHolding(id, shard.keys) }) {
 			status.DegradedShardCount++
 		}
 	}
 	for _, node := range clusterMap.Nodes {
 		usage := plan.usage[node.ID]
 		entry := protocol.StorageStatus{
-			StorageNode: node, IsLive: b.isLive(node.ID, now), ShardCount: usage.shardCount, Bytes: int64(usage.cost[costBytes]), Load: usage.cost[costLoad],
+			StorageNode: node, IsLive: b.IsLive(node.ID, now), ShardCount: usage.shardCount, Bytes: int64(usage.cost[costBytes]), Load: usage.cost[costLoad],
 			Disk: b.getDisk(node.ID, now),
 		}
 		if state := b.nodes[node.ID]; state != nil {

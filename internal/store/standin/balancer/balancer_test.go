@@ -187,3 +187,40 @@ func TestTruncationKeepsTwoCompleteReplicas(t *testing.T) {
 	require.EqualValues(t, 100, s.balancer.GetTruncationIndex(s.clusterMap, true))
 	require.Zero(t, New(Config{}, s.now).GetTruncationIndex(s.clusterMap, true), "a new leader has heard from nobody")
 }
+
+// startMoveToFourthNode excludes node 1. Node 4 does not complete its copy.
+func (s *simulation) startMoveToFourthNode() {
+	s.runUntilStable()
+	s.missing[4] = []kv.Range{kv.PrefixRange(nil)}
+	s.excludeNode("0")
+	require.EqualValues(s.t, 4, s.clusterMap.Shards[0].Move.Target)
+}
+
+func (s *simulation) excludeNode(address string) {
+	var err error
+	s.clusterMap, err = s.balancer.Exclude(s.clusterMap, protocol.ExcludeRequest{Address: address, IsExcluded: true})
+	require.NoError(s.t, err)
+	s.runUntilStable()
+}
+
+func TestMoveToExcludedNodeIsRedirected(t *testing.T) {
+	s := newSimulation(t, 5, 5)
+	s.startMoveToFourthNode()
+	s.excludeNode("3")
+	require.Equal(t, protocol.Team{0, 2, 3, 5}, s.clusterMap.Shards[0].GetTeam())
+}
+
+func TestSourceStaysWhileAnotherReplicaIsBehindRetainedLog(t *testing.T) {
+	s := newSimulation(t, 4, 4)
+	s.startMoveToFourthNode()
+	s.balancer.RecordTruncation(250)
+	s.missing[4] = nil
+	require.Equal(t, 1, s.runUntilStable().MovingShardCount, "node 2 has flushed only through index 200")
+}
+
+func TestFullLogIsRetainedForTargetOfMove(t *testing.T) {
+	s := newSimulation(t, 4, 4)
+	s.startMoveToFourthNode()
+	s.balancer.RecordReport(4, protocol.Report{DurableIndex: 150}, 0, s.now)
+	require.EqualValues(t, 150, s.balancer.GetTruncationIndex(s.clusterMap, true))
+}

@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 
 // getDisk returns the zero Disk for a node that is not live.
 func (b *Balancer) getDisk(id protocol.NodeID, now time.Time) protocol.Disk {
-	if !b.isLive(id, now) {
+	if !b.IsLive(id, now) {
 		return protocol.Disk{}
 	}
 	return b.nodes[id].report.Disk
@@ -55,24 +56,59 @@ func (p *plan) hasSpaceFor(node *nodeUsage, shard *shardView) bool {
 	return !disk.IsBelow(protocol.DiskReceiveRatio)
 }
 
-// drainFullNodes moves the largest movable shard off each node that is short of space.
+// drainFullNodes moves shards off the nodes that are short of space, each time off the one
+// that will have the least. A target takes each shard only once, so the first nodes would
+// otherwise use up the moves that the others need, and the fullest disk limits all commits.
 func (p *plan) drainFullNodes() {
-	for _, node := range p.next.Nodes {
-		if !p.getDisk(node.ID, p.now).IsBelow(protocol.DiskDrainRatio) || p.usage[node.ID].outgoingCount >= maxDrainCount {
-			continue
-		}
-		var bestShard *shardView
-		var bestTarget protocol.NodeID
-		for _, shard := range p.shards {
-			if !p.canMove(shard, node.ID) || bestShard != nil && shard.cost[costBytes] <= bestShard.cost[costBytes] {
-				continue
-			}
-			if target := p.chooseTarget(shard, node.ID, costBytes); target != 0 {
-				bestShard, bestTarget = shard, target
-			}
-		}
-		if bestShard != nil {
-			p.startMove(bestShard, node.ID, bestTarget, true)
+	for ids := p.listDrainingNodes(); len(ids) > 0; {
+		fullest := slices.MinFunc(ids, func(first, second protocol.NodeID) int {
+			return cmp.Compare(p.getExpectedFreeRatio(first), p.getExpectedFreeRatio(second))
+		})
+		shard, target := p.chooseLargestMove(fullest)
+		switch {
+		case shard != nil && p.usage[fullest].outgoingCount < maxDrainCount:
+			p.startMove(shard, fullest, target, true)
+		case shard != nil && p.getExpectedFreeRatio(fullest) < protocol.DiskThrottleRatio:
+			return
+		default:
+			ids = slices.DeleteFunc(ids, func(id protocol.NodeID) bool { return id == fullest })
 		}
 	}
+}
+
+// listDrainingNodes also records the beginning and the end of each node's drain.
+func (p *plan) listDrainingNodes() (ids []protocol.NodeID) {
+	for _, node := range p.next.Nodes {
+		if !p.IsLive(node.ID, p.now) {
+			continue
+		}
+		state := p.nodes[node.ID]
+		if disk := state.report.Disk; disk.IsBelow(protocol.DiskDrainRatio) {
+			state.drainCapacityBytes = max(state.drainCapacityBytes, disk.FreeBytes+int64(p.usage[node.ID].cost[costBytes]))
+			ids = append(ids, node.ID)
+		} else {
+			state.drainCapacityBytes = 0
+		}
+	}
+	return ids
+}
+
+// getExpectedFreeRatio returns a draining node's free space, in multiples of its reserve,
+// once its moves have ended and their space is freed.
+func (p *plan) getExpectedFreeRatio(id protocol.NodeID) float64 {
+	state := p.nodes[id]
+	return (float64(state.drainCapacityBytes) - p.usage[id].cost[costBytes]) / float64(state.report.Disk.ReservedBytes)
+}
+
+// chooseLargestMove returns the largest shard that can leave source, or nil.
+func (p *plan) chooseLargestMove(source protocol.NodeID) (bestShard *shardView, bestTarget protocol.NodeID) {
+	for _, shard := range p.shards {
+		if !p.canMove(shard, source) || bestShard != nil && shard.cost[costBytes] <= bestShard.cost[costBytes] {
+			continue
+		}
+		if target := p.chooseTarget(shard, source, costBytes); target != 0 {
+			bestShard, bestTarget = shard, target
+		}
+	}
+	return bestShard, bestTarget
 }

@@ -80,3 +80,27 @@ func TestMoveIsRedirectedWhenItsTargetFills(t *testing.T) {
 	_, isLimited := s.balancer.GetWritableBytes(s.clusterMap, s.now)
 	require.False(t, isLimited, "a node without shards limits nothing")
 }
+
+// The new node can take each shard once, which lifts the limit only if each old node gives up a third.
+func TestAddedNodeRelievesAllFullNodesEqually(t *testing.T) {
+	s := newSimulation(t, 3, 3)
+	s.balancer.config.ShardBytes, s.filledCount = 8*cellBytes, 384
+	for _, node := range s.runUntilStable().StorageNodes {
+		s.capacityBytes[node.ID] = node.Bytes + reservedBytes - cellBytes
+	}
+	_, s.clusterMap = s.balancer.Register(s.clusterMap, protocol.StorageNode{Address: "new", FailureDomain: "new"})
+	for range 200 {
+		// The copies end one at a time.
+		s.missing[4] = nil
+		for index, shard := range s.clusterMap.Shards {
+			if shard.Move.Target != 0 {
+				s.missing[4] = append(s.missing[4], s.clusterMap.GetShardRange(index))
+			}
+		}
+		s.missing[4] = s.missing[4][min(len(s.missing[4]), 1):]
+		s.runRound()
+	}
+	for _, node := range s.runUntilStable().StorageNodes[:3] {
+		require.False(t, node.Disk.IsBelow(protocol.DiskThrottleRatio), "node %d has %d free bytes", node.ID, node.Disk.FreeBytes)
+	}
+}

@@ -41,7 +41,7 @@ func (p *plan) startMove(shard *shardView, source, target protocol.NodeID, isPac
 func (p *plan) countHealthyReplicas(shard *shardView, ignored protocol.NodeID) int {
 	count := 0
 	for _, id := range shard.Replicas {
-		if id != ignored && p.isLive(id, p.now) && p.isComplete(id, shard.keys) {
+		if id != ignored && p.IsLive(id, p.now) && p.isRecoverable(id, shard.keys) {
 			count++
 		}
 	}
@@ -55,14 +55,11 @@ func (p *plan) advanceMove(shard *shardView) {
 	if move.Target == 0 {
 		return
 	}
-	// A target that lags cannot read its copy within the version window, and the
-	// shard's mutations only add to its lag.
-	if p.isLost(move.Target, p.now) || p.isLive(move.Target, p.now) && p.nodes[move.Target].lag > catchUpLag ||
-		p.getDisk(move.Target, p.now).IsBelow(protocol.DiskThrottleRatio) {
+	if p.isFailedTarget(move.Target) {
 		shard.Move, p.isChanged = protocol.Move{}, true
 		return
 	}
-	if !p.isLive(move.Target, p.now) || p.nodes[move.Target].report.DurableEpoch < move.Epoch || !p.isComplete(move.Target, shard.keys) {
+	if !p.IsLive(move.Target, p.now) || p.nodes[move.Target].report.DurableEpoch < move.Epoch || !p.isRecoverable(move.Target, shard.keys) {
 		return
 	}
 	source := slices.IndexFunc(shard.Replicas[:], func(id protocol.NodeID) bool {
@@ -78,6 +75,16 @@ func (p *plan) advanceMove(shard *shardView) {
 	shard.Replicas[source], shard.Move, p.isChanged = move.Target, protocol.Move{}, true
 }
 
+// isFailedTarget reports whether the moves to a node must be cancelled.
+func (p *plan) isFailedTarget(id protocol.NodeID) bool {
+	if p.isLost(id, p.now) || p.usage[id].IsExcluded || p.getDisk(id, p.now).IsBelow(protocol.DiskThrottleRatio) {
+		return true
+	}
+	// A target that lags cannot read its copy within the version window, and the
+	// shard's mutations only add to its lag.
+	return p.IsLive(id, p.now) && (p.nodes[id].lag > catchUpLag || p.nodes[id].report.CopyFailureDuration > p.config.RepairDelay)
+}
+
 // isDomainFree reports whether no replica but source shares the domain of candidate.
 func (p *plan) isDomainFree(shard *shardView, source, candidate protocol.NodeID) bool {
 	domain := p.usage[candidate].FailureDomain
@@ -87,7 +94,8 @@ func (p *plan) isDomainFree(shard *shardView, source, candidate protocol.NodeID)
 }
 
 func (p *plan) canReceive(node *nodeUsage) bool {
-	return !node.IsExcluded && node.incomingCount < maxIncomingCount && p.isLive(node.ID, p.now) && p.nodes[node.ID].lag < maxTargetLag
+	return !node.IsExcluded && node.incomingCount < maxIncomingCount && p.IsLive(node.ID, p.now) && p.nodes[node.ID].lag < maxTargetLag &&
+		!p.now.Before(p.nodes[node.ID].nextMoveTime)
 }
 
 // chooseTarget returns the least used node that can replace source, or 0.
@@ -133,7 +141,7 @@ func (p *plan) balanceNodes() {
 			return cmp.Compare(p.usage[second.ID].cost[dimension], p.usage[first.ID].cost[dimension])
 		})
 		for _, node := range nodes {
-			if usage := p.usage[node.ID]; p.isLive(node.ID, p.now) && usage.outgoingCount < maxOutgoingCount && usage.cost[dimension] > p.getMeanCost(dimension) {
+			if usage := p.usage[node.ID]; p.IsLive(node.ID, p.now) && usage.outgoingCount < maxOutgoingCount && usage.cost[dimension] > p.getMeanCost(dimension) {
 				p.relieveNode(node.ID, dimension)
 			}
 		}

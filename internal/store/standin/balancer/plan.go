@@ -89,7 +89,7 @@ func (b *Balancer) newShardView(shard protocol.Shard, keys kv.Range, now time.Ti
 	view := &shardView{Shard: shard, keys: keys}
 	var readLoad, writeLoad float64
 	for _, id := range shard.Replicas {
-		if !b.isLive(id, now) {
+		if !b.IsLive(id, now) {
 			continue
 		}
 		statistics, isReported := b.nodes[id].shards[string(keys.Begin)]

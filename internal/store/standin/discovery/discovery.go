@@ -3,6 +3,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,9 @@ type Tracker struct {
 	done          chan struct{}
 
 	// The remaining fields belong to the run goroutine.
-	seeds     []string
+	seeds []string
+	// clusterID is that of the tracked cluster, or 0 while no log node has named one.
+	clusterID uint64
 	endpoints map[string]*wire.Endpoint
 	// isPolling marks addresses with an unanswered poll.
 	isPolling map[string]bool
@@ -136,6 +139,7 @@ func (t *Tracker) Close() {
 
 func (t *Tracker) run(ctx context.Context) {
 	defer close(t.done)
+	t.identifyCluster(ctx)
 	lastLogTime := time.Now()
 	for ctx.Err() == nil {
 		var err error
@@ -226,6 +230,10 @@ func (t *Tracker) startPoll(ctx context.Context, address string) {
 // applyAnswer publishes what is new, and returns nil if the newest leader answered.
 func (t *Tracker) applyAnswer(received answer) (err error) {
 	previous, response := t.GetView(), received.response
+	if protocol.IsOtherCluster(response.ClusterID, t.clusterID) {
+		return fmt.Errorf("the log node belongs to cluster %x, expected cluster %x", response.ClusterID, t.clusterID)
+	}
+	t.clusterID = cmp.Or(t.clusterID, response.ClusterID)
 	next := *previous
 	next.Members = next.Members.Merge(response.Members)
 	if !response.IsLeader || response.Term < previous.term {

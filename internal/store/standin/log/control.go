@@ -49,7 +49,7 @@ func (n *Node) getPressure() pressure {
 	switch leader := n.leader; {
 	case leader.uncommittedBytes > maxDefaultUncommittedBytes, n.writer.unsyncedBytes > maxUnsyncedBytes,
 		len(leader.commits) > maxPendingCount, len(leader.queuedReads) > maxPendingCount,
-		n.store.retainedBytes > 2*n.config.RetainedBytes:
+		n.getLogBytes() > 2*n.config.RetainedBytes:
 		return pressureDefault
 	case leader.uncommittedBytes > maxBatchUncommittedBytes:
 		return max(pressureBatch, leader.storagePressure)
@@ -68,8 +68,9 @@ func (n *Node) tickLeader(now time.Time) {
 	}
 	if now.Sub(leader.lastPlanTime) >= planInterval && leader.clusterMap.Epoch == n.applied.Map.Epoch {
 		leader.lastPlanTime = now
-		isLogFull := n.store.retainedBytes > n.config.RetainedBytes
+		isLogFull := n.getLogBytes() > n.config.RetainedBytes
 		leader.truncationIndex = leader.balancer.GetTruncationIndex(leader.clusterMap, isLogFull)
+		leader.balancer.RecordTruncation(max(leader.truncationIndex, n.truncationIndex, n.store.checkpoint.Index))
 		if next := leader.balancer.Plan(leader.clusterMap, now); next != nil {
 			leader.proposeMap(next)
 		}
@@ -148,7 +149,13 @@ func (n *Node) describe(request protocol.DiscoverRequest) (protocol.DiscoverResp
 	defer n.unlockAndFlush()
 	response := protocol.DiscoverResponse{
 		Members: n.identity.Members, MemberIndex: n.memberIndex, Term: n.store.hardState.Term, IsLeader: n.getServingLeader() != nil,
-		AppliedVersion: n.applied.Version,
+		ClusterID: n.identity.ClusterID, AppliedVersion: n.applied.Version, RetainedBytes: n.store.getRetainedBytes(),
+	}
+	if !response.IsLeader {
+		if request.ClusterID == n.applied.Map.ClusterID && n.applied.Map.FindNode(request.LeaderlessNode) != nil {
+			n.leaderlessReportTimes[request.LeaderlessNode] = time.Now()
+		}
+		response.LeaderlessNodes = n.listLeaderlessNodes()
 	}
 	response.PrefersStaging = response.IsLeader && n.leader.prefersStaging
 	if response.IsLeader && n.applied.Map.Epoch > request.MapEpoch {
@@ -211,7 +218,7 @@ func (n *Node) getStatus(struct{}) (protocol.Status, error) {
 	}
 	status := protocol.Status{
 		ClusterID: n.applied.Map.ClusterID, Leader: n.config.Address, Term: leader.term, Version: n.applied.Version,
-		FirstIndex: n.store.checkpoint.Index + 1, CommitIndex: n.applied.Index, LogBytes: n.store.retainedBytes,
+		FirstIndex: n.store.checkpoint.Index + 1, CommitIndex: n.applied.Index, LogBytes: n.getLogBytes(),
 		Throttled: n.getPressure().String(), MapEpoch: n.applied.Map.Epoch, IsStaging: leader.prefersStaging,
 	}
 	if leader.diskLimiter.isLimited {

@@ -32,7 +32,11 @@ type entryStore struct {
 	// Entries below firstCachedIndex are evicted.
 	firstCachedIndex uint64
 	cachedBytes      int
-	retainedBytes    int64
+	// dataBytes is the total length of the slots.
+	dataBytes    int64
+	segmentBytes int
+	// lastPosition is that of the entry that was synced last.
+	lastPosition wal.Position
 }
 
 func getVoters() raftpb.ConfState { return raftpb.ConfState{Voters: []uint64{1, 2, 3}} }
@@ -61,14 +65,14 @@ func (s *entryStore) appendEntries(entries []raftpb.Entry) {
 	for _, entry := range entries {
 		s.slots = append(s.slots, slot{term: entry.Term, length: len(entry.Data), data: entry.Data})
 		s.cachedBytes += len(entry.Data)
-		s.retainedBytes += int64(len(entry.Data))
+		s.dataBytes += int64(len(entry.Data))
 	}
 }
 
 func (s *entryStore) releaseSlots(slots []slot) {
 	for _, released := range slots {
 		s.cachedBytes -= len(released.data)
-		s.retainedBytes -= int64(released.length)
+		s.dataBytes -= int64(released.length)
 	}
 	clear(slots)
 }
@@ -89,8 +93,20 @@ func (s *entryStore) reset(checkpoint protocol.Checkpoint) {
 // setPosition records where an entry was synced, unless it was replaced meanwhile.
 func (s *entryStore) setPosition(index, term uint64, position wal.Position) {
 	if synced := s.getSlot(index); synced != nil && synced.term == term {
-		synced.position = position
+		synced.position, s.lastPosition = position, position
 	}
+}
+
+// getRetainedBytes returns the disk space that a truncation of all entries would free: what
+// they span beyond one segment, and at least their data. Each sync is padded to a page, so
+// small entries take many times their length.
+func (s *entryStore) getRetainedBytes() int64 {
+	if len(s.slots) == 0 || s.slots[0].position == (wal.Position{}) {
+		return s.dataBytes
+	}
+	first, last := s.slots[0].position, s.lastPosition
+	segmentCount := int64(last.Segment) - int64(first.Segment) - 1
+	return max(s.dataBytes, segmentCount*int64(s.segmentBytes)+int64(last.Offset)-int64(first.Offset))
 }
 
 func (s *entryStore) evictEntries() {

@@ -61,6 +61,8 @@ type leaderState struct {
 	prefersStaging  bool
 	storagePressure pressure
 	diskLimiter     diskLimiter
+	// followerLogBytes is the size of the largest log among the followers that answer.
+	followerLogBytes int64
 }
 
 func (n *Node) startLeading() {

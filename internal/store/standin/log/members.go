@@ -29,6 +29,7 @@ func (n *Node) loadIdentity() error {
 		return fmt.Errorf("data directory %s belongs to peer number %d, but %s is peer number %d",
 			n.directory.Path, n.identity.MemberIndex+1, n.config.Address, n.memberIndex+1)
 	}
+	stored := n.identity
 	n.identity.MemberIndex = n.memberIndex
 	for index, address := range n.config.Peers {
 		// Only the replacement command changes a stored address.
@@ -38,6 +39,9 @@ func (n *Node) loadIdentity() error {
 	}
 	if address := n.identity.Members[n.memberIndex].Address; address != n.config.Address {
 		return fmt.Errorf("data directory %s records this member at %s, not at %s", n.directory.Path, address, n.config.Address)
+	}
+	if n.identity == stored {
+		return nil
 	}
 	return n.directory.WriteFile(identityFileName, n.identity)
 }
@@ -77,13 +81,34 @@ func (n *Node) mergeMembers(members protocol.Members) {
 	}
 }
 
+// pollConfiguredPeers asks the addresses of Config.Peers that are not stored as members for
+// replacements. A disk from before the replacement of both peers knows no current one.
+func (n *Node) pollConfiguredPeers() {
+	for index, address := range n.config.Peers {
+		n.mutex.Lock()
+		stored := n.identity
+		n.mutex.Unlock()
+		if stored.Members[index].Address == address {
+			continue
+		}
+		endpoint := wire.NewEndpoint(n.config.Dial, address)
+		response, err := n.describePeer(endpoint)
+		endpoint.Close()
+		if err == nil && response.ClusterID == stored.ClusterID {
+			n.mutex.Lock()
+			n.mergeMembers(response.Members)
+			n.mutex.Unlock()
+		}
+	}
+}
+
 // checkPeer verifies that state comes from a current member of this cluster.
 func (n *Node) checkPeer(state protocol.RecoveryState) error {
 	if state.MemberIndex < 0 || state.MemberIndex >= protocol.MemberCount || state.MemberIndex == n.memberIndex ||
 		state.Term > math.MaxInt64 {
 		return fmt.Errorf("peer reports member index %d and term %d", state.MemberIndex, state.Term)
 	}
-	if state.ClusterID != 0 && n.identity.ClusterID != 0 && state.ClusterID != n.identity.ClusterID {
+	if protocol.IsOtherCluster(state.ClusterID, n.identity.ClusterID) {
 		return fmt.Errorf("peer belongs to cluster %x, this node to cluster %x", state.ClusterID, n.identity.ClusterID)
 	}
 	for index, member := range n.identity.Members {

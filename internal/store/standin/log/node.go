@@ -41,8 +41,12 @@ type Node struct {
 	// checkpoints holds recent values of applied, the candidates for truncation.
 	checkpoints        []protocol.Checkpoint
 	lastCheckpointTime time.Time
-	encodedMap         []byte
-	subscribers        []*subscriber
+	// truncationIndex is the highest one of the applied ticks.
+	truncationIndex uint64
+	encodedMap      []byte
+	subscribers     []*subscriber
+	// leaderlessReportTimes holds when each storage node last reported to this node as a follower.
+	leaderlessReportTimes map[protocol.NodeID]time.Time
 
 	// hasHeartbeatResponse is set while Raft's output may contain a probe.
 	hasHeartbeatResponse bool
@@ -62,6 +66,7 @@ func Start(config Config) (*Node, error) {
 	node.Tasks.Go(node.runWriter)
 	node.Tasks.Go(node.runRecovery)
 	node.Tasks.Go(node.runTicker)
+	node.Tasks.Go(node.runFollowerMonitor)
 	node.CloseAfterStop(node.closeResources)
 	return node, nil
 }
@@ -82,6 +87,7 @@ func (n *Node) open() (err error) {
 	n.store.onError = n.Fail
 	n.writer = diskWriter{signal: make(chan struct{}, 1), hardState: n.store.hardState}
 	n.applied = n.store.checkpoint
+	n.leaderlessReportTimes = map[protocol.NodeID]time.Time{}
 	n.connectPeers()
 	return nil
 }
@@ -119,7 +125,7 @@ func (n *Node) runTicker() {
 		if n.leader != nil {
 			n.tickLeader(time.Now())
 		}
-		retainedBytes.Set(float64(n.store.retainedBytes))
+		retainedBytes.Set(float64(n.store.getRetainedBytes()))
 		n.unlockAndFlush()
 	}
 }

@@ -157,6 +157,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	client := n.peers[message.To-1].endpoint.TryConnect()
 	isSent := false
 	if client != nil && client.QueuedBytes() < maxPeerQueueBytes {
+		// Raft uses Vote only in local messages, so between nodes it carries the cluster ID.
+		message.Vote = n.identity.ClusterID
 		size := message.Size()
 		n.messageBuffer = slices.Grow(n.messageBuffer[:0], size)[:size]
 		if _, err := message.MarshalToSizedBuffer(n.messageBuffer); err == nil {
@@ -252,6 +254,7 @@ func (n *Node) recordCheckpoint() {
 
 // truncateLog drops the entries through the newest checkpoint at or below index.
 func (n *Node) truncateLog(index uint64) {
+	n.truncationIndex = max(n.truncationIndex, index)
 	count := 0
 	for count < len(n.checkpoints) && n.checkpoints[count].Index <= index {
 		count++

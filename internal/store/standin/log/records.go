@@ -84,7 +84,7 @@ func openEntryStore(directory *files.Directory, segmentBytes int) (*entryStore, 
 	if err != nil {
 		return nil, err
 	}
-	store := &entryStore{file: file, hardState: loaded.hardState, checkpoint: loaded.checkpoint}
+	store := &entryStore{file: file, segmentBytes: segmentBytes, hardState: loaded.hardState, checkpoint: loaded.checkpoint}
 	if next := store.checkpoint.Index + 1; len(loaded.slots) > 0 {
 		if loaded.firstIndex > next {
 			_ = file.Close()
@@ -93,7 +93,8 @@ func openEntryStore(directory *files.Directory, segmentBytes int) (*entryStore, 
 		store.slots = loaded.slots[min(next-loaded.firstIndex, uint64(len(loaded.slots))):]
 	}
 	for _, entry := range store.slots {
-		store.retainedBytes += int64(entry.length)
+		store.dataBytes += int64(entry.length)
+		store.lastPosition = entry.position
 	}
 	return store, nil
 }

@@ -56,6 +56,9 @@ func (n *Node) runRecovery() {
 		if err == nil && n.joinRaft(states) {
 			return
 		}
+		if err != nil {
+			n.pollConfiguredPeers()
+		}
 		if err != nil && time.Since(lastLogTime) > recoveryLogInterval {
 			lastLogTime = time.Now()
 			slog.Warn("log node waits for both peers before it votes", "error", err)
@@ -67,6 +70,7 @@ func (n *Node) runRecovery() {
 }
 
 func (n *Node) pollPeers() (states []protocol.RecoveryState, err error) {
+	var addresses []string
 	for index := range protocol.MemberCount {
 		if index == n.memberIndex {
 			continue
@@ -78,16 +82,24 @@ func (n *Node) pollPeers() (states []protocol.RecoveryState, err error) {
 		ctx, cancel := context.WithTimeout(n.Context, recoveryCallTimeout)
 		callError := protocol.CallJSON(ctx, endpoint, protocol.KindRecover, request, &state)
 		cancel()
-		if callError == nil {
-			n.mutex.Lock()
-			n.mergeMembers(state.Members)
-			callError = n.checkPeer(state)
-			n.mutex.Unlock()
-		}
 		if callError != nil {
 			err = errors.Join(err, fmt.Errorf("peer %s: %w", endpoint.Address(), callError))
+			continue
 		}
-		states = append(states, state)
+		states, addresses = append(states, state), append(addresses, endpoint.Address())
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err == nil && n.identity.ClusterID == 0 && protocol.IsOtherCluster(states[0].ClusterID, states[1].ClusterID) {
+		return nil, fmt.Errorf("peer %s belongs to cluster %x, but peer %s to cluster %x", addresses[0], states[0].ClusterID, addresses[1], states[1].ClusterID)
+	}
+	for index, state := range states {
+		if !protocol.IsOtherCluster(state.ClusterID, n.identity.ClusterID) {
+			n.mergeMembers(state.Members)
+		}
+		if checkError := n.checkPeer(state); checkError != nil {
+			err = errors.Join(err, fmt.Errorf("peer %s: %w", addresses[index], checkError))
+		}
 	}
 	if err == nil && states[0].MemberIndex == states[1].MemberIndex {
 		err = fmt.Errorf("both peer addresses lead to the same node, member %d", states[0].MemberIndex)
@@ -131,7 +143,10 @@ func (n *Node) joinRaft(states []protocol.RecoveryState) bool {
 func (n *Node) answerRecovery(sessionID uint64, state protocol.RecoveryState) (protocol.RecoveryState, error) {
 	n.mutex.Lock()
 	defer n.unlockAndFlush()
-	n.mergeMembers(state.Members)
+	// A node without a cluster ID cannot tell whose members these are, and polls for them instead.
+	if state.ClusterID == n.identity.ClusterID {
+		n.mergeMembers(state.Members)
+	}
 	// A rejected peer still gets the answer: it finds the mismatch itself and can
 	// learn of a replacement from it.
 	if n.checkPeer(state) == nil {

@@ -112,6 +112,9 @@ func (s *session) handleRaftMessage(frame wire.Frame) error {
 	s.hasInput = true
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
+	if protocol.IsOtherCluster(message.Vote, node.identity.ClusterID) {
+		return fmt.Errorf("peer belongs to cluster %x, this node to cluster %x", message.Vote, node.identity.ClusterID)
+	}
 	if frame.ID != node.identity.Members[message.From-1].Generation {
 		return nil
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -29,6 +30,9 @@ func (m Members) Merge(other Members) Members {
 	return m
 }
 
+// IsOtherCluster reports whether two cluster IDs are both known and differ.
+func IsOtherCluster(first, second uint64) bool { return first != 0 && second != 0 && first != second }
+
 // Checkpoint is the log's replicated state after the entry at Index.
 type Checkpoint struct {
 	Index   uint64      `json:"index"`
@@ -53,16 +57,26 @@ func DecodeCheckpoint(encoded []byte) (Checkpoint, error) {
 // DiscoverRequest asks a log node for its role and for a map newer than MapEpoch.
 type DiscoverRequest struct {
 	MapEpoch uint64 `json:"map_epoch"`
+	// ClusterID and LeaderlessNode identify a storage node whose report the leader did not answer.
+	ClusterID      uint64 `json:"cluster_id,omitempty"`
+	LeaderlessNode NodeID `json:"leaderless_node,omitempty"`
 }
 
 // DiscoverResponse describes one log node.
 type DiscoverResponse struct {
+	// ClusterID is 0 until the node has applied its cluster's first entry.
+	ClusterID   uint64  `json:"cluster_id,omitempty"`
 	Members     Members `json:"members"`
 	MemberIndex int     `json:"member_index"`
 	Term        uint64  `json:"term"`
 	IsLeader    bool    `json:"is_leader"`
 	// AppliedVersion is the newest version that the node can stream.
 	AppliedVersion kv.Version `json:"applied_version"`
+	// RetainedBytes is the size of the node's log.
+	RetainedBytes int64 `json:"retained_bytes,omitempty"`
+	// LeaderlessNodes are the storage nodes that recently reported to this follower,
+	// because the leader did not answer them.
+	LeaderlessNodes []NodeID `json:"leaderless_nodes,omitempty"`
 	// PrefersStaging asks clients to keep large blocks off the log.
 	PrefersStaging bool `json:"prefers_staging,omitempty"`
 	// Map is an encoded ClusterMap. Only the leader sets it.
@@ -92,6 +106,8 @@ type Report struct {
 	IsReady bool `json:"is_ready,omitempty"`
 	// IsCompactionBehind asks for batch commits to be delayed.
 	IsCompactionBehind bool `json:"is_compaction_behind,omitempty"`
+	// CopyFailureDuration is the time for which every attempt to copy a missing range has failed.
+	CopyFailureDuration time.Duration `json:"copy_failure_duration,omitempty"`
 	// Disk is absent if the file system does not report its free space.
 	Disk Disk `json:"disk,omitzero"`
 	// Shards is set in about one report a second.

@@ -1,6 +1,7 @@
 package standintest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -18,12 +19,14 @@ type Network struct {
 	// ports maps a name to the address of its open listener.
 	ports    map[string]string
 	isolated map[string]bool
+	// faults is keyed by the dialing and the listening process.
+	faults map[[2]string]LinkFault
 	// linkBytesPerSecond limits each direction of new connections; 0 is unlimited.
 	linkBytesPerSecond int
 }
 
 func newNetwork() *Network {
-	return &Network{ports: map[string]string{}, isolated: map[string]bool{}}
+	return &Network{ports: map[string]string{}, isolated: map[string]bool{}, faults: map[[2]string]LinkFault{}}
 }
 
 // SetIsolated holds back all traffic of a process, without closing connections.
@@ -33,10 +36,25 @@ func (n *Network) SetIsolated(address string, isIsolated bool) {
 	n.isolated[address] = isIsolated
 }
 
-func (n *Network) isBlocked(source, target string) bool {
+// LinkFault affects the connections that one process opens to another.
+type LinkFault struct {
+	IsBlocked bool
+	// BytesPerSecond, if set, replaces Options.LinkBytesPerSecond.
+	BytesPerSecond int
+}
+
+// SetLinkFault applies fault to the present and future connections from source to target.
+func (n *Network) SetLinkFault(source, target string, fault LinkFault) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.faults[[2]string{source, target}] = fault
+}
+
+func (n *Network) getFault(source, target string) LinkFault {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	return n.isolated[source] || n.isolated[target]
+	fault := n.faults[[2]string{source, target}]
+	return LinkFault{IsBlocked: fault.IsBlocked || n.isolated[source] || n.isolated[target], BytesPerSecond: cmp.Or(fault.BytesPerSecond, n.linkBytesPerSecond)}
 }
 
 type namedListener struct {
@@ -78,35 +96,35 @@ func (n *Network) NewDialer(source string) wire.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return &link{Conn: socket, bytesPerSecond: n.linkBytesPerSecond, isBlocked: func() bool { return n.isBlocked(source, target) }}, nil
+		return &link{Conn: socket, getFault: func() LinkFault { return n.getFault(source, target) }}, nil
 	}
 }
 
 // link is the dialing side of a connection. It delays both directions while blocked.
 type link struct {
 	net.Conn
-	isBlocked func() bool
-	isClosed  atomic.Bool
+	getFault func() LinkFault
+	isClosed atomic.Bool
 
-	bytesPerSecond int
 	// These are the times at which the link has carried what it was given.
 	readEndTime, writeEndTime time.Time
 }
 
 func (l *link) waitForBandwidth(endTime *time.Time, byteCount int) {
-	if l.bytesPerSecond == 0 {
+	bytesPerSecond := l.getFault().BytesPerSecond
+	if bytesPerSecond == 0 {
 		return
 	}
 	// The allowance compensates for oversleeping.
 	if earliest := time.Now().Add(-2 * time.Millisecond); endTime.Before(earliest) {
 		*endTime = earliest
 	}
-	*endTime = endTime.Add(time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond))
+	*endTime = endTime.Add(time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond))
 	time.Sleep(time.Until(*endTime))
 }
 
 func (l *link) waitUntilUnblocked() error {
-	for l.isBlocked() {
+	for l.getFault().IsBlocked {
 		if l.isClosed.Load() {
 			return net.ErrClosed
 		}

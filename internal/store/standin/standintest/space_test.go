@@ -92,3 +92,25 @@ func TestUsedBytesIncludeValueFilesAfterRestart(t *testing.T) {
 	require.Greater(t, disk.UsedBytes, int64(valueCount*valueBytes))
 	require.InEpsilon(t, 1<<30, disk.FreeBytes, 0.01)
 }
+
+// Each tick takes a page of the log's disk, and a few bytes of its data.
+func TestLogOfSmallEntriesStaysWithinItsDiskLimit(t *testing.T) {
+	options := newFastOptions()
+	options.Log.RetainedBytes = 2 << 20
+	f := newFixture(t, options)
+	f.waitUntil("a commit succeeds", func() bool { return f.clearUnusedKey(kv.PriorityDefault, testTimeout) == nil })
+	f.waitForTruncation()
+	f.crash(f.Storage[0])
+	// A follower's size reaches the leader with a delay, and ticks continue beyond the limit.
+	maxSegmentCount := 4 * int(options.Log.RetainedBytes) / options.Log.SegmentBytes
+	index := f.getStatus().CommitIndex
+	f.waitForStatus("the log stops waiting for the crashed node", func(status protocol.Status) bool {
+		for range 2 {
+			_ = f.clearUnusedKey(kv.PriorityDefault, time.Second)
+		}
+		for _, process := range f.Logs {
+			require.LessOrEqual(t, len(f.listSegments(process)), maxSegmentCount)
+		}
+		return status.FirstIndex > index
+	})
+}

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,9 +17,10 @@ import (
 )
 
 const (
-	fetchChunkBytes    = 2 << 20
-	fetchTimeout       = 3 * time.Second
-	fetchRetryInterval = 100 * time.Millisecond
+	fetchChunkBytes     = 2 << 20
+	fetchTimeout        = 3 * time.Second
+	fetchRetryInterval  = 100 * time.Millisecond
+	copyWarningInterval = 10 * time.Second
 	// pacedChunkInterval limits a copy that only balances to 10 MiB/s.
 	pacedChunkInterval = 200 * time.Millisecond
 	// maxFetchCount bounds the shards being copied at once. Further ones wait.
@@ -44,7 +46,9 @@ func (n *Node) runFetcher() error {
 		if err := fetches.Wait(); err != nil {
 			return err
 		}
-		if len(missing) > 0 && clock.Sleep(n.Context, fetchRetryInterval) == nil {
+		if len(missing) == 0 {
+			n.copyFailureTime.Store(nil)
+		} else if clock.Sleep(n.Context, fetchRetryInterval) == nil {
 			notify(n.fetchSignal)
 		}
 	}
@@ -104,9 +108,9 @@ func (n *Node) fetchChunk(source *wire.Endpoint, keys *kv.Range) (isCopied bool,
 		return false, nil
 	}
 	version := kv.Version(n.appliedVersion.Load())
-	result, isRead := n.readChunk(source, *keys, version)
-	if !isRead {
-		return false, nil
+	result, readError := n.readChunk(source, *keys, version)
+	if n.recordCopyResult(source.Address(), readError); readError != nil {
+		return false, nil //nolint:nilerr // The caller tries another replica.
 	}
 	chunk := versionedRange{*keys, version}
 	if result.More {
@@ -130,17 +134,37 @@ func (n *Node) fetchChunk(source *wire.Endpoint, keys *kv.Range) (isCopied bool,
 	})
 }
 
-func (n *Node) readChunk(source *wire.Endpoint, keys kv.Range, version kv.Version) (result kv.Result, isRead bool) {
+// recordCopyResult tracks for how long no chunk could be read, by which the log leader gives up a move.
+func (n *Node) recordCopyResult(address string, err error) {
+	if err == nil {
+		n.copyFailureTime.Store(nil)
+	} else if startTime := n.copyFailureTime.Load(); startTime == nil {
+		n.copyFailureTime.Store(new(time.Now()))
+	} else if time.Since(*startTime) >= fetchTimeout {
+		n.copyWarning.Do(func() { slog.Warn("storage node cannot copy a shard", "source", address, "error", err) })
+	}
+}
+
+func (n *Node) readChunk(source *wire.Endpoint, keys kv.Range, version kv.Version) (result kv.Result, err error) {
 	ctx, cancel := context.WithTimeout(n.Context, fetchTimeout)
 	defer cancel()
 	query := kv.Query{Begin: keys.Begin, End: keys.End, ByteLimit: fetchChunkBytes}
 	reply, err := source.Call(ctx, protocol.KindCopy, protocol.AppendQuery(protocol.AppendReadHeader(nil, n.identity.ClusterID, version), &query))
-	if err != nil || reply.Kind != protocol.StatusOK {
-		return result, false
+	if err == nil {
+		err = protocol.GetReplyError(reply)
 	}
-	result, _, err = protocol.DecodeResult(reply.Payload, nil)
+	if err == nil {
+		result, _, err = protocol.DecodeResult(reply.Payload, nil)
+	}
+	if err != nil {
+		return result, err
+	}
+	isValid := !result.More
 	if count := len(result.Pairs); count > 0 {
-		return result, keys.Contains(result.Pairs[0].Key) && bytes.Compare(result.Pairs[count-1].Key, keys.End) < 0
+		isValid = keys.Contains(result.Pairs[0].Key) && bytes.Compare(result.Pairs[count-1].Key, keys.End) < 0
 	}
-	return result, err == nil && !result.More
+	if !isValid {
+		return result, protocol.ErrMalformed
+	}
+	return result, nil
 }

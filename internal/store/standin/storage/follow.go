@@ -28,7 +28,7 @@ const (
 // followLog applies the committed log until the node stops. Every log node has
 // the same committed entries, so the choice of one affects only the lag.
 func (n *Node) followLog() error {
-	source := logSource{dial: n.config.Dial, getView: n.tracker.GetView, node: n.identity.Node, appliedVersion: &n.appliedVersion}
+	source := logSource{dial: n.config.Dial, getView: n.tracker.GetView, node: n.identity.Node, appliedVersion: &n.appliedVersion, leaderVersion: &n.leaderVersion}
 	for address := source.getPreferredAddress(); ; {
 		ctx, cancel := context.WithCancel(n.Context)
 		nextAddress := make(chan string)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	maxStreamStallChecks = 8
 	// logProbeTimeout also bounds how long an unresponsive log node delays the probe of a newly preferred one.
 	logProbeTimeout = 250 * time.Millisecond
+	// maxSourceLag is how far a follower may be behind the leader and still be streamed from.
+	maxSourceLag = kv.VersionsPerSecond / 5
 )
 
 // logSource selects the log node from which a storage node reads the log.
@@ -29,6 +32,8 @@ type logSource struct {
 	node    protocol.NodeID
 	// appliedVersion is the storage node's newest readable version.
 	appliedVersion *atomic.Int64
+	// leaderVersion is a recent version of the log leader.
+	leaderVersion *atomic.Int64
 }
 
 // getPreferredAddress spreads storage nodes over the followers in a large cluster.
@@ -49,29 +54,39 @@ func findMemberIndex(members protocol.Members, address string) int {
 }
 
 // selectNextAddress runs beside the stream from current. It returns the preferred
-// log node once that is up to date, or the member after current when ctx ends.
+// log node once that is up to date, the leader once current falls behind, or the
+// member after current when ctx ends.
 // Half of the storage nodes prefer the same follower, so a change to one that is
 // unresponsive or behind would stall all replicas of some shards.
 func (s logSource) selectNextAddress(ctx context.Context, current string) string {
 	for clock.Sleep(ctx, streamCheckInterval) == nil {
-		if preferred := s.getPreferredAddress(); preferred != "" && preferred != current && s.isUpToDate(ctx, preferred) {
+		appliedVersion, minVersion := kv.Version(s.appliedVersion.Load()), kv.Version(s.leaderVersion.Load())-maxSourceLag
+		if preferred := s.getPreferredAddress(); preferred != "" && preferred != current && s.hasVersion(ctx, preferred, max(appliedVersion, minVersion)) {
 			return preferred
+		}
+		// If current has minVersion, the storage node itself is slow, and another source would not help.
+		if leader := s.getView().Leader; appliedVersion < minVersion && leader != nil && leader.Address != current &&
+			!s.hasVersion(ctx, current, minVersion) && s.hasVersion(ctx, leader.Address, minVersion) {
+			return leader.Address
 		}
 	}
 	members := s.getView().Members
 	return members[(findMemberIndex(members, current)+1)%protocol.MemberCount].Address
 }
 
-// isUpToDate reports whether the log node at address has all that the storage node had at the call.
-func (s logSource) isUpToDate(ctx context.Context, address string) bool {
+// hasVersion reports whether the log node at address answers and can stream version.
+func (s logSource) hasVersion(ctx context.Context, address string, version kv.Version) bool {
 	ctx, cancel := context.WithTimeout(ctx, logProbeTimeout)
 	defer cancel()
-	endpoint := wire.NewEndpoint(s.dial, address)
+	response, err := describeLogNode(ctx, s.dial, address, protocol.DiscoverRequest{MapEpoch: math.MaxUint64})
+	return err == nil && response.AppliedVersion >= version
+}
+
+func describeLogNode(ctx context.Context, dial wire.DialFunc, address string, request protocol.DiscoverRequest) (response protocol.DiscoverResponse, err error) {
+	endpoint := wire.NewEndpoint(dial, address)
 	defer endpoint.Close()
-	appliedVersion := kv.Version(s.appliedVersion.Load())
-	var response protocol.DiscoverResponse
-	err := protocol.CallJSON(ctx, endpoint, protocol.KindDiscover, protocol.DiscoverRequest{MapEpoch: s.getView().Map.Epoch}, &response)
-	return err == nil && response.AppliedVersion >= appliedVersion
+	err = protocol.CallJSON(ctx, endpoint, protocol.KindDiscover, request, &response)
+	return response, err
 }
 
 // waitForStall returns when the stream stalls or ctx ends.

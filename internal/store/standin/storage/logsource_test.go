@@ -40,7 +40,7 @@ func newTestSource(t *testing.T, answer func(*wire.Conn, wire.Frame) error) (log
 		Members: protocol.Members{{Address: "leader"}, {Address: listener.Addr().String()}, {Address: "follower"}},
 		Map:     &protocol.ClusterMap{Nodes: make([]protocol.StorageNode, 5)},
 	}
-	source := logSource{getView: func() *discovery.View { return view }, node: 2, appliedVersion: new(atomic.Int64)}
+	source := logSource{getView: func() *discovery.View { return view }, node: 2, appliedVersion: new(atomic.Int64), leaderVersion: new(atomic.Int64)}
 	source.appliedVersion.Store(100)
 	return source, view.Members
 }
@@ -71,4 +71,24 @@ func TestEndedStreamIsReplacedByNextMember(t *testing.T) {
 		address = source.selectNextAddress(ctx, address)
 		require.Equal(t, members[index%len(members)].Address, address)
 	}
+}
+
+func TestStreamChangesToLeaderIfFollowerIsBehind(t *testing.T) {
+	const leaderVersion = 3 * kv.VersionsPerSecond
+	source, members := newTestSource(t, func(conn *wire.Conn, frame wire.Frame) error {
+		return protocol.ServeJSON(conn, frame, func(protocol.DiscoverRequest) (protocol.DiscoverResponse, error) {
+			return protocol.DiscoverResponse{AppliedVersion: 100}, nil
+		})
+	})
+	_, leaderMembers := newTestSource(t, func(conn *wire.Conn, frame wire.Frame) error {
+		return protocol.ServeJSON(conn, frame, func(protocol.DiscoverRequest) (protocol.DiscoverResponse, error) {
+			return protocol.DiscoverResponse{AppliedVersion: leaderVersion}, nil
+		})
+	})
+	view, leaderAddress := source.getView(), leaderMembers[1].Address
+	view.Leader.Address, view.Members[0].Address = leaderAddress, leaderAddress
+	source.leaderVersion.Store(int64(leaderVersion))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.Equal(t, leaderAddress, source.selectNextAddress(ctx, members[1].Address))
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/parvane/kvbridge/internal/store/standin/discovery"
 	"github.com/parvane/kvbridge/internal/store/standin/files"
@@ -34,6 +36,8 @@ type Node struct {
 	prefetcher prefetcher
 	// appliedVersion is stored after generations and readable reflect it.
 	appliedVersion atomic.Int64
+	// leaderVersion is the version in the log leader's last answer to a report.
+	leaderVersion atomic.Int64
 	// oldestVersion is raised before Pebble receives anything newer.
 	oldestVersion atomic.Int64
 	// generations is ordered from oldest to newest. The last one is active.
@@ -54,6 +58,10 @@ type Node struct {
 
 	sealSignal, expirySignal, fetchSignal chan struct{}
 
+	// copyFailureTime is when a copy first failed since the last copied chunk, or nil.
+	copyFailureTime atomic.Pointer[time.Time]
+	copyWarning     rate.Sometimes
+
 	staging    stagingArea
 	reads      readScheduler
 	load       loadSampler
@@ -64,7 +72,7 @@ type Node struct {
 func newNode(config Config) *Node {
 	return &Node{
 		Lifecycle: process.NewLifecycle("storage", config.Address),
-		config:    config.withDefaults(), registered: make(chan struct{}),
+		config:    config.withDefaults(), registered: make(chan struct{}), copyWarning: rate.Sometimes{Interval: copyWarningInterval},
 		sealSignal: make(chan struct{}, 1), expirySignal: make(chan struct{}, 1), fetchSignal: make(chan struct{}, 1),
 	}
 }

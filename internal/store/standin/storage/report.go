@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -20,6 +21,7 @@ const (
 // runReporter registers the node and then reports its progress to the log leader.
 func (n *Node) runReporter() {
 	var durable *diskState
+	lastBroadcastTime := time.Now()
 	for lastFlushCount := int64(-1); n.Context.Err() == nil; _ = clock.Sleep(n.Context, reportInterval) {
 		// Pebble can announce a flush before readers see it, so a second read follows.
 		if count := n.engine.flushCount.Load(); lastFlushCount != 2*count+1 {
@@ -36,14 +38,34 @@ func (n *Node) runReporter() {
 		err := n.tracker.CallLeader(ctx, protocol.KindReport, n.buildReport(durable), &response)
 		cancel()
 		if err != nil {
+			if time.Since(lastBroadcastTime) >= reportTimeout {
+				lastBroadcastTime = time.Now()
+				n.reportToFollowers()
+			}
 			continue
 		}
 		if err := n.adoptIdentity(identity{response.ClusterID, response.Node}); err != nil {
 			n.Fail(err)
 		}
+		n.leaderVersion.Store(int64(response.Version))
 		lag := max(response.Version-kv.Version(n.appliedVersion.Load()), 0)
 		n.reads.isCurrent.Store(response.Node != 0 && lag < maxReadyLag)
 		lagSeconds.Set(float64(lag) / float64(kv.VersionsPerSecond))
+	}
+}
+
+// reportToFollowers lets the log notice a leader that storage nodes cannot reach.
+func (n *Node) reportToFollowers() {
+	request := protocol.DiscoverRequest{MapEpoch: math.MaxUint64, ClusterID: n.identity.ClusterID, LeaderlessNode: n.identity.Node}
+	for _, member := range n.tracker.GetView().Members {
+		if member.Address == "" {
+			continue
+		}
+		n.Tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(n.Context, reportTimeout)
+			defer cancel()
+			_, _ = describeLogNode(ctx, n.config.Dial, member.Address, request)
+		})
 	}
 }
 
@@ -57,6 +79,9 @@ func (n *Node) buildReport(durable *diskState) protocol.Report {
 		IsReady:            n.IsReady(),
 		IsCompactionBehind: n.engine.isCompactionBehind.Load(),
 		Disk:               n.getDiskSpace(),
+	}
+	if startTime := n.copyFailureTime.Load(); startTime != nil {
+		report.CopyFailureDuration = time.Since(*startTime)
 	}
 	for _, keys := range durable.getMissing() {
 		report.Missing = append(report.Missing, keys.Range)

@@ -175,7 +175,7 @@ func (a *stagingArea) removeObsolete(window kv.Version) error {
 }
 
 // applyReference applies a staged block. A node lacks one only if its disk was
-// replaced or is old. It has then missed mutations, so its assignments start anew
+// replaced, damaged or is old. It has then missed mutations, so its assignments start anew
 // and the fetcher copies its shards from the other replicas.
 func (n *Node) applyReference(reference protocol.Block, version kv.Version) error {
 	id, _, err := reference.DecodeReference()
@@ -193,13 +193,24 @@ func (n *Node) applyReference(reference protocol.Block, version kv.Version) erro
 		}
 		return n.applyBlock(request.Block, version)
 	}
+	return n.restartAssignments(version)
+}
+
+// restartAssignments gives up every held range after the mutations of version were missed.
+// That includes a copy of a later version: the replay writes older mutations over it, and
+// only a complete replay supersedes them again.
+func (n *Node) restartAssignments(version kv.Version) error {
+	n.diskMutex.Lock()
+	defer n.diskMutex.Unlock()
 	n.stateMutex.Lock()
-	defer n.stateMutex.Unlock()
-	if len(*n.readable.Load()) > 0 {
-		slog.Warn("storage node lacks a staged block and copies its shards again", "index", n.applied.Index)
-	}
 	n.applied.Assigned = n.applied.Assigned.replaceOldVersions(version, version)
 	n.assigned = n.applied.Assigned
-	n.publishReadable()
-	return nil
+	state := n.disk
+	n.stateMutex.Unlock()
+	if len(state.Held) == 0 {
+		return nil
+	}
+	slog.Warn("storage node lacks a staged block and copies its shards again", "index", n.applied.Index)
+	defer n.needsFlush.Store(true)
+	return n.writeToDisk(&diskState{logState: state.logState}, func(*diskWriter) error { return nil })
 }

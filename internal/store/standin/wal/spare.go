@@ -33,7 +33,7 @@ func (l *Log) prepareSpare() error {
 		clear(zeros) // A vfs.File may modify what it is given.
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+		return errors.Join(err, fileSystem.Remove(temporaryPath))
 	}
 	return fileSystem.Rename(temporaryPath, l.directory.GetPath(preparedName))
 }
