@@ -32,6 +32,8 @@ type Completion struct {
 	// late, or never, for a client that does not read its responses.
 	permit     admission.Permit
 	ownsPermit bool
+	// group is ended together with permit. It is nil for a bulk command.
+	group *writeGroup
 
 	// committed is txn.Effects.Committed. It is valid until OnPrepared.
 	committed []uint64
@@ -119,6 +121,7 @@ func (c *Completion) GrantsLock() bool {
 func (c *Completion) OnSettled(err error) {
 	if c.ownsPermit {
 		c.permit.Release()
+		c.group.endWrite()
 	}
 	if err != nil {
 		c.revertWaits(err)

@@ -75,12 +75,17 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	if err != nil {
 		return nil, err
 	}
+	var group *writeGroup
+	if !command.class.IsBulk() {
+		group = s.stalls.beginWrite()
+	}
 	e := executionPool.Get().(*execution)
 	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, ctx, command, startTime, &s.statusCache
 	e.inputs.UndecidedLocks = &s.undecidedLocks
 	defer func() {
 		if e.recycle(); pending == nil {
 			permit.Release()
+			group.endWrite()
 		}
 	}()
 	lookup := ownership.LookupOptions{
@@ -88,7 +93,7 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	err = s.runWithOptions(ctx, command.Options, command.context, lookup, func(region *ownership.Region) error {
 		e.owned, e.region = region, viewRegion(region, mvcc.Transactional)
 		for {
-			e.completion = &Completion{service: s, permit: permit, ownsPermit: command.NoWait}
+			e.completion = &Completion{service: s, permit: permit, ownsPermit: command.NoWait, group: group}
 			err := e.start(rule)
 			if span, needsSpan := errors.AsType[*txn.SpanUnknownError](err); needsSpan {
 				if err = e.scanSpan(span); err == nil {

@@ -66,6 +66,7 @@ type Service struct {
 	config      Config
 	admission   *admission.Controller
 	timestamps  timestampTracker
+	stalls      stallTracker
 	statusCache statusCache
 	// statusReads is keyed by start timestamp.
 	statusReads    singleflight.Group

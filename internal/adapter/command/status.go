@@ -2,9 +2,7 @@ package command
 
 import (
 	"context"
-	"errors"
 	"strconv"
-	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -12,12 +10,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
-
-// gracePollInterval is how soon a deferred status check notices that the
-// transaction has sent a heartbeat or ended.
-const gracePollInterval = 100 * time.Millisecond
-
-var errRollbackDeferred = errors.New("rollback is deferred after a store outage")
 
 // KvCheckTxnStatus reports, pushes or rolls back a transaction. Only a check that
 // may write takes the primary key's latch. Of several such checks the first one
@@ -27,9 +19,10 @@ func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTx
 	command.lockTS = txn.GetStatusCheckTS(request)
 	response, err := s.readStatusAfterConcurrent(ctx, command, request)
 	if response == nil && err == nil {
-		err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
+		err = s.checkStatus(ctx, command, request.LockTs, func(batch *txn.Batch) (_ bool, err error) {
 			response, err = txn.CheckTxnStatus(batch, request)
-			return err
+			// Without an action, the check removes at most a stale lock of a decided transaction.
+			return response.GetAction() != kvrpcpb.Action_NoAction, err
 		})
 	}
 	if err != nil {
@@ -82,38 +75,13 @@ func (s *Service) KvCheckSecondaryLocks(
 ) (response *kvrpcpb.CheckSecondaryLocksResponse, err error) {
 	command := newFinishCommand(request.Context, request.Keys...)
 	command.lockTS = request.StartVersion
-	err = s.checkStatus(ctx, command, func(batch *txn.Batch) (err error) {
+	err = s.checkStatus(ctx, command, request.StartVersion, func(batch *txn.Batch) (_ bool, err error) {
 		response, err = txn.CheckSecondaryLocks(batch, request)
-		return err
+		return true, err
 	})
 	if err != nil {
 		response = &kvrpcpb.CheckSecondaryLocksResponse{}
 		response.RegionError, response.Error, err = txn.SplitError(err)
 	}
 	return response, err
-}
-
-// checkStatus is write for the commands that roll back another client's expired
-// transaction. Lock TTLs keep running during a store outage, in which no client
-// can extend one. So while the adapter is recovering from an outage, a rule that
-// would roll back is discarded and run again. The answer is TiKV's for a request
-// that arrived later.
-func (s *Service) checkStatus(ctx context.Context, command writeCommand, rule func(*txn.Batch) error) error {
-	for {
-		err := s.write(ctx, command, func(batch *txn.Batch) error {
-			err := rule(batch)
-			if err == nil && batch.HasRecordOrRelease() && s.isRecoveringFromOutage() {
-				return errRollbackDeferred
-			}
-			return err
-		})
-		if !errors.Is(err, errRollbackDeferred) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(gracePollInterval):
-		}
-	}
 }

@@ -21,12 +21,6 @@ const (
 	timestampTimeout = 2 * time.Second
 	// timestampProbeInterval is the period at which placement is asked for a timestamp.
 	timestampProbeInterval = 200 * time.Millisecond
-	// minTimestampOutage is the time without a timestamp that counts as an outage.
-	// It is a third of client-go's shortest lock TTL.
-	minTimestampOutage = time.Second
-	// maxTimestampRecovery bounds the time that clients get to resume after an
-	// outage. It is two of client-go's heartbeat intervals.
-	maxTimestampRecovery = 20 * time.Second
 )
 
 // timestampTracker follows placement's timestamps. It refuses those from the
@@ -120,9 +114,8 @@ func (t *timestampTracker) fetchLatest(ctx context.Context) bool {
 		return false
 	}
 	now := time.Now()
-	if outage := now.Sub(t.fetchTime); outage >= minTimestampOutage && !t.fetchTime.IsZero() {
-		// Each client finds the new leader by its own timeouts and backoff.
-		t.extendRecovery(now.Add(min(2*outage, maxTimestampRecovery)))
+	if outage := now.Sub(t.fetchTime); outage >= minOutage && !t.fetchTime.IsZero() {
+		t.extendRecovery(now.Add(computeRecoveryDuration(outage)))
 	}
 	t.latest.Store(max(t.latest.Load(), ts))
 	t.fetchTime, t.isRecoveryAssumed = now, false
@@ -150,7 +143,7 @@ func (t *timestampTracker) extendRecovery(end time.Time) {
 // that a commit or a heartbeat needs.
 func (t *timestampTracker) isRecoveringFromOutage() bool {
 	outage := t.getAge()
-	if minTimestampOutage <= outage && outage < maxTimestampRecovery {
+	if minOutage <= outage && outage < maxTimestampRecovery {
 		return true
 	}
 	t.mutex.Lock()
@@ -162,10 +155,4 @@ func (t *timestampTracker) isRecoveringFromOutage() bool {
 		t.extendRecovery(time.Now().Add(maxTimestampRecovery))
 	}
 	return time.Now().Before(t.recoveryEnd)
-}
-
-// isRecoveringFromOutage reports whether a lock may have expired only because its
-// client could reach no store or get no timestamp.
-func (s *Service) isRecoveringFromOutage() bool {
-	return s.config.Regions.IsRecoveringFromOutage() || s.timestamps.isRecoveringFromOutage()
 }

@@ -161,9 +161,9 @@ func (s *Service) KvCleanup(ctx context.Context, request *kvrpcpb.CleanupRequest
 	response := &kvrpcpb.CleanupResponse{}
 	command := newFinishCommand(request.Context, request.Key)
 	command.lockTS = request.StartVersion
-	err := s.write(ctx, command, func(batch *txn.Batch) (err error) {
+	err := s.checkStatus(ctx, command, request.StartVersion, func(batch *txn.Batch) (_ bool, err error) {
 		response.CommitVersion, err = txn.Cleanup(batch, request)
-		return err
+		return request.CurrentTs != 0, err
 	})
 	if err != nil {
 		response.CommitVersion = 0

@@ -107,6 +107,7 @@ func (i *incarnation) runMaxTSSync() {
 			continue
 		}
 		i.engine.RaiseMaxTS(timestamp)
+		i.manager.failovers.observeTimestamp(timestamp)
 		close(i.synced.Swap(&syncPoint{sequence: view.Sequence(), superseded: make(chan struct{})}).superseded)
 		select {
 		case <-view.Superseded():

@@ -72,10 +72,11 @@ type Config struct {
 
 // Manager holds the regions of one adapter process.
 type Manager struct {
-	config   Config
-	catalog  *topology.Catalog
-	monitor  *monitor
-	suspects topology.Suspects
+	config    Config
+	catalog   *topology.Catalog
+	monitor   *monitor
+	suspects  topology.Suspects
+	failovers failoverTracker
 	// current is the newest incarnation, which may have ended.
 	current atomic.Pointer[incarnation]
 	// isStopping prevents a new registration.
@@ -103,7 +104,10 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	}
 	m := &Manager{config: config}
 	m.monitor = newMonitor(m)
-	m.catalog = topology.NewCatalog(config.DB, m.monitor.onRegionsChanged)
+	m.catalog = topology.NewCatalog(config.DB, func(view *topology.Topology, regionIDs []uint64) {
+		m.failovers.observeTopology(view)
+		m.monitor.onRegionsChanged(view, regionIDs)
+	})
 	adapter, version, err := m.register(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("register adapter %s: %w", config.Address, err)

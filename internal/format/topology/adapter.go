@@ -37,6 +37,8 @@ type Adapter struct {
 	StartUnixSeconds int64 `json:"start_unix_seconds"`
 	// IsRestart is set unless this is the store id's first incarnation.
 	IsRestart bool `json:"is_restart,omitempty"`
+	// FailureCount counts the store id's incarnations whose fence was revoked, not released.
+	FailureCount uint64 `json:"failure_count,omitempty"`
 	// SupportedFormat is the newest cluster format of the incarnation's release; 0 means 1.
 	SupportedFormat uint64 `json:"supported_format,omitempty"`
 }

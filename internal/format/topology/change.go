@@ -110,6 +110,7 @@ func (c *Change) Register(template Adapter) *Adapter {
 	adapter := &template
 	if previous := c.base.FindAdapter(adapter.Address); previous != nil {
 		adapter.StoreID, adapter.IsDraining, adapter.IsRestart = previous.StoreID, previous.IsDraining, true
+		adapter.FailureCount = c.GetAdapter(previous.StoreID).FailureCount
 	} else {
 		adapter.StoreID = c.AllocateID()
 	}
@@ -143,6 +144,7 @@ func (c *Change) Register(template Adapter) *Adapter {
 func (c *Change) Revoke(storeID uint64, heartbeat []byte) {
 	c.expectedHeartbeats = append(c.expectedHeartbeats, kv.Pair{Key: HeartbeatKey(storeID), Value: heartbeat})
 	c.ReleaseFence(storeID)
+	c.UpdateAdapter(storeID, func(adapter *Adapter) { adapter.FailureCount++ })
 }
 
 // ReleaseFence clears the fence of an incarnation that has ended its lease.

@@ -1,0 +1,82 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/base/clock"
+)
+
+const (
+	// gracePollInterval is how soon a deferred status check notices that the
+	// transaction has sent a heartbeat or ended.
+	gracePollInterval = 100 * time.Millisecond
+	// minOutage is the time without a timestamp, or the duration of a write, that counts
+	// as an outage. It is a third of client-go's shortest lock TTL.
+	minOutage = time.Second
+	// maxTimestampRecovery bounds the time that clients get to resume after an
+	// outage. It is two of client-go's heartbeat intervals.
+	maxTimestampRecovery = 20 * time.Second
+)
+
+var errRollbackDeferred = errors.New("rollback is deferred after an outage")
+
+// computeRecoveryDuration returns the time that clients get to resume after outage.
+// Each of them follows its own timeouts and backoff.
+func computeRecoveryDuration(outage time.Duration) time.Duration {
+	return min(2*outage, maxTimestampRecovery)
+}
+
+// expiryRule runs a status check. isExpiry means that its writes end an undecided
+// transaction because a TTL has passed.
+type expiryRule func(*txn.Batch) (isExpiry bool, err error)
+
+// checkStatus is write for the commands that roll back another client's expired
+// transaction, startTS. Lock TTLs keep running during an outage, in which no client
+// can extend one. So while clients are recovering from an outage, a rule that
+// would roll back is discarded and run again. The answer is TiKV's for a request
+// that arrived later.
+func (s *Service) checkStatus(ctx context.Context, command writeCommand, startTS uint64, rule expiryRule) error {
+	deferral := rollbackDeferral{service: s, startTS: startTS}
+	for {
+		err := s.write(ctx, command, func(batch *txn.Batch) error {
+			isExpiry, err := rule(batch)
+			if err == nil && isExpiry && batch.HasRecordOrRelease() && deferral.isRequired() {
+				return errRollbackDeferred
+			}
+			return err
+		})
+		if !errors.Is(err, errRollbackDeferred) {
+			return err
+		}
+		if err := clock.Sleep(ctx, gracePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// rollbackDeferral is the state of one status check.
+type rollbackDeferral struct {
+	service *Service
+	startTS uint64
+	// expiryTime is when the check first found the transaction expired. Later failovers and
+	// write stalls did not cause that. They are ignored, so that a series of them starves no check.
+	expiryTime          time.Time
+	failoverRecoveryEnd time.Time
+}
+
+// isRequired reports whether the transaction may have expired only because of an outage.
+func (d *rollbackDeferral) isRequired() bool {
+	s := d.service
+	if d.expiryTime.IsZero() {
+		d.expiryTime, d.failoverRecoveryEnd = time.Now(), s.config.Regions.GetFailoverRecoveryEnd(d.startTS)
+	}
+	if s.config.Regions.IsRecoveringFromOutage() || s.timestamps.isRecoveringFromOutage() {
+		return true
+	}
+	// A younger transaction has expired because its client chose a TTL below client-go's minimum.
+	canSpanOutage := s.timestamps.latest.Load() >= addDuration(d.startTS, minOutage)
+	return canSpanOutage && (time.Now().Before(d.failoverRecoveryEnd) || s.stalls.isRecoveringFromStall(d.expiryTime))
+}

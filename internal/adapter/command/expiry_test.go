@@ -1,0 +1,134 @@
+package command
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+// advanceTime lets duration pass, also in the timestamps that the adapter knows.
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.lastTS.Add(addDuration(0, duration))
+	time.Sleep(duration)
+}
+
+// endOtherAdapter registers a second adapter, and revokes or releases its fence.
+func (f *fixture) endOtherAdapter(isFailure bool) {
+	catalog := topology.NewCatalog(f.store.DB, nil)
+	var other *topology.Adapter
+	_, err := catalog.Update(f.ctx, func(change *topology.Change) error {
+		other = change.Register(topology.Adapter{Address: "127.0.0.1:2"})
+		return nil
+	})
+	require.NoError(f.t, err)
+	_, err = catalog.Update(f.ctx, func(change *topology.Change) error {
+		if isFailure {
+			change.Revoke(other.StoreID, topology.HeartbeatValue(other.Incarnation, 0))
+		} else {
+			change.ReleaseFence(other.StoreID)
+		}
+		return nil
+	})
+	require.NoError(f.t, err)
+}
+
+// requireLateCommit checks the expired transaction startTS, whose client commits after delay.
+func (f *fixture) requireLateCommit(key []byte, startTS uint64, delay time.Duration) {
+	defer time.AfterFunc(delay, func() { f.commitKeys(startTS, key) }).Stop()
+	require.NotZero(f.t, f.checkPrewriteStatus(key, startTS).CommitVersion)
+	synctest.Wait()
+}
+
+func TestLiveTransactionSurvivesFailoverOfAnyAdapter(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		key := []byte("key")
+		startTS := f.prewriteKeys("value", key)
+		f.endOtherAdapter(true)
+		f.advanceTime(4 * time.Second)
+		f.requireLateCommit(key, startTS, 10*time.Second)
+	})
+}
+
+func TestShutdownOfAnotherAdapterDefersNoRollback(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		startTS := f.prewriteKeys("value", key)
+		f.endOtherAdapter(false)
+		f.advanceTime(4 * time.Second)
+		startTime := time.Now()
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
+		require.Less(t, time.Since(startTime), gracePollInterval)
+	})
+}
+
+func TestLiveTransactionSurvivesRestartOfItsAdapter(t *testing.T) {
+	for _, isCrash := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			key, startTime := []byte("key"), time.Now()
+			config := ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }}
+			first := newFixtureWithOwnership(t, config)
+			// Each fixture starts at the same timestamp.
+			first.lastTS.Store(first.lastTS.Load() - addDuration(0, time.Minute))
+			startTS := first.prewriteKeys("value", key)
+			if first.Close(); isCrash {
+				first.config.Regions.Close()
+			} else {
+				require.NoError(t, first.config.Regions.Shutdown(t.Context()))
+			}
+			newFixtureWithOwnership(t, config).requireLateCommit(key, startTS, 15*time.Second)
+		})
+	}
+}
+
+// stallCommits holds the commits of commands for duration, but not the lease's heartbeats.
+func (f *fixture) stallCommits(duration time.Duration) {
+	gate := make(chan struct{})
+	f.store.gate.Store(&gate)
+	time.AfterFunc(duration, func() { close(gate) })
+}
+
+func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
+	const stall = 45 * time.Second
+	for _, checkDelay := range []time.Duration{4 * time.Second, stall + time.Second} {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			key := []byte("key")
+			startTS := f.prewriteKeys("value", key)
+			f.stallCommits(stall)
+			go func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(startTS, nil, []byte("secondary"))) }()
+			f.advanceTime(checkDelay)
+			f.requireLateCommit(key, startTS, stall+10*time.Second-checkDelay)
+		})
+	}
+}
+
+func TestCrashedTransactionExpiresDuringRepeatedFailoversAndStalls(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		startTS := f.prewriteKeys("value", key)
+		ctx, cancel := context.WithCancel(f.ctx)
+		faultCounts := make(chan int)
+		go func() {
+			faultCount := 0
+			for ; faultCount < 100 && clock.Sleep(ctx, time.Millisecond) == nil; faultCount++ {
+				f.endOtherAdapter(true)
+				f.stallCommits(2 * time.Second)
+				f.putKeys("value", []byte("other"))
+			}
+			faultCounts <- faultCount
+		}()
+		f.advanceTime(4 * time.Second)
+		action := f.checkPrewriteStatus(key, startTS).Action
+		cancel()
+		require.Less(t, <-faultCounts, 20)
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, action)
+	})
+}

@@ -1,0 +1,84 @@
+package command
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
+)
+
+// writeGroupInterval is the resolution of a write's start time in a stallTracker.
+const writeGroupInterval = 100 * time.Millisecond
+
+// stallTracker finds the writes that take minOutage or longer, whatever their result. Leases
+// and timestamps continue while the store throttles commits, lacks the shard of some rows,
+// or a region waits for lock witnesses.
+type stallTracker struct {
+	// newest is the last element of groups.
+	newest atomic.Pointer[writeGroup]
+	mutex  sync.Mutex
+	groups []*writeGroup
+}
+
+// writeGroup counts the writes that started within writeGroupInterval of startTime.
+type writeGroup struct {
+	startTime    time.Time
+	runningCount atomic.Int64
+	// stallDuration is the duration of the longest finished write, if that reached minOutage.
+	stallDuration atomicmax.Value[time.Duration]
+}
+
+// beginWrite returns the group on which the caller must call endWrite.
+func (t *stallTracker) beginWrite() *writeGroup {
+	group := t.newest.Load()
+	if group == nil || time.Since(group.startTime) >= writeGroupInterval {
+		group = t.replaceNewestGroup(group)
+	}
+	group.runningCount.Add(1)
+	return group
+}
+
+func (t *stallTracker) replaceNewestGroup(previous *writeGroup) *writeGroup {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.newest.Load() == previous {
+		group := &writeGroup{startTime: time.Now()}
+		t.groups = append(slices.DeleteFunc(t.groups, func(old *writeGroup) bool {
+			return time.Since(old.startTime) >= minOutage && !old.isRecovering()
+		}), group)
+		t.newest.Store(group)
+	}
+	return t.newest.Load()
+}
+
+// endWrite does nothing on a nil group.
+func (g *writeGroup) endWrite() {
+	if g == nil {
+		return
+	}
+	if duration := time.Since(g.startTime); duration >= minOutage {
+		g.stallDuration.Raise(duration)
+	}
+	g.runningCount.Add(-1)
+}
+
+// isRecovering reports whether a write of the group is stalled, or its client may not have resumed.
+func (g *writeGroup) isRecovering() bool {
+	age := time.Since(g.startTime)
+	if g.runningCount.Load() > 0 {
+		return age >= minOutage
+	}
+	stall := g.stallDuration.Load()
+	return age < stall+computeRecoveryDuration(stall)
+}
+
+// isRecoveringFromStall is isRecovering for all writes that started at or before maxStartTime.
+func (t *stallTracker) isRecoveringFromStall(maxStartTime time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.groups, func(group *writeGroup) bool {
+		return !group.startTime.After(maxStartTime) && group.isRecovering()
+	})
+}
