@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -109,6 +110,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 
 	security := config.Security
+	var getPlacementAddress func() string
 	if n.placement = config.Placement; n.placement == nil {
 		// The client's own TLS would read the CA file only once, so its dialer does the handshake.
 		n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses, pd.SecurityOption{},
@@ -116,6 +118,10 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		if err != nil {
 			n.placement = nil
 			return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
+		}
+		getPlacementAddress = func() string {
+			_, address, _ := strings.Cut(n.placement.GetLeaderURL(), "://")
+			return address
 		}
 	}
 	if config.CheckClusterID != nil {
@@ -140,6 +146,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	changes := &changefeed.Registry{}
 	n.commands, err = command.NewService(command.Config{
 		Regions: n.regions, Changes: changes, GetTimestamp: n.getTimestamp, Dial: dial, MaxEntryBytes: config.MaxEntryBytes,
+		GetPlacementAddress: getPlacementAddress,
 	})
 	if err != nil {
 		return nil, err

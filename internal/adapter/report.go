@@ -36,6 +36,8 @@ type Report struct {
 	// StoreLatency is the duration of a request for a read version and one read.
 	StoreLatency time.Duration `json:"store_latency"`
 	StoreError   string        `json:"store_error,omitempty"`
+	// DetectorError is set while the adapter cannot reach the deadlock detector.
+	DetectorError string `json:"detector_error,omitempty"`
 	// LogAddresses is empty on FoundationDB.
 	LogAddresses []string           `json:"log_addresses,omitempty"`
 	HotKeys      []ownership.HotKey `json:"hot_keys"`
@@ -54,6 +56,9 @@ func (n *Node) RegisterReportHandlers(status *statusserver.Server, logAddresses 
 			report.StoreError = err.Error()
 		}
 		report.StoreLatency = time.Since(start)
+		if err := n.commands.GetDetectorError(); err != nil {
+			report.DetectorError = err.Error()
+		}
 		report.LockedSpans, report.HasAllLockedSpans = n.listLockedSpans(request.Context())
 		_ = json.NewEncoder(response).Encode(report) // A failed write means that the client has gone.
 	}))

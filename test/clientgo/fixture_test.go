@@ -37,7 +37,11 @@ type fixture struct {
 var prefixes = []string{"a", "b", "c"}
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{}), t: t, ctx: t.Context()}
+	return newFixtureWithOptions(t, testcluster.Options{})
+}
+
+func newFixtureWithOptions(t *testing.T, options testcluster.Options) *fixture {
+	f := &fixture{Cluster: testcluster.Start(t, options), t: t, ctx: t.Context()}
 	f.client = f.NewClient()
 	_, err := f.client.SplitRegions(f.ctx, [][]byte{[]byte("b"), []byte("c")}, false, nil)
 	require.NoError(t, err)

@@ -1,7 +1,10 @@
 package clientgo_test
 
 import (
+	"context"
 	"errors"
+	"net"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -11,6 +14,10 @@ import (
 	"github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/adapter"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
 func (f *fixture) beginPessimistic() *transaction.KVTxn {
@@ -71,6 +78,22 @@ func TestDeadlockAcrossAdaptersSurvivesDetectorFailure(t *testing.T) {
 	f.KillAdapter(f.FindOwner(nil))
 	f.requireDeadlockDetection("b2", "c2")
 	f.requireDeadlockDetection("a3", "b3", "c3")
+}
+
+func TestDeadlockIsFoundWhileAdaptersCannotReachEachOther(t *testing.T) {
+	f := newFixtureWithOptions(t, testcluster.Options{ConfigureAdapter: func(_ int, config *adapter.Config) {
+		config.Dial = func(address string) (*grpc.ClientConn, error) {
+			if slices.Contains(config.PlacementAddresses, address) {
+				return config.Security.DialGRPC(address)
+			}
+			return config.Security.DialGRPC(address, grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}))
+		}
+	}})
+	f.requireDeadlockDetection("b1", "b2")
+	f.requireDeadlockDetection("a3", "c3")
 }
 
 func TestSharedLocksBlockOnlyExclusiveLocks(t *testing.T) {

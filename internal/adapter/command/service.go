@@ -54,7 +54,9 @@ type Config struct {
 	Changes *changefeed.Registry
 	// GetTimestamp returns a fresh timestamp from placement.
 	GetTimestamp func(ctx context.Context) (uint64, error)
-	// Dial opens a connection to another adapter. The Service closes it.
+	// GetPlacementAddress, unless nil, returns the address of the placement leader.
+	GetPlacementAddress func() string
+	// Dial opens a connection to another node. The Service closes it.
 	Dial func(address string) (*grpc.ClientConn, error)
 	// MaxEntryBytes limits the writes of one command, measured as TiKV's Raft
 	// entry. 0 selects DefaultMaxEntryBytes.
@@ -96,7 +98,7 @@ func NewService(config Config) (*Service, error) {
 	s.background.Go(func() { s.admission.RunOverloadControl(ctx) })
 	s.background.Go(func() { s.timestamps.runProbes(ctx) })
 	s.background.Go(func() {
-		s.waits.Detector.RunClient(ctx, deadlock.Config{Locate: s.locateDetector, Dial: config.Dial})
+		s.waits.Detector.RunClient(ctx, deadlock.Config{Locate: s.locateOwner, GetPlacementAddress: config.GetPlacementAddress, Dial: config.Dial})
 	})
 	return s, nil
 }
@@ -117,8 +119,13 @@ func (s *Service) Close() {
 	s.background.Wait()
 }
 
-func (s *Service) locateDetector() deadlock.Location {
-	owner, _ := s.config.Regions.GetOwnerByKey(nil)
+// GetDetectorError returns nil unless the deadlock detector is unreachable.
+func (s *Service) GetDetectorError() error {
+	return s.waits.Detector.GetConnectionError()
+}
+
+func (s *Service) locateOwner(key []byte) deadlock.Location {
+	owner, _ := s.config.Regions.GetOwnerByKey(key)
 	return deadlock.Location{IsLocal: owner.IsLocal, Address: owner.Address}
 }
 

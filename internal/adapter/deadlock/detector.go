@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
@@ -14,6 +17,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 // detectorPollInterval is the period at which the detector's location is checked
@@ -36,6 +42,10 @@ type Waits interface {
 	ListWaits() []*deadlockpb.WaitForEntry
 	// ListEdges returns a Detect request for each waiter that belongs in the graph.
 	ListEdges() []*deadlockpb.DeadlockRequest
+	// HasWait reports whether the transaction of entry waits for its key and holder.
+	HasWait(entry *deadlockpb.WaitForEntry) bool
+	// ResendEdge calls SendUpdate for the wait of entry's transaction for its key, unless that has ended.
+	ResendEdge(entry *deadlockpb.WaitForEntry)
 	// OnDeadlock reports that the wait in response.Entry closes a cycle.
 	OnDeadlock(response *deadlockpb.DeadlockResponse)
 }
@@ -45,6 +55,8 @@ type Detector struct {
 	waits    Waits
 	requests chan *deadlockpb.DeadlockRequest
 	graph    *waitGraph
+	// connectionError is nil while the detector is reachable.
+	connectionError atomic.Pointer[error]
 }
 
 // NewDetector returns a Detector, which finds cycles only while RunClient runs.
@@ -66,31 +78,58 @@ func (d *Detector) SendUpdate(request *deadlockpb.DeadlockRequest) {
 	}
 }
 
-// Location names the adapter that runs the cluster's deadlock detector.
+// Location names an adapter.
 type Location struct {
 	IsLocal bool
-	// Address is the gRPC address of a remote detector, or empty if it is unknown.
+	// Address is the gRPC address of a remote adapter, or empty if it is unknown.
 	Address string
 }
 
 // Config connects a Detector to the one that holds the graph.
 type Config struct {
-	// Locate returns the owner of the first region. It must not block.
-	Locate func() Location
+	// Locate returns the owner of key. That of the empty key holds the graph. It must not block.
+	Locate func(key []byte) Location
+	// GetPlacementAddress, unless nil, returns the address of the placement leader. It must not block.
+	GetPlacementAddress func() string
 	// Dial opens a connection, which the Detector closes.
 	Dial func(address string) (*grpc.ClientConn, error)
+}
+
+// client is the state of one call of RunClient.
+type client struct {
+	*Detector
+	config        Config
+	peers         peerClient
+	confirmations errgroup.Group
+}
+
+func (c *client) getPlacementAddress() string {
+	if c.config.GetPlacementAddress == nil {
+		return ""
+	}
+	return c.config.GetPlacementAddress()
 }
 
 // RunClient sends this node's waits to the detector until ctx ends. When
 // the detector moves or its stream fails, all current waits are sent again, so a
 // cycle is found even if it formed while no detector was reachable.
 func (d *Detector) RunClient(ctx context.Context, config Config) {
+	c := &client{Detector: d, config: config, peers: peerClient{dial: config.Dial, connections: map[string]*grpc.ClientConn{}}}
+	c.confirmations.SetLimit(maxConfirmationCount)
+	var fallback sync.WaitGroup
+	fallback.Go(func() { c.runFallback(ctx) })
+	defer func() {
+		fallback.Wait()
+		_ = c.confirmations.Wait() // A confirmation returns no error.
+		c.peers.closeConnections()
+	}()
 	for ctx.Err() == nil {
-		err := d.runSession(ctx, config)
-		if errors.Is(err, errDetectorMoved) {
+		location := config.Locate(nil)
+		err := c.runSession(ctx, location)
+		if errors.Is(err, errDetectorMoved) || ctx.Err() != nil {
 			continue
 		}
-		slog.Debug("deadlock detector stream ended", "error", err)
+		c.recordConnectionError(location.Address, err)
 		select {
 		case <-ctx.Done():
 		case <-time.After(detectorPollInterval):
@@ -99,14 +138,13 @@ func (d *Detector) RunClient(ctx context.Context, config Config) {
 }
 
 // runSession serves one location of the detector.
-func (d *Detector) runSession(ctx context.Context, config Config) error {
-	location := config.Locate()
+func (c *client) runSession(ctx context.Context, location Location) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// A frozen detector fails no stream, so the location is watched separately.
 	group.Go(func() error {
 		ticker := time.NewTicker(detectorPollInterval)
 		defer ticker.Stop()
-		for config.Locate() == location {
+		for c.config.Locate(nil) == location {
 			select {
 			case <-ctx.Done():
 				return ctx.Err()
@@ -116,39 +154,43 @@ func (d *Detector) runSession(ctx context.Context, config Config) error {
 		return errDetectorMoved
 	})
 	if location.IsLocal {
-		group.Go(func() error { return d.sendRequests(ctx, d.detectLocally) })
+		c.connectionError.Store(nil)
+		group.Go(func() error { return c.detectLocally(ctx) })
 	} else if location.Address != "" {
-		group.Go(func() error { return d.detectRemotely(ctx, config, location.Address) })
+		group.Go(func() error { return c.detectRemotely(ctx, location.Address) })
 	}
 	return group.Wait()
 }
 
-func (d *Detector) detectLocally(request *deadlockpb.DeadlockRequest) error {
-	for _, response := range d.graph.apply(request, time.Now()) {
-		d.waits.OnDeadlock(response)
-	}
-	return nil
+func (c *client) detectLocally(ctx context.Context) error {
+	return c.sendRequests(ctx, func(request *deadlockpb.DeadlockRequest) error {
+		for _, response := range c.graph.apply(request, time.Now()) {
+			c.reportCycle(ctx, response)
+		}
+		return nil
+	})
 }
 
-func (d *Detector) detectRemotely(ctx context.Context, config Config, address string) error {
-	connection, err := config.Dial(address)
+func (c *client) detectRemotely(ctx context.Context, address string) error {
+	connection, err := c.config.Dial(address)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = connection.Close() }()
 	group, ctx := errgroup.WithContext(ctx)
-	stream, err := deadlockpb.NewDeadlockClient(connection).Detect(ctx)
-	if err != nil {
-		return err
-	}
-	group.Go(func() error { return d.sendRequests(ctx, stream.Send) })
+	group.Go(func() error { return c.runProbes(ctx, connection) })
 	group.Go(func() error {
+		stream, err := deadlockpb.NewDeadlockClient(connection).Detect(ctx)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return c.sendRequests(ctx, stream.Send) })
 		for {
 			response, err := stream.Recv()
 			if err != nil {
 				return err
 			}
-			d.waits.OnDeadlock(response)
+			c.reportCycle(ctx, response)
 		}
 	})
 	return group.Wait()
@@ -197,10 +239,16 @@ func (d *Detector) Detect(stream deadlockpb.Deadlock_DetectServer) error {
 }
 
 // GetWaitForEntries implements deadlockpb.DeadlockServer with this node's waiters.
-func (d *Detector) GetWaitForEntries(context.Context, *deadlockpb.WaitForEntriesRequest) (*deadlockpb.WaitForEntriesResponse, error) {
+func (d *Detector) GetWaitForEntries(ctx context.Context, _ *deadlockpb.WaitForEntriesRequest) (*deadlockpb.WaitForEntriesResponse, error) {
 	response := &deadlockpb.WaitForEntriesResponse{}
+	filter := metadata.ValueFromIncomingContext(ctx, topology.WaiterFilterKey)
+	if slices.Equal(filter, []string{"0"}) {
+		return response, nil // The call is a probe.
+	}
 	for _, entry := range d.waits.ListWaits() {
-		response.Entries = append(response.Entries, *entry)
+		if len(filter) == 0 || len(filter) > maxFilterCount || slices.Contains(filter, strconv.FormatUint(entry.Txn, 10)) {
+			response.Entries = append(response.Entries, *entry)
+		}
 	}
 	return response, nil
 }

@@ -300,24 +300,46 @@ func (m *Manager) visitWaiters(visit func(waiter *Waiter, holderTS uint64)) {
 	}
 }
 
+// findWaiter returns the request of entry's transaction for its key, or nil, and the key's holder.
+// Of several requests of one transaction, the latest is the one that is in use.
+func (m *Manager) findWaiter(entry *deadlockpb.WaitForEntry) (latest *Waiter, holderTS uint64) {
+	queue := m.queues[string(entry.Key)]
+	if queue == nil {
+		return nil, 0
+	}
+	for _, waiter := range queue.waiters {
+		if waiter.Request.StartVersion == entry.Txn && (latest == nil || waiter.arrival > latest.arrival) {
+			latest = waiter
+		}
+	}
+	return latest, queue.holder.LockVersion
+}
+
+// HasWait implements deadlock.Waits.
+func (m *Manager) HasWait(entry *deadlockpb.WaitForEntry) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	waiter, holderTS := m.findWaiter(entry)
+	return waiter != nil && holderTS == entry.WaitForTxn
+}
+
+// ResendEdge implements deadlock.Waits.
+func (m *Manager) ResendEdge(entry *deadlockpb.WaitForEntry) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if waiter, holderTS := m.findWaiter(entry); waiter != nil && waiter.hasEdge {
+		m.Detector.SendUpdate(waiter.buildDetectRequest(holderTS))
+	}
+}
+
 // OnDeadlock fails the waiter that closed a cycle, if it still waits for the
 // same holder.
 func (m *Manager) OnDeadlock(response *deadlockpb.DeadlockResponse) {
 	victim := response.Entry
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	queue := m.queues[string(victim.Key)]
-	if queue == nil || queue.holder.LockVersion != victim.WaitForTxn {
-		return
-	}
-	// Of several requests of one transaction, the latest is the one that is in use.
-	var latest *Waiter
-	for _, waiter := range queue.waiters {
-		if waiter.Request.StartVersion == victim.Txn && (latest == nil || waiter.arrival > latest.arrival) {
-			latest = waiter
-		}
-	}
-	if latest == nil {
+	latest, holderTS := m.findWaiter(&victim)
+	if latest == nil || holderTS != victim.WaitForTxn {
 		return
 	}
 	deadlockCounter.Inc()

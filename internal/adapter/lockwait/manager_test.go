@@ -1,6 +1,7 @@
 package lockwait
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -118,21 +119,22 @@ func TestTimeoutDuringGrantFollowsTheCommit(t *testing.T) {
 	}
 }
 
-func startDetectorClient(t *testing.T, m *Manager, locate func() deadlock.Location) {
+var localConfig = deadlock.Config{Locate: func([]byte) deadlock.Location { return deadlock.Location{IsLocal: true} }}
+
+func startDetectorClient(t *testing.T, m *Manager, config deadlock.Config) {
 	var group sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
-	group.Go(func() {
-		m.Detector.RunClient(ctx, deadlock.Config{Locate: locate, Dial: func(address string) (*grpc.ClientConn, error) {
-			return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-		}})
-	})
+	config.Dial = func(address string) (*grpc.ClientConn, error) {
+		return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	}
+	group.Go(func() { m.Detector.RunClient(ctx, config) })
 	t.Cleanup(func() { cancel(); group.Wait() })
 }
 
 func TestDeadlockReportsChainAndHeldKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewManager()
-		startDetectorClient(t, m, func() deadlock.Location { return deadlock.Location{IsLocal: true} })
+		startDetectorClient(t, m, localConfig)
 		synctest.Wait()
 		first := enqueueWaiter(t, m, "b", 1, 2, normalMode)
 		second := enqueueWaiter(t, m, "c", 2, 3, normalMode)
@@ -149,7 +151,7 @@ func TestDeadlockReportsChainAndHeldKey(t *testing.T) {
 func TestHolderChangeClosesCycle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewManager()
-		startDetectorClient(t, m, func() deadlock.Location { return deadlock.Location{IsLocal: true} })
+		startDetectorClient(t, m, localConfig)
 		synctest.Wait()
 		enqueueWaiter(t, m, "b", 2, 3, fairMode)
 		victim := enqueueWaiter(t, m, "a", 3, 1, fairMode)
@@ -162,28 +164,54 @@ func TestHolderChangeClosesCycle(t *testing.T) {
 	})
 }
 
+// serveDetector returns the address of m's Deadlock service.
+func serveDetector(t *testing.T, m *Manager) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	m.Detector.RegisterService(server)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func TestEdgeOfFinishedWaitCausesNoDeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager()
+		startDetectorClient(t, m, localConfig)
+		synctest.Wait()
+		finished := deadlockpb.WaitForEntry{Txn: 1, WaitForTxn: 2, Key: []byte("a"), KeyHash: farm.Fingerprint64([]byte("a"))}
+		m.Detector.SendUpdate(&deadlockpb.DeadlockRequest{Entry: finished})
+		enqueueWaiter(t, m, "b", 2, 1, fairMode)
+		time.Sleep(MaxWaitDuration / 4)
+		require.Len(t, m.ListWaits(), 1)
+
+		// After the late clean-up, the graph has the edge of the spared waiter.
+		m.Detector.SendUpdate(&deadlockpb.DeadlockRequest{Tp: deadlockpb.DeadlockRequestType_CleanUpWaitFor, Entry: finished})
+		time.Sleep(MaxWaitDuration / 4)
+		require.Equal(t, Deadlocked, m.Wait(t.Context(), enqueueWaiter(t, m, "c", 1, 2, fairMode)).Kind)
+	})
+}
+
 func TestCycleIsFoundAfterDetectorMoves(t *testing.T) {
 	// The first location accepts connections and never answers, as a frozen node does.
 	frozenListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { _ = frozenListener.Close() }()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	server := grpc.NewServer()
-	NewManager().Detector.RegisterService(server)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-
 	var address atomic.Value
 	address.Store(frozenListener.Addr().String())
 	outcomes := make(chan Outcome, 2)
+	managers := map[string]*Manager{"a": NewManager(), "b": NewManager()}
+	owners := map[string]string{"a": serveDetector(t, managers["a"]), "b": serveDetector(t, managers["b"])}
 	for index, key := range []string{"a", "b"} {
-		m := NewManager()
-		startDetectorClient(t, m, func() deadlock.Location { return deadlock.Location{Address: address.Load().(string)} })
+		m := managers[key]
+		startDetectorClient(t, m, deadlock.Config{Locate: func(key []byte) deadlock.Location {
+			return deadlock.Location{Address: cmp.Or(owners[string(key)], address.Load().(string))}
+		}})
 		waiter := enqueueWaiter(t, m, key, uint64(1+index), uint64(2-index), fairMode)
 		go func() { outcomes <- m.Wait(t.Context(), waiter) }()
 	}
 	time.Sleep(200 * time.Millisecond)
-	address.Store(listener.Addr().String())
+	address.Store(serveDetector(t, NewManager()))
 	require.Equal(t, Deadlocked, (<-outcomes).Kind)
 }

@@ -230,6 +230,8 @@ func (s *statusCollector) fetchReport(ctx context.Context, node Adapter) (report
 		s.addProblem("adapter %s cannot read from the store: %s", node.Address, report.StoreError)
 	case !report.IsReady:
 		s.addProblem("adapter %s has no lease or no timestamp", node.Address)
+	case report.DetectorError != "":
+		s.addProblem("adapter %s %s", node.Address, report.DetectorError)
 	}
 	return report
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
 	"github.com/pingcap/kvproto/pkg/meta_storagepb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	rmpb "github.com/pingcap/kvproto/pkg/resource_manager"
@@ -23,6 +24,7 @@ var errNotLeader = status.Error(codes.Unavailable, "not leader")
 // Register adds PD's services to server.
 func Register(server *grpc.Server, node *coordinator.Coordinator) {
 	pdpb.RegisterPDServer(server, &pdService{node: node, header: &pdpb.ResponseHeader{ClusterId: node.ClusterID}})
+	deadlockpb.RegisterDeadlockServer(server, &lockWaitService{node: node})
 	rmpb.RegisterResourceManagerServer(server, &resourceManagerService{node: node})
 	meta_storagepb.RegisterMetaStorageServer(server, &metaStorageService{node: node})
 }
