@@ -70,13 +70,14 @@ type rollbackDeferral struct {
 // isRequired reports whether the transaction may have expired only because of an outage.
 func (d *rollbackDeferral) isRequired() bool {
 	s := d.service
+	failoverRecovery := s.config.Regions.GetRemainingFailoverRecovery(d.startTS)
 	if d.expiryTime.IsZero() {
-		d.expiryTime, d.failoverRecoveryEnd = time.Now(), s.config.Regions.GetFailoverRecoveryEnd(d.startTS)
+		d.expiryTime, d.failoverRecoveryEnd = time.Now(), time.Now().Add(failoverRecovery)
 	}
 	if s.config.Regions.IsRecoveringFromOutage() || s.timestamps.isRecoveringFromOutage() {
 		return true
 	}
 	// A younger transaction has expired because its client chose a TTL below client-go's minimum.
 	canSpanOutage := s.timestamps.latest.Load() >= addDuration(d.startTS, minOutage)
-	return canSpanOutage && (time.Now().Before(d.failoverRecoveryEnd) || s.stalls.isRecoveringFromStall(d.expiryTime))
+	return canSpanOutage && (failoverRecovery > 0 && time.Now().Before(d.failoverRecoveryEnd) || s.stalls.isRecoveringFromStall(d.expiryTime))
 }

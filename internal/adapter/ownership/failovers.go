@@ -1,42 +1,70 @@
 package ownership
 
 import (
+	"bytes"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
 
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
-// maxTransactionAge is the age at which client-go stops the heartbeats of a pipelined transaction.
-const maxTransactionAge = 24 * time.Hour
+const (
+	// maxTransactionAge is the age at which client-go stops the heartbeats of a pipelined transaction.
+	maxTransactionAge = 24 * time.Hour
+	// maxClientBackoff is client-go's longest delay after a failed request.
+	maxClientBackoff = 2 * time.Second
+	// peerPollInterval is the period at which a new process reads the other adapters' heartbeats.
+	peerPollInterval = 250 * time.Millisecond
+)
 
 // failoverTracker records the events after which clients can be blocked although this adapter serves.
 type failoverTracker struct {
 	mutex sync.Mutex
-	// failureCounts holds Adapter.FailureCount by store id. It is nil before the first topology.
-	failureCounts map[uint64]uint64
-	// failoverTime is when a count was last seen to rise.
-	failoverTime time.Time
-	// firstTS is this process's first timestamp, received at firstTSTime.
-	firstTS     uint64
-	firstTSTime time.Time
+	// failures is indexed by store id. It is nil before the first topology.
+	failures map[uint64]adapterFailure
+	// firstTS is this process's first timestamp. An outage before it may affect
+	// earlier transactions until startRecoveryEnd.
+	firstTS          uint64
+	startRecoveryEnd time.Time
 	// hasCreatedCluster means that no transaction precedes this process.
 	hasCreatedCluster bool
+}
+
+type adapterFailure struct {
+	// count is Adapter.FailureCount.
+	count       uint64
+	recoveryEnd time.Time
+}
+
+// limitDeadline returns deadline, or the time after timeout if that is earlier.
+func limitDeadline(deadline time.Time, timeout time.Duration) time.Time {
+	if limit := time.Now().Add(timeout); limit.Before(deadline) {
+		return limit
+	}
+	return deadline
 }
 
 func (t *failoverTracker) observeTopology(view *topology.Topology) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	counts := make(map[uint64]uint64, view.AdapterCount())
+	failures := make(map[uint64]adapterFailure, view.AdapterCount())
 	for _, adapter := range view.ListAdapters() {
-		counts[adapter.StoreID] = adapter.FailureCount
-		if t.failureCounts != nil && adapter.FailureCount > t.failureCounts[adapter.StoreID] {
-			t.failoverTime = time.Now()
+		failure := t.failures[adapter.StoreID]
+		if t.failures != nil && adapter.FailureCount > failure.count {
+			failure.recoveryEnd = time.Now().Add(maxOutageRecovery)
 		}
+		if adapter.HoldsFence() {
+			// The address has a running process again, so no connection to it is silent.
+			failure.recoveryEnd = limitDeadline(failure.recoveryEnd, maxClientBackoff)
+		}
+		failure.count = adapter.FailureCount
+		failures[adapter.StoreID] = failure
 	}
-	t.failureCounts = counts
+	t.failures = failures
 	t.hasCreatedCluster = t.hasCreatedCluster || view.RegionCount() == 0
 }
 
@@ -44,23 +72,65 @@ func (t *failoverTracker) observeTimestamp(ts uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.firstTS == 0 {
-		t.firstTS, t.firstTSTime = ts, time.Now()
+		t.firstTS, t.startRecoveryEnd = ts, time.Now().Add(maxOutageRecovery)
 	}
 }
 
-// GetFailoverRecoveryEnd returns the time until which the client of the transaction
-// startTS may be unable to extend or commit its locks. client-go stays on the connection
-// of a frozen adapter for about 13 s. That concerns every region, because the blocked
-// request need not be for the primary key.
-func (m *Manager) GetFailoverRecoveryEnd(startTS uint64) time.Time {
-	t := &m.failovers
+// getRemainingTimes returns the rest of the recovery periods after failovers and after this process's start.
+func (t *failoverTracker) getRemainingTimes() (afterFailover, afterStart time.Duration, firstTS uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	eventTime := t.failoverTime
-	// A new process does not know the outages before its start, and assumes one.
-	isOlderThanProcess := startTS < t.firstTS && oracle.ExtractPhysical(t.firstTS-startTS) < maxTransactionAge.Milliseconds()
-	if isOlderThanProcess && !t.hasCreatedCluster && t.firstTSTime.After(eventTime) {
-		eventTime = t.firstTSTime
+	for _, failure := range t.failures {
+		afterFailover = max(afterFailover, time.Until(failure.recoveryEnd))
 	}
-	return eventTime.Add(maxOutageRecovery)
+	switch {
+	case t.hasCreatedCluster:
+	case t.firstTS == 0:
+		afterStart = maxOutageRecovery
+	default:
+		afterStart = max(time.Until(t.startRecoveryEnd), 0)
+	}
+	return afterFailover, afterStart, t.firstTS
+}
+
+// runStartRecovery shortens the period after this process's start to the shortest that running
+// adapters announce in their heartbeats. Without such an adapter, an outage stays assumed.
+func (m *Manager) runStartRecovery(ctx context.Context) {
+	t := &m.failovers
+	var previous map[uint64][]byte
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, peerPollInterval) {
+		if _, afterStart, _ := t.getRemainingTimes(); afterStart == 0 {
+			return
+		}
+		heartbeats, _ := topology.ReadHeartbeats(ctx, m.config.DB) // A failed read announces nothing.
+		for storeID, heartbeat := range heartbeats {
+			remaining, isAnnounced := topology.ParseRemainingRecovery(heartbeat)
+			if isAnnounced && storeID != m.StoreID() && previous[storeID] != nil && !bytes.Equal(previous[storeID], heartbeat) {
+				t.mutex.Lock()
+				t.startRecoveryEnd = limitDeadline(t.startRecoveryEnd, remaining)
+				t.mutex.Unlock()
+			}
+		}
+		previous = heartbeats
+	}
+}
+
+// GetRemainingFailoverRecovery returns for how long the client of the transaction startTS
+// may still be unable to extend or commit its locks. client-go stays on the connection
+// of a frozen adapter for about 13 s. That concerns every region, because the blocked
+// request need not be for the primary key.
+func (m *Manager) GetRemainingFailoverRecovery(startTS uint64) time.Duration {
+	afterFailover, afterStart, firstTS := m.failovers.getRemainingTimes()
+	if startTS < firstTS && oracle.ExtractPhysical(firstTS-startTS) < maxTransactionAge.Milliseconds() {
+		return max(afterFailover, afterStart)
+	}
+	return afterFailover
+}
+
+// getRemainingRecovery returns the period that the incarnation's next heartbeat announces.
+func (i *incarnation) getRemainingRecovery() time.Duration {
+	afterFailover, afterStart, _ := i.manager.failovers.getRemainingTimes()
+	now := i.lease.readClock()
+	lapse, afterLapse := now-time.Duration(i.lease.expiry.Load()), time.Duration(i.lease.recoveryEnd.Load())-now
+	return min(max(afterFailover, afterStart, lapse, afterLapse), maxOutageRecovery)
 }

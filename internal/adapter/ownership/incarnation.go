@@ -66,7 +66,7 @@ func newIncarnation(ctx context.Context, manager *Manager, adapter *topology.Ada
 // run returns once the incarnation has ended and its engine is closed.
 func (i *incarnation) run() {
 	var goroutines sync.WaitGroup
-	goroutines.Go(i.lease.runHeartbeats)
+	goroutines.Go(func() { i.lease.runHeartbeats(i.getRemainingRecovery) })
 	goroutines.Go(i.runMaxTSSync)
 	goroutines.Go(i.runLogCollection)
 	// Background commits retry until the engine closes.

@@ -49,7 +49,7 @@ type lease struct {
 	// fencedVersion is a store version at which the fence was held. Heartbeats
 	// use it as their read version, so they need no storage node.
 	fencedVersion kv.Version
-	// isEstablished is set by the first heartbeat. The time before it is no outage.
+	// isEstablished is set by the first heartbeat. Its usual latency is no outage.
 	isEstablished bool
 	// renewed is closed and replaced at each renewal, and when an active period ends.
 	renewed chan struct{}
@@ -119,14 +119,14 @@ func (l *lease) startActivePeriod() {
 
 // runHeartbeats renews the lease until the incarnation ends. Heartbeats
 // overlap, so that one lost request does not delay the next.
-func (l *lease) runHeartbeats() {
+func (l *lease) runHeartbeats(getRemainingRecovery func() time.Duration) {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	ticker := time.NewTicker(l.adapter.LeaseDuration / heartbeatsPerLease)
 	defer ticker.Stop()
 	for number := uint64(1); ; number++ {
 		heartbeats.Go(func() {
-			if err := l.sendHeartbeat(number); err != nil && l.lifetime.Err() == nil {
+			if err := l.sendHeartbeat(topology.ComposeHeartbeatNumber(number, getRemainingRecovery())); err != nil && l.lifetime.Err() == nil {
 				heartbeatFailures.Inc()
 			}
 		})
@@ -194,7 +194,7 @@ func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersio
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.fencedVersion = max(l.fencedVersion, version)
-	if now, expiry := l.readClock(), time.Duration(l.expiry.Load()); now > expiry && l.isEstablished {
+	if now, expiry := l.readClock(), time.Duration(l.expiry.Load()); now > expiry && l.isEstablished || now > expiry+l.adapter.LeaseDuration {
 		l.recoveryEnd.Store(max(l.recoveryEnd.Load(), int64(now+min(now-expiry, maxOutageRecovery))))
 	}
 	l.isEstablished = true

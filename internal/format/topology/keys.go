@@ -2,6 +2,7 @@ package topology
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -56,4 +57,22 @@ func HeartbeatKey(storeID uint64) []byte {
 // number 0.
 func HeartbeatValue(incarnation, number uint64) []byte {
 	return makeKey("", incarnation, number)
+}
+
+// heartbeatCounterBits is the width of the counter in a heartbeat's number.
+const heartbeatCounterBits = 48
+
+// ComposeHeartbeatNumber adds to counter the time, from 0 to one minute, for which the adapter
+// still defers lock expiry. The high bits hold its milliseconds plus 1; earlier releases write 0.
+func ComposeHeartbeatNumber(counter uint64, remainingRecovery time.Duration) uint64 {
+	return uint64(remainingRecovery.Milliseconds()+1)<<heartbeatCounterBits | counter
+}
+
+// ParseRemainingRecovery returns the duration that ComposeHeartbeatNumber put into a HeartbeatValue.
+func ParseRemainingRecovery(heartbeat []byte) (remainingRecovery time.Duration, isPresent bool) {
+	if len(heartbeat) != 16 {
+		return 0, false
+	}
+	field := binary.BigEndian.Uint64(heartbeat[8:]) >> heartbeatCounterBits
+	return time.Duration(field-1) * time.Millisecond, field != 0
 }
