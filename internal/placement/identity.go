@@ -20,6 +20,8 @@ import (
 const (
 	majorityPollInterval  = 10 * time.Millisecond
 	majorityProbeInterval = 2 * time.Second
+
+	storeAdvice = "set --key-prefix and --log-addresses or --fdb-cluster-file as on the cluster's other nodes"
 )
 
 // ErrStoreIsCopy means that the cluster whose data the store holds runs on another store.
@@ -64,12 +66,11 @@ func (e ExpectedCluster) Check(storeClusterID uint64) error {
 	if e.id == 0 || e.id == storeClusterID {
 		return nil
 	}
-	const advice = "set --key-prefix and --log-addresses or --fdb-cluster-file as on the cluster's other nodes"
 	if storeClusterID == 0 {
-		return fmt.Errorf("%s belongs to cluster %d, but the store holds no cluster: %s", e.source, e.id, advice)
+		return fmt.Errorf("%s belongs to cluster %d, but the store holds no cluster: %s", e.source, e.id, storeAdvice)
 	}
 	return fmt.Errorf("%s belongs to cluster %d, but the store holds cluster %d: %s; "+
-		"after `kvbridge identity reset`, start every member with an empty --data-dir", e.source, e.id, storeClusterID, advice)
+		"after `kvbridge identity reset`, start every member with an empty --data-dir", e.source, e.id, storeClusterID, storeAdvice)
 }
 
 // checkStore refuses, without writing, a store that holds another cluster than
@@ -100,13 +101,19 @@ func checkStore(ctx context.Context, config Config) error {
 	if isRestart {
 		return nil
 	}
-	var addresses []string
+	if err := CheckNotCopy(ctx, config.DB, config.Security, clusterID, listOtherClientAddresses(config, peers)); err != nil {
+		return err
+	}
+	return checkReplacement(ctx, config, clusterID)
+}
+
+func listOtherClientAddresses(config Config, peers []etcdmember.Peer) (addresses []string) {
 	for _, peer := range peers {
 		if address := etcdmember.TrimScheme(peer.ClientURL); address != config.AdvertiseAddress {
 			addresses = append(addresses, address)
 		}
 	}
-	return CheckNotCopy(ctx, config.DB, config.Security, clusterID, addresses)
+	return addresses
 }
 
 // CheckNotCopy returns ErrStoreIsCopy if the leader of clusterID answers at one of
