@@ -34,6 +34,8 @@ type admissionRequest struct {
 type admissionResponse struct {
 	EtcdClusterID uint64               `json:"etcd_cluster_id"`
 	Members       []*membership.Member `json:"members"`
+	// Keys is the leader's current checksum. Earlier releases send none.
+	Keys keyChecksum `json:"keys,omitzero"`
 }
 
 // ServeHTTP serves the peer port: etcd's own peer protocol and admissions.
@@ -70,7 +72,7 @@ func (m *Member) serveAdmission(current *server, writer http.ResponseWriter, htt
 	}
 	cluster := current.etcd.Cluster()
 	// A write error means that the sender is gone; it asks again.
-	_ = json.NewEncoder(writer).Encode(admissionResponse{EtcdClusterID: uint64(cluster.ID()), Members: cluster.Members()})
+	_ = json.NewEncoder(writer).Encode(admissionResponse{EtcdClusterID: uint64(cluster.ID()), Members: cluster.Members(), Keys: *current.scrubber.checksum.Load()})
 }
 
 func (s *server) changeMembership(ctx context.Context, request admissionRequest) (err error) {
@@ -81,6 +83,13 @@ func (s *server) changeMembership(ctx context.Context, request admissionRequest)
 		return errors.New("member is not etcd's leader")
 	case request.RemoveID == uint64(s.etcd.MemberID()):
 		return errors.New("remove_id is the leader's own ID")
+	case request.RemoveID != 0 || request.Learner != nil:
+		// The learner will receive this database, and etcd panics on invalid pages.
+		if err := s.scrubber.waitForScrub(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
 	case request.RemoveID != 0:
 		_, err = s.etcd.RemoveMember(ctx, request.RemoveID)
 	case request.Learner != nil:

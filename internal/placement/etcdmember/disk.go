@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -28,15 +30,29 @@ const (
 	directoryFormat  = 1
 	manifestFileName = "placement.json"
 	replicaPattern   = "etcd-*"
+	// maxUnloggedEntryCount bounds the entries that etcd can have applied, but not yet logged, at a crash.
+	maxUnloggedEntryCount = 1 << 16
 )
 
 // manifest identifies a data directory and its usable etcd replica.
 type manifest struct {
+	// Checksum covers the other fields. Earlier releases drop all three checksums.
+	Checksum uint32 `json:"checksum,omitempty"`
+	// Keys is at a revision that Replica's database has synced.
+	Keys keyChecksum `json:"keys,omitzero"`
+	// DatabaseChecksum covers Replica's database file from a clean stop to etcd's next start on it.
+	DatabaseChecksum uint32 `json:"database_checksum,omitempty"`
+
 	ClusterID uint64 `json:"cluster_id"`
 	Name      string `json:"name"`
 	// Replica is the subdirectory that last caught up with Generation; "" if none.
 	Replica    string `json:"replica"`
 	Generation uint64 `json:"generation"`
+}
+
+func (m manifest) computeChecksum() uint32 {
+	fields := fmt.Appendf(nil, "%d %d %d %d %q %q %d", m.Keys.Revision, m.Keys.Sum, m.DatabaseChecksum, m.ClusterID, m.Name, m.Replica, m.Generation)
+	return crc32.Checksum(fields, castagnoliTable)
 }
 
 // disk is a locked data directory. It holds the manifest's replica and, while
@@ -46,6 +62,12 @@ type disk struct {
 	logger    *zap.Logger
 	lock      *datadir.Directory
 	manifest  manifest
+	// corruption, if set, is why the directory's replica must not seed the cluster.
+	corruption error
+	// retainedReplicas lists the subdirectories that a corrupt manifest may have named.
+	retainedReplicas []string
+	// scan describes the replica's database as of the last verifyReplica.
+	scan *databaseScan
 }
 
 func openDisk(directory string, clusterID uint64, name string, logger *zap.Logger) (*disk, error) {
@@ -69,16 +91,19 @@ func readManifest(directory string) (stored manifest, err error) {
 		return stored, err
 	}
 	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return stored, fmt.Errorf("%s is corrupt: %w", manifestFileName, err)
+		return manifest{}, fmt.Errorf("%w: decode %s: %w", errCorrupt, manifestFileName, err)
+	}
+	if stored.Checksum != 0 && stored.Checksum != stored.computeChecksum() {
+		return manifest{}, fmt.Errorf("%w: %s does not match its checksum", errCorrupt, manifestFileName)
 	}
 	return stored, nil
 }
 
 // ReadDirectoryClusterID returns the ID of the cluster that a data directory
-// belongs to, or 0 if no member has used it.
+// belongs to, or 0 if no member has used it or its manifest is corrupt.
 func ReadDirectoryClusterID(directory string) (uint64, error) {
 	stored, err := readManifest(directory)
-	if err != nil {
+	if err != nil && !errors.Is(err, errCorrupt) {
 		return 0, fmt.Errorf("data directory %s: %w", directory, err)
 	}
 	return stored.ClusterID, nil
@@ -86,6 +111,10 @@ func ReadDirectoryClusterID(directory string) (uint64, error) {
 
 func (d *disk) loadManifest(expected manifest) (err error) {
 	switch d.manifest, err = readManifest(d.directory); {
+	case errors.Is(err, errCorrupt):
+		d.manifest, d.corruption = expected, err
+		d.retainedReplicas, err = fs.Glob(os.DirFS(d.directory), replicaPattern)
+		return err
 	case err != nil:
 		return err
 	case d.manifest == manifest{}:
@@ -99,6 +128,7 @@ func (d *disk) loadManifest(expected manifest) (err error) {
 }
 
 func (d *disk) saveManifest(next manifest) error {
+	next.Checksum = next.computeChecksum()
 	encoded, err := json.Marshal(next)
 	if err != nil {
 		return err
@@ -128,19 +158,24 @@ func (d *disk) createReplicaDirectory() (string, error) {
 
 // adoptReplica makes a replica that has caught up the manifest's, and only then
 // removes the previous one.
-func (d *disk) adoptReplica(replicaDirectory string, generation uint64) error {
+func (d *disk) adoptReplica(replicaDirectory string, generation uint64, keys keyChecksum) error {
 	next := d.manifest
-	next.Replica, next.Generation = filepath.Base(replicaDirectory), generation
+	// A seed keeps its checksum, because its last revisions may be on no other disk.
+	if replicaDirectory != d.getReplicaDirectory() {
+		next.Keys = keys
+	}
+	next.Replica, next.Generation, next.DatabaseChecksum = filepath.Base(replicaDirectory), generation, 0
 	if err := d.saveManifest(next); err != nil {
 		return err
 	}
+	d.corruption, d.retainedReplicas, d.scan = nil, nil, nil
 	return d.removeOtherReplicas()
 }
 
 func (d *disk) removeOtherReplicas() error {
 	names, err := fs.Glob(os.DirFS(d.directory), replicaPattern)
 	for _, name := range names {
-		if name != d.manifest.Replica {
+		if name != d.manifest.Replica && !slices.Contains(d.retainedReplicas, name) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(d.directory, name)))
 		}
 	}
@@ -167,6 +202,8 @@ type replicaLog struct {
 	memberID  uint64
 	hardState raftpb.HardState
 	position  logPosition
+	// snapshotIndex is the index after which etcd replays the log.
+	snapshotIndex uint64
 }
 
 func (d *disk) openLog() (*replicaLog, error) {
@@ -177,7 +214,7 @@ func (d *disk) openLog() (*replicaLog, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("etcd log in %s is unreadable; empty the data directory to copy it from the other members: %w",
-			d.getReplicaDirectory(), err)
+			d.getReplicaDirectory(), classifyReadError(err))
 	}
 	return log, nil
 }
@@ -211,7 +248,7 @@ func (d *disk) readLog() (*replicaLog, error) {
 	if len(entries) > 0 {
 		position.Term, position.Index = entries[len(entries)-1].Term, entries[len(entries)-1].Index
 	}
-	return &replicaLog{WAL: log, memberID: metadata.NodeID, hardState: hardState, position: position}, nil
+	return &replicaLog{WAL: log, memberID: metadata.NodeID, hardState: hardState, position: position, snapshotIndex: start.Index}, nil
 }
 
 // readPosition returns the end of the manifest's replica. etcd must be stopped.
@@ -224,6 +261,80 @@ func (d *disk) readPosition() (logPosition, error) {
 		return logPosition{}, err
 	}
 	return log.position, log.Close()
+}
+
+// verifyReplica is readPosition after a check of the database. It sets
+// d.corruption, and then returns the zero position. Only an unreadable log and
+// failures other than corruption are errors.
+func (d *disk) verifyReplica() (logPosition, error) {
+	if d.manifest.Replica == "" || d.corruption != nil {
+		return logPosition{}, nil
+	}
+	log, err := d.openLog()
+	if err != nil {
+		if errors.Is(err, errCorrupt) {
+			d.corruption = err
+		}
+		return logPosition{}, err
+	}
+	if err = d.verifyDatabase(log); errors.Is(err, errCorrupt) {
+		d.corruption = err
+		return logPosition{}, log.Close()
+	}
+	return log.position, errors.Join(err, log.Close())
+}
+
+func (d *disk) verifyDatabase(log *replicaLog) error {
+	path := etcddatadir.ToBackendFileName(d.getReplicaDirectory())
+	if expected := d.manifest.DatabaseChecksum; expected != 0 {
+		if actual, err := computeFileChecksum(path); err != nil {
+			return classifyReadError(err)
+		} else if actual != expected {
+			return fmt.Errorf("%w: checksum of %s is %08x, expected %08x", errCorrupt, path, actual, expected)
+		}
+	}
+	scan, err := scanDatabase(path, d.manifest.Keys.Revision)
+	if err == nil && scan.appliedIndex < log.snapshotIndex {
+		// After a crash during the installation of a snapshot, etcd starts from the received file.
+		if path, err = snap.New(d.logger, etcddatadir.ToSnapDir(d.getReplicaDirectory())).DBFilePath(log.snapshotIndex); err != nil {
+			return classifyReadError(fmt.Errorf("database ends at index %d, before the snapshot at %d: %w", scan.appliedIndex, log.snapshotIndex, err))
+		}
+		scan, err = scanDatabase(path, d.manifest.Keys.Revision)
+	}
+	if err != nil {
+		return err
+	}
+	if scan.appliedIndex > log.position.Index+maxUnloggedEntryCount {
+		return fmt.Errorf("%w: %s is at index %d, but the log ends at %d", errCorrupt, path, scan.appliedIndex, log.position.Index)
+	}
+	if err := scan.compareChecksum(d.manifest.Keys); err != nil {
+		return fmt.Errorf("%w: %s: %w", errCorrupt, path, err)
+	}
+	if d.manifest.Keys == (keyChecksum{}) {
+		// An earlier release wrote the replica. Its replacement must contain these keys.
+		d.manifest.Keys = scan.hashes.checksum
+	}
+	d.scan = scan
+	return nil
+}
+
+// saveDatabaseChecksum records the checksum of the replica's database file. etcd must be stopped.
+func (d *disk) saveDatabaseChecksum() (err error) {
+	next := d.manifest
+	if next.Replica == "" || next.DatabaseChecksum != 0 || d.corruption != nil {
+		return nil
+	}
+	if next.DatabaseChecksum, err = computeFileChecksum(etcddatadir.ToBackendFileName(d.getReplicaDirectory())); err != nil {
+		return err
+	}
+	return d.saveManifest(next)
+}
+
+// clearDatabaseChecksum must precede a start of etcd on the manifest's replica.
+func (d *disk) clearDatabaseChecksum() error {
+	next := d.manifest
+	next.DatabaseChecksum = 0
+	return d.saveManifest(next)
 }
 
 // prepareSeedLog readies the manifest's replica for etcd's ForceNewCluster.
@@ -240,6 +351,9 @@ func (d *disk) prepareSeedLog() error {
 	promotion, err := json.Marshal(membership.ConfigChangeContext{
 		Member: membership.Member{ID: types.ID(log.memberID)}, IsPromote: true,
 	})
+	if err == nil && d.scan.appliedIndex > log.position.Index {
+		err = d.advanceLogToDatabase(log)
+	}
 	if err != nil {
 		return errors.Join(err, log.Close())
 	}

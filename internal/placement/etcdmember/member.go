@@ -13,6 +13,10 @@
 // A generation answers clients only once a majority of the members vote in it.
 // Every acknowledged write is thus on two of three disks, and the newest of the
 // three logs holds it even if one disk is lost.
+//
+// Since every start copies a database, each is compared with checksums before it
+// is copied, and each copy before it replaces a replica. A corrupt replica counts
+// as a lost disk.
 package etcdmember
 
 import (
@@ -113,17 +117,27 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 	if member.disk, err = openDisk(config.DataDirectory, config.ClusterID, config.Name, member.etcdLogger); err != nil {
 		return nil, err
 	}
-	position, err := member.disk.readPosition()
-	if err == nil {
-		err = member.publishSupportedFormat(ctx)
-	}
-	if err == nil {
-		err = member.register(ctx, position)
-	}
-	if err != nil {
+	if err := member.verifyAndRegister(ctx); err != nil {
 		return nil, errors.Join(err, member.disk.lock.Close())
 	}
 	return member, nil
+}
+
+// verifyAndRegister also registers a member that fails with a corrupt log, so
+// that the others do not wait for its position.
+func (m *Member) verifyAndRegister(ctx context.Context) error {
+	if err := m.checkManifestGeneration(ctx); err != nil {
+		return err
+	}
+	position, diskErr := m.verifyDisk()
+	if diskErr != nil && !errors.Is(diskErr, errCorrupt) {
+		return diskErr
+	}
+	err := m.publishSupportedFormat(ctx)
+	if err == nil {
+		err = m.register(ctx, position)
+	}
+	return errors.Join(diskErr, err)
 }
 
 // Run keeps etcd in the cluster until ctx ends or an error needs an operator.
@@ -133,17 +147,23 @@ func (m *Member) Run(ctx context.Context) error {
 		err := m.startNextServer(ctx)
 		if err == nil {
 			err = m.superviseServer(ctx, m.server.Load())
+		} else if errors.Is(err, errCorrupt) {
+			return err
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
 		isRotation := errors.Is(err, errCredentialsChanged)
-		if !isRotation && !errors.Is(err, errQuorumLost) {
+		if !isRotation && !errors.Is(err, errQuorumLost) && !errors.Is(err, errCorrupt) {
 			return err
 		}
 		m.config.Logger.Warn("stopping etcd to rejoin or seed the cluster", "reason", err)
-		if err := m.stopAndPublish(ctx, isRotation); err != nil && ctx.Err() == nil {
+		if err := m.stopAndPublish(ctx, !errors.Is(err, errQuorumLost)); err != nil && ctx.Err() == nil {
 			return err
+		}
+		if errors.Is(err, errCopyRejected) {
+			// The next admission then makes the leader scrub its database.
+			_ = clock.Sleep(ctx, scrubLifetime)
 		}
 	}
 }
@@ -151,10 +171,27 @@ func (m *Member) Run(ctx context.Context) error {
 // Close stops etcd and publishes its final position, so that the others can
 // restart without this member. Run must have returned.
 func (m *Member) Close(ctx context.Context) error {
-	if err := m.stopAndPublish(ctx, true); err != nil {
+	m.stopServer(true)
+	if err := m.publishFinalPosition(ctx); err != nil {
 		m.config.Logger.Warn("cannot publish etcd's log position; the member counts as crashed", "error", err)
 	}
+	// A sole member cannot replace its file, so a change to an unused page must not stop it.
+	if len(m.config.MemberNames) > 1 {
+		if err := m.disk.saveDatabaseChecksum(); err != nil {
+			m.config.Logger.Warn("cannot save the checksum of etcd's database", "error", err)
+		}
+	}
 	return m.release()
+}
+
+func (m *Member) publishFinalPosition(ctx context.Context) (err error) {
+	var position logPosition
+	if m.disk.corruption == nil {
+		if position, err = m.disk.readPosition(); err != nil {
+			return err
+		}
+	}
+	return m.markStopped(ctx, position)
 }
 
 // Abort stops etcd and tells no one, as in a crash. Run must have returned.
@@ -184,7 +221,9 @@ func (m *Member) GetLeaderName() string {
 }
 
 func (m *Member) stopServer(isGraceful bool) {
-	m.servingServer.Store(nil)
+	if current := m.servingServer.Swap(nil); current != nil && isGraceful {
+		m.saveKeyChecksum(current)
+	}
 	setServingGauge(false)
 	if current := m.server.Load(); current != nil {
 		current.stop(isGraceful)
@@ -194,7 +233,7 @@ func (m *Member) stopServer(isGraceful bool) {
 
 func (m *Member) stopAndPublish(ctx context.Context, isGraceful bool) error {
 	m.stopServer(isGraceful)
-	position, err := m.disk.readPosition()
+	position, err := m.verifyDisk()
 	if err != nil {
 		return err
 	}
@@ -239,7 +278,11 @@ func (m *Member) planStart(ctx context.Context) (func() (*server, error), error)
 	if err != nil {
 		return nil, err
 	}
-	if current.canSeed(m.config.Name) {
+	if m.disk.corruption != nil && current.hasTooFewReplicas() {
+		return nil, fmt.Errorf("%w; too few other members have a replica to repair it: restore --data-dir %s from a copy, "+
+			"or empty it and run `kvbridge load-etcd` once etcd has started", m.disk.corruption, m.config.DataDirectory)
+	}
+	if m.disk.corruption == nil && current.canSeed(m.config.Name) {
 		generation, err := m.markSeeding(ctx)
 		return func() (*server, error) { return m.startSeed(generation) }, err
 	}
@@ -254,10 +297,17 @@ func (m *Member) planStart(ctx context.Context) (func() (*server, error), error)
 func (m *Member) startSeed(generation uint64) (*server, error) {
 	m.config.Logger.Info("seeding the etcd cluster", "generation", generation)
 	if directory := m.disk.getReplicaDirectory(); directory != "" {
+		if err := m.disk.clearDatabaseChecksum(); err != nil {
+			return nil, err
+		}
 		if err := m.disk.prepareSeedLog(); err != nil {
 			return nil, err
 		}
-		return m.startServer(directory, generation, true)
+		started, err := m.startServer(directory, generation, m.disk.scan.hashes)
+		if errors.Is(err, errCorrupt) {
+			m.disk.corruption = err
+		}
+		return started, err
 	}
 	if generation > 1 {
 		m.config.Logger.Warn("no member has a copy of etcd's data; etcd starts empty")
@@ -266,7 +316,7 @@ func (m *Member) startSeed(generation uint64) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.startServer(directory, generation, false)
+	return m.startServer(directory, generation, newKeyHashes())
 }
 
 func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*server, error) {
@@ -278,7 +328,7 @@ func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*serv
 	if err := m.disk.createLearnerLog(directory, etcdClusterID, memberID); err != nil {
 		return nil, err
 	}
-	return m.startServer(directory, generation, false)
+	return m.startServer(directory, generation, nil)
 }
 
 // superviseServer brings the server into service and returns once it must stop.
@@ -310,12 +360,19 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 		interval := retryInterval
 		if m.IsServing() {
 			interval = monitorInterval
+			m.saveKeyChecksum(current)
+		}
+		var scrubberDone <-chan struct{}
+		if current.isCaughtUp() {
+			scrubberDone = current.scrubber.done
 		}
 		select {
+		case <-scrubberDone:
+			return current.scrubber.err
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-current.etcd.StoppingNotify():
-			return fmt.Errorf("etcd member %s has stopped by itself", current.etcd.MemberID())
+			return current.newStoppedError()
 		case <-time.After(interval):
 		}
 	}
@@ -325,10 +382,9 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 // service. A step that fails is repeated by the next call.
 func (m *Member) advanceServer(ctx context.Context, current *server) error {
 	if !current.isCaughtUp() {
-		if err := m.disk.adoptReplica(current.directory, current.generation); err != nil {
+		if err := m.adoptIfVerified(ctx, current); err != nil || !current.isCaughtUp() {
 			return err
 		}
-		close(current.caughtUp)
 	}
 	self := current.etcd.Cluster().Member(current.etcd.MemberID())
 	var err error
@@ -356,5 +412,5 @@ func countVoters(members []*membership.Member) int {
 }
 
 func isPermanent(err error) bool {
-	return errors.Is(err, errSuperseded) || errors.Is(err, record.ErrInvalidFormat)
+	return errors.Is(err, errSuperseded) || errors.Is(err, errCorrupt) || errors.Is(err, record.ErrInvalidFormat)
 }

@@ -46,6 +46,8 @@ type testCluster struct {
 	directory string
 	nodes     [3]*testNode
 	keyCount  int
+	// snapshotEntryCount is Config.SnapshotEntryCount.
+	snapshotEntryCount uint64
 	// blocksPromotions keeps joining members learners.
 	blocksPromotions atomic.Bool
 }
@@ -64,10 +66,15 @@ func (c *testCluster) newPeerHandler(member *Member) http.HandlerFunc {
 	}
 }
 
+func newCluster(t *testing.T) *testCluster {
+	c := &testCluster{t: t, db: memkv.New(), directory: t.TempDir(), snapshotEntryCount: 20}
+	t.Cleanup(func() { c.kill(0, 1, 2) })
+	return c
+}
+
 func startCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	c := &testCluster{t: t, db: memkv.New(), directory: t.TempDir()}
-	t.Cleanup(func() { c.kill(0, 1, 2) })
+	c := newCluster(t)
 	c.start(0, 1, 2)
 	c.checkKeys()
 	return c
@@ -76,7 +83,7 @@ func startCluster(t *testing.T) *testCluster {
 func (c *testCluster) newConfig(index int) Config {
 	return Config{
 		DB: c.db, ClusterID: 1, Name: memberNames[index], MemberNames: memberNames,
-		DataDirectory: filepath.Join(c.directory, memberNames[index]), SnapshotEntryCount: 20,
+		DataDirectory: filepath.Join(c.directory, memberNames[index]), SnapshotEntryCount: c.snapshotEntryCount,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", memberNames[index]),
 	}
 }

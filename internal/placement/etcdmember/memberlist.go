@@ -52,6 +52,8 @@ type memberEntry struct {
 	IsRunning bool `json:"is_running"`
 	// Position is that of the member's disk while IsRunning is false.
 	Position logPosition `json:"position"`
+	// IsCorrupt means that Position is zero because the member's replica is unusable.
+	IsCorrupt bool `json:"is_corrupt,omitempty"`
 }
 
 func (r *memberList) listNames() []string {
@@ -65,7 +67,23 @@ func (r *memberList) canSeed(name string) bool {
 			return false
 		}
 	}
-	return true
+	return !r.hasTooFewReplicas()
+}
+
+// hasTooFewReplicas reports whether no member runs etcd, and corruption leaves a
+// majority without a replica. Only an operator may then accept a loss of writes.
+func (r *memberList) hasTooFewReplicas() bool {
+	hasCorruption, missingCount := false, 0
+	for _, entry := range r.Entries {
+		if entry.IsRunning {
+			return false
+		}
+		hasCorruption = hasCorruption || entry.IsCorrupt
+		if entry.Incarnation != 0 && entry.Position == (logPosition{}) {
+			missingCount++
+		}
+	}
+	return hasCorruption && 2*missingCount > len(r.Entries)
 }
 
 func (r *memberList) hasStoppedMember() bool {
@@ -92,7 +110,7 @@ func (m *Member) register(ctx context.Context, position logPosition) error {
 		}
 		r.Entries[m.config.Name] = memberEntry{
 			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, OutdatedPeerAddress: m.config.OutdatedPeerAddress,
-			Incarnation: m.incarnation, Position: position,
+			Incarnation: m.incarnation, Position: position, IsCorrupt: m.disk.corruption != nil,
 		}
 		return nil
 	})
@@ -120,7 +138,7 @@ func (m *Member) updateEntry(ctx context.Context, modify func(*memberList, *memb
 // markStopped publishes the position of the disk. etcd must not be running.
 func (m *Member) markStopped(ctx context.Context, position logPosition) error {
 	_, err := m.updateEntry(ctx, func(_ *memberList, entry *memberEntry) error {
-		entry.IsRunning, entry.Position = false, position
+		entry.IsRunning, entry.Position, entry.IsCorrupt = false, position, m.disk.corruption != nil
 		return nil
 	})
 	return err

@@ -48,6 +48,10 @@ type server struct {
 	client     *clientv3.Client
 	// caughtUp is closed once the replica is the manifest's.
 	caughtUp chan struct{}
+	// scrubber is set before caughtUp is closed.
+	scrubber *scrubber
+	// seedHashes describes the verified keys with which a seed started; nil for a learner.
+	seedHashes *keyHashes
 	// authorities is the CA file as of this run's start, and authoritiesChangeTime
 	// is when the supervisor first saw another.
 	authorities           []byte
@@ -98,13 +102,23 @@ func (m *Member) newServerConfig(directory string, generation uint64) (config.Se
 	}, errors.Join(clientErr, peerErr)
 }
 
-// startServer starts etcd on directory. isForced drops all other members.
-func (m *Member) startServer(directory string, generation uint64, isForced bool) (*server, error) {
+// newEtcdServer converts the panics with which etcd rejects a replica to errCorrupt.
+func newEtcdServer(serverConfig config.ServerConfig) (etcd *etcdserver.EtcdServer, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w or its disk is full (%v); free space, or empty the data directory to copy it from the other members", errCorrupt, cause)
+		}
+	}()
+	return etcdserver.NewServer(serverConfig)
+}
+
+// startServer starts etcd on directory. On the manifest's replica it drops all other members.
+func (m *Member) startServer(directory string, generation uint64, seedHashes *keyHashes) (*server, error) {
 	serverConfig, err := m.newServerConfig(directory, generation)
 	if err != nil {
 		return nil, err
 	}
-	serverConfig.ForceNewCluster = isForced
+	serverConfig.ForceNewCluster = directory == m.disk.getReplicaDirectory()
 	listener := bufconn.Listen(pipeBufferBytes)
 	connection, err := grpc.NewClient("passthrough:///etcd",
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -114,7 +128,7 @@ func (m *Member) startServer(directory string, generation uint64, isForced bool)
 		return nil, err
 	}
 	authorities := m.readAuthorities()
-	etcd, err := etcdserver.NewServer(serverConfig)
+	etcd, err := newEtcdServer(serverConfig)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), connection.Close())
 	}
@@ -128,6 +142,7 @@ func (m *Member) startServer(directory string, generation uint64, isForced bool)
 		connection:  connection,
 		client:      v3client.New(etcd),
 		caughtUp:    make(chan struct{}),
+		seedHashes:  seedHashes,
 		authorities: authorities,
 	}
 	go func() { _ = started.grpcServer.Serve(listener) }() // It fails only by being stopped.
@@ -145,6 +160,30 @@ func (s *server) stop(isGraceful bool) {
 	s.grpcServer.Stop()
 	_ = s.connection.Close()
 	s.etcd.HardStop()
+}
+
+// runAttached keeps etcd's database open while operation runs, or fails if etcd has stopped.
+func (s *server) runAttached(operation func() error) error {
+	result := make(chan error, 1)
+	s.etcd.GoAttach(func() { result <- operation() })
+	select {
+	case err := <-result:
+		return err
+	case <-s.etcd.StopNotify():
+		return s.newStoppedError()
+	}
+}
+
+func (s *server) newStoppedError() error {
+	return fmt.Errorf("etcd member %s has stopped by itself", s.etcd.MemberID())
+}
+
+// syncDatabase makes all applied entries durable in the database.
+func (s *server) syncDatabase() error {
+	return s.runAttached(func() error {
+		s.etcd.KV().Commit()
+		return nil
+	})
 }
 
 // transferLeadership is best effort: without it the others hold an election.
