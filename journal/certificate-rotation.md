@@ -18,4 +18,4 @@ Our listeners and dialers read the PEM files for each connection. Two libraries 
 
 Only listeners remembered the last valid certificate. A dial between the replacement of the certificate and of its key failed. Both now share one source.
 
-A later run failed once: a member was still joining etcd when the certificate was replaced, etcd read the mismatched pair itself, and the process exited. A start now waits for valid files, and is repeated if they change during it. Giving etcd a private copy of the last valid pair would also work, but puts the key into the data directory.
+A later run failed once: a member was still joining etcd when the certificate was replaced, etcd read the mismatched pair itself, and the process exited. A start now waits for valid files, and is repeated if they change during it. etcd now also gets [a copy of the last valid pair](etcd-mismatched-key-pair.md).

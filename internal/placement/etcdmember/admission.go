@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -160,6 +161,12 @@ func (m *Member) postAdmission(ctx context.Context, peerURL string, body []byte)
 	}
 	var response admissionResponse
 	return &response, json.Unmarshal(encoded, &response)
+}
+
+// isListedByLeader reports whether etcd has a leader that counts current as a member.
+func (m *Member) isListedByLeader(ctx context.Context, current *server) bool {
+	response, err := m.requestAdmission(ctx, admissionRequest{Generation: current.generation})
+	return err == nil && slices.ContainsFunc(response.Members, func(member *membership.Member) bool { return member.ID == current.etcd.MemberID() })
 }
 
 // replaceIdentity removes this member's earlier IDs from the running cluster and

@@ -93,8 +93,9 @@ type Member struct {
 	snapshotEntryCount uint64
 	etcdLogger         *zap.Logger
 	peerClient         *http.Client
-	// disk is used by one goroutine at a time: Open, then Run, then Close.
+	// disk and keyPair are used by one goroutine at a time: Open, then Run, then Close.
 	disk           *disk
+	keyPair        keyPairCopy
 	memberList     atomic.Pointer[memberList]
 	admissionMutex sync.Mutex
 	// server is the running etcd; servingServer is the same once it may answer.
@@ -113,6 +114,7 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 		snapshotEntryCount: cmp.Or(config.SnapshotEntryCount, etcdserver.DefaultSnapshotCount),
 		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), zap.ErrorLevel, routineErrors...),
 		peerClient:         config.Security.NewHTTPClient(requestTimeout),
+		keyPair:            keyPairCopy{security: config.Security},
 	}
 	if member.disk, err = openDisk(config.DataDirectory, config.ClusterID, config.Name, member.etcdLogger); err != nil {
 		return nil, err
@@ -120,6 +122,7 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 	if err := member.verifyAndRegister(ctx); err != nil {
 		return nil, errors.Join(err, member.disk.lock.Close())
 	}
+	member.refreshKeyPair()
 	return member, nil
 }
 
@@ -202,6 +205,7 @@ func (m *Member) Abort() error {
 
 func (m *Member) release() error {
 	m.peerClient.CloseIdleConnections()
+	m.keyPair.file.close()
 	return m.disk.lock.Close()
 }
 
@@ -270,8 +274,9 @@ func (m *Member) startNextServer(ctx context.Context) error {
 // planStart makes one attempt to be recorded as running. It returns the function
 // that then starts etcd.
 func (m *Member) planStart(ctx context.Context) (func() (*server, error), error) {
-	// etcd reads the PEM files itself, and fails between the replacement of a certificate and of its key.
-	if err := m.config.Security.Validate(); err != nil {
+	// etcd reads the PEM files itself, and fails to start on an incomplete one.
+	m.refreshKeyPair()
+	if err := m.keyPair.getSecurity().Validate(); err != nil {
 		return nil, err
 	}
 	current, err := m.loadMemberList(ctx)
@@ -333,24 +338,30 @@ func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*serv
 
 // superviseServer brings the server into service and returns once it must stop.
 func (m *Member) superviseServer(ctx context.Context, current *server) error {
-	quorumTime, logTime := time.Now(), time.Now()
+	// leaderTime is when etcd last had a leader that this member reached.
+	quorumTime, leaderTime, logTime := time.Now(), time.Now(), time.Now()
 	for {
+		m.refreshKeyPair()
 		members, err := m.loadMemberList(ctx)
 		if isPermanent(err) {
 			return err
 		}
 		hasQuorum := current.etcd.Leader() != 0 && current.checkQuorum(ctx, membershipTimeout) == nil
+		// A member passes no quorum check while it receives the leader's database.
+		if hasQuorum || time.Since(leaderTime) > membershipTimeout && !current.isCaughtUp() && m.isListedByLeader(ctx, current) {
+			leaderTime = time.Now()
+		}
 		if hasQuorum {
 			quorumTime = time.Now()
 			if err := m.advanceServer(ctx, current); err != nil {
 				return err
 			}
-		} else if err == nil && members.hasStoppedMember() && time.Since(quorumTime) > quorumTimeout {
+		} else if err == nil && members.hasStoppedMember() && time.Since(leaderTime) > quorumTimeout {
 			// A stopped member never resumes its ID, so the quorum may be gone for good.
 			return errQuorumLost
 		} else if time.Since(quorumTime) > waitLogInterval && time.Since(logTime) > waitLogInterval {
 			logTime = time.Now()
-			m.config.Logger.Warn("etcd has no quorum; the other members must run, and reach this one at its address in --initial-cluster",
+			m.config.Logger.Warn("etcd is still copying data or has no quorum; the other members must run, and reach this one at its address in --initial-cluster",
 				"peer_url", m.config.PeerURL)
 		}
 		if err == nil && m.shouldReloadAuthorities(ctx, current, members) {

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -20,9 +19,11 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -34,7 +35,7 @@ var memberNames = []string{"a", "b", "c"}
 
 type testNode struct {
 	*Member
-	peerServer *httptest.Server
+	peerServer *http.Server
 	cancel     context.CancelFunc
 	result     chan error
 }
@@ -50,6 +51,9 @@ type testCluster struct {
 	snapshotEntryCount uint64
 	// blocksPromotions keeps joining members learners.
 	blocksPromotions atomic.Bool
+	// snapshotDelay is the time.Duration that the transfer of a database takes.
+	snapshotDelay atomic.Int64
+	securities    [3]transport.Security
 }
 
 func (c *testCluster) newPeerHandler(member *Member) http.HandlerFunc {
@@ -61,6 +65,9 @@ func (c *testCluster) newPeerHandler(member *Member) http.HandlerFunc {
 				return
 			}
 			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		if request.URL.Path == rafthttp.RaftSnapshotPrefix {
+			time.Sleep(time.Duration(c.snapshotDelay.Load()))
 		}
 		member.ServeHTTP(writer, request)
 	}
@@ -82,7 +89,7 @@ func startCluster(t *testing.T) *testCluster {
 
 func (c *testCluster) newConfig(index int) Config {
 	return Config{
-		DB: c.db, ClusterID: 1, Name: memberNames[index], MemberNames: memberNames,
+		DB: c.db, ClusterID: 1, Name: memberNames[index], MemberNames: memberNames, Security: c.securities[index],
 		DataDirectory: filepath.Join(c.directory, memberNames[index]), SnapshotEntryCount: c.snapshotEntryCount,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", memberNames[index]),
 	}
@@ -90,15 +97,16 @@ func (c *testCluster) newConfig(index int) Config {
 
 func (c *testCluster) start(indexes ...int) {
 	for _, index := range indexes {
-		node := &testNode{peerServer: httptest.NewUnstartedServer(nil), result: make(chan error, 1)}
 		config := c.newConfig(index)
-		config.PeerURL = "http://" + node.peerServer.Listener.Addr().String()
+		listener, err := config.Security.Listen("127.0.0.1:0")
+		require.NoError(c.t, err)
+		config.PeerURL = config.Security.URLScheme() + "://" + listener.Addr().String()
 		config.ClientURL = config.PeerURL
-		var err error
+		node := &testNode{result: make(chan error, 1)}
 		node.Member, err = Open(context.Background(), config)
 		require.NoError(c.t, err)
-		node.peerServer.Config.Handler = c.newPeerHandler(node.Member)
-		node.peerServer.Start()
+		node.peerServer = &http.Server{Handler: c.newPeerHandler(node.Member), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
+		go func() { _ = node.peerServer.Serve(listener) }()
 		ctx, cancel := context.WithCancel(context.Background())
 		node.cancel = cancel
 		go func() { node.result <- node.Run(ctx) }()
@@ -112,7 +120,7 @@ func (c *testCluster) shutDown(index int, stop func(*Member) error) {
 		node.cancel()
 		require.NoError(c.t, <-node.result)
 		require.NoError(c.t, stop(node.Member))
-		require.NoError(c.t, node.peerServer.Config.Close())
+		require.NoError(c.t, node.peerServer.Close())
 	}
 }
 

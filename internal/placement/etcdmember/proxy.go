@@ -28,8 +28,26 @@ var forwardedMethodPrefixes = []string{
 // is the only error after which that client retries a write on another member.
 var errNotServing = status.Error(codes.Unavailable, "there is no connection available")
 
-// GetClient returns an in-process client of etcd, waiting briefly if etcd is
-// catching up. The client fails once etcd stops; get a new one for each use.
+// errStopped is retryable for reads and watches, and leaves a write's result unknown.
+var errStopped = status.Error(codes.Unavailable, "etcd has stopped")
+
+// convertCancellation replaces the error of a connection that server.stop has
+// closed, which clients would take for their own, final, cancellation.
+func convertCancellation(ctx context.Context, err error) error {
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
+		return errStopped
+	}
+	return err
+}
+
+func invokeEtcd(
+	ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	return convertCancellation(ctx, invoke(ctx, method, request, reply, connection, options...))
+}
+
+// GetClient returns a client of etcd's KV and Watch services, waiting briefly if etcd
+// is catching up. The client fails once etcd stops; get a new one for each use.
 func (m *Member) GetClient(ctx context.Context) (*clientv3.Client, error) {
 	current, err := m.waitForServer(ctx)
 	if err != nil {
@@ -70,7 +88,7 @@ func (m *Member) ForwardStream(_ any, downstream grpc.ServerStream) error {
 	if err != nil {
 		return errNotServing
 	}
-	return grpcproxy.CopyStreams(downstream, upstream)
+	return convertCancellation(ctx, grpcproxy.CopyStreams(downstream, upstream))
 }
 
 func isForwarded(method string) bool {

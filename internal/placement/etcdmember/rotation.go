@@ -27,6 +27,12 @@ func (m *Member) readCredentialFiles() (contents [3]string) {
 	return contents
 }
 
+func (m *Member) refreshKeyPair() {
+	if err := m.keyPair.refresh(); err != nil {
+		m.config.Logger.Debug("cannot copy --cert-path and --key-path for etcd", "error", err)
+	}
+}
+
 // readAuthorities returns the CA file, or nil without TLS or while the file is unusable.
 func (m *Member) readAuthorities() []byte {
 	content, err := os.ReadFile(m.config.Security.CAPath)
@@ -51,7 +57,7 @@ func (m *Member) shouldReloadAuthorities(ctx context.Context, current *server, m
 		current.authoritiesChangeTime = time.Now()
 	}
 	delay := rotationStagger * time.Duration(slices.Index(members.listNames(), m.config.Name))
-	if time.Since(current.authoritiesChangeTime) < delay || m.config.Security.Validate() != nil {
+	if time.Since(current.authoritiesChangeTime) < delay || m.keyPair.getSecurity().Validate() != nil {
 		return false
 	}
 	for name, entry := range members.Entries {

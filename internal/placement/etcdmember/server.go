@@ -9,13 +9,13 @@ import (
 	"net/http"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
@@ -63,7 +63,7 @@ type server struct {
 func (m *Member) newServerConfig(directory string, generation uint64) (config.ServerConfig, error) {
 	clientURLs, clientErr := types.NewURLs([]string{m.config.ClientURL})
 	peerURLs, peerErr := types.NewURLs([]string{m.config.PeerURL})
-	security := m.config.Security
+	security := m.keyPair.getSecurity()
 	tick := uint(tickMilliseconds)
 	if len(m.config.MemberNames) == 1 {
 		tick = soleMemberTickMilliseconds
@@ -123,6 +123,7 @@ func (m *Member) startServer(directory string, generation uint64, seedHashes *ke
 	connection, err := grpc.NewClient("passthrough:///etcd",
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithUnaryInterceptor(invokeEtcd),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	if err != nil {
 		return nil, err
@@ -140,13 +141,22 @@ func (m *Member) startServer(directory string, generation uint64, seedHashes *ke
 		peerHandler: etcdhttp.NewPeerHandler(m.etcdLogger, etcd),
 		grpcServer:  v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true)),
 		connection:  connection,
-		client:      v3client.New(etcd),
+		client:      m.newClient(connection),
 		caughtUp:    make(chan struct{}),
 		seedHashes:  seedHashes,
 		authorities: authorities,
 	}
 	go func() { _ = started.grpcServer.Serve(listener) }() // It fails only by being stopped.
 	return started, nil
+}
+
+// newClient returns a client of etcd's KV and Watch services. Unlike etcd's direct
+// in-process client, it goes through grpcServer, whose Stop waits for its calls.
+func (m *Member) newClient(connection *grpc.ClientConn) *clientv3.Client {
+	client := clientv3.NewCtxClient(context.Background(), clientv3.WithZapLogger(m.etcdLogger))
+	client.KV = clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), client)
+	client.Watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(connection), client)
+	return client
 }
 
 // stop ends the run. isGraceful first moves etcd's leadership to another member.
