@@ -45,7 +45,7 @@ func (l *headLayout) loadStates(keys [][]byte) ([]*mvcc.KeyState, error) {
 }
 
 func (l *headLayout) readValues(states []*mvcc.KeyState, ts uint64) ([][]byte, error) {
-	if err := mvcc.LoadVersions(l.store, states, ts); err != nil {
+	if err := mvcc.LoadVersions(l.store, states, ts, nil); err != nil {
 		return nil, err
 	}
 	values := make([][]byte, len(states))

@@ -20,13 +20,13 @@ func TestRawSnapshotTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "batch get reads between two steps of a write", File: "../engine/write.go", Test: "TestRawBatchGetSeesNoPartOfLargePut",
-			Original:    "r.intentCount.Add(1)",
+			Original:    "w.addUndoRecords()",
 			Replacement: "",
 		},
 		{
-			Name: "raw scan passes a write with an unknown outcome", File: "../engine/scan.go", Test: "TestRawScanSeesNoPartOfPutWithUnknownOutcome",
-			Original:    "s.keyspace != mvcc.Transactional && !s.hasScanned",
-			Replacement: "false",
+			Name: "raw scan passes a write with an unknown outcome", File: "../engine/atomicread.go", Test: "TestRawScanSeesNoPartOfPutWithUnknownOutcome",
+			Original:    "s.waitForCommits()",
+			Replacement: "error(nil)",
 		},
 	})
 }

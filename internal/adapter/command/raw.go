@@ -31,18 +31,15 @@ func (s *Service) readRaw(ctx context.Context, name string, request *kvrpcpb.Con
 		return err
 	}
 	keyspace, familyErr := findRawKeyspace(columnFamily)
-	options := engine.ReadOptions{Keyspace: keyspace, Timestamp: mvcc.RawTimestamp, KeepMaxTS: true, Atomic: true}
-	return s.read(ctx, readCommand{context: request, options: options}, func(reader *txn.Reader) error {
-		if familyErr != nil {
-			return familyErr
-		}
-		return rule(reader)
+	return s.rawWrites.runRead(ctx, request.GetRegionId(), func(isExclusive bool) error {
+		options := engine.ReadOptions{Keyspace: keyspace, Timestamp: mvcc.RawTimestamp, KeepMaxTS: true, Atomic: true, NoRetry: !isExclusive}
+		return s.read(ctx, readCommand{context: request, options: options}, func(reader *txn.Reader) error {
+			if familyErr != nil {
+				return familyErr
+			}
+			return rule(reader)
+		})
 	})
-}
-
-// scanRaw is readRaw for a rule that may read several pages.
-func (s *Service) scanRaw(ctx context.Context, name string, request *kvrpcpb.Context, columnFamily string, rule func(*txn.Reader) error) error {
-	return s.rawWrites.runScan(ctx, request.GetRegionId(), func() error { return s.readRaw(ctx, name, request, columnFamily, rule) })
 }
 
 // RawGet reads one raw key.
@@ -85,7 +82,7 @@ func (s *Service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) 
 	response := &kvrpcpb.RawScanResponse{}
 	ranges := []*kvrpcpb.KeyRange{{StartKey: request.StartKey, EndKey: request.EndKey}}
 	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.Limit)}
-	err := s.scanRaw(ctx, "raw_scan", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
+	err := s.readRaw(ctx, "raw_scan", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
 		response.Kvs, err = txn.RawScan(reader, ranges, options)
 		return err
 	})
@@ -98,7 +95,7 @@ func (s *Service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) 
 func (s *Service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchScanRequest) (*kvrpcpb.RawBatchScanResponse, error) {
 	response := &kvrpcpb.RawBatchScanResponse{}
 	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.EachLimit)}
-	err := s.scanRaw(ctx, "raw_batch_scan", request.Context, request.Cf, func(reader *txn.Reader) error {
+	err := s.readRaw(ctx, "raw_batch_scan", request.Context, request.Cf, func(reader *txn.Reader) error {
 		ranges, err := txn.CompleteRawRanges(request.Ranges, request.Reverse)
 		if err == nil {
 			response.Kvs, err = txn.RawScan(reader, ranges, options)
@@ -112,7 +109,7 @@ func (s *Service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchSca
 
 // RawChecksum sums ranges of the default column family.
 func (s *Service) RawChecksum(ctx context.Context, request *kvrpcpb.RawChecksumRequest) (response *kvrpcpb.RawChecksumResponse, err error) {
-	err = s.scanRaw(ctx, "raw_checksum", request.Context, "", func(reader *txn.Reader) (err error) {
+	err = s.readRaw(ctx, "raw_checksum", request.Context, "", func(reader *txn.Reader) (err error) {
 		response, err = txn.RawChecksum(reader, request.Ranges)
 		return err
 	})

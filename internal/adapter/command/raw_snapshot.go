@@ -2,21 +2,22 @@ package command
 
 import (
 	"context"
+	"errors"
 	"math"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // rawStripeCount is the number of stripes that the regions share.
 const rawStripeCount = 64
 
-// rawWriteStripe makes a raw scan one snapshot. Raw keys have no old versions, and
-// the engine reads each page of a scan at its own time.
+// rawWriteStripe keeps writes from starving a raw read. Raw keys have no old versions,
+// so an overwrite removes the chunks of a long value at once.
 type rawWriteStripe struct {
-	// A write holds one unit of exclusion, and a scan that runs alone holds all.
-	exclusion                   *semaphore.Weighted
-	startedCount, finishedCount atomic.Uint64
+	// A write holds one unit of exclusion, and a read that runs alone holds all.
+	exclusion *semaphore.Weighted
 }
 
 type rawWriteTable [rawStripeCount]rawWriteStripe
@@ -29,30 +30,25 @@ func newRawWriteTable() *rawWriteTable {
 	return table
 }
 
-// runWrite calls write unless a scan of the region excludes it until ctx ends.
+// runWrite calls write unless a read of the region excludes it until ctx ends.
 func (t *rawWriteTable) runWrite(ctx context.Context, regionID uint64, write func() error) error {
 	stripe := &t[regionID%rawStripeCount]
 	if err := stripe.exclusion.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer stripe.exclusion.Release(1)
-	stripe.startedCount.Add(1)
-	defer stripe.finishedCount.Add(1)
 	return write()
 }
 
-// runScan calls scan so that no write of the region overlaps its last call. Only a
-// scan that meets a write blocks others.
-func (t *rawWriteTable) runScan(ctx context.Context, regionID uint64, scan func() error) error {
-	stripe := &t[regionID%rawStripeCount]
-	if finishedCount := stripe.finishedCount.Load(); stripe.startedCount.Load() == finishedCount {
-		if err := scan(); err != nil || stripe.startedCount.Load() == finishedCount {
-			return err
-		}
+// runRead calls read, and again while it excludes the region's raw writes if one of them has removed a value that it needed.
+func (t *rawWriteTable) runRead(ctx context.Context, regionID uint64, read func(isExclusive bool) error) error {
+	if err := read(false); !errors.Is(err, mvcc.ErrValueMissing) {
+		return err
 	}
+	stripe := &t[regionID%rawStripeCount]
 	if err := stripe.exclusion.Acquire(ctx, math.MaxInt64); err != nil {
 		return err
 	}
 	defer stripe.exclusion.Release(math.MaxInt64)
-	return scan()
+	return read(true)
 }

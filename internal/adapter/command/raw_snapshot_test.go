@@ -54,6 +54,41 @@ func TestRawScanOfSeveralPagesIsOneSnapshot(t *testing.T) {
 	}
 }
 
+func TestRawBatchGetOfLongValuesFinishesBesideOverwrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		faults, keys := faultkv.Wrap(memkv.New()), buildKeys(2)
+		f := newFixtureWithOwnership(t, ownership.Config{DB: faults, LeaseDuration: time.Hour})
+		overwriteKeys := func() error {
+			value := bytes.Repeat([]byte{byte(f.allocateTS() / 16)}, 40_000)
+			_, err := f.RawBatchPut(f.ctx, &kvrpcpb.RawBatchPutRequest{
+				Context: f.context, Pairs: []*kvrpcpb.KvPair{{Key: keys[0], Value: value}, {Key: keys[1], Value: value}}})
+			return err
+		}
+		require.NoError(t, overwriteKeys())
+		hold, responses := holdRawRead(faults, faultkv.AfterStore), make(chan *kvrpcpb.RawBatchGetResponse, 1)
+		var commands errgroup.Group
+		commands.Go(func() error {
+			// The absent key makes each attempt read heads from the store.
+			response, err := f.RawBatchGet(f.ctx, &kvrpcpb.RawBatchGetRequest{Context: f.context, Keys: buildKeys(3)})
+			responses <- response
+			return err
+		})
+		for synctest.Wait(); len(responses) == 0; time.Sleep(100 * time.Millisecond) {
+			commands.Go(overwriteKeys)
+			time.Sleep(100 * time.Millisecond)
+			previous := hold
+			hold = holdRawRead(faults, faultkv.AfterStore)
+			previous.Release()
+		}
+		hold.Release()
+		require.NoError(t, commands.Wait())
+		response := <-responses
+		require.Nil(t, response.RegionError)
+		require.Len(t, response.Pairs, 2)
+		require.Equal(t, response.Pairs[0].Value, response.Pairs[1].Value)
+	})
+}
+
 func holdRawRead(faults *faultkv.DB, point faultkv.HoldPoint) *faultkv.Hold {
 	table := mvcc.HeadKey(mvcc.Raw, nil)
 	return faults.HoldRead(func(queries []kv.Query) bool { return bytes.HasPrefix(queries[0].Begin, table) }, point)

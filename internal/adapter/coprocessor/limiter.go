@@ -51,7 +51,11 @@ func (b *memoryBudget) reserve(byteCount int64) error {
 }
 
 func (b *memoryBudget) release() {
-	byteCount := b.reservedBytes.Swap(0)
+	b.releaseBytes(b.reservedBytes.Load())
+}
+
+func (b *memoryBudget) releaseBytes(byteCount int64) {
+	b.reservedBytes.Add(-byteCount)
 	b.shared.reservedBytes.Add(-byteCount)
 	reservedBytesGauge.Sub(float64(byteCount))
 }
@@ -60,10 +64,10 @@ func (b *memoryBudget) release() {
 type taskLimiter struct {
 	ctx    context.Context
 	budget *memoryBudget
-	// unusedBytes are reserved in budget but not yet handed out.
-	unusedBytes int64
-	checkCount  int
-	hasSlot     bool
+	// reservedBytes is the task's part of budget, of which unusedBytes are not yet handed out.
+	reservedBytes, unusedBytes int64
+	checkCount                 int
+	hasSlot                    bool
 	// waitTime is the time spent waiting for one of the longTaskSlots.
 	waitTime time.Duration
 }
@@ -75,8 +79,15 @@ func (l *taskLimiter) ReserveMemory(byteCount int) error {
 	if err := l.budget.reserve(reservationBytes - l.unusedBytes); err != nil {
 		return &scan.AbortError{Cause: err}
 	}
+	l.reservedBytes += reservationBytes - l.unusedBytes
 	l.unusedBytes = reservationBytes
 	return nil
+}
+
+// releaseMemory returns the reservations of an attempt whose outputs are discarded.
+func (l *taskLimiter) releaseMemory() {
+	l.budget.releaseBytes(l.reservedBytes)
+	l.reservedBytes, l.unusedBytes = 0, 0
 }
 
 func (l *taskLimiter) CheckInterrupt() error {

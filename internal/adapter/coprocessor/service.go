@@ -153,7 +153,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 	defer cancel()
 	limiter := &taskLimiter{ctx: ctx, budget: budget}
 	defer limiter.releaseSlot()
-	source := &scan.Source{Limiter: limiter, Ranges: t.ranges}
+	source := &scan.Source{}
 	if err = t.query.parseError; err == nil {
 		if t.query.readsCommitTS() {
 			// A row that is read through its lock has no commit timestamp yet.
@@ -161,8 +161,10 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			t.context.CommittedLocks = nil
 		}
 		err = s.readSnapshot(ctx, t, func(snapshot scan.Snapshot) (err error) {
+			responses = nil
+			limiter.releaseMemory()
 			readAhead := &scan.ReadAhead{Snapshot: snapshot}
-			source.Snapshot = readAhead
+			*source = scan.Source{Snapshot: readAhead, Limiter: limiter, Ranges: t.ranges}
 			responses, err = evaluateGuarded(t, source)
 			readAhead.Wait()
 			if err != nil && t.isStreamed {

@@ -142,6 +142,19 @@ func TestMemoryLimitOfOneRequest(t *testing.T) {
 	require.Zero(t, service.GetReservedBytes())
 }
 
+func TestRepeatedReadReservesAndCountsOnlyItsLastAttempt(t *testing.T) {
+	service, request := newService(4<<20, newNumberTable(2000)), newDAGRequest(t, plan.NewDAG(2, numberScan))
+	expected := send(t, service, request)
+	for range 5 {
+		coprocessor.RepeatSuccessfulReads(service)
+	}
+	response := send(t, service, request)
+	require.Empty(t, response.OtherError)
+	require.Equal(t, expected.Data, response.Data)
+	require.EqualValues(t, 2000, response.ExecDetailsV2.ScanDetailV2.ProcessedVersions)
+	require.Zero(t, service.GetReservedBytes())
+}
+
 func TestSharedMemoryLimitGivesServerIsBusy(t *testing.T) {
 	// Each request starts another while it holds its memory, until one is refused.
 	var service *coprocessor.Service

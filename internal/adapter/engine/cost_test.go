@@ -46,7 +46,7 @@ func TestScanCostDoesNotDependOnVersionCount(t *testing.T) {
 		require.NoError(t, o.putAll(keys, commitTS, "value"))
 	}
 	readCount := o.countReads()
-	for ts, expectedReadCount := range map[uint64]int{300: 1, 7: 2} {
+	for ts, expectedReadCount := range map[uint64]int{300: 1, 70: 2, 7: 1} {
 		*readCount = 0
 		scanned, err := o.scanKeys(mvcc.ScanOptions{Timestamp: ts}, func() {})
 		require.NoError(t, err)

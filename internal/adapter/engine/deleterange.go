@@ -35,20 +35,21 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return err
 	}
 	w.isCommitting.Store(true)
-	r.deletionSequence.Add(1)
 	go func() {
+		finished := r.lastDeletion.Load()
 		// Afterwards neither a checkpoint nor a replay can bring a deleted key back.
 		if w.err = cmp.Or(r.stream.waitUntilSettled(e.lifetime), r.stream.flush()); w.err == nil {
+			finished = r.announceDeletion(keyspace, span)
 			w.err = r.stream.commitStep(e.foreground, mvcc.ClearSpan(keyspace, span), true)
 		}
 		if w.err != nil {
-			r.deletionSequence.Add(1)
+			r.lastDeletion.Store(finished)
 			r.releaseFailed(w)
 			return
 		}
 		r.release(w, func() {
 			r.cacheEpoch = e.lastID.Add(1)
-			r.deletionSequence.Add(1)
+			r.lastDeletion.Store(finished)
 			if keyspace == mvcc.Transactional {
 				r.locks.RemoveLocks(span)
 			}

@@ -26,6 +26,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
+	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -89,11 +90,14 @@ type Engine struct {
 	pages                        *cache.Pages
 	lockBudget                   locktable.Budget
 	filterBudget                 filterBudget
+	undoBudget                   undolog.Budget
 
 	log     logState
 	revoked revokedLogs
 
 	maxTS atomicmax.Value[uint64]
+	// maxCommitTS covers every Put and Delete that has begun to commit.
+	maxCommitTS atomicmax.Value[uint64]
 	// publishedCount counts the writes of records that have reached the overlay or the tables.
 	publishedCount atomic.Uint64
 	// lastID numbers chunk identifiers, streams and cache epochs.
@@ -126,6 +130,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	}})
 	e.log.nextSequence, e.log.hasWork, e.revoked.logs = 1, make(chan struct{}, 1), map[uint64]*revokedLog{}
 	e.lockBudget.LimitBytes = int64(config.LockTableBytes)
+	e.undoBudget.LimitBytes = maxUndoBytes
 	e.filterBudget.limitBytes = int64(config.CacheBytes / filterBudgetDivisor)
 	e.foreground = e.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
 	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)

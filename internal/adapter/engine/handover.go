@@ -91,7 +91,10 @@ func (s *snapshot) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 	if err := s.region.stream.listHandOvers().selectSeen(&s.keyReader).waitForStore(&s.store); err != nil {
 		return err
 	}
-	return s.prefetchWholeWrites(keys, depth)
+	for _, state := range s.states {
+		s.earlierKeys = append(s.earlierKeys, state.Key)
+	}
+	return s.keyReader.Prefetch(keys, depth)
 }
 
 // orderAfterHandOvers follows prepare, and returns its error or that of a wait.

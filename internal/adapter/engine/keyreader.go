@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
+	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -29,8 +30,10 @@ type keyReader struct {
 	bypassesMemory bool
 	skipsCacheFill bool
 	hasSeenLock    bool
-	// cacheEpoch and intentCount are the range's at the last viewLocks.
-	cacheEpoch, intentCount uint64
+	// cacheEpoch is the range's at the last viewLocks.
+	cacheEpoch uint64
+	// undo is set for an atomic read.
+	undo *undolog.Snapshot
 
 	filterHitCount, cacheHitCount, cacheMissCount int
 
@@ -125,7 +128,7 @@ func (k *keyReader) viewLocks(states []*mvcc.KeyState) error {
 		blocker := k.findBlocker(states)
 		if blocker == nil {
 			k.copyLocks(states)
-			k.cacheEpoch, k.intentCount = r.cacheEpoch, r.intentCount.Load()
+			k.cacheEpoch = r.cacheEpoch
 			r.mutex.Unlock()
 			return nil
 		}
@@ -250,15 +253,21 @@ func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) e
 	if err != nil {
 		return err
 	}
-	takeValue := func() (value []byte) {
+	takeValue := func() (value []byte, replaced *undolog.Record, err error) {
 		if pairs := results[0].Pairs; len(pairs) > 0 {
 			value = pairs[0].Value
 		}
-		results = results[1:]
-		return value
+		replaced, err = k.findUndoRecord(queries[0].Begin)
+		results, queries = results[1:], queries[1:]
+		return value, replaced, err
 	}
 	for _, state := range states {
-		head := takeValue()
+		head, replaced, err := takeValue()
+		if err != nil {
+			return err
+		} else if replaced != nil {
+			head = replaced.Head
+		}
 		if err := state.SetHead(head); err != nil {
 			return err
 		}
@@ -272,7 +281,12 @@ func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) e
 			continue
 		}
 		var lock *mvcc.Lock
-		if data := takeValue(); data != nil {
+		switch data, replaced, err := takeValue(); {
+		case err != nil:
+			return err
+		case replaced != nil:
+			lock = replaced.Lock
+		case data != nil:
 			if k.isLatched {
 				// A changed copy of the lock may enter the table and must not pin the reply.
 				data = bytes.Clone(data)
@@ -305,7 +319,7 @@ func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 	if err := k.load(states, depth >= mvcc.PrefetchRecords); err != nil || depth < mvcc.PrefetchValues {
 		return err
 	}
-	if err := mvcc.LoadVersions(&k.store, states, k.timestamp); err != nil {
+	if err := mvcc.LoadVersions(&k.store, states, k.timestamp, nil); err != nil {
 		return err
 	}
 	_, err := mvcc.LoadVersionValues(&k.store, states, k.timestamp, maxPrefetchValueBytes)

@@ -104,9 +104,9 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "\t_, _ = r.collectPage(ctx, span, safePoint)\n\terr := mvcc.CollectGenerations(",
 		},
 		{
-			Name: "archived record is older than the history page", File: "../../format/mvcc/history.go", Test: "TestDeletedRowStaysAbsentForReadDuringGarbageCollection",
-			Original:    "k.history, k.archived = page, nil",
-			Replacement: "k.history = page",
+			Name: "archived record is older than the history page", File: "../../format/mvcc/versions.go", Test: "TestDeletedRowStaysAbsentForReadDuringGarbageCollection",
+			Original:    "state.archived = nil",
+			Replacement: "",
 		},
 		{
 			Name: "checkpoint removes the newest record first", File: "../../format/mvcc/keys.go", Test: "TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep",
@@ -130,8 +130,18 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "read ignores a range deletion", File: "read.go", Test: "TestReadThatOverlapsRangeDeletionReturnsNoSupersededVersion",
-			Original:    "deletionSequence != r.deletionSequence.Load()",
+			Original:    "s.overlapsDeletionAfter(lastDeletion)",
+			Replacement: "lastDeletion == nil",
+		},
+		{
+			Name: "read ignores a successor's range deletion", File: "deletionlog.go", Test: "TestRangeDeletionBySuccessorRevivesNoDeletedRow",
+			Original:    "s.readRange.final.Load() != nil",
 			Replacement: "false",
+		},
+		{
+			Name: "atomic scan shows later writes", File: "atomicread.go", Test: "TestAtomicReadIsOneSnapshotOverAllPagesRangesAndKeys",
+			Original:    "if len(records) == 0 {",
+			Replacement: "if true {",
 		},
 		{
 			Name: "rewritten record leaves the archive", File: "../../format/mvcc/batch.go", Test: "TestReadFindsArchivedVersionThatRollbackRewrites",

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
+	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -30,10 +31,11 @@ type Range struct {
 	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
 	firstGeneration atomic.Uint32
 	filter          keyFilter
-	// intentCount counts the writes whose keys change in several steps. It rises with their pending marks, under mutex.
-	intentCount atomic.Uint64
-	// deletionSequence rises before and after each range deletion, so it is odd during one.
-	deletionSequence atomic.Uint64
+	undoLog         undolog.Log
+	// lastDeletion is the last finished range deletion, or a placeholder.
+	lastDeletion atomic.Pointer[deletion]
+	// final is set before any other range can write the keys.
+	final atomic.Pointer[finalState]
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -61,7 +63,8 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, r.cacheEpoch, semaphore.NewWeighted(1)
 	r.stream.startKey = bounds.GetSpan(mvcc.Raw).Start
 	r.stream.overlay.Publish(&commitlog.Entry{}, e.versions.latest.Load(), nil)
-	r.filter.budget = &e.filterBudget
+	r.filter.budget, r.undoLog.Budget = &e.filterBudget, &e.undoBudget
+	r.lastDeletion.Store(&deletion{})
 	if predecessor == nil || predecessor.engine != e {
 		return r
 	}
@@ -103,6 +106,7 @@ func (r *Range) Close(ctx context.Context) error {
 	if err := r.stream.waitUntilSettled(ctx); err != nil {
 		return err
 	}
+	r.captureFinalState()
 	return r.Checkpoint(ctx)
 }
 
@@ -111,12 +115,14 @@ func (r *Range) Reopen() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed = false
+	r.final.Store(nil)
 }
 
 // Release closes the range and frees its locks. Call it after opening the successors.
 func (r *Range) Release() {
 	r.mutex.Lock()
 	r.isClosed = true
+	r.final.CompareAndSwap(nil, &finalState{})
 	r.isLoaded.Store(false)
 	r.filter.close()
 	r.locks.Spill()

@@ -16,8 +16,8 @@ type ReadOptions struct {
 	Timestamp uint64
 	// KeepMaxTS leaves max_ts unchanged, as a stale read does.
 	KeepMaxTS bool
-	// Atomic makes each Prefetch and each page of a scan one snapshot of the
-	// store. A read needs it when its answer does not follow from the lock rules
+	// Atomic makes all keys, pages and scans of the read one snapshot, however long
+	// it takes. A read needs it when its answer does not follow from the lock rules
 	// at a fixed timestamp: read committed, several keys at mvcc.MaxTimestamp,
 	// raw reads and history lookups.
 	Atomic bool
@@ -26,6 +26,11 @@ type ReadOptions struct {
 	// RequiresOpenRange ends the read with ErrRangeClosed if the range has closed meanwhile.
 	// Otherwise a scan continues, and can miss a lock that a later range has removed.
 	RequiresOpenRange bool
+	// NoRetry ends the read with mvcc.ErrValueMissing where it would run again.
+	NoRetry bool
+	// GetSafePoint returns the current safe point of garbage collection. An atomic scan needs it to outlive
+	// its range, and must then use only the Lock and the Version of its rows.
+	GetSafePoint func(ctx context.Context) (uint64, error)
 }
 
 // maxReadAttempts bounds the repeats of a read whose values keep being replaced.
@@ -36,9 +41,18 @@ type snapshot struct {
 	keyReader
 	// hasScanned means that a scan has read a page while the range was open.
 	hasScanned bool
+	// scannedSpans, earlierKeys and states cover the keys that the read has used.
+	scannedSpans []mvcc.Span
+	earlierKeys  [][]byte
+
+	getSafePoint func(ctx context.Context) (uint64, error)
+	// maxCommitTS covers the engine's own commits in an atomic read's snapshot.
+	maxCommitTS uint64
+	// final is set once an atomic scan has read a page that a later range may have written.
+	final *finalState
 }
 
-// Read runs read on the range. It runs it again if it overlaps a range deletion, or if a value
+// Read runs read on the range. It runs it again if it overlaps a range deletion of its keys, or if a value
 // is removed between the reading of its record and of its content, so read must reset its outputs.
 // An error from read is returned only if the engine still holds its lease.
 func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Snapshot) error) error {
@@ -49,29 +63,36 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	if !options.KeepMaxTS {
 		e.RaiseMaxTS(options.Timestamp)
 	}
+	bypassesMemory := options.Atomic
 	for attempt := 1; ; attempt++ {
-		s := &snapshot{keyReader: keyReader{
-			store:          storeAccess{engine: e, request: ctx, stream: &r.stream, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
+		s := &snapshot{getSafePoint: options.GetSafePoint, keyReader: keyReader{
+			store:          storeAccess{engine: e, request: ctx, stream: &r.stream, readRange: r, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
 			region:         r,
 			keyspace:       options.Keyspace,
 			timestamp:      options.Timestamp,
 			waitTS:         options.Timestamp,
-			bypassesMemory: options.Atomic || attempt > 1,
+			bypassesMemory: bypassesMemory,
 		}}
 		if s.waitTS == mvcc.MaxTimestamp {
 			// This covers all present marks, and cannot starve behind later ones.
 			s.waitTS = e.GetMaxTS() + 1
 		}
-		deletionSequence := r.deletionSequence.Load()
-		err := s.run(read)
-		if err == nil && s.store.hasRead && (deletionSequence%2 == 1 || deletionSequence != r.deletionSequence.Load()) {
+		lastDeletion := r.lastDeletion.Load()
+		err := s.run(options.Atomic, read)
+		isValueMissing := errors.Is(err, mvcc.ErrValueMissing)
+		if (err == nil || isValueMissing) && s.store.hasRead && s.overlapsDeletionAfter(lastDeletion) {
 			// A deletion spares the archive, so a head from before it can lead to a superseded version.
 			err = mvcc.ErrValueMissing
+			if waitErr := s.waitForCommits(); waitErr != nil {
+				return waitErr
+			}
+		} else if isValueMissing {
+			bypassesMemory = true
 		}
 		if err == nil && options.RequiresOpenRange {
 			return r.verifyOpen()
 		}
-		if !errors.Is(err, mvcc.ErrValueMissing) {
+		if !errors.Is(err, mvcc.ErrValueMissing) || options.NoRetry {
 			return err
 		}
 		if attempt == maxReadAttempts {
@@ -80,17 +101,27 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	}
 }
 
-func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
+func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 	defer s.store.charge.Release()
 	if err := s.store.begin(); err != nil {
 		return err
 	}
+	if isAtomic {
+		err := s.openUndoSnapshot()
+		defer s.undo.Close()
+		if err != nil {
+			return err
+		}
+	}
 	readErr := read(s)
 	s.countLookups(readErr)
+	if s.final != nil && readErr == nil {
+		readErr = s.final.verifyNotCollected(s.store.request, s.getSafePoint)
+	}
 	// A store snapshot can hold a write that is durable but not yet published.
 	// The lock rules hide it from other reads; these must not return before
 	// later readers can see it too.
-	if s.store.hasRead && (s.bypassesMemory || s.hasSeenLock && s.timestamp == mvcc.MaxTimestamp) {
+	if !isAtomic && s.store.hasRead && (s.bypassesMemory || s.hasSeenLock && s.timestamp == mvcc.MaxTimestamp) {
 		if err := s.waitForCommits(); err != nil {
 			return err
 		}
@@ -102,16 +133,6 @@ func (s *snapshot) run(read func(mvcc.Snapshot) error) error {
 		return err
 	}
 	return readErr
-}
-
-// prefetchWholeWrites repeats an atomic read of several keys whose store snapshot may lie between two steps of a write.
-func (s *snapshot) prefetchWholeWrites(keys [][]byte, depth mvcc.PrefetchDepth) error {
-	for {
-		err := s.keyReader.Prefetch(keys, depth)
-		if err != nil || !s.bypassesMemory || len(keys) < 2 || s.intentCount == s.region.intentCount.Load() {
-			return err
-		}
-	}
 }
 
 func (s *snapshot) waitForCommits() error {

@@ -161,13 +161,16 @@ func (it *iterator) limitPage(p *page, key []byte, isIncluded bool) {
 // first pending write, so a scan waits only for the writes that it reaches.
 func (it *iterator) viewPage() (p page, blocker *write, err error) {
 	s := it.snapshot
-	r := s.region
+	r, isTransactional := s.region, s.keyspace == mvcc.Transactional
+	if s.undo != nil {
+		s.hasScanned = true
+		return page{span: it.rest, isLast: true, needsStoreLocks: isTransactional}, nil, nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.checkOpen(); err != nil {
 		return page{}, nil, err
 	}
-	isTransactional := s.keyspace == mvcc.Transactional
 	p = page{span: it.rest, isLast: true, needsStoreLocks: isTransactional && (r.locks.IsSpilled || s.bypassesMemory)}
 	r.locks.Visit(it.rest, it.options.Reverse, func(entry *lockEntry) bool {
 		if blocker = entry.GetBlocker(s.waitTS); blocker != nil {
@@ -210,12 +213,6 @@ func (it *iterator) loadPage() error {
 	if err := s.store.request.Err(); err != nil {
 		return err
 	}
-	if s.keyspace != mvcc.Transactional && !s.hasScanned {
-		// The caller can exclude only running commands. One that has returned ErrUnknownOutcome could land between two pages.
-		if err := s.region.waitForWrites(s.store.request, true); err != nil {
-			return err
-		}
-	}
 	p, blocker, err := it.viewPage()
 	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.bypassesMemory && !s.store.noWait {
 		p, err = it.viewDetachedPage()
@@ -233,6 +230,12 @@ func (it *iterator) loadPage() error {
 	for len(heads) > 0 && !p.span.Contains(mvcc.UserKey(heads[len(heads)-1].Key)) {
 		heads = heads[:len(heads)-1]
 	}
+	if s.undo != nil {
+		if heads, err = it.undoPage(&p, heads); err != nil {
+			return err
+		}
+	}
+	s.addScannedSpan(p.span)
 	if it.options.ReusesRows && len(p.locks) == 0 && !s.bypassesMemory {
 		it.isPageOpen, it.openPage, it.openHeads = true, p, heads
 		return nil
@@ -343,7 +346,11 @@ func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error
 // are large.
 func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
 	store, ts := &it.snapshot.store, it.options.Timestamp
-	if err := mvcc.LoadVersions(store, states, ts); err != nil {
+	var isHidden mvcc.VersionFilter
+	if final := it.snapshot.final; final != nil {
+		ts, isHidden = min(ts, final.maxTS), final.commitsLock
+	}
+	if err := mvcc.LoadVersions(store, states, ts, isHidden); err != nil {
 		return err
 	}
 	it.pageRows = min(2*it.pageRows, maxPageRows)

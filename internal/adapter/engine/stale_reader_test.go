@@ -70,9 +70,12 @@ func TestDeletedRowStaysAbsentAtEveryGarbageCollectionStep(t *testing.T) {
 func TestDeletedRowStaysAbsentForReadDuringGarbageCollection(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
 		o.writeDeletedRow("key")
+		for commitTS := uint64(32); commitTS < 40; commitTS += 2 {
+			require.NoError(t, o.putEmptyRecord("key", mvcc.RecordLock, commitTS))
+		}
 		require.NoError(t, o.Checkpoint(t.Context()))
 		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: deletedRowSafePoint}, func(s mvcc.Snapshot) error {
-			// The first read returns the Lock record and the archived Put, but not the Delete.
+			// The first read returns Lock records and the archived Put, but not the Delete.
 			hold := o.faults.HoldRead(func(queries []kv.Query) bool { return len(queries) == 2 }, faultkv.AfterStore)
 			prefetched := startAsync(func() error { return s.Prefetch([][]byte{[]byte("key")}, mvcc.PrefetchValues) })
 			receive(t, hold.Reached())

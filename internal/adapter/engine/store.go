@@ -20,7 +20,9 @@ type storeAccess struct {
 	request context.Context
 	// stream is nil for a reader of tables that are never logged.
 	stream *stream
-	noWait bool
+	// readRange is set for a read without latches.
+	readRange *Range
+	noWait    bool
 	// readsLatest selects the latest version for the logged tables too.
 	readsLatest bool
 	// needsFenceRead means that the next read must also verify the fence.

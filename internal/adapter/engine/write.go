@@ -230,6 +230,7 @@ func (w *writer) encodeChanges() error {
 func (w *writer) commit(options WriteOptions) {
 	e := w.region.engine
 	w.write.isCommitting.Store(true)
+	w.addUndoRecords()
 	plan := w.plan
 	if len(plan.Steps) > 1 {
 		go func() {
@@ -292,7 +293,6 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 	multiStepCommands.Inc()
 	if plan.HasIntent {
 		r.mutex.Lock()
-		r.intentCount.Add(1)
 		for _, update := range w.batch.Updates {
 			r.markPending(&w.write, update.Key, 0)
 		}

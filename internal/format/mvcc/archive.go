@@ -98,6 +98,9 @@ func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
 	if _, isLoaded := state.archived[p.commitTS]; isLoaded {
 		return
 	}
+	if state.head.history.reaches(p.commitTS) {
+		r.exposed = append(r.exposed, archiveReference{state, p})
+	}
 	r.add(kv.Query{Begin: p.makeKey(state.Key)}, func(result kv.Result) (err error) {
 		var record *Record
 		if len(result.Pairs) > 0 {
@@ -111,6 +114,34 @@ func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
 		state.archived[p.commitTS] = record
 		return nil
 	})
+}
+
+type archiveReference struct {
+	state   *KeyState
+	pointer archivePointer
+}
+
+// verifyPointers returns ErrValueMissing unless the stored heads still have the pointers. A range deletion
+// removes heads and the history table but not the archive, so an earlier head can lead to a superseded Put.
+func verifyPointers(store StoreReader, references []archiveReference) error {
+	var read historyRead
+	for _, reference := range references {
+		state, commitTS := reference.state, reference.pointer.commitTS
+		if state.archived[commitTS] == nil {
+			continue
+		}
+		read.add(kv.Query{Begin: HeadKey(state.Keyspace, state.Key)}, func(result kv.Result) error {
+			if len(result.Pairs) == 0 {
+				return ErrValueMissing
+			}
+			head, err := decodeHead(result.Pairs[0].Value, new(Record))
+			if _, isFound := head.pointers.seek(commitTS, commitTS); err == nil && !isFound {
+				return ErrValueMissing
+			}
+			return err
+		})
+	}
+	return read.run(store)
 }
 
 // archive stores a record that leaves the head. It reports false if the record

@@ -20,21 +20,26 @@ func (k *KeyState) makeHistoryQuery(minTS, maxTS uint64, limit int) kv.Query {
 	return kv.Query{Begin: makeHistoryKey(k.Key, maxTS), End: append(makeHistoryKey(k.Key, minTS), 0), Limit: limit}
 }
 
-func (k *KeyState) setHistory(minTS, maxTS uint64, result kv.Result) error {
+func decodeHistoryPage(minTS, maxTS uint64, result kv.Result) (*historyPage, error) {
 	page := &historyPage{records: make([]*Record, len(result.Pairs)), minTS: minTS, maxTS: maxTS}
 	for index, pair := range result.Pairs {
 		record, err := decodeRecord(pair.Value)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		page.records[index] = record
 	}
 	if result.More {
 		page.minTS = page.records[len(page.records)-1].CommitTS
 	}
+	return page, nil
+}
+
+func (k *KeyState) setHistory(minTS, maxTS uint64, result kv.Result) error {
+	page, err := decodeHistoryPage(minTS, maxTS, result)
 	// Garbage collection may have removed a loaded Put since, and then the Delete that hid it.
 	k.history, k.archived = page, nil
-	return nil
+	return err
 }
 
 // seekHistory returns the newest record in [minTS, maxTS] that is not in the head, or nil.
@@ -92,6 +97,8 @@ func (k *KeyState) seekHistoryTable(store StoreReader, minTS, maxTS uint64, vers
 type historyRead struct {
 	queries  []kv.Query
 	handlers []func(kv.Result) error
+	// exposed lists the requested archived records that a record in the history table may supersede.
+	exposed []archiveReference
 }
 
 func (r *historyRead) add(query kv.Query, handle func(kv.Result) error) {
@@ -123,6 +130,9 @@ func (r *historyRead) run(store StoreReader) error {
 	for index := 0; err == nil && index < len(results); index++ {
 		err = r.handlers[index](results[index])
 	}
+	if observer, isObserver := store.(DeletionObserver); err == nil && isObserver && observer.CanMissDeletion() {
+		return verifyPointers(store, r.exposed)
+	}
 	return err
 }
 
@@ -136,18 +146,6 @@ func LoadRecentHistories(store StoreReader, states []*KeyState, ts uint64) error
 	for _, state := range states {
 		if newest := state.head.Newest; newest != nil && newest.CommitTS > ts {
 			read.addRecords(state, MaxTimestamp, recentHistoryRecords)
-		}
-	}
-	return read.run(store)
-}
-
-// LoadVersions prepares GetVersion(ts) for the states whose newest version is
-// newer than ts, with one store read for all of them. The heads must be set.
-func LoadVersions(store StoreReader, states []*KeyState, ts uint64) error {
-	var read historyRead
-	for _, state := range states {
-		if version := state.head.Version; version != nil && version.CommitTS > ts {
-			read.addRecords(state, ts, 1)
 		}
 	}
 	return read.run(store)

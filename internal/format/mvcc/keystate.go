@@ -18,6 +18,9 @@ type KeyState struct {
 	// archived holds the archived records that were read, or nil for a collected one.
 	archived map[uint64]*Record
 	changes  []Change
+	// encodedHead is the argument of SetHead.
+	encodedHead []byte
+	search      *versionSearch
 }
 
 // Change is a buffered write to a key's lock or to its record at CommitTS. A
@@ -38,7 +41,7 @@ func (k *KeyState) SetLock(lock *Lock) {
 // The records alias data.
 func (k *KeyState) SetHead(data []byte) (err error) {
 	k.head, err = decodeHead(data, &k.newest)
-	k.HasHeadLoaded = err == nil
+	k.HasHeadLoaded, k.encodedHead, k.search = err == nil, data, nil
 	return err
 }
 
@@ -114,6 +117,21 @@ func (k *KeyState) GetStoredLock() *Lock {
 	return k.lock
 }
 
+// GetStoredHead returns the encoded head without the buffered writes.
+func (k *KeyState) GetStoredHead() []byte {
+	return k.encodedHead
+}
+
+// GetBufferedVersionTS returns the highest commit timestamp of a buffered Put or Delete, or 0.
+func (k *KeyState) GetBufferedVersionTS() (commitTS uint64) {
+	for _, change := range k.changes {
+		if change.Record != nil && change.Record.IsVersion() {
+			commitTS = max(commitTS, change.CommitTS)
+		}
+	}
+	return commitTS
+}
+
 // GetLock returns the lock with the buffered writes applied.
 func (k *KeyState) GetLock() *Lock {
 	for index := len(k.changes) - 1; index >= 0; index-- {
@@ -178,6 +196,9 @@ func (k *KeyState) seekChange(minTS, maxTS uint64) *Change {
 }
 
 func (k *KeyState) seekStored(store StoreReader, minTS, maxTS uint64, versionsOnly bool) (*Record, error) {
+	if versionsOnly && minTS == 0 && k.search.isResultFor(maxTS) {
+		return k.search.version, nil
+	}
 	newest := k.head.Newest
 	if versionsOnly {
 		newest = k.head.Version

@@ -9,6 +9,12 @@ type StoreReader interface {
 	ReadStore(queries []kv.Query) ([]kv.Result, error)
 }
 
+// DeletionObserver is implemented by a StoreReader that holds no latches.
+type DeletionObserver interface {
+	// CanMissDeletion reports whether a range deletion that the reader will not learn of may have preceded its last read.
+	CanMissDeletion() bool
+}
+
 // ScanPageBytes bounds one range read of a scan.
 const ScanPageBytes = 1 << 20
 

@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
+	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// An atomic read shows the writes that had begun to commit when it started. It waits for those.
+// Each later write first adds the heads and locks that it replaces to the range's undo log, which
+// the read applies after each store read. So it needs no common store version and delays no write.
+
+// maxUndoBytes bounds the undo logs of an engine.
+const maxUndoBytes = 256 << 20
+
+// openUndoSnapshot fixes the state that the read shows. The caller closes s.undo, also after an error.
+func (s *snapshot) openUndoSnapshot() error {
+	s.undo = s.region.undoLog.OpenSnapshot()
+	err := s.waitForCommits()
+	s.maxCommitTS = s.region.engine.maxCommitTS.Load()
+	return err
+}
+
+// addUndoRecords follows the setting of isCommitting, so a read either waits for the write or has its records.
+func (w *writer) addUndoRecords() {
+	r := w.region
+	r.engine.maxCommitTS.Raise(w.computeMaxCommitTS())
+	if !r.undoLog.HasSnapshots() {
+		return
+	}
+	records := make([]undolog.Record, 0, 2*len(w.batch.Updates))
+	for _, update := range w.batch.Updates {
+		state := w.findState(update.Key)
+		if update.HasHeadChange {
+			records = append(records, undolog.Record{StoreKey: mvcc.HeadKey(w.keyspace, update.Key), Head: state.GetStoredHead()})
+		}
+		if update.HasLockChange {
+			records = append(records, undolog.Record{StoreKey: mvcc.LockKey(update.Key), Lock: state.GetStoredLock()})
+		}
+	}
+	r.undoLog.AddWrite(records)
+}
+
+func (w *writer) computeMaxCommitTS() (commitTS uint64) {
+	for _, state := range w.states {
+		commitTS = max(commitTS, state.GetBufferedVersionTS())
+	}
+	return commitTS
+}
+
+func translateUndoError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+}
+
+// findUndoRecord follows the point read of storeKey. It returns nil if that read's result is valid.
+func (k *keyReader) findUndoRecord(storeKey []byte) (*undolog.Record, error) {
+	if k.undo == nil {
+		return nil, nil
+	} else if k.region.final.Load() != nil {
+		return nil, ErrRangeClosed
+	}
+	record, err := k.undo.FindRecord(storeKey)
+	return record, translateUndoError(err)
+}
+
+// undoPage follows the store read of a page, and reverts its heads and locks to the snapshot.
+func (it *iterator) undoPage(p *page, heads []kv.Pair) ([]kv.Pair, error) {
+	s, isReverse := it.snapshot, it.options.Reverse
+	if final := s.region.final.Load(); final != nil {
+		if !final.isUsable || s.getSafePoint == nil || s.maxCommitTS > final.maxTS {
+			return nil, ErrRangeClosed
+		}
+		if s.final, p.locks = final, final.listLocks(p.span); isReverse {
+			slices.Reverse(p.locks)
+		}
+	}
+	if s.keyspace == mvcc.Transactional {
+		records, err := s.undo.ListRecords(mvcc.LockRange(p.span))
+		if err != nil {
+			return nil, translateUndoError(err)
+		}
+		p.locks = applyUndoRecords(p.locks, records, isReverse, func(item locktable.KeyLock) []byte { return item.Key },
+			func(record *undolog.Record) (locktable.KeyLock, bool) {
+				return locktable.KeyLock{Key: mvcc.UserKey(record.StoreKey), Lock: record.Lock}, record.Lock != nil
+			})
+	}
+	if it.locksOnly {
+		return nil, nil
+	}
+	records, err := s.undo.ListRecords(mvcc.HeadRange(s.keyspace, p.span))
+	return applyUndoRecords(heads, records, isReverse, func(pair kv.Pair) []byte { return mvcc.UserKey(pair.Key) },
+		func(record *undolog.Record) (kv.Pair, bool) {
+			return kv.Pair{Key: record.StoreKey, Value: record.Head}, len(record.Head) > 0
+		}), translateUndoError(err)
+}
+
+// applyUndoRecords merges items, which are in scan order, with the ascending records. convert reports false for an absent key.
+func applyUndoRecords[Item any](
+	items []Item, records []*undolog.Record, isReverse bool, getKey func(Item) []byte, convert func(*undolog.Record) (Item, bool),
+) []Item {
+	if len(records) == 0 {
+		return items
+	}
+	direction := 1
+	if isReverse {
+		direction = -1
+		slices.Reverse(records)
+	}
+	merged := make([]Item, 0, len(items))
+	for _, record := range records {
+		key := mvcc.UserKey(record.StoreKey)
+		for ; len(items) > 0 && direction*bytes.Compare(getKey(items[0]), key) <= 0; items = items[1:] {
+			if !bytes.Equal(getKey(items[0]), key) {
+				merged = append(merged, items[0])
+			}
+		}
+		if item, isPresent := convert(record); isPresent {
+			merged = append(merged, item)
+		}
+	}
+	return append(merged, items...)
+}
+
+// finalState lets an atomic scan recognize the versions of later ranges, for which it has no undo
+// records. Such a version either commits one of locks, or was prewritten after the range had closed.
+// Its commit timestamp is then above maxTS, which placement had issued before.
+type finalState struct {
+	// isUsable is false if the range's locks or the outcome of a write are unknown.
+	isUsable bool
+	maxTS    uint64
+	// locks are in ascending order.
+	locks []locktable.KeyLock
+}
+
+// captureFinalState follows the last write of a closed range.
+func (r *Range) captureFinalState() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	final := &finalState{isUsable: r.undoLog.HasSnapshots() && !r.locks.IsSpilled && !r.hasUnknownOutcome, maxTS: r.engine.GetMaxTS()}
+	r.locks.Visit(mvcc.Span{}, false, func(entry *lockEntry) bool {
+		if entry.Lock != nil {
+			final.locks = append(final.locks, locktable.KeyLock{Key: entry.Key, Lock: entry.Lock})
+		}
+		return final.isUsable
+	})
+	r.final.CompareAndSwap(nil, final)
+}
+
+func (f *finalState) findLockIndex(key []byte) (index int, isFound bool) {
+	return slices.BinarySearchFunc(f.locks, key, func(item locktable.KeyLock, key []byte) int { return bytes.Compare(item.Key, key) })
+}
+
+func (f *finalState) listLocks(span mvcc.Span) (locks []locktable.KeyLock) {
+	for index, _ := f.findLockIndex(span.Start); index < len(f.locks) && span.Contains(f.locks[index].Key); index++ {
+		locks = append(locks, f.locks[index])
+	}
+	return locks
+}
+
+// commitsLock reports whether version replaced a lock that key had when the range closed.
+func (f *finalState) commitsLock(key []byte, version *mvcc.Record) bool {
+	index, isFound := f.findLockIndex(key)
+	return isFound && f.locks[index].Lock.Type != mvcc.LockPessimistic && f.locks[index].Lock.StartTS == version.StartTS
+}
+
+// verifyNotCollected fails if garbage collection may have removed a version because a later range had superseded it.
+func (f *finalState) verifyNotCollected(ctx context.Context, getSafePoint func(context.Context) (uint64, error)) error {
+	safePoint, err := getSafePoint(ctx)
+	if err != nil || safePoint > f.maxTS || slices.ContainsFunc(f.locks, func(item locktable.KeyLock) bool {
+		return (item.Lock.Type == mvcc.LockPut || item.Lock.Type == mvcc.LockDelete) && item.Lock.StartTS < safePoint
+	}) {
+		return ErrRangeClosed
+	}
+	return nil
+}

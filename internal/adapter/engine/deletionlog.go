@@ -1,0 +1,57 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// deletion is an element of the list of a range's deletions, which run one at a time. The range refers
+// only to the last finished one, and a read to the last that had finished when it started.
+type deletion struct {
+	keyspace mvcc.Keyspace
+	span     mvcc.Span
+	next     atomic.Pointer[deletion]
+}
+
+// announceDeletion precedes the commit of a range deletion, under the latches of all keys. It returns the
+// value for lastDeletion once the deletion is published. One that removes nothing disturbs no read.
+func (r *Range) announceDeletion(keyspace mvcc.Keyspace, span mvcc.Span) *deletion {
+	var queries []kv.Query
+	for _, keys := range mvcc.DataRanges(keyspace, span) {
+		queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1})
+	}
+	last := r.lastDeletion.Load()
+	results, err := r.newStoreAccess(r.engine.lifetime).ReadStore(queries)
+	if err == nil && !slices.ContainsFunc(results, func(result kv.Result) bool { return len(result.Pairs) > 0 }) {
+		return last
+	}
+	announced := &deletion{keyspace: keyspace, span: span}
+	last.next.Store(announced)
+	return announced
+}
+
+// addScannedSpan copies the bounds of span, which can alias a page.
+func (s *snapshot) addScannedSpan(span mvcc.Span) {
+	s.scannedSpans = append(s.scannedSpans, mvcc.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+}
+
+// overlapsDeletionAfter reports whether a deletion that follows previous covers a key that the read has used.
+func (s *snapshot) overlapsDeletionAfter(previous *deletion) bool {
+	for d := previous.next.Load(); d != nil; d = d.next.Load() {
+		if d.keyspace == s.keyspace && (slices.ContainsFunc(s.earlierKeys, d.span.Contains) ||
+			slices.ContainsFunc(s.states, func(state *mvcc.KeyState) bool { return d.span.Contains(state.Key) }) ||
+			slices.ContainsFunc(s.scannedSpans, func(span mvcc.Span) bool { return !span.Intersect(d.span).IsEmpty() })) {
+			return true
+		}
+	}
+	return false
+}
+
+// CanMissDeletion implements mvcc.DeletionObserver. A later range does not announce its deletions to this one.
+func (s *storeAccess) CanMissDeletion() bool {
+	return s.readRange != nil && s.readRange.final.Load() != nil
+}
