@@ -134,6 +134,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		identity := clusterid.NewDialOption(n.placement.GetClusterID(ctx))
 		dial = func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address, identity) }
 	}
+	config.Engine.GetSafePoint = func(ctx context.Context) (uint64, error) { return n.placement.UpdateGCSafePoint(ctx, 0) }
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,

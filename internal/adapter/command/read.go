@@ -77,7 +77,7 @@ func (s *Service) readAt(
 	}
 	return s.read(ctx, readCommand{
 		context: request, keys: keys, newWorkTS: newWorkTS, lookup: lookup,
-		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, NoWait: options.NoWait},
+		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, CanOutliveRange: true, NoWait: options.NoWait},
 	}, rule)
 }
 

@@ -76,7 +76,7 @@ func (k *keyReader) findUndoRecord(storeKey []byte) (*undolog.Record, error) {
 func (it *iterator) undoPage(p *page, heads []kv.Pair) ([]kv.Pair, error) {
 	s, isReverse := it.snapshot, it.options.Reverse
 	if final := s.region.final.Load(); final != nil {
-		if !final.isUsable || s.getSafePoint == nil || s.maxCommitTS > final.maxTS {
+		if !final.isUsable || !s.canOutliveRange || s.maxCommitTS > final.maxTS {
 			return nil, ErrRangeClosed
 		}
 		if s.final, p.locks = final, final.listLocks(p.span); isReverse {

@@ -105,7 +105,9 @@ func TestAtomicScanThatOutlivesItsRangeKeepsItsSnapshot(t *testing.T) {
 		{name: "safe point has passed a lock", maxTS: 30, safePoint: 25, expectedError: ErrRangeClosed},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			o := startOwner(t, memkv.New(), newTestConfig())
+			config := newTestConfig()
+			config.GetSafePoint = func(context.Context) (uint64, error) { return test.safePoint, nil }
+			o := startOwner(t, memkv.New(), config)
 			require.NoError(t, errors.Join(o.put("a", 10, "old"), o.put("b", 10, "old"), o.put("c", 10, "old"),
 				o.write("c", func(w mvcc.Writer, key []byte) {
 					w.PutLock(key, &mvcc.Lock{Type: mvcc.LockPut, StartTS: 19, Primary: key})
@@ -118,7 +120,7 @@ func TestAtomicScanThatOutlivesItsRangeKeepsItsSnapshot(t *testing.T) {
 					o.engine.refreshVersion(t.Context())))
 				o.engine.versions.applied.Raise(o.engine.versions.latest.Load())
 			})
-			options := ReadOptions{Timestamp: mvcc.MaxTimestamp, Atomic: true, GetSafePoint: func(context.Context) (uint64, error) { return test.safePoint, nil }}
+			options := ReadOptions{Timestamp: mvcc.MaxTimestamp, Atomic: true, CanOutliveRange: true}
 			var descriptions []string
 			err := o.Read(t.Context(), options, func(s mvcc.Snapshot) (err error) {
 				descriptions, err = describeScans(s, moveAndWrite, mvcc.ScanOptions{Timestamp: mvcc.MaxTimestamp, ExpectedRowCount: 1})

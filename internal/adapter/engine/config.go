@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"time"
 )
@@ -41,6 +42,8 @@ type Config struct {
 	KeepPessimisticLocksInMemory bool
 	// Witnesses belongs to the engine's incarnation. With nil, every lock waits for its store commit.
 	Witnesses Witnesses
+	// GetSafePoint returns the current safe point of garbage collection. With nil, ReadOptions.CanOutliveRange has no effect.
+	GetSafePoint func(ctx context.Context) (uint64, error)
 	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
 	StoreTimeout time.Duration
 }

@@ -28,9 +28,8 @@ type ReadOptions struct {
 	RequiresOpenRange bool
 	// NoRetry ends the read with mvcc.ErrValueMissing where it would run again.
 	NoRetry bool
-	// GetSafePoint returns the current safe point of garbage collection. An atomic scan needs it to outlive
-	// its range, and must then use only the Lock and the Version of its rows.
-	GetSafePoint func(ctx context.Context) (uint64, error)
+	// CanOutliveRange lets an atomic scan continue after a split or move. It must use only the Lock and the Version of its rows.
+	CanOutliveRange bool
 }
 
 // maxReadAttempts bounds the repeats of a read whose values keep being replaced.
@@ -45,7 +44,7 @@ type snapshot struct {
 	scannedSpans []mvcc.Span
 	earlierKeys  [][]byte
 
-	getSafePoint func(ctx context.Context) (uint64, error)
+	canOutliveRange bool
 	// maxCommitTS covers the engine's own commits in an atomic read's snapshot.
 	maxCommitTS uint64
 	// final is set once an atomic scan has read a page that a later range may have written.
@@ -65,7 +64,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	}
 	bypassesMemory := options.Atomic
 	for attempt := 1; ; attempt++ {
-		s := &snapshot{getSafePoint: options.GetSafePoint, keyReader: keyReader{
+		s := &snapshot{canOutliveRange: options.CanOutliveRange && e.config.GetSafePoint != nil, keyReader: keyReader{
 			store:          storeAccess{engine: e, request: ctx, stream: &r.stream, readRange: r, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
 			region:         r,
 			keyspace:       options.Keyspace,
@@ -116,7 +115,7 @@ func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 	readErr := read(s)
 	s.countLookups(readErr)
 	if s.final != nil && readErr == nil {
-		readErr = s.final.verifyNotCollected(s.store.request, s.getSafePoint)
+		readErr = s.final.verifyNotCollected(s.store.request, s.region.engine.config.GetSafePoint)
 	}
 	// A store snapshot can hold a write that is durable but not yet published.
 	// The lock rules hide it from other reads; these must not return before
