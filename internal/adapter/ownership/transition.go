@@ -24,6 +24,9 @@ const transferBatchSize = 512
 // exceeds a FoundationDB recovery.
 const drainTimeout = 10 * time.Second
 
+// loadTimeout is how long a hand-over waits for a region's load before it sets the region apart.
+const loadTimeout = time.Second
+
 var errDrainTimeout = fmt.Errorf("writes of the region did not settle within %v", drainTimeout)
 
 // transition is a change of owned regions in progress. From its start to its
@@ -33,7 +36,9 @@ type transition struct {
 	// splitting is the region being split, if any. Its parts are in the
 	// topology before their ids are known here.
 	splitting *topology.Region
-	done      chan struct{}
+	// skipsUnloaded makes beginTransition drop the open regions that are not loaded from regionIDs.
+	skipsUnloaded bool
+	done          chan struct{}
 }
 
 // blocks reports whether record must not be opened. A nil transition blocks nothing.
@@ -101,8 +106,12 @@ func (i *incarnation) beginTransition(t *transition) []*Region {
 	i.transition = t
 	var closed []*Region
 	for id := range t.regionIDs {
-		if opened := i.openRegions.remove(id); opened != nil {
-			closed = append(closed, opened)
+		switch opened := i.getOpenRegion(id); {
+		case opened == nil:
+		case t.skipsUnloaded && !opened.Range.IsLoaded():
+			delete(t.regionIDs, id)
+		default:
+			closed = append(closed, i.openRegions.remove(id))
 		}
 	}
 	return closed
@@ -196,19 +205,49 @@ func (i *incarnation) transferRegions(ctx context.Context, destinations map[uint
 		return err
 	}
 	defer unlock()
+	// A load can wait for lock witnesses, and a batch stays closed until all its loads have
+	// ended. So the regions whose load outlasts loadTimeout move last, in batches of their own.
+	unloadedIDs, err := i.transferInBatches(slices.Collect(maps.Keys(destinations)), destinations, true)
+	if err != nil || len(unloadedIDs) == 0 {
+		return err
+	}
+	loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	_ = i.loadRegions(loadContext, unloadedIDs...) // The next pass skips the failed ones.
+	if unloadedIDs, err = i.transferInBatches(unloadedIDs, destinations, true); err == nil {
+		_, err = i.transferInBatches(unloadedIDs, destinations, false)
+	}
+	return err
+}
+
+// loadRegions loads those of the regions that can be opened now.
+func (i *incarnation) loadRegions(ctx context.Context, ids ...uint64) error {
+	var loads errgroup.Group
+	for _, id := range ids {
+		if opened, _, refusal := i.openRegion(id); refusal == nil {
+			loads.Go(func() error { return opened.Range.Load(ctx) })
+		}
+	}
+	return loads.Wait()
+}
+
+// transferInBatches returns the ids that skipsUnloaded left out. The caller holds the transition lock.
+func (i *incarnation) transferInBatches(ids []uint64, destinations map[uint64]uint64, skipsUnloaded bool) (skippedIDs []uint64, err error) {
 	isPossible := func(view *topology.Topology, id uint64) bool {
 		return checkOwner(view, id, i.storeID) == nil && destinations[id] != i.storeID &&
 			view.GetAdapter(destinations[id]).AcceptsRegions()
 	}
 	view := i.manager.Topology()
-	ids := slices.DeleteFunc(slices.Collect(maps.Keys(destinations)), func(id uint64) bool { return !isPossible(view, id) })
+	ids = slices.DeleteFunc(ids, func(id uint64) bool { return !isPossible(view, id) })
 	for len(ids) > 0 {
 		batch := ids[:min(len(ids), transferBatchSize)]
+		t := newTransition(batch...)
+		t.skipsUnloaded = skipsUnloaded
 		var handledCount int
-		err := i.runTransition("transfer", newTransition(batch...), func() error {
+		err := i.runTransition("transfer", t, func() error {
 			return i.commitChange(func(change *topology.Change) error {
 				for handledCount = 0; handledCount < len(batch) && !change.IsFull(); handledCount++ {
-					if id := batch[handledCount]; isPossible(change.Base(), id) {
+					if id := batch[handledCount]; t.regionIDs[id] && isPossible(change.Base(), id) {
 						change.Transfer(id, destinations[id])
 					}
 				}
@@ -216,11 +255,12 @@ func (i *incarnation) transferRegions(ctx context.Context, destinations map[uint
 			})
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
+		skippedIDs = append(skippedIDs, slices.DeleteFunc(ids[:handledCount], func(id uint64) bool { return t.regionIDs[id] })...)
 		ids = ids[handledCount:]
 	}
-	return nil
+	return skippedIDs, nil
 }
 
 // handOverAll stops accepting regions and transfers all that it can. It needs
@@ -263,6 +303,10 @@ func (i *incarnation) handOverAll() error {
 
 // mergeRegions merges two adjacent regions that the incarnation owns.
 func (i *incarnation) mergeRegions(ctx context.Context, sourceID, targetID uint64) error {
+	// A region that waits for lock witnesses must not close its neighbor.
+	if err := i.loadRegions(ctx, sourceID, targetID); err != nil {
+		return fmt.Errorf("merge: %w", err)
+	}
 	unlock, err := i.lockTransitions(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package ownership_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
 func TestTransitionIsAbandonedWhenWritesDoNotSettle(t *testing.T) {
@@ -43,5 +46,25 @@ func TestOversizedSplitIsRefusedWithoutClosingTheRegion(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, response.RegionError.GetMessage(), "exceeds the store's limits")
 		require.Same(t, found, mustLookUp(t, c, owner, "key"))
+	})
+}
+
+func TestHandOverOfLoadingRegionDelaysNoOther(t *testing.T) {
+	runWithThreeAdapters(t, func(t *testing.T, c *cluster, _, other *ownershiptest.Adapter) {
+		c.Split("m")
+		c.Transfer("healthy", other)
+		c.Transfer("waiting", other)
+		c.Put("healthy", "value")
+		waiting := mustLookUp(t, c, other, "waiting")
+		load := other.DB.HoldRead(faultkv.MatchReadKey(mvcc.LockRange(mvcc.Span{Start: []byte("m")}).Begin), faultkv.BeforeStore)
+		loaded := runAsync(func() error { return waiting.Range.Load(t.Context()) })
+		<-load.Reached()
+		drained := runAsync(func() error { return c.Router().DrainStore(t.Context(), other.StoreID()) })
+		time.Sleep(5 * time.Second)
+		require.NotSame(t, other, c.GetOwner("healthy"))
+		require.Same(t, other, c.GetOwner("waiting"))
+		load.Release()
+		require.NoError(t, errors.Join(<-loaded, <-drained))
+		require.NotSame(t, other, c.GetOwner("waiting"))
 	})
 }
