@@ -115,6 +115,10 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		runWatermarkUpdates(taskCtx, config.DataDirectory, member)
 		return nil
 	})
+	tasks.Go(func() error {
+		member.RunHealthChecks(taskCtx)
+		return nil
+	})
 	tasks.Go(func() error { return member.Etcd.Run(taskCtx) })
 	go func() {
 		node.err = tasks.Wait()
@@ -191,13 +195,14 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 		return nil, err
 	}
 	return coordinator.New(coordinator.Config{
-		Identity: identity,
-		Name:     config.Name,
-		DB:       config.DB,
-		Etcd:     etcd,
-		Clock:    election.Clock{GetMonotonicTime: clock.Now, GetWallTime: config.GetWallTime},
-		Routing:  config.Routing,
-		Logger:   config.Logger,
+		Identity:   identity,
+		Name:       config.Name,
+		DB:         config.DB,
+		Etcd:       etcd,
+		Clock:      election.Clock{GetMonotonicTime: clock.Now, GetWallTime: config.GetWallTime},
+		Routing:    config.Routing,
+		HTTPClient: security.NewHTTPClient(0),
+		Logger:     config.Logger,
 	}), nil
 }
 

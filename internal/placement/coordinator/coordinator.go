@@ -8,6 +8,7 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,6 +77,8 @@ type Config struct {
 	Clock   election.Clock
 	Routing routing.Config
 	Logger  *slog.Logger
+	// HTTPClient reaches the other members' client ports.
+	HTTPClient *http.Client
 }
 
 // Coordinator is one placement member's view of the cluster.
@@ -86,6 +89,8 @@ type Coordinator struct {
 
 	leadership atomic.Pointer[Leadership]
 	tasks      sync.WaitGroup
+	// quorumFailureCount counts the consecutive failed reads of this member's etcd.
+	quorumFailureCount atomic.Int64
 }
 
 // New returns a coordinator that becomes the leader through its Elector.
@@ -93,6 +98,7 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{Config: config, StartTime: time.Now()}
 	c.Elector = election.NewElector(election.Config{
 		DB: config.DB, Name: config.Name, Clock: config.Clock, Logger: config.Logger, OnElected: c.startLeadership,
+		IsDegraded: c.hasLostQuorum,
 	})
 	return c
 }
@@ -159,6 +165,9 @@ func (c *Coordinator) CheckReady() error {
 	}
 	if !c.Etcd.IsServing() {
 		return errors.New("etcd has not caught up with a majority of the placement members")
+	}
+	if c.hasLostQuorum() {
+		return errors.New("etcd does not reach a majority of the placement members")
 	}
 	return nil
 }

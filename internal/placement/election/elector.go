@@ -81,6 +81,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnElected is called at the start of each term. It must not block.
 	OnElected func(*Term)
+	// IsDegraded, unless nil, reports whether this member should yield to any other candidate. It must not block.
+	IsDegraded func() bool
 }
 
 // leaderView is the leader as of this member's last store access.
@@ -237,6 +239,9 @@ func (e *Elector) getTakeoverDelay() time.Duration {
 	if e.leaderTimeline == nil {
 		// This member would have to trust its wall clock; another may not.
 		delay += deferralDelay
+	}
+	if e.config.IsDegraded != nil && e.config.IsDegraded() {
+		delay += 2 * deferralDelay
 	}
 	return delay
 }

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -16,8 +15,6 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
 	"github.com/parvane/kvbridge/internal/store/health"
 )
-
-const healthTimeout = time.Second
 
 // object is a JSON object.
 type object = map[string]any
@@ -74,7 +71,7 @@ func (h *handler) getHealth(ctx context.Context, _ call) (any, error) {
 	for index, member := range members {
 		probes.Go(func() {
 			results[index] = object{
-				"name": member.Name, "member_id": member.MemberId, "client_urls": member.ClientUrls, "health": h.isMemberReady(ctx, member),
+				"name": member.Name, "member_id": member.MemberId, "client_urls": member.ClientUrls, "health": h.node.IsMemberReady(ctx, member.ClientUrls[0]),
 			}
 		})
 	}
@@ -82,20 +79,9 @@ func (h *handler) getHealth(ctx context.Context, _ call) (any, error) {
 	return results, nil
 }
 
-func (h *handler) isMemberReady(ctx context.Context, member *pdpb.Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, member.ClientUrls[0]+apiPrefix+"/ready", nil)
-	if err != nil {
-		return false
-	}
-	response, err := h.client.Do(request)
-	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-}
-
 func (h *handler) resignLeader(ctx context.Context, _ call) (any, error) {
 	for _, member := range h.node.GetMembers(ctx).Members {
-		if member.Name != h.node.Name && h.isMemberReady(ctx, member) {
+		if member.Name != h.node.Name && h.node.IsMemberReady(ctx, member.ClientUrls[0]) {
 			return "The resign command is submitted.", h.node.Elector.Resign(ctx, member.Name)
 		}
 	}
