@@ -18,12 +18,13 @@ type fault struct {
 	// name is "action/target".
 	name string
 	// role is the role of the target node, or empty for a fault without one.
-	role                 string
-	targetsLeader        bool
-	needsNetwork         bool
-	allowsFailures       bool
-	keepsRoleWithTarget  bool
-	prepare, begin, heal func(*suite, context.Context, *launcher.Node) error
+	role                   string
+	targetsLeader          bool
+	needsNetwork           bool
+	needsStandIn, needsFDB bool
+	allowsFailures         bool
+	keepsRoleWithTarget    bool
+	prepare, begin, heal   func(*suite, context.Context, *launcher.Node) error
 	// isOptional marks a fault that only its name or target selects, so that it changes no other selection's seeded order.
 	isOptional bool
 }
@@ -81,7 +82,7 @@ func listFaults() (faults []fault) {
 			add("cut-clients", partition)
 		}
 	}
-	return append(append(faults, listWitnessFaults()...),
+	return append(slices.Concat(faults, listWitnessFaults(), listPairFaults()),
 		fault{name: "lose-commit-replies/clients", begin: setReplyLoss(true), heal: setReplyLoss(false)},
 		newCombinedFault(),
 		fault{name: "crash/cluster", allowsFailures: true, begin: (*suite).killCluster, heal: (*suite).startCluster},
@@ -99,8 +100,8 @@ func ListFaultNames() (names []string) {
 // selectFaults returns the faults that config names and its cluster supports.
 func selectFaults(config Config) ([]fault, error) {
 	faults := slices.DeleteFunc(listFaults(), func(f fault) bool {
-		isStandInRole := f.role == launcher.RoleLog || f.role == launcher.RoleStorage
-		return f.needsNetwork && !config.UsesPartitions || isStandInRole && config.FDBClusterFile != ""
+		usesFDB := config.FDBClusterFile != ""
+		return f.needsNetwork && !config.UsesPartitions || (isStandInRole(f.role) || f.needsStandIn) && usesFDB || f.needsFDB && !usesFDB
 	})
 	for _, definition := range config.ExternalFaults {
 		name, script, _ := strings.Cut(definition, "=")
@@ -195,10 +196,10 @@ func newPartition(d direction, listPeers func(*suite) []*host) fault {
 			own := s.network.hosts[node.Name]
 			for _, peer := range listPeers(s) {
 				if peer != own && d.dropsSent {
-					links = append(links, link{own, peer})
+					links = append(links, link{source: own, destination: peer})
 				}
 				if peer != own && d.dropsReceived {
-					links = append(links, link{peer, own})
+					links = append(links, link{source: peer, destination: own})
 				}
 			}
 			return s.network.setBlocked(links, isBlocked)

@@ -132,7 +132,11 @@ func (n *network) moveNodes(nodes []*launcher.NodeInfo) {
 }
 
 // link is one direction between two hosts.
-type link struct{ source, destination *host }
+type link struct {
+	source, destination *host
+	// sourcePort, unless empty, restricts the link to one TCP port.
+	sourcePort string
+}
 
 // setBlocked starts or ends the loss of all packets on links. A routing rule at
 // the destination discards them, so the source gets no error.
@@ -143,8 +147,12 @@ func (n *network) setBlocked(links []link, isBlocked bool) error {
 	}
 	commands := map[*host][]string{}
 	for _, l := range links {
+		selector := "iif " + deviceName
+		if l.sourcePort != "" {
+			selector += " ipproto 6 sport " + l.sourcePort
+		}
 		commands[l.destination] = append(commands[l.destination],
-			fmt.Sprintf("rule %s priority 1 from %s to %s iif %s blackhole", action, l.source.ip, l.destination.ip, deviceName))
+			fmt.Sprintf("rule %s priority 1 from %s to %s %s blackhole", action, l.source.ip, l.destination.ip, selector))
 	}
 	var group errgroup.Group
 	for destination, list := range commands {
