@@ -192,7 +192,7 @@ func (e *execution) raiseMaxTS(ts uint64, drift time.Duration) error {
 	if ts == 0 {
 		return nil
 	}
-	err := e.service.validateTimestamp(e.ctx, e.command.Options, ts, drift)
+	err := e.service.validateMaxTS(e.ctx, e.command.Options, ts, drift)
 	if err == nil {
 		e.owned.Range.Engine().RaiseMaxTS(ts)
 	}

@@ -51,7 +51,7 @@ func (s *Service) checkStatus(ctx context.Context, command writeCommand, startTS
 		if !errors.Is(err, errRollbackDeferred) {
 			return err
 		}
-		if err := clock.Sleep(ctx, gracePollInterval); err != nil {
+		if err := deferral.waitForNextAttempt(ctx); err != nil {
 			return err
 		}
 	}
@@ -63,8 +63,27 @@ type rollbackDeferral struct {
 	startTS uint64
 	// expiryTime is when the check first found the transaction expired. Later failovers and
 	// write stalls did not cause that. They are ignored, so that a series of them starves no check.
-	expiryTime          time.Time
-	failoverRecoveryEnd time.Time
+	expiryTime            time.Time
+	failoverRecoveryEnd   time.Time
+	needsProbe, hasProbed bool
+}
+
+func (d *rollbackDeferral) waitForNextAttempt(ctx context.Context) error {
+	if !d.needsProbe {
+		return clock.Sleep(ctx, gracePollInterval)
+	}
+	// The transaction's stalled write can be on another adapter, while this one has none.
+	stalls := &d.service.stalls
+	group := stalls.beginWrite()
+	if d.service.config.Regions.ProbeCommit(ctx) == nil {
+		stalls.probed.Store(group)
+	}
+	group.endWrite()
+	d.needsProbe, d.hasProbed = false, true
+	if group.startTime.After(d.expiryTime) {
+		d.expiryTime = group.startTime
+	}
+	return ctx.Err()
 }
 
 // isRequired reports whether the transaction may have expired only because of an outage.
@@ -78,6 +97,12 @@ func (d *rollbackDeferral) isRequired() bool {
 		return true
 	}
 	// A younger transaction has expired because its client chose a TTL below client-go's minimum.
-	canSpanOutage := s.timestamps.latest.Load() >= addDuration(d.startTS, minOutage)
-	return canSpanOutage && (failoverRecovery > 0 && time.Now().Before(d.failoverRecoveryEnd) || s.stalls.isRecoveringFromStall(d.expiryTime))
+	if s.timestamps.latest.Load() < addDuration(d.startTS, minOutage) {
+		return false
+	}
+	if failoverRecovery > 0 && time.Now().Before(d.failoverRecoveryEnd) || s.stalls.isRecoveringFromStall(d.expiryTime) {
+		return true
+	}
+	d.needsProbe = !d.hasProbed && !s.stalls.hasRecentProbe()
+	return d.needsProbe
 }

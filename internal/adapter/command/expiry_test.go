@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
@@ -108,6 +110,30 @@ func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
 			f.requireLateCommit(key, startTS, stall+10*time.Second-checkDelay)
 		})
 	}
+}
+
+// throttledStore delays all commits without immediate priority until endTime.
+type throttledStore struct {
+	kv.DB
+	endTime atomic.Pointer[time.Time]
+}
+
+func (s *throttledStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	if endTime := s.endTime.Load(); endTime != nil && commit.Priority != kv.PriorityImmediate {
+		time.Sleep(time.Until(*endTime))
+	}
+	return s.DB.Commit(ctx, commit)
+}
+
+func TestIdleAdapterNoticesWriteStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, store := []byte("key"), &throttledStore{DB: memkv.New()}
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		startTS := f.prewriteKeys("value", key)
+		store.endTime.Store(new(time.Now().Add(10 * time.Second)))
+		f.advanceTime(4 * time.Second)
+		f.requireLateCommit(key, startTS, 7*time.Second)
+	})
 }
 
 func TestCrashedTransactionExpiresDuringRepeatedFailoversAndStalls(t *testing.T) {

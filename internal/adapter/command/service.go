@@ -94,7 +94,14 @@ func NewService(config Config) (*Service, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{config: config, admission: admission.NewController(), waits: lockwait.NewManager(), claims: newClaimTable(), stopBackground: cancel}
-	s.timestamps.getTimestamp, s.safeTS.Regions, s.rawWrites = config.GetTimestamp, config.Regions, newRawWriteTable()
+	s.timestamps.getTimestamp = func(ctx context.Context) (uint64, error) {
+		ts, err := config.GetTimestamp(ctx)
+		if err == nil {
+			config.Regions.RecordTimestamp(ts)
+		}
+		return ts, err
+	}
+	s.safeTS.Regions, s.rawWrites = config.Regions, newRawWriteTable()
 	s.background.Go(func() { s.admission.RunOverloadControl(ctx) })
 	s.background.Go(func() { s.timestamps.runProbes(ctx) })
 	s.background.Go(func() {
@@ -171,7 +178,17 @@ func (s *Service) runWithOptions(
 	return err
 }
 
+// validateTimestamp precedes a read at ts. Beyond the lease's timestamps it checks the fence in the store.
 func (s *Service) validateTimestamp(ctx context.Context, options Options, ts uint64, drift time.Duration) error {
+	if err := s.validateMaxTS(ctx, options, ts, drift); err != nil || ts == mvcc.MaxTimestamp || s.config.Regions.IsCoveredByLease(ts) {
+		return err
+	} else if options.NoWait {
+		return engine.ErrWouldBlock
+	}
+	return convertEngineError(s.config.Regions.RefreshFence(ctx), 0)
+}
+
+func (s *Service) validateMaxTS(ctx context.Context, options Options, ts uint64, drift time.Duration) error {
 	if options.NoWait && !s.timestamps.isKnownValid(ts, drift) {
 		return engine.ErrWouldBlock
 	}

@@ -18,6 +18,8 @@ const writeGroupInterval = 100 * time.Millisecond
 type stallTracker struct {
 	// newest is the last element of groups.
 	newest atomic.Pointer[writeGroup]
+	// probed is the group of the last successful probe commit.
+	probed atomic.Pointer[writeGroup]
 	mutex  sync.Mutex
 	groups []*writeGroup
 }
@@ -72,6 +74,11 @@ func (g *writeGroup) isRecovering() bool {
 	}
 	stall := g.stallDuration.Load()
 	return age < stall+computeRecoveryDuration(stall)
+}
+
+func (t *stallTracker) hasRecentProbe() bool {
+	group := t.probed.Load()
+	return group != nil && time.Since(group.startTime) < minOutage
 }
 
 // isRecoveringFromStall is isRecovering for all writes that started at or before maxStartTime.

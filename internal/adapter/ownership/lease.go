@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -20,6 +23,10 @@ const heartbeatsPerLease = 6
 // a lock that is granted as the outage ends has a TTL from before the outage, and
 // its first heartbeat leaves a full interval after the grant.
 const maxOutageRecovery = 20 * time.Second
+
+// maxReadAge is how long heartbeats continue without a successful read at a fresh version.
+// It is the store's version window, beyond which a slow read would fail too.
+const maxReadAge = 5 * time.Second
 
 // lease is the right of one incarnation to serve.
 //
@@ -42,6 +49,10 @@ type lease struct {
 	// recoveryEnd is a time of readClock: the end of the last lapse plus its
 	// length, or plus maxOutageRecovery if that is less. It is written before expiry.
 	recoveryEnd atomic.Int64
+	// readTime is a time of readClock: the end of the last read at a fresh version.
+	readTime atomic.Int64
+	// issuedTS is the newest known timestamp, and maxCoveredTS the bound of IsCoveredByLease.
+	issuedTS, maxCoveredTS atomicmax.Value[uint64]
 	// wasFoundExpired lets Lookup notice an expiry without reading the clock.
 	wasFoundExpired atomic.Bool
 
@@ -68,9 +79,12 @@ func newLease(ctx context.Context, config *Config, adapter *topology.Adapter, fe
 	}
 	l.lifetime, l.endLifetime = context.WithCancel(ctx)
 	l.expiry.Store(int64(l.readClock()))
+	l.recordRead()
 	l.startActivePeriod()
 	return l
 }
+
+func (l *lease) recordRead() { l.readTime.Store(int64(l.readClock())) }
 
 // Incarnation implements engine.Lease.
 func (l *lease) Incarnation() uint64 { return l.adapter.Incarnation }
@@ -155,19 +169,23 @@ func (l *lease) sendHeartbeat(number uint64) error {
 	l.mutex.Lock()
 	version := l.fencedVersion
 	l.mutex.Unlock()
-	err := l.commitHeartbeat(ctx, number, version)
-	if !kv.IsRetryable(err) {
-		return err
+	// An adapter that can commit but not read serves nothing, so it must lose its lease.
+	if l.readClock() < time.Duration(l.readTime.Load())+maxReadAge {
+		if err := l.commitHeartbeat(ctx, number, version); !kv.IsRetryable(err) {
+			return err
+		}
 	}
 	// A fresh read version does not conflict with an earlier revocation, so the
 	// fence's value is compared.
-	if version, err = l.db.GetReadVersion(ctx, kv.PriorityImmediate); err != nil {
+	version, err := l.db.GetReadVersion(ctx, kv.PriorityImmediate)
+	if err != nil {
 		return err
 	}
 	value, _, err := kv.ReadKey(ctx, l.db, version, l.fence.Key)
 	if err != nil {
 		return err
 	}
+	l.recordRead()
 	if !bytes.Equal(value, l.fence.Value) {
 		l.OnFenced()
 		return errIncarnationEnded
@@ -179,7 +197,7 @@ var errIncarnationEnded = errors.New("adapter incarnation has ended")
 
 func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersion kv.Version) error {
 	key := topology.HeartbeatKey(l.adapter.StoreID)
-	sendTime := l.readClock()
+	sendTime, issuedTS := l.readClock(), l.issuedTS.Load()
 	version, err := l.db.Commit(ctx, &kv.Commit{
 		ReadVersion:    fencedVersion,
 		ReadConflicts:  []kv.Range{kv.KeyRange(l.fence.Key)},
@@ -196,6 +214,9 @@ func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersio
 	l.fencedVersion = max(l.fencedVersion, version)
 	if now, expiry := l.readClock(), time.Duration(l.expiry.Load()); now > expiry && l.isEstablished || now > expiry+l.adapter.LeaseDuration {
 		l.recoveryEnd.Store(max(l.recoveryEnd.Load(), int64(now+min(now-expiry, maxOutageRecovery))))
+	}
+	if issuedTS != 0 {
+		l.maxCoveredTS.Raise(issuedTS + oracle.ComposeTS(l.adapter.LeaseDuration.Milliseconds(), 0))
 	}
 	l.isEstablished = true
 	l.expiry.Store(max(l.expiry.Load(), int64(sendTime+l.adapter.LeaseDuration)))

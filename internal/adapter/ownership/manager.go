@@ -200,7 +200,9 @@ func (m *Manager) runIncarnations(ctx context.Context) {
 
 func (m *Manager) runRefreshes(ctx context.Context) {
 	for clock.Sleep(ctx, refreshInterval) == nil {
-		if _, err := m.catalog.Refresh(ctx); err != nil && ctx.Err() == nil {
+		if _, err := m.catalog.Refresh(ctx); err == nil {
+			m.current.Load().lease.recordRead()
+		} else if ctx.Err() == nil {
 			m.config.Logger.Error("topology refresh failed", "error", err)
 		}
 	}
@@ -264,6 +266,15 @@ func (m *Manager) IsReady() bool {
 func (m *Manager) IsRecoveringFromOutage() bool {
 	lease := m.current.Load().lease
 	return !lease.IsValid() || int64(lease.readClock()) < lease.recoveryEnd.Load()
+}
+
+// ProbeCommit makes a store commit of default priority that changes no key.
+func (m *Manager) ProbeCommit(ctx context.Context) error {
+	_, err := kv.Transact(ctx, m.config.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
+		transaction.AddWriteConflict(kv.KeyRange(topology.HeartbeatKey(0))) // No adapter has this store id.
+		return nil
+	})
+	return err
 }
 
 // IsIncarnationRevoked reports whether the incarnation is known never to write again.

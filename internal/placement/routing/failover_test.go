@@ -1,15 +1,18 @@
 package routing_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/routing"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 type cluster = ownershiptest.Cluster
@@ -64,6 +67,46 @@ func TestNewLeaderFinishesInterruptedFailover(t *testing.T) {
 	})
 }
 
+// stallReads holds the reads of db for duration, but not its commits.
+func stallReads(db *faultkv.DB, duration time.Duration) {
+	for range 500 {
+		time.AfterFunc(duration, db.HoldRead(nil, faultkv.BeforeStore).Release)
+	}
+}
+
+func TestAdapterThatCannotReadLosesItsRegions(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		c.Put("a", "1")
+		c.SplitEvenly(30)
+		failed := c.GetOwner("a")
+		stallReads(failed.DB, 30*time.Second)
+		time.Sleep(10 * time.Second)
+		for range 15 {
+			require.Zero(t, countOwned(c, failed))
+			require.False(t, failed.IsReady())
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, "1", c.Get("a"))
+		c.WaitUntil(time.Minute, "the adapter serves again", func() bool { return failed.IsReady() && countOwned(c, failed) > 0 })
+	})
+}
+
+func TestAdapterThatCannotReadOneShardLosesItsRegion(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		const key = "unreachable"
+		c.Put("a", "1")
+		for range 100 {
+			defer c.GetOwner(key).DB.HoldRead(faultkv.MatchReadKey([]byte(key)), faultkv.BeforeStore).Release()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		knownbug.Expect(t, "unreachable shard", c.RunInRegion(ctx, key, 0, func(found *ownership.Region) error {
+			_, err := c.Read(ctx, found, key)
+			return err
+		}))
+	})
+}
+
 func TestStoreOutageDeposesNobody(t *testing.T) {
 	outages := map[string]func(*testing.T, *cluster, time.Duration){
 		"recovery": func(t *testing.T, c *cluster, duration time.Duration) {
@@ -76,6 +119,11 @@ func TestStoreOutageDeposesNobody(t *testing.T) {
 				db.CutOff()
 				delays := map[*faultkv.DB]time.Duration{c.RouterDB: 300 * time.Millisecond, c.GetOwner("a").DB: 1200 * time.Millisecond}
 				time.AfterFunc(duration+delays[db], db.Reconnect)
+			}
+		},
+		"reads stall but commits work": func(_ *testing.T, c *cluster, duration time.Duration) {
+			for index, db := range listConnections(c) {
+				stallReads(db, duration+time.Duration(index)*300*time.Millisecond)
 			}
 		},
 		"commits stall but reads work": func(_ *testing.T, c *cluster, duration time.Duration) {
