@@ -2,12 +2,16 @@ package identity
 
 import (
 	"bytes"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/rawkv"
 
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func (f *fixture) withAtomicRawClient(use func(*rawkv.Client)) {
@@ -50,4 +54,18 @@ func TestLongRawKeysSurviveRestoresUnderPrefixesOfOtherLengths(t *testing.T) {
 		})
 	}
 	require.NoError(t, f.runOnStore("check"))
+}
+
+func TestSplitAmongLongRawKeysSucceeds(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, launcher.Config{})
+	splitKey := bytes.Repeat([]byte("k"), 8000)
+	f.withAtomicRawClient(func(client *rawkv.Client) {
+		require.NoError(t, client.Put(f.ctx, append(topology.EncodeKey(splitKey), "tail"...), []byte("value")))
+	})
+	output, err := exec.CommandContext(f.ctx, launchertest.Binary, "split", string(splitKey), "--cluster-dir", f.GetDataDirectory()).CombinedOutput()
+	if err != nil {
+		require.Contains(t, string(output), "split key")
+	}
+	knownbug.Expect(t, "Raw keys above 8,800 bytes", err)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestStagingRecordFitsUnderALongerKeyPrefix(t *testing.T) {
@@ -19,4 +20,11 @@ func TestStagingRecordFitsUnderALongerKeyPrefix(t *testing.T) {
 		require.LessOrEqual(t, len(record.Key), batch.Format.Limits.KeyBytes)
 		require.Equal(t, chunkPrefix, getStagedChunkPrefix(kv.Pair{Key: record.Key, Value: record.Value}))
 	}
+}
+
+func TestChunksOfALongKeyFitUnderTheLongestKeyPrefix(t *testing.T) {
+	batch := Batch{Format: &Format{Limits: kv.DefaultLimits().WithKeyPrefix(32), NewChunkID: func() ChunkID { return ChunkID{1, 1} }}}
+	batch.Format.Limits.PrefixGrowthBytes = 32 - len("kb/")
+	batch.addChunks(Raw, batch.Format.ShortenKey(make([]byte, 20_000)), []byte("value"))
+	knownbug.Expect(t, "Raw keys above 8,800 bytes", batch.Format.Limits.ValidateCommit(&kv.Commit{Mutations: batch.chunks}))
 }

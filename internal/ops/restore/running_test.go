@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func requireResetRefusal(t *testing.T, connection kv.DB) {
@@ -67,4 +69,22 @@ func TestResetRefusesAClusterThatIsPartitionedFromTheStore(t *testing.T) {
 	memberConnection.CutOff()
 	defer memberConnection.Reconnect()
 	requireResetRefusal(t, store)
+}
+
+func TestResetRefusesAClusterWhoseNodesAreAllFrozen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := backEnd{memkv.New(), "original"}
+		// The node has the store open, and neither renews a lease nor answers.
+		node, err := connect.AttachForNode(t.Context(), store, "", func(context.Context) error { return nil })
+		require.NoError(t, err)
+		defer node.Close()
+		located, err := connect.AttachLocated(t.Context(), store, "")
+		require.NoError(t, err)
+		var violation error
+		if _, err = restore.ResetIdentity(t.Context(), located, transport.Security{}); !errors.Is(err, restore.ErrClusterRunning) {
+			require.NoError(t, err)
+			violation = errors.New("the reset succeeded although a node has the store open")
+		}
+		knownbug.Expect(t, "identity reset accepts a frozen cluster", violation)
+	})
 }
