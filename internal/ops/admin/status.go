@@ -137,7 +137,8 @@ func (s *statusCollector) fetch(ctx context.Context, subject, address, path stri
 func (s *statusCollector) fetchStoreReport(ctx context.Context) (report health.Report) {
 	ctx, cancel := context.WithTimeout(ctx, health.ReportTimeout+probeTimeout)
 	defer cancel()
-	if err := s.client.callPlacement(ctx, http.MethodGet, health.ReportPath, nil, &report); err != nil {
+	// A member of format 1 answers 404.
+	if err := s.client.callPlacement(ctx, http.MethodGet, health.ReportPath, nil, &report); err != nil && !errors.Is(err, errNotFound) {
 		s.addProblem("cannot read the store's health: %v", err)
 	}
 	return report
