@@ -66,7 +66,7 @@ func newMigrateCommand(name, summary string, run func(context.Context, *migrate.
 		}
 		config.BytesPerSecond, config.Progress = rateMiB*mebibyte, os.Stderr
 		txnclient.Configure(config.Security, getClientLogLevel(command.Context()))
-		// A transaction that is sent as one request commits in one phase.
+		// Each phase of a transaction is then one request for each region.
 		kv.TxnCommitBatchSize.Store(2 * migrate.BatchBytes)
 		migration, err := migrate.Open(command.Context(), config)
 		if err != nil {
@@ -133,6 +133,6 @@ func newCutOverCommand() *cobra.Command {
 			return err
 		})
 	command.Flags().BoolVar(&options.ReusesCompare, "reuse-compare", false,
-		"accept an earlier passed compare of all keys instead of comparing during the write pause; an import since then goes unnoticed")
+		"accept an earlier passed compare of all keys instead of comparing during the write pause; other clients' later writes to the target go unnoticed")
 	return command
 }

@@ -144,7 +144,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := &changefeed.Registry{}
+	changes := &changefeed.Registry{DB: config.DB, GetTimestamp: n.getTimestamp}
 	n.commands, err = command.NewService(command.Config{
 		Regions: n.regions, Changes: changes, GetTimestamp: n.getTimestamp, Dial: dial, MaxEntryBytes: config.MaxEntryBytes,
 		GetPlacementAddress: getPlacementAddress,
@@ -156,7 +156,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		ClusterID: n.placement.GetClusterID(ctx), Regions: n.regions, Commands: n.commands,
 		Coprocessor: coprocessor.NewService(coprocessor.Config{Reader: n.commands}), Dial: dial,
 	})
-	changefeed.RegisterService(n.server, changefeed.Config{Registry: changes, Regions: n.regions, GetTimestamp: n.getTimestamp})
+	changefeed.RegisterService(n.server, changefeed.Config{Registry: changes, Regions: n.regions})
 	n.goroutines.Go(func() {
 		defer close(n.stopped)
 		n.serveErr = n.server.Serve(config.Listener)

@@ -136,6 +136,11 @@ func (c *garbageCollector) collect(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	if owner, _ := regions.GetOwnerByKey(nil); owner.IsLocal {
+		if err := topology.DeleteRangeChanges(ctx, c.node.config.DB, safePoint); err != nil {
+			return err
+		}
+	}
 	c.checkedTopology = view
 	collectedSafePoint.Set(float64(safePoint))
 	return nil

@@ -5,11 +5,12 @@
 // The messages are those of TiKV's change-data service, under another service
 // name, because a row carries no value. A row means "Key may have changed in
 // (StartTs, CommitTs]": the feed can name an unchanged key, but never omits a
-// changed one.
+// changed one. A range deletion is reported as a span; see ParseDeletionRow.
 package changefeed
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,19 +19,27 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // rowOverheadBytes is the memory of a buffered row apart from its key.
 const rowOverheadBytes = 192
 
-// Registry routes written versions to the subscriptions of their range. The
-// zero value is ready to use, and a nil Registry has no subscriptions.
+// Registry routes written versions to the subscriptions of their range. A nil
+// Registry has no subscriptions.
 type Registry struct {
+	// DB holds the records of RunRangeChange.
+	DB kv.DB
+	// GetTimestamp returns a fresh timestamp from placement.
+	GetTimestamp func(ctx context.Context) (uint64, error)
+
 	// subscriptionCount spares writes the mutex while nobody subscribes.
 	subscriptionCount atomic.Int64
 	// mutex is acquired before subscription.mutex.
 	mutex         sync.RWMutex
 	subscriptions map[*engine.Range][]*subscription
+	// changingSpans holds the span of each running RunRangeChange.
+	changingSpans []*mvcc.Span
 }
 
 // Writer is an mvcc.Writer that reports each Put and Delete to Registry. Every
@@ -64,6 +73,9 @@ func (r *Registry) add(added *subscription) {
 	}
 	r.subscriptions[added.keyRange] = append(r.subscriptions[added.keyRange], added)
 	r.subscriptionCount.Add(1)
+	for _, span := range r.changingSpans {
+		added.invalidateIfOverlapping(*span)
+	}
 }
 
 // remove also frees the subscription's buffered rows.
@@ -82,6 +94,9 @@ func (r *Registry) remove(removed *subscription) {
 type subscription struct {
 	request  *cdcpb.ChangeDataRequest
 	keyRange *engine.Range
+	span     mvcc.Span
+	// isInvalidated means that a range change has overlapped the subscription, so the client must subscribe again.
+	isInvalidated atomic.Bool
 	// availableBytes is the buffer space that the stream's subscriptions share.
 	availableBytes *atomic.Int64
 

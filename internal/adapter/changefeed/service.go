@@ -14,12 +14,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	streamName  = "EventFeed"
 	// Method is the bidirectional stream of cdcpb.ChangeDataRequest and cdcpb.ChangeDataEvent.
 	Method = "/" + serviceName + "/" + streamName
+	// RangeDeletionsHeader is in the stream's header if the adapter reports range deletions.
+	RangeDeletionsHeader = "kvbridge-range-deletions"
 
 	// maxStreamCount bounds the streams of an adapter; a further one is refused.
 	maxStreamCount = 4
@@ -44,14 +48,15 @@ const (
 	resolveIdleFactor  = 10
 )
 
-var errOverflow = errors.New("the stream's buffer of changed keys is full")
+var (
+	errOverflow    = errors.New("the stream's buffer of changed keys is full")
+	errInvalidated = errors.New("a range deletion or a flashback overlaps the subscription")
+)
 
 // Config holds the dependencies of the service.
 type Config struct {
 	Registry *Registry
 	Regions  *ownership.Manager
-	// GetTimestamp returns a fresh timestamp from placement.
-	GetTimestamp func(ctx context.Context) (uint64, error)
 }
 
 // RegisterService adds the service to registrar.
@@ -63,7 +68,7 @@ func RegisterService(registrar grpc.ServiceRegistrar, config Config) {
 			return status.Errorf(codes.ResourceExhausted, "adapter already serves %d change feeds", maxStreamCount)
 		}
 		// The header tells the client that this node is an adapter and not TiKV.
-		if err := connection.SendHeader(nil); err != nil {
+		if err := connection.SendHeader(metadata.Pairs(RangeDeletionsHeader, "true")); err != nil {
 			return err
 		}
 		s := &stream{config: config, connection: connection}
@@ -131,7 +136,7 @@ func (s *stream) subscribe(ctx context.Context, request *cdcpb.ChangeDataRequest
 	if regionError != nil || region.Record.Version != request.RegionEpoch.GetVersion() {
 		return engine.ErrNotOwner
 	}
-	added := &subscription{request: request, keyRange: region.Range, availableBytes: &s.availableBytes}
+	added := &subscription{request: request, keyRange: region.Range, span: region.Range.Bounds().GetSpan(mvcc.Transactional), availableBytes: &s.availableBytes}
 	s.config.Registry.add(added)
 	if err := s.sendEarlierChanges(ctx, added); err != nil {
 		s.config.Registry.remove(added)
@@ -142,11 +147,21 @@ func (s *stream) subscribe(ctx context.Context, request *cdcpb.ChangeDataRequest
 	return nil
 }
 
-// sendEarlierChanges scans the range for the commits after the request's
-// checkpoint that the subscription has missed. Their timestamps were chosen before
-// scanTS, so a scan at scanTS sees either their version or their lock.
+// sendEarlierChanges sends the changes after the request's checkpoint that precede
+// the subscription. Once the writes in progress have ended, the scan sees every
+// version that was not buffered.
 func (s *stream) sendEarlierChanges(ctx context.Context, subscribed *subscription) error {
-	scanTS, err := s.config.GetTimestamp(ctx)
+	if subscribed.isInvalidated.Load() {
+		return errInvalidated
+	}
+	if err := subscribed.keyRange.WaitForAdmittedWrites(ctx); err != nil {
+		return err
+	}
+	flashbackTimestamps, err := s.sendRangeDeletions(ctx, subscribed)
+	if err != nil {
+		return err
+	}
+	scanTS, err := s.config.Registry.GetTimestamp(ctx)
 	if err != nil {
 		return err
 	}
@@ -154,7 +169,7 @@ func (s *stream) sendEarlierChanges(ctx context.Context, subscribed *subscriptio
 		var rows []*cdcpb.Event_Row
 		var next []byte
 		if err := subscribed.keyRange.Read(ctx, engine.ReadOptions{Timestamp: scanTS}, func(snapshot mvcc.Snapshot) (err error) {
-			rows, next, err = scanChangedKeys(snapshot, start, subscribed.request.CheckpointTs, scanTS)
+			rows, next, err = scanChangedKeys(snapshot, start, subscribed.request.CheckpointTs, scanTS, flashbackTimestamps)
 			return err
 		}); err != nil {
 			return err
@@ -165,19 +180,44 @@ func (s *stream) sendEarlierChanges(ctx context.Context, subscribed *subscriptio
 	return nil
 }
 
-// scanChangedKeys examines one page from start. next is nil at the range's end.
-func scanChangedKeys(snapshot mvcc.Snapshot, start []byte, afterTS, scanTS uint64) (rows []*cdcpb.Event_Row, next []byte, _ error) {
-	iterator := snapshot.Scan(mvcc.ScanOptions{Start: start, Timestamp: scanTS, ExpectedRowCount: pageRowCount + 1, KeyOnly: true, ReusesRows: true})
+// sendRangeDeletions sends the range deletions since the request's checkpoint, and
+// returns the commit timestamps of the flashbacks since then.
+func (s *stream) sendRangeDeletions(ctx context.Context, subscribed *subscription) (flashbackTimestamps []uint64, _ error) {
+	changes, err := topology.ReadRangeChanges(ctx, s.config.Registry.DB, subscribed.request.CheckpointTs)
+	if err != nil {
+		return nil, err
+	}
+	var rows []*cdcpb.Event_Row
+	for _, change := range changes {
+		switch span := subscribed.span.Intersect(mvcc.Span{Start: change.StartKey, End: change.EndKey}); {
+		case span.IsEmpty():
+		case change.FlashbackCommitTS != 0:
+			flashbackTimestamps = append(flashbackTimestamps, change.FlashbackCommitTS)
+		default:
+			rows = append(rows, newDeletionRow(span))
+		}
+	}
+	s.sendRows(subscribed.request, rows)
+	return flashbackTimestamps, nil
+}
+
+// scanChangedKeys examines one page from start. next is nil at the range's end. It reads
+// the newest versions: a commit timestamp derived from max_ts can exceed scanTS.
+func scanChangedKeys(
+	snapshot mvcc.Snapshot, start []byte, afterTS, scanTS uint64, flashbackTimestamps []uint64,
+) (rows []*cdcpb.Event_Row, next []byte, _ error) {
+	iterator := snapshot.Scan(mvcc.ScanOptions{Start: start, Timestamp: mvcc.MaxTimestamp, ExpectedRowCount: pageRowCount + 1, KeyOnly: true, ReusesRows: true})
 	for rowCount := 0; ; rowCount++ {
 		switch row, err := iterator.Next(); {
 		case row == nil || err != nil:
 			return rows, nil, err
 		case rowCount == pageRowCount:
 			return rows, bytes.Clone(row.Key), nil
-		case isWriteLock(row.Lock):
-			rows = append(rows, newRow(row.Key, afterTS, scanTS))
-		case row.Version != nil && row.Version.CommitTS > afterTS:
+		case row.Version == nil:
+		case row.Version.CommitTS > afterTS:
 			rows = append(rows, newRow(row.Key, afterTS, row.Version.CommitTS))
+		case slices.Contains(flashbackTimestamps, row.Version.CommitTS):
+			rows = append(rows, newRow(row.Key, afterTS, scanTS))
 		}
 	}
 }
@@ -188,7 +228,7 @@ func isWriteLock(lock *mvcc.Lock) bool {
 
 func (s *stream) resolvePeriodically(ctx context.Context) error {
 	for pause := minResolveInterval; clock.Sleep(ctx, pause) == nil; {
-		now, err := s.config.GetTimestamp(ctx)
+		now, err := s.config.Registry.GetTimestamp(ctx)
 		if err != nil {
 			continue
 		}
@@ -230,6 +270,8 @@ func (s *stream) flush(ctx context.Context, subscribed *subscription, now uint64
 	rows, hasOverflowed := subscribed.takeRows()
 	if hasOverflowed {
 		return 0, errOverflow
+	} else if subscribed.isInvalidated.Load() {
+		return 0, errInvalidated
 	}
 	s.sendRows(subscribed.request, rows)
 	return resolvedTS, nil

@@ -109,7 +109,7 @@ func TestResolvedTimestampFollowsEveryCommitBelowIt(t *testing.T) {
 	stream := f.openStream(request)
 	keys, resolvedTS, err := receiveUntil(stream, 1)
 	require.NoError(t, err)
-	require.Equal(t, append(expected, "locked"), keys)
+	require.Equal(t, expected, keys)
 	require.Equal(t, lockTS, resolvedTS)
 
 	f.prewriteKeys(true, "one phase")

@@ -71,14 +71,21 @@ func (s *Service) KvFlashbackToVersion(ctx context.Context, request *kvrpcpb.Fla
 func (s *Service) restoreRange(ctx context.Context, request *kvrpcpb.FlashbackToVersionRequest) error {
 	var marker []byte
 	var isPending bool
+	var span mvcc.Span
 	err := s.read(ctx, newFlashbackRead(request.Context), func(reader *txn.Reader) (err error) {
+		span = mvcc.Span{Start: reader.Region.Start, End: reader.Region.End}.Intersect(mvcc.Span{Start: request.StartKey, End: request.EndKey})
 		marker, isPending, err = txn.FindPendingFlashbackMarker(reader, request)
 		return err
 	})
 	if err != nil || !isPending {
 		return err
 	}
-	err = s.runFlashbackSteps(ctx, request.Context, marker,
+	err = s.config.Changes.RunRangeChange(ctx, span, request.CommitTs, func(ctx context.Context) error { return s.restoreKeys(ctx, request, marker) })
+	return convertEngineError(err, request.Context.GetRegionId())
+}
+
+func (s *Service) restoreKeys(ctx context.Context, request *kvrpcpb.FlashbackToVersionRequest, marker []byte) error {
+	err := s.runFlashbackSteps(ctx, request.Context, marker,
 		func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
 			return txn.FindFlashbackKeys(reader, request, marker, start)
 		},

@@ -32,7 +32,7 @@ func (s *Service) KvDeleteRange(ctx context.Context, request *kvrpcpb.DeleteRang
 			if err != nil || request.NotifyOnly {
 				return err
 			}
-			return deleteRange(ctx, region, mvcc.Span{Start: request.StartKey, End: request.EndKey})
+			return s.deleteAndReportRange(ctx, region, mvcc.Span{Start: request.StartKey, End: request.EndKey})
 		})
 	}
 	regionError, text, err := splitErrorText(err)
@@ -131,7 +131,7 @@ func (d *rangeDestroyer) destroyLocally(ctx context.Context, regionID uint64, st
 	if err := checkDeletedRange(region, txn.EncodeKey(start), txn.EncodeKey(end)); err != nil {
 		return err
 	}
-	return convertEngineError(deleteRange(ctx, region, mvcc.Span{Start: start, End: end}), regionID)
+	return convertEngineError(d.service.deleteAndReportRange(ctx, region, mvcc.Span{Start: start, End: end}), regionID)
 }
 
 func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, request *kvrpcpb.DeleteRangeRequest) (err error) {
@@ -152,6 +152,11 @@ func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, re
 		return errors.New(response.Error)
 	}
 	return nil
+}
+
+// deleteAndReportRange is deleteRange with a report to the change feeds.
+func (s *Service) deleteAndReportRange(ctx context.Context, region *ownership.Region, span mvcc.Span) error {
+	return s.config.Changes.RunRangeChange(ctx, span, 0, func(ctx context.Context) error { return deleteRange(ctx, region, span) })
 }
 
 // deleteRange removes the transactional data of a span inside region.

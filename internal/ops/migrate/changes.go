@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // changeOverheadBytes is the memory of an entry of changeSet apart from its key.
@@ -25,6 +26,8 @@ type changeSet struct {
 	intervals    map[string]changeInterval
 	byteCount    int
 	lastChangeTS uint64
+	// deletedSpans holds the keys that a range deletion may have removed.
+	deletedSpans spanSet
 }
 
 func newChangeSet(maxBytes int) *changeSet {
@@ -73,6 +76,35 @@ func (s *changeSet) takeKeys(timestamp uint64) (keys [][]byte) {
 	s.mutex.Unlock()
 	slices.SortFunc(keys, bytes.Compare)
 	return keys
+}
+
+// takeKeyChangedAfter removes all keys, and returns the first that has changed after timestamp, or nil.
+func (s *changeSet) takeKeyChangedAfter(timestamp uint64) (first []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, interval := range s.intervals {
+		if interval.lastTS > timestamp && (first == nil || key < string(first)) {
+			first = []byte(key)
+		}
+	}
+	clear(s.intervals)
+	s.byteCount = 0
+	return first
+}
+
+func (s *changeSet) addDeletedSpan(span mvcc.Span) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !span.IsEmpty() {
+		s.deletedSpans = s.deletedSpans.add(span)
+	}
+}
+
+func (s *changeSet) takeDeletedSpans() (spans spanSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	spans, s.deletedSpans = s.deletedSpans, nil
+	return spans
 }
 
 func (s *changeSet) isHalfFull() bool {

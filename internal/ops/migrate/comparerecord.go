@@ -14,9 +14,6 @@ import (
 // ErrNotCompared means that CutOverOptions.ReusesCompare found no comparison to reuse.
 var ErrNotCompared = errors.New("--reuse-compare needs a passed 'kvbridge migrate compare' of all keys")
 
-// errStateUnchanged leaves the stored state as it is.
-var errStateUnchanged = errors.New("the migration state needs no change")
-
 // schemaVersionKey holds the counter that TiDB raises in each step of a schema change.
 var schemaVersionKey = codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte("SchemaVersionKey")), 's')
 
@@ -28,6 +25,8 @@ type compareRecord struct {
 	OldestSourceTS uint64 `json:"oldest_source_ts"`
 	// SchemaVersion is the value of schemaVersionKey in all of those snapshots.
 	SchemaVersion string `json:"schema_version,omitempty"`
+	// StoreCounters precedes those snapshots.
+	StoreCounters storeCounters `json:"store_counters,omitempty"`
 }
 
 func (c *cluster) readSchemaVersion(ctx context.Context, timestamp uint64) (string, error) {
@@ -39,31 +38,57 @@ func (c *cluster) readSchemaVersion(ctx context.Context, timestamp uint64) (stri
 	return string(rows[0].value), nil
 }
 
-// recordComparison stores the result for span, if a migration in this direction awaits its cut-over.
-func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result Comparison) error {
+// invalidateComparisons discards the comparisons of snapshots before point, including those that are still running.
+func (s *state) invalidateComparisons(point SyncPoint) {
+	s.Compared = compareRecord{}
+	s.MinCompared = SyncPoint{SourceTS: max(s.MinCompared.SourceTS, point.SourceTS), TargetTS: max(s.MinCompared.TargetTS, point.TargetTS)}
+}
+
+// recordComparison stores the result for span, if a migration in this direction has a sync point.
+func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result Comparison, counters storeCounters) error {
 	sourceTS := result.Timestamps.SourceTS
 	schemaVersion, err := m.source.readSchemaVersion(ctx, sourceTS)
 	if err != nil {
 		return err
 	}
-	err = m.target.updateState(ctx, func(current *state) error {
+	// A range deletion changes old snapshots too, so a difference dates from now and not from its snapshots.
+	var now SyncPoint
+	if now.SourceTS, err = m.source.getTimestamp(ctx); err != nil {
+		return err
+	}
+	if now.TargetTS, err = m.target.getTimestamp(ctx); err != nil {
+		return err
+	}
+	return m.target.updateState(ctx, func(current *state) error {
 		record := &current.Compared
 		switch {
-		case current.SourceID != m.source.id || !current.hasSyncPoint() || current.IsCutOver || span.IsEmpty():
+		case current.SourceID != m.source.id || !current.hasSyncPoint() || span.IsEmpty():
 			return errStateUnchanged
 		case result.DifferenceCount > 0:
-			*record = compareRecord{}
-		case len(record.Spans) == 0 || record.SchemaVersion != schemaVersion || len(span.Start)+len(span.End) == 0:
-			*record = compareRecord{Spans: spanSet{span}, OldestSourceTS: sourceTS, SchemaVersion: schemaVersion}
+			current.invalidateComparisons(now)
+		case sourceTS < current.MinCompared.SourceTS || result.Timestamps.TargetTS < current.MinCompared.TargetTS:
+			return errStateUnchanged
+		case len(counters) == 0 && len(record.StoreCounters) > 0:
+			return errStateUnchanged
+		case len(record.Spans) == 0 || record.SchemaVersion != schemaVersion || record.StoreCounters.checkUnchanged(counters) != nil || len(span.Start)+len(span.End) == 0:
+			*record = compareRecord{Spans: spanSet{span}, OldestSourceTS: sourceTS, SchemaVersion: schemaVersion, StoreCounters: counters}
 		default:
 			record.Spans, record.OldestSourceTS = record.Spans.add(span), min(record.OldestSourceTS, sourceTS)
 		}
 		return nil
 	})
-	if errors.Is(err, errStateUnchanged) {
-		return nil
+}
+
+// checkNoUnreportedChange returns nil if the source, whose present counters are
+// given, has no change since s.Compared that its change feed would have omitted.
+func (s *state) checkNoUnreportedChange(counters storeCounters) error {
+	if s.OldAdapterTS >= s.Compared.OldestSourceTS {
+		return fmt.Errorf("%w: since the last one, --from-pd has had an adapter of an earlier release, which reports no range deletions", ErrNotCompared)
 	}
-	return err
+	if err := s.Compared.StoreCounters.checkUnchanged(counters); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotCompared, err)
+	}
+	return nil
 }
 
 // checkCoverage returns nil if the record covers all keys of a source whose schema has schemaVersion.

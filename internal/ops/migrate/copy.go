@@ -12,9 +12,6 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
-// splitTimeout bounds the wait for a split of the target, which only adds parallelism.
-const splitTimeout = 10 * time.Second
-
 // CopyResult describes the work of one Copy.
 type CopyResult struct {
 	SyncPoint           SyncPoint
@@ -40,7 +37,9 @@ func (m *Migration) Copy(ctx context.Context, isRepair bool) (CopyResult, error)
 	if err != nil {
 		return CopyResult{}, err
 	}
-	stopRenewal := w.startRenewal(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stopRenewal := w.startRenewal(ctx, cancel)
 	if initial.hasSyncPoint() {
 		err = w.applyChanges(ctx, true)
 	} else {
@@ -52,7 +51,7 @@ func (m *Migration) Copy(ctx context.Context, isRepair bool) (CopyResult, error)
 	}
 	point := *w.syncPoint.Load()
 	if err == nil {
-		err = m.retainVersions(ctx, point)
+		err = w.renewSafePoints(ctx, point)
 	}
 	return CopyResult{SyncPoint: point, KeyCount: w.keyCount.Load(), ByteCount: w.byteCount.Load(), Duration: time.Since(startTime)}, err
 }
@@ -91,7 +90,10 @@ func (c *snapshotCopier) copyAll(ctx context.Context) error {
 	if err := c.copyRanges(ctx, ranges); err != nil {
 		return err
 	}
-	return c.storeSyncPoint(ctx, c.timestamp, func(current *state) { current.Copied, current.IsRepair, current.HasLaterWrites = nil, false, false })
+	return c.storeSyncPoint(ctx, c.timestamp, func(current *state) {
+		current.Copied, current.IsRepair, current.HasLaterWrites = nil, false, false
+		current.invalidateComparisons(current.SyncPoint)
+	})
 }
 
 func (c *snapshotCopier) copyRanges(ctx context.Context, ranges []mvcc.Span) error {
@@ -115,7 +117,7 @@ func (c *snapshotCopier) copyRanges(ctx context.Context, ranges []mvcc.Span) err
 			defer doneCount.Add(1)
 			return c.readRange(readContext, span, func(part mvcc.Span, rows []row) error {
 				c.writes.Go(func() error { return c.writeBatch(ctx, part, rows) })
-				return ctx.Err()
+				return context.Cause(ctx)
 			})
 		})
 	}
@@ -146,7 +148,8 @@ func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit f
 		}
 		if isBatchFull(len(batch), batchBytes, sourceRow) {
 			if needsSplit {
-				c.splitTarget(ctx, span)
+				// This spreads the writes over the target's nodes.
+				c.target.splitAtBounds(ctx, span, true)
 			}
 			if err := submit(mvcc.Span{Start: span.Start, End: sourceRow.key}, batch); err != nil {
 				return err
@@ -163,17 +166,6 @@ func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit f
 
 func isBatchFull(rowCount, byteCount int, next *row) bool {
 	return rowCount == maxPageRowCount || rowCount > 0 && byteCount+next.getSize() > BatchBytes
-}
-
-// splitTarget gives span a region of its own, so that the writes spread over the target's nodes.
-func (c *snapshotCopier) splitTarget(ctx context.Context, span mvcc.Span) {
-	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
-	defer cancel()
-	for _, key := range [][]byte{span.Start, span.End} {
-		if len(key) > 0 {
-			_, _ = c.target.store.SplitRegions(ctx, [][]byte{key}, true, nil) // The target also splits by size.
-		}
-	}
 }
 
 func (c *snapshotCopier) writeBatch(ctx context.Context, part mvcc.Span, rows []row) error {

@@ -13,8 +13,12 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
-// quietPeriod is how long the source must have no commit before a cut-over.
-const quietPeriod = time.Second
+const (
+	// quietPeriod is how long the source must have no commit before a cut-over.
+	quietPeriod = time.Second
+	// maxSyncPointAge is the age of its sync point above which a completed cut-over checks the source again.
+	maxSyncPointAge = 5 * time.Second
+)
 
 var (
 	// ErrSourceIsWritten means that a cut-over would lose commits.
@@ -30,56 +34,156 @@ var (
 type CutOverOptions struct {
 	// ReusesCompare accepts the stored results of Compare in place of a comparison
 	// during the write pause, which then takes seconds at any data size. It is off
-	// because it cannot detect an import or a range deletion that followed those
-	// results without a schema change. Set it when the data is too large for the pause
-	// and imports were stopped before Compare. See journal/migration.md.
+	// because it cannot detect another client's later write to the target, nor every write that
+	// TiKV hides from its change feed. See journal/migration-range-deletion.md.
 	ReusesCompare bool
 }
 
 // CutOver waits until a running Follow has applied the last commit of a source
 // that is no longer written, verifies that the clusters are equal, and ends Follow.
 // The returned sync point is where the way back starts. Repeating a completed
-// CutOver returns the same sync point.
+// CutOver returns the same sync point, if the source has not changed since.
 func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (SyncPoint, error) {
 	startTS, err := m.source.getTimestamp(ctx)
 	if err != nil {
 		return SyncPoint{}, err
 	}
-	final, err := m.waitForSyncPoint(ctx, startTS+oracle.ComposeTS(quietPeriod.Milliseconds(), 0))
+	quietTS := startTS + oracle.ComposeTS(quietPeriod.Milliseconds(), 0)
+	if err := m.target.updateState(ctx, func(current *state) error {
+		if current.SourceID != m.source.id || current.IsCutOver {
+			return errStateUnchanged
+		}
+		current.CutOverTS = max(current.CutOverTS, quietTS)
+		return nil
+	}); err != nil {
+		return SyncPoint{}, err
+	}
+	final, err := m.waitForSyncPoint(ctx, quietTS)
 	if final.IsCutOver {
-		return final.SyncPoint, nil
+		m.source.lockGrace.cutOverTS.Store(quietTS)
+		return final.SyncPoint, m.recordVerification(ctx, final, m.verifyCompletedCutOver(ctx, final, options))
 	} else if err != nil {
 		return SyncPoint{}, err
 	}
-	if err := final.checkSourceQuiet(startTS); err != nil {
+	if final, err = m.commitCutOver(ctx, final, startTS, options); err != nil {
 		return SyncPoint{}, err
 	}
-	if !options.ReusesCompare {
-		if final, err = m.compareLastSyncPoint(ctx, final.SyncPoint); err != nil {
-			return SyncPoint{}, err
-		}
+	if options.ReusesCompare {
+		m.printProgress("cut-over: reused a compare of the source as it was %v ago", getElapsed(final.Compared.OldestSourceTS, startTS).Round(time.Second))
 	}
-	schemaVersion, err := m.source.readSchemaVersion(ctx, final.SyncPoint.SourceTS)
+	now, err := m.source.getTimestamp(ctx)
+	if err == nil && getElapsed(final.SyncPoint.SourceTS, now) > maxSyncPointAge {
+		err = m.recordVerification(ctx, final, m.checkSourceUnchanged(ctx, final.SyncPoint))
+	}
+	return final.SyncPoint, err
+}
+
+// commitCutOver verifies the target and sets state.IsCutOver. The sync point of quiet follows the quiet period.
+func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint64, options CutOverOptions) (state, error) {
+	if err := quiet.checkSourceQuiet(startTS); err != nil {
+		return state{}, err
+	}
+	checkComparisons, err := m.prepareCutOver(ctx, quiet.SyncPoint, options)
 	if err != nil {
-		return SyncPoint{}, err
+		return state{}, err
 	}
-	if err := m.raiseTargetTimestamps(ctx); err != nil {
-		return SyncPoint{}, err
+	// LastChangeTS must cover the time that the preparation took.
+	now, err := m.source.getTimestamp(ctx)
+	if err != nil {
+		return state{}, err
+	}
+	final, err := m.waitForSyncPoint(ctx, now)
+	if err != nil {
+		return state{}, err
 	}
 	err = m.target.updateState(ctx, func(current *state) error {
 		if current.WriterID != final.WriterID {
 			return ErrSuperseded
 		}
-		if err := cmp.Or(current.checkSourceQuiet(startTS), current.Compared.checkCoverage(schemaVersion)); err != nil {
+		if err := cmp.Or(current.checkSourceQuiet(startTS), checkComparisons(current)); err != nil {
 			return err
 		}
 		current.IsCutOver, final = true, *current
 		return nil
 	})
-	if err == nil && options.ReusesCompare {
-		m.printProgress("cut-over: reused a compare of the source as it was %v ago", getElapsed(final.Compared.OldestSourceTS, startTS).Round(time.Second))
+	return final, err
+}
+
+// prepareCutOver compares the clusters at point unless options.ReusesCompare is set, and raises
+// the target's timestamps. checkComparisons returns nil if a state's comparisons allow the cut-over.
+func (m *Migration) prepareCutOver(ctx context.Context, point SyncPoint, options CutOverOptions) (checkComparisons func(*state) error, _ error) {
+	counters, err := m.source.readStoreCounters(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return final.SyncPoint, err
+	if !options.ReusesCompare {
+		m.printProgress("cut-over: comparing all keys; --reuse-compare accepts an earlier 'kvbridge migrate compare' instead")
+		if result, err := m.compareAndRecord(ctx, mvcc.Span{}, point, counters); err != nil {
+			return nil, err
+		} else if result.DifferenceCount > 0 {
+			return nil, fmt.Errorf("%w\n%v", ErrClustersDiffer, result)
+		}
+	}
+	schemaVersion, err := m.source.readSchemaVersion(ctx, point.SourceTS)
+	if err != nil {
+		return nil, err
+	}
+	return func(current *state) error {
+		if err := current.Compared.checkCoverage(schemaVersion); err != nil || !options.ReusesCompare {
+			return err
+		}
+		return current.checkNoUnreportedChange(counters)
+	}, m.raiseTargetTimestamps(ctx)
+}
+
+// verifyCompletedCutOver returns nil if the source still has the content that the target had at its cut-over.
+func (m *Migration) verifyCompletedCutOver(ctx context.Context, final state, options CutOverOptions) error {
+	if err := m.checkSourceUnchanged(ctx, final.SyncPoint); err != nil {
+		return err
+	}
+	checkedTS, err := m.source.getTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	checkComparisons, err := m.prepareCutOver(ctx, SyncPoint{SourceTS: checkedTS, TargetTS: final.SyncPoint.TargetTS}, options)
+	if err != nil {
+		return err
+	}
+	current, err := m.target.readState(ctx)
+	if err != nil {
+		return err
+	}
+	if err := checkComparisons(&current); err != nil || options.ReusesCompare {
+		return err
+	}
+	// The comparison may have taken hours.
+	return m.checkSourceUnchanged(ctx, final.SyncPoint)
+}
+
+// checkSourceUnchanged fails if the source has changed since the cut-over at point.
+func (m *Migration) checkSourceUnchanged(ctx context.Context, point SyncPoint) error {
+	key, err := m.findLaterWrite(ctx, m.source, point)
+	if key != nil {
+		return fmt.Errorf("%w: key %s has changed since the cut-over; unless --to-pd was written too, 'kvbridge migrate follow' now resumes the migration",
+			ErrSourceIsWritten, key.Describe())
+	}
+	return err
+}
+
+// recordVerification stores whether result, the outcome of a check of the completed
+// cut-over final, lets this direction resume. It returns result.
+func (m *Migration) recordVerification(ctx context.Context, final state, result error) error {
+	isOutdated := errors.Is(result, ErrSourceIsWritten) || errors.Is(result, ErrClustersDiffer) || errors.Is(result, ErrVersionsCollected)
+	if result != nil && !isOutdated {
+		return result
+	}
+	return cmp.Or(m.target.updateState(ctx, func(current *state) error {
+		if current.WriterID != final.WriterID || current.IsReversed {
+			return ErrSuperseded
+		}
+		current.IsResumable = isOutdated
+		return nil
+	}), result)
 }
 
 func (s *state) checkSourceQuiet(startTS uint64) error {
@@ -89,37 +193,17 @@ func (s *state) checkSourceQuiet(startTS uint64) error {
 	return nil
 }
 
-// compareLastSyncPoint fails unless the clusters are equal at point. It returns a
-// state whose LastChangeTS covers the time that the comparison took.
-func (m *Migration) compareLastSyncPoint(ctx context.Context, point SyncPoint) (state, error) {
-	m.printProgress("cut-over: comparing all keys; --reuse-compare accepts an earlier 'kvbridge migrate compare' instead")
-	result, err := m.compareAndRecord(ctx, mvcc.Span{}, point)
-	if err != nil {
-		return state{}, err
-	} else if result.DifferenceCount > 0 {
-		return state{}, fmt.Errorf("%w\n%v", ErrClustersDiffer, result)
-	}
-	now, err := m.source.getTimestamp(ctx)
-	if err != nil {
-		return state{}, err
-	}
-	return m.waitForSyncPoint(ctx, now)
-}
-
 // waitForSyncPoint returns the state once a running Follow has reached sourceTS.
 // It also returns the state with ErrNotFollowing, unless the direction has changed.
 func (m *Migration) waitForSyncPoint(ctx context.Context, sourceTS uint64) (state, error) {
+	var heartbeat heartbeatMonitor
 	for reportTime := time.Now().Add(quietPeriod); ; {
-		current, opposite, err := m.readStates(ctx)
-		if err != nil {
-			return state{}, err
-		}
-		switch now, err := m.target.getTimestamp(ctx); {
+		switch current, opposite, err := m.readStates(ctx); {
 		case err != nil:
 			return state{}, err
 		case opposite != nil:
 			return state{}, ErrNotFollowing
-		case current.IsCutOver || getElapsed(current.HeartbeatTS, now) > heartbeatTimeout:
+		case current.IsCutOver || heartbeat.hasStopped(current.HeartbeatTS, time.Now()):
 			return current, ErrNotFollowing
 		case current.SyncPoint.SourceTS >= sourceTS:
 			return current, nil
@@ -131,4 +215,20 @@ func (m *Migration) waitForSyncPoint(ctx context.Context, sourceTS uint64) (stat
 			return state{}, err
 		}
 	}
+}
+
+// heartbeatMonitor measures how long state.HeartbeatTS has been seen unchanged. The age of
+// the heartbeat would include an outage of the target, during which follow cannot store one.
+type heartbeatMonitor struct {
+	heartbeatTS       uint64
+	readTime          time.Time
+	unchangedDuration time.Duration
+}
+
+func (h *heartbeatMonitor) hasStopped(heartbeatTS uint64, readTime time.Time) bool {
+	if h.unchangedDuration += min(readTime.Sub(h.readTime), heartbeatInterval); heartbeatTS != h.heartbeatTS {
+		h.unchangedDuration = 0
+	}
+	h.heartbeatTS, h.readTime = heartbeatTS, readTime
+	return heartbeatTS == 0 || h.unchangedDuration > heartbeatTimeout
 }

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,7 @@ func startFollowedCopy(t *testing.T) (m *Migration, source, target *testSide) {
 	return m, source, target
 }
 
-// deleteRangeUnreported removes 30 rows in a way that the change feed does not report.
+// deleteRangeUnreported removes 30 rows in a way that follow does not apply.
 func (s *testSide) deleteRangeUnreported() {
 	_, err := s.client.DeleteRange(s.t.Context(), []byte(formatKey(90)), []byte(formatKey(120)), 1)
 	require.NoError(s.t, err)
@@ -67,5 +68,77 @@ func TestCutOverReusesOnlyAComparisonOfAllKeysAndTheSameSchema(t *testing.T) {
 	startFollow(t, m)
 	_, err := m.CutOver(t.Context(), CutOverOptions{ReusesCompare: true})
 	require.NoError(t, err)
+	require.Equal(t, source.readAll(), target.readAll())
+}
+
+func requireCutOverError(t *testing.T, m *Migration, reusesCompare bool, expected error) {
+	t.Helper()
+	_, err := m.CutOver(t.Context(), CutOverOptions{ReusesCompare: reusesCompare})
+	require.ErrorIs(t, err, expected)
+}
+
+func TestRepeatedCutOverRefusesAWrittenSource(t *testing.T) {
+	t.Parallel()
+	m, source, target := startFollowedCopy(t)
+	requireCutOver(t, m)
+	requireCutOverError(t, m, true, nil)
+	source.writeValues(map[string]string{"postponed": "value"})
+	require.ErrorIs(t, m.Follow(t.Context()), ErrCutOver, "a restarted follow must not undo the cut-over")
+	requireCutOverError(t, m, false, ErrSourceIsWritten)
+	requireCutOverError(t, m, true, ErrSourceIsWritten)
+	requireCutOver(t, m)
+	require.Equal(t, source.readAll(), target.readAll())
+
+	source.deleteRangeUnreported()
+	requireCutOverError(t, m, true, ErrSourceIsWritten)
+	target.writeValues(map[string]string{"production": "value"})
+	require.ErrorIs(t, m.Follow(t.Context()), ErrCutOver)
+	_ = requireCopyError(t, m, true, ErrCutOver)
+}
+
+func TestPassedComparisonDoesNotOutrankALaterDifferenceOrRepair(t *testing.T) {
+	t.Parallel()
+	m, source, target := startFollowedCopy(t)
+	early := requireComparison(t, m, CompareOptions{})
+	stopFollow, wait := startFollow(t, m)
+	stopFollow()
+	require.ErrorIs(t, wait(), context.Canceled)
+	target.writeValues(map[string]string{formatKey(7): "foreign"})
+	require.EqualValues(t, 1, requireComparison(t, m, CompareOptions{}).DifferenceCount)
+	require.Zero(t, requireComparison(t, m, CompareOptions{UsesLastSyncPoint: true}).DifferenceCount)
+	for range 2 {
+		// A slow comparison of an early snapshot ends now.
+		require.NoError(t, m.recordComparison(t.Context(), mvcc.Span{}, early, nil))
+		startFollow(t, m)
+		requireCutOverError(t, m, true, ErrNotCompared)
+		requireCopy(t, m, true)
+	}
+	requireComparison(t, m, CompareOptions{UsesLastSyncPoint: true})
+	startFollow(t, m)
+	requireCutOverError(t, m, true, nil)
+	require.Equal(t, source.readAll(), target.readAll())
+}
+
+func TestRangeDeletionCancelsAComparison(t *testing.T) {
+	t.Parallel()
+	m, source, target := startFollowedCopy(t)
+	requireComparison(t, m, CompareOptions{})
+	source.deleteRangeUnreported()
+	requireCutOverError(t, m, true, ErrNotCompared)
+
+	// This deletion has no subscriber, and its adapter fails.
+	requireCopy(t, m, true)
+	requireComparison(t, m, CompareOptions{})
+	require.NoError(t, source.client.UnsafeDestroyRange(t.Context(), []byte(formatKey(210)), []byte(formatKey(211))))
+	source.KillAdapter(source.FindOwner([]byte(formatKey(210))))
+	startFollow(t, m)
+	requireCutOverError(t, m, true, ErrNotCompared)
+
+	// This deletion removes no row.
+	requireCopy(t, m, true)
+	startFollow(t, m)
+	requireComparison(t, m, CompareOptions{})
+	source.deleteRangeUnreported()
+	requireCutOverError(t, m, true, nil)
 	require.Equal(t, source.readAll(), target.readAll())
 }

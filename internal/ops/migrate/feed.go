@@ -12,8 +12,11 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 	"github.com/tikv/pd/client/clients/router"
 
@@ -61,6 +64,8 @@ type feed struct {
 	goroutines sync.WaitGroup
 	// isTiKV is set before the first event of a TiKV node.
 	isTiKV atomic.Bool
+	// hasOldAdapter is set before each event of an adapter that does not report range deletions.
+	hasOldAdapter atomic.Bool
 
 	// mutex guards the following fields and those of each nodeStream.
 	mutex sync.Mutex
@@ -77,6 +82,7 @@ func startFeed(ctx context.Context, c *cluster, sinceTS uint64, maxBytes int) *f
 	f.ctx, f.cancel = context.WithCancelCause(ctx)
 	f.repeatTask("subscribe to regions", subscribeInterval, f.subscribeRanges)
 	f.repeatTask("resolve expired locks", stallTimeout/3, f.resolveStalledRanges)
+	f.repeatTask("split off the keys that start with r", stallTimeout/3, f.isolateUnreportedSpan)
 	return f
 }
 
@@ -108,10 +114,15 @@ func (f *feed) visitRanges(visit func(current feedRange, isInitialized bool)) {
 	}
 }
 
-// getResolvedTS returns a timestamp up to which every commit has been added to f.changes.
+// getResolvedTS returns a timestamp up to which every commit has been added to f.changes,
+// except those in TiKV's unreportedSpan.
 func (f *feed) getResolvedTS() uint64 {
 	resolvedTS := uint64(math.MaxUint64)
-	f.visitRanges(func(current feedRange, _ bool) { resolvedTS = min(resolvedTS, current.resolvedTS) })
+	f.visitRanges(func(current feedRange, _ bool) {
+		if !f.isTiKV.Load() || !containsSpan(unreportedSpan, current.span) {
+			resolvedTS = min(resolvedTS, current.resolvedTS)
+		}
+	})
 	return resolvedTS
 }
 
@@ -209,11 +220,51 @@ func (f *feed) resolveStalledRanges() error {
 		}
 	})
 	for _, span := range stalled {
-		if txnclient.VisitLocks(f.ctx, f.cluster.store, span, maxStartTS, func(locks []*txnlock.Lock) error {
-			return txnclient.ResolveExpiredLocks(f.ctx, f.cluster.store, locks)
-		}) != nil {
+		if txnclient.VisitLocks(f.ctx, f.cluster.store, span, maxStartTS, f.resolveLocks) != nil {
 			err = errors.New("a lock could not be read or resolved") // client-go's message can have a row key.
 		}
+	}
+	return err
+}
+
+// resolveLocks completes the transactions that have ended, and rolls back those whose grace period has passed.
+func (f *feed) resolveLocks(locks []*txnlock.Lock) error {
+	// These hold no resolved timestamp, and each would take a write of its own.
+	locks = slices.DeleteFunc(locks, func(lock *txnlock.Lock) bool {
+		return lock.IsPessimistic() || lock.IsShared() || lock.LockType == kvrpcpb.Op_Lock
+	})
+	grace := &f.cluster.lockGrace
+	for _, lock := range locks {
+		lock.TTL = grace.extendTTL(lock.TxnID, lock.TTL)
+	}
+	ctx := interceptor.WithRPCInterceptor(f.ctx, interceptor.NewRPCInterceptor("lock grace period", grace.interceptRequests))
+	// client-go waits for a missing primary lock, and a cut-over can end the grace period meanwhile.
+	backoffer := tikv.NewBackofferWithVars(ctx, int(stallTimeout.Milliseconds()), nil)
+	// A caller timestamp of 0 pushes no min_commit_ts.
+	_, err := f.cluster.store.GetLockResolver().ResolveLocks(backoffer, 0, locks)
+	return err
+}
+
+// isolateUnreportedSpan gives TiKV's unreportedSpan regions of its own, if writes to it may be stalling other keys.
+func (f *feed) isolateUnreportedSpan() error {
+	if !f.isTiKV.Load() {
+		return nil
+	}
+	now, err := f.cluster.getTimestamp(f.ctx)
+	if err != nil {
+		return err
+	}
+	isStalled := false
+	f.visitRanges(func(current feedRange, _ bool) {
+		isMixed := !current.span.Intersect(unreportedSpan).IsEmpty() && !containsSpan(unreportedSpan, current.span)
+		isStalled = isStalled || isMixed && getElapsed(current.resolvedTS, now) > stallTimeout
+	})
+	if !isStalled {
+		return nil
+	}
+	first, err := f.cluster.newScanner(unreportedSpan, now).peekRow(f.ctx)
+	if first != nil {
+		f.cluster.splitAtBounds(f.ctx, unreportedSpan, false)
 	}
 	return err
 }

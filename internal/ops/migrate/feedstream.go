@@ -85,10 +85,18 @@ func (s *nodeStream) receiveEvents(storeID uint64) error {
 			}
 		}
 	})
+	isOldAdapter := false
+	if !s.feed.isTiKV.Load() {
+		header, _ := stream.Header() // openStream has received it.
+		isOldAdapter = len(header.Get(changefeed.RangeDeletionsHeader)) == 0
+	}
 	for {
 		message := &cdcpb.ChangeDataEvent{}
 		if err := stream.RecvMsg(message); err != nil {
 			return err
+		}
+		if isOldAdapter {
+			s.feed.hasOldAdapter.Store(true)
 		}
 		for _, event := range message.Events {
 			if err := s.handleEvent(ctx, event); err != nil {
@@ -103,7 +111,9 @@ func (s *nodeStream) handleEvent(ctx context.Context, event *cdcpb.Event) error 
 	isInitialized := false
 	for _, entry := range event.GetEntries().GetEntries() {
 		isInitialized = isInitialized || entry.Type == cdcpb.Event_INITIALIZED
-		if entry.Type == cdcpb.Event_COMMIT || entry.Type == cdcpb.Event_COMMITTED {
+		if span, isDeletion := changefeed.ParseDeletionRow(entry); isDeletion {
+			s.feed.changes.addDeletedSpan(span)
+		} else if entry.Type == cdcpb.Event_COMMIT || entry.Type == cdcpb.Event_COMMITTED {
 			if err := s.feed.changes.addChange(ctx, entry.Key, changeInterval{entry.StartTs, entry.CommitTs}); err != nil {
 				return err
 			}

@@ -11,7 +11,9 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv"
 	"go.uber.org/zap/zapcore"
 
@@ -166,4 +168,38 @@ func startFollow(t *testing.T, m *Migration) (cancel func(), wait func() error) 
 	cancel, wait = startTask(t, m.Follow)
 	waitForState(t, m, func(current state) bool { return current.WriterID != previous.WriterID && current.HeartbeatTS != 0 })
 	return cancel, wait
+}
+
+func setLockGracePeriod(period time.Duration) func(*Config) {
+	return func(config *Config) { config.LockGracePeriod = period }
+}
+
+func (s *testSide) commitKey(key string, startTS uint64) {
+	reply := s.sendRequest(key, tikvrpc.CmdCommit, &kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(key)}, StartVersion: startTS, CommitVersion: s.getTimestamp()})
+	require.Nil(s.t, reply.(*kvrpcpb.CommitResponse).Error)
+}
+
+type observedClient struct {
+	tikv.Client
+	observe func(*tikvrpc.Request)
+}
+
+func (c observedClient) SendRequest(ctx context.Context, address string, request *tikvrpc.Request, timeout time.Duration) (*tikvrpc.Response, error) {
+	// WithRPCInterceptor modifies the chain in ctx, which concurrent requests share.
+	chain := interceptor.NewRPCInterceptorChain()
+	if outer := interceptor.GetRPCInterceptorFromCtx(ctx); outer != nil {
+		chain.Link(outer)
+	}
+	chain.Link(interceptor.NewRPCInterceptor("observer", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+		return func(address string, request *tikvrpc.Request) (*tikvrpc.Response, error) {
+			c.observe(request)
+			return next(address, request)
+		}
+	}))
+	return c.Client.SendRequest(interceptor.WithRPCInterceptor(context.Background(), chain), address, request, timeout)
+}
+
+// observeRequests calls observe after all interceptors, just before client-go sends a request to c.
+func observeRequests(c *cluster, observe func(*tikvrpc.Request)) {
+	c.store.SetTiKVClient(observedClient{c.store.GetTiKVClient(), observe})
 }

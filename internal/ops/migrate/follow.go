@@ -11,15 +11,20 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/ops/admin"
 )
 
 const (
 	heartbeatInterval = time.Second
-	// heartbeatTimeout is the age of state.HeartbeatTS from which follow counts as stopped.
+	// heartbeatTimeout is how long state.HeartbeatTS must be seen unchanged for follow to count as stopped.
 	heartbeatTimeout = 15 * time.Second
 	// minChunkKeyCount keeps a small round from becoming many smaller transactions.
 	minChunkKeyCount = 32
 )
+
+// unreportedSpan holds the keys that start with "r". TiKV's change-data service takes
+// them for raw keys: it drops some of their commits, and ends the subscription at others.
+var unreportedSpan = mvcc.Span{Start: []byte("r"), End: []byte("s")}
 
 // Follow applies the source's commits to the target. It returns nil after a
 // cut-over, and the error of ctx when that ends.
@@ -28,21 +33,32 @@ func (m *Migration) Follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer w.startRenewal(ctx)()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer w.startRenewal(ctx, cancel)()
 	defer w.clearHeartbeat(ctx)
-	w.storeHeartbeat(ctx)
-	defer startPeriodicTask(ctx, heartbeatInterval, w.storeHeartbeat)()
+	storeHeartbeat := func(ctx context.Context) {
+		if err := w.storeHeartbeat(ctx); err != nil {
+			cancel(err)
+		}
+	}
+	storeHeartbeat(ctx)
+	defer startPeriodicTask(ctx, heartbeatInterval, storeHeartbeat)()
 	if err := w.applyChanges(ctx, false); !errors.Is(err, ErrCutOver) {
 		return err
 	}
 	return nil
 }
 
-// storeHeartbeat ignores failures, since storeSyncPoint meets and reports them too.
-func (w *writer) storeHeartbeat(ctx context.Context) {
-	if now, err := w.target.getTimestamp(ctx); err == nil {
-		_ = w.updateState(ctx, func(current *state) { current.HeartbeatTS = now })
+func (w *writer) storeHeartbeat(ctx context.Context) error {
+	now, err := w.target.getTimestamp(ctx)
+	if err != nil {
+		return err
 	}
+	return w.updateState(ctx, func(current *state) {
+		current.HeartbeatTS = now
+		w.source.lockGrace.cutOverTS.Store(current.CutOverTS)
+	})
 }
 
 func (w *writer) clearHeartbeat(ctx context.Context) {
@@ -82,10 +98,7 @@ func (w *writer) runRounds(ctx context.Context, feed *feed, stopsAtSyncPoint boo
 			if err := w.copyUnreportedKeys(ctx, feed, appliedTS); err != nil {
 				return err
 			}
-			err = w.storeSyncPoint(ctx, appliedTS, func(current *state) {
-				current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !stopsAtSyncPoint
-			})
-			if stopsAtSyncPoint {
+			if err = w.completeRound(ctx, feed, appliedTS, stopsAtSyncPoint); stopsAtSyncPoint {
 				return err
 			}
 		case feed.changes.isHalfFull():
@@ -98,6 +111,33 @@ func (w *writer) runRounds(ctx context.Context, feed *feed, stopsAtSyncPoint boo
 		}
 	}
 	return err
+}
+
+// completeRound stores the sync point together with all else that the feed has reported up to it.
+// A range deletion is not applied: row by row, it could delay the sync point for hours.
+func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64, isLast bool) error {
+	var differingKey admin.Key
+	if spans := feed.changes.takeDeletedSpans(); len(spans) > 0 {
+		now, err := w.target.getTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		if differingKey, err = w.findDifference(ctx, spans, SyncPoint{SourceTS: appliedTS, TargetTS: now}); err != nil {
+			return err
+		} else if differingKey != nil {
+			w.printProgress("follow: a range was deleted on the source, and the target differs from key %s on; run 'kvbridge migrate copy --repair'", differingKey.Describe())
+		}
+	}
+	hasOldAdapter := feed.hasOldAdapter.Swap(false)
+	return w.storeSyncPoint(ctx, appliedTS, func(current *state) {
+		current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !isLast
+		if differingKey != nil {
+			current.invalidateComparisons(current.SyncPoint)
+		}
+		if hasOldAdapter {
+			current.OldAdapterTS = appliedTS
+		}
+	})
 }
 
 // copyKeys gives keys, on the target, the source's values at timestamp.
@@ -121,15 +161,14 @@ func (w *writer) copyKeys(ctx context.Context, keys [][]byte, timestamp uint64) 
 	return group.Wait()
 }
 
-// copyUnreportedKeys compares and repairs the keys that start with "r". TiKV's
-// change-data service takes them for raw keys, and drops their one-phase commits.
+// copyUnreportedKeys compares and repairs unreportedSpan.
 // TiDB has no such keys, so for it this costs two empty scans.
 func (w *writer) copyUnreportedKeys(ctx context.Context, feed *feed, timestamp uint64) error {
 	if !feed.isTiKV.Load() {
 		return nil
 	}
 	copier := &snapshotCopier{writer: w, timestamp: timestamp, isRepair: true}
-	return copier.readRange(ctx, mvcc.Span{Start: []byte("r"), End: []byte("s")}, func(_ mvcc.Span, rows []row) error {
+	return copier.readRange(ctx, unreportedSpan, func(_ mvcc.Span, rows []row) error {
 		if len(rows) > 0 {
 			feed.changes.raiseLastChangeTS(timestamp)
 		}

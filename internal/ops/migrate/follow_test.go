@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -151,7 +153,7 @@ func TestFollowCompletesTheTransactionsOfCrashedClients(t *testing.T) {
 func TestSyncPointIsNotOlderThanAPredecessorsWrites(t *testing.T) {
 	t.Parallel()
 	source, target := startSide(t), startSide(t)
-	m := openMigration(source, target)
+	m := openMigration(source, target, setLockGracePeriod(time.Second))
 	requireCopy(t, m, false)
 	predecessor, _, err := m.takeOver(t.Context(), modeFollow)
 	require.NoError(t, err)
@@ -163,4 +165,93 @@ func TestSyncPointIsNotOlderThanAPredecessorsWrites(t *testing.T) {
 	point := requireCopy(t, m, false).SyncPoint
 	require.Greater(t, point.SourceTS, readTS)
 	require.Equal(t, source.readAt(point.SourceTS), target.readAt(point.TargetTS))
+}
+
+func TestCommitAheadOfPlacementIsApplied(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	futureTS := source.getTimestamp() + oracle.ComposeTS(30_000, 0)
+	source.sendRequest("key", tikvrpc.CmdGet, &kvrpcpb.GetRequest{Key: []byte("key"), Version: futureTS})
+	reply := source.sendRequest("key", tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte("key"), Value: []byte("value")}}, PrimaryLock: []byte("key"), StartVersion: source.getTimestamp(), TryOnePc: true,
+	})
+	require.Greater(t, reply.(*kvrpcpb.PrewriteResponse).OnePcCommitTs, futureTS)
+	startFollow(t, m)
+	requireEqualSyncPoints(t, m, source, target)
+	require.NoError(t, m.source.raiseTimestamps(t.Context(), futureTS+1))
+	requireEqualSyncPoints(t, m, source, target)
+	requireCutOverError(t, m, false, nil)
+	require.Equal(t, map[string]string{"key": "value"}, target.readAll())
+}
+
+func TestFlashbackBelowTheSyncPointIsApplied(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	source.writeValues(map[string]string{"a": "old", "b": "old"})
+	version := source.getTimestamp()
+	source.writeValues(map[string]string{"a": "new", "b": "new", "c": "new"})
+	startTS, commitTS := source.getTimestamp(), source.getTimestamp()
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	startFollow(t, m)
+	requireComparison(t, m, CompareOptions{})
+	source.sendRequest("a", tikvrpc.CmdPrepareFlashbackToVersion,
+		&kvrpcpb.PrepareFlashbackToVersionRequest{StartKey: []byte("a"), EndKey: []byte("z"), StartTs: startTS, Version: version})
+	source.sendRequest("a", tikvrpc.CmdFlashbackToVersion,
+		&kvrpcpb.FlashbackToVersionRequest{StartKey: []byte("a"), EndKey: []byte("z"), StartTs: startTS, CommitTs: commitTS, Version: version})
+	require.Zero(t, requireComparison(t, m, CompareOptions{}).DifferenceCount)
+	require.Equal(t, map[string]string{"a": "old", "b": "old"}, target.readAll())
+}
+
+func TestMigrationRollsBackNoTransactionWithinTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target, setLockGracePeriod(time.Hour))
+	// Each transaction has prewritten one of its two keys, and its TTL has passed.
+	startTS := source.getTimestamp() - oracle.ComposeTS(10_000, 0)
+	source.sendRequest("a", tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte("a"), Value: []byte("prewritten")}}, PrimaryLock: []byte("a"), StartVersion: startTS,
+		LockTtl: 1000, MinCommitTs: startTS + 1,
+	})
+	requireCopy(t, m, false)
+	source.sendRequest("c", tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte("c"), Value: []byte("prewritten")}}, PrimaryLock: []byte("c"), StartVersion: startTS + 1,
+		LockTtl: 1000, UseAsyncCommit: true, Secondaries: [][]byte{[]byte("d")},
+	})
+	source.prewriteKey("f", "e", startTS+2)
+	var searchCount atomic.Int32
+	observeRequests(m.source, func(request *tikvrpc.Request) {
+		if request.Type == tikvrpc.CmdScanLock {
+			searchCount.Add(1)
+		}
+	})
+	startFollow(t, m)
+	require.Eventually(t, func() bool { return searchCount.Load() >= 2 }, testTimeout, pollInterval)
+	source.prewriteKey("b", "a", startTS)
+	source.prewriteKey("d", "c", startTS+1)
+	source.prewriteKey("e", "e", startTS+2)
+	for index, primary := range []string{"a", "c", "e"} {
+		source.commitKey(primary, startTS+uint64(index))
+	}
+	require.Zero(t, requireComparison(t, m, CompareOptions{}).DifferenceCount)
+	require.Len(t, target.readAll(), 6)
+}
+
+func TestCutOverSkipsAbandonedPessimisticLocks(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target, setLockGracePeriod(time.Hour))
+	requireCopy(t, m, false)
+	startTS := source.getTimestamp()
+	source.sendRequest("a", tikvrpc.CmdPessimisticLock, &kvrpcpb.PessimisticLockRequest{
+		Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_PessimisticLock, Key: []byte("a")}}, PrimaryLock: []byte("a"),
+		StartVersion: startTS, ForUpdateTs: startTS, LockTtl: 1000,
+	})
+	source.prewriteKey("b", "missing primary", source.getTimestamp())
+	requireCutOver(t, m)
+	locks := source.sendRequest("a", tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{MaxVersion: source.getTimestamp()}).(*kvrpcpb.ScanLockResponse).Locks
+	require.Len(t, locks, 1)
+	require.Equal(t, kvrpcpb.Op_PessimisticLock, locks[0].LockType)
 }

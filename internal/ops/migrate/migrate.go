@@ -44,13 +44,19 @@ type Config struct {
 	// ChangedKeyBytes bounds the memory of changed keys that are not yet applied.
 	// At the bound the change feed waits.
 	ChangedKeyBytes int
+	// LockGracePeriod is how long after a lock on the source has expired its transaction
+	// is still not rolled back. The default exceeds client-go's 40 s of prewrite retries.
+	LockGracePeriod time.Duration
 	// Progress receives one line a second.
 	Progress io.Writer
 }
 
 // NewConfig returns the default settings.
 func NewConfig() Config {
-	return Config{Concurrency: 16, BytesPerSecond: 256 * mebibyte, Retention: 24 * time.Hour, ChangedKeyBytes: 128 * mebibyte, Progress: io.Discard}
+	return Config{
+		Concurrency: 16, BytesPerSecond: 256 * mebibyte, Retention: 24 * time.Hour, ChangedKeyBytes: 128 * mebibyte,
+		LockGracePeriod: time.Minute, Progress: io.Discard,
+	}
 }
 
 // Migration holds the connections to both clusters.
@@ -73,6 +79,7 @@ func Open(ctx context.Context, config Config) (_ *Migration, err error) {
 		m.Close()
 		return nil, fmt.Errorf("--from-pd and --to-pd both serve cluster %d", m.source.id)
 	}
+	m.source.lockGrace.period = config.LockGracePeriod
 	if config.BytesPerSecond > 0 {
 		m.source.readLimiter = rate.NewLimiter(rate.Limit(config.BytesPerSecond), BatchBytes)
 	}
@@ -88,10 +95,35 @@ func (m *Migration) Close() {
 // Release ends the migration in both directions: it deletes the stored state,
 // which stops a running copy or follow, and lets garbage collection continue.
 func (m *Migration) Release(ctx context.Context) error {
-	release := func(c, other *cluster) error {
-		return errors.Join(c.deleteState(ctx, other.id), c.removeSafePoint(ctx, getServiceID(other)))
+	_, opposite, err := m.readStates(ctx)
+	if err != nil && !errors.Is(err, ErrOtherData) {
+		return err
 	}
-	return errors.Join(release(m.target, m.source), release(m.source, m.target))
+	// If only the newer state were deleted, the older direction would be accepted again.
+	older, newer := m.source, m.target
+	if opposite != nil {
+		older, newer = newer, older
+	}
+	if err := older.deleteState(ctx, newer.id); err != nil {
+		return err
+	}
+	if err := newer.deleteState(ctx, older.id); err != nil {
+		return err
+	}
+	return m.removeSafePoints(ctx)
+}
+
+func (m *Migration) removeSafePoints(ctx context.Context) error {
+	return errors.Join(m.target.removeSafePoint(ctx, getServiceID(m.source)), m.source.removeSafePoint(ctx, getServiceID(m.target)))
+}
+
+// removeSafePointsIfReleased undoes a retainVersions that a Release has overlapped.
+func (m *Migration) removeSafePointsIfReleased(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*placementTimeout)
+	defer cancel()
+	if stored, opposite, err := m.readStates(ctx); err == nil && stored.Generation == 0 && opposite == nil {
+		_ = m.removeSafePoints(ctx) // They also expire.
+	}
 }
 
 // getServiceID names the service safe point that a cluster holds for a migration to or from other.

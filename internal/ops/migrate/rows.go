@@ -2,9 +2,11 @@ package migrate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/tikv/client-go/v2/kv"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -12,10 +14,9 @@ import (
 
 const (
 	// minPageRowCount is the smallest batch size that client-go's scanner honours.
-	minPageRowCount     = 2
-	initialPageRowCount = 32
-	maxPageRowCount     = 2048
-	pageGrowthFactor    = 8
+	minPageRowCount  = 2
+	maxPageRowCount  = 2048
+	pageGrowthFactor = 8
 )
 
 // row is a key and its value. In a write to the target, isDeleted removes the key.
@@ -37,29 +38,40 @@ type pageReader struct {
 }
 
 func (c *cluster) newPageReader(timestamp uint64) pageReader {
-	return pageReader{cluster: c, timestamp: timestamp, rowLimit: initialPageRowCount}
+	return pageReader{cluster: c, timestamp: timestamp, rowLimit: max(minPageRowCount, int(c.pageRowCount.Load()))}
 }
 
 // readPage repeats read, which uses p.rowLimit, until it succeeds, and applies the rate limit.
 func (p *pageReader) readPage(ctx context.Context, read func(*txnsnapshot.KVSnapshot) ([]row, error)) (rows []row, err error) {
 	err = p.cluster.retry(ctx, "read rows", func() (err error) {
-		snapshot := p.cluster.store.GetSnapshot(p.timestamp)
-		snapshot.SetNotFillCache(true)
-		if rows, err = read(snapshot); err != nil {
-			// The reply may have been too large.
-			p.rowLimit = minPageRowCount
+		for {
+			limiter := p.cluster.newReplyLimiter(ctx, p.rowLimit)
+			snapshot := p.cluster.store.GetSnapshot(p.timestamp)
+			snapshot.SetNotFillCache(true)
+			snapshot.SetRPCInterceptor(interceptor.NewRPCInterceptor("page", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+				return translateEmptyValues(p.cluster.lockGrace.interceptRequests(limiter.interceptRequests(next)))
+			}))
+			if rows, err = read(snapshot); err == nil {
+				return nil
+			}
+			// The reply may also have been too large for the server.
+			if p.rowLimit = minPageRowCount; !limiter.isExceeded() {
+				return err
+			}
 		}
-		return err
 	})
 	byteCount := 1
 	for _, current := range rows {
 		byteCount += current.getSize()
 	}
 	p.rowLimit = max(minPageRowCount, min(len(rows)*BatchBytes/byteCount, p.rowLimit*pageGrowthFactor, maxPageRowCount))
+	if len(rows) > 0 && err == nil {
+		p.cluster.pageRowCount.Store(int32(p.rowLimit))
+	}
 	for ; byteCount > 0 && err == nil; byteCount -= BatchBytes {
 		err = p.cluster.readLimiter.WaitN(ctx, min(byteCount, BatchBytes))
 	}
-	return rows, err
+	return rows, cmp.Or(context.Cause(ctx), err)
 }
 
 // getRows returns one row for each key of a prefix of keys.
@@ -69,7 +81,7 @@ func (p *pageReader) getRows(ctx context.Context, keys [][]byte) ([]row, error) 
 		entries, err := snapshot.BatchGet(ctx, pageKeys)
 		for _, key := range pageKeys {
 			entry, exists := entries[string(key)]
-			rows = append(rows, row{key: key, value: entry.Value, isDeleted: !exists})
+			rows = append(rows, row{key: key, value: decodeValue(entry.Value), isDeleted: !exists})
 		}
 		return rows, err
 	})
@@ -103,7 +115,7 @@ func (s *rowScanner) scanPage(snapshot *txnsnapshot.KVSnapshot) (rows []row, _ e
 	snapshot.SetScanBatchSize(s.rowLimit)
 	iterator, err := snapshot.Iter(s.rest.Start, s.rest.End)
 	for ; err == nil && iterator.Valid(); err = iterator.Next() {
-		if rows = append(rows, row{key: iterator.Key(), value: iterator.Value()}); len(rows) == s.rowLimit {
+		if rows = append(rows, row{key: iterator.Key(), value: decodeValue(iterator.Value())}); len(rows) == s.rowLimit {
 			s.rest.Start = kv.NextKey(iterator.Key())
 			s.hasRest = !s.rest.IsEmpty()
 			return rows, nil

@@ -15,6 +15,9 @@ const (
 	stateVersion = 1
 )
 
+// errStateUnchanged makes updateState leave the stored state as it is.
+var errStateUnchanged = errors.New("the migration state needs no change")
+
 // SyncPoint says that the target at TargetTS has the content of the source at SourceTS.
 type SyncPoint struct {
 	SourceTS uint64 `json:"source_ts"`
@@ -45,8 +48,19 @@ type state struct {
 	HasLaterWrites bool `json:"has_later_writes,omitempty"`
 	// Compared lets a cut-over reuse the comparisons that ran beside follow.
 	Compared compareRecord `json:"compared,omitzero"`
+	// MinCompared holds the oldest snapshots whose comparison counts. They follow the last difference and repair.
+	MinCompared SyncPoint `json:"min_compared,omitzero"`
+	// OldAdapterTS is the newest sync point at which an adapter of the source did not report range deletions.
+	OldAdapterTS uint64 `json:"old_adapter_ts,omitempty"`
+	// CutOverTS is a timestamp of the source at which, according to a cut-over, its front ends had stopped.
+	CutOverTS uint64 `json:"cut_over_ts,omitempty"`
 	// IsCutOver means that the target now belongs to the application.
 	IsCutOver bool `json:"is_cut_over,omitempty"`
+	// IsResumable means that a repeated cut-over has failed, so this direction may continue if the target is unchanged.
+	IsResumable bool `json:"is_resumable,omitempty"`
+	// IsReversed means that the opposite direction has started. It excludes IsResumable,
+	// so that one etcd decides between the two directions.
+	IsReversed bool `json:"is_reversed,omitempty"`
 	// LastChangeTS is the newest commit that the source's change feed has reported.
 	LastChangeTS uint64 `json:"last_change_ts,omitempty"`
 	// WriterID names the only process that may write to the target.
@@ -72,8 +86,8 @@ func decodeState(encoded []byte) (decoded state, _ error) {
 	return decoded, nil
 }
 
-func (c *cluster) fetchState(ctx context.Context) (_ state, revision int64, _ error) {
-	response, err := c.etcd.Get(ctx, stateKey)
+func (c *cluster) fetchState(ctx context.Context, etcd clientv3.KV) (_ state, revision int64, _ error) {
+	response, err := etcd.Get(ctx, stateKey)
 	if err != nil || len(response.Kvs) == 0 {
 		return state{}, 0, err
 	}
@@ -89,8 +103,8 @@ func (c *cluster) fetchState(ctx context.Context) (_ state, revision int64, _ er
 }
 
 func (c *cluster) readState(ctx context.Context) (current state, err error) {
-	err = c.callPlacement(ctx, "read the migration state", func(ctx context.Context) (err error) {
-		current, _, err = c.fetchState(ctx)
+	err = c.callEtcd(ctx, "read the migration state", func(ctx context.Context, etcd clientv3.KV) (err error) {
+		current, _, err = c.fetchState(ctx, etcd)
 		return err
 	})
 	return current, err
@@ -99,20 +113,22 @@ func (c *cluster) readState(ctx context.Context) (current state, err error) {
 // updateState applies change atomically. After an unknown outcome, change can
 // be called on its own result.
 func (c *cluster) updateState(ctx context.Context, change func(*state) error) error {
-	return c.callPlacement(ctx, "store the migration state", func(ctx context.Context) error {
+	return c.callEtcd(ctx, "store the migration state", func(ctx context.Context, etcd clientv3.KV) error {
 		for {
-			current, revision, err := c.fetchState(ctx)
+			current, revision, err := c.fetchState(ctx, etcd)
 			if err != nil {
 				return err
 			}
-			if err := change(&current); err != nil {
+			if err := change(&current); errors.Is(err, errStateUnchanged) {
+				return nil
+			} else if err != nil {
 				return permanentError{err}
 			}
 			encoded, err := json.Marshal(current)
 			if err != nil {
 				return err
 			}
-			response, err := c.etcd.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(stateKey), "=", revision)).
+			response, err := etcd.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(stateKey), "=", revision)).
 				Then(clientv3.OpPut(stateKey, string(encoded))).Commit()
 			if err != nil || response.Succeeded {
 				return err
@@ -123,10 +139,10 @@ func (c *cluster) updateState(ctx context.Context, change func(*state) error) er
 
 // deleteState deletes the state if it describes a migration from sourceID.
 func (c *cluster) deleteState(ctx context.Context, sourceID uint64) error {
-	return c.callPlacement(ctx, "delete the migration state", func(ctx context.Context) error {
-		current, _, err := c.fetchState(ctx)
+	return c.callEtcd(ctx, "delete the migration state", func(ctx context.Context, etcd clientv3.KV) error {
+		current, _, err := c.fetchState(ctx, etcd)
 		if err == nil && current.SourceID == sourceID {
-			_, err = c.etcd.Delete(ctx, stateKey)
+			_, err = etcd.Delete(ctx, stateKey)
 		}
 		return err
 	})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/ops/admin"
 )
@@ -33,19 +32,31 @@ func (m *Migration) readStates(ctx context.Context) (stored state, opposite *sta
 	if stored, err = m.target.readState(ctx); err != nil {
 		return state{}, nil, err
 	}
+	other, err := m.source.readState(ctx)
+	if err != nil {
+		return state{}, nil, err
+	}
 	if stored.SourceID != 0 && stored.SourceID != m.source.id {
+		// A migration from a third cluster is obsolete if the target has since been copied to the source.
+		if other.SourceID == m.target.id && stored.hasSyncPoint() && other.SyncPoint.SourceTS > stored.SyncPoint.TargetTS {
+			return stored, &other, nil
+		}
 		return state{}, nil, fmt.Errorf("%w: it is a copy of cluster %d, and --from-pd is cluster %d", ErrOtherData, stored.SourceID, m.source.id)
 	}
-	other, err := m.source.readState(ctx)
 	if other.SourceID == m.target.id && other.Generation > stored.Generation {
 		opposite = &other
 	}
-	return stored, opposite, err
+	return stored, opposite, nil
 }
 
 // takeOver makes this process the writer, after all checks that protect the
 // target's data have passed. It returns the state from which to continue.
-func (m *Migration) takeOver(ctx context.Context, mode writeMode) (*writer, state, error) {
+func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ state, err error) {
+	defer func() {
+		if errors.Is(err, ErrSuperseded) {
+			m.removeSafePointsIfReleased(ctx)
+		}
+	}()
 	stored, opposite, err := m.readStates(ctx)
 	if err != nil {
 		return nil, state{}, err
@@ -57,9 +68,10 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (*writer, stat
 	if opposite != nil {
 		// A follow in the opposite direction would send this process's writes back.
 		if err := m.source.updateState(ctx, func(current *state) error {
-			if current.IsCutOver = true; current.WriterID != opposite.WriterID {
+			if !current.IsCutOver || current.WriterID != opposite.WriterID {
 				return ErrSuperseded
 			}
+			current.IsReversed, current.IsResumable = true, false
 			return nil
 		}); err != nil {
 			return nil, state{}, err
@@ -70,12 +82,12 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (*writer, stat
 	next.Version, next.SourceID, next.TargetID, next.WriterID, next.HeartbeatTS = stateVersion, m.source.id, m.target.id, w.id, 0
 	next.HasLaterWrites = true
 	return w, next, m.target.updateState(ctx, func(current *state) error {
-		if current.WriterID != w.id && (current.WriterID != stored.WriterID || current.IsCutOver != stored.IsCutOver) {
+		if current.WriterID != w.id && (current.WriterID != stored.WriterID || current.IsCutOver != stored.IsCutOver || current.IsResumable != stored.IsResumable) {
 			return ErrSuperseded
 		}
 		if next.Generation == current.Generation && next.hasSyncPoint() {
 			// A comparison may have ended since stored was read.
-			next.Compared = current.Compared
+			next.Compared, next.MinCompared, next.OldAdapterTS, next.CutOverTS = current.Compared, current.MinCompared, current.OldAdapterTS, current.CutOverTS
 		}
 		*current = next
 		return nil
@@ -84,12 +96,20 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (*writer, stat
 
 func (m *Migration) planState(ctx context.Context, next state, opposite *state, mode writeMode) (_ state, err error) {
 	switch {
-	case opposite != nil && (!opposite.hasSyncPoint() || mode == modeRepair && !opposite.IsCutOver):
+	case opposite != nil && !opposite.IsCutOver:
 		return state{}, fmt.Errorf("%w: it is the source of a migration to --from-pd that was not cut over", ErrOtherData)
 	case opposite != nil:
 		next = state{Generation: opposite.Generation + 1, SyncPoint: SyncPoint{SourceTS: opposite.SyncPoint.TargetTS, TargetTS: opposite.SyncPoint.SourceTS}}
-	case next.IsCutOver:
+		next.MinCompared = next.SyncPoint
+	case next.IsCutOver && !next.IsResumable:
 		return state{}, ErrCutOver
+	case next.IsCutOver:
+		if key, err := m.findLaterWrite(ctx, m.target, next.SyncPoint); err != nil {
+			return state{}, err
+		} else if key != nil {
+			return state{}, fmt.Errorf("key %s was written on --to-pd: %w", key.Describe(), ErrCutOver)
+		}
+		next.IsCutOver, next.IsResumable = false, false
 	case mode == modeFollow && !next.hasSyncPoint():
 		return state{}, ErrNotCopied
 	case next.Generation == 0:
@@ -106,7 +126,7 @@ func (m *Migration) planState(ctx context.Context, next state, opposite *state, 
 		return m.planSnapshot(ctx, next.Generation, true)
 	}
 	if err == nil && !next.HasLaterWrites {
-		err = m.checkTargetUnchanged(ctx, next.SyncPoint.TargetTS)
+		err = m.checkTargetUnchanged(ctx, next.SyncPoint, opposite != nil)
 	}
 	return next, err
 }
@@ -135,27 +155,15 @@ func (m *Migration) checkTargetEmpty(ctx context.Context) error {
 	return err
 }
 
-// checkTargetUnchanged fails if the target has a commit after sinceTS.
-func (m *Migration) checkTargetUnchanged(ctx context.Context, sinceTS uint64) error {
-	now, err := m.target.getTimestamp(ctx)
-	if err != nil {
+// checkTargetUnchanged fails if the target has changed since point.
+func (m *Migration) checkTargetUnchanged(ctx context.Context, point SyncPoint, isReversal bool) error {
+	key, err := m.findLaterWrite(ctx, m.target, point)
+	if key == nil {
 		return err
 	}
-	feed := startFeed(ctx, m.target, sinceTS, m.config.ChangedKeyBytes)
-	defer feed.stop()
-	defer startPeriodicTask(ctx, progressInterval, func(context.Context) {
-		m.printProgress("checking that the target has no other writes: %s", feed.describeRanges())
-	})()
-	for {
-		resolvedTS := feed.getResolvedTS()
-		if keys := feed.changes.takeKeys(now); len(keys) > 0 {
-			return fmt.Errorf("%w: key %s was written there after the last sync point, %d; 'kvbridge migrate copy --repair' discards such writes",
-				ErrOtherData, admin.Key(keys[0]).Describe(), sinceTS)
-		} else if resolvedTS >= now {
-			return nil
-		}
-		if clock.Sleep(feed.ctx, pollInterval) != nil {
-			return context.Cause(feed.ctx)
-		}
+	remedy := "'kvbridge migrate copy --repair' discards such writes"
+	if isReversal {
+		remedy = "to keep such writes, run 'cut-over' and then 'follow' in the previous direction; 'kvbridge migrate copy --repair' discards them"
 	}
+	return fmt.Errorf("%w: key %s was written there after the last sync point, %d; %s", ErrOtherData, key.Describe(), point.TargetTS, remedy)
 }

@@ -2,27 +2,70 @@ package migrate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/txnkv"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/verify/pddouble/tikvtest"
 )
 
-func TestFollowFromTiKVCoversEveryKeyPrefixAndOrphanedLocks(t *testing.T) {
+func openMigrationFromTiKV(t *testing.T) (m *Migration, source, target *testSide) {
 	addresses := tikvtest.Start(t, "--cores", "2").PDAddresses
 	client, err := txnkv.NewClient(addresses)
 	require.NoError(t, err)
-	defer client.Close()
-	source, target := &testSide{t: t, client: client}, startSide(t)
-	m := openMigration(target, target, func(config *Config) { config.SourceAddresses = addresses })
+	t.Cleanup(func() { client.Close() })
+	source, target = &testSide{t: t, client: client}, startSide(t)
+	m = openMigration(target, target, setLockGracePeriod(time.Second), func(config *Config) { config.SourceAddresses = addresses })
+	return m, source, target
+}
+
+func TestRangeDeletionOnTiKVCancelsAComparison(t *testing.T) {
+	m, source, _ := openMigrationFromTiKV(t)
+	source.loadRows(8, 8)
+	requireCopy(t, m, false)
+	startFollow(t, m)
+	requireComparison(t, m, CompareOptions{})
+	require.NoError(t, source.client.UnsafeDestroyRange(t.Context(), []byte(formatKey(1)), []byte(formatKey(2))))
+	_, err := m.CutOver(t.Context(), CutOverOptions{ReusesCompare: true})
+	require.ErrorContains(t, err, "has deleted a range")
+	require.EqualValues(t, 1, requireCopy(t, m, true).KeyCount)
+	startFollow(t, m)
+	requireComparison(t, m, CompareOptions{})
+	requireCutOverError(t, m, true, nil)
+	requireCutOverError(t, m, true, nil)
+	source.writeValues(map[string]string{"r": "value"})
+	requireCutOverError(t, m, true, ErrSourceIsWritten)
+}
+
+func TestWritesToRawPrefixOnTiKVDoNotStallOtherKeys(t *testing.T) {
+	m, source, target := openMigrationFromTiKV(t)
+	requireCopy(t, m, false)
+	startFollow(t, m)
+	source.writeValues(map[string]string{"order": "paid"})
+	for deadline := time.Now().Add(testTimeout); target.readAll()["order"] == ""; {
+		require.True(t, time.Now().Before(deadline))
+		source.writeValues(map[string]string{"rate": "1"})
+	}
+}
+
+func TestUnreportedSpanHoldsNoResolvedTimestampOfTiKV(t *testing.T) {
+	f := &feed{unsubscribed: []feedRange{{mvcc.Span{End: unreportedSpan.Start}, 3}, {unreportedSpan, 1}, {mvcc.Span{Start: unreportedSpan.End}, 2}}}
+	require.EqualValues(t, 1, f.getResolvedTS())
+	f.isTiKV.Store(true)
+	require.EqualValues(t, 2, f.getResolvedTS())
+}
+
+func TestFollowFromTiKVCoversEveryKeyPrefixAndOrphanedLocks(t *testing.T) {
+	m, source, target := openMigrationFromTiKV(t)
 	source.writeValues(map[string]string{"removed": "value"})
 	requireCopy(t, m, false)
 	startFollow(t, m)
 	source.writeValues(map[string]string{"removed": ""})
 	requireEqualSyncPoints(t, m, source, target)
 
-	transaction, err := client.Begin()
+	transaction, err := source.client.Begin()
 	require.NoError(t, err)
 	transaction.SetEnable1PC(true)
 	// With a zero as its last byte, TiKV's change-data service can decode a record as a raw value.

@@ -7,7 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 
 	"github.com/parvane/kvbridge/internal/ops/admin"
 )
@@ -49,34 +52,59 @@ func (w *writer) updateState(ctx context.Context, change func(*state)) error {
 	})
 }
 
-// writeRows commits rows to the target in one transaction.
+func (w *writer) verifyOwnership(ctx context.Context) error {
+	current, err := w.target.readState(ctx)
+	if err != nil {
+		return err
+	}
+	return w.checkOwnership(&current)
+}
+
+// newCommitFence returns an interceptor for one two-phase transaction, which verifies
+// the ownership after each commit timestamp is chosen and before it is sent.
 //
-// The transaction starts before the ownership check. If a successor takes over
-// after the check, its writes commit above this start timestamp, so a delayed
-// commit from this process conflicts with them and cannot overwrite them.
+// A replaced writer can therefore commit only keys that it locked before the takeover,
+// and only at a timestamp from before it. Every later snapshot of the target
+// either has such a commit or prevents it, whichever keys the successor writes.
+func (w *writer) newCommitFence(ctx context.Context) interceptor.RPCInterceptor {
+	var verifiedTS atomic.Uint64
+	return interceptor.NewRPCInterceptor("commit fence", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+		return func(address string, request *tikvrpc.Request) (*tikvrpc.Response, error) {
+			if request.Type == tikvrpc.CmdCommit && request.Commit().CommitVersion != verifiedTS.Load() {
+				if err := w.verifyOwnership(ctx); err != nil {
+					// client-go would retry a transport error. After a key error it rolls back.
+					return &tikvrpc.Response{Resp: &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{Abort: err.Error()}}}, nil
+				}
+				verifiedTS.Store(request.Commit().CommitVersion)
+			}
+			return next(address, request)
+		}
+	})
+}
+
+// writeRows commits rows to the target in one transaction.
 func (w *writer) writeRows(ctx context.Context, rows []row) error {
 	return w.target.retry(ctx, "write rows", func() error {
 		transaction, err := w.target.store.Begin()
 		if err != nil {
 			return err
 		}
-		current, err := w.target.readState(ctx)
-		if err == nil {
-			err = w.checkOwnership(&current)
-		}
+		err = w.verifyOwnership(ctx)
 		byteCount := 0
 		for index := 0; index < len(rows) && err == nil; index++ {
 			written := &rows[index]
 			if byteCount += written.getSize(); written.isDeleted {
 				err = transaction.Delete(written.key)
-			} else if err = transaction.Set(written.key, written.value); err != nil {
+			} else if err = transaction.Set(written.key, encodeValue(written.value)); err != nil {
 				err = fmt.Errorf("key %s with a value of %d bytes: %w", admin.Key(written.key).Describe(), len(written.value), err)
 			}
 		}
 		if err != nil {
 			return permanentError{err}
 		}
-		transaction.SetEnable1PC(true)
+		transaction.SetEnable1PC(false)
+		transaction.SetEnableAsyncCommit(false)
+		transaction.SetRPCInterceptor(interceptor.ChainRPCInterceptors(w.newCommitFence(ctx), interceptor.NewRPCInterceptor("empty values", translateEmptyValues)))
 		if err := transaction.Commit(ctx); tikverr.IsErrWriteConflict(err) {
 			return errors.New("write conflict") // client-go's message has the row key, and retry logs it.
 		} else if err != nil {
@@ -109,12 +137,27 @@ func (w *writer) storeSyncPoint(ctx context.Context, sourceTS uint64, change fun
 	return nil
 }
 
-// startRenewal renews the service safe points. They stay one period behind the
-// sync point, so that compare can set its own at any sync point that it reads.
-func (w *writer) startRenewal(ctx context.Context) (stop func()) {
+// renewSafePoints is retainVersions for a process that may no longer be the writer.
+func (w *writer) renewSafePoints(ctx context.Context, point SyncPoint) error {
+	if err := w.verifyOwnership(ctx); err != nil {
+		return err
+	}
+	defer w.removeSafePointsIfReleased(ctx)
+	return w.retainVersions(ctx, point)
+}
+
+func isOwnershipLost(err error) bool {
+	return errors.Is(err, ErrSuperseded) || errors.Is(err, ErrCutOver)
+}
+
+// startRenewal renews the service safe points, and calls cancel if this process is no longer the writer.
+// They stay one period behind the sync point, so that compare can set its own at any sync point that it reads.
+func (w *writer) startRenewal(ctx context.Context, cancel context.CancelCauseFunc) (stop func()) {
 	point := *w.syncPoint.Load()
 	return startPeriodicTask(ctx, min(maxRenewalInterval, w.config.Retention/4), func(ctx context.Context) {
-		if err := w.retainVersions(ctx, point); err != nil {
+		if err := w.renewSafePoints(ctx, point); isOwnershipLost(err) {
+			cancel(err)
+		} else if err != nil {
 			// storeSyncPoint fails if this has lost anything.
 			w.source.logFailure(ctx, "renew the service safe points", err)
 		}
