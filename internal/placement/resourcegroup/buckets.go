@@ -30,6 +30,8 @@ type bucket struct {
 	// tokens is negative while tokens of the coming period are on loan.
 	tokens   float64
 	fillTime time.Time
+	// fillRate is the group's rate at fillTime.
+	fillRate uint64
 	// requestTimes holds each recently throttled client's last request.
 	requestTimes map[uint64]time.Time
 	consumption  rmpb.Consumption
@@ -59,6 +61,7 @@ func (b *Buckets) getBucket(group *rmpb.ResourceGroup, now time.Time) *bucket {
 
 // Grant answers request. While the bucket has enough tokens the client gets
 // them at once; otherwise it gets its share of one period, to be spent evenly.
+// If the period is on loan, it gets its share of the time since its last request.
 func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Time) *rmpb.GrantedRUTokenBucket {
 	limits := group.GetRUSettings().GetRU().GetSettings()
 	granted := &rmpb.GrantedRUTokenBucket{
@@ -81,8 +84,10 @@ func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Tim
 	tokens := request.Tokens
 	if tokens > state.tokens {
 		periodTokens := float64(limits.GetFillRate()) * request.Period.Seconds()
-		share := max(state.tokens, 0) + periodTokens/float64(state.countClients(request, now))
-		tokens = max(min(tokens, share, state.tokens+periodTokens), 0)
+		elapsed := min(max(now.Sub(state.requestTimes[request.ClientID]), 0), request.Period)
+		share := periodTokens / float64(state.countClients(request, now))
+		available := min(max(state.tokens, 0)+share, state.tokens+periodTokens)
+		tokens = min(tokens, max(available, share*elapsed.Seconds()/request.Period.Seconds()))
 		granted.TrickleTimeMs = request.Period.Milliseconds()
 	}
 	state.tokens -= tokens
@@ -91,6 +96,10 @@ func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Tim
 }
 
 func (s *bucket) refillTokens(limits *rmpb.TokenLimitSettings, now time.Time) {
+	if limits.GetFillRate() != s.fillRate {
+		// A loan at the previous rate could take hours to repay at this one.
+		s.tokens, s.fillRate = max(s.tokens, 0), limits.GetFillRate()
+	}
 	if now.After(s.fillTime) {
 		s.tokens += float64(limits.GetFillRate()) * now.Sub(s.fillTime).Seconds()
 		s.fillTime = now
