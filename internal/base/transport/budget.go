@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -40,10 +41,10 @@ var errReceiveBudget = errors.New("concurrent messages of one connection exceed 
 // window to its length, so the bound has to sit below gRPC. Transport
 // credentials are its hook for wrapping a connection.
 //
-// A message that spans frames reserves its length until its last byte arrives.
-// Without room, its connection is not read until there is. A connection that
-// already holds a reservation is closed instead, because the rest of that
-// message is behind the one that would wait.
+// A message that spans frames reserves its length until its last byte arrives
+// or its stream ends. Without room, its connection is not read until there is. A
+// connection that already holds a reservation is closed instead, because the rest
+// of that message is behind the one that would wait.
 type receiveBudget struct {
 	grpccredentials.TransportCredentials
 	capacityBytes int64
@@ -98,6 +99,7 @@ type Connection struct {
 	net.Conn
 	budget  *receiveBudget
 	scanner *frameScanner
+	resets  resetScanner
 	ctx     context.Context
 	cancel  context.CancelFunc
 
@@ -108,6 +110,8 @@ type Connection struct {
 
 	mutex        sync.Mutex
 	reservations map[uint32]*reservation
+	// resetStreams holds streams that the server has ended, whose frames may still arrive.
+	resetStreams recentStreams
 }
 
 // GetState returns the server's own state of the connection. The first call creates it.
@@ -133,6 +137,7 @@ func (c *Connection) Evict(limit string) {
 
 // Write implements net.Conn.
 func (c *Connection) Write(buffer []byte) (int, error) {
+	c.resets.scan(buffer, c.onStreamReset)
 	count, err := c.Conn.Write(buffer)
 	c.sentBytes.Add(int64(count))
 	return count, err
@@ -145,7 +150,26 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if scanErr := c.scanner.scan(buffer[:count]); scanErr != nil {
 		return 0, errors.Join(scanErr, c.Close())
 	}
+	if len(c.scanner.messages) > MaxConcurrentStreams {
+		c.dropAbandonedMessages()
+	}
 	return count, err
+}
+
+// dropAbandonedMessages removes the scanner's state of the streams that the server has ended.
+func (c *Connection) dropAbandonedMessages() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.scanner.messages, func(streamID uint32, message partialMessage) bool {
+		return c.resetStreams.contains(streamID) || message.isReported && c.reservations[streamID] == nil
+	})
+}
+
+func (c *Connection) onStreamReset(streamID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.resetStreams.add(streamID)
+	c.release(streamID)
 }
 
 // Close implements net.Conn.
@@ -179,7 +203,7 @@ func (c *Connection) onMessageStart(streamID uint32, length int64) error {
 		}
 	})
 	c.reservations[streamID] = held
-	if c.ctx.Err() != nil {
+	if c.ctx.Err() != nil || c.resetStreams.contains(streamID) {
 		c.release(streamID)
 	}
 	return nil

@@ -82,7 +82,8 @@ func FuzzScanFrames(f *testing.F) {
 // budgetClient sends frames to a connection that is read until it fails.
 type budgetClient struct {
 	*http2.Framer
-	readError chan error
+	readError  chan error
+	connection *Connection
 }
 
 func connectToBudget(t *testing.T, budget *receiveBudget) budgetClient {
@@ -90,7 +91,7 @@ func connectToBudget(t *testing.T, budget *receiveBudget) budgetClient {
 	connection, _, err := budget.ServerHandshake(serverSide)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	client := budgetClient{http2.NewFramer(clientSide, nil), make(chan error, 1)}
+	client := budgetClient{http2.NewFramer(clientSide, clientSide), make(chan error, 1), connection.(*Connection)}
 	go func() {
 		_, err := io.Copy(io.Discard, connection)
 		client.readError <- err
@@ -158,5 +159,45 @@ func TestStreamLimitLeavesRoomForAnotherConnection(t *testing.T) {
 		cancel()
 		synctest.Wait()
 		require.Equal(t, codes.OK, admit(t.Context(), greedy))
+	})
+}
+
+func TestMessageOfAResetStreamHoldsNoReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, prefix := newReceiveBudget(100), encodeMessage(40)[:10]
+		client := connectToBudget(t, budget)
+		resetStream := func(streamID uint32) {
+			go func() { _, _ = client.ReadFrame() }()
+			require.NoError(t, http2.NewFramer(client.connection, nil).WriteRSTStream(streamID, http2.ErrCodeNo))
+			synctest.Wait()
+		}
+		for index := range uint32(MaxConcurrentStreams) {
+			require.NoError(t, client.WriteData(4*index+1, false, prefix))
+			synctest.Wait()
+			resetStream(4*index + 1)
+			// This frame was in flight when the server refused its stream.
+			resetStream(4*index + 3)
+			require.NoError(t, client.WriteData(4*index+3, false, prefix))
+		}
+		time.Sleep(2 * messageTimeout)
+		synctest.Wait()
+		require.Empty(t, client.readError)
+		require.True(t, budget.large.bytes.TryAcquire(100))
+		require.LessOrEqual(t, len(client.connection.scanner.messages), MaxConcurrentStreams)
+	})
+}
+
+func FuzzScanResets(f *testing.F) {
+	scanResets := func(frames []byte, chunkLength int) (streamIDs []uint32) {
+		var scanner resetScanner
+		for chunk := range slices.Chunk(frames, chunkLength) {
+			scanner.scan(chunk, func(streamID uint32) { streamIDs = append(streamIDs, streamID) })
+		}
+		return streamIDs
+	}
+	require.Equal(f, []uint32{3}, scanResets(encodeSampleFrames(f), 1))
+	f.Add(encodeSampleFrames(f), uint8(3))
+	f.Fuzz(func(t *testing.T, frames []byte, chunkLength uint8) {
+		require.Equal(t, scanResets(frames, 1<<30), scanResets(frames, int(chunkLength)+1))
 	})
 }

@@ -12,6 +12,15 @@ const (
 	messagePrefixBytes = 5
 )
 
+type frameHeader [frameHeaderBytes]byte
+
+func (h *frameHeader) decode() http2.FrameHeader {
+	return http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(h[:]) >> 8, Type: http2.FrameType(h[3]), Flags: http2.Flags(h[4]),
+		StreamID: binary.BigEndian.Uint32(h[5:]) &^ (1 << 31),
+	}
+}
+
 // messageObserver learns of each gRPC message that spans several DATA frames.
 type messageObserver interface {
 	// onMessageStart may block. Its error ends the scan.
@@ -34,7 +43,7 @@ type frameScanner struct {
 	// skippedBytes are the next bytes that hold no message: the preface, padding
 	// or another frame's payload. They follow dataBytes bytes of messages.
 	skippedBytes, dataBytes int
-	header                  [frameHeaderBytes]byte
+	header                  frameHeader
 	headerLength            int
 	isPadLengthNext         bool
 
@@ -79,9 +88,9 @@ func (s *frameScanner) scan(data []byte) error {
 }
 
 func (s *frameScanner) startFrame() {
-	length := int(binary.BigEndian.Uint32(s.header[:]) >> 8)
-	frameType, flags := http2.FrameType(s.header[3]), http2.Flags(s.header[4])
-	s.headerLength, s.streamID = 0, binary.BigEndian.Uint32(s.header[5:])&^(1<<31)
+	header := s.header.decode()
+	length, frameType, flags := int(header.Length), header.Type, header.Flags
+	s.headerLength, s.streamID = 0, header.StreamID
 	s.message = s.messages[s.streamID]
 	delete(s.messages, s.streamID)
 	s.isLastFrame = frameType == http2.FrameRSTStream || frameType == http2.FrameData && flags.Has(http2.FlagDataEndStream)
