@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,4 +87,40 @@ func TestPlacementRulesSurviveFailover(t *testing.T) {
 	require.Equal(t, &pdhttp.GroupBundle{ID: bundle.ID}, emptied)
 	_, err = h.http.GetPlacementRuleGroupByID(h.ctx, bundle.ID)
 	require.ErrorContains(t, err, "404")
+}
+
+func TestLargeRuleBatchAndDeletionsAreApplied(t *testing.T) {
+	const ruleCount = 5000
+	h := startHarness(t, placementtest.Options{})
+	h.startAdapters()
+	listGroupIDs := func() (ids []string) {
+		bundles, err := h.http.GetAllPlacementRuleBundles(h.ctx)
+		require.NoError(t, err)
+		for _, bundle := range bundles {
+			ids = append(ids, bundle.ID)
+		}
+		return ids
+	}
+	require.ErrorContains(t, h.http.DeletePlacementRule(h.ctx, "pd", "default"), "no rule left")
+
+	var operations []*pdhttp.RuleOp
+	for index := range ruleCount {
+		rule := &pdhttp.Rule{GroupID: "tables", ID: fmt.Sprint(index), Role: pdhttp.Voter, Count: 3}
+		operations = append(operations, &pdhttp.RuleOp{Action: pdhttp.RuleOpAdd, Rule: rule})
+	}
+	require.NoError(t, h.http.SetPlacementRuleInBatch(h.ctx, operations))
+	rules, err := h.http.GetPlacementRulesByGroup(h.ctx, "tables")
+	require.NoError(t, err)
+	require.Len(t, rules, ruleCount)
+
+	require.NoError(t, h.http.SetPlacementRule(h.ctx, &pdhttp.Rule{GroupID: "other", ID: "all", Role: pdhttp.Voter, Count: 3}))
+	require.NoError(t, h.http.DeletePlacementRule(h.ctx, "pd", "default"))
+	require.Equal(t, []string{"other", "tables"}, listGroupIDs())
+
+	request, err := http.NewRequestWithContext(h.ctx, http.MethodDelete, "http://"+h.Addresses()[0]+"/pd/api/v1/config/placement-rule/%5Et?regexp", nil)
+	require.NoError(t, err)
+	response, err := h.security.NewHTTPClient(testTimeout).Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, []string{"other"}, listGroupIDs())
 }

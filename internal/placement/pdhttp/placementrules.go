@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"regexp"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -88,8 +89,16 @@ func setBundle(_ context.Context, request call, tx rules.Transaction, bundle rul
 	return "Update group and rules successfully.", tx.SetBundles([]rules.Bundle{bundle}, true)
 }
 
-func deleteBundle(_ context.Context, request call, tx rules.Transaction, _ noBody) (any, error) {
-	return "Delete group and rules successfully.", tx.SetBundles([]rules.Bundle{{ID: request.PathValue("group")}}, true)
+func deleteBundle(ctx context.Context, request call, tx rules.Transaction, _ noBody) (any, error) {
+	const message = "Delete group and rules successfully."
+	if !request.URL.Query().Has("regexp") {
+		return message, tx.SetBundles([]rules.Bundle{{ID: request.PathValue("group")}}, true)
+	}
+	pattern, err := regexp.Compile(request.PathValue("group"))
+	if err != nil {
+		return nil, err
+	}
+	return message, tx.DeleteBundles(ctx, pattern)
 }
 
 func listRules(ctx context.Context, _ call, tx rules.Transaction, _ noBody) (any, error) {

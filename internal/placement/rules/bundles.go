@@ -3,6 +3,8 @@ package rules
 import (
 	"cmp"
 	"context"
+	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -38,16 +40,55 @@ func newUnsetBundle(id string) Bundle {
 	return Bundle{ID: id}
 }
 
-// Transaction reads and changes placement rules atomically.
+// changedBundle is a Bundle that its transaction has yet to write.
+type changedBundle struct {
+	index     int
+	override  bool
+	rulesByID map[string]Rule
+}
+
+func newChangedBundle(bundle Bundle) *changedBundle {
+	changed := &changedBundle{index: bundle.Index, override: bundle.Override, rulesByID: map[string]Rule{}}
+	for _, rule := range bundle.Rules {
+		changed.rulesByID[rule.ID] = rule
+	}
+	return changed
+}
+
+// Transaction reads and changes placement rules atomically. It writes each changed
+// bundle once, at its end, so GetBundle and ListBundles do not show its changes.
 type Transaction struct {
-	tx     *kv.Transaction
-	stores []*metapb.Store
+	tx      *kv.Transaction
+	stores  []*metapb.Store
+	changes map[string]*changedBundle
 }
 
 // Transact runs an idempotent function on the placement rules. New rules must
-// match one of stores.
+// match one of stores, and one rule must remain.
 func Transact(ctx context.Context, db kv.DB, stores []*metapb.Store, run func(Transaction) error) error {
-	return record.Transact(ctx, db, func(tx *kv.Transaction) error { return run(Transaction{tx: tx, stores: stores}) })
+	return record.Transact(ctx, db, func(tx *kv.Transaction) error {
+		transaction := Transaction{tx: tx, stores: stores, changes: map[string]*changedBundle{}}
+		if err := run(transaction); err != nil || len(transaction.changes) == 0 {
+			return err
+		}
+		for id, changed := range transaction.changes {
+			if err := transaction.storeBundle(id, changed); err != nil {
+				return err
+			}
+		}
+		return transaction.checkRuleRemains(ctx)
+	})
+}
+
+func (t Transaction) checkRuleRemains(ctx context.Context) error {
+	if bundle, err := t.GetBundle(ctx, defaultGroupID); err != nil || len(bundle.Rules) > 0 {
+		return err
+	}
+	bundles, err := t.ListBundles(ctx)
+	if err == nil && !slices.ContainsFunc(bundles, func(bundle Bundle) bool { return len(bundle.Rules) > 0 }) {
+		return newInvalidError("no rule left")
+	}
+	return err
 }
 
 // GetBundle returns a group, which is empty if it was never set.
@@ -66,13 +107,15 @@ func (t Transaction) ListBundles(ctx context.Context) ([]Bundle, error) {
 		bundles = append(bundles, newUnsetBundle(defaultGroupID))
 	}
 	slices.SortFunc(bundles, func(a, b Bundle) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.ID, b.ID)) })
-	return bundles, err
+	return slices.DeleteFunc(bundles, Bundle.IsEmpty), err
 }
 
 // SetBundles replaces the given groups and, unless isPartial, removes all others.
 func (t Transaction) SetBundles(bundles []Bundle, isPartial bool) error {
 	if !isPartial {
 		bundleTable.DeleteAll(t.tx)
+		clear(t.changes)
+		t.changes[defaultGroupID] = newChangedBundle(Bundle{})
 	}
 	for _, bundle := range bundles {
 		for index := range bundle.Rules {
@@ -84,37 +127,51 @@ func (t Transaction) SetBundles(bundles []Bundle, isPartial bool) error {
 				return err
 			}
 		}
-		if err := t.storeBundle(bundle); err != nil {
-			return err
-		}
+		t.changes[bundle.ID] = newChangedBundle(bundle)
 	}
 	return nil
 }
 
-func (t Transaction) storeBundle(bundle Bundle) error {
-	if err := validateID("group_id", bundle.ID); err != nil {
+// DeleteBundles removes the groups whose ID matches pattern.
+func (t Transaction) DeleteBundles(ctx context.Context, pattern *regexp.Regexp) error {
+	bundles, err := t.ListBundles(ctx)
+	for _, bundle := range bundles {
+		if pattern.MatchString(bundle.ID) {
+			t.changes[bundle.ID] = newChangedBundle(Bundle{})
+		}
+	}
+	return err
+}
+
+func (t Transaction) storeBundle(id string, changed *changedBundle) error {
+	if err := validateID("group_id", id); err != nil {
 		return err
 	}
-	if bundle.IsEmpty() {
-		bundleTable.Delete(t.tx, bundle.ID)
+	bundle := Bundle{ID: id, Index: changed.index, Override: changed.override, Rules: slices.Collect(maps.Values(changed.rulesByID))}
+	// Without a record, the default group has the default rule.
+	if bundle.IsEmpty() && id != defaultGroupID {
+		bundleTable.Delete(t.tx, id)
 		return nil
 	}
 	slices.SortFunc(bundle.Rules, func(a, b Rule) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.ID, b.ID)) })
-	return bundleTable.Set(t.tx, bundle.ID, bundle)
+	return bundleTable.Set(t.tx, id, bundle)
 }
 
-func (t Transaction) modifyBundle(ctx context.Context, id string, modify func(*Bundle)) error {
-	bundle, err := t.GetBundle(ctx, id)
-	if err != nil {
-		return err
+func (t Transaction) modifyBundle(ctx context.Context, id string, modify func(*changedBundle)) error {
+	if t.changes[id] == nil {
+		bundle, err := t.GetBundle(ctx, id)
+		if err != nil {
+			return err
+		}
+		t.changes[id] = newChangedBundle(bundle)
 	}
-	modify(&bundle)
-	return t.storeBundle(bundle)
+	modify(t.changes[id])
+	return ctx.Err()
 }
 
 // SetGroup changes a group's settings and keeps its rules.
 func (t Transaction) SetGroup(ctx context.Context, id string, index int, override bool) error {
-	return t.modifyBundle(ctx, id, func(bundle *Bundle) { bundle.Index, bundle.Override = index, override })
+	return t.modifyBundle(ctx, id, func(bundle *changedBundle) { bundle.index, bundle.override = index, override })
 }
 
 // SetRule adds or replaces a rule.
@@ -122,16 +179,15 @@ func (t Transaction) SetRule(ctx context.Context, rule Rule) error {
 	if err := rule.validate(t.stores); err != nil {
 		return err
 	}
-	return t.modifyBundle(ctx, rule.GroupID, func(bundle *Bundle) {
-		bundle.Rules = append(slices.DeleteFunc(bundle.Rules, func(old Rule) bool { return old.ID == rule.ID }), rule)
-	})
+	return t.modifyBundle(ctx, rule.GroupID, func(bundle *changedBundle) { bundle.rulesByID[rule.ID] = rule })
 }
 
 // DeleteRules removes a group's rule id or, if isPrefix, all whose ID starts with id.
 func (t Transaction) DeleteRules(ctx context.Context, groupID, id string, isPrefix bool) error {
-	return t.modifyBundle(ctx, groupID, func(bundle *Bundle) {
-		bundle.Rules = slices.DeleteFunc(bundle.Rules, func(rule Rule) bool {
-			return rule.ID == id || isPrefix && strings.HasPrefix(rule.ID, id)
-		})
+	return t.modifyBundle(ctx, groupID, func(bundle *changedBundle) {
+		delete(bundle.rulesByID, id)
+		if isPrefix {
+			maps.DeleteFunc(bundle.rulesByID, func(ruleID string, _ Rule) bool { return strings.HasPrefix(ruleID, id) })
+		}
 	})
 }

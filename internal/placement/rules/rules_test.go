@@ -34,13 +34,13 @@ func FuzzSetRules(f *testing.F) {
 		require.Equal(t, patchErr == nil && len(body.Sets) > 0, len(stored) > 0)
 
 		err = Transact(ctx, db, []*metapb.Store{{}}, func(tx Transaction) error {
-			if err := tx.SetBundles(body.Bundles, false); err != nil {
-				return err
-			}
+			return tx.SetBundles(body.Bundles, false)
+		})
+		require.True(t, err == nil || errors.Is(err, ErrInvalid), err)
+		require.NoError(t, Transact(ctx, db, nil, func(tx Transaction) error {
 			bundles, err := tx.ListBundles(ctx)
 			require.NotEmpty(t, bundles)
 			return err
-		})
-		require.True(t, err == nil || errors.Is(err, ErrInvalid), err)
+		}))
 	})
 }
