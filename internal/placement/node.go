@@ -72,6 +72,7 @@ type Node struct {
 	// witness is nil in a cluster of fewer than three members.
 	witness   *witness.Witness
 	ports     *ports
+	peerPort  *peerPort
 	stopTasks context.CancelFunc
 	// done is closed when the election and etcd's supervisor have returned err.
 	done      chan struct{}
@@ -83,13 +84,17 @@ type Node struct {
 // store until ctx ends, but not for other members; see WaitUntilReady.
 func Start(ctx context.Context, config Config) (*Node, error) {
 	config.setDefaults()
-	member, err := newCoordinator(ctx, config)
+	peer := servePeerPort(config)
+	member, err := newCoordinator(ctx, config, peer)
 	if err != nil {
-		return nil, errors.Join(err, config.Listener.Close(), config.PeerListener.Close())
+		peer.close()
+		return nil, errors.Join(err, config.Listener.Close())
 	}
+	peer.etcd.Store(member.Etcd)
 	lockWitness, err := startWitness(ctx, config, member.ClusterID)
 	if err != nil {
-		return nil, errors.Join(err, member.Etcd.Abort(), config.Listener.Close(), config.PeerListener.Close())
+		peer.close()
+		return nil, errors.Join(err, member.Etcd.Abort(), config.Listener.Close())
 	}
 	taskCtx, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	node := &Node{
@@ -98,6 +103,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		coordinator: member,
 		witness:     lockWitness,
 		ports:       servePorts(config, member, lockWitness),
+		peerPort:    peer,
 		stopTasks:   stopTasks,
 		done:        make(chan struct{}),
 	}
@@ -153,7 +159,7 @@ func (c *Config) validate() error {
 	return nil
 }
 
-func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinator, error) {
+func newCoordinator(ctx context.Context, config Config, peer *peerPort) (*coordinator.Coordinator, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -170,7 +176,7 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 			return security.DialGRPC(address, clusterid.NewDialOption(identity.ClusterID))
 		}
 	}
-	peerAddress, err := choosePeerAddress(ctx, config)
+	peerAddress, addresses, err := choosePeerAddress(ctx, config, peer)
 	if err != nil {
 		return nil, err
 	}
@@ -193,6 +199,9 @@ func newCoordinator(ctx context.Context, config Config) (*coordinator.Coordinato
 	})
 	if err != nil {
 		return nil, err
+	}
+	if err := saveMemberAddresses(ctx, config, addresses); err != nil {
+		return nil, errors.Join(err, etcd.Abort())
 	}
 	return coordinator.New(coordinator.Config{
 		Identity:   identity,
@@ -248,11 +257,7 @@ func (n *Node) Done() <-chan struct{} {
 // Close hands leadership over and stops the node.
 func (n *Node) Close() error {
 	n.handOverLeadership()
-	return n.shutDown(func() error {
-		ctx, cancel := context.WithTimeout(context.Background(), shutdownStepTimeout)
-		defer cancel()
-		return n.coordinator.Etcd.Close(ctx)
-	})
+	return n.shutDown(func() error { return n.coordinator.Etcd.Close(shutdownStepTimeout) })
 }
 
 // handOverLeadership leaves the port open a little longer: a client that is told
@@ -283,7 +288,7 @@ func (n *Node) shutDown(stopEtcd func() error) (err error) {
 			err = n.witness.Close()
 		}
 		err = errors.Join(n.err, err, stopEtcd())
-		n.ports.closePeerPort()
+		n.peerPort.close()
 		n.coordinator.WaitForTasks()
 	})
 	return err

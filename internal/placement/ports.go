@@ -30,28 +30,24 @@ const (
 	maxMessageBytes = etcdmember.MaxRequestBytes + 512<<10
 )
 
-// ports serves the client port, split by protocol, and the peer port.
+// ports serves the client port, split by protocol.
 type ports struct {
-	listener     net.Listener
-	peerListener net.Listener
-	splitter     cmux.CMux
-	grpcServer   *grpc.Server
-	forwarder    *pdgrpc.Forwarder
-	httpServer   *http.Server
-	peerServer   *http.Server
+	listener   net.Listener
+	splitter   cmux.CMux
+	grpcServer *grpc.Server
+	forwarder  *pdgrpc.Forwarder
+	httpServer *http.Server
 }
 
 func servePorts(config Config, member *coordinator.Coordinator, lockWitness *witness.Witness) *ports {
 	forwarder := pdgrpc.NewForwarder(member, config.Security)
 	served := &ports{
-		forwarder:    forwarder,
-		listener:     config.Listener,
-		peerListener: config.PeerListener,
-		splitter:     cmux.New(config.Listener),
+		forwarder: forwarder,
+		listener:  config.Listener,
+		splitter:  cmux.New(config.Listener),
 		grpcServer: grpc.NewServer(append(slices.Concat(transport.GRPCServerOptions(), forwarder.GetServerOptions()),
 			grpc.MaxRecvMsgSize(maxMessageBytes), grpc.UnknownServiceHandler(member.Etcd.ForwardStream))...),
 		httpServer: newHTTPServer(pdhttp.NewHandler(member, config.Security), config.Logger),
-		peerServer: newHTTPServer(member.Etcd, config.Logger),
 	}
 	pdgrpc.Register(served.grpcServer, member)
 	if lockWitness != nil {
@@ -64,7 +60,6 @@ func servePorts(config Config, member *coordinator.Coordinator, lockWitness *wit
 	go func() { _ = served.grpcServer.Serve(grpcListener) }()
 	go func() { _ = served.httpServer.Serve(httpListener) }()
 	go func() { _ = served.splitter.Serve() }()
-	go func() { _ = served.peerServer.Serve(config.PeerListener) }()
 	return served
 }
 
@@ -84,9 +79,4 @@ func (p *ports) closeClientPort() {
 	_ = p.httpServer.Close()
 	p.grpcServer.Stop()
 	p.forwarder.Close()
-}
-
-func (p *ports) closePeerPort() {
-	_ = p.peerServer.Close()
-	_ = p.peerListener.Close()
 }

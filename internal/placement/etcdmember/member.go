@@ -172,10 +172,11 @@ func (m *Member) Run(ctx context.Context) error {
 }
 
 // Close stops etcd and publishes its final position, so that the others can
-// restart without this member. Run must have returned.
-func (m *Member) Close(ctx context.Context) error {
+// restart without this member. storeTimeout bounds only the write to the store.
+// Run must have returned.
+func (m *Member) Close(storeTimeout time.Duration) error {
 	m.stopServer(true)
-	if err := m.publishFinalPosition(ctx); err != nil {
+	if err := m.publishFinalPosition(storeTimeout); err != nil {
 		m.config.Logger.Warn("cannot publish etcd's log position; the member counts as crashed", "error", err)
 	}
 	// A sole member cannot replace its file, so a change to an unused page must not stop it.
@@ -187,13 +188,15 @@ func (m *Member) Close(ctx context.Context) error {
 	return m.release()
 }
 
-func (m *Member) publishFinalPosition(ctx context.Context) (err error) {
+func (m *Member) publishFinalPosition(storeTimeout time.Duration) (err error) {
 	var position logPosition
 	if m.disk.corruption == nil {
 		if position, err = m.disk.readPosition(); err != nil {
 			return err
 		}
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
+	defer cancel()
 	return m.markStopped(ctx, position)
 }
 

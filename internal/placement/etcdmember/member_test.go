@@ -132,7 +132,7 @@ func (c *testCluster) kill(indexes ...int) {
 
 func (c *testCluster) stop(indexes ...int) {
 	for _, index := range indexes {
-		c.shutDown(index, func(member *Member) error { return member.Close(context.Background()) })
+		c.shutDown(index, func(member *Member) error { return member.Close(testTimeout) })
 	}
 }
 
