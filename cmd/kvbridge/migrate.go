@@ -133,6 +133,6 @@ func newCutOverCommand() *cobra.Command {
 			return err
 		})
 	command.Flags().BoolVar(&options.ReusesCompare, "reuse-compare", false,
-		"accept an earlier passed compare of all keys instead of comparing during the write pause; other clients' later writes to the target go unnoticed")
+		"accept an earlier passed compare of all keys instead of comparing during the write pause; some later changes on TiKV go unnoticed")
 	return command
 }

@@ -21,6 +21,8 @@ type changeInterval struct {
 // changeSet holds the keys whose changes are not yet applied.
 type changeSet struct {
 	maxBytes int
+	// ignored holds the commits that addChange drops.
+	ignored *ownCommits
 
 	mutex        sync.Mutex
 	intervals    map[string]changeInterval
@@ -36,6 +38,9 @@ func newChangeSet(maxBytes int) *changeSet {
 
 // addChange waits while the set is full.
 func (s *changeSet) addChange(ctx context.Context, key []byte, added changeInterval) error {
+	if s.ignored.containsKey(key, added.lastTS) {
+		return nil
+	}
 	for !s.tryAddChange(key, added) {
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return err
@@ -100,7 +105,7 @@ func (s *changeSet) addDeletedSpan(span mvcc.Span) {
 	}
 }
 
-func (s *changeSet) takeDeletedSpans() (spans spanSet) {
+func (s *changeSet) takeDeletedSpans() (spans []mvcc.Span) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	spans, s.deletedSpans = s.deletedSpans, nil

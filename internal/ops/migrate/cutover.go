@@ -34,8 +34,8 @@ var (
 type CutOverOptions struct {
 	// ReusesCompare accepts the stored results of Compare in place of a comparison
 	// during the write pause, which then takes seconds at any data size. It is off
-	// because it cannot detect another client's later write to the target, nor every write that
-	// TiKV hides from its change feed. See journal/migration-range-deletion.md.
+	// because it cannot detect every write that TiKV hides from its change feed.
+	// See journal/migration-range-deletion.md.
 	ReusesCompare bool
 }
 
@@ -60,7 +60,7 @@ func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (SyncPo
 	}
 	final, err := m.waitForSyncPoint(ctx, quietTS)
 	if final.IsCutOver {
-		m.source.lockGrace.cutOverTS.Store(quietTS)
+		m.source.lockGrace.minStartTS.Store(quietTS)
 		return final.SyncPoint, m.recordVerification(ctx, final, m.verifyCompletedCutOver(ctx, final, options))
 	} else if err != nil {
 		return SyncPoint{}, err
@@ -87,6 +87,11 @@ func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint
 	if err != nil {
 		return state{}, err
 	}
+	if options.ReusesCompare {
+		if err := m.waitForTargetCheck(ctx, quiet); err != nil {
+			return state{}, err
+		}
+	}
 	// LastChangeTS must cover the time that the preparation took.
 	now, err := m.source.getTimestamp(ctx)
 	if err != nil {
@@ -107,6 +112,21 @@ func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint
 		return nil
 	})
 	return final, err
+}
+
+// waitForTargetCheck returns once Follow, which has stored current, has checked all of the target's writes so far.
+func (m *Migration) waitForTargetCheck(ctx context.Context, current state) error {
+	now, err := m.target.getTimestamp(ctx)
+	for reportTime := time.Now().Add(progressInterval); err == nil && current.TargetCheckedTS < now; {
+		if current.TargetCheckedTS == 0 {
+			return fmt.Errorf("%w, beside a 'follow' of this release", ErrNotCompared)
+		} else if time.Since(reportTime) > progressInterval {
+			reportTime = time.Now()
+			m.printProgress("waiting for follow to check %.1f s of the target's writes", getElapsed(current.TargetCheckedTS, now).Seconds())
+		}
+		current, err = m.waitForSyncPoint(ctx, current.SyncPoint.SourceTS+1)
+	}
+	return err
 }
 
 // prepareCutOver compares the clusters at point unless options.ReusesCompare is set, and raises

@@ -2,11 +2,15 @@ package migrate
 
 import (
 	"context"
+	"errors"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func startFollowedCopy(t *testing.T) (m *Migration, source, target *testSide) {
@@ -129,7 +133,7 @@ func TestRangeDeletionCancelsAComparison(t *testing.T) {
 	// This deletion has no subscriber, and its adapter fails.
 	requireCopy(t, m, true)
 	requireComparison(t, m, CompareOptions{})
-	require.NoError(t, source.client.UnsafeDestroyRange(t.Context(), []byte(formatKey(210)), []byte(formatKey(211))))
+	source.destroyRow(210)
 	source.KillAdapter(source.FindOwner([]byte(formatKey(210))))
 	startFollow(t, m)
 	requireCutOverError(t, m, true, ErrNotCompared)
@@ -141,4 +145,68 @@ func TestRangeDeletionCancelsAComparison(t *testing.T) {
 	source.deleteRangeUnreported()
 	requireCutOverError(t, m, true, nil)
 	require.Equal(t, source.readAll(), target.readAll())
+}
+
+func TestWriteToTheTargetCancelsAComparison(t *testing.T) {
+	t.Parallel()
+	m, source, target := startFollowedCopy(t)
+	for _, writeTarget := range []func(){
+		func() { target.writeValues(map[string]string{formatKey(7): "foreign"}) },
+		target.deleteRangeUnreported,
+		func() {
+			// No follow runs during this write, and a copy moves the sync point past it.
+			stopFollow, wait := startFollow(t, m)
+			stopFollow()
+			require.ErrorIs(t, wait(), context.Canceled)
+			target.writeValues(map[string]string{formatKey(7): ""})
+			requireCopy(t, m, false)
+			startFollow(t, m)
+		},
+	} {
+		requireComparison(t, m, CompareOptions{})
+		writeTarget()
+		requireCutOverError(t, m, true, ErrNotCompared)
+		requireCopy(t, m, true)
+		startFollow(t, m)
+	}
+	requireComparison(t, m, CompareOptions{})
+	stopWrites := source.startWrites(4)
+	for range 2 {
+		requireEqualSyncPoints(t, m, source, target)
+		startFollow(t, m)
+	}
+	stopWrites()
+	requireCutOverError(t, m, true, nil)
+	require.Equal(t, source.readAll(), target.readAll())
+}
+
+func TestTargetCheckCoversMoreKeysThanItsMemoryHolds(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	m := openMigration(source, target, func(config *Config) { config.ChangedKeyBytes = 100 * changeOverheadBytes })
+	requireCopy(t, m, false)
+	source.loadRows(400, 8)
+	requireCopy(t, m, false)
+	startFollow(t, m)
+	requireComparison(t, m, CompareOptions{})
+	requireCutOverError(t, m, true, nil)
+}
+
+// Without its record, a range deletion is like a KvDeleteRange whose counters TiKV has not published yet.
+func TestReusedComparisonMissesAChangeThatTiKVDoesNotReport(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	source.loadRows(400, 8)
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	requireComparison(t, m, CompareOptions{})
+	source.deleteRangeUnreported()
+	require.NoError(t, topology.DeleteRangeChanges(t.Context(), source.DB, math.MaxUint64))
+	startFollow(t, m)
+	violation := errors.New("the cut-over passed although the target has 30 deleted rows")
+	if _, err := m.CutOver(t.Context(), CutOverOptions{ReusesCompare: true}); err != nil {
+		require.ErrorIs(t, err, ErrNotCompared)
+		violation = nil
+	}
+	knownbug.Expect(t, "--reuse-compare misses changes that TiKV does not report", violation)
 }

@@ -76,9 +76,9 @@ type feed struct {
 	lastRequestID uint64
 }
 
-// startFeed reports the commits after sinceTS.
-func startFeed(ctx context.Context, c *cluster, sinceTS uint64, maxBytes int) *feed {
-	f := &feed{cluster: c, changes: newChangeSet(maxBytes), unsubscribed: []feedRange{{resolvedTS: sinceTS}}, streams: map[uint64]*nodeStream{}}
+// startFeed adds the commits after sinceTS to changes.
+func startFeed(ctx context.Context, c *cluster, sinceTS uint64, changes *changeSet) *feed {
+	f := &feed{cluster: c, changes: changes, unsubscribed: []feedRange{{resolvedTS: sinceTS}}, streams: map[uint64]*nodeStream{}}
 	f.ctx, f.cancel = context.WithCancelCause(ctx)
 	f.repeatTask("subscribe to regions", subscribeInterval, f.subscribeRanges)
 	f.repeatTask("resolve expired locks", stallTimeout/3, f.resolveStalledRanges)

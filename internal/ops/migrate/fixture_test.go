@@ -203,3 +203,15 @@ func (c observedClient) SendRequest(ctx context.Context, address string, request
 func observeRequests(c *cluster, observe func(*tikvrpc.Request)) {
 	c.store.SetTiKVClient(observedClient{c.store.GetTiKVClient(), observe})
 }
+
+// destroyRow replaces client-go's UnsafeDestroyRange, whose goroutines race on one request.
+func (s *testSide) destroyRow(index int) {
+	stores, err := s.client.GetPDClient().GetAllStores(s.t.Context())
+	require.NoError(s.t, err)
+	for _, store := range stores {
+		request := &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte(formatKey(index)), EndKey: []byte(formatKey(index + 1))}
+		reply, err := s.client.GetTiKVClient().SendRequest(s.t.Context(), store.Address, tikvrpc.NewRequest(tikvrpc.CmdUnsafeDestroyRange, request), testTimeout)
+		require.NoError(s.t, err)
+		require.Empty(s.t, reply.Resp.(*kvrpcpb.UnsafeDestroyRangeResponse).Error)
+	}
+}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/ops/admin"
 )
 
 const (
@@ -29,7 +28,7 @@ var unreportedSpan = mvcc.Span{Start: []byte("r"), End: []byte("s")}
 // Follow applies the source's commits to the target. It returns nil after a
 // cut-over, and the error of ctx when that ends.
 func (m *Migration) Follow(ctx context.Context) error {
-	w, _, err := m.takeOver(ctx, modeFollow)
+	w, initial, err := m.takeOver(ctx, modeFollow)
 	if err != nil {
 		return err
 	}
@@ -44,6 +43,7 @@ func (m *Migration) Follow(ctx context.Context) error {
 	}
 	storeHeartbeat(ctx)
 	defer startPeriodicTask(ctx, heartbeatInterval, storeHeartbeat)()
+	defer w.watchTarget(ctx, initial)()
 	if err := w.applyChanges(ctx, false); !errors.Is(err, ErrCutOver) {
 		return err
 	}
@@ -57,7 +57,7 @@ func (w *writer) storeHeartbeat(ctx context.Context) error {
 	}
 	return w.updateState(ctx, func(current *state) {
 		current.HeartbeatTS = now
-		w.source.lockGrace.cutOverTS.Store(current.CutOverTS)
+		w.source.lockGrace.minStartTS.Store(current.CutOverTS)
 	})
 }
 
@@ -69,7 +69,7 @@ func (w *writer) clearHeartbeat(ctx context.Context) {
 
 // applyChanges advances the sync point: once if stopsAtSyncPoint is set, and otherwise until an error.
 func (w *writer) applyChanges(ctx context.Context, stopsAtSyncPoint bool) error {
-	feed := startFeed(ctx, w.source, w.syncPoint.Load().SourceTS, w.config.ChangedKeyBytes)
+	feed := startFeed(ctx, w.source, w.syncPoint.Load().SourceTS, newChangeSet(w.config.ChangedKeyBytes))
 	defer feed.stop()
 	defer startPeriodicTask(ctx, progressInterval, func(ctx context.Context) {
 		if now, err := w.source.getTimestamp(ctx); err == nil {
@@ -116,21 +116,16 @@ func (w *writer) runRounds(ctx context.Context, feed *feed, stopsAtSyncPoint boo
 // completeRound stores the sync point together with all else that the feed has reported up to it.
 // A range deletion is not applied: row by row, it could delay the sync point for hours.
 func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64, isLast bool) error {
-	var differingKey admin.Key
-	if spans := feed.changes.takeDeletedSpans(); len(spans) > 0 {
-		now, err := w.target.getTimestamp(ctx)
-		if err != nil {
-			return err
-		}
-		if differingKey, err = w.findDifference(ctx, spans, SyncPoint{SourceTS: appliedTS, TargetTS: now}); err != nil {
-			return err
-		} else if differingKey != nil {
-			w.printProgress("follow: a range was deleted on the source, and the target differs from key %s on; run 'kvbridge migrate copy --repair'", differingKey.Describe())
-		}
+	differingKey, targetCheckedTS, err := w.findUnappliedChange(ctx, feed, appliedTS)
+	if err != nil {
+		return err
+	} else if differingKey != nil {
+		w.printProgress("the clusters differ after a range deletion or another client's write to the target; run 'kvbridge migrate copy --repair'")
 	}
 	hasOldAdapter := feed.hasOldAdapter.Swap(false)
 	return w.storeSyncPoint(ctx, appliedTS, func(current *state) {
 		current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !isLast
+		current.TargetCheckedTS = max(current.TargetCheckedTS, targetCheckedTS)
 		if differingKey != nil {
 			current.invalidateComparisons(current.SyncPoint)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/ops/admin"
 )
 
@@ -16,7 +17,7 @@ func (m *Migration) findLaterWrite(ctx context.Context, c *cluster, point SyncPo
 	if c == m.source {
 		other, sinceTS, otherTS, checkedTS = m.target, point.SourceTS, point.TargetTS, &point.SourceTS
 	}
-	feed := startFeed(ctx, c, sinceTS, m.config.ChangedKeyBytes)
+	feed := startFeed(ctx, c, sinceTS, newChangeSet(m.config.ChangedKeyBytes))
 	defer feed.stop()
 	defer startPeriodicTask(ctx, progressInterval, func(context.Context) {
 		m.printProgress("checking that --%s has no writes after the last sync point: %s", c.flagName, feed.describeRanges())
@@ -39,7 +40,7 @@ func (m *Migration) findLaterWrite(ctx context.Context, c *cluster, point SyncPo
 	}
 	spans := feed.changes.takeDeletedSpans()
 	if feed.isTiKV.Load() {
-		spans = spans.add(unreportedSpan)
+		spans = append(spans, unreportedSpan)
 	}
 	if err := c.checkRetained(ctx, sinceTS); err != nil || len(spans) == 0 {
 		return nil, err
@@ -52,7 +53,7 @@ func (m *Migration) findLaterWrite(ctx context.Context, c *cluster, point SyncPo
 }
 
 // findDifference returns the first key in spans at which the snapshots of point differ, or nil.
-func (m *Migration) findDifference(ctx context.Context, spans spanSet, point SyncPoint) (key admin.Key, _ error) {
+func (m *Migration) findDifference(ctx context.Context, spans []mvcc.Span, point SyncPoint) (key admin.Key, _ error) {
 	for _, span := range spans {
 		if err := joinRows(ctx, m.source.newScanner(span, point.SourceTS), m.target.newScanner(span, point.TargetTS), func(sourceRow, targetRow *row) error {
 			if areRowsEqual(sourceRow, targetRow) {

@@ -16,12 +16,13 @@ import (
 // it waits for a failover, and a migration meets the locks of all transactions.
 type lockGrace struct {
 	period time.Duration
-	// cutOverTS is state.CutOverTS. Transactions that started before it get no grace period.
-	cutOverTS atomic.Uint64
+	// Transactions that started before minStartTS get no grace period. It is state.CutOverTS
+	// on the source, and the start of the takeover on the target.
+	minStartTS atomic.Uint64
 }
 
 func (g *lockGrace) getMilliseconds(startTS uint64) int64 {
-	if startTS < g.cutOverTS.Load() {
+	if startTS < g.minStartTS.Load() {
 		return 0
 	}
 	return g.period.Milliseconds()

@@ -44,7 +44,7 @@ type Config struct {
 	// ChangedKeyBytes bounds the memory of changed keys that are not yet applied.
 	// At the bound the change feed waits.
 	ChangedKeyBytes int
-	// LockGracePeriod is how long after a lock on the source has expired its transaction
+	// LockGracePeriod is how long after a lock has expired its transaction
 	// is still not rolled back. The default exceeds client-go's 40 s of prewrite retries.
 	LockGracePeriod time.Duration
 	// Progress receives one line a second.
@@ -79,7 +79,7 @@ func Open(ctx context.Context, config Config) (_ *Migration, err error) {
 		m.Close()
 		return nil, fmt.Errorf("--from-pd and --to-pd both serve cluster %d", m.source.id)
 	}
-	m.source.lockGrace.period = config.LockGracePeriod
+	m.source.lockGrace.period, m.target.lockGrace.period = config.LockGracePeriod, config.LockGracePeriod
 	if config.BytesPerSecond > 0 {
 		m.source.readLimiter = rate.NewLimiter(rate.Limit(config.BytesPerSecond), BatchBytes)
 	}

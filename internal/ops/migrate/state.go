@@ -52,6 +52,8 @@ type state struct {
 	MinCompared SyncPoint `json:"min_compared,omitzero"`
 	// OldAdapterTS is the newest sync point at which an adapter of the source did not report range deletions.
 	OldAdapterTS uint64 `json:"old_adapter_ts,omitempty"`
+	// TargetCheckedTS is the timestamp of the target up to which follow has checked other clients' writes.
+	TargetCheckedTS uint64 `json:"target_checked_ts,omitempty"`
 	// CutOverTS is a timestamp of the source at which, according to a cut-over, its front ends had stopped.
 	CutOverTS uint64 `json:"cut_over_ts,omitempty"`
 	// IsCutOver means that the target now belongs to the application.

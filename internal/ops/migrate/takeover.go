@@ -61,6 +61,11 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 	if err != nil {
 		return nil, state{}, err
 	}
+	now, err := m.target.getTimestamp(ctx)
+	if err != nil {
+		return nil, state{}, err
+	}
+	m.target.lockGrace.minStartTS.Store(now)
 	next, err := m.planState(ctx, stored, opposite, mode)
 	if err != nil {
 		return nil, state{}, err

@@ -27,7 +27,7 @@ func TestRangeDeletionOnTiKVCancelsAComparison(t *testing.T) {
 	requireCopy(t, m, false)
 	startFollow(t, m)
 	requireComparison(t, m, CompareOptions{})
-	require.NoError(t, source.client.UnsafeDestroyRange(t.Context(), []byte(formatKey(1)), []byte(formatKey(2))))
+	source.destroyRow(1)
 	_, err := m.CutOver(t.Context(), CutOverOptions{ReusesCompare: true})
 	require.ErrorContains(t, err, "has deleted a range")
 	require.EqualValues(t, 1, requireCopy(t, m, true).KeyCount)

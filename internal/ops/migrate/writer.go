@@ -32,6 +32,9 @@ type writer struct {
 	// syncPoint is the value last stored in state.SyncPoint.
 	syncPoint           atomic.Pointer[SyncPoint]
 	keyCount, byteCount atomic.Int64
+	// targetFeed and ownCommits are set only in Follow.
+	targetFeed *feed
+	ownCommits *ownCommits
 }
 
 func (w *writer) checkOwnership(current *state) error {
@@ -66,7 +69,7 @@ func (w *writer) verifyOwnership(ctx context.Context) error {
 // A replaced writer can therefore commit only keys that it locked before the takeover,
 // and only at a timestamp from before it. Every later snapshot of the target
 // either has such a commit or prevents it, whichever keys the successor writes.
-func (w *writer) newCommitFence(ctx context.Context) interceptor.RPCInterceptor {
+func (w *writer) newCommitFence(ctx context.Context, rows []row) interceptor.RPCInterceptor {
 	var verifiedTS atomic.Uint64
 	return interceptor.NewRPCInterceptor("commit fence", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
 		return func(address string, request *tikvrpc.Request) (*tikvrpc.Response, error) {
@@ -76,6 +79,7 @@ func (w *writer) newCommitFence(ctx context.Context) interceptor.RPCInterceptor 
 					return &tikvrpc.Response{Resp: &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{Abort: err.Error()}}}, nil
 				}
 				verifiedTS.Store(request.Commit().CommitVersion)
+				w.ownCommits.addCommit(request.Commit().CommitVersion, rows)
 			}
 			return next(address, request)
 		}
@@ -104,7 +108,7 @@ func (w *writer) writeRows(ctx context.Context, rows []row) error {
 		}
 		transaction.SetEnable1PC(false)
 		transaction.SetEnableAsyncCommit(false)
-		transaction.SetRPCInterceptor(interceptor.ChainRPCInterceptors(w.newCommitFence(ctx), interceptor.NewRPCInterceptor("empty values", translateEmptyValues)))
+		transaction.SetRPCInterceptor(interceptor.ChainRPCInterceptors(w.newCommitFence(ctx, rows), interceptor.NewRPCInterceptor("empty values", translateEmptyValues)))
 		if err := transaction.Commit(ctx); tikverr.IsErrWriteConflict(err) {
 			return errors.New("write conflict") // client-go's message has the row key, and retry logs it.
 		} else if err != nil {
