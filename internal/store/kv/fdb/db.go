@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	binding "github.com/apple/foundationdb/bindings/go/src/fdb"
@@ -34,6 +35,8 @@ type DB struct {
 	throttle    throttle
 	// bytesInFlight bounds the commits of each priority inside the client library.
 	bytesInFlight [kv.PriorityImmediate + 1]*semaphore.Weighted
+	// instanceID is the first result of GetLocation.
+	instanceID atomic.Pointer[string]
 	// lifetime ends at Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -52,6 +55,17 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	db, err := connectHandles(ctx, config, connectionString)
+	if err != nil {
+		return nil, err
+	}
+	trackClusterFile(config.ClusterFile)
+	go db.pollHealth()
+	go followClusterFile(db.lifetime, db, config, connectionString)
+	return db, nil
+}
+
+func connectHandles(ctx context.Context, config Config, connectionString string) (*DB, error) {
 	databases, err := openDatabases(connectionString, config.ThreadCount)
 	if err != nil {
 		return nil, fmt.Errorf("open the FoundationDB cluster of %s: %w", config.ClusterFile, err)
@@ -67,8 +81,6 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	if err := db.waitUntilConnected(ctx, config); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	trackClusterFile(config.ClusterFile)
-	go db.pollHealth()
 	return db, nil
 }
 

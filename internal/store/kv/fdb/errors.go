@@ -16,6 +16,8 @@ const (
 	codeClusterVersionChanged = 1039
 	codeIncompatibleClient    = 2125
 	codePermissionDenied      = 6000
+	// codeCancelled, while the request's context is live, means that its handle has reconnected.
+	codeCancelled = 1025
 )
 
 // refusalsByCode holds the FoundationDB errors which prove that a commit was not applied.
@@ -87,8 +89,8 @@ func convertReadError(code int, cause error) error {
 	if persistent := reportPersistentError(code, cause); persistent != nil {
 		return fmt.Errorf("%w: %w", kv.ErrRefused, persistent)
 	}
-	if code == codeClusterVersionChanged {
-		return fmt.Errorf("%w: %w", kv.ErrTooOld, cause) // an upgrade is a recovery
+	if code == codeClusterVersionChanged || code == codeCancelled {
+		return fmt.Errorf("%w: %w", kv.ErrTooOld, cause) // an upgrade or a change of coordinators is a recovery
 	}
 	return cause
 }

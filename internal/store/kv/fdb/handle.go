@@ -55,13 +55,28 @@ func (h *handle) releaseTransaction(transaction binding.Transaction, isReusable 
 	// The mutex keeps Reset, which is not thread-safe, apart from closeDatabase.
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	_, isCurrent := h.active[transaction]
 	delete(h.active, transaction)
-	if isReusable && !h.isClosed {
+	if isReusable && isCurrent && !h.isClosed {
 		transaction.Reset()
 		if len(h.idle) < maxIdleTransactions {
 			h.idle = append(h.idle, transaction)
 		}
 	}
+}
+
+// swapDatabase cancels the active transactions, and exchanges databases with other, which must be unused.
+func (h *handle) swapDatabase(other *handle) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isClosed {
+		return
+	}
+	for transaction := range h.active {
+		transaction.Cancel()
+	}
+	clear(h.active)
+	h.database, other.database, h.idle = other.database, h.database, nil
 }
 
 // closeDatabase cancels the active transactions and refuses new ones.

@@ -38,5 +38,6 @@ func (db *DB) GetLocation(ctx context.Context) (instanceID string, addresses []s
 	if len(clusterID) == 0 || coordinators == "" {
 		return "", nil, fmt.Errorf("FoundationDB reports the cluster ID %q and the connection string %q", clusterID, connectionString)
 	}
+	db.instanceID.CompareAndSwap(nil, new(string(clusterID)))
 	return string(clusterID), strings.Split(strings.NewReplacer(":tls", "", "(fromHostname)", "").Replace(coordinators), ","), nil
 }

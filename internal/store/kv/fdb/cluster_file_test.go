@@ -1,0 +1,50 @@
+package fdb
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// recordingReconnector fails its first reconnect.
+type recordingReconnector struct {
+	hasConnection atomic.Bool
+	attempts      chan string
+}
+
+func (r *recordingReconnector) isConnected(context.Context, Config) bool {
+	return r.hasConnection.Load()
+}
+
+func (r *recordingReconnector) reconnect(_ context.Context, _ Config, connectionString string) error {
+	if r.attempts <- connectionString; len(r.attempts) == 1 {
+		return errors.New("not available")
+	}
+	return nil
+}
+
+func TestOnlyALostConnectionFollowsAChangedClusterFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, db := Config{ClusterFile: filepath.Join(t.TempDir(), "fdb.cluster")}, &recordingReconnector{attempts: make(chan string, 100)}
+		go followClusterFile(t.Context(), db, config, "test:a@old:1")
+		for index, step := range []struct {
+			content              string
+			hasConnection        bool
+			expectedAttemptCount int
+		}{{"test:a@old:1", false, 0}, {"", false, 0}, {"test:b@new:1", true, 0}, {"test:b@new:1", false, 2}} {
+			db.hasConnection.Store(step.hasConnection)
+			require.NoError(t, os.WriteFile(config.ClusterFile, []byte(step.content), 0o600))
+			time.Sleep(5 * clusterFilePollInterval)
+			synctest.Wait()
+			require.Len(t, db.attempts, step.expectedAttemptCount, "step %d", index)
+		}
+		require.Equal(t, "test:b@new:1", <-db.attempts)
+	})
+}
