@@ -62,7 +62,7 @@ func TestCopyProtectsDataThatItDidNotWrite(t *testing.T) {
 	source.writeValues(map[string]string{"live": "value"})
 	target.writeValues(map[string]string{"stray": "value"})
 	expectedSource, expectedTarget := source.readAll(), target.readAll()
-	require.ErrorContains(t, requireCopyError(t, exchanged, false, ErrOtherData), "was not cut over")
+	require.ErrorContains(t, requireCopyError(t, exchanged, false, ErrOtherData), "key live")
 	_ = requireCopyError(t, exchanged, true, ErrOtherData)
 	require.ErrorContains(t, requireCopyError(t, forward, false, ErrOtherData), "key stray")
 	require.ErrorIs(t, forward.Follow(t.Context()), ErrOtherData)

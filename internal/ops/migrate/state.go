@@ -29,6 +29,10 @@ func (p SyncPoint) String() string {
 	return fmt.Sprintf("source_ts=%d target_ts=%d", p.SourceTS, p.TargetTS)
 }
 
+func (p SyncPoint) swapSides() SyncPoint {
+	return SyncPoint{SourceTS: p.TargetTS, TargetTS: p.SourceTS}
+}
+
 // state is the progress of the migration into one cluster. The zero value means none.
 type state struct {
 	Version  int    `json:"version"`

@@ -73,10 +73,10 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 	if opposite != nil {
 		// A follow in the opposite direction would send this process's writes back.
 		if err := m.source.updateState(ctx, func(current *state) error {
-			if !current.IsCutOver || current.WriterID != opposite.WriterID {
+			if current.WriterID != opposite.WriterID {
 				return ErrSuperseded
 			}
-			current.IsReversed, current.IsResumable = true, false
+			current.IsCutOver, current.IsReversed, current.IsResumable = true, true, false
 			return nil
 		}); err != nil {
 			return nil, state{}, err
@@ -101,10 +101,11 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 
 func (m *Migration) planState(ctx context.Context, next state, opposite *state, mode writeMode) (_ state, err error) {
 	switch {
-	case opposite != nil && !opposite.IsCutOver:
-		return state{}, fmt.Errorf("%w: it is the source of a migration to --from-pd that was not cut over", ErrOtherData)
 	case opposite != nil:
-		next = state{Generation: opposite.Generation + 1, SyncPoint: SyncPoint{SourceTS: opposite.SyncPoint.TargetTS, TargetTS: opposite.SyncPoint.SourceTS}}
+		if err := m.checkReversal(ctx, opposite, mode); err != nil {
+			return state{}, err
+		}
+		next = state{Generation: opposite.Generation + 1, SyncPoint: opposite.SyncPoint.swapSides()}
 		next.MinCompared = next.SyncPoint
 	case next.IsCutOver && !next.IsResumable:
 		return state{}, ErrCutOver
@@ -131,9 +132,23 @@ func (m *Migration) planState(ctx context.Context, next state, opposite *state, 
 		return m.planSnapshot(ctx, next.Generation, true)
 	}
 	if err == nil && !next.HasLaterWrites {
-		err = m.checkTargetUnchanged(ctx, next.SyncPoint, opposite != nil)
+		err = m.checkTargetUnchanged(ctx, next.SyncPoint, opposite)
 	}
 	return next, err
+}
+
+// checkReversal returns nil if the application has moved to the target of opposite. Without a
+// cut-over, the evidence is a write there after a completed copy. An unchanged source is none.
+func (m *Migration) checkReversal(ctx context.Context, opposite *state, mode writeMode) error {
+	if opposite.IsCutOver {
+		return nil
+	}
+	if mode != modeRepair && opposite.hasSyncPoint() && !opposite.HasLaterWrites {
+		if key, err := m.findLaterWrite(ctx, m.source, opposite.SyncPoint.swapSides()); key != nil || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it is the source of a migration to --from-pd that was not cut over", ErrOtherData)
 }
 
 func (m *Migration) planSnapshot(ctx context.Context, generation int, isRepair bool) (next state, err error) {
@@ -161,13 +176,15 @@ func (m *Migration) checkTargetEmpty(ctx context.Context) error {
 }
 
 // checkTargetUnchanged fails if the target has changed since point.
-func (m *Migration) checkTargetUnchanged(ctx context.Context, point SyncPoint, isReversal bool) error {
+func (m *Migration) checkTargetUnchanged(ctx context.Context, point SyncPoint, opposite *state) error {
 	key, err := m.findLaterWrite(ctx, m.target, point)
 	if key == nil {
 		return err
 	}
 	remedy := "'kvbridge migrate copy --repair' discards such writes"
-	if isReversal {
+	if opposite != nil && !opposite.IsCutOver {
+		remedy = "check whether --from-pd and --to-pd are exchanged"
+	} else if opposite != nil {
 		remedy = "to keep such writes, run 'cut-over' and then 'follow' in the previous direction; 'kvbridge migrate copy --repair' discards them"
 	}
 	return fmt.Errorf("%w: key %s was written there after the last sync point, %d; %s", ErrOtherData, key.Describe(), point.TargetTS, remedy)

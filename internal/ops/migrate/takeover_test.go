@@ -116,7 +116,10 @@ func TestPausedWriterCommitsNothingAfterARepairAndCutOver(t *testing.T) {
 		})
 		<-paused
 		require.Zero(t, requireCopy(t, second, true).KeyCount)
-		requireCutOver(t, second)
+		// A paused commit resumes while its lock is live, and is retried with a new timestamp.
+		if command == tikvrpc.CmdPrewrite {
+			requireCutOver(t, second)
+		}
 		close(resumed)
 		require.ErrorIs(t, wait(), ErrSuperseded, command)
 		require.Empty(t, target.readAll(), command)
