@@ -114,7 +114,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	if n.placement = config.Placement; n.placement == nil {
 		// The client's own TLS would read the CA file only once, so its dialer does the handshake.
 		n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses, pd.SecurityOption{},
-			opt.WithGRPCDialOptions(security.GRPCDialer()))
+			opt.WithGRPCDialOptions(security.GRPCDialer()), opt.WithForwardingOption(true))
 		if err != nil {
 			n.placement = nil
 			return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
