@@ -56,9 +56,9 @@ func (l *replyLimiter) interceptRequests(next interceptor.RPCInterceptorFunc) in
 		if !l.isExceeded() {
 			response, err = l.sendRequest(address, request)
 		}
-		// client-go would retry a transport error.
-		switch failure := (&kvrpcpb.KeyError{Abort: "the page exceeds its byte limit"}); {
-		case !l.isExceeded():
+		// client-go would retry a transport error, and its scanner has no context.
+		switch failure := (&kvrpcpb.KeyError{Abort: "the page exceeds its byte limit, or its read was canceled"}); {
+		case !l.isExceeded() && l.ctx.Err() == nil:
 			return response, err
 		case request.Type == tikvrpc.CmdScan:
 			return &tikvrpc.Response{Resp: &kvrpcpb.ScanResponse{Error: failure}}, nil
