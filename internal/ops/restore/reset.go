@@ -130,7 +130,9 @@ func commitProbes(ctx context.Context, db kv.DB, duration time.Duration, check f
 			transaction.AddWriteConflict(kv.KeyRange([]byte("\xfeprobe")))
 			return check(transaction)
 		})
-		if err != nil {
+		if errors.Is(err, ErrClusterRunning) {
+			return ErrClusterRunning // An earlier attempt's unknown result has changed nothing.
+		} else if err != nil {
 			return err
 		}
 		if err := clock.Sleep(ctx, probeInterval); err != nil {
