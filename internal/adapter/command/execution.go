@@ -66,6 +66,9 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	if len(command.keys) == 0 {
 		return nil, txn.NewInvalidRequestError("write command has no keys")
 	}
+	if err := s.checkKeysFitEntry(ctx, command.Options, command.context, mvcc.Transactional, command.keys); err != nil {
+		return nil, err
+	}
 	var startTime time.Time
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()

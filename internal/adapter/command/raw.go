@@ -171,6 +171,9 @@ func checkRawKeySizes(keys ...[]byte) error {
 
 func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	keyspace, err := command.validate()
+	if err == nil {
+		err = s.checkKeysFitEntry(ctx, Options{}, command.Context, keyspace, command.Keys)
+	}
 	if err != nil {
 		return err
 	}

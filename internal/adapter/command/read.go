@@ -2,6 +2,8 @@ package command
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -13,6 +15,8 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
+
+var errExecutionTimeout = errors.New("max_execution_duration_ms has passed")
 
 // readCommand describes a read to Service.read.
 type readCommand struct {
@@ -29,7 +33,18 @@ type readCommand struct {
 
 // read runs rule on a snapshot of the request's region. It can run rule more
 // than once; only the last run's outputs count, and only without an error.
-func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) error {
+func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) (err error) {
+	// A client of BatchCommands cannot cancel, so only this limit drops a read that it has given up.
+	if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && limit <= math.MaxInt32 && !command.options.NoWait {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, time.Duration(limit)*time.Millisecond, errExecutionTimeout)
+		defer func() {
+			if errors.Is(err, context.DeadlineExceeded) && errors.Is(context.Cause(ctx), errExecutionTimeout) {
+				err = regionerror.NewDeadlineExceeded()
+			}
+			cancel()
+		}()
+	}
 	if len(command.keys) >= bulkKeyCount {
 		command.class = admission.BulkRead
 	}

@@ -2,6 +2,7 @@ package coprocessor
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -33,4 +34,25 @@ func RepeatSuccessfulReads(service *Service) {
 		}
 		return readOnce(ctx, t, read)
 	}
+}
+
+// MaxPausedTasks exports maxPausedTasks.
+const MaxPausedTasks = maxPausedTasks
+
+// OccupySlots takes all longTaskSlots until the returned function is called.
+func (s *Service) OccupySlots() (release func()) {
+	s.resources.longTaskSlots = make(chan struct{}, 1)
+	s.resources.longTaskSlots <- struct{}{}
+	return func() { <-s.resources.longTaskSlots }
+}
+
+// CountOpenReads returns a counter of the reads in progress.
+func (s *Service) CountOpenReads() *atomic.Int64 {
+	readSnapshot, openCount := s.readSnapshot, new(atomic.Int64)
+	s.readSnapshot = func(ctx context.Context, t task, read func(scan.Snapshot) error) error {
+		openCount.Add(1)
+		defer openCount.Add(-1)
+		return readSnapshot(ctx, t, read)
+	}
+	return openCount
 }

@@ -2,6 +2,7 @@ package coprocessor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,12 @@ const (
 	// shortTaskCheckCount is the count of interrupt checks, about 4,000 rows,
 	// after which a task needs one of the longTaskSlots.
 	shortTaskCheckCount = 16
+	// maxPausedTasks bounds the tasks that hold their pages while they wait for a slot.
+	maxPausedTasks = 32
 )
+
+// errSlotNeeded ends an attempt, so that its task waits for a slot without holding memory and then starts again.
+var errSlotNeeded = errors.New("task must wait for a long-task slot")
 
 // sharedResources are the bounds that all requests share.
 type sharedResources struct {
@@ -24,7 +30,8 @@ type sharedResources struct {
 	reservedBytes atomic.Int64
 	// longTaskSlots keeps table scans from starving transactions of CPU. A task
 	// waits for a slot until its deadline.
-	longTaskSlots chan struct{}
+	longTaskSlots   chan struct{}
+	pausedTaskCount atomic.Int64
 }
 
 // memoryBudget is the memory of one request, which its tasks share.
@@ -91,19 +98,29 @@ func (l *taskLimiter) releaseMemory() {
 }
 
 func (l *taskLimiter) CheckInterrupt() error {
-	if l.checkCount++; l.checkCount == shortTaskCheckCount {
-		startTime := time.Now()
-		select {
-		case l.budget.shared.longTaskSlots <- struct{}{}:
-			l.hasSlot = true
-		case <-l.ctx.Done():
+	if l.checkCount++; l.checkCount >= shortTaskCheckCount && !l.hasSlot {
+		shared := l.budget.shared
+		defer shared.pausedTaskCount.Add(-1)
+		if shared.pausedTaskCount.Add(1) > maxPausedTasks {
+			return &scan.AbortError{Cause: errSlotNeeded}
 		}
-		l.waitTime = time.Since(startTime)
+		l.waitForSlot()
 	}
 	if err := l.ctx.Err(); err != nil {
 		return &scan.AbortError{Cause: err}
 	}
 	return nil
+}
+
+// waitForSlot returns with hasSlot set, unless l.ctx has ended.
+func (l *taskLimiter) waitForSlot() {
+	startTime := time.Now()
+	select {
+	case l.budget.shared.longTaskSlots <- struct{}{}:
+		l.hasSlot = true
+	case <-l.ctx.Done():
+	}
+	l.waitTime += time.Since(startTime)
 }
 
 func (l *taskLimiter) releaseSlot() {

@@ -160,7 +160,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			t.context = copyContext(t.context)
 			t.context.CommittedLocks = nil
 		}
-		err = s.readSnapshot(ctx, t, func(snapshot scan.Snapshot) (err error) {
+		runAttempt := func(snapshot scan.Snapshot) (err error) {
 			responses = nil
 			limiter.releaseMemory()
 			readAhead := &scan.ReadAhead{Snapshot: snapshot}
@@ -174,7 +174,15 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 				return region.reserveResponses(responses)
 			}
 			return err
-		})
+		}
+		if err = s.readSnapshot(ctx, t, runAttempt); errors.Is(err, errSlotNeeded) {
+			responses, *source = nil, scan.Source{}
+			limiter.releaseMemory()
+			limiter.waitForSlot()
+			if err = ctx.Err(); err == nil {
+				err = s.readSnapshot(ctx, t, runAttempt)
+			}
+		}
 	}
 	if err != nil {
 		if ctx.Err() != nil && parent.Err() == nil {

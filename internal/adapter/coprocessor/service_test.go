@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	wire "github.com/pingcap/kvproto/pkg/coprocessor"
@@ -168,6 +169,28 @@ func TestSharedMemoryLimitGivesServerIsBusy(t *testing.T) {
 	require.Len(t, decodeReply(t, send(t, service, request).Data, intType), 1)
 	require.NotNil(t, refusal.GetServerIsBusy())
 	require.Zero(t, service.GetReservedBytes())
+}
+
+func TestFewTasksHoldTheirReadWhileTheyWaitForASlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 5000
+		table := newNumberTable(rowCount)
+		service := coprocessor.NewServiceOnSnapshots(0, func(*kvrpcpb.Context, uint64) (scan.Snapshot, error) { return new(*table), nil })
+		releaseSlots, openCount := service.OccupySlots(), service.CountOpenReads()
+		request, responses := newDAGRequest(t, plan.NewDAG(1, numberScan)), make(chan *wire.Response, coprocessor.MaxPausedTasks+8)
+		for range cap(responses) {
+			go func() {
+				response, _ := service.Coprocessor(t.Context(), request)
+				responses <- response
+			}()
+			synctest.Wait()
+		}
+		require.EqualValues(t, coprocessor.MaxPausedTasks, openCount.Load())
+		releaseSlots()
+		for range cap(responses) {
+			require.Len(t, decodeReply(t, (<-responses).Data, intType), rowCount)
+		}
+	})
 }
 
 func TestDeadlineAndCancellation(t *testing.T) {

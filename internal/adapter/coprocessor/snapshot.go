@@ -5,6 +5,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // regionSnapshot adapts the transactional read path to scan.Snapshot.
@@ -24,6 +25,14 @@ func (s regionSnapshot) Scan(options scan.Options) (scan.Iterator, error) {
 		return nil, err
 	}
 	return regionIterator{scanner}, nil
+}
+
+func (s regionSnapshot) AnnounceScans(ranges []*coprocessor.KeyRange) {
+	spans := make([]mvcc.Span, len(ranges))
+	for index, keys := range ranges {
+		spans[index] = mvcc.Span{Start: keys.Start, End: keys.End}
+	}
+	s.Reader.AnnounceScans(spans)
 }
 
 // reserveResponses refuses large responses while others wait to be sent, because

@@ -91,6 +91,7 @@ type Engine struct {
 	lockBudget                   locktable.Budget
 	filterBudget                 filterBudget
 	undoBudget                   undolog.Budget
+	readBudget                   *readBudget
 
 	log     logState
 	revoked revokedLogs
@@ -130,7 +131,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	}})
 	e.log.nextSequence, e.log.hasWork, e.revoked.logs = 1, make(chan struct{}, 1), map[uint64]*revokedLog{}
 	e.lockBudget.LimitBytes = int64(config.LockTableBytes)
-	e.undoBudget.LimitBytes = maxUndoBytes
+	e.undoBudget.LimitBytes, e.readBudget = maxUndoBytes, newReadBudget()
 	e.filterBudget.limitBytes = int64(config.CacheBytes / filterBudgetDivisor)
 	e.foreground = e.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
 	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)

@@ -39,6 +39,7 @@ type keyReader struct {
 
 	states []*mvcc.KeyState
 	index  map[string]*mvcc.KeyState
+	values mvcc.ValueWindow
 	// firstState and stateBuffer spare small commands two allocations.
 	firstState  mvcc.KeyState
 	stateBuffer [4]*mvcc.KeyState
@@ -175,7 +176,7 @@ func (k *keyReader) copyLocks(states []*mvcc.KeyState) {
 	}
 }
 
-// load completes the states with at most one store round trip.
+// load completes the states with one call of ReadStore.
 func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
 	for _, state := range states {
 		if !state.HasLockLoaded {
@@ -380,5 +381,11 @@ func (k *keyReader) HasRollback(key []byte, startTS uint64) (bool, error) {
 
 // LoadValue implements mvcc.KeyReader.
 func (k *keyReader) LoadValue(key []byte, value mvcc.Value) ([]byte, error) {
+	if data, isLoaded := value.Bytes(); isLoaded {
+		return data, nil
+	}
+	if state := k.findState(key); state != nil && len(k.states) > 1 {
+		return k.values.LoadValue(&k.store, k.states, state, value, k.timestamp, maxPrefetchValueBytes)
+	}
 	return mvcc.LoadValue(&k.store, k.keyspace, k.shortenKey(key), value)
 }

@@ -43,6 +43,7 @@ type snapshot struct {
 	// scannedSpans, earlierKeys and states cover the keys that the read has used.
 	scannedSpans []mvcc.Span
 	earlierKeys  [][]byte
+	batch        scanBatch
 
 	canOutliveRange bool
 	// maxCommitTS covers the engine's own commits in an atomic read's snapshot.
@@ -102,6 +103,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 
 func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 	defer s.store.charge.Release()
+	defer s.store.releaseResults()
 	if err := s.store.begin(); err != nil {
 		return err
 	}

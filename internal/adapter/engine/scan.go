@@ -15,6 +15,8 @@ const (
 	maxPageRows     = 8192
 	// maxPageValueBytes bounds the chunked values that one page holds.
 	maxPageValueBytes = 4 << 20
+	// maxPageOldVersions bounds the versions that one page loads from the archive and the history table.
+	maxPageOldVersions = 1024
 )
 
 // iterator implements mvcc.Iterator. Each page takes its locks first and then
@@ -29,6 +31,9 @@ type iterator struct {
 	isFinished bool
 	pageRows   int
 	rows       []mvcc.Row
+	// startsBatch means that firstPage is to be loaded together with those of the next scans.
+	startsBatch bool
+	firstPage   *batchedPage
 
 	// With ScanOptions.ReusesRows, a page without locks stays open while its
 	// heads are decoded one at a time into state and row, which allocates nothing.
@@ -46,11 +51,15 @@ type page struct {
 	locks  []locktable.KeyLock
 	// needsStoreLocks means that locks must be read from the store.
 	needsStoreLocks bool
+	isDetached      bool
 }
 
 // Scan implements mvcc.Snapshot.
 func (s *snapshot) Scan(options mvcc.ScanOptions) mvcc.Iterator {
-	return s.newIterator(options)
+	it := s.newIterator(options)
+	first, isAnnounced := s.batch.takePage(&options)
+	it.firstPage, it.startsBatch = first, isAnnounced && first == nil && s.batch.scanCount > 1 && len(s.batch.announced) > 0
+	return it
 }
 
 func (s *snapshot) newIterator(options mvcc.ScanOptions) *iterator {
@@ -138,6 +147,7 @@ func (it *iterator) decodeOpenHead() bool {
 	}
 	it.row = mvcc.Row{Key: mvcc.UserKey(it.openHeads[0].Key), Newest: newest, Version: newest}
 	it.openHeads = it.openHeads[1:]
+	it.snapshot.batch.rowCount++
 	return true
 }
 
@@ -205,7 +215,24 @@ func (it *iterator) viewDetachedPage() (page, error) {
 		return page{}, err
 	}
 	s.store.readsLatest = true
-	return page{span: it.rest, isLast: true, needsStoreLocks: s.keyspace == mvcc.Transactional}, nil
+	return it.makeDetachedPage(), nil
+}
+
+func (it *iterator) makeDetachedPage() page {
+	return page{span: it.rest, isLast: true, needsStoreLocks: it.snapshot.keyspace == mvcc.Transactional, isDetached: true}
+}
+
+// planPage returns the next page without its stored data. isDetached means that viewDetachedPage has just succeeded.
+func (it *iterator) planPage(isDetached bool) (page, *write, error) {
+	s := it.snapshot
+	if isDetached {
+		return it.makeDetachedPage(), nil, nil
+	}
+	p, blocker, err := it.viewPage()
+	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.bypassesMemory && !s.store.noWait {
+		p, err = it.viewDetachedPage()
+	}
+	return p, blocker, err
 }
 
 func (it *iterator) loadPage() error {
@@ -213,10 +240,13 @@ func (it *iterator) loadPage() error {
 	if err := s.store.request.Err(); err != nil {
 		return err
 	}
-	p, blocker, err := it.viewPage()
-	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.bypassesMemory && !s.store.noWait {
-		p, err = it.viewDetachedPage()
+	if s.store.results.heldBytes = 0; it.startsBatch {
+		it.startsBatch = false
+		return it.loadBatch()
+	} else if it.firstPage != nil {
+		return it.completeBatchedPage()
 	}
+	p, blocker, err := it.planPage(false)
 	if err != nil {
 		return err
 	}
@@ -227,15 +257,6 @@ func (it *iterator) loadPage() error {
 	if err != nil {
 		return err
 	}
-	for len(heads) > 0 && !p.span.Contains(mvcc.UserKey(heads[len(heads)-1].Key)) {
-		heads = heads[:len(heads)-1]
-	}
-	if s.undo != nil {
-		if heads, err = it.undoPage(&p, heads); err != nil {
-			return err
-		}
-	}
-	s.addScannedSpan(p.span)
 	if it.options.ReusesRows && len(p.locks) == 0 && !s.bypassesMemory {
 		it.isPageOpen, it.openPage, it.openHeads = true, p, heads
 		return nil
@@ -249,9 +270,14 @@ func (it *iterator) completePage(p *page, heads []kv.Pair) error {
 	if err != nil {
 		return err
 	}
+	return it.finishPage(p, states)
+}
+
+func (it *iterator) finishPage(p *page, states []*mvcc.KeyState) error {
 	if err := it.buildRows(p, states); err != nil {
 		return err
 	}
+	it.snapshot.batch.rowCount += len(it.rows)
 	if it.isFinished = p.isLast; it.options.Reverse {
 		it.rest.End = p.span.Start
 		it.isFinished = it.isFinished || len(p.span.Start) == 0
@@ -261,22 +287,26 @@ func (it *iterator) completePage(p *page, heads []kv.Pair) error {
 	return nil
 }
 
-// readPage returns the page's heads and, if needed, adds its stored locks.
-func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
-	s := it.snapshot
+func (it *iterator) makeQueries(p *page) []kv.Query {
 	queries := make([]kv.Query, 0, 2)
 	addQuery := func(keys kv.Range) {
 		queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: it.pageRows,
 			ByteLimit: mvcc.ScanPageBytes, Reverse: it.options.Reverse})
 	}
 	if !it.locksOnly {
-		addQuery(mvcc.HeadRange(s.keyspace, p.span))
+		addQuery(mvcc.HeadRange(it.snapshot.keyspace, p.span))
 	}
 	if p.needsStoreLocks {
 		addQuery(mvcc.LockRange(p.span))
 	}
+	return queries
+}
+
+// readPage returns the page's heads and, if needed, adds its stored locks.
+func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
+	s, queries := it.snapshot, it.makeQueries(p)
 	if len(queries) == 0 {
-		return nil, nil
+		return it.takeResults(p, nil)
 	}
 	pages := s.region.engine.pages
 	if s.bypassesMemory || s.store.readsLatest || it.locksOnly {
@@ -286,6 +316,12 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 	if err != nil {
 		return nil, err
 	}
+	return it.takeResults(p, results)
+}
+
+// takeResults is the part of readPage that follows the store read.
+func (it *iterator) takeResults(p *page, results []kv.Result) (heads []kv.Pair, err error) {
+	s := it.snapshot
 	for _, result := range results {
 		if result.More {
 			it.limitPage(p, mvcc.UserKey(result.Pairs[len(result.Pairs)-1].Key), true)
@@ -301,10 +337,16 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 			p.locks = append(p.locks, locktable.KeyLock{Key: key, Lock: lock})
 		}
 	}
-	if it.locksOnly {
-		return nil, nil
+	if !it.locksOnly {
+		heads = results[0].Pairs
 	}
-	return results[0].Pairs, nil
+	for len(heads) > 0 && !p.span.Contains(mvcc.UserKey(heads[len(heads)-1].Key)) {
+		heads = heads[:len(heads)-1]
+	}
+	if s.addScannedSpan(p.span); s.undo != nil {
+		return it.undoPage(p, heads)
+	}
+	return heads, nil
 }
 
 // mergePage joins the heads and the locks that lie in the page, in scan order.
@@ -342,27 +384,44 @@ func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error
 	return states, nil
 }
 
-// buildRows resolves the versions of the page, and shortens it if their values
-// are large.
-func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
-	store, ts := &it.snapshot.store, it.options.Timestamp
+// loadVersions returns the timestamp at which the states then give their versions.
+func (it *iterator) loadVersions(states []*mvcc.KeyState) (ts uint64, err error) {
+	ts = it.options.Timestamp
 	var isHidden mvcc.VersionFilter
 	if final := it.snapshot.final; final != nil {
 		ts, isHidden = min(ts, final.maxTS), final.commitsLock
 	}
-	if err := mvcc.LoadVersions(store, states, ts, isHidden); err != nil {
+	return ts, mvcc.LoadVersions(&it.snapshot.store, states, ts, isHidden)
+}
+
+// buildRows resolves the versions of the page, and shortens it if many are old or
+// their values are large.
+func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
+	it.pageRows = min(2*it.pageRows, maxPageRows)
+	shortenPage := func(rowCount int) {
+		if rowCount < len(states) {
+			states, it.pageRows = states[:rowCount], rowCount+rowCount/4+1
+			it.limitPage(p, states[rowCount-1].Key, true)
+		}
+	}
+	rowCount := 0
+	for oldVersionCount := 0; rowCount < len(states) && oldVersionCount < maxPageOldVersions; rowCount++ {
+		if states[rowCount].NeedsHistory(it.options.Timestamp) {
+			oldVersionCount++
+		}
+	}
+	shortenPage(rowCount)
+	ts, err := it.loadVersions(states)
+	if err != nil {
 		return err
 	}
-	it.pageRows = min(2*it.pageRows, maxPageRows)
+	store := &it.snapshot.store
 	if !it.options.KeyOnly {
 		count, err := mvcc.LoadVersionValues(store, states, ts, maxPageValueBytes)
 		if err != nil {
 			return err
 		}
-		if count < len(states) {
-			states, it.pageRows = states[:count], count+count/4+1
-			it.limitPage(p, states[count-1].Key, true)
-		}
+		shortenPage(count)
 	}
 	it.rows = make([]mvcc.Row, len(states))
 	for index, state := range states {

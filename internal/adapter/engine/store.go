@@ -22,7 +22,10 @@ type storeAccess struct {
 	stream *stream
 	// readRange is set for a read without latches.
 	readRange *Range
-	noWait    bool
+	results   resultCharge
+	// isWrite is set for a command that holds latches.
+	isWrite bool
+	noWait  bool
 	// readsLatest selects the latest version for the logged tables too.
 	readsLatest bool
 	// needsFenceRead means that the next read must also verify the fence.
@@ -82,15 +85,42 @@ func (s *storeAccess) waitForWrite(w *write) error {
 	return s.engine.wait(s.request, w.done)
 }
 
-// ReadStore implements mvcc.StoreReader. The results are one snapshot that holds every
-// write published before the call.
+// ReadStore implements mvcc.StoreReader. The results hold every write published before the
+// call. They are one snapshot, unless a command's queries exceed maxPartWeight.
 func (s *storeAccess) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 	return s.readThrough(nil, queries)
 }
 
 // readThrough is ReadStore with a cache for a single range query. A cached page can
 // hold some of the writes that were published during the call, and so is no snapshot.
-func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) ([]kv.Result, error) {
+func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) (results []kv.Result, err error) {
+	if s.readRange == nil && !s.isWrite {
+		return s.readPart(pages, queries, readPermit{})
+	}
+	for {
+		queryCount, weight := s.engine.measurePart(queries)
+		part, err := s.readPart(pages, queries[:queryCount], s.newPermit(weight))
+		if err == nil && s.readRange != nil && weight > maxSmallPartWeight {
+			err = s.chargeResults(part)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case results == nil && queryCount == len(queries):
+			return part, nil
+		}
+		if results, queries = append(slices.Grow(results, len(queries)), part...), queries[queryCount:]; len(queries) == 0 {
+			return results, nil
+		}
+	}
+}
+
+// errNoPermit makes readPart wait for its permit, and then choose a newer version.
+var errNoPermit = errors.New("budget for store reads is in use")
+
+// readPart reads queries from one snapshot.
+func (s *storeAccess) readPart(pages *cache.Pages, queries []kv.Query, permit readPermit) ([]kv.Result, error) {
+	defer permit.release()
 	e, queryCount := s.engine, len(queries)
 	if s.needsFenceRead {
 		queries = append(slices.Clip(queries), e.makeFenceQuery())
@@ -113,7 +143,10 @@ func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) ([]kv.
 				pageCacheHits.Inc()
 				return []kv.Result{page}, nil
 			}
-			if refusal = s.checkCanWait(); refusal != nil {
+			if refusal = s.checkCanWait(); refusal == nil && !permit.tryAcquire() {
+				refusal = errNoPermit
+			}
+			if refusal != nil {
 				return nil, refusal
 			}
 			results, err := e.db.Read(ctx, view.Version, queries)
@@ -123,6 +156,12 @@ func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) ([]kv.
 			return results, err
 		}, queries, view.Patches)
 		switch {
+		case errors.Is(refusal, errNoPermit):
+			if err := s.waitForPermit(&permit); err != nil {
+				return nil, err
+			}
+			ctx = e.getStoreContext()
+			continue
 		case refusal != nil:
 			return nil, refusal
 		case err == nil && s.needsFenceRead:

@@ -39,7 +39,8 @@ func (k *keyReader) preparePrefetch(keyCount int) error {
 	}
 	if len(k.states) > 0 {
 		// A query that prefetches in steps has finished with the earlier keys.
-		k.states, k.index, k.firstState = nil, nil, mvcc.KeyState{}
+		k.states, k.index, k.firstState, k.values = nil, nil, mvcc.KeyState{}, mvcc.ValueWindow{}
+		k.store.results.heldBytes = 0
 	}
 	if keyCount <= maxUnchargedKeys {
 		return nil

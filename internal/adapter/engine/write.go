@@ -154,7 +154,8 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
 	w := &writer{keyReader: keyReader{
-		store:     storeAccess{engine: r.engine, request: ctx, stream: &r.stream, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
+		store: storeAccess{engine: r.engine, request: ctx, stream: &r.stream, isWrite: true, noWait: options.NoWait,
+			valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,

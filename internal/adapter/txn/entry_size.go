@@ -61,6 +61,25 @@ func checkEntrySize(writeBytes int, context *kvrpcpb.Context, fields entryHeader
 	return nil
 }
 
+// minEstimatedKeyCount is the key count from which a command's size is checked before its keys are
+// read. A smaller command gets TiKV's exact size, and any key error that precedes the size check.
+const minEstimatedKeyCount = 32 << 10
+
+// EstimateEntryBytes returns a lower bound on the entry of a command that changes each of keys, or 0 for few keys.
+func EstimateEntryBytes(keyspace mvcc.Keyspace, keys [][]byte) (size int) {
+	if len(keys) < minEstimatedKeyCount {
+		return 0
+	}
+	for _, key := range keys {
+		if keyspace == mvcc.Transactional {
+			size += computeRequestBytes(lockFamily, GetEncodedKeyLength(key), 0)
+		} else {
+			size += computeRequestBytes(defaultFamily, len(key), 0)
+		}
+	}
+	return size
+}
+
 // measureWrites sums measure over the puts and deletes that TiKV makes for the writes from start on.
 func (b *Batch) measureWrites(start position, measure func(family string, keyBytes, valueBytes int) int) int {
 	size := 0

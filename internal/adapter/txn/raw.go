@@ -74,11 +74,22 @@ func (r *Reader) visitRawPairs(keys *kvrpcpb.KeyRange, options ScanOptions, visi
 	}
 }
 
+func (r *Reader) announceRawRanges(ranges []*kvrpcpb.KeyRange, isReverse bool) {
+	spans := make([]mvcc.Span, len(ranges))
+	for index, keys := range ranges {
+		if spans[index] = (mvcc.Span{Start: keys.GetStartKey(), End: keys.GetEndKey()}); isReverse {
+			spans[index] = mvcc.Span{Start: keys.GetEndKey(), End: keys.GetStartKey()}
+		}
+	}
+	r.AnnounceScans(spans)
+}
+
 // RawScan returns up to options.ExpectedRowCount pairs of each range.
 func RawScan(r *Reader, ranges []*kvrpcpb.KeyRange, options ScanOptions) ([]*kvrpcpb.KvPair, error) {
 	if options.ExpectedRowCount == 0 {
 		return nil, nil
 	}
+	r.announceRawRanges(ranges, options.Reverse)
 	pairs := r.newPairList(options.ExpectedRowCount)
 	for _, keys := range ranges {
 		limit := len(pairs.pairs) + options.ExpectedRowCount
@@ -117,6 +128,7 @@ func CompleteRawRanges(ranges []*kvrpcpb.KeyRange, isReverse bool) ([]*kvrpcpb.K
 // RawChecksum returns the XOR of the CRC-64 of each pair in ranges.
 func RawChecksum(r *Reader, ranges []*kvrpcpb.KeyRange) (*kvrpcpb.RawChecksumResponse, error) {
 	response, table := &kvrpcpb.RawChecksumResponse{}, crc64.MakeTable(crc64.ECMA)
+	r.announceRawRanges(ranges, false)
 	for _, keys := range ranges {
 		err := r.visitRawPairs(keys, ScanOptions{}, func(pair Pair) bool {
 			response.Checksum ^= crc64.Update(crc64.Checksum(pair.Key, table), table, pair.Value)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -42,6 +43,11 @@ func (r *Reader) Scan(options ScanOptions) (*Scanner, error) {
 	}
 	options.reusesRows = true
 	return &Scanner{reader: r, options: options, rows: scanRows(r.snapshot, options, r.ts)}, nil
+}
+
+// AnnounceScans names the bounds of the next calls of Scan, which must agree in Reverse and KeyOnly. It keeps spans.
+func (r *Reader) AnnounceScans(spans []mvcc.Span) {
+	r.snapshot.AnnounceScans(slices.DeleteFunc(spans, mvcc.Span.IsEmpty))
 }
 
 // emptyIterator has no rows.

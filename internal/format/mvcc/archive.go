@@ -124,7 +124,7 @@ type archiveReference struct {
 // verifyPointers returns ErrValueMissing unless the stored heads still have the pointers. A range deletion
 // removes heads and the history table but not the archive, so an earlier head can lead to a superseded Put.
 func verifyPointers(store StoreReader, references []archiveReference) error {
-	var read historyRead
+	read := historyRead{isCoalesced: true}
 	for _, reference := range references {
 		state, commitTS := reference.state, reference.pointer.commitTS
 		if state.archived[commitTS] == nil {

@@ -99,6 +99,8 @@ type historyRead struct {
 	handlers []func(kv.Result) error
 	// exposed lists the requested archived records that a record in the history table may supersede.
 	exposed []archiveReference
+	// isCoalesced selects readCoalesced.
+	isCoalesced bool
 }
 
 func (r *historyRead) add(query kv.Query, handle func(kv.Result) error) {
@@ -126,7 +128,11 @@ func (r *historyRead) run(store StoreReader) error {
 	if len(r.queries) == 0 {
 		return nil
 	}
-	results, err := store.ReadStore(r.queries)
+	readQueries := StoreReader.ReadStore
+	if r.isCoalesced {
+		readQueries = readCoalesced
+	}
+	results, err := readQueries(store, r.queries)
 	for index := 0; err == nil && index < len(results); index++ {
 		err = r.handlers[index](results[index])
 	}

@@ -53,6 +53,9 @@ type Snapshot interface {
 	KeyReader
 	// Scan iterates over the keys that have a lock or a record.
 	Scan(options ScanOptions) Iterator
+	// AnnounceScans names the bounds of the next calls of Scan, in order, so that they can
+	// share store reads. Those calls must agree in Reverse, Timestamp and KeyOnly.
+	AnnounceScans(spans []Span)
 	// ScanLocks calls visit for each lock in key order until it returns false.
 	ScanLocks(options ScanLocksOptions, visit func(key []byte, lock *Lock) bool) error
 }

@@ -21,8 +21,8 @@ func (k *KeyState) NeedsHistory(ts uint64) bool {
 	return k.head.Version != nil && k.head.Version.CommitTS > ts
 }
 
-// LoadVersions makes GetVersion(ts) need no store read for the states, whose heads must be set. Each round
-// trip serves all keys that are still unresolved. isHidden may be nil.
+// LoadVersions makes GetVersion(ts) need no store read for the states, whose heads must be set. Each
+// round serves all keys that are still unresolved. isHidden may be nil.
 func LoadVersions(store StoreReader, states []*KeyState, ts uint64, isHidden VersionFilter) error {
 	if isHidden == nil {
 		isHidden = func([]byte, *Record) bool { return false }
@@ -35,7 +35,7 @@ func LoadVersions(store StoreReader, states []*KeyState, ts uint64, isHidden Ver
 		}
 	}
 	for limit := 1; len(searches) > 0; limit = min(8*limit, maxHistoryPageRecords) {
-		var read historyRead
+		read := historyRead{isCoalesced: true}
 		for _, search := range searches {
 			search.addQueries(&read, limit)
 		}

@@ -1,5 +1,7 @@
 package scan
 
+import "github.com/pingcap/kvproto/pkg/coprocessor"
+
 const (
 	// readAheadThreshold is the row count after which a scan reads ahead.
 	readAheadThreshold = 4096
@@ -28,6 +30,12 @@ func (r *ReadAhead) Wait() {
 func (r *ReadAhead) Prefetch(keys [][]byte) error {
 	r.Wait()
 	return r.Snapshot.Prefetch(keys)
+}
+
+// AnnounceScans implements Snapshot.
+func (r *ReadAhead) AnnounceScans(ranges []*coprocessor.KeyRange) {
+	r.Wait()
+	r.Snapshot.AnnounceScans(ranges)
 }
 
 // Get implements Snapshot.

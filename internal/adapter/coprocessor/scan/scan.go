@@ -35,6 +35,8 @@ type Snapshot interface {
 	Prefetch(keys [][]byte) error
 	Get(key []byte) (pair Pair, isFound bool, err error)
 	Scan(options Options) (Iterator, error)
+	// AnnounceScans names the ranges of the next calls of Scan, in order, so that they can share round trips.
+	AnnounceScans(ranges []*coprocessor.KeyRange)
 }
 
 // Iterator returns the pairs of a scan.
@@ -130,6 +132,12 @@ func (s *Source) NewScanner(options Options, allowsPoints bool) *Scanner {
 		scanner.startBound, scanner.endBound = scanner.endBound, scanner.startBound
 		scanner.pending = slices.Clone(s.Ranges)
 		slices.Reverse(scanner.pending)
+	}
+	if scanned := scanner.pending; len(scanned) > 1 {
+		if allowsPoints {
+			scanned = slices.DeleteFunc(slices.Clone(scanned), isPoint)
+		}
+		s.Snapshot.AnnounceScans(scanned)
 	}
 	return scanner
 }

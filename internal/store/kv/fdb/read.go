@@ -84,8 +84,9 @@ func (db *DB) Read(ctx context.Context, version kv.Version, queries []kv.Query) 
 			return nil, err
 		}
 	}
-	threadIndex := db.threadLoads.acquireThread(int64(len(queries)))
-	defer db.threadLoads.releaseThread(threadIndex, int64(len(queries)))
+	weight := computeReadWeight(queries)
+	threadIndex := db.threadLoads.acquireReadThread(weight)
+	defer db.threadLoads.releaseThread(threadIndex, weight)
 	shared, err := db.handles[threadIndex].acquireSnapshot(ctx, version)
 	if err != nil {
 		return nil, db.translateReadError(ctx, err)

@@ -1,6 +1,11 @@
 package fdb
 
-import "sync/atomic"
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
 
 // saturationWeight is the count of pending queries at which a
 // network thread has about two milliseconds of work.
@@ -25,6 +30,28 @@ func (l threadLoads) acquireThread(weight int64) int {
 	}
 	l[selected].Add(weight)
 	return selected
+}
+
+// rowsPerQuery is the row count of a range read that costs about as much as a point read.
+const rowsPerQuery = 32
+
+// computeReadWeight assumes 256 rows for a range read without a Limit.
+func computeReadWeight(queries []kv.Query) (weight int64) {
+	for _, query := range queries {
+		if weight++; query.End != nil {
+			weight += int64(min(cmp.Or(query.Limit, 256)/rowsPerQuery, saturationWeight))
+		}
+	}
+	return weight
+}
+
+// acquireReadThread is acquireThread for a read. One that saturates a thread never
+// gets the first, which stays available to heartbeats, commits and small reads.
+func (l threadLoads) acquireReadThread(weight int64) int {
+	if weight < saturationWeight || len(l) == 1 {
+		return l.acquireThread(weight)
+	}
+	return 1 + l[1:].acquireThread(weight)
 }
 
 func (l threadLoads) releaseThread(index int, weight int64) {

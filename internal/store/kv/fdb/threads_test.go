@@ -4,7 +4,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
+
+func TestLargeReadsLeaveTheFirstThreadIdle(t *testing.T) {
+	loads := make(threadLoads, 2)
+	for range 10 {
+		loads.acquireReadThread(computeReadWeight(make([]kv.Query, 512)))
+		loads.acquireReadThread(computeReadWeight([]kv.Query{{End: []byte("z"), Limit: 8192}}))
+	}
+	require.Zero(t, loads[0].Load())
+	require.Equal(t, 0, loads.acquireThread(1))
+}
 
 func TestRequestsUseOneThreadUntilItSaturates(t *testing.T) {
 	loads := make(threadLoads, 3)

@@ -61,6 +61,9 @@ func (s *Snapshot) Prefetch([][]byte) error {
 	return nil
 }
 
+// AnnounceScans implements scan.Snapshot.
+func (s *Snapshot) AnnounceScans([]*coprocessor.KeyRange) {}
+
 // Get implements scan.Snapshot.
 func (s *Snapshot) Get(key []byte) (scan.Pair, bool, error) {
 	return s.newIterator(scan.Options{Start: key, End: append(slices.Clip(key), 0)}).Next()

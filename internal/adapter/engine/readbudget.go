@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// The weight of a query estimates its largest result in bytes.
+const (
+	// minQueryWeight is the size of a chunk. It also bounds the count of queries in flight, and so the work of the store's client.
+	minQueryWeight = 16 << 10
+	// defaultRangeWeight is a back end's batch for a query without a ByteLimit.
+	defaultRangeWeight = 80_000
+	minRowWeight       = 4 << 10
+	// maxPartWeight bounds one store read of a command, which then takes far less than the store's version window.
+	maxPartWeight = 8 << 20
+	// Parts up to maxSmallPartWeight never wait behind larger ones.
+	maxSmallPartWeight = 512 << 10
+	smallPoolWeight    = 128 << 20
+	largePoolWeight    = 64 << 20
+)
+
+const (
+	// maxHeldBytes bounds the heads and old versions that all reads hold. One that holds up to minChargedHeldBytes is not counted.
+	maxHeldBytes        = 512 << 20
+	minChargedHeldBytes = 128 << 10
+	// pairOverheadBytes estimates the decoded form of a pair.
+	pairOverheadBytes = 128
+)
+
+// readBudget bounds the store reads of an engine's commands. Each pool serves its waiters in order of arrival.
+type readBudget struct {
+	smallReads, largeReads, largeWrites *semaphore.Weighted
+	heldBytes                           atomic.Int64
+}
+
+func newReadBudget() *readBudget {
+	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight),
+		largeReads: semaphore.NewWeighted(largePoolWeight), largeWrites: semaphore.NewWeighted(largePoolWeight)}
+}
+
+func (e *Engine) computeQueryWeight(query *kv.Query) int {
+	weight := max(e.config.InlineValueBytes, minRowWeight)
+	if byteLimit := cmp.Or(query.ByteLimit, defaultRangeWeight); query.End != nil {
+		weight = min(cmp.Or(query.Limit*weight, byteLimit), byteLimit)
+	}
+	return min(max(weight, minQueryWeight), mvcc.ScanPageBytes)
+}
+
+// measurePart returns the query count and the weight of the first part of queries.
+func (e *Engine) measurePart(queries []kv.Query) (queryCount, weight int) {
+	// A query of locks stays in the snapshot of the heads that precede it.
+	for ; queryCount < len(queries); queryCount++ {
+		if weight >= maxPartWeight && (mvcc.GetTableClass(queries[queryCount].Begin) != mvcc.LockClass ||
+			mvcc.GetTableClass(queries[queryCount-1].Begin) != mvcc.HeadClass) {
+			break
+		}
+		weight += e.computeQueryWeight(&queries[queryCount])
+	}
+	return queryCount, weight
+}
+
+// readPermit is one part's share of a pool. With a nil pool it is always granted.
+type readPermit struct {
+	pool   *semaphore.Weighted
+	weight int64
+	isHeld bool
+}
+
+// newPermit gives no pool to the engine's own reads and to those of small writes, which admission bounds.
+func (s *storeAccess) newPermit(weight int) readPermit {
+	permit, budget := readPermit{weight: int64(weight)}, s.engine.readBudget
+	switch isSmall := weight <= maxSmallPartWeight; {
+	case s.readRange != nil && isSmall:
+		permit.pool = budget.smallReads
+	case s.readRange != nil:
+		permit.pool = budget.largeReads
+	case s.isWrite && !isSmall:
+		permit.pool = budget.largeWrites
+	}
+	return permit
+}
+
+func (p *readPermit) tryAcquire() bool {
+	p.isHeld = p.isHeld || p.pool == nil || p.pool.TryAcquire(p.weight)
+	return p.isHeld
+}
+
+func (p *readPermit) release() {
+	if p.isHeld && p.pool != nil {
+		p.pool.Release(p.weight)
+	}
+}
+
+func (s *storeAccess) waitForPermit(permit *readPermit) error {
+	timeout := s.engine.config.StoreTimeout
+	ctx, cancel := context.WithTimeout(s.request, timeout)
+	defer cancel()
+	defer context.AfterFunc(s.engine.lease.Context(), cancel)()
+	if permit.isHeld = permit.pool.Acquire(ctx, permit.weight) == nil; permit.isHeld {
+		return nil
+	}
+	return cmp.Or(s.request.Err(), s.engine.checkLease(), fmt.Errorf("%w: the budget for store reads stayed in use for %v", ErrUnavailable, timeout))
+}
+
+// resultCharge is one read's part of readBudget.heldBytes.
+type resultCharge struct {
+	// heldBytes counts the results of the current page or Prefetch. reservedBytes is its peak, so a scan is refused only while its pages grow.
+	heldBytes, reservedBytes int64
+}
+
+// chargeResults accounts for the results of a large part. The reply budget covers chunks.
+func (s *storeAccess) chargeResults(results []kv.Result) error {
+	c := &s.results
+	for _, result := range results {
+		for _, pair := range result.Pairs {
+			if mvcc.GetTableClass(pair.Key) != mvcc.DirectClass {
+				c.heldBytes += int64(len(pair.Key) + len(pair.Value) + pairOverheadBytes)
+			}
+		}
+	}
+	if c.heldBytes <= max(c.reservedBytes, minChargedHeldBytes) {
+		return nil
+	}
+	// The margin covers the variation between pages.
+	reservedBytes := c.heldBytes + c.heldBytes/8
+	totalBytes := s.engine.readBudget.heldBytes.Add(reservedBytes - c.reservedBytes)
+	if c.reservedBytes = reservedBytes; totalBytes-reservedBytes > maxHeldBytes {
+		return replybudget.ErrExhausted
+	}
+	return nil
+}
+
+func (s *storeAccess) releaseResults() {
+	if s.results.reservedBytes > 0 {
+		s.engine.readBudget.heldBytes.Add(-s.results.reservedBytes)
+	}
+}
