@@ -23,7 +23,12 @@ const (
 // runWithFixture runs test on a virtual clock, so that no wait times out on a
 // slow machine.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t)) })
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		// The engine commits its log's header in the background, which tests must not count.
+		synctest.Wait()
+		test(t, f)
+	})
 }
 
 // startLockRequest returns once the request waits or has its response.
