@@ -50,8 +50,12 @@ const (
 	drainedCommandCount = 8 * minNewCommandCount
 	maxProbeDuration    = 3 * time.Second
 	// A probe of a remote store stops new work for most of a second, so its target is
-	// reused for remoteTargetLifetime, unless the limit falls to drainedCommandCount.
+	// reused for remoteTargetLifetime, unless the limit falls to its minimum.
 	remoteTargetLifetime = 10 * time.Minute
+
+	// A latency that lasts for slowStoreDuration and twice its own length without load shows a
+	// slower store. By then the other adapters have lowered their limits, and the store's queue has drained.
+	slowStoreDuration = 300 * time.Millisecond
 
 	// generationInterval is the time after which a running command may stop counting.
 	generationInterval = time.Second
@@ -98,11 +102,26 @@ type overloadControl struct {
 	lastTick   time.Time
 	limit      float64
 	target     time.Duration
+	// lastSample is the latest one with a latency.
+	lastSample     loadSample
+	lastSampleTime time.Time
 	// remoteTarget is the last target that came from computePeakLatency. It is valid until remoteTargetExpiry.
 	remoteTarget       time.Duration
 	remoteTargetExpiry time.Time
 	// probe is nil between probes.
 	probe *latencyProbe
+	// descent is nil unless the latency is above the target.
+	descent *limitDescent
+	// isTargetProvisional is set from detectSlowStore until the end of the next probe.
+	isTargetProvisional bool
+}
+
+// limitDescent describes the consecutive ticks that have lowered the limit.
+type limitDescent struct {
+	startLimit float64
+	// drainTime is since when they have had almost no load and a high latency, or zero.
+	drainTime    time.Time
+	drainLatency time.Duration
 }
 
 type latencyProbe struct {
@@ -140,8 +159,12 @@ type loadSample struct {
 	writeBytes int64
 }
 
+func (s loadSample) isDrained() bool { return s.writeBytes <= drainedCommandCount*commandOverheadBytes }
+
 func (o *overloadControl) tick(now time.Time, sample loadSample) {
-	latency := sample.latency
+	if sample.latency > 0 {
+		o.lastSample, o.lastSampleTime = sample, now
+	}
 	hasCrossed := func(interval time.Duration) bool { return !now.Truncate(interval).Equal(o.lastTick.Truncate(interval)) }
 	defer func() { o.lastTick = now }()
 	queuedCount := o.gate.getQueuedCount()
@@ -161,13 +184,18 @@ func (o *overloadControl) tick(now time.Time, sample loadSample) {
 		o.gate.isActive.Store(true)
 	case o.probe != nil:
 		o.continueProbe(now, sample)
-	case now.Sub(o.lastQueued) >= idleDuration:
+	case now.Sub(o.lastQueued) >= idleDuration && !o.isTargetProvisional:
 		o.deactivate()
 		return
-	case hasCrossed(probeInterval) && queuedCount > 0 && o.needsProbe(now):
+	case hasCrossed(probeInterval) && (queuedCount > 0 || o.isTargetProvisional) && o.needsProbe(now):
 		o.probe = &latencyProbe{start: now}
 	default:
-		o.adjustLimit(latency, queuedCount)
+		// Slow writes end in waves. A tick between two of them does not show spare capacity.
+		if sample.latency == 0 && now.Sub(o.lastSampleTime) <= 2*o.lastSample.latency {
+			sample.latency, sample.intakeDelay = o.lastSample.latency, o.lastSample.intakeDelay
+		}
+		o.detectSlowStore(now, sample)
+		o.adjustLimit(sample.latency, queuedCount)
 	}
 	limit := int(o.limit)
 	if limitGauge.Set(o.limit); o.probe != nil {
@@ -219,18 +247,46 @@ func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
 			probe.drainedTickCount++
 		}
 	}
-	probe.isDrained = sample.writeBytes <= drainedCommandCount*commandOverheadBytes
+	probe.isDrained = sample.isDrained()
 	if probe.drainedTickCount == probeTickCount || now.Sub(probe.start) >= maxProbeDuration {
-		o.baseLatency, o.probe = probe.minLatency, nil
-		o.target = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency))
+		o.baseLatency, o.probe, o.descent = probe.minLatency, nil, nil
+		o.target, o.isTargetProvisional = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency)), false
 		if o.remoteTargetExpiry = now; o.target > max(overloadLatency, latencyFactor*o.baseLatency) {
 			o.remoteTarget, o.remoteTargetExpiry = o.target, now.Add(remoteTargetLifetime)
 		}
 	}
 }
 
+// addMargin covers the variation of latency between ticks, and of the target between adapters.
+func addMargin(latency time.Duration) time.Duration { return latency + latency/2 }
+
+// detectSlowStore ends a descent that has removed the load and left the latency above the
+// target: the store has become slower by itself. That latency sets the target until the
+// next probe, which checks that it was not the other adapters' load.
+func (o *overloadControl) detectSlowStore(now time.Time, sample loadSample) {
+	if sample.latency == 0 {
+		return
+	} else if sample.latency <= o.target {
+		o.descent = nil
+		return
+	} else if o.descent == nil {
+		o.descent = &limitDescent{startLimit: o.limit}
+	}
+	descent, latency := o.descent, sample.latency-sample.intakeDelay
+	switch {
+	case !sample.isDrained() || latency <= max(addMargin(o.target), overloadLatency):
+		descent.drainTime = time.Time{}
+	case descent.drainTime.IsZero() || addMargin(latency) < descent.drainLatency:
+		// A latency that still falls is the rest of a queue.
+		descent.drainTime, descent.drainLatency = now, latency
+	case now.Sub(descent.drainTime) >= slowStoreDuration+2*latency:
+		o.baseLatency, o.limit, o.descent = latency, descent.startLimit, nil
+		o.target, o.isTargetProvisional = addMargin(latency), true
+	}
+}
+
 func (o *overloadControl) needsProbe(now time.Time) bool {
-	return !now.Before(o.remoteTargetExpiry) || o.limit <= drainedCommandCount
+	return !now.Before(o.remoteTargetExpiry) || o.isTargetProvisional || o.limit <= minNewCommandCount
 }
 
 func (o *overloadControl) adjustLimit(latency time.Duration, queuedCount int) {
@@ -245,6 +301,6 @@ func (o *overloadControl) deactivate() {
 	o.gate.isActive.Store(false)
 	o.gate.update(math.MaxInt, false)
 	// An average that restarted from 0 would discard the target at the next tick.
-	o.overloadStart, o.latency = time.Time{}, o.target
+	o.overloadStart, o.latency, o.descent = time.Time{}, o.target, nil
 	limitGauge.Set(0)
 }

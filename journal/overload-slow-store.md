@@ -1,0 +1,28 @@
+# Overload control throttled a store that had become slower
+
+A benchmark on separate machines showed it. During a backup at 13,000 transactions a second the limit fell to 8, although less load did not help.
+
+## Cause
+
+The target comes from a probe of the latency without load. If the store then slows to more than that target, no limit reaches it, and the limit stays at its minimum until the next probe, up to 10 s later.
+
+## Fix
+
+When the limit has fallen so far that at most 64 writes run, and the latency neither falls nor comes near the target, the target becomes 1.5 times that latency and the limit returns to where its descent began. The next probe, which all adapters make together, replaces that target. Unlike [the earlier attempt](overload.md#a-store-that-is-slow-for-another-reason), this does nothing while a lower limit lowers the latency.
+
+In virtual time, with 2,000 commands a second and a latency that steps from 40 to 350 ms, at five phases of the probe interval, the rate stayed below half for 4 to 11 s before the fix and for 3 to 4 s after it. That remaining dip is the descent, and is the cost of telling the two cases apart.
+
+The danger is an adapter that takes the others' load for the store's latency: its higher target squeezes them, and they follow. `TestOverloadKeepsLocksBriefAndThroughputHigh` shows that, and on a busy machine it already failed in 12 of 120 runs. The cause was a probe by the adapters whose limit was below 64 while the others reused their target.
+
+| Variant | Failed runs of that test |
+|---|---|
+| A target of three times the latency | 32 of 120 |
+| 1.5 times, and a reused target is probed only at the minimum limit | 2 of 1,340 |
+| That, and a tick in which no write ended no longer raises the limit | 20 of 1,000 |
+| That, and a latency that still falls does not count (chosen) | 0 of 800 |
+
+Probing on adapters without a queue too failed `TestSlowStoreWithSpareCapacityIsNotThrottled`. Wrong guess: a steady rise from 20 to 350 ms in 10 s did not show the bug, because the first probe came late enough for its target to cover the rest.
+
+## Tests
+
+`TestStoreThatSlowsDownByItselfKeepsItsThroughput`.
