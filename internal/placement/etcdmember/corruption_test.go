@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	etcddatadir "go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -236,4 +240,36 @@ func TestSeedStartsWithDatabaseAheadOfItsLog(t *testing.T) {
 	c.start(0, 1, 2)
 	c.writeKeys(1, 5)
 	c.checkKeys()
+}
+
+func TestIntactReplicasMatchTheirChecksums(t *testing.T) {
+	c := startCluster(t)
+	random := rand.New(rand.NewPCG(5, 6))
+	newKey := func() string { return fmt.Sprint("other", random.IntN(30)) }
+	for range 3 {
+		// A failed lease or compaction only shortens the history.
+		for range 40 {
+			running := c.nodes[0].server.Load()
+			operations := []clientv3.Op{clientv3.OpPut(newKey(), ""), clientv3.OpDelete("a"+newKey(), clientv3.WithPrefix())}
+			revision := c.retry(0, clientv3.OpTxn(nil, operations, nil)).Txn().Header.Revision
+			if lease, err := running.etcd.LeaseGrant(t.Context(), &etcdserverpb.LeaseGrantRequest{TTL: 1}); err == nil {
+				_, _ = running.client.Put(t.Context(), "a"+newKey(), "leased", clientv3.WithLease(clientv3.LeaseID(lease.ID)))
+			}
+			if random.IntN(8) == 0 {
+				_, _ = running.client.Compact(t.Context(), revision-random.Int64N(3))
+			}
+		}
+		c.writeKeys(0, 1)
+		revision := c.retry(0, clientv3.OpGet("key")).Get().Header.Revision
+		require.Eventually(t, func() bool { return c.readManifest(0).Keys.Revision >= revision }, testTimeout, time.Millisecond)
+		c.kill(0, 1, 2)
+		for index, name := range memberNames {
+			stopped, err := openDisk(c.newConfig(index).DataDirectory, 1, name, zap.NewNop())
+			require.NoError(t, err)
+			_, err = stopped.verifyReplica()
+			require.NoError(t, errors.Join(err, stopped.corruption, stopped.lock.Close()))
+		}
+		c.start(0, 1, 2)
+		c.checkKeys()
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 )
 
 // A serializable read stands for one that passed its quorum check before the stop.
@@ -57,4 +58,25 @@ func TestSlowCopyFinishesWhileAMemberIsStopped(t *testing.T) {
 	c.snapshotDelay.Store(int64(quorumTimeout + 3*time.Second))
 	c.start(0, 1)
 	c.checkKeys()
+}
+
+func TestRotationWaitsForAJoiningMember(t *testing.T) {
+	t.Parallel()
+	c, security := newCluster(t), transporttest.NewAuthority(t).Issue(t, "kvbridge")
+	c.securities = [3]transport.Security{security, security, security}
+	c.start(0, 1, 2)
+	c.checkKeys()
+	shouldReload := func() bool {
+		member := c.nodes[0]
+		members, err := member.loadMemberList(t.Context())
+		require.NoError(t, err)
+		return member.shouldReloadAuthorities(t.Context(), &server{etcd: member.server.Load().etcd, authorities: []byte("previous")}, members)
+	}
+	require.Eventually(t, shouldReload, testTimeout, time.Millisecond)
+	c.blocksPromotions.Store(true)
+	c.stop(2)
+	c.start(2)
+	require.Eventually(t, func() bool { return c.nodes[2].server.Load() != nil }, testTimeout, time.Millisecond)
+	c.writeKeys(0, 1)
+	require.False(t, shouldReload())
 }

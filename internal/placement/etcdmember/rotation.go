@@ -11,9 +11,14 @@ import (
 	"time"
 )
 
-// rotationStagger separates the rejoins of members whose CA files change
-// together, so that the others keep a quorum.
-const rotationStagger = 3 * time.Second
+const (
+	// rotationStagger separates the rejoins of members whose CA files change
+	// together, so that the others keep a quorum.
+	rotationStagger = 3 * time.Second
+	// rotationJoinTimeout bounds the wait for a joining member, which may have a
+	// certificate that this member's etcd trusts only after the reload.
+	rotationJoinTimeout = time.Minute
+)
 
 var errCredentialsChanged = errors.New("a TLS file has changed")
 
@@ -54,10 +59,15 @@ func (m *Member) shouldReloadAuthorities(ctx context.Context, current *server, m
 		return false
 	}
 	if current.authoritiesChangeTime.IsZero() {
-		current.authoritiesChangeTime = time.Now()
+		current.authoritiesChangeTime, current.staggerStartTime = time.Now(), time.Now()
+	}
+	hasJoiningMember := m.IsServing() && countVoters(current.etcd.Cluster().Members()) < len(members.Entries)
+	if hasJoiningMember && time.Since(current.authoritiesChangeTime) < rotationJoinTimeout {
+		current.staggerStartTime = time.Now()
+		return false
 	}
 	delay := rotationStagger * time.Duration(slices.Index(members.listNames(), m.config.Name))
-	if time.Since(current.authoritiesChangeTime) < delay || m.keyPair.getSecurity().Validate() != nil {
+	if time.Since(current.staggerStartTime) < delay || m.keyPair.getSecurity().Validate() != nil {
 		return false
 	}
 	for name, entry := range members.Entries {

@@ -56,6 +56,8 @@ type server struct {
 	// is when the supervisor first saw another.
 	authorities           []byte
 	authoritiesChangeTime time.Time
+	// staggerStartTime is authoritiesChangeTime, or the end of a later join of another member.
+	staggerStartTime time.Time
 }
 
 // newServerConfig returns the settings for a replica in directory. A directory
