@@ -89,7 +89,9 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 		}
 		// A store can refuse batch priority for minutes, and foreground commands wait
 		// for this commit's latches. See journal/bulk-work.md.
-		s.commit.Priority = kv.PriorityDefault
+		if s.priority == kv.PriorityBatch {
+			s.commit.Priority = kv.PriorityDefault
+		}
 		isApplied := false
 		if !kv.IsInvalid(err) {
 			isApplied, err = s.prepareRetry(attempt, sequence)

@@ -96,7 +96,7 @@ func DirectMappingConfig() Config {
 }
 
 // maxSlotCount is the number of commit slots that a marker key can name.
-const maxSlotCount = 1<<16 - backgroundSlotCount
+const maxSlotCount = 1<<16 - backgroundSlotCount - recoverySlotCount
 
 // Validate returns an error that names the first invalid setting.
 func (c Config) Validate() error {

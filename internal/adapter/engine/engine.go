@@ -83,15 +83,16 @@ type Engine struct {
 	cancel   context.CancelFunc
 
 	versions versionTracker
-	// background carries checkpoints and the adoption of logs.
-	foreground, bulk, background *groupcommit.Queue
-	slotCount                    int
-	cache                        *cache.Heads
-	pages                        *cache.Pages
-	lockBudget                   locktable.Budget
-	filterBudget                 filterBudget
-	undoBudget                   undolog.Budget
-	readBudget                   *readBudget
+	// background carries checkpoints. recovery carries what a region must commit before it
+	// serves reads, at a priority that a store with a nearly full disk still accepts.
+	foreground, bulk, background, recovery *groupcommit.Queue
+	slotCount                              int
+	cache                                  *cache.Heads
+	pages                                  *cache.Pages
+	lockBudget                             locktable.Budget
+	filterBudget                           filterBudget
+	undoBudget                             undolog.Budget
+	readBudget                             *readBudget
 
 	log     logState
 	revoked revokedLogs
@@ -108,7 +109,7 @@ type Engine struct {
 // maxStepBytes keeps commits at the size that FoundationDB recommends.
 const maxStepBytes = 1 << 20
 
-const backgroundSlotCount = 4
+const backgroundSlotCount, recoverySlotCount = 4, 4
 
 // pageCacheDivisor sizes the cache of scans relative to that of heads.
 const pageCacheDivisor = 8
@@ -136,6 +137,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	e.foreground = e.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
 	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
 	e.background = e.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
+	e.recovery = e.newCommitQueue(kv.PriorityImmediate, recoverySlotCount)
 	go e.keepVersionFresh()
 	return e
 }

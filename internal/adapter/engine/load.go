@@ -168,7 +168,7 @@ func (r *Range) replayAndScanLocks(logs []*revokedLog, table *lockTable) error {
 	e := r.engine
 	store := r.newStoreAccess(e.lifetime)
 	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
-		if r.stream.commitStep(e.background, step, true) != nil {
+		if r.stream.commitStep(e.recovery, step, true) != nil {
 			// The waiting commands have not run, whatever became of the step.
 			return ErrNotOwner
 		}

@@ -237,7 +237,7 @@ func (r *Range) adoptStreams(log *revokedLog) error {
 			if err := r.engine.waitForLogSpace(r.engine.lifetime, false); err != nil {
 				return err
 			}
-			if r.stream.commitStep(r.engine.background, step, false) != nil {
+			if r.stream.commitStep(r.engine.recovery, step, false) != nil {
 				// The waiting commands have not run, whatever became of the step.
 				return ErrNotOwner
 			}

@@ -165,3 +165,31 @@ func TestPartialRecordIsCorruptOnlyIfItsLogStillExists(t *testing.T) {
 		})
 	}
 }
+
+// fullStore accepts only immediate commits, like a store whose disk is below its reserve.
+type fullStore struct{ kv.DB }
+
+func (db fullStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	if commit.Priority != kv.PriorityImmediate {
+		return 0, kv.ErrThrottled
+	}
+	return db.DB.Commit(ctx, commit)
+}
+
+func TestSuccessorServesLoggedRowsWhileStoreRefusesWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := startOwner(t, newSmallStore(), newTestConfig())
+		require.NoError(t, first.put("a", 10, "value"))
+		first.stop()
+		first.revoke()
+		successor := startUnloadedOwner(t, first.store, Config{CommitsInFlight: 1, BulkCommitsInFlight: 1})
+		successor.engine.Close()
+		successor.Range = NewEngine(fullStore{first.store}, successor.lease, newTestConfig()).OpenRange(mvcc.Bounds{}, nil, successor.getReadVersion())
+		successor.engine.SetClusterFormat(mvcc.LoggedFormatVersion)
+
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		require.NoError(t, successor.Load(ctx))
+		require.Equal(t, "value", successor.getAt("a", 10))
+	})
+}
