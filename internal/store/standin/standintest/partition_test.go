@@ -1,12 +1,17 @@
 package standintest_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/protocol"
 	"github.com/parvane/kvbridge/internal/store/standin/standintest"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 var blockedLink = standintest.LinkFault{IsBlocked: true}
@@ -38,4 +43,20 @@ func TestMoveToNodeThatCannotCopyIsRedirected(t *testing.T) {
 	f.Network.SetLinkFault(target.Address, spare.Address, blockedLink)
 	f.waitForStatus("the spare has the shard", func(status protocol.Status) bool { return getShardCount(status, spare.Address) > 0 })
 	f.verifyReplicas()
+}
+
+func TestLeaderThatOnlyClientsCannotReachHandsOver(t *testing.T) {
+	f := newFixture(t, standintest.Options{})
+	require.NoError(t, f.compareStore())
+	var err error
+	// An election for another reason ends a partition, so that attempt shows nothing.
+	for attempt := 0; attempt < 3 && err == nil; attempt++ {
+		leader, _, _ := f.getRoles()
+		f.Network.SetLinkFault("client", leader.Address, blockedLink)
+		ctx, cancel := context.WithTimeout(f.ctx, 8*time.Second)
+		_, err = f.db.GetReadVersion(ctx, kv.PriorityImmediate)
+		cancel()
+		f.Network.SetLinkFault("client", leader.Address, standintest.LinkFault{})
+	}
+	knownbug.Expect(t, "leader that only clients cannot reach", err)
 }
