@@ -10,6 +10,6 @@ Found by an independent tester (a model).
 
 **Rejected.** A fence key in every transaction serializes the writes, and garbage collection removes its lock record. One check after the prewrite misses client-go's retry with a new commit timestamp after a reader has pushed `min_commit_ts`.
 
-**Cost.** No one-phase commits: each batch needs a second durable write, and a second etcd read.
+**Cost.** No one-phase commits: each batch needs a second durable write, and a second etcd read. A `copy` of 150,000 rows of 214 bytes took 6.1 to 8.9 s, against 1.8 to 2.9 s before (three alternating runs, both clusters on one FoundationDB process, a shared 32-core machine at a load average of 80 to 210).
 
 **Test.** `TestPausedWriterCommitsNothingAfterARepairAndCutOver`.
