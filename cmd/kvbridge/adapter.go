@@ -120,6 +120,9 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	ctx, stop := store.WithCancelOnRollback(ctx)
 	defer stop()
 	config.DB = store
+	if config.InitialFormat, err = connect.ReadFormatMarker(ctx, store); err != nil {
+		return err
+	}
 	config.CheckClusterID = func(ctx context.Context, clusterID uint64) error {
 		return checkClusterID(ctx, config, store, clusterID)
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	CheckClusterID func(ctx context.Context, clusterID uint64) error
 	Security       transport.Security
 	Engine         engine.Config
+	// InitialFormat is ownership.Config.InitialFormat.
+	InitialFormat uint64
 	// WitnessMode defaults to witnessclient.ModeAuto.
 	WitnessMode witnessclient.Mode
 	// MaxEntryBytes limits the writes of one command; 0 selects TiKV's default.
@@ -138,7 +140,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
-		ReadClock: config.ReadClock,
+		ReadClock: config.ReadClock, InitialFormat: config.InitialFormat,
 		Witnesses: &witnessclient.Config{DB: config.DB, Dial: dial, Mode: config.WitnessMode, ReadBusyTimes: readBusyTimes},
 	})
 	if err != nil {

@@ -51,6 +51,8 @@ type Config struct {
 	Labels        map[string]string
 	// GetTimestamp returns a timestamp allocated by placement after the call began.
 	GetTimestamp func(context.Context) (uint64, error)
+	// InitialFormat is the cluster's format if no adapter has registered before. Zero selects the newest.
+	InitialFormat uint64
 	// Engine configures the engine of every incarnation.
 	Engine engine.Config
 	// Witnesses, unless nil, configures the client that becomes each incarnation's Engine.Witnesses.
@@ -140,6 +142,7 @@ func (m *Manager) register(ctx context.Context) (*topology.Adapter, kv.Version, 
 				}
 				change.Revoke(holder.StoreID, heartbeat)
 			}
+			change.SetInitialFormat(m.config.InitialFormat)
 			adapter = change.Register(topology.Adapter{
 				Address: m.config.Address, StatusAddress: m.config.StatusAddress, Labels: m.config.Labels,
 				LeaseDuration: m.config.LeaseDuration, StartUnixSeconds: time.Now().Unix(),

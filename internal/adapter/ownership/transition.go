@@ -296,7 +296,9 @@ func (i *incarnation) handOverAll() error {
 			destinations[record.ID] = topology.ChooseSuccessor(record, costs)
 			costs[destinations[record.ID]] += baseCost + regionCosts[record.ID]
 		}
-		err = i.transferRegions(i.lease.lifetime, destinations)
+		if err = i.transferRegions(i.lease.lifetime, destinations); err == nil && i.manager.Topology().Sequence() == view.Sequence() {
+			break // Change.Transfer has refused all remaining regions.
+		}
 	}
 	return err
 }

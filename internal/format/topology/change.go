@@ -103,6 +103,11 @@ func (c *Change) RaiseClusterFormat() error {
 	return nil
 }
 
+// SetInitialFormat sets the format of a cluster that has none yet. A format of 0 has no effect.
+func (c *Change) SetInitialFormat(format uint64) {
+	c.header.clusterFormat = cmp.Or(c.header.clusterFormat, uint8(min(format, SupportedFormat)))
+}
+
 // Register starts a new incarnation of the adapter at template.Address and
 // returns its record. The previous incarnation must hold no fence. The first
 // registration creates the region that covers all keys.
@@ -116,7 +121,7 @@ func (c *Change) Register(template Adapter) *Adapter {
 	}
 	adapter.SupportedFormat = SupportedFormat
 	if c.base.RegionCount() == 0 {
-		c.header.clusterFormat = SupportedFormat
+		c.SetInitialFormat(SupportedFormat)
 		c.putRegion(&Region{
 			ID: c.AllocateID(), Version: 1, ConfVersion: 1, Term: initialTerm,
 			Peers:        []Peer{{ID: c.AllocateID(), StoreID: adapter.StoreID}},
@@ -199,7 +204,7 @@ func (c *Change) Split(id uint64, keys [][]byte) ([]*Region, error) {
 	rest.Version += uint64(len(keys))
 	parts := make([]*Region, 0, len(keys)+1)
 	for index, key := range keys {
-		if _, err := DecodeKey(key); err != nil {
+		if err := checkSplitKey(key); err != nil {
 			return nil, fmt.Errorf("split key %d: %w", index, err)
 		}
 		if !rest.Contains(key) || bytes.Equal(key, rest.StartKey) {
@@ -216,9 +221,22 @@ func (c *Change) Split(id uint64, keys [][]byte) ([]*Region, error) {
 	}
 	parts = append(parts, &rest)
 	for _, part := range parts {
+		if err := c.checkBoundsSize(part.StartKey, part.EndKey); err != nil {
+			return nil, err
+		}
+	}
+	for _, part := range parts {
 		c.putRegion(part)
 	}
 	return parts, nil
+}
+
+func checkSplitKey(encoded []byte) error {
+	key, err := DecodeKey(encoded)
+	if len(key) > MaxSplitKeyBytes {
+		return fmt.Errorf("%w: %d bytes, limit %d", kv.ErrKeyTooLarge, len(key), MaxSplitKeyBytes)
+	}
+	return err
 }
 
 // CheckSplitSize refuses a split at keys whose records certainly exceed one store
@@ -261,13 +279,16 @@ func (c *Change) Merge(sourceID, targetID uint64) error {
 	if source.OwnerStoreID != target.OwnerStoreID {
 		return fmt.Errorf("regions %d and %d have different owners", sourceID, targetID)
 	}
+	startKey, endKey := target.StartKey, source.EndKey
+	if isLeftNeighbor(source, target) {
+		startKey, endKey = source.StartKey, target.EndKey
+	}
+	if err := c.checkBoundsSize(startKey, endKey); err != nil {
+		return err
+	}
 	c.deleteRegion(sourceID)
 	c.updateRegion(targetID, func(merged *Region) {
-		if isLeftNeighbor(source, target) {
-			merged.StartKey = source.StartKey
-		} else {
-			merged.EndKey = source.EndKey
-		}
+		merged.StartKey, merged.EndKey = startKey, endKey
 		// Clients order overlapping regions by version.
 		merged.Version = max(source.Version, target.Version) + 1
 		merged.OwnerSequence = max(source.OwnerSequence, target.OwnerSequence)

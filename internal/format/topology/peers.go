@@ -2,8 +2,13 @@ package topology
 
 import "slices"
 
-// AddPeer lists the adapter storeID, which must not be listed yet, as a peer.
+// AddPeer lists the adapter storeID, which must not be listed yet, as a peer,
+// unless the region's record would exceed the store's value limit.
 func (c *Change) AddPeer(regionID, storeID uint64) {
+	c.tryRegionUpdate(regionID, func() { c.appendPeer(regionID, storeID) })
+}
+
+func (c *Change) appendPeer(regionID, storeID uint64) {
 	c.updateRegion(regionID, func(region *Region) {
 		region.Peers = append(region.Peers, Peer{ID: c.AllocateID(), StoreID: storeID})
 		region.ConfVersion++
@@ -19,11 +24,23 @@ func (c *Change) RemovePeer(regionID, storeID uint64) {
 }
 
 // Transfer makes the adapter storeID the owner of the region. If the adapter is
-// not a peer it replaces one.
-func (c *Change) Transfer(regionID, storeID uint64) {
+// not a peer it replaces one. A record above the store's value limit loses its other
+// peers. If it is still too large, Transfer changes nothing and returns false.
+func (c *Change) Transfer(regionID, storeID uint64) bool {
+	return c.tryRegionUpdate(regionID, func() {
+		c.setOwner(regionID, storeID)
+		for _, peer := range c.GetRegion(regionID).Peers {
+			if peer.StoreID != storeID && c.isRecordTooLarge(regionID) {
+				c.RemovePeer(regionID, peer.StoreID)
+			}
+		}
+	})
+}
+
+func (c *Change) setOwner(regionID, storeID uint64) {
 	previous := c.GetRegion(regionID)
 	if !previous.HasPeer(storeID) {
-		c.AddPeer(regionID, storeID)
+		c.appendPeer(regionID, storeID)
 	}
 	c.updateRegion(regionID, func(region *Region) {
 		region.OwnerStoreID, region.OwnerSequence = storeID, c.header.sequence

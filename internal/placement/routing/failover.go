@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -170,9 +171,11 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, expired *observat
 	startTime := time.Now()
 	orphans := sortBusiestFirst(r.Topology().ListOwnedRegions(storeID, nil, nil), r.stats.getLoads(storeID).regions)
 	destinations := r.planSuccessors(orphans, healthy)
+	var oversizedErr error
 	for expired != nil || len(orphans) > 0 {
-		var handledCount int
+		var handledCount, oversizedCount int
 		_, err := r.catalog.Update(ctx, func(change *topology.Change) error {
+			oversizedCount = 0
 			if expired != nil && change.Base().IsFenceHeld(storeID, expired.adapter.Incarnation) {
 				change.Revoke(storeID, expired.heartbeat)
 			}
@@ -184,7 +187,10 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, expired *observat
 				id := orphans[handledCount].ID
 				record, successor := change.GetRegion(id), change.GetAdapter(destinations[id])
 				if record != nil && record.OwnerStoreID == storeID && successor != nil && successor.State == topology.AdapterRunning {
-					change.Transfer(id, destinations[id])
+					if !change.Transfer(id, destinations[id]) {
+						oversizedCount++
+						oversizedErr = fmt.Errorf("record of region %d is too large for another owner; restart store %d and merge the region at its longer bound", id, storeID)
+					}
 				}
 			}
 			return nil
@@ -198,8 +204,11 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, expired *observat
 			revocations.Inc()
 			r.config.Logger.Warn("adapter failed over", "store_id", storeID, "address", expired.adapter.Address, "region_count", len(orphans))
 		}
-		scheduledRegions.WithLabelValues("failover").Add(float64(handledCount))
+		scheduledRegions.WithLabelValues("failover").Add(float64(handledCount - oversizedCount))
 		expired, orphans = nil, orphans[handledCount:]
+	}
+	if oversizedErr != nil {
+		return oversizedErr
 	}
 	r.config.Logger.Info("regions reassigned", "store_id", storeID, "duration", time.Since(startTime))
 	r.stats.updateStore(storeID, func(store *storeStatistics) { store.loads = storeLoads{} })

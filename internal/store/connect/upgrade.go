@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -10,4 +11,21 @@ import (
 // their start. The transaction must belong to a view that this package opened.
 func RaiseFormatMarker(transaction *kv.Transaction) {
 	transaction.Set([]byte(formatKey), fmt.Append(nil, formatMagic, FormatVersion))
+}
+
+// ReadFormatMarker returns the marker's version, which every release that can start
+// on the data supports. db must be a view that this package opened.
+func ReadFormatMarker(ctx context.Context, db kv.DB) (version uint64, err error) {
+	_, err = kv.Transact(ctx, db, kv.TransactOptions{Priority: kv.PriorityImmediate}, func(transaction *kv.Transaction) error {
+		marker, _, err := transaction.Get(ctx, []byte(formatKey))
+		if err != nil {
+			return err
+		}
+		version, _ = decodeMarker(marker)
+		return checkMarker(marker)
+	})
+	if err != nil {
+		return 0, fmt.Errorf("read the format marker: %w", err)
+	}
+	return version, nil
 }

@@ -1,0 +1,46 @@
+package topology
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	// MaxSplitKeyBytes is the length of the longest split key. The memcomparable
+	// forms of two such keys and maxRecordOverheadBytes fit in 100,000 bytes.
+	MaxSplitKeyBytes = 44_000
+	// maxRecordOverheadBytes bounds the length of a region record without its bounds:
+	// three single bytes, two key lengths, seven numbers, and two numbers for each peer.
+	maxRecordOverheadBytes = 3 + 2*binary.MaxVarintLen32 + (7+2*PeerCount)*binary.MaxVarintLen64
+)
+
+// checkBoundsSize refuses bounds with which a later change of a region's owner,
+// peers or epoch could exceed the store's value limit.
+func (c *Change) checkBoundsSize(startKey, endKey []byte) error {
+	if byteCount, limit := len(startKey)+len(endKey), c.limits.ValueBytes-maxRecordOverheadBytes; byteCount > limit {
+		return fmt.Errorf("%w: region bounds of %d bytes, limit %d", kv.ErrValueTooLarge, byteCount, limit)
+	}
+	return nil
+}
+
+// isRecordTooLarge can be true only for a region that an earlier release created without checkBoundsSize.
+func (c *Change) isRecordTooLarge(regionID uint64) bool {
+	region := c.GetRegion(regionID)
+	return c.checkBoundsSize(region.StartKey, region.EndKey) != nil && len(encodeRegion(region)) > c.limits.ValueBytes
+}
+
+// tryRegionUpdate runs update, which may change only the region regionID. If the
+// record then exceeds the store's value limit, it reverts the update and returns false.
+func (c *Change) tryRegionUpdate(regionID uint64, update func()) bool {
+	previous, lastID, byteCount := c.GetRegion(regionID), c.header.lastID, c.byteCount
+	if update(); !c.isRecordTooLarge(regionID) {
+		return true
+	}
+	if c.putRegion(previous); previous == c.base.GetRegion(regionID) {
+		delete(c.regions, regionID)
+	}
+	c.header.lastID, c.byteCount = lastID, byteCount
+	return false
+}
