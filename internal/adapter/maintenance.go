@@ -45,6 +45,7 @@ func (n *Node) startMaintenance(ctx context.Context) {
 	}
 	aggregator := &safets.Aggregator{DB: n.config.DB, RefreshTopology: n.regions.RefreshTopology}
 	n.repeat(ctx, "report the safe timestamp", interval, reporter.Report)
+	n.repeat(ctx, "scan regions with many locks", interval/2, reporter.RunLongScans)
 	n.repeat(ctx, "aggregate the safe timestamps", interval/2, func(ctx context.Context) error {
 		if owner, _ := n.regions.GetOwnerByKey(nil); !owner.IsLocal {
 			return nil

@@ -11,10 +11,8 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/tikv/client-go/v2/oracle"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
@@ -34,13 +32,6 @@ const (
 	scanConcurrency = 8
 	// maxPassCount bounds the passes over regions that changed during the previous pass.
 	maxPassCount = 4
-
-	// A scan continues beyond longScanLockCount locks only while it can advance the
-	// region by minLongScanAdvance, which a pipelined transaction's heartbeat allows.
-	longScanLockCount  = 16 << 10
-	minLongScanAdvance = 5 * time.Second
-	// longScanPauseFactor bounds the share of time in such scans to 1/(1+factor).
-	longScanPauseFactor = 4
 )
 
 // Reporter computes and stores the safe timestamp of one adapter's regions.
@@ -56,9 +47,8 @@ type Reporter struct {
 	Interval time.Duration
 
 	// previous holds the results of the last complete round.
-	previous map[regionEpoch]uint64
-	// longScanTime is a time.Duration for which the next round has yet to pause.
-	longScanTime atomic.Int64
+	previous  map[regionEpoch]uint64
+	longScans longScanTable
 }
 
 // regionEpoch identifies a key range.
@@ -72,9 +62,6 @@ func getEpoch(record *topology.Region) regionEpoch {
 
 // Report scans the locks of all owned regions and stores the result. Calls must not overlap.
 func (r *Reporter) Report(ctx context.Context) error {
-	if err := clock.Sleep(ctx, longScanPauseFactor*time.Duration(r.longScanTime.Swap(0))); err != nil {
-		return err
-	}
 	now, err := r.GetTimestamp(ctx)
 	if err != nil {
 		return err
@@ -156,32 +143,45 @@ func (r *Reporter) scanBurst(ctx context.Context, records []*topology.Region, no
 	return err
 }
 
-// scanRegion returns a safe timestamp of the region, at most now.
+// scanRegion returns a safe timestamp of the region. It leaves a region with
+// longScanLockCount locks to RunLongScans, and returns the last result of that.
+func (r *Reporter) scanRegion(ctx context.Context, region *ownership.Region, now uint64) (uint64, error) {
+	epoch := getEpoch(region.Record)
+	last := r.longScans.getResult(epoch)
+	previous := max(r.previous[epoch], last.safeTS)
+	if last.isLong {
+		return previous, nil
+	}
+	result, err := r.scanLocks(ctx, region, previous, max(now, previous), longScanLockCount)
+	if err == nil && result.isLong {
+		r.longScans.setResult(epoch, result)
+	} else if err == nil {
+		r.longScans.deleteResult(epoch)
+	}
+	return result.safeTS, err
+}
+
+// scanLocks returns a safe timestamp of the region, at most now. It returns the known
+// safe timestamp previous if the locks allow no advance or their count reaches lockLimit.
 //
 // A lock commits above its getLockBound. A later async or one-phase prewrite
 // commits above max_ts, which the read raises to now, and a later two-phase commit
 // takes its timestamp after its prewrite. A later owner starts from a later max_ts.
-func (r *Reporter) scanRegion(ctx context.Context, region *ownership.Region, now uint64) (safeTS uint64, err error) {
-	previous := r.previous[getEpoch(region.Record)]
-	var longScanStart time.Time
+func (r *Reporter) scanLocks(ctx context.Context, region *ownership.Region, previous, now uint64, lockLimit int) (result scanResult, err error) {
 	err = region.Range.Read(ctx, engine.ReadOptions{Timestamp: now}, func(snapshot mvcc.Snapshot) error {
-		safeTS = now
-		lockCount, floor := 0, previous
+		result = scanResult{safeTS: now}
+		lockCount := 0
 		return snapshot.ScanLocks(mvcc.ScanLocksOptions{}, func(_ []byte, lock *mvcc.Lock) bool {
-			if lockCount++; lockCount == longScanLockCount {
-				longScanStart, floor = time.Now(), previous+oracle.ComposeTS(minLongScanAdvance.Milliseconds(), 0)
-			}
-			if safeTS = min(safeTS, r.getLockBound(lock)); safeTS <= floor {
-				safeTS = previous
+			lockCount++
+			result = scanResult{safeTS: min(result.safeTS, r.getLockBound(lock)), isLong: lockCount >= longScanLockCount}
+			if result.safeTS <= previous || lockCount == lockLimit {
+				result.safeTS = previous
 				return false
 			}
 			return true
 		})
 	})
-	if !longScanStart.IsZero() {
-		r.longScanTime.Add(int64(time.Since(longScanStart)))
-	}
-	return safeTS, err
+	return result, err
 }
 
 // getLockBound returns a timestamp below that of any version that lock can become.
