@@ -25,15 +25,20 @@ func findRawKeyspace(columnFamily string) (mvcc.Keyspace, error) {
 	return mvcc.Raw, txn.NewInvalidColumnFamilyError(columnFamily)
 }
 
+// computeRawLoadKey returns the LookupOptions.Key that counts toward the load on the first of keys.
+func computeRawLoadKey(keys ...[]byte) []byte {
+	return mvcc.ComputeRawSplitKey(newKeyLookup(keys...).Key)
+}
+
 // readRaw reports an unknown column family only after the region check.
-func (s *Service) readRaw(ctx context.Context, name string, request *kvrpcpb.Context, columnFamily string, rule func(*txn.Reader) error) error {
+func (s *Service) readRaw(ctx context.Context, name string, request *kvrpcpb.Context, columnFamily string, loadKey []byte, rule func(*txn.Reader) error) error {
 	if err := txn.CheckAPIVersion(request, name); err != nil {
 		return err
 	}
 	keyspace, familyErr := findRawKeyspace(columnFamily)
 	return s.rawWrites.runRead(ctx, request.GetRegionId(), func(isExclusive bool) error {
 		options := engine.ReadOptions{Keyspace: keyspace, Timestamp: mvcc.RawTimestamp, KeepMaxTS: true, Atomic: true, NoRetry: !isExclusive}
-		return s.read(ctx, readCommand{context: request, options: options}, func(reader *txn.Reader) error {
+		return s.read(ctx, readCommand{context: request, lookup: newKeyLookup(loadKey), options: options}, func(reader *txn.Reader) error {
 			if familyErr != nil {
 				return familyErr
 			}
@@ -45,7 +50,7 @@ func (s *Service) readRaw(ctx context.Context, name string, request *kvrpcpb.Con
 // RawGet reads one raw key.
 func (s *Service) RawGet(ctx context.Context, request *kvrpcpb.RawGetRequest) (*kvrpcpb.RawGetResponse, error) {
 	response := &kvrpcpb.RawGetResponse{}
-	err := s.readRaw(ctx, "raw_get", request.Context, request.Cf, func(reader *txn.Reader) error {
+	err := s.readRaw(ctx, "raw_get", request.Context, request.Cf, computeRawLoadKey(request.Key), func(reader *txn.Reader) error {
 		pair, found, err := txn.RawGet(reader, request.Key)
 		response.Value, response.NotFound = pair.Value, !found
 		return err
@@ -59,7 +64,7 @@ func (s *Service) RawGet(ctx context.Context, request *kvrpcpb.RawGetRequest) (*
 
 // RawGetKeyTTL fails, because API V1 stores no expiry times.
 func (s *Service) RawGetKeyTTL(ctx context.Context, request *kvrpcpb.RawGetKeyTTLRequest) (*kvrpcpb.RawGetKeyTTLResponse, error) {
-	regionError, text, err := splitErrorText(s.readRaw(ctx, "raw_get_key_ttl", request.Context, request.Cf, func(*txn.Reader) error {
+	regionError, text, err := splitErrorText(s.readRaw(ctx, "raw_get_key_ttl", request.Context, request.Cf, nil, func(*txn.Reader) error {
 		return txn.NewTTLNotEnabledError()
 	}))
 	return &kvrpcpb.RawGetKeyTTLResponse{RegionError: regionError, Error: text}, err
@@ -68,7 +73,7 @@ func (s *Service) RawGetKeyTTL(ctx context.Context, request *kvrpcpb.RawGetKeyTT
 // RawBatchGet reads several raw keys.
 func (s *Service) RawBatchGet(ctx context.Context, request *kvrpcpb.RawBatchGetRequest) (*kvrpcpb.RawBatchGetResponse, error) {
 	response := &kvrpcpb.RawBatchGetResponse{}
-	err := s.readRaw(ctx, "raw_batch_get", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
+	err := s.readRaw(ctx, "raw_batch_get", request.Context, request.Cf, computeRawLoadKey(request.Keys...), func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.RawBatchGet(reader, request.Keys)
 		return err
 	})
@@ -82,7 +87,7 @@ func (s *Service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) 
 	response := &kvrpcpb.RawScanResponse{}
 	ranges := []*kvrpcpb.KeyRange{{StartKey: request.StartKey, EndKey: request.EndKey}}
 	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.Limit)}
-	err := s.readRaw(ctx, "raw_scan", request.Context, request.Cf, func(reader *txn.Reader) (err error) {
+	err := s.readRaw(ctx, "raw_scan", request.Context, request.Cf, computeRawLoadKey(request.StartKey), func(reader *txn.Reader) (err error) {
 		response.Kvs, err = txn.RawScan(reader, ranges, options)
 		return err
 	})
@@ -95,7 +100,11 @@ func (s *Service) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) 
 func (s *Service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchScanRequest) (*kvrpcpb.RawBatchScanResponse, error) {
 	response := &kvrpcpb.RawBatchScanResponse{}
 	options := txn.ScanOptions{Reverse: request.Reverse, KeyOnly: request.KeyOnly, ExpectedRowCount: int(request.EachLimit)}
-	err := s.readRaw(ctx, "raw_batch_scan", request.Context, request.Cf, func(reader *txn.Reader) error {
+	var loadKey []byte
+	if len(request.Ranges) > 0 {
+		loadKey = computeRawLoadKey(request.Ranges[0].GetStartKey())
+	}
+	err := s.readRaw(ctx, "raw_batch_scan", request.Context, request.Cf, loadKey, func(reader *txn.Reader) error {
 		ranges, err := txn.CompleteRawRanges(request.Ranges, request.Reverse)
 		if err == nil {
 			response.Kvs, err = txn.RawScan(reader, ranges, options)
@@ -109,7 +118,7 @@ func (s *Service) RawBatchScan(ctx context.Context, request *kvrpcpb.RawBatchSca
 
 // RawChecksum sums ranges of the default column family.
 func (s *Service) RawChecksum(ctx context.Context, request *kvrpcpb.RawChecksumRequest) (response *kvrpcpb.RawChecksumResponse, err error) {
-	err = s.readRaw(ctx, "raw_checksum", request.Context, "", func(reader *txn.Reader) (err error) {
+	err = s.readRaw(ctx, "raw_checksum", request.Context, "", nil, func(reader *txn.Reader) (err error) {
 		response, err = txn.RawChecksum(reader, request.Ranges)
 		return err
 	})
@@ -184,7 +193,9 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 		return err
 	}
 	defer permit.Release()
-	lookup := ownership.LookupOptions{WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), IsBlindWrite: !command.IsAtomic}
+	lookup := ownership.LookupOptions{
+		Key: computeRawLoadKey(command.Keys...), WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), IsBlindWrite: !command.IsAtomic,
+	}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
 		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}

@@ -129,14 +129,14 @@ func newKeyLookup(keys ...[]byte) ownership.LookupOptions {
 
 // ReadSnapshot runs read on the request's region at ts, with the checks of KvScan.
 // It can run read more than once, so read must reset its outputs. txn.SplitError
-// gives the wire form of the error.
-func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error {
-	return s.readAt(ctx, Options{}, "scan", request, ts, ownership.LookupOptions{}, nil, read)
+// gives the wire form of the error. The read counts toward the load on firstKey.
+func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, firstKey []byte, read func(*txn.Reader) error) error {
+	return s.readAt(ctx, Options{}, "scan", request, ts, newKeyLookup(firstKey), nil, read)
 }
 
 // ReadSnapshotDuringFlashback is ReadSnapshot, but it passes a flashback mark, as TiKV's checksum does.
-func (s *Service) ReadSnapshotDuringFlashback(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error {
-	return s.readAt(ctx, Options{}, "scan", request, ts, ownership.LookupOptions{IsFlashback: true}, nil, read)
+func (s *Service) ReadSnapshotDuringFlashback(ctx context.Context, request *kvrpcpb.Context, ts uint64, firstKey []byte, read func(*txn.Reader) error) error {
+	return s.readAt(ctx, Options{}, "scan", request, ts, ownership.LookupOptions{Key: firstKey, IsFlashback: true}, nil, read)
 }
 
 // KvGet reads one key.

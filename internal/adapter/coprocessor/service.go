@@ -34,8 +34,8 @@ const (
 // SnapshotReader runs read on a request's region at ts. It can run read more
 // than once. *command.Service implements it.
 type SnapshotReader interface {
-	ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error
-	ReadSnapshotDuringFlashback(ctx context.Context, request *kvrpcpb.Context, ts uint64, read func(*txn.Reader) error) error
+	ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, firstKey []byte, read func(*txn.Reader) error) error
+	ReadSnapshotDuringFlashback(ctx context.Context, request *kvrpcpb.Context, ts uint64, firstKey []byte, read func(*txn.Reader) error) error
 }
 
 // Config configures a Service.
@@ -59,7 +59,11 @@ func NewService(config Config) *Service {
 		if t.query.kind == kindChecksum { // TiKV allows it for backup tools.
 			readRegion = config.Reader.ReadSnapshotDuringFlashback
 		}
-		return readRegion(ctx, t.context, t.query.startTS, func(reader *txn.Reader) error { return read(regionSnapshot{reader}) })
+		var firstKey []byte
+		if len(t.ranges) > 0 {
+			firstKey = t.ranges[0].GetStart()
+		}
+		return readRegion(ctx, t.context, t.query.startTS, firstKey, func(reader *txn.Reader) error { return read(regionSnapshot{reader}) })
 	}}
 	s.resources.memoryLimit = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	// Long tasks spend about half of their time waiting for the store.

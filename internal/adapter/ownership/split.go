@@ -211,6 +211,9 @@ func (m *Manager) executeSplit(ctx context.Context, operation *topology.SplitOpe
 		keys, result.LoadFractions = chooseKeysByLoad(found, operation.LoadFraction, operation.LoadPartCount)
 	default:
 		keys, err = m.chooseKeysBySize(ctx, found, operation.PartBytes)
+		if err == nil && len(keys) == 0 && operation.PartBytes > 0 {
+			return nil // No split key divides the data, which can all belong to one key.
+		}
 	}
 	if err != nil {
 		return err

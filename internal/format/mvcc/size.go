@@ -3,37 +3,90 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// EstimateSize returns the approximate bytes of the region's transactional data.
+// tableSize is the estimated size of one of a region's DataRanges.
+type tableSize struct {
+	keyspace  Keyspace
+	keys      kv.Range
+	byteCount int64
+}
+
+// EstimateSize returns the approximate bytes of the region's transactional and raw data.
 func EstimateSize(ctx context.Context, db kv.DB, bounds Bounds) (int64, error) {
-	total, _, _, err := estimateTables(ctx, db, bounds)
+	total, _, err := estimateTables(ctx, db, bounds)
 	return total, err
 }
 
-// FindSplitKeys returns at most partCount-1 ascending keys strictly inside the
-// region that divide its largest table into about equal parts.
+// FindSplitKeys returns at most partCount-1 ascending keys strictly inside the region
+// that divide its data into about equal parts, and none if one key has nearly all data.
 func FindSplitKeys(ctx context.Context, db kv.DB, bounds Bounds, partCount int) ([][]byte, error) {
-	_, largest, largestBytes, err := estimateTables(ctx, db, bounds)
-	if err != nil || largestBytes == 0 || partCount < 2 {
+	total, tables, err := estimateTables(ctx, db, bounds)
+	if err != nil || partCount < 2 {
 		return nil, err
 	}
 	// FoundationDB divides each shard by itself and adds the shard boundaries, so its
 	// points are evenly spaced only if they are much closer together than the shards.
 	const pointsPerPart = 16
-	points, err := findUserSplitKeys(ctx, db, largest, bounds.GetSpan(Transactional), max(largestBytes/int64(partCount*pointsPerPart), 1))
-	if len(points) == 0 {
+	points, err := sampleSplitKeys(ctx, db, tables, max(total/int64(partCount*pointsPerPart), 1))
+	span := bounds.GetSpan(Transactional)
+	first := sort.Search(len(points), func(index int) bool { return bytes.Compare(points[index], span.Start) > 0 })
+	insideCount := sort.Search(len(points)-first, func(index int) bool { return !span.Contains(points[first+index]) })
+	if insideCount == 0 {
 		return nil, err
 	}
 	keys := make([][]byte, partCount-1)
 	for index := range keys {
-		keys[index] = points[max((index+1)*(len(points)+1)/partCount-1, 0)]
+		keys[index] = points[min(max((index+1)*(len(points)+1)/partCount-1, first), first+insideCount-1)]
 	}
 	return slices.CompactFunc(keys, bytes.Equal), nil
+}
+
+// sampleSplitKeys returns, in order, one split key for about every spacingBytes of tables.
+func sampleSplitKeys(ctx context.Context, db kv.DB, tables []tableSize, spacingBytes int64) (keys [][]byte, _ error) {
+	for _, table := range tables {
+		if table.byteCount < spacingBytes {
+			continue
+		}
+		points, err := db.GetSplitPoints(ctx, table.keys, spacingBytes)
+		if err != nil {
+			return nil, fmt.Errorf("get split points: %w", err)
+		}
+		for _, point := range points {
+			key := parseSplitPoint(point)
+			if table.keyspace != Transactional {
+				key = ComputeRawSplitKey(key)
+			}
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys, nil
+}
+
+// ComputeRawSplitKey returns a split key whose memcomparable form is just below rawKey.
+// The ninth byte of that form is a marker, so raw keys that share their first 8 bytes
+// get the same split key unless they begin with memcomparable forms themselves.
+func ComputeRawSplitKey(rawKey []byte) (key []byte) {
+	const groupBytes, fullGroupMarker = 8, 0xff
+	for ; len(rawKey) > groupBytes && rawKey[groupBytes] == fullGroupMarker; rawKey = rawKey[groupBytes+1:] {
+		key = append(key, rawKey[:groupBytes]...)
+	}
+	var group [groupBytes + 1]byte
+	copy(group[:], rawKey)
+	if length := groupBytes - (fullGroupMarker - int(group[groupBytes])); length >= len(bytes.TrimRight(group[:groupBytes], "\x00")) {
+		return append(key, group[:length]...)
+	}
+	if value := binary.BigEndian.Uint64(group[:]); value > 0 {
+		return binary.BigEndian.AppendUint64(key, value-1)
+	}
+	return key
 }
 
 // findUserSplitKeys returns ordered user keys strictly inside span that divide table,
@@ -75,15 +128,15 @@ func parseDataKey(storeKey []byte) (key, suffix []byte, err error) {
 	return parseEncodedKey(storeKey)
 }
 
-func estimateTables(ctx context.Context, db kv.DB, bounds Bounds) (total int64, largest kv.Range, largestBytes int64, err error) {
-	for _, keys := range DataRanges(Transactional, bounds.GetSpan(Transactional)) {
-		size, err := db.EstimateSize(ctx, keys)
-		if err != nil {
-			return 0, kv.Range{}, 0, fmt.Errorf("estimate size: %w", err)
-		}
-		if total += size; size > largestBytes {
-			largest, largestBytes = keys, size
+func estimateTables(ctx context.Context, db kv.DB, bounds Bounds) (total int64, tables []tableSize, _ error) {
+	for keyspace := range Keyspace(KeyspaceCount) {
+		for _, keys := range DataRanges(keyspace, bounds.GetSpan(keyspace)) {
+			byteCount, err := db.EstimateSize(ctx, keys)
+			if err != nil {
+				return 0, nil, fmt.Errorf("estimate size: %w", err)
+			}
+			total, tables = total+byteCount, append(tables, tableSize{keyspace, keys, byteCount})
 		}
 	}
-	return total, largest, largestBytes, nil
+	return total, tables, nil
 }

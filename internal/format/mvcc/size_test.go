@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // shardedTable answers size queries as FoundationDB does, for a table of rows of rowBytes each.
@@ -81,5 +83,51 @@ func FuzzParseSplitPoint(f *testing.F) {
 		parsed := parseSplitPoint(storeKey[:min(max(length, 1), len(storeKey))])
 		require.True(t, bytes.HasPrefix(key, bytes.TrimRight(parsed, "\x00")), "%q is no prefix of %q", parsed, key)
 		require.NotPanics(t, func() { parseSplitPoint(append([]byte{historyTable}, key...)) })
+	})
+}
+
+// countRowsBeforeRawSplit halves a region of 1,000 raw rows, and returns the row count of the left part.
+func countRowsBeforeRawSplit(t *testing.T, keyspace Keyspace, makeKey func(index int) []byte) int {
+	var rawKeys [][]byte
+	table := shardedTable{shardRowCount: 170}
+	for index := range 1000 {
+		rawKeys, table.storeKeys = append(rawKeys, makeKey(index)), append(table.storeKeys, HeadKey(keyspace, makeKey(index)))
+	}
+	byteCount, err := EstimateSize(t.Context(), table, Bounds{})
+	require.NoError(t, err)
+	require.EqualValues(t, len(rawKeys)*rowBytes, byteCount)
+	keys, err := FindSplitKeys(t.Context(), table, Bounds{}, 2)
+	require.NoError(t, err)
+	require.Len(t, keys, 1)
+	rowCount, _ := slices.BinarySearchFunc(rawKeys, codec.EncodeBytes(nil, keys[0]), bytes.Compare)
+	return rowCount
+}
+
+func TestRawDataIsCountedAndDivided(t *testing.T) {
+	for keyspace := Raw; keyspace < KeyspaceCount; keyspace++ {
+		for _, makeKey := range []func(int) []byte{
+			func(index int) []byte { return fmt.Appendf(nil, "k%04d", index) },
+			func(index int) []byte { return fmt.Appendf(nil, "row-%04d-suffix", index) },
+			func(index int) []byte { return codec.EncodeBytes(nil, fmt.Appendf(nil, "table-row-%04d", index)) },
+		} {
+			require.InDelta(t, 500, countRowsBeforeRawSplit(t, keyspace, makeKey), 50, "%q", makeKey(0))
+		}
+	}
+}
+
+func TestRawKeysWithALongCommonPrefixAreDivided(t *testing.T) {
+	var violation error
+	if rowCount := countRowsBeforeRawSplit(t, Raw, func(index int) []byte { return fmt.Appendf(nil, "table-row-%04d", index) }); rowCount%1000 == 0 {
+		violation = fmt.Errorf("the left part has %d of 1000 rows", rowCount)
+	}
+	knownbug.Expect(t, "raw keys with a common prefix of 8 bytes", violation)
+}
+
+func FuzzComputeRawSplitKey(f *testing.F) {
+	f.Add([]byte("table-row-00001"), []byte("suffix"))
+	f.Add([]byte("12345678"), []byte{})
+	f.Fuzz(func(t *testing.T, key, suffix []byte) {
+		require.Equal(t, string(key), string(ComputeRawSplitKey(append(codec.EncodeBytes(nil, key), suffix...))))
+		require.LessOrEqual(t, len(ComputeRawSplitKey(key)), len(key)+8)
 	})
 }

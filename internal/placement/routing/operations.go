@@ -143,7 +143,7 @@ func (r *Router) SplitRegion(ctx context.Context, regionID uint64, keys [][]byte
 func (r *Router) splitRegion(ctx context.Context, reason string, record *topology.Region, split topology.SplitOperation) (*topology.OperationResult, error) {
 	split.RegionID, split.Version = record.ID, record.Version
 	result, err := r.execute(ctx, record.OwnerStoreID, &topology.Operation{Split: &split})
-	if err == nil {
+	if err == nil && len(result.RegionIDs) > 0 {
 		scheduledRegions.WithLabelValues(reason + "_split").Inc()
 	}
 	return result, err

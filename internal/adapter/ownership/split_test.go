@@ -1,0 +1,44 @@
+package ownership
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+func TestSplitBySizeIsolatesOneLargeKeyAndThenDoesNotFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager, largeKey := startManager(t, memkv.New(), "a:1", 0), []byte("k")
+		findRecord := func(key []byte) *topology.Region { return manager.Topology().FindRegion(topology.EncodeKey(key)) }
+		splitRegion := func(operation topology.SplitOperation) []uint64 {
+			operation.RegionID, operation.Version = findRecord(largeKey).ID, findRecord(largeKey).Version
+			var result topology.OperationResult
+			require.NoError(t, manager.executeSplit(t.Context(), &operation, &result))
+			return result.RegionIDs
+		}
+		putValue := func(key []byte, byteCount int) {
+			region, regionErr := manager.OpenRegion(t.Context(), findRecord(key).ID)
+			require.Nil(t, regionErr)
+			require.NoError(t, region.Range.Write(t.Context(), engine.WriteOptions{Keys: [][]byte{key}}, func(writer mvcc.Writer) error {
+				writer.PutRecord(key, &mvcc.Record{Type: mvcc.RecordPut, StartTS: 1, CommitTS: 2, Value: mvcc.NewValue(make([]byte, byteCount))})
+				return nil
+			}))
+		}
+		splitRegion(topology.SplitOperation{Keys: [][]byte{topology.EncodeKey(largeKey)}})
+		// The chunks of largeKey form the largest table, and the heads of the other keys the next.
+		putValue(largeKey, 300_000)
+		for index := range 200 {
+			putValue([]byte{'m', byte(index)}, 1000)
+		}
+		require.GreaterOrEqual(t, len(splitRegion(topology.SplitOperation{PartBytes: 100_000})), 3)
+		require.NotEqual(t, findRecord(largeKey).ID, findRecord([]byte{'m', 20}).ID)
+		splitRegion(topology.SplitOperation{PartBytes: 100_000})
+		require.Empty(t, splitRegion(topology.SplitOperation{PartBytes: 100_000}))
+	})
+}
