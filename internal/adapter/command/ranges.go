@@ -2,13 +2,16 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
@@ -17,7 +20,12 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
+
+// destroyConcurrency is the number of regions that one UnsafeDestroyRange deletes from at a time.
+// Each takes several serial store calls, and client-go's timeout for the whole range is 5 minutes.
+const destroyConcurrency = 64
 
 // routingBackoff paces the retries while this adapter's routing is stale.
 var routingBackoff = retry.Backoff{InitialDelay: 10 * time.Millisecond, MaxDelay: 2 * time.Second}
@@ -55,14 +63,16 @@ func (s *Service) UnsafeDestroyRange(ctx context.Context, request *kvrpcpb.Unsaf
 	destroyer := rangeDestroyer{service: s, connections: make(map[string]*grpc.ClientConn)}
 	defer destroyer.close()
 	// Clients treat any error as an unfinished deletion and repeat it.
-	if err := destroyer.destroyRange(ctx, request.StartKey, request.EndKey); err != nil {
+	if err := destroyer.destroyRegions(ctx, request.StartKey, request.EndKey); err != nil {
 		return &kvrpcpb.UnsafeDestroyRangeResponse{Error: err.Error()}, nil
 	}
 	return &kvrpcpb.UnsafeDestroyRangeResponse{}, nil
 }
 
 type rangeDestroyer struct {
-	service     *Service
+	service *Service
+	// mutex guards connections.
+	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
 }
 
@@ -72,6 +82,28 @@ func (d *rangeDestroyer) close() {
 	}
 }
 
+// destroyRegions divides [start, end) at the known region bounds and deletes the parts concurrently.
+// After a failure it starts no further part, but cancels none, which would leave its RangeChange pending.
+func (d *rangeDestroyer) destroyRegions(ctx context.Context, start, end []byte) error {
+	deletions, groupContext := errgroup.WithContext(ctx)
+	deletions.SetLimit(destroyConcurrency)
+	for record := range d.service.config.Regions.Topology().ScanRegions(topology.EncodeKey(start), topology.EncodeKey(end)) {
+		if groupContext.Err() != nil {
+			break
+		}
+		deletions.Go(func() error {
+			regionStart, regionEnd, err := record.DecodeBounds()
+			if err != nil {
+				return err
+			}
+			part := mvcc.Span{Start: start, End: end}.Intersect(mvcc.Span{Start: regionStart, End: regionEnd})
+			return d.destroyRange(ctx, part.Start, part.End)
+		})
+	}
+	return cmp.Or(deletions.Wait(), ctx.Err())
+}
+
+// destroyRange deletes one part, which splits can have divided meanwhile.
 func (d *rangeDestroyer) destroyRange(ctx context.Context, start, end []byte) error {
 	for attempt := 1; bytes.Compare(start, end) < 0; attempt++ {
 		regionEnd, err := d.destroyFirstRegion(ctx, start, end)
@@ -134,13 +166,21 @@ func (d *rangeDestroyer) destroyLocally(ctx context.Context, regionID uint64, st
 	return convertEngineError(d.service.deleteAndReportRange(ctx, region, mvcc.Span{Start: start, End: end}), regionID)
 }
 
-func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, request *kvrpcpb.DeleteRangeRequest) (err error) {
-	connection := d.connections[address]
-	if connection == nil {
-		if connection, err = d.service.config.Dial(address); err != nil {
-			return err
+func (d *rangeDestroyer) getConnection(address string) (connection *grpc.ClientConn, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if connection = d.connections[address]; connection == nil {
+		if connection, err = d.service.config.Dial(address); err == nil {
+			d.connections[address] = connection
 		}
-		d.connections[address] = connection
+	}
+	return connection, err
+}
+
+func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, request *kvrpcpb.DeleteRangeRequest) error {
+	connection, err := d.getConnection(address)
+	if err != nil {
+		return err
 	}
 	response, err := tikvpb.NewTikvClient(connection).KvDeleteRange(ctx, request)
 	switch {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/oracle"
 
@@ -77,6 +78,11 @@ func (t *timestampTracker) validate(ctx context.Context, ts uint64, drift time.D
 	if !t.refresh(ctx) {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if t.latest.Load() == 0 {
+			return &regionerror.Error{Wire: &errorpb.Error{
+				Message: "adapter has no timestamp from placement yet", MaxTimestampNotSynced: &errorpb.MaxTimestampNotSynced{},
+			}}
 		}
 		drift = maxTimestampDrift + t.getAge()
 	}

@@ -1,0 +1,109 @@
+package command
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	wire "github.com/pingcap/kvproto/pkg/coprocessor"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/tipb/go-tipb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/adapter/changefeed"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
+	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
+)
+
+// startClusterService returns a Service on the first adapter of c.
+func startClusterService(t *testing.T, c *ownershiptest.Cluster) *Service {
+	getTimestamp := func(context.Context) (uint64, error) { return c.NextTimestamp(), nil }
+	service, err := NewService(Config{
+		Regions: c.ListAdapters()[0].Manager, GetTimestamp: getTimestamp, Changes: &changefeed.Registry{DB: c.Store, GetTimestamp: getTimestamp},
+		Dial: func(address string) (*grpc.ClientConn, error) {
+			return nil, fmt.Errorf("no command service at %s", address)
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(service.Close)
+	return service
+}
+
+func TestUnsafeDestroyRangeOverManyRegionsFinishesWithinItsTimeout(t *testing.T) {
+	const regionCount, storeLatency = 500, 5 * time.Millisecond
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1, StoreLatency: storeLatency}, func(t *testing.T, c *ownershiptest.Cluster) {
+		service := startClusterService(t, c)
+		c.SplitEvenly(regionCount)
+		start, end := ownershiptest.FormatKey(1)+"b", ownershiptest.FormatKey(regionCount-2)+"b"
+		var keys []string
+		for index := range regionCount {
+			keys = append(keys, ownershiptest.FormatKey(index), ownershiptest.FormatKey(index)+"b")
+		}
+		for _, key := range keys {
+			c.Put(key, "value")
+		}
+		// The simulated timeout allows one serial store call for each region.
+		ctx, cancel := context.WithTimeout(t.Context(), regionCount*storeLatency)
+		defer cancel()
+		response, err := service.UnsafeDestroyRange(ctx, &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte(start), EndKey: []byte(end)})
+		require.NoError(t, err)
+		require.Empty(t, response.Error)
+		for _, key := range keys {
+			require.Equal(t, start <= key && key < end, c.Get(key) == "", key)
+		}
+	})
+}
+
+func TestQueriesAndRawCommandsSplitARegionByLoad(t *testing.T) {
+	const checksumRequestType = 105
+	checksum, err := (&tipb.ChecksumRequest{}).Marshal()
+	require.NoError(t, err)
+	for name, sendRequest := range map[string]func(context.Context, *Service, *kvrpcpb.Context, []byte) (any, error){
+		"query": func(ctx context.Context, s *Service, region *kvrpcpb.Context, key []byte) (any, error) {
+			return coprocessor.NewService(coprocessor.Config{Reader: s}).Coprocessor(ctx, &wire.Request{
+				Context: region, Tp: checksumRequestType, Data: checksum, StartTs: 1, Ranges: []*wire.KeyRange{{Start: key, End: append(key, 0)}},
+			})
+		},
+		"raw get": func(ctx context.Context, s *Service, region *kvrpcpb.Context, key []byte) (any, error) {
+			return s.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: region, Key: key})
+		},
+		"raw put": func(ctx context.Context, s *Service, region *kvrpcpb.Context, key []byte) (any, error) {
+			return s.RawPut(ctx, &kvrpcpb.RawPutRequest{Context: region, Key: key, Value: key})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 2, IsSchedulingEnabled: true}, func(t *testing.T, c *ownershiptest.Cluster) {
+				service, random := startClusterService(t, c), rand.New(rand.NewPCG(1, 2))
+				region := ownershiptest.NewContext(c.GetRoute(""), c.ListAdapters()[0])
+				c.WaitUntil(15*time.Second, "the region splits", func() bool {
+					for range 20 {
+						_, err := sendRequest(t.Context(), service, region, fmt.Appendf(nil, "k%06d", random.IntN(1_000_000)))
+						require.NoError(t, err)
+					}
+					return c.Router().GetRegionCount() > 1
+				})
+			})
+		})
+	}
+}
+
+func TestReadBeforeTheFirstTimestampGetsMaxTimestampNotSynced(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		f.putKeys("value", key)
+		f.isPlacementFrozen.Store(true)
+		service, err := NewService(f.config)
+		require.NoError(t, err)
+		t.Cleanup(service.Close)
+		f.Service = service
+		require.NotNil(t, f.getKey(key, f.allocateTS(), false).RegionError.GetMaxTimestampNotSynced())
+		f.isPlacementFrozen.Store(false)
+		time.Sleep(timestampTimeout + timestampProbeInterval)
+		synctest.Wait()
+		require.Equal(t, "value", string(f.getKey(key, f.allocateTS(), false).Value))
+	})
+}
