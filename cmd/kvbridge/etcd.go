@@ -5,20 +5,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/ops/admin"
 	"github.com/parvane/kvbridge/internal/ops/restore"
 )
-
-const etcdBackupTimeout = 2 * time.Minute
 
 func init() {
 	registerEtcdCommand("save-etcd FILE", "Write etcd's permanent keys, which a backup of the store lacks, to a file", saveEtcd)
@@ -28,23 +25,20 @@ func init() {
 func registerEtcdCommand(usage, summary string, run func(ctx context.Context, options *adminOptions, etcd *clientv3.Client, path string) error) {
 	var options adminOptions
 	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(1)}
-	options.register(command, func(ctx context.Context, _ *admin.Client, args []string) error {
-		tlsConfig, err := options.security.ClientTLS()
-		if err != nil {
-			return err
-		}
-		etcd, err := clientv3.New(clientv3.Config{Endpoints: trimSchemes(options.pdAddresses), TLS: tlsConfig, Logger: zap.NewNop()})
+	options.register(command, func(ctx context.Context, client *admin.Client, args []string) error {
+		etcd, err := restore.NewEtcdClient(client.FindEtcdEndpoints(ctx), options.security)
 		if err != nil {
 			return err
 		}
 		defer etcd.Close()
-		ctx, cancel := context.WithTimeout(ctx, etcdBackupTimeout)
-		defer cancel()
 		return run(ctx, &options, etcd, args[0])
 	})
 }
 
 func saveEtcd(ctx context.Context, _ *adminOptions, etcd *clientv3.Client, path string) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
 	backup, err := restore.SaveEtcd(ctx, etcd)
 	if err != nil {
 		return fmt.Errorf("read etcd: %w", err)
@@ -69,13 +63,7 @@ func loadEtcd(ctx context.Context, options *adminOptions, etcd *clientv3.Client,
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	placement, err := pd.NewClientWithContext(ctx, etcd.Endpoints(), pd.SecurityOption{}, opt.WithGRPCDialOptions(options.security.GRPCDialer()))
-	if err != nil {
-		return fmt.Errorf("connect to placement: %w", err)
-	}
-	defer placement.Close()
-	// An update to 0 returns the safe point in force.
-	gcSafePoint, err := placement.UpdateGCSafePoint(ctx, 0)
+	gcSafePoint, err := fetchGCSafePoint(ctx, etcd.Endpoints(), options.security)
 	if err != nil {
 		return fmt.Errorf("read the GC safe point: %w", err)
 	}
@@ -88,4 +76,16 @@ func loadEtcd(ctx context.Context, options *adminOptions, etcd *clientv3.Client,
 	}
 	fmt.Printf("loaded %d keys\n", len(backup.Pairs))
 	return nil
+}
+
+func fetchGCSafePoint(ctx context.Context, addresses []string, security transport.Security) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, restore.RequestTimeout)
+	defer cancel()
+	placement, err := pd.NewClientWithContext(ctx, addresses, pd.SecurityOption{}, opt.WithGRPCDialOptions(security.GRPCDialer()))
+	if err != nil {
+		return 0, fmt.Errorf("connect to placement: %w", err)
+	}
+	defer placement.Close()
+	// An update to 0 returns the safe point in force.
+	return placement.UpdateGCSafePoint(ctx, 0)
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
@@ -33,35 +32,23 @@ type Client struct {
 	httpClient *http.Client
 	// placementAddress is the member that answered first. It forwards to the leader.
 	placementAddress string
+	// memberAddresses holds the members that answered, all with one cluster ID.
+	memberAddresses []string
 }
 
-// Connect finds a placement member among addresses that answers.
+// Connect finds a placement member among addresses that answers. It refuses addresses of different clusters.
 func Connect(ctx context.Context, addresses []string, security transport.Security) (*Client, error) {
 	if err := security.Validate(); err != nil {
 		return nil, err
 	}
 	c := &Client{security: security, httpClient: security.NewHTTPClient(operationTimeout)}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	failures := make([]error, len(addresses))
-	finished := make(chan int, len(addresses))
-	for index, address := range addresses {
-		go func() {
-			failures[index] = c.callJSON(ctx, http.MethodGet, address, placementPrefix+"ping", nil, nil)
-			finished <- index
-		}()
+	var err error
+	if c.memberAddresses, err = c.findMembers(ctx, addresses); err != nil {
+		c.Close()
+		return nil, err
 	}
-	for range addresses {
-		if index := <-finished; failures[index] == nil {
-			c.placementAddress = addresses[index]
-			return c, nil
-		}
-	}
-	hint := "a cluster with TLS needs --ca-path, --cert-path and --key-path"
-	if security.TLSEnabled() {
-		hint = "the certificate's CA and common name must be allowed"
-	}
-	return nil, fmt.Errorf("no placement member answered at --pd %s (%s):\n%w", strings.Join(addresses, ","), hint, errors.Join(failures...))
+	c.placementAddress = c.memberAddresses[0]
+	return c, nil
 }
 
 // Close releases the connections.

@@ -9,15 +9,34 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tikv/client-go/v2/tikv"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 )
 
 const (
 	etcdBackupFormat = 1
 	etcdPageKeyCount = 64
+	// etcdTxnOverheadBytes exceeds the size of a transaction on one key, without the key and the value.
+	etcdTxnOverheadBytes = 256
+
+	// RequestTimeout bounds each request to etcd or the store. An operation has no limit as a whole.
+	RequestTimeout = 2 * time.Minute
 )
+
+// NewEtcdClient returns a client that can send every request that etcd accepts.
+func NewEtcdClient(endpoints []string, security transport.Security) (*clientv3.Client, error) {
+	tlsConfig, err := security.ClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), MaxCallSendMsgSize: 2 * etcdmember.MaxRequestBytes})
+}
 
 // EtcdBackup holds the keys of one etcd revision that have no lease. Keys with a
 // lease describe running processes, which a restored cluster must not find.
@@ -52,7 +71,9 @@ func DecodeEtcdBackup(encoded []byte) (backup EtcdBackup, err error) {
 func SaveEtcd(ctx context.Context, etcd clientv3.KV) (EtcdBackup, error) {
 	backup := EtcdBackup{Format: etcdBackupFormat}
 	for startKey, revision := "\x00", int64(0); ; {
-		page, err := etcd.Get(ctx, startKey, clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(etcdPageKeyCount))
+		requestContext, cancel := context.WithTimeout(ctx, RequestTimeout)
+		page, err := etcd.Get(requestContext, startKey, clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(etcdPageKeyCount))
+		cancel()
 		if err != nil {
 			return backup, err
 		}
@@ -82,14 +103,41 @@ func LoadEtcd(ctx context.Context, etcd clientv3.KV, backup EtcdBackup, gcSafePo
 		values[tikv.GcSavedSafePoint] = strconv.FormatUint(gcSafePoint, 10)
 	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		response, err := etcd.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-			Then(clientv3.OpPut(key, values[key])).Else(clientv3.OpGet(key)).Commit()
+		storedValue, err := createKey(ctx, etcd, key, values[key])
 		if err != nil {
 			return nil, fmt.Errorf("write etcd key %q: %w", key, err)
 		}
-		if !response.Succeeded && string(response.Responses[0].GetResponseRange().Kvs[0].Value) != values[key] {
+		if storedValue != values[key] {
 			conflictingKeys = append(conflictingKeys, key)
 		}
 	}
 	return conflictingKeys, nil
+}
+
+// createKey writes value unless key exists, and returns the value that key then has.
+func createKey(ctx context.Context, etcd clientv3.KV, key, value string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	if 3*len(key)+len(value)+etcdTxnOverheadBytes > etcdmember.MaxRequestBytes {
+		return createLargeKey(ctx, etcd, key, value)
+	}
+	response, err := etcd.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
+		Then(clientv3.OpPut(key, value)).Else(clientv3.OpGet(key)).Commit()
+	if err != nil || response.Succeeded {
+		return value, err
+	}
+	return string(response.Responses[0].GetResponseRange().Kvs[0].Value), nil
+}
+
+// createLargeKey is createKey for a pair that fits in a Put but not in a transaction. It is not atomic.
+func createLargeKey(ctx context.Context, etcd clientv3.KV, key, value string) (string, error) {
+	response, err := etcd.Get(ctx, key)
+	if err != nil {
+		return "", err
+	}
+	if len(response.Kvs) > 0 {
+		return string(response.Kvs[0].Value), nil
+	}
+	_, err = etcd.Put(ctx, key, value)
+	return value, err
 }

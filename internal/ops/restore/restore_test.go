@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikv"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
+	"github.com/parvane/kvbridge/internal/placement/etcdmember"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -88,7 +89,7 @@ func TestInterruptedResetKeepsNodesOutUntilItIsRepeated(t *testing.T) {
 
 func startEtcd(t *testing.T) *clientv3.Client {
 	members := placementtest.Start(t, memkv.New(), placementtest.Options{})
-	client, err := clientv3.New(clientv3.Config{Endpoints: members.Addresses(), Logger: zap.NewNop()})
+	client, err := restore.NewEtcdClient(members.Addresses(), transport.Security{})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -133,6 +134,30 @@ func TestEtcdBackupHoldsThePermanentKeys(t *testing.T) {
 		actual[string(pair.Key)] = string(pair.Value)
 	}
 	require.Equal(t, expected, actual)
+}
+
+func TestEtcdBackupLoadsValuesAtTheRequestLimit(t *testing.T) {
+	source, target, ctx := startEtcd(t), startEtcd(t), t.Context()
+	const keyBytes = 100
+	for index, valueBytes := range []int{3 << 20, etcdmember.MaxRequestBytes - keyBytes - 32, 1} {
+		_, err := source.Put(ctx, fmt.Sprintf("%0*d", keyBytes, index), string(make([]byte, valueBytes)))
+		require.NoError(t, err)
+	}
+	backup, err := restore.SaveEtcd(ctx, source)
+	require.NoError(t, err)
+	conflictingKeys, err := restore.LoadEtcd(ctx, target, backup, 0)
+	require.NoError(t, err)
+	require.Empty(t, conflictingKeys)
+	loaded, err := restore.SaveEtcd(ctx, target)
+	require.NoError(t, err)
+	require.Len(t, loaded.Pairs, 3)
+	for index, pair := range backup.Pairs {
+		require.True(t, bytes.Equal(pair.Value, loaded.Pairs[index].Value), "pair %d", index)
+		pair.Value[0]++
+	}
+	conflictingKeys, err = restore.LoadEtcd(ctx, target, backup, 0)
+	require.NoError(t, err)
+	require.Len(t, conflictingKeys, 3)
 }
 
 func FuzzDecodeEtcdBackup(f *testing.F) {
