@@ -22,7 +22,10 @@ func init() {
 
 The command creates DIR or reopens the data in it, starts each node as a child
 process, and writes DIR/cluster.json once clients can connect. It restarts no
-node, and stops them all on SIGINT or SIGTERM. Each node logs to DIR/NAME.log.`,
+node, and stops them all on SIGINT or SIGTERM. Each node logs to DIR/NAME.log.
+
+DIR keeps the settings, the TLS paths and each role's extra flags included, until
+a later start gives others.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, name := range []string{"base-port", "adapters", "storage-nodes"} {
@@ -62,7 +65,9 @@ func (o *clusterOptions) getConfig() launcher.Config {
 	config := o.config
 	config.ExtraFlags = map[string][]string{}
 	for role, values := range o.roleFlags {
-		config.ExtraFlags[role] = strings.Fields(strings.Join(*values, " "))
+		if len(*values) > 0 {
+			config.ExtraFlags[role] = strings.Fields(strings.Join(*values, " "))
+		}
 	}
 	return config
 }

@@ -3,6 +3,7 @@ package launcher
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -27,7 +28,8 @@ const (
 var startOrder = [][]string{{RoleLog, RoleStorage}, {RolePlacement}, {RoleAdapter}}
 
 // Config describes a cluster. A zero BasePort, AdapterCount, StorageCount,
-// FDBClusterFile or KeyPrefix means the data directory's previous value, or else the default.
+// FDBClusterFile, KeyPrefix or TLS setting, or a role that ExtraFlags lacks, means the
+// data directory's previous value, or else the default.
 type Config struct {
 	DataDirectory string
 	// Binary is the kvbridge executable. The default is this process's.
@@ -99,6 +101,9 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 	}
 	if c.layout, err = resolveLayout(config); err != nil {
 		return err
+	}
+	if err := c.layout.Security.Validate(); err != nil {
+		return fmt.Errorf("TLS settings in %s: %w", filepath.Join(config.DataDirectory, layoutFileName), err)
 	}
 	if c.layout.BasePort == AnyBasePort {
 		c.reservation, err = c.layout.reserveAnyPorts()

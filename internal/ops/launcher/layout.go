@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/parvane/kvbridge/internal/base/datadir"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
@@ -58,6 +60,9 @@ type layout struct {
 	StorageCount   int    `json:"storage_nodes"`
 	FDBClusterFile string `json:"fdb_cluster_file,omitempty"`
 	KeyPrefix      string `json:"key_prefix,omitempty"`
+
+	Security   transport.Security  `json:"security,omitzero"`
+	ExtraFlags map[string][]string `json:"extra_flags,omitempty"`
 }
 
 // resolveLayout completes config from the stored layout and the defaults, and
@@ -77,6 +82,13 @@ func resolveLayout(config Config) (layout, error) {
 		StorageCount:   cmp.Or(config.StorageCount, stored.StorageCount, replicaCount),
 		FDBClusterFile: cmp.Or(config.FDBClusterFile, stored.FDBClusterFile),
 		KeyPrefix:      cmp.Or(config.KeyPrefix, stored.KeyPrefix, connect.DefaultKeyPrefix),
+		Security:       mergeSecurity(config.Security, stored.Security),
+		ExtraFlags:     stored.ExtraFlags,
+	}
+	if l.ExtraFlags == nil {
+		l.ExtraFlags = config.ExtraFlags
+	} else {
+		maps.Copy(l.ExtraFlags, config.ExtraFlags)
 	}
 	if l.BasePort == AnyBasePort && stored.BasePort != 0 {
 		l.BasePort = stored.BasePort
@@ -101,6 +113,17 @@ func resolveLayout(config Config) (layout, error) {
 		return l, fmt.Errorf("--fdb-cluster-file is set, but %s holds the data of a stand-in store", config.DataDirectory)
 	}
 	return l, nil
+}
+
+// mergeSecurity takes the TLS settings that configured lacks from stored.
+func mergeSecurity(configured, stored transport.Security) transport.Security {
+	if !configured.TLSEnabled() {
+		configured.CAPath, configured.CertPath, configured.KeyPath = stored.CAPath, stored.CertPath, stored.KeyPath
+	}
+	if configured.AllowedCommonNames == nil {
+		configured.AllowedCommonNames = stored.AllowedCommonNames
+	}
+	return configured
 }
 
 func (l layout) write(directory string) error {
@@ -195,7 +218,7 @@ func (l layout) planNodes(config Config, role string) []*Node {
 	var nodes []*Node
 	for i, address := range l.getAddresses(role) {
 		settings, name := roleSettings[role], getNodeName(role, i)
-		n := &Node{security: config.Security, NodeInfo: NodeInfo{
+		n := &Node{security: l.Security, NodeInfo: NodeInfo{
 			Name: name, Role: role, Address: address,
 			StatusAddress: l.getAddress(settings.portOffset + settings.maxCount + i),
 			LogFile:       filepath.Join(config.DataDirectory, name+".log"),
@@ -216,7 +239,7 @@ func (l layout) planNodes(config Config, role string) []*Node {
 		case RoleAdapter:
 			n.Argv = append(append(n.Argv, storeFlags...), "--pd", strings.Join(l.getAddresses(RolePlacement), ","))
 		}
-		n.Argv = append(append(n.Argv, config.Security.FormatFlags()...), config.ExtraFlags[role]...)
+		n.Argv = append(append(n.Argv, l.Security.FormatFlags()...), l.ExtraFlags[role]...)
 		nodes = append(nodes, n)
 	}
 	return nodes

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 func TestLargestLayoutFitsItsPorts(t *testing.T) {
@@ -35,4 +37,31 @@ func TestReopeningKeepsTheLayout(t *testing.T) {
 	assert.Equal(t, stored, reopened)
 	_, err = resolveLayout(Config{DataDirectory: directory, StorageCount: 3})
 	assert.ErrorContains(t, err, "holds the data of 4 storage nodes")
+}
+
+func TestReopeningKeepsTLSAndExtraFlags(t *testing.T) {
+	directory := t.TempDir()
+	planAdapter := func(config Config) []string {
+		config.DataDirectory = directory
+		l, err := resolveLayout(config)
+		require.NoError(t, err)
+		require.NoError(t, l.write(directory))
+		node := l.planNodes(config, RoleAdapter)[0]
+		require.True(t, node.security.TLSEnabled())
+		return node.Argv
+	}
+	expected := planAdapter(Config{
+		Security:   transport.Security{CAPath: "/ca", CertPath: "/cert", KeyPath: "/key", AllowedCommonNames: []string{"node"}},
+		ExtraFlags: map[string][]string{RoleAdapter: {"--cache-mib=77"}},
+	})
+	require.Subset(t, expected, []string{"/ca", "--cert-allowed-cn", "--cache-mib=77"})
+	require.Equal(t, expected, planAdapter(Config{}))
+	require.Equal(t, expected, planAdapter(Config{ExtraFlags: map[string][]string{RoleLog: {"--max-procs=1"}}}))
+
+	replaced := planAdapter(Config{
+		Security:   transport.Security{CAPath: "/new-ca", CertPath: "/cert", KeyPath: "/key"},
+		ExtraFlags: map[string][]string{RoleAdapter: {}},
+	})
+	require.Subset(t, replaced, []string{"/new-ca", "--cert-allowed-cn"})
+	require.NotContains(t, replaced, "--cache-mib=77")
 }
