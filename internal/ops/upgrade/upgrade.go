@@ -22,18 +22,18 @@ import (
 // ErrOutdatedNode means that a node last started with a release that lacks the format.
 var ErrOutdatedNode = errors.New("restart that node with this release, then repeat the command")
 
-var errDryRun = errors.New("change is not to be committed")
-
-// RaiseFormat raises the cluster in db to topology.SupportedFormat. The cluster
-// can be running. Adapters write the new format only after the last step, so an
-// interrupted call leaves a working cluster, and a repeated one finishes.
+// RaiseFormat raises the cluster in db to topology.SupportedFormat. The cluster can be
+// running. It commits one transaction, so a refusal leaves a downgrade possible.
 func RaiseFormat(ctx context.Context, db kv.DB) error {
 	catalog := topology.NewCatalog(db, nil)
-	// The adapters are checked first too, so that a refusal leaves a downgrade possible.
-	if err := raiseHeader(ctx, catalog, errDryRun); !errors.Is(err, errDryRun) {
+	// A large topology takes longer to load than a transaction may last.
+	if _, err := catalog.Refresh(ctx); err != nil {
 		return err
 	}
-	err := record.Transact(ctx, db, func(transaction *kv.Transaction) error {
+	return record.Transact(ctx, db, func(transaction *kv.Transaction) error {
+		if err := catalog.UpdateInTransaction(ctx, transaction, raiseHeader); err != nil {
+			return err
+		}
 		names, err := etcdmember.ListMembersBelowFormat(ctx, transaction, topology.SupportedFormat)
 		if err != nil {
 			return err
@@ -44,19 +44,11 @@ func RaiseFormat(ctx context.Context, db kv.DB) error {
 		connect.RaiseFormatMarker(transaction)
 		return election.RaiseLeaseFormat(ctx, transaction)
 	})
-	if err != nil {
-		return err
-	}
-	return raiseHeader(ctx, catalog, nil)
 }
 
-// raiseHeader commits the change only if successResult is nil.
-func raiseHeader(ctx context.Context, catalog *topology.Catalog, successResult error) error {
-	_, err := catalog.Update(ctx, func(change *topology.Change) error {
-		if err := change.RaiseClusterFormat(); err != nil {
-			return fmt.Errorf("%w: %w", err, ErrOutdatedNode)
-		}
-		return successResult
-	})
-	return err
+func raiseHeader(change *topology.Change) error {
+	if err := change.RaiseClusterFormat(); err != nil {
+		return fmt.Errorf("%w: %w", err, ErrOutdatedNode)
+	}
+	return nil
 }

@@ -65,12 +65,14 @@ func newFormat1Store(t *testing.T) kv.DB {
 	return db
 }
 
+func registerOutdatedAdapter(change *topology.Change, storeID uint64) {
+	change.Register(topology.Adapter{Address: "adapter"})
+	change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.SupportedFormat = 0 })
+}
+
 func TestOutdatedAdapterBlocksTheUpgradeUntilItHasNoFence(t *testing.T) {
 	db := newFormat1Store(t)
-	updateAdapter(t, db, func(change *topology.Change, storeID uint64) {
-		change.Register(topology.Adapter{Address: "adapter"})
-		change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.SupportedFormat = 0 })
-	})
+	updateAdapter(t, db, registerOutdatedAdapter)
 	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db), upgrade.ErrOutdatedNode)
 	require.Equal(t, storedFormats{1, 1, 1}, readFormats(t, db))
 	updateAdapter(t, db, (*topology.Change).ReleaseFence)
@@ -98,9 +100,24 @@ func TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat(t *testing.T
 	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 }
 
-func TestInterruptedUpgradeRaisesTheHeaderLastAndCanBeRepeated(t *testing.T) {
+func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat1(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for commitCount, expected := range []storedFormats{{1, 1, 1}, {2, 2, 1}, {2, 2, 2}} {
+		db := newFormat1Store(t)
+		connection := faultkv.Wrap(db)
+		hold := connection.HoldCommit(nil, faultkv.BeforeStore)
+		result := make(chan error, 1)
+		go func() { result <- upgrade.RaiseFormat(t.Context(), connection) }()
+		<-hold.Reached()
+		updateAdapter(t, db, registerOutdatedAdapter)
+		hold.Release()
+		require.ErrorIs(t, <-result, upgrade.ErrOutdatedNode)
+		require.Equal(t, storedFormats{1, 1, 1}, readFormats(t, db))
+	})
+}
+
+func TestInterruptedUpgradeIsAtomicAndCanBeRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for commitCount, expected := range []storedFormats{{1, 1, 1}, {2, 2, 2}} {
 			db := newFormat1Store(t)
 			connection := faultkv.Wrap(db)
 			connection.CutOffAfterCommits(commitCount)
