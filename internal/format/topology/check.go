@@ -121,7 +121,8 @@ func (c *checker) checkRegion(region *Region) {
 	if region.Version == 0 || region.ConfVersion == 0 || region.OwnerSequence > c.header.sequence {
 		c.addProblem("region %d has a zero epoch or an owner from a future change", region.ID)
 	}
-	if owner := c.adapters[region.OwnerStoreID]; !region.HasPeer(region.OwnerStoreID) || owner == nil || owner.State == AdapterRemoved {
+	if owner := c.adapters[region.OwnerStoreID]; !region.HasPeer(region.OwnerStoreID) || owner == nil ||
+		owner.State == AdapterRemoved && !owner.IsRetired() {
 		c.addProblem("owner %d of region %d is not a peer, unknown or removed", region.OwnerStoreID, region.ID)
 	}
 	if len(region.Peers) > PeerCount {

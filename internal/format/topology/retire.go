@@ -9,12 +9,13 @@ import (
 // adapter. The result has no port, so nothing can dial or advertise it.
 const retiredAddressPrefix = "retired/"
 
-// Retire removes the addresses of an adapter that belongs to the cluster that
-// this data was copied from. It must hold no fence. Its regions fail over as
-// those of any revoked adapter do.
+// Retire turns an adapter of the cluster that this data was copied from into a
+// tombstone without addresses. It must hold no fence. Its regions fail over as
+// those of a revoked adapter do.
 func (c *Change) Retire(storeID uint64) {
 	c.UpdateAdapter(storeID, func(adapter *Adapter) {
 		adapter.Address, adapter.StatusAddress = retiredAddressPrefix+strconv.FormatUint(storeID, 10), ""
+		adapter.State = AdapterRemoved
 	})
 }
 
