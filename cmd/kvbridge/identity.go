@@ -19,14 +19,27 @@ const storeCommandTimeout = 2 * time.Minute
 func init() {
 	command := &cobra.Command{Use: "identity", Short: "Show or change which cluster the stored data belongs to"}
 	command.AddCommand(
-		newStoreCommand("show", "Print the cluster ID and the store's location; fail if nodes would refuse the data", showIdentity),
+		newStoreCommand("show", "Print the cluster ID and the store's location; fail if nodes would refuse the data",
+			withStoreTimeout(showIdentity)),
 		newStoreCommand("reset", "Make restored or copied data a cluster of its own", resetIdentity),
-		newStoreCommand("confirm-move", "Keep the identity of a store whose addresses all changed while no node ran", confirmMove))
+		newStoreCommand("confirm-move", "Keep the identity of a store whose addresses all changed while no node ran", withStoreTimeout(confirmMove)))
 	rootCommand.AddCommand(command)
 }
 
+// storeAction runs a command on an open store.
+type storeAction func(context.Context, *connect.LocatedStore, transport.Security) error
+
+// withStoreTimeout bounds run by storeCommandTimeout.
+func withStoreTimeout(run storeAction) storeAction {
+	return func(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {
+		ctx, cancel := context.WithTimeout(ctx, storeCommandTimeout)
+		defer cancel()
+		return run(ctx, store, security)
+	}
+}
+
 // newStoreCommand returns a command that selects its store as `check` does, and needs no running node.
-func newStoreCommand(name, summary string, run func(context.Context, *connect.LocatedStore, transport.Security) error) *cobra.Command {
+func newStoreCommand(name, summary string, run storeAction) *cobra.Command {
 	var options checkOptions
 	command := &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs,
@@ -43,7 +56,7 @@ func newStoreCommand(name, summary string, run func(context.Context, *connect.Lo
 				return err
 			}
 			defer store.Close()
-			return run(ctx, store, options.security)
+			return run(command.Context(), store, options.security)
 		},
 	}
 	command.Flags().StringVar(&options.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; selects its store")

@@ -11,7 +11,8 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newStoreCommand("upgrade-format", "Switch an upgraded cluster to this release's stored format; no downgrade is possible afterwards", upgradeFormat))
+	rootCommand.AddCommand(newStoreCommand("upgrade-format", "Switch an upgraded cluster to this release's stored format; no downgrade is possible afterwards",
+		withStoreTimeout(upgradeFormat)))
 }
 
 func upgradeFormat(ctx context.Context, store *connect.LocatedStore, _ transport.Security) error {

@@ -2,7 +2,11 @@ package placement
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -20,7 +24,8 @@ const (
 
 // FindRunningMember returns the address of a recorded member that answers with db's
 // cluster ID, which it does without the store. It returns "" if none answers, or if
-// db is demonstrably a copy of that member's store.
+// db is demonstrably a copy of that member's store. It fails if a TLS server at a recorded
+// address does not answer a client with security, since it may be such a member.
 func FindRunningMember(ctx context.Context, db kv.DB, security transport.Security) (string, error) {
 	clusterID, err := coordinator.ReadClusterID(ctx, db)
 	if err != nil {
@@ -32,8 +37,17 @@ func FindRunningMember(ctx context.Context, db kv.DB, security transport.Securit
 	}
 	var addresses []string
 	for _, peer := range peers {
-		if address := etcdmember.TrimScheme(peer.ClientURL); ProbeClusterID(ctx, security, []string{address}) == clusterID {
-			addresses = append(addresses, address)
+		address, memberSecurity := etcdmember.TrimScheme(peer.ClientURL), security
+		usesTLS := strings.HasPrefix(peer.ClientURL, "https://")
+		if !usesTLS {
+			memberSecurity = transport.Security{}
+		}
+		switch memberClusterID := ProbeClusterID(ctx, memberSecurity, []string{address}); {
+		case memberClusterID == clusterID:
+			addresses, security = append(addresses, address), memberSecurity
+		case memberClusterID == 0 && usesTLS && isTLSServer(ctx, address):
+			return "", fmt.Errorf("placement member %q may be running: a TLS server at %s does not answer this client; "+
+				"set --ca-path, --cert-path and --key-path as on the nodes, or stop that server", peer.Name, address)
 		}
 	}
 	if len(addresses) == 0 {
@@ -43,6 +57,17 @@ func FindRunningMember(ctx context.Context, db kv.DB, security transport.Securit
 		return "", nil
 	}
 	return addresses[0], err
+}
+
+// isTLSServer reports whether the server at address presents a certificate, trusted or not.
+func isTLSServer(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	// With no trusted authority, the handshake ends at the server's certificate.
+	dialer := tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool()}}
+	_, err := dialer.DialContext(ctx, "tcp", address)
+	_, hasCertificate := errors.AsType[*tls.CertificateVerificationError](err)
+	return hasCertificate
 }
 
 // waitForStoreVerification delays the election of a member that has no watermark, and so cannot

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// reconnectDuration is added on a store that admits nodes, which may be returning from an outage.
 	reconnectDuration = 3 * time.Second
 	probeInterval     = 100 * time.Millisecond
+	// maxSilentDuration is the longest wait that is not logged.
+	maxSilentDuration = 10 * time.Second
 )
 
 // ErrClusterRunning means that nodes write to the store.
@@ -34,9 +37,22 @@ var ErrClusterRunning = errors.New("a cluster is running on this store; check --
 // ResetIdentity gives the data in store a new cluster ID, which it returns, and
 // removes every address of the cluster that wrote it. It writes nothing if it finds
 // a running node. If it is interrupted, nodes refuse the store until it has been repeated.
+//
+// It waits for the longest lease, and fails after RequestTimeout without progress.
 func ResetIdentity(ctx context.Context, store *connect.LocatedStore, security transport.Security) (uint64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(RequestTimeout, cancel)
+	clusterID, err := resetIdentity(ctx, store, security, func() { stallTimer.Reset(RequestTimeout) })
+	if hasExpired := !stallTimer.Stop(); hasExpired && err != nil {
+		return 0, fmt.Errorf("the store completed no request for %v: %w", RequestTimeout, err)
+	}
+	return clusterID, err
+}
+
+func resetIdentity(ctx context.Context, store *connect.LocatedStore, security transport.Security, reportProgress func()) (uint64, error) {
 	catalog := topology.NewCatalog(store, nil)
-	heartbeats, err := blockIdleStore(ctx, store, security, catalog)
+	heartbeats, err := blockIdleStore(ctx, store, security, catalog, reportProgress)
 	if err != nil {
 		return 0, err
 	}
@@ -65,7 +81,9 @@ func readRenewals(ctx context.Context, transaction *kv.Transaction) (current ren
 
 // blockIdleStore blocks the nodes and returns the adapters' last heartbeats, provided
 // that no node renews its lease before that commit. Otherwise it returns ErrClusterRunning.
-func blockIdleStore(ctx context.Context, store *connect.LocatedStore, security transport.Security, catalog *topology.Catalog) (map[uint64][]byte, error) {
+func blockIdleStore(
+	ctx context.Context, store *connect.LocatedStore, security transport.Security, catalog *topology.Catalog, reportProgress func(),
+) (map[uint64][]byte, error) {
 	var first renewals
 	err := record.Transact(ctx, store, func(transaction *kv.Transaction) (err error) {
 		first, err = readRenewals(ctx, transaction)
@@ -93,7 +111,10 @@ func blockIdleStore(ctx context.Context, store *connect.LocatedStore, security t
 	if admitsNodes {
 		idleDuration += reconnectDuration
 	}
-	if err := commitProbes(ctx, store, idleDuration, checkIdle); err != nil {
+	if idleDuration > maxSilentDuration {
+		slog.Warn("waiting for the adapters' longest --lease to expire", "duration", idleDuration)
+	}
+	if err := commitProbes(ctx, store, idleDuration, checkIdle, reportProgress); err != nil {
 		return nil, err
 	}
 	if admitsNodes {
@@ -124,7 +145,7 @@ func getLongestLease(ctx context.Context, catalog *topology.Catalog) (time.Durat
 
 // commitProbes runs check in commits without mutations for duration. Only the intervals
 // between successful commits count, because no node can renew while commits stall.
-func commitProbes(ctx context.Context, db kv.DB, duration time.Duration, check func(*kv.Transaction) error) error {
+func commitProbes(ctx context.Context, db kv.DB, duration time.Duration, check func(*kv.Transaction) error, reportProgress func()) error {
 	for ; duration > 0; duration -= probeInterval {
 		err := record.Transact(ctx, db, func(transaction *kv.Transaction) error {
 			transaction.AddWriteConflict(kv.KeyRange([]byte("\xfeprobe")))
@@ -135,6 +156,7 @@ func commitProbes(ctx context.Context, db kv.DB, duration time.Duration, check f
 		} else if err != nil {
 			return err
 		}
+		reportProgress()
 		if err := clock.Sleep(ctx, probeInterval); err != nil {
 			return err
 		}
@@ -148,9 +170,7 @@ func retireAdapters(ctx context.Context, catalog *topology.Catalog, heartbeats m
 			if adapter.HoldsFence() {
 				change.Revoke(adapter.StoreID, heartbeats[adapter.StoreID])
 			}
-			if !adapter.IsRetired() {
-				change.Retire(adapter.StoreID)
-			}
+			change.Retire(adapter.StoreID)
 		}
 		return nil
 	})

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
@@ -69,6 +71,56 @@ func TestResetRefusesAClusterThatIsPartitionedFromTheStore(t *testing.T) {
 	memberConnection.CutOff()
 	defer memberConnection.Reconnect()
 	requireResetRefusal(t, store)
+}
+
+func TestResetWithOtherTLSSettingsRefusesAPartitionedCluster(t *testing.T) {
+	security := transporttest.NewAuthority(t).Issue(t, "node")
+	for name, test := range map[string]struct {
+		memberSecurity, commandSecurity transport.Security
+		expectedError                   string
+	}{
+		"no certificate":    {security, transport.Security{}, "--ca-path"},
+		"other authority":   {security, transporttest.NewAuthority(t).Issue(t, "node"), "--ca-path"},
+		"plain-text member": {transport.Security{}, security, restore.ErrClusterRunning.Error()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := backEnd{memkv.New(), "original"}
+			require.NoError(t, openAsNode(t.Context(), store))
+			memberConnection := faultkv.Wrap(store)
+			placementtest.Start(t, memberConnection, placementtest.Options{Security: test.memberSecurity})
+			memberConnection.CutOff()
+			defer memberConnection.Reconnect()
+			located, err := connect.AttachLocated(t.Context(), store, "")
+			require.NoError(t, err)
+			// A renewal that was in flight at the partition is a valid reason too.
+			if _, err = restore.ResetIdentity(t.Context(), located, test.commandSecurity); !errors.Is(err, restore.ErrClusterRunning) {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+			require.NoError(t, openAsNode(t.Context(), store))
+		})
+	}
+}
+
+func TestResetOutlastsALongLeaseButNotAStalledStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memkv.New()
+		require.NoError(t, openAsNode(t.Context(), backEnd{store, "original"}))
+		_, err := topology.NewCatalog(store, nil).Update(t.Context(), func(change *topology.Change) error {
+			change.Register(topology.Adapter{Address: "adapter:1", LeaseDuration: 2 * restore.RequestTimeout})
+			return nil
+		})
+		require.NoError(t, err)
+		connection := faultkv.Wrap(store)
+		located, err := connect.AttachLocated(t.Context(), backEnd{connection, "copy"}, "")
+		require.NoError(t, err)
+		time.AfterFunc(time.Minute, connection.CutOff)
+		_, err = restore.ResetIdentity(t.Context(), located, transport.Security{})
+		require.ErrorContains(t, err, "completed no request")
+		connection.Reconnect()
+		_, err = restore.ResetIdentity(t.Context(), located, transport.Security{})
+		require.NoError(t, err)
+	})
 }
 
 func TestResetRefusesAClusterWhoseNodesAreAllFrozen(t *testing.T) {
