@@ -114,6 +114,7 @@ func probeHandle(current *handle, timeout time.Duration) error {
 	if err := options.SetTimeout(max(timeout.Milliseconds(), 1)); err != nil {
 		return err
 	}
+	var lastErr error
 	for {
 		if err := options.SetPrioritySystemImmediate(); err != nil {
 			return err
@@ -121,9 +122,12 @@ func probeHandle(current *handle, timeout time.Duration) error {
 		if _, err = transaction.GetReadVersion().Get(); err == nil {
 			return nil
 		}
+		if getErrorCode(err) != codeTimedOut {
+			lastErr = err
+		}
 		// A first connection always reports cluster_version_changed. OnError keeps the timeout running.
 		if err := transaction.OnError(binding.Error{Code: getErrorCode(err)}).Get(); err != nil {
-			return err
+			return selectProbeError(getErrorCode(lastErr), lastErr, err)
 		}
 	}
 }

@@ -64,6 +64,15 @@ func reportPersistentError(code int, cause error) error {
 	return fmt.Errorf("%w; %s", cause, remedy)
 }
 
+// selectProbeError returns lastErr, the last attempt's error with lastCode, and its remedy
+// if it is persistent. Otherwise it returns finalErr, which ended the retries.
+func selectProbeError(lastCode int, lastErr, finalErr error) error {
+	if remedy, isPersistent := remediesByCode[lastCode]; isPersistent && lastCode != codeIncompatibleClient {
+		return fmt.Errorf("%w; %s", lastErr, remedy)
+	}
+	return finalErr
+}
+
 // convertCommitError maps cause, which has the FoundationDB error code. Every
 // code that is not a known refusal is an unknown result.
 func convertCommitError(code int, cause error) error {
