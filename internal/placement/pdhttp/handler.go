@@ -3,6 +3,7 @@
 package pdhttp
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
@@ -28,7 +30,12 @@ const (
 	forwardedHeader = "PD-Redirector"
 	maxBodyBytes    = 4 << 20
 	requestTimeout  = time.Minute
+	// formerLeaderTimeout lets a leader that has resigned finish its responses.
+	formerLeaderTimeout = time.Second
+	leaderPollInterval  = 50 * time.Millisecond
 )
+
+var errLeaderChanged = errors.New("the leader changed during the request, whose result is unknown")
 
 // statusError is an error with its HTTP status.
 type statusError struct {
@@ -167,6 +174,9 @@ func (h *handler) forwardToLeader(writer http.ResponseWriter, request *http.Requ
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
+	attemptContext, cancelAttempt := context.WithCancelCause(ctx)
+	defer cancelAttempt(nil)
+	go func() { cancelAttempt(h.waitForLeaderChange(attemptContext, leader.Name)) }()
 	proxy := httputil.ReverseProxy{
 		Transport: h.client.Transport,
 		Rewrite: func(forwarded *httputil.ProxyRequest) {
@@ -174,10 +184,25 @@ func (h *handler) forwardToLeader(writer http.ResponseWriter, request *http.Requ
 			forwarded.Out.Header.Set(forwardedHeader, h.node.Name)
 		},
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
+			if request.Method == http.MethodGet && errors.Is(context.Cause(attemptContext), errLeaderChanged) {
+				h.mux.ServeHTTP(writer, request.WithContext(ctx))
+				return
+			}
 			writeJSON(writer, http.StatusServiceUnavailable, "no leader: "+err.Error())
 		},
 	}
-	proxy.ServeHTTP(writer, request.WithContext(ctx))
+	proxy.ServeHTTP(writer, request.WithContext(attemptContext))
+}
+
+// waitForLeaderChange returns errLeaderChanged formerLeaderTimeout after a member
+// other than leaderName has become the leader, or the error of ctx.
+func (h *handler) waitForLeaderChange(ctx context.Context, leaderName string) error {
+	for clock.Sleep(ctx, leaderPollInterval) == nil {
+		if name := h.node.Elector.GetLeaderName(); name != "" && name != leaderName {
+			return cmp.Or(clock.Sleep(ctx, formerLeaderTimeout), errLeaderChanged)
+		}
+	}
+	return ctx.Err()
 }
 
 // replyWith returns an endpoint with a constant answer.
