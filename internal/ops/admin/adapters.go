@@ -16,6 +16,8 @@ type Adapter struct {
 	State       string `json:"state"`
 	RegionCount int    `json:"region_count"`
 	Uptime      string `json:"uptime"`
+	// IsDisconnected is set without heartbeats, which State does not show for a drained adapter.
+	IsDisconnected bool `json:"is_disconnected"`
 }
 
 // ListAdapters returns the adapters that are not removed.
@@ -29,8 +31,9 @@ func (c *Client) ListAdapters(ctx context.Context) (adapters []Adapter, err erro
 				State int `json:"state"`
 			}
 			Status struct {
-				LeaderCount int `json:"leader_count"`
-				Uptime      string
+				LeaderCount    int `json:"leader_count"`
+				Uptime         string
+				IsDisconnected bool `json:"kvbridge_is_disconnected"`
 			}
 		}
 	}
@@ -38,6 +41,7 @@ func (c *Client) ListAdapters(ctx context.Context) (adapters []Adapter, err erro
 	for _, entry := range body.Stores {
 		adapter := entry.Store.Adapter
 		adapter.State, adapter.RegionCount, adapter.Uptime = entry.Store.StateName, entry.Status.LeaderCount, entry.Status.Uptime
+		adapter.IsDisconnected = entry.Status.IsDisconnected
 		adapters = append(adapters, adapter)
 	}
 	return adapters, err

@@ -169,12 +169,40 @@ func (s *statusCollector) collectMembers(ctx context.Context) {
 		group.Go(func() { s.probeMember(ctx, &s.status.Placement[index]) })
 	}
 	group.Wait()
+	if len(body.Members) > 0 {
+		s.collectUnstartedMembers(ctx)
+	}
+}
+
+// collectUnstartedMembers adds the members that PD's list omits because they have no address yet.
+func (s *statusCollector) collectUnstartedMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var names []string
+	// A member of an earlier release answers 404.
+	if err := s.client.callPlacement(ctx, http.MethodGet, "kvbridge/member-names", nil, &names); err != nil && !errors.Is(err, errNotFound) {
+		s.addProblem("cannot read the placement members' names: %v", err)
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(s.status.Placement, func(member Member) bool { return member.Name == name }) {
+			s.status.Placement = append(s.status.Placement, Member{Name: name})
+			s.addProblem("placement member %s is down: it has never started in this cluster", name)
+		}
+	}
 }
 
 func (s *statusCollector) probeMember(ctx context.Context, member *Member) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := s.client.callJSON(ctx, http.MethodGet, member.Address, placementPrefix+"ready", nil, nil)
+	var config struct{ Name string }
+	err := s.client.callJSON(ctx, http.MethodGet, member.Address, placementPrefix+"config", nil, &config)
+	if err == nil && config.Name != member.Name {
+		s.addProblem("placement member %s is down: member %s answers at %s", member.Name, config.Name, member.Address)
+		return
+	}
+	if err == nil {
+		err = s.client.callJSON(ctx, http.MethodGet, member.Address, placementPrefix+"ready", nil, nil)
+	}
 	_, isUnreachable := errors.AsType[*url.Error](err)
 	if member.IsRunning, member.IsReady = !isUnreachable, err == nil; isUnreachable {
 		s.addProblem("placement member %s is down: %v", member.Name, err)
@@ -224,6 +252,8 @@ func (s *statusCollector) fetchReport(ctx context.Context, node Adapter) (report
 	switch {
 	case node.State != "Up" && node.State != "Offline":
 		s.addProblem("adapter %s is %s", node.Address, node.State)
+	case node.IsDisconnected:
+		s.addProblem("adapter %s is drained and Disconnected; start it, or delete it with 'kvbridge drain --remove'", node.Address)
 	case node.StatusAddress == "":
 		// Without a status port an adapter reports nothing.
 	case !s.fetch(ctx, "report of adapter "+node.Address, node.StatusAddress, adapter.ReportPath, &report):

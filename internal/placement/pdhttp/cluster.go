@@ -28,6 +28,7 @@ func (h *handler) registerCluster() {
 		"version": version, "build_ts": "", "git_hash": "", "start_timestamp": h.node.StartTime.Unix(),
 	}))
 	h.handleLocally("GET /members", func(ctx context.Context, _ call) (any, error) { return h.node.GetMembers(ctx), nil })
+	h.handleLocally("GET /kvbridge/member-names", replyWith(h.node.Etcd.ListNames()))
 	h.handleLocally("GET /leader", func(ctx context.Context, _ call) (any, error) { return h.node.GetMembers(ctx).Leader, nil })
 	h.handleLocally("GET /health", h.getHealth)
 	h.handleLocally("GET /"+health.ReportPath, func(ctx context.Context, _ call) (any, error) { return health.ReadReport(ctx, h.node.DB), nil })

@@ -54,6 +54,8 @@ func describeStore(store routing.StoreStatus) object {
 			"start_ts":          store.StartTime,
 			"last_heartbeat_ts": store.LastHeartbeat,
 			"uptime":            max(store.LastHeartbeat.Sub(store.StartTime), 0).Round(time.Second).String(),
+
+			"kvbridge_is_disconnected": store.IsDisconnected,
 		},
 	}
 }

@@ -136,6 +136,8 @@ type StoreStatus struct {
 	Stats *pdpb.StoreStats
 	// StateName is Up, Disconnected, Down, Offline (draining) or Tombstone.
 	StateName string
+	// IsDisconnected is set while the heartbeats are missing, whatever StateName is.
+	IsDisconnected bool
 	// The leader figures cover the owned regions, and the region figures all
 	// that list the adapter as a peer.
 	LeaderCount, RegionCount int
@@ -170,6 +172,7 @@ func (r *Router) buildStoreStatus(view *topology.Topology, adapter *topology.Ada
 	status := StoreStatus{
 		LeaderCount: counts.Owned, RegionCount: counts.Peers, RequestsPerSecond: load.Requests,
 		StartTime: time.Unix(adapter.StartUnixSeconds, 0), LastHeartbeat: time.Now().Add(-heartbeatAge),
+		IsDisconnected: !adapter.HoldsFence() || heartbeatAge > adapter.RevocationDelay(),
 	}
 	status.LeaderBytes, status.RegionBytes = r.stats.getStoreBytes(id)
 	status.Meta = &metapb.Store{
@@ -192,7 +195,7 @@ func (r *Router) buildStoreStatus(view *topology.Topology, adapter *topology.Ada
 		status.Meta.State, status.Meta.NodeState, status.StateName = metapb.StoreState_Offline, metapb.NodeState_Removing, "Offline"
 	case heartbeatAge >= downAfter:
 		status.StateName = "Down"
-	case !adapter.HoldsFence() || heartbeatAge > adapter.RevocationDelay():
+	case status.IsDisconnected:
 		status.StateName = "Disconnected"
 	default:
 		status.StateName = "Up"
