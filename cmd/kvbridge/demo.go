@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -9,8 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/verify/workload"
 )
+
+const demoClearTimeout = 15 * time.Second
 
 func init() {
 	var options clusterOptions
@@ -25,6 +30,7 @@ func init() {
 	}
 	flags := command.Flags()
 	options.addFlags(flags)
+	flags.Lookup("key-prefix").Usage = "unused prefix of all keys in FoundationDB, which is kept (default: a random one, which is cleared at the end)"
 	flags.Int64Var(&load.config.RowCount, "rows", 50_000, "number of initial rows")
 	flags.DurationVar(&load.config.Duration, "duration", 10*time.Second, "length of the measurement")
 	flags.Float64Var(&load.config.Rate, "rate", 0, "open-loop transactions a second (default: closed loop)")
@@ -36,6 +42,33 @@ func runDemo(ctx context.Context, config launcher.Config, load loadOptions) (err
 	if err := load.config.Validate(); err != nil {
 		return err
 	}
+	if config.FDBClusterFile == "" {
+		return runTemporaryCluster(ctx, config, load)
+	}
+	// Another cluster can start under an explicit prefix at any time, so only a random one is cleared.
+	isPrefixRandom := config.KeyPrefix == ""
+	if isPrefixRandom {
+		config.KeyPrefix = "demo-" + rand.Text()[:8] + "/"
+	}
+	store := connect.Config{FDBClusterFile: config.FDBClusterFile, KeyPrefix: config.KeyPrefix}
+	prefix, err := store.OpenTemporary(ctx, config.Security)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, prefix.Close()) }()
+	fmt.Fprintln(os.Stderr, "using --key-prefix", config.KeyPrefix)
+	if err = runTemporaryCluster(ctx, config, load); !isPrefixRandom {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), demoClearTimeout)
+	defer cancel()
+	if clearErr := prefix.Clear(ctx); clearErr != nil {
+		return errors.Join(err, fmt.Errorf("clear --key-prefix %q: %w", config.KeyPrefix, clearErr))
+	}
+	return err
+}
+
+func runTemporaryCluster(ctx context.Context, config launcher.Config, load loadOptions) (err error) {
 	if config.DataDirectory, err = os.MkdirTemp("", "kvbridge-demo-"); err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/verify/faults"
 	"github.com/parvane/kvbridge/internal/verify/workload"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
@@ -81,6 +83,11 @@ func runFaultSuite(ctx context.Context, config faults.Config) (err error) {
 		}
 		return rerunInPrivateNetwork(ctx, config.Binary)
 	}
+	if config.FDBClusterFile != "" && !launcher.HasCluster(config.DataDirectory) {
+		if err := checkDefaultPrefixUnused(ctx, config.FDBClusterFile); err != nil {
+			return err
+		}
+	}
 	frontend.ConfigureClients(transport.Security{}, zapcore.DPanicLevel)
 	report, err := faults.Run(ctx, config)
 	if report == nil {
@@ -92,6 +99,17 @@ func runFaultSuite(ctx context.Context, config faults.Config) (err error) {
 		return errReported
 	}
 	return err
+}
+
+// checkDefaultPrefixUnused keeps the suite's workloads and garbage collection off another cluster's data.
+func checkDefaultPrefixUnused(ctx context.Context, clusterFile string) error {
+	prefix, err := connect.Config{FDBClusterFile: clusterFile, KeyPrefix: connect.DefaultKeyPrefix}.OpenTemporary(ctx, transport.Security{})
+	if errors.Is(err, connect.ErrForeignData) {
+		return fmt.Errorf("the FoundationDB of %s has data under %q: use an empty one, or the --data-dir that created the data", clusterFile, connect.DefaultKeyPrefix)
+	} else if err != nil {
+		return err
+	}
+	return prefix.Close()
 }
 
 func rerunInPrivateNetwork(ctx context.Context, binary string) error {

@@ -115,6 +115,12 @@ func resolveLayout(config Config) (layout, error) {
 	return l, nil
 }
 
+// HasCluster reports whether a cluster has been created in directory.
+func HasCluster(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, layoutFileName))
+	return err == nil
+}
+
 // mergeSecurity takes the TLS settings that configured lacks from stored.
 func mergeSecurity(configured, stored transport.Security) transport.Security {
 	if !configured.TLSEnabled() {
