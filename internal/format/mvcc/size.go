@@ -129,7 +129,7 @@ func parseDataKey(storeKey []byte) (key, suffix []byte, err error) {
 }
 
 func estimateTables(ctx context.Context, db kv.DB, bounds Bounds) (total int64, tables []tableSize, _ error) {
-	for keyspace := range Keyspace(KeyspaceCount) {
+	for keyspace := range KeyspaceCount {
 		for _, keys := range DataRanges(keyspace, bounds.GetSpan(keyspace)) {
 			byteCount, err := db.EstimateSize(ctx, keys)
 			if err != nil {
