@@ -14,6 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/executor"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/base/wirecheck"
 )
 
 // Values of coprocessor.Request.Tp.
@@ -27,7 +28,7 @@ const (
 const bytesPerMessage = 512
 
 type payload interface {
-	Unmarshal(data []byte) error
+	wirecheck.Message
 	GetStartTsFallback() uint64
 }
 
@@ -44,22 +45,21 @@ type query struct {
 
 func parseQuery(request *coprocessor.Request, budget *memoryBudget) *query {
 	q := &query{}
-	var schema messageSchema
 	switch request.Tp {
 	case RequestTypeDAG:
-		q.kind, q.payload, schema = kindDAG, &tipb.DAGRequest{}, dagSchema
+		q.kind, q.payload = kindDAG, &tipb.DAGRequest{}
 	case RequestTypeAnalyze:
-		q.kind, q.payload, schema = kindAnalyze, &tipb.AnalyzeReq{}, analyzeSchema
+		q.kind, q.payload = kindAnalyze, &tipb.AnalyzeReq{}
 	case RequestTypeChecksum:
-		q.kind, q.payload, schema = kindChecksum, &tipb.ChecksumRequest{}, checksumSchema
+		q.kind, q.payload = kindChecksum, &tipb.ChecksumRequest{}
 	default:
 		q.parseError = &requestError{fmt.Errorf("unsupported tp %d", request.Tp)}
 		return q
 	}
-	messageCount, err := schema.countMessages(request.Data, 1)
+	size, err := wirecheck.MeasureMessage(q.payload, request.Data)
 	if err == nil {
 		// A one-byte element of a repeated field decodes to as many as 8 bytes.
-		q.byteCount = messageCount*bytesPerMessage + 8*len(request.Data)
+		q.byteCount = size.MessageCount*bytesPerMessage + 8*len(request.Data)
 		if q.parseError = budget.reserve(int64(q.byteCount)); q.parseError != nil {
 			return q
 		}

@@ -2,15 +2,19 @@ package etcdmember
 
 import (
 	"context"
+	"runtime"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement/grpcproxy"
 )
 
@@ -82,13 +86,43 @@ func (m *Member) ForwardStream(_ any, downstream grpc.ServerStream) error {
 		return err
 	}
 	incoming, _ := metadata.FromIncomingContext(downstream.Context())
-	ctx, cancel := context.WithCancel(metadata.NewOutgoingContext(downstream.Context(), incoming))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(metadata.NewOutgoingContext(downstream.Context(), incoming))
+	defer cancel(nil)
 	upstream, err := current.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 	if err != nil {
 		return errNotServing
 	}
-	return convertCancellation(ctx, grpcproxy.CopyStreams(downstream, upstream))
+	if method == "/etcdserverpb.KV/Txn" {
+		checked := &transactionStream{ServerStream: downstream, request: &etcdserverpb.TxnRequest{}, cancel: cancel}
+		defer runtime.KeepAlive(checked.request)
+		downstream = checked
+	}
+	err = grpcproxy.CopyStreams(downstream, upstream)
+	if refusal := context.Cause(ctx); status.Code(refusal) == codes.InvalidArgument {
+		return refusal
+	}
+	return convertCancellation(ctx, err)
+}
+
+// transactionStream applies transport.AdmitMessage to a transaction, which is
+// the only request of etcd with recursive or repeated messages.
+type transactionStream struct {
+	grpc.ServerStream
+	// request stays empty. It holds the charge for etcd's decoded copy.
+	request *etcdserverpb.TxnRequest
+	cancel  context.CancelCauseFunc
+}
+
+// RecvMsg implements grpc.ServerStream for grpcproxy, whose messages have only unknown fields.
+func (s *transactionStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	err := transport.AdmitMessage(s.request, message.(proto.Message).ProtoReflect().GetUnknown())
+	if err != nil {
+		s.cancel(status.Errorf(codes.InvalidArgument, "etcd transaction: %v", err))
+	}
+	return err
 }
 
 func isForwarded(method string) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/base/wirecheck"
 )
 
 // castFunction serves every cast signature: as in TiKV, the argument's and the
@@ -47,7 +48,7 @@ func buildCast(call *Expression) (kernel, error) {
 	}
 	if len(call.metadata) > 0 {
 		var options tipb.InUnionMetadata
-		if err := options.Unmarshal(call.metadata); err != nil {
+		if err := wirecheck.DecodeMessage(&options, call.metadata); err != nil {
 			return nil, fmt.Errorf("cast metadata: %w", err)
 		}
 		c.isInUnion = options.InUnion && c.sourceKind != jsonKind
