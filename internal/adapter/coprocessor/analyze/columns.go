@@ -112,6 +112,10 @@ func (c *columnCollector) insert(reader *rowReader, column int) error {
 		c.result.NullCount++
 		return nil
 	}
+	var err error
+	if c.datum, err = reader.context.GrowBuffer(c.datum[:0], len(reader.sortKeys[column])+maxDatumOverheadBytes); err != nil {
+		return err
+	}
 	c.encodeColumn(reader, column)
 	c.result.Count++
 	*c.result.TotalSize += int64(len(c.datum) - 1)

@@ -11,6 +11,9 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
+// maxDatumOverheadBytes covers the flag and length of a string datum, and a whole datum of a number or time.
+const maxDatumOverheadBytes = 48
+
 // rowReader presents each table row as datums.
 type rowReader struct {
 	source       *scan.Source
@@ -39,6 +42,7 @@ func newRowReader(request *tipb.AnalyzeColumnsReq, source *scan.Source) (*rowRea
 		collations: make([]collation.Collation, count), row: make(codec.Row, count),
 		datums: make([][]byte, count), sortKeys: make([][]byte, count),
 	}
+	r.context.ReserveMemory = source.Limiter.ReserveMemory
 	for index := range decoder.Schema {
 		if fieldType := &decoder.Schema[index]; fieldType.IsString() {
 			if r.collations[index], err = collation.Lookup(fieldType.CollationID); err != nil {
@@ -67,11 +71,7 @@ func (r *rowReader) loadRow(pair *scan.Pair) error {
 		return err
 	}
 	for index := range r.row {
-		previousCapacity := cap(r.datums[index]) + cap(r.sortKeys[index])
 		if err := r.loadColumn(index); err != nil {
-			return err
-		}
-		if err := r.source.Limiter.ReserveMemory(cap(r.datums[index]) + cap(r.sortKeys[index]) - previousCapacity); err != nil {
 			return err
 		}
 	}
@@ -80,16 +80,22 @@ func (r *rowReader) loadRow(pair *scan.Pair) error {
 
 func (r *rowReader) loadColumn(index int) (err error) {
 	cell, fieldType := &r.row[index], &r.decoder.Schema[index]
-	if r.datums[index], err = cell.AppendDatum(r.datums[index][:0], r.context, fieldType); err != nil {
+	if r.datums[index], err = r.context.GrowBuffer(r.datums[index][:0], cell.GetByteCount()+maxDatumOverheadBytes); err != nil {
 		return err
 	}
-	if !fieldType.IsString() || r.isNull(index) {
-		r.sortKeys[index] = append(r.sortKeys[index][:0], r.datums[index]...)
-		return nil
+	if r.datums[index], err = cell.AppendDatum(r.datums[index], r.context, fieldType); err != nil {
+		return err
 	}
-	value, err := cell.GetValue(r.context, fieldType)
-	if err == nil {
-		r.sortKeys[index] = r.collations[index].AppendSortKey(r.sortKeys[index][:0], value.Bytes)
+	rule, text := collation.Binary, r.datums[index]
+	if fieldType.IsString() && !r.isNull(index) {
+		value, err := cell.GetValue(r.context, fieldType)
+		if err != nil {
+			return err
+		}
+		rule, text = r.collations[index], value.Bytes
+	}
+	if r.sortKeys[index], err = r.context.GrowBuffer(r.sortKeys[index][:0], rule.GetMaxSortKeySize(text)); err == nil {
+		r.sortKeys[index] = rule.AppendSortKey(r.sortKeys[index], text)
 	}
 	return err
 }

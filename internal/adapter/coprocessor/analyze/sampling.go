@@ -140,11 +140,17 @@ func (s *rowSampler) addColumn(resultIndex, column int) error {
 }
 
 // addGroup counts no NULLs for a group of several columns: they are part of its key.
-func (s *rowSampler) addGroup(resultIndex int, columns []int64) error {
+func (s *rowSampler) addGroup(resultIndex int, columns []int64) (err error) {
 	if len(columns) == 1 {
 		return s.addColumn(resultIndex, int(columns[0]))
 	}
-	s.groupKey = s.groupKey[:0]
+	size := 0
+	for _, column := range columns {
+		size += len(s.reader.sortKeys[column])
+	}
+	if s.groupKey, err = s.reader.context.GrowBuffer(s.groupKey[:0], size); err != nil {
+		return err
+	}
 	for _, column := range columns {
 		s.result.TotalSize[resultIndex] += int64(len(s.reader.datums[column]) - 1)
 		s.groupKey = append(s.groupKey, s.reader.sortKeys[column]...)

@@ -70,17 +70,30 @@ func (c *Cell) BorrowFrom(source *Cell) {
 	}
 }
 
-// CopyFrom makes c an independent copy of source, and returns the bytes that c newly allocated.
-func (c *Cell) CopyFrom(source *Cell) int {
-	previousCapacity := cap(c.retained)
+// CopyFrom makes c an independent copy of source, and reserves the bytes that c newly allocates.
+func (c *Cell) CopyFrom(context *sqltype.Context, source *Cell) (err error) {
 	c.BorrowFrom(source)
 	borrowed := &c.encoded
 	if c.format == formatValue {
 		borrowed = &c.value.Bytes
 	}
-	c.retained = append(c.retained[:0], *borrowed...)
+	if c.retained, err = context.GrowBuffer(c.retained[:0], len(*borrowed)); err != nil {
+		return err
+	}
+	c.retained = append(c.retained, *borrowed...)
 	*borrowed = c.retained
-	return cap(c.retained) - previousCapacity
+	return nil
+}
+
+// GetByteCount returns the length of the cell's stored form, or of its value's bytes if it has none.
+func (c *Cell) GetByteCount() int {
+	switch {
+	case c.format != formatValue:
+		return len(c.encoded)
+	case c.value.IsNull:
+		return 0
+	}
+	return len(c.value.Bytes)
 }
 
 // ConvertToDatum replaces a value that SetValue has stored with its encoded form.

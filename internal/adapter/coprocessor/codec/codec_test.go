@@ -39,7 +39,7 @@ func formatRow(t *testing.T, schema []sqltype.FieldType, row codec.Row) (texts [
 		var reencoded, copied codec.Cell
 		_, err = reencoded.SetNextDatum(datum)
 		require.NoError(t, err)
-		copied.CopyFrom(&row[index])
+		require.NoError(t, copied.CopyFrom(sqltype.NewContext(), &row[index]))
 		var variants []string
 		for _, cell := range []*codec.Cell{&row[index], &reencoded, &copied} {
 			value, err := cell.GetValue(context, &schema[index])

@@ -126,6 +126,18 @@ func (c Collation) Compare(left, right []byte) int {
 	}
 }
 
+// GetMaxSortKeySize bounds the bytes that AppendSortKey appends for text.
+func (c Collation) GetMaxSortKeySize(text []byte) int {
+	switch c {
+	case Binary, UTF8Binary, PaddedBinary:
+		return len(text)
+	case UnicodeCI, Unicode0900AICI:
+		return c.getWeightTable().getMaxSortKeySize(text)
+	default:
+		return 2 * len(text)
+	}
+}
+
 // AppendSortKey appends bytes that sort as text does under the collation.
 func (c Collation) AppendSortKey(output, text []byte) []byte {
 	text = c.trimPadding(text)

@@ -106,6 +106,21 @@ func (t *weightTable) compare(left, right []byte) int {
 	}
 }
 
+// getMaxSortKeySize is exact for a long text, whose worst case would be far too large.
+func (t *weightTable) getMaxSortKeySize(text []byte) (size int) {
+	const maxShortTextBytes, maxExpansion = 1024, 6
+	if len(text) <= maxShortTextBytes {
+		return maxExpansion * len(text)
+	}
+	var buffer [4]byte
+	for len(text) > 0 {
+		var weights []byte
+		weights, text, _ = t.readWeights(text, &buffer)
+		size += len(weights)
+	}
+	return size
+}
+
 func (t *weightTable) appendSortKey(output, text []byte) []byte {
 	var buffer [4]byte
 	for len(text) > 0 {

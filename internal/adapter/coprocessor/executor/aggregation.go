@@ -112,7 +112,10 @@ func (a *aggregation) findGroup() (*group, error) {
 				return nil, err
 			}
 		}
-		a.hashKey = a.groupBy.appendHashKey(a.hashKey[:0])
+		var err error
+		if a.hashKey, err = a.groupBy.appendHashKey(a.hashKey[:0]); err != nil {
+			return nil, err
+		}
 		if existing := a.groupsByKey[string(a.hashKey)]; existing != nil {
 			return existing, nil
 		}

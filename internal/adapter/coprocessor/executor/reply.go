@@ -59,9 +59,13 @@ func newReplyEncoder(context *sqltype.Context, schema []sqltype.FieldType, offse
 
 func (e *replyEncoder) consume(row codec.Row) error {
 	for index, offset := range e.offsets {
+		expectedSize := row[offset].GetByteCount()
+		if err := e.context.ReserveMemory(replyCopyCount * expectedSize); err != nil {
+			return err
+		}
 		size, err := e.appendCell(index, &row[offset], &e.schema[offset])
-		if err == nil {
-			err = e.context.ReserveMemory(replyCopyCount * size)
+		if err == nil && size > expectedSize {
+			err = e.context.ReserveMemory(replyCopyCount * (size - expectedSize))
 		}
 		if err != nil {
 			return err

@@ -94,7 +94,15 @@ func (k *sortKey) compare(left, right []sqltype.Value) int {
 	return 0
 }
 
-func (k *sortKey) appendHashKey(output []byte) []byte {
+func (k *sortKey) appendHashKey(output []byte) ([]byte, error) {
+	maxSize := 0
+	for index, ordering := range k.orderings {
+		maxSize += ordering.GetMaxHashKeySize(&k.current[index])
+	}
+	output, err := k.context.GrowBuffer(output, maxSize)
+	if err != nil {
+		return nil, err
+	}
 	for index, ordering := range k.orderings {
 		value := &k.current[index]
 		output = ordering.AppendHashKey(output, value)
@@ -107,7 +115,7 @@ func (k *sortKey) appendHashKey(output []byte) []byte {
 			output = append(output, byte(value.Decimal.Scale()))
 		}
 	}
-	return output
+	return output, nil
 }
 
 // retain returns an independent copy of the current key. It reuses previous, which can be nil.
@@ -138,8 +146,12 @@ func allocateSlice[Element any](context *sqltype.Context, count int) ([]Element,
 }
 
 // retainValue copies source and reserves the growth of the destination's buffer.
-func retainValue(context *sqltype.Context, destination, source *sqltype.Value) error {
-	previousCapacity := cap(destination.Bytes)
+func retainValue(context *sqltype.Context, destination, source *sqltype.Value) (err error) {
+	if !source.IsNull {
+		if destination.Bytes, err = context.GrowBuffer(destination.Bytes[:0], len(source.Bytes)); err != nil {
+			return err
+		}
+	}
 	destination.CopyFrom(source)
-	return context.ReserveMemory(cap(destination.Bytes) - previousCapacity)
+	return nil
 }

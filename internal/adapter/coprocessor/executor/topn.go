@@ -114,7 +114,7 @@ func (t *topN) insertRow(row codec.Row) (err error) {
 
 func (t *topN) retainRow(entry *topNEntry, row codec.Row) (err error) {
 	for index := range row {
-		if err = t.context.ReserveMemory(entry.row[index].CopyFrom(&row[index])); err != nil {
+		if err = entry.row[index].CopyFrom(t.context, &row[index]); err != nil {
 			return err
 		}
 	}

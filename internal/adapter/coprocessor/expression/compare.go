@@ -93,7 +93,9 @@ func buildIn(call *Expression, operandKind kind) (kernel, error) {
 			list.hasNullConstant = true
 		default:
 			err = cmp.Or(err, ordering.CheckHashable(&argument.result))
-			list.constants[string(list.buildKey(&argument.result, isUnsigned(argument)))] = struct{}{}
+			if err := list.addConstant(&argument.result, isUnsigned(argument)); err != nil {
+				return nil, err
+			}
 		}
 		// The order of the remaining operands decides that of their warnings. TiKV
 		// moves the last one into the gap, except in a list of times.
@@ -110,12 +112,25 @@ func buildIn(call *Expression, operandKind kind) (kernel, error) {
 	return list.evaluate, err
 }
 
-func (l *inList) buildKey(operand *value, isUnsigned bool) []byte {
-	l.key = l.ordering.AppendHashKey(l.key[:0], operand)
+// addConstant does not reserve the map's copy of the key, which the reservation for the plan covers.
+func (l *inList) addConstant(constant *value, isUnsigned bool) error {
+	err := l.buildKey(constant, isUnsigned)
+	if err == nil {
+		l.constants[string(l.key)] = struct{}{}
+	}
+	return err
+}
+
+// buildKey sets l.key.
+func (l *inList) buildKey(operand *value, isUnsigned bool) (err error) {
+	if l.key, err = l.context.GrowBuffer(l.key[:0], l.ordering.GetMaxHashKeySize(operand)); err != nil {
+		return err
+	}
+	l.key = l.ordering.AppendHashKey(l.key, operand)
 	if isUnsigned && operand.Int < 0 {
 		l.key = append(l.key, 1) // Differs from the negative number with the same bits.
 	}
-	return l.key
+	return nil
 }
 
 func (l *inList) evaluate(result *value, arguments []*value) error {
@@ -124,13 +139,10 @@ func (l *inList) evaluate(result *value, arguments []*value) error {
 		result.IsNull = true
 		return err
 	}
-	previousCapacity := cap(l.key)
-	_, isFound := l.constants[string(l.buildKey(tested, l.isUnsigned[0]))]
-	if cap(l.key) > previousCapacity {
-		if err := l.context.ReserveMemory(cap(l.key) - previousCapacity); err != nil {
-			return err
-		}
+	if err := l.buildKey(tested, l.isUnsigned[0]); err != nil {
+		return err
 	}
+	_, isFound := l.constants[string(l.key)]
 	hasNull := l.hasNullConstant
 	for index := 1; index < len(arguments) && !isFound; index++ {
 		switch operand := arguments[index]; {

@@ -149,8 +149,12 @@ func (e *Expression) EvaluateDecoded() (*sqltype.Value, error) {
 	return e.output, e.evaluateCall()
 }
 
+// argumentCopyCount covers what a function allocates before it knows the size of its
+// result: converted arguments, a longer encoding, or an error text that quotes them.
+const argumentCopyCount = 4
+
 func (e *Expression) evaluateCall() error {
-	hasNull := false
+	hasNull, argumentBytes := false, 0
 	for index, argument := range e.arguments {
 		argumentValue, err := argument.EvaluateDecoded()
 		if err == nil && len(argumentValue.Bytes) > 0 {
@@ -160,11 +164,15 @@ func (e *Expression) evaluateCall() error {
 			return err
 		}
 		e.argumentValues[index] = argumentValue
+		argumentBytes = max(argumentBytes, len(argumentValue.Bytes))
 		hasNull = hasNull || argumentValue.IsNull
 	}
 	e.context.Step++
 	if e.result.IsNull = hasNull && !e.acceptsNull; e.result.IsNull {
 		return nil
+	}
+	if err := e.context.ReserveTemporaryMemory(argumentCopyCount * argumentBytes); err != nil {
+		return err
 	}
 	if err := e.compute(&e.result, e.argumentValues); err != nil || len(e.result.Bytes) == 0 {
 		return err

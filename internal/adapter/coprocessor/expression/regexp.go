@@ -81,23 +81,37 @@ func (c *regexpCall) compilePattern(arguments []*value) (isCompiled bool, err er
 	if err != nil {
 		return false, err
 	} else if !utf8.Valid(pattern) {
+		if err = c.reserveMemory(errorBytesPerPatternByte * len(pattern)); err != nil {
+			return false, err
+		}
 		return false, newInvalidPatternError(pattern)
 	}
-	compiled, err := regex.Compile(prefix+string(pattern), c.context.ChargeWork)
-	if err != nil {
+	var neededBytes int
+	var memoryErr error
+	compiled, err := regex.Compile(prefix+string(pattern), func(totalBytes int) error {
+		if neededBytes = totalBytes; totalBytes > c.compiledBytes {
+			memoryErr, c.compiledBytes = c.context.ReserveMemory(totalBytes-c.compiledBytes), totalBytes
+		}
+		return memoryErr
+	}, c.context.ChargeWork)
+	if memoryErr != nil {
+		return false, memoryErr
+	} else if err != nil {
 		return false, c.refusePattern(pattern, err)
 	}
-	growth := max(compiled.EstimateMemory()-c.compiledBytes, 0)
-	c.compiled, c.compiledBytes, c.pattern, c.flags = compiled, c.compiledBytes+growth, string(pattern), string(flags)
-	err = cmp.Or(c.context.ReserveMemory(growth), c.context.ChargeWork(compiled.EstimateMemory()))
+	c.compiled, c.pattern, c.flags = compiled, string(pattern), string(flags)
+	err = c.context.ChargeWork(neededBytes)
 	return err == nil, err
 }
+
+// errorBytesPerPatternByte covers an error text that quotes the pattern.
+const errorBytesPerPatternByte = 32
 
 // refusePattern accounts for a failed compilation, which each row of a batch can
 // repeat, and for the error text, which lists pattern with numbered lines.
 func (c *regexpCall) refusePattern(pattern []byte, cause error) error {
-	const compilationStepCount, bytesPerPatternByte = 1 << 20, 32
-	if err := cmp.Or(c.reserveMemory(bytesPerPatternByte*len(pattern)), c.context.ChargeWork(compilationStepCount)); err != nil {
+	const compilationStepCount = 1 << 20
+	if err := cmp.Or(c.reserveMemory(errorBytesPerPatternByte*len(pattern)), c.context.ChargeWork(compilationStepCount)); err != nil {
 		return err
 	}
 	return newRegexpError("Invalid regexp pattern: %v", cause)

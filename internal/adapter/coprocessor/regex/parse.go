@@ -30,6 +30,9 @@ type parser struct {
 	programSize  int
 	rangeCount   int
 	assertionSet assertion
+	// optionalCount bounds the depth to which syntax.Simplify nests the optional copies of counted repetitions.
+	optionalCount int
+	reserveMemory func(totalBytes int) error
 }
 
 // parsePattern returns the tree of the whole pattern, as group 0.
@@ -45,7 +48,18 @@ func (p *parser) parsePattern() (*syntax.Regexp, error) {
 func (p *parser) addToSize(instructionCount, rangeCount int) {
 	if p.programSize, p.rangeCount = p.programSize+instructionCount, p.rangeCount+rangeCount; p.programSize > maxProgramSize || p.rangeCount > maxRangeCount {
 		p.stop(errTooBig)
+	} else if p.err == nil {
+		if err := p.reserveMemory(p.estimateMemory()); err != nil {
+			p.stop(err)
+		}
 	}
+}
+
+// estimateMemory bounds the peak of parsing, compiling and matching the pattern so far.
+func (p *parser) estimateMemory() int {
+	// An optional copy takes two frames of syntax.Compile, in a stack that is copied when it doubles.
+	const bytesPerInstruction, bytesPerRange, stackBytesPerOptional = 512, 16, 3 << 10
+	return p.programSize*bytesPerInstruction + p.rangeCount*bytesPerRange + p.optionalCount*stackBytesPerOptional + maxAutomatonBytes
 }
 
 // enterLevel accounts for the recursion into the group or class at start.
@@ -106,6 +120,7 @@ func (p *parser) parseRepeatedAtom() *syntax.Regexp {
 		if repetition.Max >= 0 && repetition.Max < repetition.Min {
 			p.fail("invalid repetition count range, the start must be <= the end", p.getSpanFrom(operatorStart))
 		}
+		p.optionalCount += max(repetition.Max-repetition.Min, 0)
 		copyCount := max(repetition.Min, repetition.Max, 1)
 		p.addToSize((p.programSize-previousSize)*(copyCount-1)+copyCount-repetition.Min+1, 0)
 		p.encloseConstructs(firstChild, start)

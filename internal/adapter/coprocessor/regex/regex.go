@@ -8,6 +8,7 @@
 package regex
 
 import (
+	"iter"
 	"regexp/syntax"
 	"strings"
 	"unicode"
@@ -99,7 +100,6 @@ func evaluateAssertions(previous, next characterKind) assertion {
 type Regex struct {
 	program      *syntax.Prog
 	assertionSet assertion
-	rangeCount   int
 	chargeWork   func(stepCount int) error
 
 	// runnable holds the threads at instructions that consume a character or
@@ -128,27 +128,32 @@ type thread struct {
 	groups      Match
 }
 
-// Compile compiles pattern, which must be valid UTF-8. Matching reports its steps
-// to chargeWork, and stops with its error.
-func Compile(pattern string, chargeWork func(stepCount int) error) (*Regex, error) {
-	p := &parser{cursor: cursor{pattern: pattern, rest: pattern, flags: 1 << strings.IndexByte(flagLetters, 'u')}, groupNames: map[string]span{}}
+// Compile compiles pattern, which must be valid UTF-8. Before it allocates, it passes
+// reserveMemory a rising bound on the memory of compiling and matching. Matching
+// reports its steps to chargeWork. Each stops with the error of its callback.
+func Compile(pattern string, reserveMemory func(totalBytes int) error, chargeWork func(stepCount int) error) (*Regex, error) {
+	p := &parser{
+		cursor:     cursor{pattern: pattern, rest: pattern, flags: 1 << strings.IndexByte(flagLetters, 'u')},
+		groupNames: map[string]span{}, reserveMemory: reserveMemory,
+	}
 	tree, err := p.parsePattern()
 	if err != nil {
 		return nil, err
 	}
-	program, err := syntax.Compile(tree.Simplify())
+	program, err := compileTree(tree)
 	if err != nil {
 		return nil, err
 	}
-	return &Regex{
-		program: program, assertionSet: p.assertionSet, rangeCount: p.rangeCount, chargeWork: chargeWork, visits: make([]uint64, len(program.Inst)),
-	}, nil
+	return &Regex{program: program, assertionSet: p.assertionSet, chargeWork: chargeWork, visits: make([]uint64, len(program.Inst))}, nil
 }
 
-// EstimateMemory bounds the bytes that r holds, also after matching.
-func (r *Regex) EstimateMemory() int {
-	const bytesPerInstruction = 256
-	return len(r.program.Inst)*bytesPerInstruction + 8*r.rangeCount + maxAutomatonBytes
+// compileTree runs in a coroutine, whose stack is freed at once. A pooled worker
+// would keep its grown stack after the reservation has ended.
+func compileTree(tree *syntax.Regexp) (*syntax.Prog, error) {
+	next, stop := iter.Pull2(func(yield func(*syntax.Prog, error) bool) { yield(syntax.Compile(tree.Simplify())) })
+	defer stop()
+	program, err, _ := next()
+	return program, err
 }
 
 // followEmptyTransitions adds the threads that are reachable from index without consuming a character.

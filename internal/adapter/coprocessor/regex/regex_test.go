@@ -26,7 +26,7 @@ func TestMatchesEqualPackageRegexpOnASCII(t *testing.T) {
 	tokens := strings.Fields(`a b a* b+ .? [ab]{2} (a|ab) (?:b|c)*? \w \W \b ^ $ | (?i:A) [^a]+ (?m:^)`)
 	rapid.Check(t, func(t *rapid.T) {
 		pattern := strings.Join(rapid.SliceOfN(rapid.SampledFrom(tokens), 1, 5).Draw(t, "tokens"), "")
-		compiled, err := Compile(pattern, ignoreWork)
+		compiled, err := Compile(pattern, ignoreWork, ignoreWork)
 		require.NoError(t, err)
 		for _, text := range rapid.SliceOfN(rapid.StringOf(rapid.RuneFrom([]rune("aabc \n"))), 5, 5).Draw(t, "texts") {
 			require.Equal(t, regexp.MustCompile(pattern).FindAllStringIndex(text, -1), listMatches(t, compiled, text))
@@ -38,7 +38,7 @@ func TestClassesAndBoundariesKnowUnicode(t *testing.T) {
 	for pattern, expected := range map[string][][]int{
 		`\w+`: {{0, 5}, {6, 8}}, `\d`: {{6, 8}}, `f\b`: nil, `f(?-u:\b)`: {{2, 3}}, `[\pL--\p{ASCII}]`: {{3, 5}}, `(?xi) F É # comment`: {{2, 5}},
 	} {
-		compiled, err := Compile(pattern, ignoreWork)
+		compiled, err := Compile(pattern, ignoreWork, ignoreWork)
 		require.NoError(t, err)
 		require.Equal(t, expected, listMatches(t, compiled, "café ٣"), pattern)
 	}
@@ -46,7 +46,7 @@ func TestClassesAndBoundariesKnowUnicode(t *testing.T) {
 
 // The deterministic automaton of this pattern has 2^21 states.
 func TestAutomatonStaysWithinItsMemoryBound(t *testing.T) {
-	compiled, err := Compile(`1[01]{20}x`, ignoreWork)
+	compiled, err := Compile(`1[01]{20}x`, ignoreWork, ignoreWork)
 	require.NoError(t, err)
 	var text []byte
 	for number := range uint64(500) {
@@ -58,7 +58,7 @@ func TestAutomatonStaysWithinItsMemoryBound(t *testing.T) {
 
 func TestCompileRefusesHugePatterns(t *testing.T) {
 	for _, pattern := range []string{"(a{1000}){1000}", "a{4294967295}{4294967295}", strings.Repeat("(", 1e6), strings.Repeat("[", 1e6), strings.Repeat(`\w`, 1e6)} {
-		_, err := Compile(pattern, ignoreWork)
+		_, err := Compile(pattern, ignoreWork, ignoreWork)
 		require.Error(t, err, "%.20s", pattern)
 	}
 }
@@ -66,7 +66,7 @@ func TestCompileRefusesHugePatterns(t *testing.T) {
 func FuzzCompile(f *testing.F) {
 	f.Add(`(?i)(?P<n>[a-z&&[^x]]+|\p{Han}{1,2})\b`, "Abc 中文")
 	f.Fuzz(func(t *testing.T, pattern, text string) {
-		compiled, err := Compile(strings.ToValidUTF8(pattern, ""), ignoreWork)
+		compiled, err := Compile(strings.ToValidUTF8(pattern, ""), ignoreWork, ignoreWork)
 		if err == nil && utf8.ValidString(text) && len(compiled.program.Inst) < 1000 {
 			isMatch, err := compiled.IsMatch([]byte(text))
 			require.NoError(t, err)

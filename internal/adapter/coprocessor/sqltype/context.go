@@ -67,6 +67,8 @@ type Context struct {
 	warnings warningList
 	// uncheckedWork counts the steps since ChargeWork last called CheckInterrupt.
 	uncheckedWork int
+	// temporaryBytes is the largest argument of ReserveTemporaryMemory so far.
+	temporaryBytes int
 }
 
 // NewContext returns the context of a request without flags, in UTC.
@@ -139,6 +141,28 @@ func (c *Context) ChargeWork(stepCount int) error {
 	}
 	c.uncheckedWork = 0
 	return c.CheckInterrupt()
+}
+
+// ReserveTemporaryMemory accounts for byteCount bytes that are garbage before its next call.
+func (c *Context) ReserveTemporaryMemory(byteCount int) error {
+	growth := byteCount - c.temporaryBytes
+	if growth <= 0 {
+		return nil
+	}
+	c.temporaryBytes = byteCount
+	return c.ReserveMemory(growth)
+}
+
+// GrowBuffer returns buffer with capacity for byteCount more bytes, which it reserves before it allocates them.
+func (c *Context) GrowBuffer(buffer []byte, byteCount int) ([]byte, error) {
+	if byteCount <= cap(buffer)-len(buffer) {
+		return buffer, nil
+	}
+	capacity := max(len(buffer)+byteCount, cap(buffer)+cap(buffer)/4)
+	if err := c.ReserveMemory(capacity - cap(buffer)); err != nil {
+		return buffer, err
+	}
+	return append(make([]byte, 0, capacity), buffer...), nil
 }
 
 // HasFlag reports whether any of the flags is set.

@@ -129,6 +129,21 @@ func (o Ordering) CheckHashable(value *Value) error {
 	return nil
 }
 
+// GetMaxHashKeySize bounds the bytes that AppendHashKey appends, with one to spare for the caller.
+func (o Ordering) GetMaxHashKeySize(value *Value) int {
+	const fixedBytes, maxDecimalBytes = 10, 128
+	switch {
+	case value.IsNull:
+	case o.Kind == KindString:
+		return fixedBytes + o.Collation.GetMaxSortKeySize(value.Bytes)
+	case o.Kind == KindJSON || o.Kind == KindVector:
+		return fixedBytes + len(value.Bytes)
+	case o.Kind == KindDecimal:
+		return maxDecimalBytes
+	}
+	return fixedBytes
+}
+
 // AppendHashKey appends a self-delimiting key that is equal exactly for equal values.
 // As in TiKV, JSON values and vectors must also have the same encoding.
 func (o Ordering) AppendHashKey(output []byte, value *Value) []byte {
