@@ -34,6 +34,10 @@ type Account struct {
 	isEvicted bool
 	// isWatched is set while a call of checkProgress is scheduled.
 	isWatched bool
+	// encodingCount is the count of large replies being encoded, and hasEncoded is set if
+	// one was finished in this stallPeriod. The client cannot read a reply before that.
+	encodingCount int
+	hasEncoded    bool
 }
 
 // NewAccount returns an empty account of connection.
@@ -45,6 +49,29 @@ func NewAccount(connection Connection) *Account {
 func (a *Account) IsOverShare(byteCount int) bool {
 	pool := selectPool(byteCount)
 	return byteCount >= MinChargedBytes && a.shares[pool].GetUsed() > 0 && pools[pool].IsAtLimit(&a.shares[pool])
+}
+
+// IsOverHardLimit reports whether even the reads below MinChargedBytes must be refused,
+// because unsent replies, among them the account's, have exceeded maxSmallPoolBytes.
+func (a *Account) IsOverHardLimit() bool {
+	return a.shares[smallPool].GetUsed() > 0 && pools[smallPool].GetUsed() > maxSmallPoolBytes
+}
+
+// BeginEncoding suspends the detection of a stall until endEncoding is called, if a
+// reply of byteCount bytes is large. The account can be nil.
+func (a *Account) BeginEncoding(byteCount int) (endEncoding func()) {
+	if a == nil || byteCount <= maxSmallBytes {
+		return func() {}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.encodingCount++
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.encodingCount--
+		a.hasEncoded = true
+	}
 }
 
 // add changes the account's part of pool. A nil account charges only the pool.
@@ -78,8 +105,9 @@ func (a *Account) watchProgress() {
 func (a *Account) checkProgress(earlierSentBytes int64) (isEvicted bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isWatched = false
-	if a.connection.GetSentBytes()-earlierSentBytes < minProgressBytes {
+	wasEncoding := a.encodingCount > 0 || a.hasEncoded
+	a.isWatched, a.hasEncoded = false, false
+	if !wasEncoding && a.connection.GetSentBytes()-earlierSentBytes < minProgressBytes {
 		for pool := range pools {
 			a.isEvicted = a.isEvicted || a.shares[pool].GetUsed() > 0 && pools[pool].GetUsed() > pools[pool].Capacity/4*3
 		}

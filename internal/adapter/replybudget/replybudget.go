@@ -25,6 +25,8 @@ const (
 	maxSmallBytes  = 1 << 20
 	smallPoolBytes = 128 << 20
 	largePoolBytes = 256 << 20
+	// maxSmallPoolBytes is the hard limit for replies below MinChargedBytes, which are charged only once they exist.
+	maxSmallPoolBytes = 2 * smallPoolBytes
 	// maxReadAheadBytes is the most that a read loads ahead of its reply, except
 	// for one larger value. A long query discards its values as it proceeds.
 	maxReadAheadBytes = 8 << 20

@@ -133,3 +133,19 @@ func TestOnlyStalledConnectionInFullPoolIsEvicted(t *testing.T) {
 		requireAllReleased(t)
 	})
 }
+
+func TestTimeSpentEncodingIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var connection fakeConnection
+		reply := Unsent{Account: NewAccount(&connection)}
+		reply.Add(largePoolBytes)
+		endEncoding := reply.Account.BeginEncoding(largePoolBytes)
+		time.Sleep(10*stallPeriod - time.Millisecond)
+		endEncoding()
+		time.Sleep(stallPeriod)
+		require.False(t, connection.isEvicted.Load())
+		time.Sleep(stallPeriod)
+		require.True(t, connection.isEvicted.Load())
+		requireAllReleased(t)
+	})
+}

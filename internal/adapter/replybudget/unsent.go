@@ -15,19 +15,29 @@ type Unsent struct {
 	// Account, unless nil, is the connection that the replies are for.
 	Account   *Account
 	poolBytes [poolCount]int64
+	// unchargedBytes is the sum of the latest small replies. It stays below MinChargedBytes.
+	unchargedBytes int
 }
 
 // Add accounts for one reply of byteCount bytes.
 func (u *Unsent) Add(byteCount int) {
 	if byteCount >= MinChargedBytes {
-		pool := selectPool(byteCount)
-		u.Account.add(pool, int64(byteCount))
-		u.poolBytes[pool] += int64(byteCount)
+		u.chargeBytes(byteCount)
+	} else if u.unchargedBytes += byteCount; u.unchargedBytes >= MinChargedBytes {
+		u.chargeBytes(u.unchargedBytes)
+		u.unchargedBytes = 0
 	}
+}
+
+func (u *Unsent) chargeBytes(byteCount int) {
+	pool := selectPool(byteCount)
+	u.Account.add(pool, int64(byteCount))
+	u.poolBytes[pool] += int64(byteCount)
 }
 
 // Release ends the reservation.
 func (u *Unsent) Release() {
+	u.unchargedBytes = 0
 	for pool, byteCount := range u.poolBytes {
 		if byteCount != 0 {
 			u.Account.add(pool, -byteCount)
@@ -36,12 +46,11 @@ func (u *Unsent) Release() {
 	}
 }
 
-// minTrackedBufferBytes is the size up to which a stream's write quota bounds
-// the buffers that gRPC queues.
-const minTrackedBufferBytes = 64 << 10
+// minTrackedBufferBytes is the least size of a buffer whose release gRPC reports.
+const minTrackedBufferBytes = 1<<10 + 1
 
 // NewBuffer returns a buffer of byteCount bytes for an encoded message, and its
-// content. A large one counts against account, which may be nil, until gRPC has written it.
+// content. From minTrackedBufferBytes it counts against account, which may be nil, until gRPC has written it.
 func NewBuffer(account *Account, byteCount int) (mem.Buffer, []byte) {
 	pool := mem.DefaultBufferPool()
 	if byteCount < minTrackedBufferBytes {
@@ -49,7 +58,7 @@ func NewBuffer(account *Account, byteCount int) (mem.Buffer, []byte) {
 		return mem.NewBuffer(data, pool), *data
 	}
 	charge := &bufferCharge{unsent: Unsent{Account: account}}
-	charge.unsent.Add(byteCount)
+	charge.unsent.chargeBytes(byteCount)
 	owner := &bufferOwner{BufferPool: pool, charge: charge}
 	if byteCount > maxSmallBytes {
 		// A pool would keep the memory after its reservation has ended.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/codes"
@@ -31,7 +32,7 @@ const (
 )
 
 // batchStream is one BatchCommands stream. Its commands run concurrently, and
-// the goroutine that finds no send in progress sends all waiting responses.
+// the goroutine that finds no send in progress sends the waiting responses.
 type batchStream struct {
 	service *service
 	stream  tikvpb.Tikv_BatchCommandsServer
@@ -75,11 +76,10 @@ func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 // receive starts the stream's commands. At the end of the requests it waits for
 // their responses and returns io.EOF.
 func (b *batchStream) receive() error {
-	var message tikvpb.BatchCommandsRequest
 	var turnStart time.Time
 	backlog := backlogMeter{connection: transport.GetConnection(b.ctx), recordDelay: b.service.RecordIntakeDelay}
 	for {
-		message = tikvpb.BatchCommandsRequest{Requests: message.Requests[:0], RequestIds: message.RequestIds[:0]}
+		var message tikvpb.BatchCommandsRequest
 		backlog.beginReceive()
 		err := b.stream.RecvMsg(&message)
 		if err == nil && slices.ContainsFunc(message.Requests, isCommandUndecodable) {
@@ -106,7 +106,6 @@ func (b *batchStream) receive() error {
 			b.reserve()
 			b.start(batchCall{stream: b, id: message.RequestIds[index], request: request, startTime: startTime})
 		}
-		clear(message.Requests)
 		b.flush()
 	}
 }
@@ -145,7 +144,7 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 		}
 	}
 	size := response.Size()
-	if b.replies.IsOverShare(size) {
+	if c.err == nil && (b.replies.IsOverShare(size) || b.replies.IsOverHardLimit()) {
 		discardReadResult(c.result, c.regionID)
 		size = response.Size()
 	}
@@ -175,6 +174,17 @@ func discardReadResult(response any, regionID uint64) {
 		*response = kvrpcpb.RawBatchGetResponse{RegionError: refusal}
 	case *kvrpcpb.RawScanResponse:
 		*response = kvrpcpb.RawScanResponse{RegionError: refusal}
+	case *kvrpcpb.RawBatchScanResponse:
+		*response = kvrpcpb.RawBatchScanResponse{RegionError: refusal}
+	case *kvrpcpb.BufferBatchGetResponse:
+		*response = kvrpcpb.BufferBatchGetResponse{RegionError: refusal}
+	case *kvrpcpb.ScanLockResponse:
+		*response = kvrpcpb.ScanLockResponse{RegionError: refusal}
+	case *coprocessor.Response:
+		for _, task := range response.BatchResponses {
+			*task = coprocessor.StoreBatchTaskResponse{TaskId: task.TaskId, RegionError: refusal}
+		}
+		*response = coprocessor.Response{RegionError: refusal, BatchResponses: response.BatchResponses}
 	}
 }
 
@@ -191,23 +201,39 @@ func (b *batchStream) sendWaiting() (hasSent bool) {
 		return false
 	}
 	b.isSending = true
-	for len(b.waiting.Responses) > 0 {
-		b.waiting, b.sending = b.sending, b.waiting
-		sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
-		sendingCharge := b.waitingCharge
-		b.isFeedbackDue, b.waitingCharge = false, replybudget.Unsent{Account: b.replies}
-		b.mutex.Unlock()
-		b.send(isFeedbackDue)
-		sendingCharge.Release()
-		b.mutex.Lock()
-		b.unansweredCount -= len(b.sending.Responses)
-		b.unsentBytes -= sentBytes
-		clear(b.sending.Responses)
-		b.sending.Responses, b.sending.RequestIds = b.sending.Responses[:0], b.sending.RequestIds[:0]
-		b.progress.Signal()
+	if b.sendOnce() {
+		// On a full link responses never stop arriving, and the caller can be receive or finishPending.
+		b.service.workers.start(b.sendRemaining)
 	}
-	b.isSending = false
 	return true
+}
+
+func (b *batchStream) sendRemaining() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for hasMore := true; hasMore; {
+		hasMore = b.sendOnce()
+	}
+}
+
+// sendOnce sends the responses that wait now, and clears b.isSending unless more have
+// arrived. The caller holds b.mutex, which is released meanwhile.
+func (b *batchStream) sendOnce() (hasMore bool) {
+	b.waiting, b.sending = b.sending, b.waiting
+	sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
+	sendingCharge := b.waitingCharge
+	b.isFeedbackDue, b.waitingCharge = false, replybudget.Unsent{Account: b.replies}
+	b.mutex.Unlock()
+	b.send(isFeedbackDue)
+	sendingCharge.Release()
+	b.mutex.Lock()
+	b.unansweredCount -= len(b.sending.Responses)
+	b.unsentBytes -= sentBytes
+	clear(b.sending.Responses)
+	b.sending.Responses, b.sending.RequestIds = b.sending.Responses[:0], b.sending.RequestIds[:0]
+	b.progress.Signal()
+	b.isSending = len(b.waiting.Responses) > 0
+	return b.isSending
 }
 
 // send writes b.sending to the stream, or drops it if the stream has ended.

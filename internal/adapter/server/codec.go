@@ -6,6 +6,8 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/wirecheck"
 )
 
 // generatedMessage is a message with gogo's generated marshalling.
@@ -40,6 +42,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBuffer(buffer)
 		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 	}
+	defer account.BeginEncoding(size)()
 	buffer, data := replybudget.NewBuffer(account, size)
 	_, err := message.MarshalToSizedBuffer(data)
 	return mem.BufferSlice{buffer}, err
@@ -54,6 +57,11 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
+	if request, isDecoded := value.(wirecheck.Message); isDecoded {
+		if err := transport.AdmitMessage(request, buffer.ReadOnlyData()); err != nil {
+			return err
+		}
+	}
 	err := message.Unmarshal(buffer.ReadOnlyData())
 	if err == nil && hasUnknownEnum(message) {
 		return errUnknownEnum

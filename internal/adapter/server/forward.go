@@ -141,6 +141,9 @@ func relayCoprocessorStream(
 
 // Coprocessor implements tikvpb.TikvServer.
 func (s *service) Coprocessor(ctx context.Context, request *coprocessor.Request) (*coprocessor.Response, error) {
+	if allowsFollower(request.GetContext()) && len(request.Tasks) > 0 {
+		return s.serveFollowerTasks(ctx, request)
+	}
 	return serveRead(ctx, s, request, s.config.Coprocessor.Coprocessor, tikvpb.TikvClient.Coprocessor)
 }
 

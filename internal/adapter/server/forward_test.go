@@ -222,3 +222,21 @@ func TestResponsesCarryExecutionDetails(t *testing.T) {
 		require.Greater(t, details.GetTimeDetail().GetTotalRpcWallTimeNs(), details.TimeDetailV2.ProcessWallTimeNs)
 	}
 }
+
+func TestForwardedStreamFailsOnlyAtItsFirstMessage(t *testing.T) {
+	f := startFixture(t)
+	unregistered, err := transport.Security{}.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unregistered.Close()) }()
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "tikv-forwarded-host", unregistered.Addr().String())
+	idle, err := f.client.BatchCommands(ctx)
+	require.NoError(t, err)
+	used, err := f.client.BatchCommands(ctx)
+	require.NoError(t, err)
+	require.NoError(t, used.Send(&batchMessage{}))
+	_, err = used.Recv()
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	require.NoError(t, idle.CloseSend())
+	_, err = idle.Recv()
+	require.ErrorIs(t, err, io.EOF)
+}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -81,4 +82,41 @@ func TestConnectionThatHoldsReplyBudgetWithoutReadingIsClosed(t *testing.T) {
 		_, _ = stream.Header() // It waits for the reply without reading it.
 	}
 	require.Eventually(t, isServed, time.Minute, 10*time.Millisecond)
+}
+
+func TestSmallUnreadRepliesAreCharged(t *testing.T) {
+	const valueBytes, replyCount = 8000, 500
+	f := startFixture(t)
+	get := f.putRow(t, valueBytes)
+	// Earlier tests can leave the buffers of closed connections.
+	require.Eventually(t, func() bool { runtime.GC(); return replybudget.GetReservedBytes() == 0 }, time.Minute, 10*time.Millisecond)
+	stream, err := tikvpb.NewTikvClient(f.dialWithSmallWindow(t)).BatchCommands(t.Context())
+	require.NoError(t, err)
+	scan := &kvrpcpb.ScanRequest{Context: f.region, Version: get.Version, Limit: 1}
+	for id := range uint64(replyCount) {
+		require.NoError(t, stream.Send(&batchMessage{RequestIds: []uint64{id}, Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_Scan{Scan: scan}}}}))
+	}
+	require.Eventually(t, func() bool { return replybudget.GetReservedBytes() > valueBytes*replyCount*9/10 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestSmallReadsAreRefusedAtTheHardLimit(t *testing.T) {
+	f := startFixture(t)
+	get, client := f.putRow(t, 4000), tikvpb.NewTikvClient(f.dialWithSmallWindow(t))
+	stream, err := client.BatchCommands(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(newGetBatch(get, 50)))
+	_, err = stream.Header()
+	require.NoError(t, err)
+	waitForSteadyReservation(t)
+	var others replybudget.Unsent
+	defer others.Release()
+	for range 257 {
+		others.Add(1 << 20)
+	}
+	response, err := client.KvGet(t.Context(), get)
+	require.NoError(t, err)
+	require.NotNil(t, response.RegionError.GetReadIndexNotReady())
+	response, err = f.client.KvGet(t.Context(), get)
+	require.NoError(t, err)
+	require.Len(t, response.Value, 4000, "a connection without unread replies is served")
 }

@@ -77,8 +77,22 @@ func (s *service) proxyUnary(ctx context.Context, target *topology.Adapter, meth
 	})
 }
 
-// proxyStream copies messages both ways, one at a time in each direction.
-func (s *service) proxyStream(client grpc.ServerStream, target *topology.Adapter, method string) error {
+// proxyStream copies messages both ways, one at a time in each direction. It looks
+// for the target only at the first message: client-go reopens a failed stream without
+// backoff and never closes a forwarded one, so an idle stream must not fail.
+func (s *service) proxyStream(client grpc.ServerStream, method string) error {
+	var first rawMessage
+	if err := client.RecvMsg(&first); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	target, err := s.findProxyTarget(client.Context(), method)
+	if err != nil {
+		return err
+	} else if target == nil {
+		return status.Errorf(codes.Unavailable, "%s has become the address of this adapter", forwardedHostKey)
+	}
 	proxiedCalls.Inc()
 	return s.callAdapter(client.Context(), target.StoreID, func(ctx context.Context, connection *grpc.ClientConn) error {
 		server, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, peerCallOption)
@@ -87,7 +101,10 @@ func (s *service) proxyStream(client grpc.ServerStream, target *topology.Adapter
 		}
 		go func() {
 			// Any error here also fails the copy of the responses.
-			_ = copyMessages(server.SendMsg, client.RecvMsg)
+			if server.SendMsg(&first) == nil {
+				first = nil
+				_ = copyMessages(server.SendMsg, client.RecvMsg)
+			}
 			_ = server.CloseSend()
 		}()
 		return copyMessages(client.SendMsg, server.RecvMsg)

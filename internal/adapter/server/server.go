@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
@@ -153,9 +154,19 @@ func recoverPanic(name string, err *error) {
 	}
 }
 
+// disableReplyCompression gives TiKV's default. gRPC would use the request's compressor, whose
+// output is outside the reply budget and whose running time looks like a stalled connection.
+func disableReplyCompression(ctx context.Context) {
+	_ = grpc.SetSendCompressor(ctx, encoding.Identity) // It fails only if the RPC has ended.
+}
+
 func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	disableReplyCompression(ctx)
 	client := getClient(ctx)
 	response, err := s.serveUnary(admission.WithClient(ctx, &client.commands), request, info, handler)
+	if request, hasContext := request.(contextRequest); hasContext && err == nil && client.replies.IsOverHardLimit() {
+		discardReadResult(response, request.GetContext().GetRegionId())
+	}
 	return chargedMessage{response, client.replies}, err
 }
 
@@ -176,11 +187,10 @@ func (s *service) serveUnary(ctx context.Context, request any, info *grpc.UnaryS
 
 func (s *service) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 	defer recoverPanic(info.FullMethod, &err)
+	disableReplyCompression(stream.Context())
 	stream = newChargedStream(stream)
-	if target, err := s.findProxyTarget(stream.Context(), info.FullMethod); err != nil {
-		return err
-	} else if target != nil {
-		return s.proxyStream(stream, target, info.FullMethod)
+	if target, err := s.findProxyTarget(stream.Context(), info.FullMethod); err != nil || target != nil {
+		return s.proxyStream(stream, info.FullMethod)
 	}
 	return handler(service, stream)
 }
