@@ -8,6 +8,7 @@ package transport
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -47,7 +48,25 @@ func (s *Security) AddClientFlags(flags *pflag.FlagSet) {
 func (s *Security) AddFlags(flags *pflag.FlagSet) {
 	s.AddClientFlags(flags)
 	flags.StringSliceVar(&s.AllowedCommonNames, "cert-allowed-cn", nil, "common names of the accepted client certificates (default: all that the CA signed)")
+	namesFlag := flags.Lookup("cert-allowed-cn")
+	namesFlag.Value, namesFlag.DefValue = allowedNamesValue{namesFlag.Value, namesFlag.Value.(pflag.SliceValue)}, ""
 	flags.BoolVar(&s.Insecure, "insecure", false, "listen on a non-loopback address without TLS")
+}
+
+var errEmptyAllowedName = errors.New("--cert-allowed-cn has an empty name; omit the setting to accept all certificates that the CA signed")
+
+// allowedNamesValue refuses an empty argument, which pflag takes for an empty list.
+type allowedNamesValue struct {
+	pflag.Value
+	pflag.SliceValue
+}
+
+// Set implements pflag.Value.
+func (v allowedNamesValue) Set(argument string) error {
+	if argument == "" {
+		return errEmptyAllowedName
+	}
+	return v.Value.Set(argument)
 }
 
 // FormatFlags returns the server flags that reproduce s in a child process.
@@ -114,6 +133,9 @@ func (s Security) ClientTLS() (*tls.Config, error) {
 func (s Security) ServerTLS() (*tls.Config, error) {
 	if !s.TLSEnabled() {
 		return nil, s.Validate()
+	}
+	if slices.Contains(s.AllowedCommonNames, "") {
+		return nil, errEmptyAllowedName
 	}
 	source, err := getCredentialSource(s)
 	if err != nil {
@@ -188,6 +210,34 @@ func (c *credentialSource) reload() *credentials {
 	return loaded
 }
 
+// LoadAuthorities returns the CA file's content and certificates. It refuses a
+// file with a malformed certificate block, which Go's decoder would skip silently.
+func (s Security) LoadAuthorities() ([]byte, *x509.CertPool, error) {
+	encoded, err := os.ReadFile(s.CAPath)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read --ca-path: %w", err)
+	}
+	skippedCount := 0
+	for line := range strings.Lines(string(encoded)) {
+		if !strings.HasPrefix(line, "#") {
+			skippedCount += strings.Count(line, "-----BEGIN CERTIFICATE-----")
+		}
+	}
+	for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			skippedCount--
+		}
+	}
+	if skippedCount > 0 {
+		return nil, nil, fmt.Errorf("--ca-path %s has a malformed PEM certificate: check for a byte order mark, a missing line break or truncation", s.CAPath)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(encoded) {
+		return nil, nil, fmt.Errorf("--ca-path %s contains no PEM certificate", s.CAPath)
+	}
+	return encoded, authorities, nil
+}
+
 func loadCredentials(s Security) (*credentials, error) {
 	if s.CAPath == "" || s.CertPath == "" || s.KeyPath == "" {
 		return nil, errors.New("TLS requires all of --ca-path, --cert-path and --key-path")
@@ -196,13 +246,9 @@ func loadCredentials(s Security) (*credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load --cert-path %s and --key-path %s: %w", s.CertPath, s.KeyPath, err)
 	}
-	encoded, err := os.ReadFile(s.CAPath)
+	_, authorities, err := s.LoadAuthorities()
 	if err != nil {
-		return nil, fmt.Errorf("read --ca-path: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(encoded) {
-		return nil, fmt.Errorf("--ca-path %s contains no PEM certificate", s.CAPath)
+		return nil, err
 	}
 	certificateExpiry.Set(float64(certificate.Leaf.NotAfter.Unix()))
 	return &credentials{certificate: certificate, authorities: authorities}, nil

@@ -1,9 +1,14 @@
 package transport_test
 
 import (
+	"bytes"
+	"errors"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -92,4 +97,36 @@ func TestInvalidSettings(t *testing.T) {
 		_, err := security.Listen("127.0.0.1:0")
 		assert.ErrorContains(t, err, expected)
 	}
+}
+
+func TestCAFileWithAnUnreadableCertificateKeepsThePreviousSet(t *testing.T) {
+	authority := transporttest.NewAuthority(t)
+	server, client := authority.Issue(t, "server"), authority.Issue(t, "client")
+	first, firstErr := os.ReadFile(server.CAPath)
+	second, secondErr := os.ReadFile(transporttest.NewAuthority(t).Issue(t, "server").CAPath)
+	server.CAPath = filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, errors.Join(firstErr, secondErr, os.WriteFile(server.CAPath, first, 0o600)))
+	address := startServer(t, server)
+	for _, content := range [][]byte{
+		slices.Concat([]byte("\ufeff"), first, second),
+		slices.Concat(second, bytes.TrimSpace(first), second),
+		slices.Concat(second, first[:100]),
+	} {
+		require.NoError(t, os.WriteFile(server.CAPath, content, 0o600))
+		require.ErrorContains(t, server.Validate(), "--ca-path")
+		require.NoError(t, callServer(t, client, address))
+	}
+	require.NoError(t, os.WriteFile(server.CAPath, slices.Concat([]byte("# -----BEGIN CERTIFICATE-----\n"), first), 0o600))
+	require.NoError(t, server.Validate())
+}
+
+func TestEmptyAllowedNameIsRefused(t *testing.T) {
+	server := transporttest.NewAuthority(t).Issue(t, "server")
+	server.AllowedCommonNames = []string{"tidb", ""}
+	_, err := server.Listen("127.0.0.1:0")
+	require.ErrorContains(t, err, "--cert-allowed-cn has an empty name")
+
+	flags := pflag.NewFlagSet("server", pflag.ContinueOnError)
+	server.AddFlags(flags)
+	require.ErrorContains(t, flags.Set("cert-allowed-cn", ""), "--cert-allowed-cn has an empty name")
 }
