@@ -38,6 +38,13 @@ func (t Table[T]) List(ctx context.Context, tx *kv.Transaction) ([]T, error) {
 	return t.readRange(ctx, tx, kv.PrefixRange(t.getTablePrefix()))
 }
 
+// ListBetween returns the records from firstID to lastID, both included, in ID order.
+func (t Table[T]) ListBetween(ctx context.Context, tx *kv.Transaction, firstID, lastID string) ([]T, error) {
+	keys := kv.PrefixRange(t.getRecordPrefix(firstID))
+	keys.End = kv.PrefixRange(t.getRecordPrefix(lastID)).End
+	return t.readRange(ctx, tx, keys)
+}
+
 // Set adds or replaces the record with the given ID.
 func (t Table[T]) Set(tx *kv.Transaction, id string, value T) error {
 	encoded, err := encode(value)

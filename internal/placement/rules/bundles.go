@@ -61,13 +61,15 @@ type Transaction struct {
 	tx      *kv.Transaction
 	stores  []*metapb.Store
 	changes map[string]*changedBundle
+	// listed holds all bundles once a second group is modified.
+	listed map[string]Bundle
 }
 
 // Transact runs an idempotent function on the placement rules. New rules must
 // match one of stores, and one rule must remain.
 func Transact(ctx context.Context, db kv.DB, stores []*metapb.Store, run func(Transaction) error) error {
 	return record.Transact(ctx, db, func(tx *kv.Transaction) error {
-		transaction := Transaction{tx: tx, stores: stores, changes: map[string]*changedBundle{}}
+		transaction := Transaction{tx: tx, stores: stores, changes: map[string]*changedBundle{}, listed: map[string]Bundle{}}
 		if err := run(transaction); err != nil || len(transaction.changes) == 0 {
 			return err
 		}
@@ -157,9 +159,24 @@ func (t Transaction) storeBundle(id string, changed *changedBundle) error {
 	return bundleTable.Set(t.tx, id, bundle)
 }
 
+// loadBundle is GetBundle without a store round trip for each group of a batch.
+func (t Transaction) loadBundle(ctx context.Context, id string) (Bundle, error) {
+	if len(t.changes) == 0 {
+		return t.GetBundle(ctx, id)
+	}
+	if len(t.listed) > 0 {
+		return t.listed[id], nil
+	}
+	bundles, err := t.ListBundles(ctx)
+	for _, bundle := range bundles {
+		t.listed[bundle.ID] = bundle
+	}
+	return t.listed[id], err
+}
+
 func (t Transaction) modifyBundle(ctx context.Context, id string, modify func(*changedBundle)) error {
 	if t.changes[id] == nil {
-		bundle, err := t.GetBundle(ctx, id)
+		bundle, err := t.loadBundle(ctx, id)
 		if err != nil {
 			return err
 		}

@@ -139,19 +139,26 @@ func ListLabelRules(ctx context.Context, db kv.DB, now time.Time) (live []LabelR
 
 // GetLabelRules returns those of the rules with the given IDs that have a live label.
 func GetLabelRules(ctx context.Context, db kv.DB, ids []string, now time.Time) (live []LabelRule, err error) {
-	err = record.Transact(ctx, db, func(tx *kv.Transaction) error {
-		live = []LabelRule{}
-		for _, id := range ids {
-			rule, _, err := labelTable.Get(ctx, tx, id)
-			if err != nil {
-				return err
-			}
-			if rule.removeExpiredLabels(now) {
-				live = append(live, rule)
-			}
-		}
-		return nil
+	live = []LabelRule{}
+	if len(ids) == 0 {
+		return live, nil
+	}
+	var stored []LabelRule
+	err = record.Transact(ctx, db, func(tx *kv.Transaction) (err error) {
+		stored, err = labelTable.ListBetween(ctx, tx, slices.Min(ids), slices.Max(ids))
+		return err
 	})
+	liveByID := map[string]LabelRule{}
+	for _, rule := range stored {
+		if rule.removeExpiredLabels(now) {
+			liveByID[rule.ID] = rule
+		}
+	}
+	for _, id := range ids {
+		if rule, exists := liveByID[id]; exists {
+			live = append(live, rule)
+		}
+	}
 	return live, err
 }
 
