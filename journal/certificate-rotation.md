@@ -12,7 +12,7 @@ Our listeners and dialers read the PEM files for each connection. Two libraries 
 | PD's client | Configure it as plain text and do the handshake in its dialer | Chosen. The client warns that the members' URLs say `https`, and that message is dropped |
 | etcd's peers | Supply a dialer or a `tls.Config` | etcd's server has no hook for either |
 | etcd's peers | Skip verification of the server | Gives up mutual TLS |
-| etcd's peers | Restart the embedded server when the file changes | Chosen. It is the rejoin that every start does. It is staggered and waits for both peers, because a rejoin with a member down would stop etcd |
+| etcd's peers | Restart the embedded server when the file changes | Chosen. It is staggered, and [keeps the Raft identity](etcd-rotation-with-a-member-down.md) |
 
 ## What the test found
 

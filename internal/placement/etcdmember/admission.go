@@ -169,15 +169,27 @@ func (m *Member) isListedByLeader(ctx context.Context, current *server) bool {
 	return err == nil && slices.ContainsFunc(response.Members, func(member *membership.Member) bool { return member.ID == current.etcd.MemberID() })
 }
 
-// replaceIdentity removes this member's earlier IDs from the running cluster and
-// adds a new ID as a learner.
+// isEtcdStoppedAtPeerURL reports whether a process without etcd, as this one is,
+// answers at Config.PeerURL. A wrong setting may name a running member instead.
+func (m *Member) isEtcdStoppedAtPeerURL(ctx context.Context) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.config.PeerURL+"/version", nil)
+	if err != nil {
+		return false
+	}
+	response, err := m.peerClient.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
+}
+
+// replaceIdentity removes the earlier IDs with this member's name or peer address
+// from the running cluster, and adds a new ID as a learner.
 func (m *Member) replaceIdentity(ctx context.Context, generation uint64) (etcdClusterID, memberID uint64, err error) {
 	response, err := m.requestAdmission(ctx, admissionRequest{Generation: generation})
 	if err != nil {
 		return 0, 0, err
 	}
 	for _, member := range response.Members {
-		if member.Name != m.config.Name {
+		hasLeftAddress := member.Name != m.config.Name && slices.Contains(member.PeerURLs, m.config.PeerURL) && m.isEtcdStoppedAtPeerURL(ctx)
+		if member.Name != m.config.Name && !hasLeftAddress {
 			continue
 		}
 		if _, err := m.requestAdmission(ctx, admissionRequest{Generation: generation, RemoveID: uint64(member.ID)}); err != nil {

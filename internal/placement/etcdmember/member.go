@@ -2,7 +2,7 @@
 // empty or an old disk can never lose an acknowledged write.
 //
 // A node cannot tell that its own disk is old, so it never resumes an earlier
-// Raft identity, whose votes and acknowledgements it may have forgotten:
+// process's Raft identity, whose votes and acknowledgements it may have forgotten:
 //
 //   - While the other members have a quorum, it has its old ID removed, joins as
 //     a learner under a new ID, and is promoted once it has caught up.
@@ -98,6 +98,8 @@ type Member struct {
 	keyPair        keyPairCopy
 	memberList     atomic.Pointer[memberList]
 	admissionMutex sync.Mutex
+	// canResume makes Run's next start of etcd keep the Raft identity of the last.
+	canResume bool
 	// server is the running etcd; servingServer is the same once it may answer.
 	server, servingServer atomic.Pointer[server]
 }
@@ -159,6 +161,9 @@ func (m *Member) Run(ctx context.Context) error {
 		isRotation := errors.Is(err, errCredentialsChanged)
 		if !isRotation && !errors.Is(err, errQuorumLost) && !errors.Is(err, errCorrupt) {
 			return err
+		}
+		if m.canResume = isRotation && m.stopForReload(); m.canResume {
+			continue
 		}
 		m.config.Logger.Warn("stopping etcd to rejoin or seed the cluster", "reason", err)
 		if err := m.stopAndPublish(ctx, !errors.Is(err, errQuorumLost)); err != nil && ctx.Err() == nil {
@@ -282,6 +287,9 @@ func (m *Member) planStart(ctx context.Context) (func() (*server, error), error)
 	if err := m.keyPair.getSecurity().Validate(); err != nil {
 		return nil, err
 	}
+	if m.canResume {
+		return m.resumeServer, nil
+	}
 	current, err := m.loadMemberList(ctx)
 	if err != nil {
 		return nil, err
@@ -367,7 +375,7 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 			m.config.Logger.Warn("etcd is still copying data or has no quorum; the other members must run, and reach this one at its address in --initial-cluster",
 				"peer_url", m.config.PeerURL)
 		}
-		if err == nil && m.shouldReloadAuthorities(ctx, current, members) {
+		if m.shouldReloadAuthorities(current) {
 			return errCredentialsChanged
 		}
 		setServingGauge(hasQuorum && m.IsServing())

@@ -54,6 +54,7 @@ type testCluster struct {
 	// snapshotDelay is the time.Duration that the transfer of a database takes.
 	snapshotDelay atomic.Int64
 	securities    [3]transport.Security
+	beforeOpen    func(Config)
 }
 
 func (c *testCluster) newPeerHandler(member *Member) http.HandlerFunc {
@@ -102,6 +103,9 @@ func (c *testCluster) start(indexes ...int) {
 		require.NoError(c.t, err)
 		config.PeerURL = config.Security.URLScheme() + "://" + listener.Addr().String()
 		config.ClientURL = config.PeerURL
+		if c.beforeOpen != nil {
+			c.beforeOpen(config)
+		}
 		node := &testNode{result: make(chan error, 1)}
 		node.Member, err = Open(context.Background(), config)
 		require.NoError(c.t, err)

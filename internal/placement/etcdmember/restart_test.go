@@ -1,12 +1,16 @@
 package etcdmember
 
 import (
+	"errors"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -60,23 +64,43 @@ func TestSlowCopyFinishesWhileAMemberIsStopped(t *testing.T) {
 	c.checkKeys()
 }
 
-func TestRotationWaitsForAJoiningMember(t *testing.T) {
+func TestAuthoritiesAreReloadedWhileAMemberHasCrashed(t *testing.T) {
 	t.Parallel()
-	c, security := newCluster(t), transporttest.NewAuthority(t).Issue(t, "kvbridge")
-	c.securities = [3]transport.Security{security, security, security}
+	c := newCluster(t)
+	files, renewed := transporttest.NewAuthority(t).Issue(t, "kvbridge"), transporttest.NewAuthority(t).Issue(t, "kvbridge")
+	c.securities = [3]transport.Security{files, files, files}
 	c.start(0, 1, 2)
+	c.writeKeys(0, 30)
 	c.checkKeys()
-	shouldReload := func() bool {
-		member := c.nodes[0]
-		members, err := member.loadMemberList(t.Context())
-		require.NoError(t, err)
-		return member.shouldReloadAuthorities(t.Context(), &server{etcd: member.server.Load().etcd, authorities: []byte("previous")}, members)
+	c.kill(2)
+	require.NoError(t, errors.Join(
+		os.Rename(renewed.CertPath, files.CertPath), os.Rename(renewed.KeyPath, files.KeyPath), os.Rename(renewed.CAPath, files.CAPath)))
+	for _, node := range c.nodes[:2] {
+		require.Eventually(t, func() bool {
+			current := node.servingServer.Load()
+			return current != nil && slices.Equal(current.authorities, node.readAuthorities())
+		}, testTimeout, 10*time.Millisecond)
 	}
-	require.Eventually(t, shouldReload, testTimeout, time.Millisecond)
-	c.blocksPromotions.Store(true)
-	c.stop(2)
+	c.writeKeys(1, 5)
 	c.start(2)
-	require.Eventually(t, func() bool { return c.nodes[2].server.Load() != nil }, testTimeout, time.Millisecond)
+	c.checkKeys()
+}
+
+func TestMemberJoinsAtTheAddressOfADeadOne(t *testing.T) {
+	c := startCluster(t)
+	c.stop(2)
 	c.writeKeys(0, 1)
-	require.False(t, shouldReload())
+	c.beforeOpen = func(config Config) {
+		dead := membership.Member{
+			ID: 1, Attributes: membership.Attributes{Name: "dead"},
+			RaftAttributes: membership.RaftAttributes{PeerURLs: []string{config.PeerURL}, IsLearner: true},
+		}
+		etcd := c.nodes[0].server.Load().etcd
+		require.Eventually(t, func() bool {
+			_, _ = etcd.AddMember(t.Context(), dead) // The next line checks the result.
+			return etcd.Cluster().Member(dead.ID) != nil
+		}, testTimeout, time.Millisecond)
+	}
+	c.start(2)
+	c.checkKeys()
 }

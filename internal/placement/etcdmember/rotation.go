@@ -2,23 +2,15 @@ package etcdmember
 
 import (
 	"bytes"
-	"context"
-	"crypto/x509"
 	"errors"
-	"net/http"
 	"os"
 	"slices"
 	"time"
 )
 
-const (
-	// rotationStagger separates the rejoins of members whose CA files change
-	// together, so that the others keep a quorum.
-	rotationStagger = 3 * time.Second
-	// rotationJoinTimeout bounds the wait for a joining member, which may have a
-	// certificate that this member's etcd trusts only after the reload.
-	rotationJoinTimeout = time.Minute
-)
+// rotationStagger separates the restarts of members whose CA files change
+// together, so that the others keep a quorum.
+const rotationStagger = 3 * time.Second
 
 var errCredentialsChanged = errors.New("a TLS file has changed")
 
@@ -40,17 +32,14 @@ func (m *Member) refreshKeyPair() {
 
 // readAuthorities returns the CA file, or nil without TLS or while the file is unusable.
 func (m *Member) readAuthorities() []byte {
-	content, err := os.ReadFile(m.config.Security.CAPath)
-	if err != nil || !x509.NewCertPool().AppendCertsFromPEM(content) {
-		return nil
-	}
+	content, _, _ := m.config.Security.LoadAuthorities() // New connections log the error.
 	return content
 }
 
 // shouldReloadAuthorities reports whether to start etcd again now. etcd's peer
 // transport rereads its certificate for each connection, but the CA file only
-// at a start. A rejoin needs both other members, so it waits until they answer.
-func (m *Member) shouldReloadAuthorities(ctx context.Context, current *server, members *memberList) bool {
+// at a start.
+func (m *Member) shouldReloadAuthorities(current *server) bool {
 	if !m.config.Security.TLSEnabled() {
 		return false
 	}
@@ -59,33 +48,30 @@ func (m *Member) shouldReloadAuthorities(ctx context.Context, current *server, m
 		return false
 	}
 	if current.authoritiesChangeTime.IsZero() {
-		current.authoritiesChangeTime, current.staggerStartTime = time.Now(), time.Now()
+		current.authoritiesChangeTime = time.Now()
 	}
-	hasJoiningMember := m.IsServing() && countVoters(current.etcd.Cluster().Members()) < len(members.Entries)
-	if hasJoiningMember && time.Since(current.authoritiesChangeTime) < rotationJoinTimeout {
-		current.staggerStartTime = time.Now()
-		return false
-	}
-	delay := rotationStagger * time.Duration(slices.Index(members.listNames(), m.config.Name))
-	if time.Since(current.staggerStartTime) < delay || m.keyPair.getSecurity().Validate() != nil {
-		return false
-	}
-	for name, entry := range members.Entries {
-		if name != m.config.Name && !m.isPeerReachable(ctx, entry.PeerURL) {
-			return false
-		}
-	}
-	return true
+	delay := rotationStagger * time.Duration(slices.Index(m.memberList.Load().listNames(), m.config.Name))
+	return time.Since(current.authoritiesChangeTime) >= delay && m.keyPair.getSecurity().Validate() == nil
 }
 
-// isPeerReachable reports whether a member's process answers, with or without a running etcd.
-func (m *Member) isPeerReachable(ctx context.Context, peerURL string) bool {
-	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL+"/version", nil)
-	if err != nil {
+// stopForReload stops etcd and reports whether it can resume its Raft identity,
+// which needs no other member. That is safe only within one process, whose disk
+// cannot have been replaced by an older one.
+func (m *Member) stopForReload() bool {
+	current := m.server.Load()
+	if current == nil {
+		return m.canResume
+	}
+	m.stopServer(true)
+	if current.directory != m.disk.getReplicaDirectory() || current.generation != m.disk.manifest.Generation {
 		return false
 	}
-	response, err := m.peerClient.Do(request)
-	return err == nil && response.Body.Close() == nil
+	// The caller's fallback, stopAndPublish, reports the failures.
+	position, err := m.disk.verifyReplica()
+	return err == nil && m.disk.corruption == nil && m.disk.scan.appliedIndex <= position.Index
+}
+
+func (m *Member) resumeServer() (*server, error) {
+	m.config.Logger.Info("restarting etcd with the new --ca-path")
+	return m.startServer(m.disk.getReplicaDirectory(), m.disk.manifest.Generation, m.disk.scan.hashes)
 }

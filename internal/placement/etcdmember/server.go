@@ -50,14 +50,12 @@ type server struct {
 	caughtUp chan struct{}
 	// scrubber is set before caughtUp is closed.
 	scrubber *scrubber
-	// seedHashes describes the verified keys with which a seed started; nil for a learner.
+	// seedHashes describes the verified keys with which a seed or a resumed server started; nil for a new learner.
 	seedHashes *keyHashes
 	// authorities is the CA file as of this run's start, and authoritiesChangeTime
 	// is when the supervisor first saw another.
 	authorities           []byte
 	authoritiesChangeTime time.Time
-	// staggerStartTime is authoritiesChangeTime, or the end of a later join of another member.
-	staggerStartTime time.Time
 }
 
 // newServerConfig returns the settings for a replica in directory. A directory
@@ -114,13 +112,13 @@ func newEtcdServer(serverConfig config.ServerConfig) (etcd *etcdserver.EtcdServe
 	return etcdserver.NewServer(serverConfig)
 }
 
-// startServer starts etcd on directory. On the manifest's replica it drops all other members.
+// startServer starts etcd on directory. A seed drops all other members.
 func (m *Member) startServer(directory string, generation uint64, seedHashes *keyHashes) (*server, error) {
 	serverConfig, err := m.newServerConfig(directory, generation)
 	if err != nil {
 		return nil, err
 	}
-	serverConfig.ForceNewCluster = directory == m.disk.getReplicaDirectory()
+	serverConfig.ForceNewCluster = directory == m.disk.getReplicaDirectory() && !m.canResume
 	listener := bufconn.Listen(pipeBufferBytes)
 	connection, err := grpc.NewClient("passthrough:///etcd",
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
