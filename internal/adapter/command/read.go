@@ -150,7 +150,7 @@ func (s *Service) StartGet(ctx context.Context, request *kvrpcpb.GetRequest, opt
 	err = s.readAt(ctx, options, "get", request.Context, request.Version, newKeyLookup(request.Key), [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		if response, err = txn.Get(reader, request); err == nil {
-			response.ExecDetailsV2 = newReadDetails(startTime, reader.GetStatistics)
+			response.ExecDetailsV2 = newReadDetails(startTime, reader.GetWaitTime(), reader.GetStatistics)
 		}
 		return err
 	})
@@ -174,7 +174,7 @@ func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRe
 		err = s.readAt(ctx, options, "batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 			startTime := time.Now()
 			pairs, err = txn.BatchGet(reader, request)
-			details = newReadDetails(startTime, reader.GetStatistics)
+			details = newReadDetails(startTime, reader.GetWaitTime(), reader.GetStatistics)
 			return err
 		})
 		return pairs, err
@@ -193,7 +193,7 @@ func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferB
 	err := s.readAt(ctx, Options{}, "buffer_batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
-		response.ExecDetailsV2 = newReadDetails(startTime, txn.GetStatistics{})
+		response.ExecDetailsV2 = newReadDetails(startTime, reader.GetWaitTime(), txn.GetStatistics{})
 		return err
 	})
 	if err != nil {

@@ -181,13 +181,16 @@ func TestStoreBatchedTasksThroughClientGo(t *testing.T) {
 		{TaskId: 1, RegionId: second.Meta.Id, RegionEpoch: second.Meta.RegionEpoch, Peer: second.Peer, Ranges: getRowRange(11, 16)},
 		{TaskId: 2, RegionId: second.Meta.Id, RegionEpoch: &staleEpoch, Peer: second.Peer, Ranges: getRowRange(11, 16)},
 		{TaskId: 3, RegionId: second.Meta.Id, RegionEpoch: second.Meta.RegionEpoch, Peer: second.Peer, Ranges: getRowRange(1, 16)},
+		{TaskId: 4, RegionId: second.Meta.Id, RegionEpoch: second.Meta.RegionEpoch, Peer: second.Peer, Ranges: getRowRange(1, 2)},
 	}
 	response := client.send(request)
 	require.Len(t, decodeReply(t, response.Data, intType), 10)
 	require.EqualValues(t, 10, response.ExecDetailsV2.ScanDetailV2.ProcessedVersions)
 	require.Len(t, decodeReply(t, response.BatchResponses[0].Data, intType), 5)
 	require.NotNil(t, response.BatchResponses[1].RegionError.GetEpochNotMatch())
-	require.Contains(t, response.BatchResponses[2].OtherError, "InvalidReqRange")
+	require.Nil(t, response.BatchResponses[1].ExecDetailsV2)
+	require.Regexp(t, `^Request range exceeds bound, request range:\[74[0-9A-F]+, 74[0-9A-F]+\), physical bound:\[74[0-9A-F]+, \)$`, response.BatchResponses[2].OtherError)
+	require.Regexp(t, `^unknown error ".* is out of \[region`, response.BatchResponses[3].OtherError)
 }
 
 func TestAnalyzeChecksumAndStreamThroughClientGo(t *testing.T) {

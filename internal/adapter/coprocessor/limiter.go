@@ -26,8 +26,9 @@ var errSlotNeeded = errors.New("task must wait for a long-task slot")
 
 // sharedResources are the bounds that all requests share.
 type sharedResources struct {
-	memoryLimit   int64
-	reservedBytes atomic.Int64
+	// memoryLimit is for all requests, and requestLimit for one.
+	memoryLimit, requestLimit int64
+	reservedBytes             atomic.Int64
 	// longTaskSlots keeps table scans from starving transactions of CPU. A task
 	// waits for a slot until its deadline.
 	longTaskSlots   chan struct{}
@@ -43,7 +44,7 @@ type memoryBudget struct {
 func (b *memoryBudget) reserve(byteCount int64) error {
 	var err error
 	ownBytes, sharedBytes := b.reservedBytes.Add(byteCount), b.shared.reservedBytes.Add(byteCount)
-	switch requestLimit := b.shared.memoryLimit / 2; {
+	switch requestLimit := b.shared.requestLimit; {
 	case ownBytes > requestLimit:
 		err = &requestError{fmt.Errorf("coprocessor request needs more than its memory limit of %d bytes", requestLimit)}
 	case sharedBytes > b.shared.memoryLimit:

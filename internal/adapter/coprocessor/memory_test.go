@@ -3,6 +3,7 @@ package coprocessor_test
 import (
 	"bytes"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -60,4 +61,13 @@ func TestGroupsCannotBypassTheNestingLimit(t *testing.T) {
 	// The packed output_offsets end inside a varint.
 	request.Data = []byte{0x2a, 1, 0x80, 0x08, 0x08}
 	require.Contains(t, send(t, service, request).OtherError, "malformed protobuf field")
+}
+
+func TestMemoryLimitFollowsTheHeapLimit(t *testing.T) {
+	previousLimit := debug.SetMemoryLimit(1 << 30)
+	service := newService(0, newNumberTable(1))
+	debug.SetMemoryLimit(previousLimit)
+	padded := plan.NewCall(tipb.ScalarFuncSig_CastIntAsString, plantest.ParseType("char(2000000000)@63"), plan.NewColumnReference(0, intType))
+	response := send(t, service, newDAGRequest(t, plan.NewDAG(0, numberScan, plan.NewProjection(padded))))
+	require.Contains(t, response.OtherError, "memory limit of 536870912 bytes")
 }

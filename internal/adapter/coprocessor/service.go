@@ -43,6 +43,7 @@ type Config struct {
 	Reader SnapshotReader
 	// MemoryBytes bounds the memory of all running requests; 0 means 2 GiB. At the
 	// bound, requests get ServerIsBusy. One that needs more than half of it fails.
+	// The two bounds are at most two thirds and half of the heap limit of the process.
 	MemoryBytes int64
 }
 
@@ -65,7 +66,8 @@ func NewService(config Config) *Service {
 		}
 		return readRegion(ctx, t.context, t.query.startTS, firstKey, func(reader *txn.Reader) error { return read(regionSnapshot{reader}) })
 	}}
-	s.resources.memoryLimit = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	memoryBytes, heapLimit := cmp.Or(config.MemoryBytes, defaultMemoryBytes), debug.SetMemoryLimit(-1)
+	s.resources.memoryLimit, s.resources.requestLimit = min(memoryBytes, heapLimit/3*2), min(memoryBytes, heapLimit)/2
 	// Long tasks spend about half of their time waiting for the store.
 	s.resources.longTaskSlots = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 	return s
@@ -158,6 +160,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 	limiter := &taskLimiter{ctx: ctx, budget: budget}
 	defer limiter.releaseSlot()
 	source := &scan.Source{}
+	var processTime time.Duration
 	if err = t.query.parseError; err == nil {
 		if t.query.readsCommitTS() {
 			// A row that is read through its lock has no commit timestamp yet.
@@ -169,8 +172,10 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			limiter.releaseMemory()
 			readAhead := &scan.ReadAhead{Snapshot: snapshot}
 			*source = scan.Source{Snapshot: readAhead, Limiter: limiter, Ranges: t.ranges}
+			attemptStart, earlierWaitTime := time.Now(), limiter.waitTime+getWaitTime(snapshot)
 			responses, err = evaluateGuarded(t, source)
 			readAhead.Wait()
+			processTime = max(time.Since(attemptStart)-(limiter.waitTime+getWaitTime(snapshot)-earlierWaitTime), 0)
 			if err != nil && t.isStreamed {
 				responses, err = endStreamAtLock(responses, err)
 			}
@@ -201,7 +206,9 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 	if len(responses) > 0 {
 		last := responses[len(responses)-1]
 		elapsed := time.Since(startTime)
-		attachExecutionDetails(last, source, elapsed-limiter.waitTime, limiter.waitTime)
+		if last.RegionError == nil {
+			attachExecutionDetails(last, source, processTime, elapsed-processTime)
+		}
 		recordTask(t.query.kind, last, source, elapsed)
 	}
 	return responses, nil
@@ -250,6 +257,9 @@ func buildErrorResponse(err error) (*coprocessor.Response, error) {
 	if refused, isRefused := errors.AsType[*requestError](err); isRefused {
 		return &coprocessor.Response{OtherError: refused.Error()}, nil
 	}
+	if aborted, isKeyError := errors.AsType[*txn.KeyError](err); isKeyError && aborted.Wire.Abort != "" {
+		return &coprocessor.Response{OtherError: aborted.GetAbortText()}, nil
+	}
 	regionError, keyError, err := txn.SplitError(err)
 	response := &coprocessor.Response{RegionError: regionError, Locked: keyError.GetLocked()}
 	if keyError != nil && keyError.Locked == nil {
@@ -264,7 +274,7 @@ func describeKeyError(keyError *kvrpcpb.KeyError) string {
 		return fmt.Sprintf("write conflict, start_ts:%d, conflict_start_ts:%d, conflict_commit_ts:%d, key:%X, primary:%X, reason: %s",
 			conflict.StartTs, conflict.ConflictTs, conflict.ConflictCommitTs, conflict.Key, conflict.Primary, conflict.Reason)
 	}
-	return cmp.Or(keyError.Abort, keyError.String())
+	return keyError.String()
 }
 
 // attachExecutionDetails sets the fields that TiDB's slow log and resource control

@@ -1,6 +1,8 @@
 package coprocessor
 
 import (
+	"time"
+
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
@@ -43,6 +45,13 @@ func (s regionSnapshot) reserveResponses(responses []*coprocessor.Response) erro
 		byteCount += len(response.Data)
 	}
 	return s.ReserveReply(byteCount)
+}
+
+func getWaitTime(snapshot scan.Snapshot) time.Duration {
+	if region, isRegion := snapshot.(regionSnapshot); isRegion {
+		return region.GetWaitTime()
+	}
+	return 0
 }
 
 type regionIterator struct{ scanner *txn.Scanner }

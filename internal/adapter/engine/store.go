@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
@@ -31,7 +32,14 @@ type storeAccess struct {
 	// needsFenceRead means that the next read must also verify the fence.
 	needsFenceRead bool
 	hasRead        bool
+	// waitTime is the time spent in store reads and in waits for pending writes.
+	waitTime time.Duration
 }
+
+func (s *storeAccess) addWaitTime(startTime time.Time) { s.waitTime += time.Since(startTime) }
+
+// GetWaitTime returns how long the read has waited for the store and for pending writes.
+func (s *snapshot) GetWaitTime() time.Duration { return s.store.waitTime }
 
 func (r *Range) newStoreAccess(ctx context.Context) *storeAccess {
 	return &storeAccess{engine: r.engine, request: ctx, stream: &r.stream}
@@ -82,6 +90,7 @@ func (s *storeAccess) waitForWrite(w *write) error {
 	if s.noWait {
 		return ErrWouldBlock
 	}
+	defer s.addWaitTime(time.Now())
 	return s.engine.wait(s.request, w.done)
 }
 
@@ -121,6 +130,7 @@ var errNoPermit = errors.New("budget for store reads is in use")
 // readPart reads queries from one snapshot.
 func (s *storeAccess) readPart(pages *cache.Pages, queries []kv.Query, permit readPermit) ([]kv.Result, error) {
 	defer permit.release()
+	defer s.addWaitTime(time.Now())
 	e, queryCount := s.engine, len(queries)
 	if s.needsFenceRead {
 		queries = append(slices.Clip(queries), e.makeFenceQuery())

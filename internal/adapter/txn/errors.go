@@ -36,6 +36,9 @@ func (e *KeyError) Error() string { return e.kind }
 // GetText returns the error for a response that carries only a string. It can contain keys.
 func (e *KeyError) GetText() string { return cmp.Or(e.text, e.kind) }
 
+// GetAbortText returns an abort error as TiKV displays it, or else Wire.Abort. It can contain keys.
+func (e *KeyError) GetAbortText() string { return cmp.Or(e.text, e.Wire.Abort) }
+
 // toError converts a nil pointer to a nil error.
 func (e *KeyError) toError() error {
 	if e == nil {
@@ -225,14 +228,17 @@ func (r *Region) newRawKeyOutsideRegionError(key []byte) *KeyError {
 func (r *Region) newInvalidRangeError(scan ScanOptions) *KeyError {
 	formatBound := func(key []byte) string { return "Some(" + formatBytes(key) + ")" }
 	start, end := formatBound(EncodeKey(scan.Start)), formatBound(EncodeKey(scan.End))
+	startText, endText := fmt.Sprintf("%X", EncodeKey(scan.Start)), fmt.Sprintf("%X", EncodeKey(scan.End))
 	if scan.hasNoLowerBound {
-		start = "None"
+		start, startText = "None", "(none)"
 	} else if !scan.Reverse && len(scan.End) == 0 {
-		end = "None"
+		end, endText = "None", "(none)"
 	}
-	return newAbortError("request range exceeds the bounds of the region", fmt.Sprintf(
+	err := newAbortError("request range exceeds the bounds of the region", fmt.Sprintf(
 		"Error(Txn(Error(InvalidReqRange { start: %s, end: %s, lower_bound: %s, upper_bound: %s })))",
 		start, end, formatBound(r.Record.StartKey), formatBound(r.Record.EndKey)))
+	err.text = fmt.Sprintf("Request range exceeds bound, request range:[%s, %s), physical bound:[%X, %X)", startText, endText, r.Record.StartKey, r.Record.EndKey)
+	return err
 }
 
 // NewKeyNotInRegionError reports wireKey, which is in the form of the region's

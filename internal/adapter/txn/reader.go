@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -77,6 +78,14 @@ func (r *Reader) Prefetch(keys [][]byte) error {
 // content. An error must fail the whole command.
 func (r *Reader) ReserveReply(byteCount int) error {
 	return r.snapshot.ReserveReply(replyElementBytes + byteCount)
+}
+
+// GetWaitTime returns how long the snapshot has been blocked so far, or 0 if it does not measure that.
+func (r *Reader) GetWaitTime() time.Duration {
+	if timed, isTimed := r.snapshot.(interface{ GetWaitTime() time.Duration }); isTimed {
+		return timed.GetWaitTime()
+	}
+	return 0
 }
 
 // Get returns the row of key, if it has one.
