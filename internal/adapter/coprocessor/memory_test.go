@@ -27,6 +27,7 @@ func TestSmallPlansAllocateNothingLargeBeforeTheirRefusal(t *testing.T) {
 	}
 	column := plan.NewColumnReference(1, textType)
 	expanding := plan.NewCall(tipb.ScalarFuncSig_Repeat, unicodeType, newText("\uFDFA"), plan.NewConstant(intType, sqltype.Value{Int: 4 << 20}))
+	invalid := plan.NewCall(tipb.ScalarFuncSig_Repeat, textType, newText("\xff"), plan.NewConstant(intType, sqltype.Value{Int: 6 << 20}))
 	analysis := &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeFullSampling, ColReq: &tipb.AnalyzeColumnsReq{
 		ColumnsInfo: plan.NewColumnInfos(numberColumns[1:]...), ColumnGroups: []*tipb.AnalyzeColumnGroup{{ColumnOffsets: make([]int64, 1000)}},
 	}}
@@ -34,11 +35,11 @@ func TestSmallPlansAllocateNothingLargeBeforeTheirRefusal(t *testing.T) {
 		analysis.ColReq.ColumnsInfo = append(analysis.ColReq.ColumnsInfo, plan.NewColumnInfos(plan.Column{ID: 10 + id, Type: intType})...)
 	}
 	for name, request := range map[string]*wire.Request{
-		"group key":       newQuery(plan.NewAggregation(slices.Repeat([]*tipb.Expr{column}, 1000))),
-		"sort key":        newQuery(plan.NewAggregation([]*tipb.Expr{expanding})),
-		"pattern":         newQuery(plan.NewSelection(plan.NewCall(tipb.ScalarFuncSig_RegexpUTF8Sig, intType, newText("b"), newText("a{0,170000}c")))),
-		"function result": newQuery(plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_HexStrArg, textType, expanding))),
-		"column group":    {Tp: coprocessor.RequestTypeAnalyze, Data: marshal(t, analysis), StartTs: 1, Ranges: plantest.GetTableRange()},
+		"group key":          newQuery(plan.NewAggregation(slices.Repeat([]*tipb.Expr{column}, 1000))),
+		"sort key":           newQuery(plan.NewAggregation([]*tipb.Expr{expanding})),
+		"pattern":            newQuery(plan.NewSelection(plan.NewCall(tipb.ScalarFuncSig_RegexpUTF8Sig, intType, newText("b"), newText("a{0,170000}c")))),
+		"converted argument": newQuery(plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_InstrUTF8, intType, invalid, newText("a")))),
+		"column group":       {Tp: coprocessor.RequestTypeAnalyze, Data: marshal(t, analysis), StartTs: 1, Ranges: plantest.GetTableRange()},
 	} {
 		t.Run(name, func(t *testing.T) {
 			service := newService(2*requestLimit, plantest.NewTable(numberColumns, []string{"1", strings.Repeat("a", 60_000)}))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // blockingStream completes a send only when the test takes its first request id.
@@ -44,4 +46,16 @@ func TestFlushReturnsWhileOtherResponsesKeepArriving(t *testing.T) {
 		require.EqualValues(t, 3, <-stream.sentIDs)
 		require.Equal(t, []int{0, 2, 3, 4}, returnedCounts)
 	})
+}
+
+func TestEncodedRepliesUpTo1KiBAreCharged(t *testing.T) {
+	message, previousBytes := make(rawMessage, 1<<10), replybudget.GetReservedBytes()
+	buffers, err := codec{}.Marshal(chargedMessage{&message, replybudget.NewAccount(nil)})
+	require.NoError(t, err)
+	defer buffers.Free()
+	var violation error
+	if replybudget.GetReservedBytes() <= previousBytes {
+		violation = fmt.Errorf("an unsent message of %d bytes reserved nothing", len(message))
+	}
+	knownbug.Expect(t, "unread replies up to 1 KiB", violation)
 }

@@ -84,12 +84,16 @@ func TestConnectionThatHoldsReplyBudgetWithoutReadingIsClosed(t *testing.T) {
 	require.Eventually(t, isServed, time.Minute, 10*time.Millisecond)
 }
 
+// waitForEmptyReplyBudget collects the buffers that the closed connections of earlier tests have left.
+func waitForEmptyReplyBudget(t *testing.T) {
+	require.Eventually(t, func() bool { runtime.GC(); return replybudget.GetReservedBytes() == 0 }, time.Minute, 10*time.Millisecond)
+}
+
 func TestSmallUnreadRepliesAreCharged(t *testing.T) {
 	const valueBytes, replyCount = 8000, 500
 	f := startFixture(t)
 	get := f.putRow(t, valueBytes)
-	// Earlier tests can leave the buffers of closed connections.
-	require.Eventually(t, func() bool { runtime.GC(); return replybudget.GetReservedBytes() == 0 }, time.Minute, 10*time.Millisecond)
+	waitForEmptyReplyBudget(t)
 	stream, err := tikvpb.NewTikvClient(f.dialWithSmallWindow(t)).BatchCommands(t.Context())
 	require.NoError(t, err)
 	scan := &kvrpcpb.ScanRequest{Context: f.region, Version: get.Version, Limit: 1}
@@ -102,12 +106,11 @@ func TestSmallUnreadRepliesAreCharged(t *testing.T) {
 func TestSmallReadsAreRefusedAtTheHardLimit(t *testing.T) {
 	f := startFixture(t)
 	get, client := f.putRow(t, 4000), tikvpb.NewTikvClient(f.dialWithSmallWindow(t))
+	waitForEmptyReplyBudget(t)
 	stream, err := client.BatchCommands(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(newGetBatch(get, 50)))
-	_, err = stream.Header()
-	require.NoError(t, err)
-	waitForSteadyReservation(t)
+	require.NoError(t, stream.Send(newGetBatch(get, 100)))
+	require.Eventually(t, func() bool { return replybudget.GetReservedBytes() > 256<<10 }, time.Minute, time.Millisecond)
 	var others replybudget.Unsent
 	defer others.Release()
 	for range 257 {
