@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -43,12 +44,45 @@ func (r *Registry) RunRangeChange(ctx context.Context, span mvcc.Span, flashback
 		return err
 	}
 	// After a failure the pending record stays, which only causes repeated reports.
-	_ = r.callWithTimestamp(ctx, func(ctx context.Context, now uint64) error {
-		completed := pending
-		completed.EndTS = now
-		return topology.WriteRangeChange(ctx, r.DB, completed, pending)
-	})
+	_ = r.callWithTimestamp(ctx, func(ctx context.Context, now uint64) error { return r.completeRecord(ctx, pending, now) })
 	return nil
+}
+
+// completeRecord lowers the EndTS of pending to endTS. For a flashback it also replaces the records
+// of interrupted attempts, which would report the restored keys as changed until their deadline.
+func (r *Registry) completeRecord(ctx context.Context, pending topology.RangeChange, endTS uint64) error {
+	completed, replaced := pending, []topology.RangeChange{pending}
+	completed.EndTS = endTS
+	if pending.FlashbackCommitTS != 0 {
+		attempts, err := r.readPendingAttempts(ctx, mvcc.Span{Start: pending.StartKey, End: pending.EndKey}, pending.FlashbackCommitTS, endTS)
+		if err != nil {
+			return err
+		}
+		replaced = append(replaced, attempts...)
+	}
+	return topology.WriteRangeChange(ctx, r.DB, completed, replaced...)
+}
+
+// CompleteFlashback completes the records of the attempts that were interrupted
+// after they had restored all of span at commitTS. A failure leaves them pending.
+func (r *Registry) CompleteFlashback(ctx context.Context, span mvcc.Span, commitTS uint64) {
+	if r == nil || commitTS == 0 {
+		return
+	}
+	_ = r.callWithTimestamp(ctx, func(ctx context.Context, now uint64) error {
+		attempts, err := r.readPendingAttempts(ctx, span, commitTS, now)
+		if err != nil || len(attempts) == 0 {
+			return err
+		}
+		return r.completeRecord(ctx, attempts[0], now)
+	})
+}
+
+func (r *Registry) readPendingAttempts(ctx context.Context, span mvcc.Span, commitTS, now uint64) ([]topology.RangeChange, error) {
+	records, err := topology.ReadRangeChanges(ctx, r.DB, now)
+	return slices.DeleteFunc(records, func(record topology.RangeChange) bool {
+		return record.FlashbackCommitTS != commitTS || !bytes.Equal(record.StartKey, span.Start) || !bytes.Equal(record.EndKey, span.End)
+	}), err
 }
 
 func (r *Registry) callWithTimestamp(ctx context.Context, call func(ctx context.Context, now uint64) error) error {

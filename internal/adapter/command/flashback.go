@@ -77,8 +77,11 @@ func (s *Service) restoreRange(ctx context.Context, request *kvrpcpb.FlashbackTo
 		marker, isPending, err = txn.FindPendingFlashbackMarker(reader, request)
 		return err
 	})
-	if err != nil || !isPending {
+	if err != nil {
 		return err
+	} else if !isPending {
+		s.config.Changes.CompleteFlashback(ctx, span, request.CommitTs)
+		return nil
 	}
 	err = s.config.Changes.RunRangeChange(ctx, span, request.CommitTs, func(ctx context.Context) error { return s.restoreKeys(ctx, request, marker) })
 	return convertEngineError(err, request.Context.GetRegionId())

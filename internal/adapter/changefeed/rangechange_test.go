@@ -1,0 +1,57 @@
+package changefeed_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/changefeed"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+)
+
+func TestCompletedFlashbackReplacesTheRecordsOfItsInterruptedAttempts(t *testing.T) {
+	t.Parallel()
+	now := uint64(100)
+	registry := &changefeed.Registry{DB: testcluster.Start(t, testcluster.Options{AdapterCount: 1}).DB, GetTimestamp: func(context.Context) (uint64, error) {
+		now++
+		return now, nil
+	}}
+	runAttempt := func(endKey string, commitTS uint64, result error) {
+		span := mvcc.Span{Start: []byte("a"), End: []byte(endKey)}
+		require.ErrorIs(t, registry.RunRangeChange(t.Context(), span, commitTS, func(context.Context) error { return result }), result)
+	}
+	readRecords := func(minEndTS uint64) []topology.RangeChange {
+		records, err := topology.ReadRangeChanges(t.Context(), registry.DB, minEndTS)
+		require.NoError(t, err)
+		return records
+	}
+	runAttempt("c", 7, context.Canceled)
+	runAttempt("b", 8, context.Canceled)
+	runAttempt("b", 0, context.Canceled)
+	unrelated := readRecords(now + 1)
+	require.Len(t, unrelated, 3)
+	runAttempt("b", 7, context.Canceled)
+	runAttempt("b", 7, nil)
+	require.Equal(t, unrelated, readRecords(now+1))
+	require.Len(t, readRecords(now), 4)
+
+	runAttempt("b", 9, context.Canceled)
+	registry.CompleteFlashback(t.Context(), mvcc.Span{Start: []byte("a"), End: []byte("b")}, 9)
+	require.Equal(t, unrelated, readRecords(now+1))
+	require.Len(t, readRecords(now), 4)
+
+	longKey := strings.Repeat("b", 2048)
+	runAttempt(longKey, 10, context.Canceled)
+	runAttempt(longKey, 10, nil)
+	var violation error
+	if len(readRecords(now+1)) > len(unrelated) {
+		violation = errors.New("the interrupted attempt's record is still pending")
+	}
+	knownbug.Expect(t, "an interrupted flashback with a bound above 1 KiB counts as a write for ten minutes", violation)
+}
