@@ -97,6 +97,9 @@ func (m *Migration) Compare(ctx context.Context, options CompareOptions) (Compar
 		}
 	}
 	point, err := m.selectSnapshots(ctx, options.UsesLastSyncPoint)
+	if err == nil {
+		err = m.recordOldAdapters(ctx, point.SourceTS)
+	}
 	if err != nil {
 		return Comparison{}, err
 	}
@@ -133,7 +136,7 @@ func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point 
 func (m *Migration) selectSnapshots(ctx context.Context, usesLastSyncPoint bool) (point SyncPoint, err error) {
 	if usesLastSyncPoint {
 		stored, _, err := m.readStates(ctx)
-		if err == nil && !stored.hasSyncPoint() {
+		if err == nil && (stored.SourceID != m.source.id || !stored.hasSyncPoint()) {
 			err = ErrNotCopied
 		}
 		return stored.SyncPoint, err

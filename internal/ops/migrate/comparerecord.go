@@ -82,8 +82,11 @@ func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result
 // checkNoUnreportedChange returns nil if the source, whose present counters are
 // given, has no change since s.Compared that its change feed would have omitted.
 func (s *state) checkNoUnreportedChange(counters storeCounters) error {
+	if s.isFromEarlierRelease() {
+		return fmt.Errorf("%w: a command of an earlier release has run since 'follow' of this release last started", ErrNotCompared)
+	}
 	if s.OldAdapterTS >= s.Compared.OldestSourceTS {
-		return fmt.Errorf("%w: since the last one, --from-pd has had an adapter of an earlier release, which reports no range deletions", ErrNotCompared)
+		return fmt.Errorf("%w: since the last one, --from-pd or --to-pd has had an adapter of an earlier release, which reports no range deletions", ErrNotCompared)
 	}
 	if err := s.Compared.StoreCounters.checkUnchanged(counters); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotCompared, err)

@@ -28,6 +28,9 @@ var (
 	ErrClustersDiffer = errors.New("--from-pd and --to-pd differ; run 'kvbridge migrate copy --repair', then 'follow'")
 	// ErrNotFollowing means that no process advances the sync point.
 	ErrNotFollowing = errors.New("'kvbridge migrate follow' is not running from --from-pd to --to-pd")
+
+	errComparisonOutdated = errors.New("the compared snapshots are equal, but another command has reported a later difference or change; " +
+		"that is expected if the front ends already run on --to-pd, and otherwise 'kvbridge migrate compare' shows the difference")
 )
 
 // CutOverOptions selects how CutOver verifies the target.
@@ -149,10 +152,12 @@ func (m *Migration) prepareCutOver(ctx context.Context, point SyncPoint, options
 		return nil, err
 	}
 	return func(current *state) error {
-		if err := current.Compared.checkCoverage(schemaVersion); err != nil || !options.ReusesCompare {
-			return err
+		if err := current.Compared.checkCoverage(schemaVersion); options.ReusesCompare {
+			return cmp.Or(err, current.checkNoUnreportedChange(counters))
+		} else if err != nil {
+			return errComparisonOutdated
 		}
-		return current.checkNoUnreportedChange(counters)
+		return nil
 	}, m.raiseTargetTimestamps(ctx)
 }
 
@@ -162,6 +167,9 @@ func (m *Migration) verifyCompletedCutOver(ctx context.Context, final state, opt
 		return err
 	}
 	checkedTS, err := m.source.getTimestamp(ctx)
+	if err == nil {
+		err = m.recordOldAdapters(ctx, checkedTS)
+	}
 	if err != nil {
 		return err
 	}

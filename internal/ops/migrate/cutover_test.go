@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -209,4 +211,55 @@ func TestReusedComparisonMissesAChangeThatTiKVDoesNotReport(t *testing.T) {
 		violation = nil
 	}
 	knownbug.Expect(t, "--reuse-compare misses changes that TiKV does not report", violation)
+}
+
+func TestComparisonIsNotReusedAfterAnEarlierReleasesFollow(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	source.loadRows(400, 8)
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	requireComparison(t, m, CompareOptions{})
+	source.deleteRangeUnreported()
+	// That release advances the sync point, and drops the fields that it does not define.
+	require.NoError(t, m.target.updateState(t.Context(), func(current *state) error {
+		current.SyncPoint, current.MinCompared = SyncPoint{SourceTS: source.getTimestamp(), TargetTS: target.getTimestamp()}, SyncPoint{}
+		return nil
+	}))
+	startFollow(t, m)
+	requireCutOverError(t, m, true, ErrNotCompared)
+}
+
+func TestComparisonBesideAnOldAdapterIsNotReusedAfterItsUpgrade(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	oldAdapter := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return stream.SendHeader(nil) }))
+	go oldAdapter.Serve(listener) //nolint:errcheck // It returns at Stop.
+	defer oldAdapter.Stop()
+	for index := range 2 {
+		sides := []*testSide{startSide(t), startSide(t)}
+		m := openMigration(sides[0], sides[1])
+		requireCopy(t, m, false)
+		// The replaced adapter owns no region, so the comparison reads nothing from it.
+		beforeUpgrade := openMigration(sides[0], sides[1])
+		c := []*cluster{beforeUpgrade.source, beforeUpgrade.target}[index]
+		c.connections[sides[index].Adapter(1-sides[index].FindOwner(nil)).Address()], err = c.security.DialGRPC(listener.Addr().String())
+		require.NoError(t, err)
+		requireComparison(t, beforeUpgrade, CompareOptions{})
+		startFollow(t, m)
+		_, err = m.CutOver(t.Context(), CutOverOptions{ReusesCompare: true})
+		require.ErrorContains(t, err, "an adapter of an earlier release")
+		requireComparison(t, m, CompareOptions{})
+		requireCutOverError(t, m, true, nil)
+	}
+}
+
+func TestRepeatedCutOverReportsALaterDifference(t *testing.T) {
+	t.Parallel()
+	m, _, target := startFollowedCopy(t)
+	requireCutOver(t, m)
+	target.writeValues(map[string]string{"production": "value"})
+	require.EqualValues(t, 1, requireComparison(t, m, CompareOptions{}).DifferenceCount)
+	requireCutOverError(t, m, false, errComparisonOutdated)
 }

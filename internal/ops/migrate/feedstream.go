@@ -88,7 +88,7 @@ func (s *nodeStream) receiveEvents(storeID uint64) error {
 	isOldAdapter := false
 	if !s.feed.isTiKV.Load() {
 		header, _ := stream.Header() // openStream has received it.
-		isOldAdapter = len(header.Get(changefeed.RangeDeletionsHeader)) == 0
+		isOldAdapter = isOldAdapterHeader(header)
 	}
 	for {
 		message := &cdcpb.ChangeDataEvent{}

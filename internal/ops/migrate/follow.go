@@ -123,6 +123,9 @@ func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64
 		w.printProgress("the clusters differ after a range deletion or another client's write to the target; run 'kvbridge migrate copy --repair'")
 	}
 	hasOldAdapter := feed.hasOldAdapter.Swap(false)
+	if w.targetFeed != nil && w.targetFeed.hasOldAdapter.Swap(false) {
+		hasOldAdapter = true
+	}
 	return w.storeSyncPoint(ctx, appliedTS, func(current *state) {
 		current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !isLast
 		current.TargetCheckedTS = max(current.TargetCheckedTS, targetCheckedTS)

@@ -38,10 +38,17 @@ func (m *Migration) findLaterWrite(ctx context.Context, c *cluster, point SyncPo
 			}
 		}
 	}
-	spans := feed.changes.takeDeletedSpans()
 	if feed.isTiKV.Load() {
-		spans = append(spans, unreportedSpan)
+		if err := c.checkRetained(ctx, sinceTS); err != nil {
+			return nil, err
+		}
+		// Both snapshots are of c, since the other cluster may have collected its versions at point.
+		history := &Migration{source: c, target: c}
+		if key, err := history.findDifference(ctx, []mvcc.Span{unreportedSpan}, SyncPoint{SourceTS: sinceTS, TargetTS: *checkedTS}); key != nil || err != nil {
+			return key, err
+		}
 	}
+	spans := feed.changes.takeDeletedSpans()
 	if err := c.checkRetained(ctx, sinceTS); err != nil || len(spans) == 0 {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -86,17 +87,21 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 	w.syncPoint.Store(new(next.SyncPoint))
 	next.Version, next.SourceID, next.TargetID, next.WriterID, next.HeartbeatTS = stateVersion, m.source.id, m.target.id, w.id, 0
 	next.HasLaterWrites = true
-	return w, next, m.target.updateState(ctx, func(current *state) error {
+	err = m.target.updateState(ctx, func(current *state) error {
 		if current.WriterID != w.id && (current.WriterID != stored.WriterID || current.IsCutOver != stored.IsCutOver || current.IsResumable != stored.IsResumable) {
 			return ErrSuperseded
 		}
-		if next.Generation == current.Generation && next.hasSyncPoint() {
+		if current.SourceID == m.source.id && next.Generation == current.Generation && next.hasSyncPoint() {
 			// A comparison may have ended since stored was read.
 			next.Compared, next.MinCompared, next.OldAdapterTS, next.CutOverTS = current.Compared, current.MinCompared, current.OldAdapterTS, current.CutOverTS
+		}
+		if next.isFromEarlierRelease() {
+			next.invalidateComparisons(next.SyncPoint)
 		}
 		*current = next
 		return nil
 	})
+	return w, next, err
 }
 
 func (m *Migration) planState(ctx context.Context, next state, opposite *state, mode writeMode) (_ state, err error) {
@@ -143,12 +148,21 @@ func (m *Migration) checkReversal(ctx context.Context, opposite *state, mode wri
 	if opposite.IsCutOver {
 		return nil
 	}
-	if mode != modeRepair && opposite.hasSyncPoint() && !opposite.HasLaterWrites {
-		if key, err := m.findLaterWrite(ctx, m.source, opposite.SyncPoint.swapSides()); key != nil || err != nil {
-			return err
-		}
+	refusal := fmt.Errorf("%w: it is the source of a migration to --from-pd that was not cut over", ErrOtherData)
+	if !opposite.hasSyncPoint() || opposite.HasLaterWrites {
+		return refusal
 	}
-	return fmt.Errorf("%w: it is the source of a migration to --from-pd that was not cut over", ErrOtherData)
+	point := opposite.SyncPoint.swapSides()
+	if key, err := m.findLaterWrite(ctx, m.source, point); key == nil {
+		return cmp.Or(err, refusal)
+	} else if mode != modeRepair {
+		return nil
+	}
+	// With exchanged addresses a repair could delete the original's rows, so it is accepted only if a copy is impossible.
+	if err := m.source.checkRetained(ctx, point.SourceTS); !errors.Is(err, ErrVersionsCollected) {
+		return cmp.Or(err, refusal)
+	}
+	return m.checkTargetUnchanged(ctx, point, opposite)
 }
 
 func (m *Migration) planSnapshot(ctx context.Context, generation int, isRepair bool) (next state, err error) {

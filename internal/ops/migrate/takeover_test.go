@@ -161,9 +161,34 @@ func TestSecondMigrationHasAWayBack(t *testing.T) {
 		requireCutOver(t, m)
 	}
 	second.writeValues(map[string]string{"new": "value"})
-	require.EqualValues(t, 1, requireCopy(t, openMigration(second, source), false).KeyCount)
+	backward := openMigration(second, source)
+	_, err := backward.Compare(t.Context(), CompareOptions{UsesLastSyncPoint: true})
+	require.ErrorIs(t, err, ErrNotCopied)
+	require.EqualValues(t, 1, requireCopy(t, backward, false).KeyCount)
 	_ = requireCopyError(t, openMigration(first, source), true, ErrOtherData)
 	require.Equal(t, second.readAll(), source.readAll())
+	startFollow(t, backward)
+	requireCutOverError(t, backward, true, ErrNotCompared)
+}
+
+func TestRepairReversesAnOfflineMoveAfterGarbageCollection(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	source.loadRows(8, 8)
+	requireCopy(t, openMigration(source, target), false)
+	target.writeValues(map[string]string{"new": "value", formatKey(1): ""})
+	backward := openMigration(target, source)
+	_ = requireCopyError(t, backward, true, ErrOtherData)
+	_, err := target.client.GC(t.Context(), target.getTimestamp())
+	require.NoError(t, err)
+	_ = requireCopyError(t, backward, false, ErrVersionsCollected)
+	restoreStates := saveStates(t, backward)
+	require.EqualValues(t, 2, requireCopy(t, backward, true).KeyCount)
+	require.Equal(t, target.readAll(), source.readAll())
+
+	// Relative to the restored states, another client has written to source.
+	restoreStates()
+	_ = requireCopyError(t, backward, true, ErrOtherData)
 }
 
 func TestReleaseEndsAStalledFollowAndItsSafePoints(t *testing.T) {

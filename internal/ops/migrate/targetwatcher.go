@@ -63,10 +63,6 @@ func (o *ownCommits) removeCommits(maxCommitTS uint64) {
 // watchTarget collects other clients' changes of the target that no earlier follow has checked.
 func (w *writer) watchTarget(ctx context.Context, initial state) (stop func()) {
 	sinceTS := max(initial.TargetCheckedTS, initial.MinCompared.TargetTS)
-	if sinceTS == 0 {
-		// An earlier release stored the state.
-		sinceTS = initial.SyncPoint.TargetTS
-	}
 	w.ownCommits = &ownCommits{keyHashes: map[uint64][]uint64{}}
 	changes := newChangeSet(w.config.ChangedKeyBytes)
 	changes.ignored = w.ownCommits

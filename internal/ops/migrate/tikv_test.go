@@ -77,3 +77,14 @@ func TestFollowFromTiKVCoversEveryKeyPrefixAndOrphanedLocks(t *testing.T) {
 	require.Empty(t, requireComparison(t, m, CompareOptions{}).DifferingRanges)
 	require.Len(t, target.readAll(), 256)
 }
+
+func TestCheckOfTiKVNeedsNoVersionsOfTheOtherCluster(t *testing.T) {
+	m, source, target := openMigrationFromTiKV(t)
+	source.writeValues(map[string]string{"rate": "1"})
+	point := requireCopy(t, m, false).SyncPoint
+	_, err := target.client.GC(t.Context(), target.getTimestamp())
+	require.NoError(t, err)
+	require.NoError(t, m.checkSourceUnchanged(t.Context(), point))
+	source.writeValues(map[string]string{"rate": "2"})
+	require.ErrorIs(t, m.checkSourceUnchanged(t.Context(), point), ErrSourceIsWritten)
+}

@@ -39,12 +39,17 @@ type storeCounter struct {
 // storeCounters is keyed by store id. It is empty for kvbridge.
 type storeCounters map[uint64]storeCounter
 
-func (c *cluster) readStoreCounters(ctx context.Context) (storeCounters, error) {
-	var stores []*metapb.Store
-	if err := c.callPlacement(ctx, "list the stores", func(ctx context.Context) (err error) {
+func (c *cluster) listStores(ctx context.Context) (stores []*metapb.Store, err error) {
+	err = c.callPlacement(ctx, "list the stores", func(ctx context.Context) (err error) {
 		stores, err = c.store.GetPDClient().GetAllStores(ctx, opt.WithExcludeTombstone())
 		return err
-	}); err != nil {
+	})
+	return stores, err
+}
+
+func (c *cluster) readStoreCounters(ctx context.Context) (storeCounters, error) {
+	stores, err := c.listStores(ctx)
+	if err != nil {
 		return nil, err
 	}
 	counters := storeCounters{}
