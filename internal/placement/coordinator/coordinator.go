@@ -158,7 +158,7 @@ func (c *Coordinator) GetMembers(ctx context.Context) *pdpb.GetMembersResponse {
 	return response
 }
 
-// CheckReady returns nil once a leader is known and this member's etcd answers.
+// CheckReady returns nil once a leader has been seen alive and this member's etcd answers.
 func (c *Coordinator) CheckReady() error {
 	if c.Elector.GetLeaderName() == "" {
 		return errors.New("no placement leader is known")
@@ -168,6 +168,9 @@ func (c *Coordinator) CheckReady() error {
 	}
 	if c.hasLostQuorum() {
 		return errors.New("etcd does not reach a majority of the placement members")
+	}
+	if !c.Elector.HasTimeline() {
+		return errors.New("the placement leader has not renewed its lease since this member started")
 	}
 	return nil
 }

@@ -102,6 +102,8 @@ type Elector struct {
 	isRetired atomic.Bool
 	// leaseSequence is observed.Sequence.
 	leaseSequence atomic.Uint64
+	// hasTimeline is set once this member has led, or has set leaderTimeline.
+	hasTimeline atomic.Bool
 
 	// mutex serializes steps and resignations, and guards the fields below.
 	mutex    sync.Mutex
@@ -135,6 +137,11 @@ func (e *Elector) GetLeaderName() string {
 		return ""
 	}
 	return view.name
+}
+
+// HasTimeline reports whether this member could continue the leader's timestamps without trusting its wall clock.
+func (e *Elector) HasTimeline() bool {
+	return e.hasTimeline.Load()
 }
 
 // Run takes part in the election until ctx ends or the lease record is invalid or rolled back.
@@ -203,6 +210,7 @@ func (e *Elector) pollLease(ctx context.Context) error {
 		if e.hasPolled && now-e.pollTime < leaseDuration {
 			// The record was written just now, so it gives the current physical time.
 			e.leaderTimeline = &timeline{anchorTime: now, anchorPhysical: time.Duration(current.Physical) * time.Millisecond}
+			e.hasTimeline.Store(true)
 		}
 		e.observeLease(current, now)
 	}
@@ -264,6 +272,7 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 	e.config.Logger.Info("became the placement leader")
 	leaderGauge.Set(1)
 	termCounter.Inc()
+	e.hasTimeline.Store(true)
 	e.term.Store(term)
 	e.config.OnElected(term)
 	return nil

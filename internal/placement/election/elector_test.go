@@ -289,3 +289,16 @@ func TestTimestampsIncreaseUnderRandomFaults(t *testing.T) {
 		s.waitForTimestamp()
 	})
 }
+
+func TestRestartedMemberHasATimelineOnlyAfterARenewal(t *testing.T) {
+	s := newSimulation(t, 2)
+	_, leaderIndex := s.waitForTimestamp()
+	require.True(t, s.members[leaderIndex].elector.HasTimeline())
+	s.restartMember(1 - leaderIndex)
+	follower := s.members[1-leaderIndex].elector
+	require.NoError(t, follower.updateLease(t.Context()))
+	require.NotEmpty(t, follower.GetLeaderName())
+	require.False(t, follower.HasTimeline())
+	s.advance(2 * renewInterval)
+	require.True(t, follower.HasTimeline())
+}
