@@ -1,11 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,10 +106,8 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	if config.Listener, err = config.Security.Listen(options.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if config.AdvertiseAddress == "" {
-		config.AdvertiseAddress = config.Listener.Addr().String()
-	}
-	if config.StatusAddress, err = getAdvertisedStatusAddress(config.AdvertiseAddress, status.Address()); err != nil {
+	boundAddress := config.Listener.Addr().String()
+	if err := checkAdvertiseAddress(cmp.Or(config.AdvertiseAddress, boundAddress)); err != nil {
 		return err
 	}
 	store, err := options.store.OpenForNode(ctx, config.Security, func(ctx context.Context) error { return refuseCreation(ctx, config) })
@@ -123,6 +121,12 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 	if config.InitialFormat, err = connect.ReadFormatMarker(ctx, store); err != nil {
 		return err
 	}
+	if config.AdvertiseAddress == "" {
+		if config.AdvertiseAddress, err = selectAdapterAddress(ctx, store, config.Security, options.listen, boundAddress); err != nil {
+			return err
+		}
+	}
+	config.StatusAddress = getAdvertisedStatusAddress(config.Security, config.AdvertiseAddress, boundAddress, options.statusListen, status.Address())
 	config.CheckClusterID = func(ctx context.Context, clusterID uint64) error {
 		return checkClusterID(ctx, config, store, clusterID)
 	}
@@ -194,20 +198,4 @@ func refuseCreation(ctx context.Context, config adapter.Config) error {
 			return fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)
 		}
 	}
-}
-
-// getAdvertisedStatusAddress returns the status port on the advertised host.
-func getAdvertisedStatusAddress(advertiseAddress, statusAddress string) (string, error) {
-	host, _, err := net.SplitHostPort(advertiseAddress)
-	if err != nil {
-		return "", fmt.Errorf("--advertise: %w", err)
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return "", fmt.Errorf("clients cannot dial %s; set --advertise to this machine's HOST:PORT", advertiseAddress)
-	}
-	if statusAddress == "" {
-		return "", nil
-	}
-	_, port, err := net.SplitHostPort(statusAddress)
-	return net.JoinHostPort(host, port), err
 }

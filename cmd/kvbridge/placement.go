@@ -99,6 +99,9 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 	if config.Listener, err = options.security.Listen(options.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = getDefaultAdvertiseAddress(options.security, options.listen, config.Listener.Addr().String())
+	}
 	if config.PeerListener, err = options.security.Listen(options.peerListen); err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
