@@ -6,4 +6,6 @@
 
 **Fix.** A range read takes its largest result from the pool of large reads before it chooses its version, so 64 such pages are in flight. A second budget counts the pages that reads hold.
 
+**Result.** On FoundationDB the same load peaks at 1,239 MiB. Both `MemoryCap` tests passed one run with their cluster on FoundationDB, at 1,840 MiB resident and 2,464 MiB of the 2,560 MiB data limit.
+
 **Tests.** `TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand`, `TestHeldPagesAreBounded`.
