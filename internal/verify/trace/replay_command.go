@@ -44,6 +44,10 @@ func (r *run) runCommand(ctx context.Context, index int) error {
 			c.current.call.WaiterID = index + 1
 		}
 		c.expected = c.current.applyTo(r.candidates[0], model.Variation{})
+		if c.expected.Response != nil {
+			// The replayer awaits this response, so in a state that blocks the request it times out.
+			c.current.call.WaiterID = 0
+		}
 		if reason := r.findSkipReason(step, c); reason != "" && len(c.lost) == 0 {
 			if step.Line != 0 {
 				slog.Warn("command not sent", "line", step.Line, "op", step.Op, "reason", reason)

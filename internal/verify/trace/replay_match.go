@@ -138,8 +138,12 @@ func (r *run) filterByLocks(matches []prediction, c *command, locks *kvrpcpb.Sca
 	if len(matches) < 2 || locks == nil {
 		return matches
 	}
+	probe := r.newLockProbe(c)
 	remaining := slices.DeleteFunc(slices.Clone(matches), func(match prediction) bool {
-		return Compare(match.state.Apply(r.newLockProbe(c)).Response, locks) != nil
+		return !slices.ContainsFunc(r.listVariations(probe.Request), func(variation model.Variation) bool {
+			probe.Variation = variation
+			return Compare(match.state.Apply(probe).Response, locks) == nil
+		})
 	})
 	if len(remaining) == 0 {
 		return matches

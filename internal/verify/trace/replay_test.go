@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gogo/protobuf/proto"
@@ -208,5 +209,38 @@ func TestReplaySkipsRequestsThatHarmTiKV(t *testing.T) {
 		replayer := NewReplayer(newFakeCluster(), Options{})
 		require.NoError(t, replayer.Replay(t.Context(), steps))
 		require.Equal(t, Stats{CommandCount: len(steps) - 1, SkippedCount: 1}, replayer.Stats, text)
+	}
+}
+
+// The lock on "a" has a stored copy and a newer one in memory. The resolution leaves
+// the in-memory lock on "b", so the last request waits in only one possible state.
+const unresolvedMemoryLockTrace = `
+{"op":"pessimistic_lock","request":{"mutations":[{"op":"PessimisticLock","key":"a"}],"primary_lock":"a","start_version":10,"for_update_ts":10,"lock_ttl":1}}
+{"op":"transfer_leader","route":"a"}
+{"op":"pessimistic_lock","request":{"mutations":[{"op":"PessimisticLock","key":"a"}],"primary_lock":"a","start_version":10,"for_update_ts":11,"lock_ttl":3000}}
+{"op":"pessimistic_lock","request":{"mutations":[{"op":"PessimisticLock","key":"b"}],"primary_lock":"b","start_version":20,"for_update_ts":20}}
+{"op":"resolve_lock","route":"b","request":{"start_version":20}}
+{"op":"pessimistic_lock","background":true,"request":{"mutations":[{"op":"PessimisticLock","key":"b"}],"primary_lock":"b","start_version":30,"for_update_ts":30}}
+`
+
+func TestReplayAcceptsWaitForUnresolvedInMemoryLock(t *testing.T) {
+	for _, answersProbes := range []bool{true, false} {
+		t.Run(fmt.Sprint("answersProbes=", answersProbes), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster, expectedWaitCount := newFakeCluster(), 1
+				cluster.variation = model.Variation{HasInMemoryLocks: true}
+				if !answersProbes {
+					expectedWaitCount = 0
+					cluster.changeResponse = changeMessage(func(r *kvrpcpb.ScanLockResponse) { r.Error = &kvrpcpb.KeyError{Abort: "injected"} })
+				}
+				steps, err := Parse(strings.NewReader(unresolvedMemoryLockTrace))
+				require.NoError(t, err)
+				replayer := NewReplayer(cluster, Options{})
+				require.NoError(t, replayer.Replay(t.Context(), steps))
+				require.Equal(t, 5, replayer.Stats.CommandCount)
+				require.Equal(t, expectedWaitCount, replayer.Stats.WaitCount)
+				require.Zero(t, replayer.Stats.AbandonedCount)
+			})
+		})
 	}
 }
