@@ -85,6 +85,8 @@ func TestLeaseEndsBeforeTheFenceIsRevoked(t *testing.T) {
 		}
 		<-revocation.Reached()
 		require.NoError(t, revocation.ReleaseCommit())
+		// The failure detector's polling delay can hide the loss of a part of the margin.
+		require.GreaterOrEqual(t, c.ReadTopology().GetAdapter(owner.StoreID()).RevocationDelay(), leaseDuration+leaseDuration/8)
 	})
 }
 
