@@ -55,6 +55,9 @@ func ComputeChecksum(request *tipb.ChecksumRequest, source *scan.Source) (*tipb.
 	return result, source.NewScanner(scan.Options{}, false).VisitPairs(func(pair *scan.Pair) error {
 		suffix, hasPrefix := bytes.CutPrefix(pair.Key, newPrefix)
 		if !hasPrefix {
+			if err := source.Limiter.ReserveMemory(sqltype.ErrorBytesPerQuotedByte * len(newPrefix)); err != nil {
+				return err
+			}
 			return fmt.Errorf("Wrong prefix expect: %s", sqltype.ListBytes(newPrefix)) //nolint:staticcheck // TiKV's wording.
 		}
 		result.Checksum ^= crc64.Update(crc64.Update(prefixChecksum, checksumTable, suffix), checksumTable, pair.Value)

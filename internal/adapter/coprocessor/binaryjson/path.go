@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/ucd"
 )
 
 type legKind uint8
@@ -173,7 +175,7 @@ func (p *Path) DescribeStructure() string {
 	for index, leg := range p.legs {
 		switch leg.kind {
 		case legKey:
-			legs[index] = fmt.Sprintf("Key(Key(%q))", leg.key)
+			legs[index] = "Key(Key(" + ucd.QuoteText(leg.key) + "))"
 		case legIndex:
 			legs[index] = fmt.Sprintf("ArraySelection(Index(%s))", describeIndex(leg.first))
 		case legRange:

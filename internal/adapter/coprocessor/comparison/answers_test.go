@@ -144,6 +144,10 @@ func (c *testCase) describeRows(result *tipb.SelectResponse) (lines []string) {
 	if c.isUnordered {
 		slices.Sort(lines)
 	}
+	for index := range len(result.Chunks) - 1 {
+		chunk := &tipb.SelectResponse{EncodeType: result.EncodeType, Chunks: result.Chunks[index : index+1]}
+		lines = append(lines, fmt.Sprintf("chunk %d has %d rows", index, len(plantest.DecodeRows(chunk, schema))))
+	}
 	return lines
 }
 

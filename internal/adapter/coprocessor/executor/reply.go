@@ -10,15 +10,10 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
-const (
-	// A chunk ends at the first row that reaches one of these bounds.
-	maxChunkRowCount = 1024
-	maxChunkBytes    = 1 << 20
-	// replyCopyCount counts the chunk, the serialized result and the transport's buffer.
-	replyCopyCount = 3
-)
+// replyCopyCount counts the chunk, the serialized result and the transport's buffer.
+const replyCopyCount = 3
 
-// replyEncoder is the last operator. It encodes the output columns into chunks.
+// replyEncoder is the last operator. It encodes the output columns into one chunk for each batch.
 type replyEncoder struct {
 	// context has none of the request's warnings, because TiKV does not report those of encoding.
 	context    *sqltype.Context
@@ -34,7 +29,6 @@ type replyEncoder struct {
 	datums       []byte
 	columns      []codec.ChunkColumn
 	openRowCount int
-	openBytes    int
 }
 
 func newReplyEncoder(context *sqltype.Context, schema []sqltype.FieldType, offsets []uint32, encodeType tipb.EncodeType) (*replyEncoder, error) {
@@ -70,12 +64,9 @@ func (e *replyEncoder) consume(row codec.Row) error {
 		if err != nil {
 			return err
 		}
-		e.openBytes += size
 		e.byteCount += size
 	}
-	if e.openRowCount++; e.openRowCount >= maxChunkRowCount || e.openBytes >= maxChunkBytes {
-		e.closeChunk()
-	}
+	e.openRowCount++
 	return nil
 }
 
@@ -112,11 +103,12 @@ func (e *replyEncoder) closeChunk() {
 		}
 	}
 	e.chunks = append(e.chunks, tipb.Chunk{RowsData: data})
-	e.datums, e.openRowCount, e.openBytes = nil, 0, 0
+	e.datums, e.openRowCount = nil, 0
 }
 
 func (e *replyEncoder) flushRows() error {
 	e.closeChunk()
+	clear(e.columns) // replyCopyCount does not count their buffers beside the serialized result.
 	return nil
 }
 

@@ -92,6 +92,7 @@ func (p *Pipeline) isLimitReached() bool {
 func (p *Pipeline) scanBatch(rowCount int) (isDrained bool, err error) {
 	if p.batchCount++; p.batchCount > 1 {
 		p.context.EndBatch()
+		p.encoder.closeChunk()
 	}
 	if p.isEmpty {
 		return true, nil

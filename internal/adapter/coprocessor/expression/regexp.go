@@ -81,7 +81,7 @@ func (c *regexpCall) compilePattern(arguments []*value) (isCompiled bool, err er
 	if err != nil {
 		return false, err
 	} else if !utf8.Valid(pattern) {
-		if err = c.reserveMemory(errorBytesPerPatternByte * len(pattern)); err != nil {
+		if err = c.reserveMemory(sqltype.ErrorBytesPerQuotedByte * len(pattern)); err != nil {
 			return false, err
 		}
 		return false, newInvalidPatternError(pattern)
@@ -104,14 +104,11 @@ func (c *regexpCall) compilePattern(arguments []*value) (isCompiled bool, err er
 	return err == nil, err
 }
 
-// errorBytesPerPatternByte covers an error text that quotes the pattern.
-const errorBytesPerPatternByte = 32
-
 // refusePattern accounts for a failed compilation, which each row of a batch can
 // repeat, and for the error text, which lists pattern with numbered lines.
 func (c *regexpCall) refusePattern(pattern []byte, cause error) error {
 	const compilationStepCount = 1 << 20
-	if err := cmp.Or(c.reserveMemory(errorBytesPerPatternByte*len(pattern)), c.context.ChargeWork(compilationStepCount)); err != nil {
+	if err := cmp.Or(c.reserveMemory(sqltype.ErrorBytesPerQuotedByte*len(pattern)), c.context.ChargeWork(compilationStepCount)); err != nil {
 		return err
 	}
 	return newRegexpError("Invalid regexp pattern: %v", cause)

@@ -75,7 +75,11 @@ func ReplaceInvalidUTF8(text []byte) []byte {
 	return text
 }
 
-// ListBytes formats the first 64 KiB of data for an error message, as [1, 2, 3].
+// ErrorBytesPerQuotedByte covers the copies of an error text that lists or quotes a value.
+const ErrorBytesPerQuotedByte = 32
+
+// ListBytes formats data for an error message, as [1, 2, 3]. The caller first
+// reserves ErrorBytesPerQuotedByte for each byte of data.
 func ListBytes(data []byte) string {
-	return strings.ReplaceAll(fmt.Sprintf("%d", data[:min(len(data), 1<<16)]), " ", ", ")
+	return strings.ReplaceAll(fmt.Sprintf("%d", data), " ", ", ")
 }
