@@ -2,24 +2,30 @@ package reference
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/router"
 	"github.com/tikv/pd/client/opt"
 )
 
-// These scenarios reproduce failures of client-go on both engines, without any fault.
+// These scenarios reproduce failures of client-go on both engines, without any fault of a node.
 
 func init() {
 	scenarios["reverse_scan"] = compareReverseScanDuringMerge
 	scenarios["blocked_prewrite"] = compareExpiryOfBlockedPrewrite
+	scenarios["lost_prewrite"] = compareConflictAfterLostPrewrite
 }
 
 // delayedPDClient calls beforePrevRegion before each GetPrevRegion.
@@ -75,4 +81,30 @@ func compareExpiryOfBlockedPrewrite(s *session) {
 	s.recordText("read of the primary key", err)
 	s.requireSuccess(&kvrpcpb.PessimisticRollbackRequest{StartVersion: holderTS, ForUpdateTs: holderTS, Keys: [][]byte{blocked}})
 	require.ErrorContains(s.t, <-result, "TxnLockNotFound", "isTiKV=%t", s.isTiKV)
+}
+
+// client-go keeps a prewrite's transport error, so it reports the retry's write conflict as an unknown outcome.
+func compareConflictAfterLostPrewrite(s *session) {
+	client, err := txnkv.NewClient(s.pdAddresses)
+	require.NoError(s.t, err)
+	defer client.Close()
+	beginWrite := func() *txnkv.KVTxn {
+		transaction, err := client.Begin()
+		require.NoError(s.t, err)
+		transaction.SetEnable1PC(true)
+		require.NoError(s.t, transaction.Set(s.makeKey("k"), []byte("v")))
+		return transaction
+	}
+	conflicting := beginWrite()
+	require.NoError(s.t, beginWrite().Commit(s.t.Context()))
+	var hasLostRequest atomic.Bool
+	conflicting.SetRPCInterceptor(interceptor.NewRPCInterceptor("lose", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+		return func(target string, request *tikvrpc.Request) (*tikvrpc.Response, error) {
+			if request.Type == tikvrpc.CmdPrewrite && !hasLostRequest.Swap(true) {
+				return nil, errors.New("injected transport error")
+			}
+			return next(target, request)
+		}
+	}))
+	require.ErrorIs(s.t, conflicting.Commit(s.t.Context()), tikverr.ErrResultUndetermined, "isTiKV=%t", s.isTiKV)
 }

@@ -68,6 +68,9 @@ func compareContexts(s *session) {
 			s.recordText(fmt.Sprintf("%s: %T", name, request), text)
 		}
 	}
+	s.waitUntil("the end of the last flashback", func() bool {
+		return !s.isTiKV || !strings.Contains(formatAnswer(s.sendRequest(&kvrpcpb.GetRequest{Key: s.start, Version: 1})), "FlashbackInProgress")
+	})
 	otherCluster := s.newContext()
 	otherCluster.ClusterId = 1
 	s.compareAnswer("other cluster", &kvrpcpb.GetLockWaitInfoRequest{Context: otherCluster})
