@@ -4,6 +4,7 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -105,6 +106,8 @@ type Controller struct {
 	queues                    [classCount]*windowQueue
 	gate                      *gate
 	writeLatency, intakeDelay latencySamples
+	// suspendedBytes is the budget of the permits between Suspend and Resume.
+	suspendedBytes atomic.Int64
 }
 
 // NewController returns a Controller with nothing in progress.
@@ -115,7 +118,7 @@ func NewController() *Controller {
 	}
 	writeWindow := newWindow(writeWindowSize, c)
 	for class, window := range map[Class]*window{Bulk: writeWindow, BulkFinish: writeWindow, BulkRead: newWindow(readWindowSize, c)} {
-		c.queues[class] = &windowQueue{window: window, head: semaphore.NewWeighted(1)}
+		c.queues[class] = &windowQueue{window: window, head: semaphore.NewWeighted(1), transactions: map[uint64]*transactionQueue{}}
 	}
 	return c
 }
@@ -137,6 +140,9 @@ type Command struct {
 	// NewWorkTS is the start timestamp of a transaction that is not known to hold
 	// locks, and otherwise 0. In overload such commands wait, oldest first.
 	NewWorkTS uint64
+	// StartTS identifies the transaction of a bulk command. Transactions enter a window
+	// in round-robin order. All commands with 0 count as one transaction.
+	StartTS uint64
 	// NoWait makes Admit return engine.ErrWouldBlock instead of waiting.
 	NoWait bool
 }
@@ -151,7 +157,8 @@ type Permit struct {
 	weight int64
 	slot   slot
 	// startTime is set for the class Write.
-	startTime time.Time
+	startTime   time.Time
+	suspendTime time.Time
 }
 
 // Admit reserves a command's budget. A bulk command waits for its window, and new work for the gate.
@@ -199,7 +206,7 @@ func (c *Controller) admitBulk(ctx context.Context, command Command, size int64)
 	if err != nil {
 		return Permit{}, err
 	}
-	weight, err := c.queues[command.Class].acquire(ctx, command.Keys, command.ValueBytes)
+	weight, err := c.queues[command.Class].acquire(ctx, command)
 	if err != nil {
 		p.Release()
 		return Permit{}, err
@@ -231,6 +238,21 @@ func (c *Controller) passGate(ctx context.Context, command Command, size int64) 
 	}
 	c.gate.cancel(waiter)
 	return slot{}, err
+}
+
+// Suspend excludes a foreground write from the gate and from the load samples until
+// Resume, which must precede Release. The write keeps its budget.
+func (p *Permit) Suspend() {
+	p.suspendTime = time.Now()
+	p.controller.suspendedBytes.Add(p.size)
+	p.controller.gate.leave(p.slot)
+}
+
+// Resume ends a Suspend. It does not wait for the gate, because the write holds latches.
+func (p *Permit) Resume() {
+	p.startTime = p.startTime.Add(time.Since(p.suspendTime))
+	p.controller.suspendedBytes.Add(-p.size)
+	p.slot, _ = p.controller.gate.tryEnter(false)
 }
 
 // Release must be called once for each Permit that Admit returned without an error.

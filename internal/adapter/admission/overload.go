@@ -137,7 +137,8 @@ func (c *Controller) RunOverloadControl(ctx context.Context) {
 	defer control.deactivate()
 	for clock.Sleep(ctx, tickInterval) == nil {
 		sample := loadSample{
-			latency: c.writeLatency.takeMean(), intakeDelay: c.intakeDelay.takeMean(), writeBytes: c.GetUsedBytes(Write) + c.GetUsedBytes(Finish),
+			latency: c.writeLatency.takeMean(), intakeDelay: c.intakeDelay.takeMean(),
+			writeBytes: c.GetUsedBytes(Write) + c.GetUsedBytes(Finish) - c.suspendedBytes.Load(),
 		}
 		if sample.latency > 0 {
 			sample.latency += sample.intakeDelay

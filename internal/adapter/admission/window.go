@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +33,8 @@ var bulkWaitSeconds = promauto.NewCounter(prometheus.CounterOpts{
 // window bounds the cost of the bulk commands that run, from before they take
 // latches until their writes are durable. A foreground command therefore queues
 // behind at most one window of bulk work in the adapter, the log and storage
-// together, and bulk work slows down when any of them does. Commands of a class start
-// in order of arrival. One that costs more than the window runs alone.
+// together, and bulk work slows down when any of them does. The transactions of a class
+// are served in round-robin order. A command that costs more than the window runs alone.
 type window struct {
 	size       int64
 	controller *Controller
@@ -54,16 +55,49 @@ type windowQueue struct {
 	// head is held by the first waiting command, so that its weight reflects the
 	// foreground's present load and not the load at its arrival.
 	head *semaphore.Weighted
+
+	mutex sync.Mutex
+	// transactions is indexed by Command.StartTS.
+	transactions map[uint64]*transactionQueue
 }
 
-// acquire waits until a command on keys may run. The caller must release weight.
-func (w *windowQueue) acquire(ctx context.Context, keys [][]byte, valueBytes int) (weight int64, err error) {
+// transactionQueue holds the waiting commands of one transaction. Only the holder of its head
+// waits for windowQueue.head, so a large transaction's backlog cannot outlast another's lock TTL.
+type transactionQueue struct {
+	head *semaphore.Weighted
+	// commandCount is guarded by windowQueue.mutex.
+	commandCount int
+}
+
+// addCommands changes the commandCount of the transaction startTS by delta, and returns its queue.
+func (w *windowQueue) addCommands(startTS uint64, delta int) *transactionQueue {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	queue := w.transactions[startTS]
+	if queue == nil {
+		queue = &transactionQueue{head: semaphore.NewWeighted(1)}
+		w.transactions[startTS] = queue
+	}
+	if queue.commandCount += delta; queue.commandCount == 0 {
+		delete(w.transactions, startTS)
+	}
+	return queue
+}
+
+// acquire waits until command may run. The caller must release weight.
+func (w *windowQueue) acquire(ctx context.Context, command Command) (weight int64, err error) {
 	arrival := time.Now()
+	transaction := w.addCommands(command.StartTS, 1)
+	defer w.addCommands(command.StartTS, -1)
+	if err := transaction.head.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer transaction.head.Release(1)
 	if err := w.head.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
 	defer w.head.Release(1)
-	weight = computeCost(keys, valueBytes)
+	weight = computeCost(command.Keys, command.ValueBytes)
 	if !w.isForegroundBusy() {
 		weight /= idleWindowFactor
 	}

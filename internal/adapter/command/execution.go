@@ -30,6 +30,8 @@ type writeCommand struct {
 	class      admission.Class
 	// newWorkTS is admission.Command.NewWorkTS.
 	newWorkTS uint64
+	// startTS is admission.Command.StartTS.
+	startTS uint64
 	// lockTS, unless 0, raises max_ts before the rule runs. It is a timestamp that
 	// the client took from a lock.
 	lockTS uint64
@@ -74,29 +76,30 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 		startTime = time.Now()
 	}
 	permit, err := s.admission.Admit(ctx, admission.Command{
-		Class: command.class, Keys: command.keys, ValueBytes: command.valueBytes, NewWorkTS: command.newWorkTS, NoWait: command.NoWait})
+		Class: command.class, Keys: command.keys, ValueBytes: command.valueBytes,
+		NewWorkTS: command.newWorkTS, StartTS: command.startTS, NoWait: command.NoWait})
 	if err != nil {
 		return nil, err
 	}
-	var group *writeGroup
-	if !command.class.IsBulk() {
-		group = s.stalls.beginWrite()
-	}
 	e := executionPool.Get().(*execution)
+	if e.permit = permit; !command.class.IsBulk() {
+		e.group = s.stalls.beginWrite()
+	}
 	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, ctx, command, startTime, &s.statusCache
 	e.inputs.UndecidedLocks = &s.undecidedLocks
 	defer func() {
-		if e.recycle(); pending == nil {
-			permit.Release()
-			group.endWrite()
+		if pending == nil {
+			e.permit.Release()
+			e.group.endWrite()
 		}
+		e.recycle()
 	}()
 	lookup := ownership.LookupOptions{
 		Key: command.keys[0], WriteBytes: admission.ComputeRequestBytes(command.keys, command.valueBytes), IsFlashback: command.isFlashback}
 	err = s.runWithOptions(ctx, command.Options, command.context, lookup, func(region *ownership.Region) error {
 		e.owned, e.region = region, viewRegion(region, mvcc.Transactional)
 		for {
-			e.completion = &Completion{service: s, permit: permit, ownsPermit: command.NoWait, group: group}
+			e.completion = &Completion{service: s, permit: e.permit, ownsPermit: command.NoWait, group: e.group}
 			err := e.start(rule)
 			if span, needsSpan := errors.AsType[*txn.SpanUnknownError](err); needsSpan {
 				if err = e.scanSpan(span); err == nil {
@@ -122,6 +125,9 @@ type execution struct {
 	command   writeCommand
 	startTime time.Time
 	inputs    txn.Inputs
+	permit    admission.Permit
+	// group is nil for a bulk command.
+	group *writeGroup
 
 	// The remaining fields belong to the current run of the rule.
 	owned      *ownership.Region
@@ -141,6 +147,19 @@ func (e *execution) recycle() {
 	}
 }
 
+// OnLatchWaitBegin implements engine.ContentionObserver. The queue of one key is
+// neither an outage nor an overload of the adapter.
+func (e *execution) OnLatchWaitBegin() {
+	e.group.endWrite()
+	e.permit.Suspend()
+}
+
+// OnLatchWaitEnd implements engine.ContentionObserver.
+func (e *execution) OnLatchWaitEnd() {
+	e.group = e.service.stalls.beginWrite()
+	e.permit.Resume()
+}
+
 // start runs rule once and begins the commit of its writes.
 func (e *execution) start(rule writeRule) (err error) {
 	command, completion := &e.command, e.completion
@@ -155,6 +174,9 @@ func (e *execution) start(rule writeRule) (err error) {
 		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval,
 		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues,
 		NoWait: command.NoWait, Signal: command.Signal, Observer: completion,
+	}
+	if !options.IsBulk {
+		options.Contention = e
 	}
 	completion.write, err = e.owned.Range.StartWrite(e.ctx, options, func(writer mvcc.Writer) error {
 		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(e.startTime).Milliseconds()) >= limit {

@@ -43,7 +43,7 @@ func (s *Service) checkStatus(ctx context.Context, command writeCommand, startTS
 	for {
 		err := s.write(ctx, command, func(batch *txn.Batch) error {
 			isExpiry, err := rule(batch)
-			if err == nil && isExpiry && batch.HasRecordOrRelease() && deferral.isRequired() {
+			if err == nil && isExpiry && batch.HasRecordOrRelease() && deferral.isRequired(batch.GetExpiryTS(command.keys[0], startTS)) {
 				return errRollbackDeferred
 			}
 			return err
@@ -74,8 +74,9 @@ func (d *rollbackDeferral) waitForNextAttempt(ctx context.Context) error {
 	}
 	// The transaction's stalled write can be on another adapter, while this one has none.
 	stalls := &d.service.stalls
-	group := stalls.beginWrite()
+	group, probeTS := stalls.beginWrite(), d.service.timestamps.latest.Load()
 	if d.service.config.Regions.ProbeCommit(ctx) == nil {
+		stalls.probeTS.Raise(probeTS)
 		stalls.probed.Store(group)
 	}
 	group.endWrite()
@@ -87,7 +88,8 @@ func (d *rollbackDeferral) waitForNextAttempt(ctx context.Context) error {
 }
 
 // isRequired reports whether the transaction may have expired only because of an outage.
-func (d *rollbackDeferral) isRequired() bool {
+// expiryTS is the result of txn.Batch.GetExpiryTS.
+func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 	s := d.service
 	failoverRecovery := s.config.Regions.GetRemainingFailoverRecovery(d.startTS)
 	if d.expiryTime.IsZero() {
@@ -100,9 +102,9 @@ func (d *rollbackDeferral) isRequired() bool {
 	if s.timestamps.latest.Load() < addDuration(d.startTS, minOutage) {
 		return false
 	}
-	if failoverRecovery > 0 && time.Now().Before(d.failoverRecoveryEnd) || s.stalls.isRecoveringFromStall(d.expiryTime) {
+	if failoverRecovery > 0 && time.Now().Before(d.failoverRecoveryEnd) {
 		return true
 	}
 	d.needsProbe = !d.hasProbed && !s.stalls.hasRecentProbe()
-	return d.needsProbe
+	return d.needsProbe || s.stalls.isRecoveringFromStall(d.expiryTime, expiryTS)
 }

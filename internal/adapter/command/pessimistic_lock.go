@@ -69,7 +69,7 @@ func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
 	if l.command, err = newLockingCommand("acquire_pessimistic_lock", l.request.Context, l.request.Mutations); err != nil {
 		return err
 	}
-	l.command.returnsValues = l.request.ReturnValues
+	l.command.returnsValues, l.command.startTS = l.request.ReturnValues, l.request.StartVersion
 	l.command.skipsCommitInterval = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
 	if l.command.Options = options; l.request.IsFirstLock {
 		l.command.newWorkTS = l.request.StartVersion

@@ -20,13 +20,17 @@ type stallTracker struct {
 	newest atomic.Pointer[writeGroup]
 	// probed is the group of the last successful probe commit.
 	probed atomic.Pointer[writeGroup]
-	mutex  sync.Mutex
-	groups []*writeGroup
+	// probeTS is the latest timestamp that was known at the start of a successful probe commit.
+	probeTS atomicmax.Value[uint64]
+	mutex   sync.Mutex
+	groups  []*writeGroup
 }
 
 // writeGroup counts the writes that started within writeGroupInterval of startTime.
 type writeGroup struct {
-	startTime    time.Time
+	startTime time.Time
+	// probeTS is stallTracker.probeTS at startTime.
+	probeTS      uint64
 	runningCount atomic.Int64
 	// stallDuration is the duration of the longest finished write, if that reached minOutage.
 	stallDuration atomicmax.Value[time.Duration]
@@ -46,7 +50,7 @@ func (t *stallTracker) replaceNewestGroup(previous *writeGroup) *writeGroup {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.newest.Load() == previous {
-		group := &writeGroup{startTime: time.Now()}
+		group := &writeGroup{startTime: time.Now(), probeTS: t.probeTS.Load()}
 		t.groups = append(slices.DeleteFunc(t.groups, func(old *writeGroup) bool {
 			return time.Since(old.startTime) >= minOutage && !old.isRecovering()
 		}), group)
@@ -82,10 +86,12 @@ func (t *stallTracker) hasRecentProbe() bool {
 }
 
 // isRecoveringFromStall is isRecovering for all writes that started at or before maxStartTime.
-func (t *stallTracker) isRecoveringFromStall(maxStartTime time.Time) bool {
+// A successful probe that started after expiryTS ends any stall that began before expiryTS,
+// so the writes after that probe are ignored.
+func (t *stallTracker) isRecoveringFromStall(maxStartTime time.Time, expiryTS uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.ContainsFunc(t.groups, func(group *writeGroup) bool {
-		return !group.startTime.After(maxStartTime) && group.isRecovering()
+		return !group.startTime.After(maxStartTime) && group.probeTS <= expiryTS && group.isRecovering()
 	})
 }

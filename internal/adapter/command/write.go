@@ -84,6 +84,7 @@ func newPrewriteCommand(request *kvrpcpb.PrewriteRequest) (writeCommand, error) 
 		return writeCommand{}, err
 	}
 	command, err := newLockingCommand("prewrite", request.Context, mutations)
+	command.startTS = request.StartVersion
 	command.skipsCommitInterval = isLateInTransaction(request.StartVersion, request.ForUpdateTs)
 	if request.ForUpdateTs == 0 && request.TryOnePc {
 		command.newWorkTS = request.StartVersion
@@ -113,7 +114,7 @@ func (s *Service) KvFlush(ctx context.Context, request *kvrpcpb.FlushRequest) (*
 		command, err = newLockingCommand("flush", request.Context, request.Mutations)
 	}
 	if err == nil {
-		command.class = admission.Bulk
+		command.class, command.startTS = admission.Bulk, request.StartTs
 		err = s.write(ctx, command, func(batch *txn.Batch) (err error) {
 			response.Errors, err = txn.Flush(batch, request)
 			return err
@@ -137,7 +138,7 @@ func (s *Service) StartCommit(
 ) (*kvrpcpb.CommitResponse, *Completion, error) {
 	command := newFinishCommand(request.Context, request.Keys...)
 	command.skipsCommitInterval = isLateInTransaction(request.StartVersion, request.CommitVersion)
-	command.Options = options
+	command.Options, command.startTS = options, request.StartVersion
 	completion, err := s.startWrite(ctx, command, func(batch *txn.Batch) (*lockWait, error) {
 		return nil, txn.Commit(batch, request)
 	})

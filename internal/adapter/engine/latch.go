@@ -21,6 +21,15 @@ type write struct {
 	keyHashes    []uint64
 	predecessors []*write
 	marks        []*lockEntry
+	// contention is WriteOptions.Contention.
+	contention ContentionObserver
+}
+
+// ContentionObserver lets a command exclude from its latency the time that it waits
+// for the latches of other commands with an observer. Its methods must not block.
+type ContentionObserver interface {
+	OnLatchWaitBegin()
+	OnLatchWaitEnd()
 }
 
 // admit requests the latches of w.keyHashes.
@@ -72,7 +81,7 @@ func (r *Range) register(w *write) {
 // releases itself, once its predecessors are done.
 func (r *Range) acquire(ctx context.Context, w *write) error {
 	for _, predecessor := range w.predecessors {
-		if err := r.engine.wait(ctx, predecessor.done); err != nil {
+		if err := r.waitForPredecessor(ctx, w, predecessor); err != nil {
 			go func() {
 				for _, predecessor := range w.predecessors {
 					<-predecessor.done
@@ -84,6 +93,14 @@ func (r *Range) acquire(ctx context.Context, w *write) error {
 	}
 	w.predecessors = nil
 	return nil
+}
+
+func (r *Range) waitForPredecessor(ctx context.Context, w, predecessor *write) error {
+	if w.contention != nil && predecessor.contention != nil && !predecessor.isReleased.Load() {
+		w.contention.OnLatchWaitBegin()
+		defer w.contention.OnLatchWaitEnd()
+	}
+	return r.engine.wait(ctx, predecessor.done)
 }
 
 // release ends a write. Readers see the effect of publish, which may be nil, and

@@ -30,6 +30,8 @@ type WriteOptions struct {
 	ReturnsValues bool
 	// Observer may be nil.
 	Observer WriteObserver
+	// Contention may be nil.
+	Contention ContentionObserver
 	// Signal, unless nil, is passed to groupcommit.SendSignal once a PendingWrite is settled.
 	Signal chan<- struct{}
 }
@@ -165,7 +167,7 @@ func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, e
 	if err := w.addStates(options.Keys...); err != nil {
 		return nil, err
 	}
-	w.isLatched, w.observer = true, options.Observer
+	w.isLatched, w.observer, w.write.contention = true, options.Observer, options.Contention
 	w.undoLog, w.write.keyHashes = w.undoBuffer[:0], w.hashBuffer[:0]
 	for _, state := range w.states {
 		w.write.keyHashes = append(w.write.keyHashes, r.engine.hashKey(state.Key))

@@ -4,9 +4,11 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -128,6 +130,16 @@ func (b *Batch) Apply(ruleErr error, context *kvrpcpb.Context, maxEntryBytes int
 // HasRecordOrRelease reports whether the batch changes a record or releases a lock.
 func (b *Batch) HasRecordOrRelease() bool {
 	return len(b.records) > 0 || slices.ContainsFunc(b.locks, func(change LockChange) bool { return change.Lock == nil })
+}
+
+// GetExpiryTS returns the timestamp at which the TTL of the transaction startTS ends,
+// or mvcc.MaxTimestamp if key does not have its primary lock.
+func (b *Batch) GetExpiryTS(key []byte, startTS uint64) uint64 {
+	lock := b.getLock(key)
+	if lock == nil || lock.StartTS != startTS || !bytes.Equal(lock.Primary, key) {
+		return mvcc.MaxTimestamp
+	}
+	return startTS + oracle.ComposeTS(int64(lock.TTL), 0)
 }
 
 func (b *Batch) applyLocks() {

@@ -1,0 +1,134 @@
+package command
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/admission"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+// slowCommitStore adds latency to each commit without immediate priority.
+type slowCommitStore struct {
+	kv.DB
+	latency time.Duration
+}
+
+func (s slowCommitStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	if commit.Priority != kv.PriorityImmediate {
+		_ = clock.Sleep(ctx, s.latency)
+	}
+	return s.DB.Commit(ctx, commit)
+}
+
+// runWithWriters runs test after 10 s in which each of keys has one client that writes
+// it in a loop. Clients and timestamps continue during test.
+func runWithWriters(t *testing.T, commitLatency time.Duration, keys [][]byte, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithOwnership(t, ownership.Config{DB: slowCommitStore{memkv.New(), commitLatency}, LeaseDuration: time.Hour})
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				f.advanceTime(100 * time.Millisecond)
+			}
+		})
+		for _, key := range keys {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = f.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{Context: f.context, StartVersion: f.allocateTS(), Keys: [][]byte{key}})
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		test(t, f)
+	})
+}
+
+// runWithHotKey is runWithWriters with a latch wait of 2 s on one key.
+func runWithHotKey(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithWriters(t, 20*time.Millisecond, slices.Repeat([][]byte{[]byte("hot")}, 100), test)
+}
+
+func TestLatchContentionDefersNoRollback(t *testing.T) {
+	runWithHotKey(t, func(t *testing.T, f *fixture) {
+		startTS := f.allocateTS()
+		time.Sleep(4 * time.Second)
+		ctx, cancel := context.WithTimeout(f.ctx, minOutage)
+		defer cancel()
+		response, err := f.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
+			Context: f.context, PrimaryKey: []byte("key"), LockTs: startTS, CurrentTs: f.allocateTS(), RollbackIfNotExist: true})
+		require.NoError(t, err)
+		require.Equal(t, kvrpcpb.Action_LockNotExistRollback, response.Action)
+	})
+}
+
+func TestLatchContentionThrottlesNoOtherKey(t *testing.T) {
+	runWithHotKey(t, func(t *testing.T, f *fixture) {
+		var prewrites sync.WaitGroup
+		defer prewrites.Wait()
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			prewrites.Go(func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), nil, []byte("hot"))) })
+		}
+		for range 50 {
+			_, err := f.admission.Admit(f.ctx, admission.Command{Class: admission.Write, NewWorkTS: f.allocateTS(), NoWait: true})
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestSlowStoreDefersSerialRollbacksOnce(t *testing.T) {
+	const stall = 1200 * time.Millisecond
+	runWithWriters(t, 0, nil, func(t *testing.T, f *fixture) {
+		keys, startTimestamps := buildKeys(20), []uint64(nil)
+		for _, key := range keys {
+			startTimestamps = append(startTimestamps, f.prewriteKeys("value", key))
+		}
+		time.Sleep(4 * time.Second)
+		deferredCount := 0
+		for index, key := range keys {
+			f.stallCommits(stall)
+			f.putKeys("value", []byte("other"))
+			startTime := time.Now()
+			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTimestamps[index]).Action)
+			if time.Since(startTime) >= gracePollInterval {
+				deferredCount++
+			}
+		}
+		require.Equal(t, 1, deferredCount)
+	})
+}
+
+func TestBulkPrewriteOvertakesBacklogOfLargeTransaction(t *testing.T) {
+	runWithWriters(t, 100*time.Millisecond, nil, func(t *testing.T, f *fixture) {
+		f.holdPermit(admission.Read, 1<<20)
+		var batches sync.WaitGroup
+		defer batches.Wait()
+		var finishedCount atomic.Int64
+		const batchKeyCount = 200
+		keys, largeTS := buildKeys(60*batchKeyCount), f.allocateTS()
+		for batch := range slices.Chunk(keys[batchKeyCount:], batchKeyCount) {
+			batches.Go(func() {
+				_, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(largeTS, []byte("value"), batch...))
+				finishedCount.Add(1)
+			})
+		}
+		synctest.Wait()
+		f.prewriteKeys("value", keys[:batchKeyCount]...)
+		require.Less(t, finishedCount.Load(), int64(20))
+	})
+}
