@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -55,8 +57,9 @@ func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint6
 func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64, prepare func(*writer) error) (err error) {
 	for ; err == nil && len(keys) > 0; prepare = nil {
 		garbageKeys.Add(float64(len(keys)))
+		var latchTime time.Time
 		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
-			w.skipsCacheFill = true
+			latchTime, w.skipsCacheFill = time.Now(), true
 			err := w.load(w.states, true)
 			for _, state := range w.states {
 				state.DropCollectedPointers(mvcc.GetGeneration(safePoint))
@@ -71,6 +74,10 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 			w.prefersLog = slices.ContainsFunc(w.states, func(state *mvcc.KeyState) bool { return state.RemovesDeleteAboveHistory })
 			return err
 		}))
+		if err == nil && len(keys) > 0 {
+			// Without this pause, a busy key would get one write for each pass.
+			err = clock.Sleep(ctx, time.Since(latchTime))
+		}
 	}
 	return err
 }

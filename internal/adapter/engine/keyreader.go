@@ -249,7 +249,7 @@ func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
 func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) error {
 	e := k.region.engine
 	k.cacheMissCount += len(states)
-	position := e.publishedCount.Load()
+	position, version := e.publishedCount.Load(), e.versions.latest.Load()
 	results, err := k.readRecords(queries, len(queries) == len(states))
 	if err != nil {
 		return err
@@ -292,7 +292,7 @@ func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) e
 				// A changed copy of the lock may enter the table and must not pin the reply.
 				data = bytes.Clone(data)
 			}
-			if lock, err = mvcc.DecodeLock(&k.store, state.Key, data); err != nil {
+			if lock, err = k.store.decodeLock(state.Key, data, version); err != nil {
 				return err
 			}
 		}

@@ -10,6 +10,10 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
+// maxLoadedTransactionBytes bounds what a load reads of one transaction's locks, since all
+// commands of the region wait for it. Beyond it, the table starts spilled.
+const maxLoadedTransactionBytes = 8 << 20
+
 // rangeLoad is the load of one range. Its write holds the latches of all keys.
 type rangeLoad struct {
 	region *Range
@@ -146,15 +150,21 @@ func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
 		if table.IsSpilled {
 			break
 		}
-		// The table outlives the store's reply, which may be one large buffer.
-		key := bytes.Clone(mvcc.UserKey(pair.Key))
-		lock, err := mvcc.DecodeLock(&storeAccess{engine: e, request: e.lifetime}, key, bytes.Clone(pair.Value))
-		if err != nil {
+		if _, err := e.addStoredLock(table, pair); err != nil {
 			return err
 		}
-		table.SetLock(key, lock)
 	}
 	return nil
+}
+
+func (e *Engine) addStoredLock(table *lockTable, pair kv.Pair) (*mvcc.Lock, error) {
+	// The table outlives the store's reply, which may be one large buffer.
+	key := bytes.Clone(mvcc.UserKey(pair.Key))
+	lock, err := mvcc.DecodeLock(&storeAccess{engine: e, request: e.lifetime}, key, bytes.Clone(pair.Value))
+	if err == nil {
+		table.SetLock(key, lock)
+	}
+	return lock, err
 }
 
 // replayAndScanLocks adopts the range's part of logs, finishes its incomplete commands,
@@ -177,8 +187,18 @@ func (r *Range) replayAndScanLocks(logs []*revokedLog, table *lockTable) error {
 	if err != nil || table.IsSpilled {
 		return err
 	}
+	sizes := map[uint64]struct{ lockCount, byteCount int }{}
 	return mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(pair kv.Pair) (bool, error) {
-		err := e.addStoredLocks(table, []kv.Pair{pair})
-		return !table.IsSpilled, err
+		lock, err := e.addStoredLock(table, pair)
+		if err != nil {
+			return false, err
+		}
+		size := sizes[lock.StartTS]
+		size.lockCount++
+		size.byteCount += len(pair.Key) + len(pair.Value)
+		if sizes[lock.StartTS] = size; size.lockCount > maxReloadLocks && size.byteCount > maxLoadedTransactionBytes {
+			table.Spill()
+		}
+		return !table.IsSpilled, nil
 	})
 }

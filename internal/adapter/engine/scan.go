@@ -52,6 +52,8 @@ type page struct {
 	// needsStoreLocks means that locks must be read from the store.
 	needsStoreLocks bool
 	isDetached      bool
+	// version is the engine's latest at the start of the page's store read.
+	version kv.Version
 }
 
 // Scan implements mvcc.Snapshot.
@@ -312,6 +314,7 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 	if s.bypassesMemory || s.store.readsLatest || it.locksOnly {
 		pages = nil
 	}
+	p.version = s.region.engine.versions.latest.Load()
 	results, err := s.store.readThrough(pages, queries)
 	if err != nil {
 		return nil, err
@@ -330,7 +333,7 @@ func (it *iterator) takeResults(p *page, results []kv.Result) (heads []kv.Pair, 
 	if p.needsStoreLocks {
 		for _, pair := range results[len(results)-1].Pairs {
 			key := mvcc.UserKey(pair.Key)
-			lock, err := mvcc.DecodeLock(&s.store, key, pair.Value)
+			lock, err := s.store.decodeLock(key, pair.Value, p.version)
 			if err != nil {
 				return nil, err
 			}

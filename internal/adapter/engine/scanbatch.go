@@ -79,6 +79,7 @@ func (it *iterator) loadBatch() error {
 	if len(queries) == 0 {
 		return nil
 	}
+	version := s.region.engine.versions.latest.Load()
 	results, err := s.store.ReadStore(queries)
 	if err != nil {
 		return err
@@ -87,6 +88,7 @@ func (it *iterator) loadBatch() error {
 		if batched == nil {
 			continue
 		}
+		batched.version = version
 		heads, err := iterators[index].takeResults(&batched.page, results[:queryCounts[index]])
 		if results = results[queryCounts[index]:]; err != nil {
 			return err

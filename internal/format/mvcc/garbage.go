@@ -9,8 +9,11 @@ import (
 const (
 	// garbageSearchPairs bounds the page of FindGarbage, and so the keys latched at once.
 	garbageSearchPairs = 320
-	// garbagePageRecords bounds the history records that one pass removes from a key.
+	// The keys of one pass share garbagePassRecords history records, but each gets at least garbagePageRecords.
+	garbagePassRecords = 512
 	garbagePageRecords = 64
+	// garbagePassBytes bounds the history that one pass reads under its latches.
+	garbagePassBytes = 8 << 20
 )
 
 // GarbageCandidates is one page of FindGarbage.
@@ -84,14 +87,16 @@ func (c *GarbageCandidates) SupplyHistories(states []*KeyState, isUnchanged func
 // heads must be set and the keys latched.
 func RemoveGarbage(store StoreReader, states []*KeyState, safePoint uint64) (unfinished [][]byte, err error) {
 	var read historyRead
+	keyCount := max(len(states), 1)
+	recordLimit := max(garbagePageRecords, garbagePassRecords/keyCount)
 	for _, state := range states {
-		read.addRecords(state, safePoint, garbagePageRecords)
+		read.addRecords(state, safePoint, recordLimit, min(garbagePassBytes/keyCount, ScanPageBytes))
 	}
 	if err := read.run(store); err != nil {
 		return nil, err
 	}
 	for _, state := range states {
-		isFinished, err := state.removeGarbage(store, safePoint)
+		isFinished, err := state.removeGarbage(store, safePoint, recordLimit)
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +107,7 @@ func RemoveGarbage(store StoreReader, states []*KeyState, safePoint uint64) (unf
 	return unfinished, nil
 }
 
-func (k *KeyState) removeGarbage(store StoreReader, safePoint uint64) (isFinished bool, err error) {
+func (k *KeyState) removeGarbage(store StoreReader, safePoint uint64, recordLimit int) (isFinished bool, err error) {
 	var latestVersion *Record
 	for maxTS := safePoint; ; {
 		record, err := k.seekStored(store, 0, maxTS, false)
@@ -112,7 +117,10 @@ func (k *KeyState) removeGarbage(store StoreReader, safePoint uint64) (isFinishe
 		case record == nil:
 		case latestVersion == nil && record.IsVersion():
 			latestVersion = record
-		case len(k.changes) == garbagePageRecords-2:
+		case len(k.changes) == recordLimit-2:
+			return false, nil
+		case len(k.changes) > 0 && k.history != nil && record.CommitTS == k.history.minTS:
+			// The next pass reads the next pages of all keys in one round trip.
 			return false, nil
 		default:
 			k.PushChange(Change{CommitTS: record.CommitTS})

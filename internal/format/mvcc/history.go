@@ -108,9 +108,12 @@ func (r *historyRead) add(query kv.Query, handle func(kv.Result) error) {
 }
 
 // addRecords requests up to limit records at or before maxTS from each of the archive and the history table.
-func (r *historyRead) addRecords(state *KeyState, maxTS uint64, limit int) {
+// byteLimit is the kv.Query.ByteLimit for the latter.
+func (r *historyRead) addRecords(state *KeyState, maxTS uint64, limit, byteLimit int) {
 	if state.head.history.isSet && !state.history.covers(maxTS) {
-		r.add(state.makeHistoryQuery(0, maxTS, limit), func(result kv.Result) error { return state.setHistory(0, maxTS, result) })
+		query := state.makeHistoryQuery(0, maxTS, limit)
+		query.ByteLimit = byteLimit
+		r.add(query, func(result kv.Result) error { return state.setHistory(0, maxTS, result) })
 	}
 	for count, ts := 0, maxTS; count < limit; count++ {
 		p, isFound := state.head.pointers.seek(0, ts)
@@ -151,7 +154,7 @@ func LoadRecentHistories(store StoreReader, states []*KeyState, ts uint64) error
 	var read historyRead
 	for _, state := range states {
 		if newest := state.head.Newest; newest != nil && newest.CommitTS > ts {
-			read.addRecords(state, MaxTimestamp, recentHistoryRecords)
+			read.addRecords(state, MaxTimestamp, recentHistoryRecords, 0)
 		}
 	}
 	return read.run(store)
