@@ -115,12 +115,12 @@ func TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep(t *testing.T) {
 func TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
 		o.closeArchive()
-		for commitTS := uint64(10); commitTS < 200; commitTS += 2 {
+		for commitTS := uint64(10); commitTS < 1200; commitTS += 2 {
 			require.NoError(t, o.put("key", commitTS, "deleted"))
 		}
-		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordDelete, 300), o.put("key", reinsertTS, "new"), o.Checkpoint(t.Context())))
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordDelete, 1300), o.put("key", reinsertTS, "new"), o.Checkpoint(t.Context())))
 		// The first pass removes this logged record, and so uses the log.
-		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordLock, 250), o.CollectGarbage(t.Context(), deletedRowSafePoint)))
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordLock, 1250), o.CollectGarbage(t.Context(), deletedRowSafePoint)))
 		tablesOnly := o.openRange("", "", nil)
 		require.Equal(t, "absent", tablesOnly.getAt("key", deletedRowSafePoint))
 	})
@@ -129,13 +129,13 @@ func TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses(t *testing.T)
 func TestDeletedRowStaysAbsentInTablesAfterCollectionOfItsHeadDelete(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
 		o.closeArchive()
-		for commitTS := uint64(10); commitTS < 200; commitTS += 2 {
+		for commitTS := uint64(10); commitTS < 1200; commitTS += 2 {
 			require.NoError(t, o.put("key", commitTS, "deleted"))
 		}
-		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordDelete, 300),
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordDelete, 1300),
 			o.putEmptyRecord("key", mvcc.RecordLock, reinsertTS-2), o.Checkpoint(t.Context())))
 		// The first pass removes this logged record, and so uses the log. It leaves the head unchanged.
-		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordLock, 191), o.CollectGarbage(t.Context(), deletedRowSafePoint)))
+		require.NoError(t, errors.Join(o.putEmptyRecord("key", mvcc.RecordLock, 1191), o.CollectGarbage(t.Context(), deletedRowSafePoint)))
 		require.NoError(t, o.putInBulk("key", reinsertTS, "new"))
 		tablesOnly := o.openRange("", "", nil)
 		require.Equal(t, "absent", tablesOnly.getAt("key", deletedRowSafePoint))
