@@ -92,11 +92,13 @@ func applySetting(name string, value any, flags *pflag.FlagSet) error {
 	}
 	texts, err := formatValue(value, flag)
 	if err == nil && !flag.Changed && len(texts) > 0 {
-		if _, isArray := value.([]any); isArray {
+		if _, isArray := value.([]any); isArray && name == allowedNamesSetting {
 			// Set would split each element at its commas.
 			err = flag.Value.(pflag.SliceValue).Replace(texts)
 		} else {
-			err = flag.Value.Set(texts[0])
+			for _, text := range texts {
+				err = errors.Join(err, flag.Value.Set(text))
+			}
 		}
 		flag.Changed = true
 	}

@@ -81,6 +81,12 @@ func TestArrayElementsAreNotSplit(t *testing.T) {
 	require.Equal(t, []string{"tidb"}, actual.allowedCommonNames)
 }
 
+func TestArrayElementCanListSeveralAddresses(t *testing.T) {
+	actual, err := applyText(t, `pd = ["b:1,b:2", "b:3"]`)
+	require.NoError(t, err)
+	require.Equal(t, []string{"b:1", "b:2", "b:3"}, actual.addresses)
+}
+
 func TestErrorNamesTheSetting(t *testing.T) {
 	for text, expected := range map[string]string{
 		`cache_mib = 1`:                            `unknown setting "cache_mib"`,
