@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
@@ -23,18 +25,31 @@ func (f *fixture) withAtomicRawClient(use func(*rawkv.Client)) {
 
 func TestLongRawKeysSurviveRestoresUnderPrefixesOfOtherLengths(t *testing.T) {
 	t.Parallel()
+	requireRawKeysSurviveRestores(t, []int{8847, 8850, 8855, 8860, 20_000}, true)
+}
+
+// Releases of format 1 store no binding, and refuse the keys that need a digest.
+func TestLongRawKeysWithoutABindingSurviveRestoresUnderLongerPrefixes(t *testing.T) {
+	t.Parallel()
+	requireRawKeysSurviveRestores(t, []int{8847, 8850, 8855}, false)
+}
+
+func requireRawKeysSurviveRestores(t *testing.T, keyLengths []int, hasBinding bool) {
 	f := startCluster(t, launcher.Config{})
 	var keys [][]byte
 	value := []byte("value")
 	f.withAtomicRawClient(func(client *rawkv.Client) {
-		for _, length := range []int{8847, 8850, 8855, 8860, 20_000} {
+		for _, length := range keyLengths {
 			keys = append(keys, bytes.Repeat([]byte("k"), length))
 			require.NoError(t, client.Put(f.ctx, keys[len(keys)-1], value))
 		}
 	})
-	for _, prefix := range []string{"copy/", "the-second-copy/"} {
+	for index, prefix := range []string{"copy/", "the-second-copy/"} {
 		f.forEachServingNode((*launcher.Node).Kill)
 		backup := f.takeBackup()
+		if index == 0 && !hasBinding {
+			backup = slices.DeleteFunc(backup, func(pair kv.Pair) bool { return string(pair.Key) == "Qb" })
+		}
 		f.forEachServingNode(func(node *launcher.Node) { setFlag(node.Argv, "--key-prefix", prefix) })
 		f.restoreBackup(backup)
 		f.resetAndStart()

@@ -85,6 +85,9 @@ func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
 // BlockNodesIf is BlockNodes in a transaction that check can refuse.
 func (s *LocatedStore) BlockNodesIf(ctx context.Context, reason string, check func(*kv.Transaction) error) error {
 	return s.updateBinding(ctx, func(transaction *kv.Transaction, binding *Binding, _ Location) error {
+		if err := assumeOriginalPrefix(ctx, transaction, s.keyPrefix); err != nil {
+			return err
+		}
 		blockNodes(transaction, binding, reason)
 		return check(transaction)
 	})

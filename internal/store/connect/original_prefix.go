@@ -11,6 +11,9 @@ import (
 // first identity reset. It is not part of Binding, whose unknown fields older nodes drop.
 const originalPrefixKey = "Qo"
 
+// maxPrefixGrowthBytes is the growth of the key prefix at which every store key still fits.
+const maxPrefixGrowthBytes = 13
+
 // readOriginalPrefix returns boundPrefix for data that has never been reset.
 func readOriginalPrefix(ctx context.Context, transaction *kv.Transaction, boundPrefix []byte) ([]byte, error) {
 	prefix, found, err := transaction.Get(ctx, []byte(originalPrefixKey))
@@ -29,6 +32,15 @@ func keepOriginalPrefix(ctx context.Context, transaction *kv.Transaction, boundP
 		transaction.Set([]byte(originalPrefixKey), prefix)
 	}
 	return err
+}
+
+// assumeOriginalPrefix records the shortest supported original prefix for data without a binding,
+// which does not tell its prefix. Such data has no shortened key, so a prefix that is too short hides none.
+func assumeOriginalPrefix(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
+	if _, hasBinding, err := transaction.Get(ctx, []byte(bindingKey)); err != nil || hasBinding {
+		return err
+	}
+	return keepOriginalPrefix(ctx, transaction, actualPrefix[:max(0, len(actualPrefix)-maxPrefixGrowthBytes)])
 }
 
 // Limits implements kv.DB.
