@@ -113,7 +113,7 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := c.layout.write(config.DataDirectory); err != nil {
+	if err := c.layout.writeBeforeStart(config.DataDirectory); err != nil {
 		return err
 	}
 	for _, roles := range startOrder {
@@ -129,7 +129,7 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 	return c.StartNodes(ctx)
 }
 
-// StartNodes starts every node that is not running, waits until all are ready and writes InfoFileName.
+// StartNodes starts every node that is not running, waits until all are ready, and writes the layout and InfoFileName.
 func (c *Cluster) StartNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -146,6 +146,9 @@ func (c *Cluster) StartNodes(ctx context.Context) error {
 		if err := waitUntilReady(ctx, nodes); err != nil {
 			return err
 		}
+	}
+	if err := c.layout.write(c.directory.Path); err != nil {
+		return err
 	}
 	return writeJSON(filepath.Join(c.directory.Path, InfoFileName), c.GetInfo())
 }

@@ -65,16 +65,24 @@ type layout struct {
 	ExtraFlags map[string][]string `json:"extra_flags,omitempty"`
 }
 
-// resolveLayout completes config from the stored layout and the defaults, and
-// refuses a change that would lose data.
-func resolveLayout(config Config) (layout, error) {
-	var stored layout
-	encoded, err := os.ReadFile(filepath.Join(config.DataDirectory, layoutFileName))
+// readLayout returns the zero layout for a directory without a cluster.
+func readLayout(directory string) (stored layout, err error) {
+	encoded, err := os.ReadFile(filepath.Join(directory, layoutFileName))
 	if err == nil {
 		err = json.Unmarshal(encoded, &stored)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return stored, fmt.Errorf("read %s: %w", layoutFileName, err)
+	}
+	return stored, nil
+}
+
+// resolveLayout completes config from the stored layout and the defaults, and
+// refuses a change that would lose data.
+func resolveLayout(config Config) (layout, error) {
+	stored, err := readLayout(config.DataDirectory)
+	if err != nil {
+		return stored, err
 	}
 	l := layout{
 		BasePort:       cmp.Or(config.BasePort, stored.BasePort, DefaultBasePort),
@@ -130,6 +138,16 @@ func mergeSecurity(configured, stored transport.Security) transport.Security {
 		configured.AllowedCommonNames = stored.AllowedCommonNames
 	}
 	return configured
+}
+
+// writeBeforeStart is write with the stored TLS settings and extra flags, because the nodes may refuse those of l.
+func (l layout) writeBeforeStart(directory string) error {
+	stored, err := readLayout(directory)
+	if err != nil {
+		return err
+	}
+	l.Security, l.ExtraFlags = stored.Security, stored.ExtraFlags
+	return l.write(directory)
 }
 
 func (l layout) write(directory string) error {
