@@ -1,14 +1,18 @@
 package placement_test
 
 import (
+	"bytes"
+	"context"
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // faultyListener accepts connections that fail at their next write while isBroken is set.
@@ -57,4 +61,40 @@ func TestMemberWithoutQuorumIsNotReadyButLeadsIfNoOtherCan(t *testing.T) {
 	require.True(t, h.Node(leaderIndex).IsLeader())
 	_, _, err := h.pd.GetTS(h.ctx)
 	require.NoError(t, err)
+}
+
+// observedDB calls onCommit for each written key before Commit returns.
+type observedDB struct {
+	kv.DB
+	onCommit func(key []byte)
+}
+
+func (db observedDB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	version, err := db.DB.Commit(ctx, commit)
+	for _, mutation := range commit.Mutations {
+		db.onCommit(mutation.Key)
+	}
+	return version, err
+}
+
+func TestSlowStoreCausesNoNomination(t *testing.T) {
+	var isSlow atomic.Bool
+	var renewalCount, nominationCount atomic.Int64
+	startHarness(t, placementtest.Options{MemberCount: 3, Configure: func(_ int, config *placement.Config) {
+		config.DB = observedDB{config.DB, func(key []byte) {
+			switch {
+			case !isSlow.Load():
+			case bytes.HasSuffix(key, []byte("Pnominations")):
+				nominationCount.Add(1)
+			case bytes.HasSuffix(key, []byte("Please")):
+				// The leader's lease of 1 s lapses between renewals, which followers see every 0.9 s.
+				time.Sleep(700 * time.Millisecond)
+				renewalCount.Add(1)
+			}
+		}}
+	}})
+	isSlow.Store(true)
+	require.Eventually(t, func() bool { return renewalCount.Load() >= 8 }, testTimeout, pollInterval)
+	isSlow.Store(false)
+	require.Zero(t, nominationCount.Load())
 }

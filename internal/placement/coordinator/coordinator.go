@@ -163,14 +163,22 @@ func (c *Coordinator) CheckReady() error {
 	if c.Elector.GetLeaderName() == "" {
 		return errors.New("no placement leader is known")
 	}
+	if err := c.CheckEtcdReady(); err != nil {
+		return err
+	}
+	if !c.Elector.HasTimeline() {
+		return errors.New("the placement leader has not renewed its lease since this member started")
+	}
+	return nil
+}
+
+// CheckEtcdReady is the part of CheckReady that does not depend on the store's latency.
+func (c *Coordinator) CheckEtcdReady() error {
 	if !c.Etcd.IsServing() {
 		return errors.New("etcd has not caught up with a majority of the placement members")
 	}
 	if c.hasLostQuorum() {
 		return errors.New("etcd does not reach a majority of the placement members")
-	}
-	if !c.Elector.HasTimeline() {
-		return errors.New("the placement leader has not renewed its lease since this member started")
 	}
 	return nil
 }

@@ -27,6 +27,9 @@ const (
 	// maxNominationAge is in writes of the lease, of which there are five a second.
 	maxNominationAge = 20
 	readyPath        = "/pd/api/v1/ready"
+	// etcdReadyPath is the probe of the leader. A slow store fails its readyPath before
+	// that of the followers, because its lease runs from the start of a write.
+	etcdReadyPath = "/pd/api/v1/kvbridge/etcd-ready"
 
 	// nominationsCell is indexed by the name of the nominating member.
 	nominationsCell = record.Cell[map[string]nomination]("nominations")
@@ -86,9 +89,13 @@ func (c *Coordinator) probeQuorum(ctx context.Context) {
 
 // IsMemberReady reports whether the member at clientURL passes CheckReady within 1 s.
 func (c *Coordinator) IsMemberReady(ctx context.Context, clientURL string) bool {
+	return c.isProbeSuccessful(ctx, clientURL+readyPath)
+}
+
+func (c *Coordinator) isProbeSuccessful(ctx context.Context, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, clientURL+readyPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return false
 	}
@@ -109,7 +116,7 @@ func (p *leaderProbe) probeLeader(ctx context.Context) {
 	}
 	peers := p.Etcd.ListPeers(ctx)
 	index := slices.IndexFunc(peers, func(peer etcdmember.Peer) bool { return peer.Name == p.leaderName })
-	if index < 0 || p.leaderName == p.Name || p.IsMemberReady(ctx, peers[index].ClientURL) || p.CheckReady() != nil {
+	if index < 0 || p.leaderName == p.Name || p.isProbeSuccessful(ctx, peers[index].ClientURL+etcdReadyPath) || p.CheckReady() != nil {
 		p.failureCount = 0
 	} else if p.failureCount++; p.failureCount >= maxProbeFailureCount {
 		p.nominateSuccessors(ctx, peers)

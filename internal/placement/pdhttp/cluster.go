@@ -22,7 +22,8 @@ type object = map[string]any
 func (h *handler) registerCluster() {
 	version := "v" + coordinator.ProtocolVersion
 	h.handleLocally("GET /ping", replyWith(nil))
-	h.handleLocally("GET /ready", func(context.Context, call) (any, error) { return "ready", h.checkReady() })
+	h.handleLocally("GET /ready", replyWithReadiness(h.node.CheckReady))
+	h.handleLocally("GET /kvbridge/etcd-ready", replyWithReadiness(h.node.CheckEtcdReady))
 	h.handleLocally("GET /version", replyWith(object{"version": version}))
 	h.handleLocally("GET /status", replyWith(object{
 		"version": version, "build_ts": "", "git_hash": "", "start_timestamp": h.node.StartTime.Unix(),
@@ -58,11 +59,13 @@ func (h *handler) registerCluster() {
 	h.handleOnLeader("DELETE /gc/safepoint/{id}", h.deleteServiceSafePoint)
 }
 
-func (h *handler) checkReady() error {
-	if err := h.node.CheckReady(); err != nil {
-		return newStatusError(http.StatusServiceUnavailable, "%v", err)
+func replyWithReadiness(checkReady func() error) endpoint {
+	return func(context.Context, call) (any, error) {
+		if err := checkReady(); err != nil {
+			return nil, newStatusError(http.StatusServiceUnavailable, "%v", err)
+		}
+		return "ready", nil
 	}
-	return nil
 }
 
 func (h *handler) getHealth(ctx context.Context, _ call) (any, error) {
