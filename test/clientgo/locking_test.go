@@ -94,6 +94,32 @@ func TestDeadlockIsFoundWhileAdaptersCannotReachEachOther(t *testing.T) {
 	}})
 	f.requireDeadlockDetection("b1", "b2")
 	f.requireDeadlockDetection("a3", "c3")
+
+	// A waiter on the detector's adapter can be the victim only if the other wait was relayed.
+	require.Equal(t, f.FindOwner(nil), f.FindOwner([]byte("a4")))
+	require.NotEqual(t, f.FindOwner(nil), f.FindOwner([]byte("c4")))
+	for attempt := 1; !f.isSecondWaiterVictim("c4", "a4"); attempt++ {
+		require.Less(t, attempt, 20, "the request that closes the cycle is never the victim")
+	}
+}
+
+// isSecondWaiterVictim creates a cycle of a wait for firstKey and a later one for secondKey.
+// A delayed or repeated request for firstKey can reverse that order.
+func (f *fixture) isSecondWaiterVictim(firstKey, secondKey string) bool {
+	first, second := f.beginPessimistic(), f.beginPessimistic()
+	_, firstErr := f.lockKey(first, secondKey, false)
+	_, secondErr := f.lockKey(second, firstKey, false)
+	require.NoError(f.t, errors.Join(firstErr, secondErr))
+	var group errgroup.Group
+	group.Go(func() error {
+		_, firstErr = f.lockKey(first, firstKey, false)
+		return first.Rollback()
+	})
+	time.Sleep(200 * time.Millisecond)
+	_, secondErr = f.lockKey(second, secondKey, false)
+	require.NoError(f.t, errors.Join(second.Rollback(), group.Wait()))
+	_, isDeadlock := errors.AsType[*tikverr.ErrDeadlock](secondErr)
+	return isDeadlock && firstErr == nil
 }
 
 func TestSharedLocksBlockOnlyExclusiveLocks(t *testing.T) {

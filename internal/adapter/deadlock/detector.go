@@ -26,7 +26,10 @@ import (
 // and a failed stream is reopened.
 const detectorPollInterval = 100 * time.Millisecond
 
-var errDetectorMoved = errors.New("deadlock detector moved")
+var (
+	errDetectorMoved     = errors.New("deadlock detector moved")
+	errDetectorReachable = errors.New("deadlock detector is reachable without a relay")
+)
 
 // maxQueuedRequests bounds the unsent updates. Further ones are dropped; the affected
 // waiters time out and register again.
@@ -55,7 +58,7 @@ type Detector struct {
 	waits    Waits
 	requests chan *deadlockpb.DeadlockRequest
 	graph    *waitGraph
-	// connectionError is nil while the detector is reachable.
+	// connectionError is nil while the detector is reachable without a relay.
 	connectionError atomic.Pointer[error]
 }
 
@@ -101,6 +104,8 @@ type client struct {
 	config        Config
 	peers         peerClient
 	confirmations errgroup.Group
+	// outageStart is nil while the detector is reachable, with or without a relay.
+	outageStart atomic.Pointer[time.Time]
 }
 
 func (c *client) getPlacementAddress() string {
@@ -112,7 +117,8 @@ func (c *client) getPlacementAddress() string {
 
 // RunClient sends this node's waits to the detector until ctx ends. When
 // the detector moves or its stream fails, all current waits are sent again, so a
-// cycle is found even if it formed while no detector was reachable.
+// cycle is found even if it formed while no detector was reachable. After a
+// failure, the placement leader relays the stream.
 func (d *Detector) RunClient(ctx context.Context, config Config) {
 	c := &client{Detector: d, config: config, peers: peerClient{dial: config.Dial, connections: map[string]*grpc.ClientConn{}}}
 	c.confirmations.SetLimit(maxConfirmationCount)
@@ -125,11 +131,14 @@ func (d *Detector) RunClient(ctx context.Context, config Config) {
 	}()
 	for ctx.Err() == nil {
 		location := config.Locate(nil)
-		err := c.runSession(ctx, location)
-		if errors.Is(err, errDetectorMoved) || ctx.Err() != nil {
+		err := c.runSession(ctx, location, c.detectDirectly)
+		if !errors.Is(err, errDetectorMoved) && ctx.Err() == nil {
+			c.recordConnectionError(location.Address, err)
+			err = c.runSession(ctx, location, c.detectThroughRelay)
+		}
+		if errors.Is(err, errDetectorMoved) || errors.Is(err, errDetectorReachable) {
 			continue
 		}
-		c.recordConnectionError(location.Address, err)
 		select {
 		case <-ctx.Done():
 		case <-time.After(detectorPollInterval):
@@ -137,8 +146,8 @@ func (d *Detector) RunClient(ctx context.Context, config Config) {
 	}
 }
 
-// runSession serves one location of the detector.
-func (c *client) runSession(ctx context.Context, location Location) error {
+// runSession serves one location of the detector. It calls connect unless that is local.
+func (c *client) runSession(ctx context.Context, location Location, connect func(ctx context.Context, address string) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// A frozen detector fails no stream, so the location is watched separately.
 	group.Go(func() error {
@@ -154,10 +163,10 @@ func (c *client) runSession(ctx context.Context, location Location) error {
 		return errDetectorMoved
 	})
 	if location.IsLocal {
-		c.connectionError.Store(nil)
+		c.recordDirectContact()
 		group.Go(func() error { return c.detectLocally(ctx) })
 	} else if location.Address != "" {
-		group.Go(func() error { return c.detectRemotely(ctx, location.Address) })
+		group.Go(func() error { return connect(ctx, location.Address) })
 	}
 	return group.Wait()
 }
@@ -171,14 +180,19 @@ func (c *client) detectLocally(ctx context.Context) error {
 	})
 }
 
-func (c *client) detectRemotely(ctx context.Context, address string) error {
+func (c *client) detectDirectly(ctx context.Context, address string) error {
+	return c.detectRemotely(ctx, address, c.recordDirectContact)
+}
+
+// detectRemotely calls onContact after each successful probe.
+func (c *client) detectRemotely(ctx context.Context, address string, onContact func()) error {
 	connection, err := c.config.Dial(address)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = connection.Close() }()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.runProbes(ctx, connection) })
+	group.Go(func() error { return runProbes(ctx, connection, onContact) })
 	group.Go(func() error {
 		stream, err := deadlockpb.NewDeadlockClient(connection).Detect(ctx)
 		if err != nil {

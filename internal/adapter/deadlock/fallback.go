@@ -13,25 +13,36 @@ import (
 	"github.com/parvane/kvbridge/internal/base/clock"
 )
 
-// probeInterval is the period at which a remote detector must answer a call.
-const probeInterval = 500 * time.Millisecond
+const (
+	// probeInterval is the period at which a remote detector must answer a call.
+	probeInterval = 500 * time.Millisecond
+	// fallbackDelay exceeds the failover of a dead detector. Unlike the
+	// fallback, its successor selects exactly one victim for each cycle.
+	fallbackDelay = 5 * time.Second
+)
 
 // runProbes returns the error of the first failed call. A stream whose packets are
 // dropped fails only at the connection's keepalive timeout.
-func (c *client) runProbes(ctx context.Context, connection *grpc.ClientConn) error {
+func runProbes(ctx context.Context, connection *grpc.ClientConn, onSuccess func()) error {
 	for {
 		// No waiter has the start timestamp 0.
 		if _, err := queryWaits(ctx, connection, 0); err != nil {
 			return err
 		}
-		c.connectionError.Store(nil)
+		onSuccess()
 		if err := clock.Sleep(ctx, probeInterval); err != nil {
 			return err
 		}
 	}
 }
 
+func (c *client) recordDirectContact() {
+	c.connectionError.Store(nil)
+	c.outageStart.Store(nil)
+}
+
 func (c *client) recordConnectionError(address string, err error) {
+	c.outageStart.CompareAndSwap(nil, new(time.Now()))
 	err = fmt.Errorf("cannot reach the deadlock detector at %s: %w", address, err)
 	if c.connectionError.Swap(&err) == nil {
 		slog.Warn("deadlocks are detected through placement", "error", err)
@@ -46,12 +57,13 @@ func (d *Detector) GetConnectionError() error {
 	return nil
 }
 
-// runFallback looks for cycles while the detector is unreachable. Each cycle that the
-// detector misses has a wait on an adapter in that state.
+// runFallback looks for cycles while the detector is unreachable even through the relay.
+// Each cycle that the detector misses has a wait on an adapter in that state.
 func (c *client) runFallback(ctx context.Context) {
 	// The jitter makes it unlikely that two adapters each fail a waiter of one cycle.
 	for clock.Sleep(ctx, detectorPollInterval) == nil {
-		if c.GetConnectionError() != nil && clock.Sleep(ctx, rand.N(detectorPollInterval)) == nil {
+		start := c.outageStart.Load()
+		if start != nil && time.Since(*start) >= fallbackDelay && clock.Sleep(ctx, rand.N(detectorPollInterval)) == nil {
 			c.detectThroughPlacement(ctx)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -35,4 +36,16 @@ func (r *Router) ListLockWaits(ctx context.Context, waiterFilter []string) []dea
 	}
 	calls.Wait()
 	return slices.Concat(entries...)
+}
+
+// FindConnection returns the connection to the running adapter at address, or nil. The Router closes it.
+func (r *Router) FindConnection(address string) *grpc.ClientConn {
+	r.linksMutex.Lock()
+	defer r.linksMutex.Unlock()
+	for _, l := range r.links {
+		if l.adapter.Address == address {
+			return l.connection
+		}
+	}
+	return nil
 }
