@@ -105,6 +105,6 @@ func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 	if failoverRecovery > 0 && time.Now().Before(d.failoverRecoveryEnd) {
 		return true
 	}
-	d.needsProbe = !d.hasProbed && !s.stalls.hasRecentProbe()
+	d.needsProbe = !d.hasProbed && !s.stalls.hasRecentProbe() && s.stalls.probeTS.Load() <= expiryTS
 	return d.needsProbe || s.stalls.isRecoveringFromStall(d.expiryTime, expiryTS)
 }

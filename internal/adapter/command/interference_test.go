@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
@@ -84,10 +85,7 @@ func TestLatchContentionThrottlesNoOtherKey(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			prewrites.Go(func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), nil, []byte("hot"))) })
 		}
-		for range 50 {
-			_, err := f.admission.Admit(f.ctx, admission.Command{Class: admission.Write, NewWorkTS: f.allocateTS(), NoWait: true})
-			require.NoError(t, err)
-		}
+		f.requireOpenGate()
 	})
 }
 
@@ -131,4 +129,39 @@ func TestBulkPrewriteOvertakesBacklogOfLargeTransaction(t *testing.T) {
 		f.prewriteKeys("value", keys[:batchKeyCount]...)
 		require.Less(t, finishedCount.Load(), int64(20))
 	})
+}
+
+func TestSerialRollbacksShareOneProbeOfSlowStore(t *testing.T) {
+	runWithWriters(t, 1200*time.Millisecond, nil, func(t *testing.T, f *fixture) {
+		keys, startTimestamps := buildKeys(5), []uint64(nil)
+		for _, key := range keys {
+			startTimestamps = append(startTimestamps, f.prewriteKeys("value", key))
+		}
+		time.Sleep(4 * time.Second)
+		probes := map[*writeGroup]bool{}
+		for index, key := range keys {
+			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTimestamps[index]).Action)
+			probes[f.stalls.probed.Load()] = true
+		}
+		require.Len(t, probes, 1)
+	})
+}
+
+func TestRawLatchContentionThrottlesNoOtherKey(t *testing.T) {
+	runWithWriters(t, 20*time.Millisecond, nil, func(t *testing.T, f *fixture) {
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		for range 500 {
+			time.Sleep(10 * time.Millisecond)
+			writes.Go(func() { assert.NoError(t, f.putRawKeys(1, []byte("hot"))) })
+		}
+		f.requireOpenGate()
+	})
+}
+
+func (f *fixture) requireOpenGate() {
+	for range 50 {
+		_, err := f.admission.Admit(f.ctx, admission.Command{Class: admission.Write, NewWorkTS: f.allocateTS(), NoWait: true})
+		require.NoError(f.t, err)
+	}
 }

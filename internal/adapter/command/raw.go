@@ -178,6 +178,12 @@ func checkRawKeySizes(keys ...[]byte) error {
 	return nil
 }
 
+// permitSuspender is an engine.ContentionObserver that suspends permit during a latch wait.
+type permitSuspender struct{ permit *admission.Permit }
+
+func (s permitSuspender) OnLatchWaitBegin() { s.permit.Suspend() }
+func (s permitSuspender) OnLatchWaitEnd()   { s.permit.Resume() }
+
 func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	keyspace, err := command.validate()
 	if err == nil {
@@ -192,13 +198,13 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	if err != nil {
 		return err
 	}
-	defer permit.Release()
+	defer func() { permit.Release() }() // Resume changes permit.
 	lookup := ownership.LookupOptions{
 		Key: computeRawLoadKey(command.Keys...), WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), IsBlindWrite: !command.IsAtomic,
 	}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
-		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}
+		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys), Contention: permitSuspender{&permit}}
 		return s.rawWrites.runWrite(ctx, owned.ID, func() error {
 			return owned.Range.Write(ctx, options, func(writer mvcc.Writer) error {
 				if command.condition != nil {
