@@ -26,8 +26,7 @@ type versionedChunkReader struct {
 // ReadStore implements mvcc.StoreReader. It reports an expired version as mvcc.ErrValueMissing.
 func (r versionedChunkReader) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 	e := r.store.engine
-	_, weight := e.measurePart(queries)
-	permit := r.store.newPermit(weight)
+	permit := r.store.newPermit(e.measurePart(queries))
 	defer permit.release()
 	if !permit.tryAcquire() {
 		if err := r.store.waitForPermit(&permit); err != nil {

@@ -26,6 +26,8 @@ const (
 	maxSmallPartWeight = 512 << 10
 	smallPoolWeight    = 128 << 20
 	largePoolWeight    = 64 << 20
+	// A read leaves the medium pool once its large parts exceed maxMediumQueries or have returned defaultPageRows pairs.
+	maxMediumQueries = 256
 )
 
 const (
@@ -38,12 +40,12 @@ const (
 
 // readBudget bounds the store reads of an engine's commands. Each pool serves its waiters in order of arrival.
 type readBudget struct {
-	smallReads, largeReads, largeWrites *semaphore.Weighted
-	heldBytes                           atomic.Int64
+	smallReads, mediumReads, largeReads, largeWrites *semaphore.Weighted
+	heldBytes                                        atomic.Int64
 }
 
 func newReadBudget() *readBudget {
-	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight),
+	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight), mediumReads: semaphore.NewWeighted(largePoolWeight),
 		largeReads: semaphore.NewWeighted(largePoolWeight), largeWrites: semaphore.NewWeighted(largePoolWeight)}
 }
 
@@ -76,11 +78,14 @@ type readPermit struct {
 }
 
 // newPermit gives no pool to the engine's own reads and to those of small writes, which admission bounds.
-func (s *storeAccess) newPermit(weight int) readPermit {
+func (s *storeAccess) newPermit(queryCount, weight int) readPermit {
 	permit, budget := readPermit{weight: int64(weight)}, s.engine.readBudget
 	switch isSmall := weight <= maxSmallPartWeight; {
 	case s.readRange != nil && isSmall:
 		permit.pool = budget.smallReads
+	case s.readRange != nil && s.results.queryCount+queryCount <= maxMediumQueries && s.results.pairCount < defaultPageRows:
+		// Most scans return a few rows, although their weight is that of a full page.
+		permit.pool = budget.mediumReads
 	case s.readRange != nil:
 		permit.pool = budget.largeReads
 	case s.isWrite && !isSmall:
@@ -115,12 +120,16 @@ func (s *storeAccess) waitForPermit(permit *readPermit) error {
 type resultCharge struct {
 	// heldBytes counts the results of the current page or Prefetch. reservedBytes is its peak, so a scan is refused only while its pages grow.
 	heldBytes, reservedBytes int64
+	// queryCount and pairCount cover all large parts of the read.
+	queryCount, pairCount int
 }
 
 // chargeResults accounts for the results of a large part. The reply budget covers chunks.
 func (s *storeAccess) chargeResults(results []kv.Result) error {
 	c := &s.results
+	c.queryCount += len(results)
 	for _, result := range results {
+		c.pairCount += len(result.Pairs)
 		for _, pair := range result.Pairs {
 			if mvcc.GetTableClass(pair.Key) != mvcc.DirectClass {
 				c.heldBytes += int64(len(pair.Key) + len(pair.Value) + pairOverheadBytes)

@@ -189,3 +189,21 @@ func TestAnnouncedScansShareRoundTripsAndReturnTheSameRows(t *testing.T) {
 		}
 	}
 }
+
+func TestReadOfFewRowsDoesNotWaitBehindLargeReads(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		keys := makeKeys(2 * defaultPageRows)
+		require.NoError(t, o.putAll(keys, 10, "value"))
+		require.True(t, o.engine.readBudget.largeReads.TryAcquire(largePoolWeight))
+		for _, isAtomic := range []bool{false, true} {
+			require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 10, Atomic: isAtomic}, func(s mvcc.Snapshot) error {
+				rows, err := describeScans(s, func() {},
+					mvcc.ScanOptions{End: keys[3], Timestamp: 10}, mvcc.ScanOptions{Start: keys[7], End: keys[9], Timestamp: 10})
+				require.Len(t, rows, 5)
+				return errors.Join(err, s.Prefetch(keys[:100], mvcc.PrefetchValues))
+			}))
+		}
+		_, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10}, func() {})
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}

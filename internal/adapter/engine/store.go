@@ -108,7 +108,7 @@ func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) (resul
 	}
 	for {
 		queryCount, weight := s.engine.measurePart(queries)
-		part, err := s.readPart(pages, queries[:queryCount], s.newPermit(weight))
+		part, err := s.readPart(pages, queries[:queryCount], s.newPermit(queryCount, weight))
 		if err == nil && s.readRange != nil && weight > maxSmallPartWeight {
 			err = s.chargeResults(part)
 		}
