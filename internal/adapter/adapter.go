@@ -27,6 +27,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/server"
 	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -85,6 +86,8 @@ type Node struct {
 	regions   *ownership.Manager
 	commands  *command.Service
 	server    *server.Server
+	// issuedTS is the greatest result of getTimestamp.
+	issuedTS atomicmax.Value[uint64]
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -137,6 +140,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		dial = func(address string) (*grpc.ClientConn, error) { return security.DialGRPC(address, identity) }
 	}
 	config.Engine.GetSafePoint = func(ctx context.Context) (uint64, error) { return n.placement.UpdateGCSafePoint(ctx, 0) }
+	config.Engine.GetIssuedTimestamp = n.issuedTS.Load
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
@@ -169,7 +173,12 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 
 func (n *Node) getTimestamp(ctx context.Context) (uint64, error) {
 	physical, logical, err := n.placement.GetTS(ctx)
-	return oracle.ComposeTS(physical, logical), err
+	if err != nil {
+		return 0, err
+	}
+	ts := oracle.ComposeTS(physical, logical)
+	n.issuedTS.Raise(ts)
+	return ts, nil
 }
 
 // readBusyTime returns the CPU time of the process for each core that it may use.

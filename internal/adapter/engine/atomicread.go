@@ -137,15 +137,25 @@ type finalState struct {
 	// isUsable is false if the range's locks or the outcome of a write are unknown.
 	isUsable bool
 	maxTS    uint64
+	ownedTS  uint64
 	// locks are in ascending order.
 	locks []locktable.KeyLock
+}
+
+// getIssuedMaxTS limits max_ts, which a request can raise ahead of placement, to a timestamp that placement has issued.
+func (e *Engine) getIssuedMaxTS() uint64 {
+	if e.config.GetIssuedTimestamp == nil {
+		return e.GetMaxTS()
+	}
+	return min(e.GetMaxTS(), e.config.GetIssuedTimestamp())
 }
 
 // captureFinalState follows the last write of a closed range.
 func (r *Range) captureFinalState() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	final := &finalState{isUsable: r.undoLog.HasSnapshots() && !r.locks.IsSpilled && !r.hasUnknownOutcome, maxTS: r.engine.GetMaxTS()}
+	final := &finalState{isUsable: r.undoLog.HasSnapshots() && !r.locks.IsSpilled && !r.hasUnknownOutcome,
+		maxTS: r.engine.getIssuedMaxTS(), ownedTS: r.ownedTS}
 	r.locks.Visit(mvcc.Span{}, false, func(entry *lockEntry) bool {
 		if entry.Lock != nil {
 			final.locks = append(final.locks, locktable.KeyLock{Key: entry.Key, Lock: entry.Lock})
@@ -170,6 +180,26 @@ func (f *finalState) listLocks(span mvcc.Span) (locks []locktable.KeyLock) {
 func (f *finalState) commitsLock(key []byte, version *mvcc.Record) bool {
 	index, isFound := f.findLockIndex(key)
 	return isFound && f.locks[index].Lock.Type != mvcc.LockPessimistic && f.locks[index].Lock.StartTS == version.StartTS
+}
+
+// loadVersions is mvcc.LoadVersions without the versions of later ranges. It fails at a version above
+// maxTS that started before ownedTS, because an earlier owner may have committed that ahead of placement.
+func (f *finalState) loadVersions(store mvcc.StoreReader, states []*mvcc.KeyState, ts uint64) error {
+	isAmbiguous := false
+	err := mvcc.LoadVersions(store, states, ts, func(key []byte, version *mvcc.Record) bool {
+		if version.CommitTS <= f.maxTS {
+			return f.commitsLock(key, version)
+		}
+		if version.StartTS < f.ownedTS {
+			index, isLocked := f.findLockIndex(key)
+			isAmbiguous = isAmbiguous || !isLocked || f.locks[index].Lock.StartTS != version.StartTS
+		}
+		return true
+	})
+	if err == nil && isAmbiguous {
+		return ErrRangeClosed
+	}
+	return err
 }
 
 // verifyNotCollected fails if garbage collection may have removed a version because a later range had superseded it.

@@ -98,16 +98,31 @@ func TestAtomicScanThatOutlivesItsRangeKeepsItsSnapshot(t *testing.T) {
 	for _, test := range []struct {
 		name             string
 		maxTS, safePoint uint64
-		expectedError    error
+		// inheritedTS is the commit timestamp of a version that the previous owner wrote.
+		inheritedTS   uint64
+		expectedError error
 	}{
 		{name: "continues", maxTS: 30},
+		{name: "max_ts is ahead of placement", maxTS: 100},
+		{name: "previous owner has committed ahead of placement", maxTS: 30, inheritedTS: 35, expectedError: ErrRangeClosed},
 		{name: "snapshot has a commit above max_ts", maxTS: 9, expectedError: ErrRangeClosed},
 		{name: "safe point has passed a lock", maxTS: 30, safePoint: 25, expectedError: ErrRangeClosed},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			config := newTestConfig()
 			config.GetSafePoint = func(context.Context) (uint64, error) { return test.safePoint, nil }
+			config.GetIssuedTimestamp = func() uint64 { return 30 }
 			o := startOwner(t, memkv.New(), config)
+			if test.inheritedTS != 0 {
+				require.NoError(t, o.write("d", func(w mvcc.Writer, key []byte) {
+					record := makePut(test.inheritedTS, "inherited")
+					record.StartTS = 1
+					w.PutRecord(key, record)
+				}))
+				o = o.moveToNewOwner()
+				o.engine.RaiseMaxTS(2)
+				o.Range = o.engine.OpenRange(o.Bounds(), nil, o.engine.versions.latest.Load())
+			}
 			require.NoError(t, errors.Join(o.put("a", 10, "old"), o.put("b", 10, "old"), o.put("c", 10, "old"),
 				o.write("c", func(w mvcc.Writer, key []byte) {
 					w.PutLock(key, &mvcc.Lock{Type: mvcc.LockPut, StartTS: 19, Primary: key})

@@ -44,6 +44,8 @@ type Config struct {
 	Witnesses Witnesses
 	// GetSafePoint returns the current safe point of garbage collection. With nil, ReadOptions.CanOutliveRange has no effect.
 	GetSafePoint func(ctx context.Context) (uint64, error)
+	// GetIssuedTimestamp returns the greatest timestamp that the adapter has fetched from placement. With nil, max_ts counts as issued.
+	GetIssuedTimestamp func() uint64
 	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
 	StoreTimeout time.Duration
 }

@@ -34,6 +34,8 @@ type Range struct {
 	undoLog         undolog.Log
 	// lastDeletion is the last finished range deletion, or a placeholder.
 	lastDeletion atomic.Pointer[deletion]
+	// ownedTS is above the start timestamp of each transaction that an earlier owner has prewritten.
+	ownedTS uint64
 	// final is set before any other range can write the keys.
 	final atomic.Pointer[finalState]
 
@@ -59,7 +61,7 @@ type Range struct {
 // whose keys had no other owner since. Its locks, cache and key filter are then kept.
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
 	e.versions.raiseVerified(ownedVersion)
-	r := &Range{engine: e, bounds: bounds, cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
+	r := &Range{engine: e, bounds: bounds, ownedTS: e.getIssuedMaxTS(), cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
 	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, r.cacheEpoch, semaphore.NewWeighted(1)
 	r.stream.startKey = bounds.GetSpan(mvcc.Raw).Start
 	r.stream.overlay.Publish(&commitlog.Entry{}, e.versions.latest.Load(), nil)
@@ -74,6 +76,7 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 		return r
 	}
 	predecessor.hasSuccessor.Store(true)
+	r.ownedTS = predecessor.ownedTS
 	r.cacheEpoch, r.locks.IsSpilled = predecessor.cacheEpoch, predecessor.locks.IsSpilled
 	predecessor.locks.Visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
 		r.locks.SetLock(entry.Key, entry.Lock)

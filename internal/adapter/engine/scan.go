@@ -390,11 +390,10 @@ func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error
 // loadVersions returns the timestamp at which the states then give their versions.
 func (it *iterator) loadVersions(states []*mvcc.KeyState) (ts uint64, err error) {
 	ts = it.options.Timestamp
-	var isHidden mvcc.VersionFilter
 	if final := it.snapshot.final; final != nil {
-		ts, isHidden = min(ts, final.maxTS), final.commitsLock
+		return ts, final.loadVersions(&it.snapshot.store, states, ts)
 	}
-	return ts, mvcc.LoadVersions(&it.snapshot.store, states, ts, isHidden)
+	return ts, mvcc.LoadVersions(&it.snapshot.store, states, ts, nil)
 }
 
 // buildRows resolves the versions of the page, and shortens it if many are old or
