@@ -12,6 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/placement"
+	_ "github.com/parvane/kvbridge/internal/placement/etcdmember/etcdtest" // Shrinks etcd's log segments.
 	"github.com/parvane/kvbridge/internal/placement/routing"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
