@@ -60,7 +60,11 @@ func (db *DB) ReplaceLogMember(ctx context.Context, oldAddress, newAddress strin
 			return nil, fmt.Errorf("no log node answered: %w", err)
 		}
 	}
-	members := view.Members
+	return db.replaceLogMember(ctx, view.Members, oldAddress, newAddress)
+}
+
+// replaceLogMember starts again if a log node reports a replacement that members lacks.
+func (db *DB) replaceLogMember(ctx context.Context, members protocol.Members, oldAddress, newAddress string) ([]string, error) {
 	oldIndex := slices.Index(listAddresses(members), oldAddress)
 	newIndex := slices.Index(listAddresses(members), newAddress)
 	switch {
@@ -71,26 +75,27 @@ func (db *DB) ReplaceLogMember(ctx context.Context, oldAddress, newAddress strin
 		return nil, fmt.Errorf("expected %s and not %s among the log members %q", oldAddress, newAddress, listAddresses(members))
 	}
 	for index, member := range members {
-		if index != newIndex {
-			if err := db.announceMembers(ctx, member.Address, members); err != nil {
-				return nil, fmt.Errorf("log member %s: %w", member.Address, err)
-			}
+		if index == newIndex {
+			continue
+		}
+		stored, err := db.announceMembers(ctx, member.Address, members)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("log member %s: %w", member.Address, err)
+		case members.Merge(stored) != stored:
+			return nil, fmt.Errorf("log member %s: it has recorded another replacement: %q", member.Address, listAddresses(stored))
+		case stored != members:
+			return db.replaceLogMember(ctx, stored, oldAddress, newAddress)
 		}
 	}
 	return listAddresses(members), nil
 }
 
-func (db *DB) announceMembers(ctx context.Context, address string, members protocol.Members) error {
+func (db *DB) announceMembers(ctx context.Context, address string, members protocol.Members) (stored protocol.Members, err error) {
 	endpoint := wire.NewEndpoint(db.config.Dial, address)
 	defer endpoint.Close()
-	var stored protocol.Members
-	if err := protocol.CallJSON(ctx, endpoint, protocol.KindReplaceMember, protocol.ReplaceMemberRequest{Members: members}, &stored); err != nil {
-		return err
-	}
-	if stored != members {
-		return fmt.Errorf("it has recorded another replacement: %q", listAddresses(stored))
-	}
-	return nil
+	err = protocol.CallJSON(ctx, endpoint, protocol.KindReplaceMember, protocol.ReplaceMemberRequest{Members: members}, &stored)
+	return stored, err
 }
 
 func listAddresses(members protocol.Members) (addresses []string) {
