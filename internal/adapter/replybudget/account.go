@@ -13,12 +13,18 @@ const (
 	stallPeriod      = time.Second
 	minStalledBytes  = 1 << 20
 	minProgressBytes = 128 << 10
+	// A client's window updates are read only after its earlier requests. So a stallPeriod in
+	// which minRequestBytes were read defers an eviction, at most maxDeferralCount times in a row.
+	minRequestBytes  = 1 << 10
+	maxDeferralCount = 5
 )
 
 // Connection is the client connection of an Account.
 type Connection interface {
 	// GetSentBytes returns the count of bytes written to the connection so far.
 	GetSentBytes() int64
+	// GetReceivedBytes returns the count of bytes read from the connection so far.
+	GetReceivedBytes() int64
 	// Evict closes the connection because it holds the named limit without progress.
 	Evict(limit string)
 }
@@ -38,6 +44,8 @@ type Account struct {
 	// one was finished in this stallPeriod. The client cannot read a reply before that.
 	encodingCount int
 	hasEncoded    bool
+	// deferralCount is the count of evictions deferred since the connection last made progress.
+	deferralCount int
 }
 
 // NewAccount returns an empty account of connection.
@@ -92,25 +100,38 @@ func (a *Account) add(pool int, byteCount int64) {
 func (a *Account) watchProgress() {
 	if !a.isWatched && a.shares[smallPool].GetUsed()+a.shares[largePool].GetUsed() >= minStalledBytes {
 		a.isWatched = true
-		sentBytes := a.connection.GetSentBytes()
+		sentBytes, receivedBytes := a.connection.GetSentBytes(), a.connection.GetReceivedBytes()
 		time.AfterFunc(stallPeriod, func() {
-			if a.checkProgress(sentBytes) {
+			if a.checkProgress(sentBytes, receivedBytes) {
 				a.connection.Evict("unread_replies")
 			}
 		})
 	}
 }
 
+func (a *Account) occupiesFullPool() bool {
+	for pool := range pools {
+		if a.shares[pool].GetUsed() > 0 && pools[pool].GetUsed() > pools[pool].Capacity/4*3 {
+			return true
+		}
+	}
+	return false
+}
+
 // checkProgress reports whether the connection must be evicted, and then ends its charges.
-func (a *Account) checkProgress(earlierSentBytes int64) (isEvicted bool) {
+func (a *Account) checkProgress(earlierSentBytes, earlierReceivedBytes int64) (isEvicted bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	wasEncoding := a.encodingCount > 0 || a.hasEncoded
 	a.isWatched, a.hasEncoded = false, false
-	if !wasEncoding && a.connection.GetSentBytes()-earlierSentBytes < minProgressBytes {
-		for pool := range pools {
-			a.isEvicted = a.isEvicted || a.shares[pool].GetUsed() > 0 && pools[pool].GetUsed() > pools[pool].Capacity/4*3
-		}
+	switch {
+	case a.connection.GetSentBytes()-earlierSentBytes >= minProgressBytes:
+		a.deferralCount = 0
+	case wasEncoding || !a.occupiesFullPool():
+	case a.connection.GetReceivedBytes()-earlierReceivedBytes >= minRequestBytes && a.deferralCount < maxDeferralCount:
+		a.deferralCount++
+	default:
+		a.isEvicted = true
 	}
 	if !a.isEvicted {
 		a.watchProgress()

@@ -103,12 +103,13 @@ func TestBufferIsChargedUntilFreedOrCollected(t *testing.T) {
 }
 
 type fakeConnection struct {
-	sentBytes atomic.Int64
-	isEvicted atomic.Bool
+	sentBytes, receivedBytes atomic.Int64
+	isEvicted                atomic.Bool
 }
 
-func (c *fakeConnection) GetSentBytes() int64 { return c.sentBytes.Load() }
-func (c *fakeConnection) Evict(string)        { c.isEvicted.Store(true) }
+func (c *fakeConnection) GetSentBytes() int64     { return c.sentBytes.Load() }
+func (c *fakeConnection) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
+func (c *fakeConnection) Evict(string)            { c.isEvicted.Store(true) }
 
 func TestOnlyStalledConnectionInFullPoolIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -146,6 +147,38 @@ func TestTimeSpentEncodingIsNoStall(t *testing.T) {
 		require.False(t, connection.isEvicted.Load())
 		time.Sleep(stallPeriod)
 		require.True(t, connection.isEvicted.Load())
+		requireAllReleased(t)
+	})
+}
+
+func TestBufferCapacityIsBelowTwiceItsCharge(t *testing.T) {
+	for byteCount := minTrackedBufferBytes; byteCount < 4*maxSmallBytes; byteCount = 2*byteCount - 1 {
+		buffer, data := NewBuffer(nil, byteCount)
+		assert.Less(t, cap(data), 2*GetReservedBytes())
+		buffer.Free()
+	}
+	requireAllReleased(t)
+}
+
+func TestReadingRequestsDefersEvictionForABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var connection fakeConnection
+		replies := Unsent{Account: NewAccount(&connection)}
+		replies.Add(largePoolBytes)
+		runPeriod := func(sentBytes int64) (isEvicted bool) {
+			connection.sentBytes.Add(sentBytes)
+			connection.receivedBytes.Add(minRequestBytes)
+			time.Sleep(stallPeriod)
+			synctest.Wait()
+			return connection.isEvicted.Load()
+		}
+		for range 2 {
+			require.False(t, runPeriod(minProgressBytes))
+			for range maxDeferralCount {
+				require.False(t, runPeriod(0))
+			}
+		}
+		require.True(t, runPeriod(0))
 		requireAllReleased(t)
 	})
 }

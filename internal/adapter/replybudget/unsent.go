@@ -49,17 +49,20 @@ func (u *Unsent) Release() {
 // minTrackedBufferBytes is the least size of a buffer whose release gRPC reports.
 const minTrackedBufferBytes = 1<<10 + 1
 
+// bufferPool has a size for each power of two up to maxSmallBytes. gRPC's default
+// pool would allocate 1 MiB for a reply that is charged 33 KiB.
+var bufferPool, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20) // It fails only for an exponent beyond the word size.
+
 // NewBuffer returns a buffer of byteCount bytes for an encoded message, and its
 // content. From minTrackedBufferBytes it counts against account, which may be nil, until gRPC has written it.
 func NewBuffer(account *Account, byteCount int) (mem.Buffer, []byte) {
-	pool := mem.DefaultBufferPool()
 	if byteCount < minTrackedBufferBytes {
-		data := pool.Get(byteCount)
-		return mem.NewBuffer(data, pool), *data
+		data := bufferPool.Get(byteCount)
+		return mem.NewBuffer(data, bufferPool), *data
 	}
 	charge := &bufferCharge{unsent: Unsent{Account: account}}
 	charge.unsent.chargeBytes(byteCount)
-	owner := &bufferOwner{BufferPool: pool, charge: charge}
+	owner := &bufferOwner{BufferPool: bufferPool, charge: charge}
 	if byteCount > maxSmallBytes {
 		// A pool would keep the memory after its reservation has ended.
 		owner.BufferPool = mem.NopBufferPool{}
