@@ -23,6 +23,9 @@ const (
 	minChargedBytes   = 4 << 10
 	maxUnchargedRatio = 16
 	maxUnchargedBytes = 32 << 20
+	// minChargedRatio exempts a message of any length that grows no more than lists
+	// of row keys or ranges do. A refusal would fail all commands of its stream.
+	minChargedRatio = 3
 	// decodingTimeout bounds the wait for the budget.
 	decodingTimeout = time.Second
 )
@@ -49,7 +52,8 @@ func AdmitMessage(message wirecheck.Message, data []byte) error {
 
 func (b *decodingBudget) admitMessage(message wirecheck.Message, data []byte) error {
 	size, err := wirecheck.MeasureMessage(message, data)
-	if err != nil || size.OverheadBytes <= min(minChargedBytes+maxUnchargedRatio*int64(len(data)), maxUnchargedBytes) {
+	length := int64(len(data))
+	if err != nil || size.OverheadBytes <= max(min(minChargedBytes+maxUnchargedRatio*length, maxUnchargedBytes), minChargedRatio*length) {
 		return err
 	}
 	if size.OverheadBytes > b.capacityBytes || !b.acquireBytes(size.OverheadBytes) {

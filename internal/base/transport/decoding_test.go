@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 )
@@ -25,4 +26,16 @@ func TestDecodingBudgetIsSharedUntilMessagesAreCollected(t *testing.T) {
 	require.NoError(t, budget.admitMessage(ordinary, data))
 	runtime.KeepAlive(first)
 	require.Eventually(t, func() bool { return budget.admitMessage(&kvrpcpb.PrewriteRequest{}, emptyMutations) == nil }, time.Minute, time.Millisecond)
+}
+
+func TestManyRowRangesNeedNoDecodingBudget(t *testing.T) {
+	const rowKeyBytes, rangeCount = 19, 500_000
+	encodeRanges := func(keyBytes int) []byte {
+		data, err := (&coprocessor.Request{Ranges: []*coprocessor.KeyRange{{Start: make([]byte, keyBytes), End: make([]byte, keyBytes)}}}).Marshal()
+		require.NoError(t, err)
+		return bytes.Repeat(data, rangeCount)
+	}
+	budget := newDecodingBudget(1 << 20)
+	require.NoError(t, budget.admitMessage(&coprocessor.Request{}, encodeRanges(rowKeyBytes)))
+	require.ErrorContains(t, budget.admitMessage(&coprocessor.Request{}, encodeRanges(1)), "decoding budget")
 }
