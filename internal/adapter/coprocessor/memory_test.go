@@ -28,6 +28,7 @@ func TestSmallPlansAllocateNothingLargeBeforeTheirRefusal(t *testing.T) {
 	column := plan.NewColumnReference(1, textType)
 	expanding := plan.NewCall(tipb.ScalarFuncSig_Repeat, unicodeType, newText("\uFDFA"), plan.NewConstant(intType, sqltype.Value{Int: 4 << 20}))
 	invalid := plan.NewCall(tipb.ScalarFuncSig_Repeat, textType, newText("\xff"), plan.NewConstant(intType, sqltype.Value{Int: 6 << 20}))
+	shorterInvalid := plan.NewCall(tipb.ScalarFuncSig_Repeat, textType, newText("\xff"), plan.NewConstant(intType, sqltype.Value{Int: 2 << 20}))
 	analysis := &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeFullSampling, ColReq: &tipb.AnalyzeColumnsReq{
 		ColumnsInfo: plan.NewColumnInfos(numberColumns[1:]...), ColumnGroups: []*tipb.AnalyzeColumnGroup{{ColumnOffsets: make([]int64, 1000)}},
 	}}
@@ -35,11 +36,14 @@ func TestSmallPlansAllocateNothingLargeBeforeTheirRefusal(t *testing.T) {
 		analysis.ColReq.ColumnsInfo = append(analysis.ColReq.ColumnsInfo, plan.NewColumnInfos(plan.Column{ID: 10 + id, Type: intType})...)
 	}
 	for name, request := range map[string]*wire.Request{
-		"group key":          newQuery(plan.NewAggregation(slices.Repeat([]*tipb.Expr{column}, 1000))),
-		"sort key":           newQuery(plan.NewAggregation([]*tipb.Expr{expanding})),
-		"pattern":            newQuery(plan.NewSelection(plan.NewCall(tipb.ScalarFuncSig_RegexpUTF8Sig, intType, newText("b"), newText("a{0,170000}c")))),
-		"converted argument": newQuery(plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_InstrUTF8, intType, invalid, newText("a")))),
-		"column group":       {Tp: coprocessor.RequestTypeAnalyze, Data: marshal(t, analysis), StartTs: 1, Ranges: plantest.GetTableRange()},
+		"group key":               newQuery(plan.NewAggregation(slices.Repeat([]*tipb.Expr{column}, 1000))),
+		"sort key":                newQuery(plan.NewAggregation([]*tipb.Expr{expanding})),
+		"pattern":                 newQuery(plan.NewSelection(plan.NewCall(tipb.ScalarFuncSig_RegexpUTF8Sig, intType, newText("b"), newText("a{0,170000}c")))),
+		"converted argument":      newQuery(plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_InstrUTF8, intType, invalid, newText("a")))),
+		"replacement in search":   newQuery(plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_InstrUTF8, intType, shorterInvalid, newText("a")))),
+		"replacement in datetime": newQuery(plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_CastStringAsTime, plantest.ParseType("datetime"), shorterInvalid))),
+		"replacement in duration": newQuery(plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_CastStringAsDuration, plantest.ParseType("duration"), shorterInvalid))),
+		"column group":            {Tp: coprocessor.RequestTypeAnalyze, Data: marshal(t, analysis), StartTs: 1, Ranges: plantest.GetTableRange()},
 	} {
 		t.Run(name, func(t *testing.T) {
 			service := newService(2*requestLimit, plantest.NewTable(numberColumns, []string{"1", strings.Repeat("a", 60_000)}))
@@ -71,4 +75,19 @@ func TestMemoryLimitFollowsTheHeapLimit(t *testing.T) {
 	padded := plan.NewCall(tipb.ScalarFuncSig_CastIntAsString, plantest.ParseType("char(2000000000)@63"), plan.NewColumnReference(0, intType))
 	response := send(t, service, newDAGRequest(t, plan.NewDAG(0, numberScan, plan.NewProjection(padded))))
 	require.Contains(t, response.OtherError, "memory limit of 536870912 bytes")
+}
+
+func TestInvalidPatternIsFormattedOncePerBatch(t *testing.T) {
+	const rowCount, patternBytes = 32, 64 << 10
+	service := newService(0, newNumberTable(rowCount))
+	pattern := plan.NewCall(tipb.ScalarFuncSig_Concat, numberColumns[1].Type,
+		plan.NewConstant(numberColumns[1].Type, sqltype.Value{Bytes: bytes.Repeat([]byte{0xff}, patternBytes)}))
+	match := plan.NewCall(tipb.ScalarFuncSig_RegexpUTF8Sig, intType, plan.NewConstant(numberColumns[1].Type, sqltype.Value{Bytes: []byte("a")}), pattern)
+	request := newDAGRequest(t, plan.NewDAG(0, numberScan, plan.NewSelection(match)))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	response := send(t, service, request)
+	runtime.ReadMemStats(&after)
+	require.Equal(t, patternBytes, bytes.Count(response.Data, []byte("255")))
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(10*rowCount*patternBytes))
 }

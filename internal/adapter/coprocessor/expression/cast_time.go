@@ -42,6 +42,8 @@ func (c *cast) convertToTime(result, operand *value) error {
 	}
 	if result.Int, result.IsNull = int64(converted), !isValid; isValid {
 		return nil
+	} else if err := c.context.ReserveUTF8Replacement(text); err != nil {
+		return err
 	}
 	return c.context.HandleInvalidTime(sqltype.NewDatetimeError(string(text)))
 }
@@ -113,6 +115,9 @@ func (c *cast) convertToDuration(result, operand *value) error {
 	case realKind, decimalKind:
 		text = c.formatNumber(operand)
 	default:
+		if err := c.context.ReserveUTF8Replacement(text); err != nil {
+			return err
+		}
 		text = sqltype.ReplaceInvalidUTF8(text)
 	}
 	duration, isValid := c.context.ParseDuration(text, c.fsp, c.sourceKind == stringKind)

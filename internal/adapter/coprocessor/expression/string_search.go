@@ -24,6 +24,11 @@ func (r registry) addStringSearches() {
 	})
 	// TiKV's INSTR ignores case under every collation.
 	r.define("InstrUTF8", "string string -> int", func(call *Expression, arguments []*value) error {
+		for _, argument := range arguments {
+			if err := call.context.ReserveUTF8Replacement(argument.Bytes); err != nil {
+				return err
+			}
+		}
 		text, target := sqltype.ReplaceInvalidUTF8(arguments[0].Bytes), sqltype.ReplaceInvalidUTF8(arguments[1].Bytes)
 		return characterUnit.setPosition(call, text, target, 1, true)
 	})

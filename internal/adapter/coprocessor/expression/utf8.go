@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"bytes"
 	"fmt"
 	"unicode/utf8"
 
@@ -43,9 +44,17 @@ func validateUTF8(text []byte) error {
 	return fmt.Errorf("invalid input value: %s", describeInvalidUTF8(text))
 }
 
-// newInvalidPatternError is the error for a regular expression that is not UTF-8.
-func newInvalidPatternError(text []byte) error {
-	return fmt.Errorf("invalid input value: FromUtf8Error { bytes: %s, error: %s }", sqltype.ListBytes(text), describeInvalidUTF8(text))
+// invalidPatternError is the error for a regular expression that is not UTF-8. It builds
+// its text on demand, because each row of a batch can fail and only one error is reported.
+type invalidPatternError struct{ pattern []byte }
+
+func newInvalidPatternError(pattern []byte) error {
+	return &invalidPatternError{bytes.Clone(pattern)}
+}
+
+// Error implements the error interface.
+func (e *invalidPatternError) Error() string {
+	return fmt.Sprintf("invalid input value: FromUtf8Error { bytes: %s, error: %s }", sqltype.ListBytes(e.pattern), describeInvalidUTF8(e.pattern))
 }
 
 // newInvalidSequenceError is the error for a cast to JSON of text that is not UTF-8.

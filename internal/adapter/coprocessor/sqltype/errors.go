@@ -75,6 +75,16 @@ func ReplaceInvalidUTF8(text []byte) []byte {
 	return text
 }
 
+// ReserveUTF8Replacement accounts for ReplaceInvalidUTF8(text), which can triple
+// the length of text, and for the copies of its result in a search or a warning.
+func (c *Context) ReserveUTF8Replacement(text []byte) error {
+	const bytesPerReplacedByte = 16
+	if byteCount := bytesPerReplacedByte * len(text); byteCount > c.temporaryBytes && !utf8.Valid(text) {
+		return c.ReserveTemporaryMemory(byteCount)
+	}
+	return nil
+}
+
 // ErrorBytesPerQuotedByte covers the copies of an error text that lists or quotes a value.
 const ErrorBytesPerQuotedByte = 32
 
