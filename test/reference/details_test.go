@@ -66,6 +66,30 @@ func compareExecutionDetails(s *session) {
 		}
 	}
 	checkEngineStatistics(s)
+	compareTotalVersions(s)
+}
+
+// compareTotalVersions reads after each record of a history of Puts, Deletes, Locks and Rollbacks.
+func compareTotalVersions(s *session) {
+	operations := map[rune]kvrpcpb.Op{'P': kvrpcpb.Op_Put, 'D': kvrpcpb.Op_Del, 'L': kvrpcpb.Op_Lock}
+	for _, history := range []string{"PLLLLLLLLLLPL", "LLL", "PDLLLLLLLLL", "PRLL", "RLL", "PDRLL", "PLRLL"} {
+		key := s.makeKey("history" + history)
+		for index, recordType := range history {
+			if recordType == 'R' {
+				s.requireSuccess(&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{key}, StartVersion: s.allocateTS()})
+			} else {
+				s.commitMutations(operations[recordType], "", key)
+			}
+			response, err := s.sendRequest(&kvrpcpb.GetRequest{Key: key, Version: s.allocateTS()})
+			require.NoError(s.t, err)
+			count := response.(*kvrpcpb.GetResponse).ExecDetailsV2.ScanDetailV2.TotalVersions
+			if records := history[:index+1]; records == "PLR" {
+				s.checkDeviation("steps below a Rollback record", fmt.Sprint(count), "^3$", "^2$")
+			} else {
+				s.recordText("total_versions after "+records, count)
+			}
+		}
+	}
 }
 
 // checkEngineStatistics shows that TiKV's other details differ between equal requests on
@@ -79,7 +103,7 @@ func checkEngineStatistics(s *session) {
 		response, err := s.sendRequest(request)
 		require.NoError(s.t, err)
 		scan := response.(*kvrpcpb.GetResponse).ExecDetailsV2.ScanDetailV2
-		s.checkDeviation("steps over a Lock record", fmt.Sprint(scan.TotalVersions), "^2$", "^1$")
+		s.recordText("steps over a Lock record", scan.TotalVersions)
 		distinct[scan.String()] = true
 	}
 	s.checkDeviation("distinct scan details of five equal gets", fmt.Sprint(len(distinct)), "[2-5]", "1")

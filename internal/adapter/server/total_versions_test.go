@@ -11,19 +11,38 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
-// checkEngineStatistics in test/reference has TiKV's count for this history.
-func TestTotalVersionsCountsLockRecords(t *testing.T) {
-	f := startPeerFixture(t)
-	f.prewriteRow(true)
+func (f *peerFixture) commitLockRecord(t *testing.T) {
 	locked := f.sendRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
 		Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_Lock, Key: rowKey}}, PrimaryLock: rowKey, StartVersion: f.getTimestamp(), TryOnePc: true,
 	}).(*kvrpcpb.PrewriteResponse)
 	require.Positive(t, locked.OnePcCommitTs)
-	response := f.sendRequest(tikvrpc.CmdGet, &kvrpcpb.GetRequest{Key: rowKey, Version: f.getTimestamp()}).(*kvrpcpb.GetResponse)
+}
+
+func (f *peerFixture) getTotalVersions(t *testing.T, ts uint64) uint64 {
+	response := f.sendRequest(tikvrpc.CmdGet, &kvrpcpb.GetRequest{Key: rowKey, Version: ts}).(*kvrpcpb.GetResponse)
 	require.EqualValues(t, rowValue, response.Value)
+	return response.ExecDetailsV2.ScanDetailV2.TotalVersions
+}
+
+// compareTotalVersions in test/reference compares this history with TiKV.
+func TestTotalVersionsCountsLockRecords(t *testing.T) {
+	f := startPeerFixture(t)
+	f.prewriteRow(true)
+	for lockCount, expected := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 2, 2} {
+		require.Equal(t, expected, f.getTotalVersions(t, f.getTimestamp()), "%d Lock records", lockCount)
+		f.commitLockRecord(t)
+	}
+}
+
+func TestTotalVersionsCountsLockRecordsOfAnOldSnapshot(t *testing.T) {
+	f := startPeerFixture(t)
+	f.prewriteRow(true)
+	f.commitLockRecord(t)
+	snapshotTS := f.getTimestamp()
+	f.commitLockRecord(t)
 	var violation error
-	if count := response.ExecDetailsV2.ScanDetailV2.TotalVersions; count != 2 {
+	if count := f.getTotalVersions(t, snapshotTS); count != 2 {
 		violation = fmt.Errorf("total_versions is %d, expected 2", count)
 	}
-	knownbug.Expect(t, "total_versions omits Lock records", violation)
+	knownbug.Expect(t, "total_versions omits older records", violation)
 }

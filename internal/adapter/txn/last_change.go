@@ -4,7 +4,7 @@ import "github.com/parvane/kvbridge/internal/format/mvcc"
 
 // TiKV uses a Lock record's reference to the last change to skip records when it
 // reads. Here the head record serves that purpose, and the reference only appears
-// in MvccGetByKey and in entry sizes.
+// in MvccGetByKey, in entry sizes and in total_versions.
 
 // minSkippedVersionCount is the distance from which TiKV follows a reference instead of walking.
 const minSkippedVersionCount = 8
@@ -38,4 +38,17 @@ func (b *Batch) findLastChange(key []byte) mvcc.LastChange {
 		record, b.err = b.reader.SeekRecord(key, version.CommitTS+1, record.CommitTS-1)
 	}
 	return lastChange
+}
+
+// countStepsToVersion returns the iterator steps that TiKV's get at ts takes after its
+// seek, as far as the key's newest record determines them. The result is a lower bound
+// if newest is a Rollback or is above ts.
+func countStepsToVersion(newest *mvcc.Record, ts uint64) uint64 {
+	switch {
+	case newest == nil || newest.IsVersion() || newest.CommitTS > ts || newest.LastChange == noLastChange:
+		return 0
+	case newest.LastChange.VersionCount >= minSkippedVersionCount:
+		return 1
+	}
+	return max(newest.LastChange.VersionCount, 1)
 }

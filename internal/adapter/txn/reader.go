@@ -38,7 +38,7 @@ type Reader struct {
 
 // GetStatistics holds the counts that TiKV reports for point reads.
 type GetStatistics struct {
-	// SeekCount counts the searches in a key's records.
+	// SeekCount counts the searches in a key's records, and TiKV's steps over Lock and Rollback records.
 	SeekCount uint64
 	// VersionCount counts the rows that were read from a record and not from a lock.
 	VersionCount uint64
@@ -131,6 +131,12 @@ func (r *Reader) findRow(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	} else if version != nil && version.Type == mvcc.RecordPut {
 		r.GetStatistics.VersionCount++
 	}
+	// GetVersion has loaded the head, so this call needs no store read.
+	newest, err := r.snapshot.SeekRecord(key, 0, mvcc.MaxTimestamp)
+	if err != nil {
+		return Pair{}, false, err
+	}
+	r.GetStatistics.SeekCount += countStepsToVersion(newest, r.ts)
 	return r.readVersion(key, version, false)
 }
 
