@@ -26,7 +26,7 @@ These are possible, and were not built. None changes a row of a result that TiKV
 
 | Difference | What TiKV's answer needs | Expected failure |
 |---|---|---|
-| `total_versions` | A walk over each key's Lock and Rollback records. A cached get would then read the store, and a batch get of an old snapshot would again need [round trips for each key](old-versions-below-lock-records.md) unless the walk is batched too. | `TestTotalVersionsCountsLockRecords` |
+| `total_versions` [in an old snapshot or below a Rollback](total-versions-of-lock-records.md) | A walk over each key's Lock and Rollback records. A cached get would then read the store, and a batch get of an old snapshot would again need [round trips for each key](old-versions-below-lock-records.md) unless the walk is batched too. | `TestTotalVersionsCountsLockRecordsOfAnOldSnapshot` |
 | The order of hash groups | TiKV's hash of each type and its table's layout. With dozens of groups [no single answer exists](coprocessor-execution.md#tikvs-order-without-its-vectors). | `TestFixedCasesEqualRecordedTiKV` |
 | The refusal of `\w{300}` | The size in bytes of the automaton that Rust's library would build, and so a copy of its compiler | The same |
 | Texts for malformed plans and corrupt rows | The wording of dozens of errors, and the order in which TiKV's decoders check their input | The same |

@@ -2,12 +2,14 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // sendSplit makes f.context address the last part of a successful split.
@@ -39,6 +41,34 @@ func TestSplitDoesNotSeparateLongRawKeyFromItsRow(t *testing.T) {
 	get, err := f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: f.context, Key: key})
 	require.NoError(t, err)
 	require.Equal(t, &kvrpcpb.RawGetResponse{Value: []byte("v")}, get)
+}
+
+// The region holds only one key, so the key's stored form lies outside it.
+func TestLongKeyAtRegionBoundIsStored(t *testing.T) {
+	f, key := newFixture(t), bytes.Repeat([]byte("k"), 9000)
+	f.splitAt(key)
+	f.splitAt(append(bytes.Clone(key), 0))
+	region := f.buildContext(key)
+	var putViolation, rollbackViolation error
+	put, err := f.RawPut(f.ctx, &kvrpcpb.RawPutRequest{Context: region, Key: txn.EncodeKey(key), Value: []byte("v"), ForCas: true})
+	require.NoError(t, err)
+	require.Nil(t, put.RegionError)
+	if put.Error != "" {
+		putViolation = errors.New(put.Error)
+	}
+	knownbug.Expect(t, "Raw keys above 8,800 bytes", putViolation)
+
+	rollback, err := f.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{Context: region, Keys: [][]byte{key}, StartVersion: f.allocateTS()})
+	require.NoError(t, err)
+	require.Nil(t, rollback.RegionError)
+	require.Nil(t, rollback.Error)
+	history, err := f.MvccGetByKey(f.ctx, &kvrpcpb.MvccGetByKeyRequest{Context: region, Key: key})
+	require.NoError(t, err)
+	require.NotNil(t, history.Info)
+	if len(history.Info.Writes) == 0 {
+		rollbackViolation = errors.New("MvccGetByKey lists no Rollback record")
+	}
+	knownbug.Expect(t, "Raw keys above 8,800 bytes", rollbackViolation)
 }
 
 func TestFairWaiterGetsEpochNotMatchAfterSplit(t *testing.T) {
