@@ -34,8 +34,12 @@ func (h *keyHashes) applyChange(revision int64, pair *mvccpb.KeyValue, isDeletio
 		delete(h.byKey, string(pair.Key))
 		return
 	}
-	digest := sha256.Sum256(pbutil.MustMarshal(pair))
-	hash := binary.BigEndian.Uint64(digest[:])
+	hash := computePairHash(pair)
 	h.byKey[string(pair.Key)] = hash
 	h.checksum.Sum += hash
+}
+
+func computePairHash(pair *mvccpb.KeyValue) uint64 {
+	digest := sha256.Sum256(pbutil.MustMarshal(pair))
+	return binary.BigEndian.Uint64(digest[:])
 }

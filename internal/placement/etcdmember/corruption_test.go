@@ -18,6 +18,7 @@ import (
 	etcddatadir "go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 )
 
@@ -272,4 +273,113 @@ func TestIntactReplicasMatchTheirChecksums(t *testing.T) {
 		c.start(0, 1, 2)
 		c.checkKeys()
 	}
+}
+
+// killBeforeChecksum kills all members while their databases have keys that their
+// manifests' checksums do not cover. Member 2 will be the next seed.
+func (c *testCluster) killBeforeChecksum(hasEqualRevisions bool) {
+	c.writeKeys(0, 1)
+	c.waitForSavedChecksum(0)
+	outdated := c.readManifest(0).Keys
+	c.writeKeys(0, snapshotKeyCount)
+	for index := range 3 {
+		c.waitForCurrentChecksum(index)
+	}
+	c.kill(0)
+	if !hasEqualRevisions {
+		c.writeKeys(2, 1)
+		c.waitForCurrentChecksum(2)
+	}
+	c.kill(1, 2)
+	for index := range 3 {
+		c.editManifest(index, func(stored *manifest) {
+			stored.Keys = outdated
+			stored.Checksum = stored.computeChecksum()
+		})
+	}
+	stopped, err := openDisk(c.newConfig(2).DataDirectory, 1, memberNames[2], zap.NewNop())
+	require.NoError(c.t, err)
+	log, err := stopped.openLog()
+	require.NoError(c.t, err)
+	log.hardState.Term += 100
+	entry := raftpb.Entry{Term: log.hardState.Term, Index: log.position.Index + 1}
+	require.NoError(c.t, errors.Join(log.Save(log.hardState, []raftpb.Entry{entry}), log.Close(), stopped.lock.Close()))
+}
+
+func (c *testCluster) waitForCurrentChecksum(index int) {
+	revision := c.retry(index, clientv3.OpGet("key")).Get().Header.Revision
+	require.Eventually(c.t, func() bool { return c.readManifest(index).Keys.Revision >= revision }, testTimeout, time.Millisecond)
+}
+
+func TestCorruptKeyAfterTheLastChecksumIsRepaired(t *testing.T) {
+	t.Parallel()
+	for name, modify := range map[string]func(*manifest){"outdated checksum": func(*manifest) {}, "no checksum": removeChecksums} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.killBeforeChecksum(true)
+			for index := range 3 {
+				c.editManifest(index, modify)
+			}
+			c.corruptKey(2)
+			c.start(0, 1, 2)
+			c.checkKeys()
+		})
+	}
+}
+
+func TestReplicaThatDivergedOnACorruptValueIsReplaced(t *testing.T) {
+	c := startCluster(t)
+	c.retry(0, clientv3.OpPut("guard", "key77"))
+	c.waitForCurrentChecksum(2)
+	corruptReplica := c.readManifest(2).Replica
+	c.corruptKey(2)
+	condition := clientv3.Compare(clientv3.Value("guard"), "=", "key77")
+	c.retry(0, clientv3.OpTxn([]clientv3.Cmp{condition}, []clientv3.Op{clientv3.OpPut("guarded", "value")}, nil))
+	c.writeKeys(0, 1)
+	c.retry(0, clientv3.OpPut("guard", "next"))
+	require.Eventually(t, func() bool { return c.readManifest(2).Replica != corruptReplica }, testTimeout, time.Millisecond)
+	require.Len(t, c.retry(2, clientv3.OpGet("guarded")).Get().Kvs, 1)
+	c.checkKeys()
+}
+
+func TestReplicaWithoutAManifestIsRetained(t *testing.T) {
+	c := startCluster(t)
+	c.writeKeys(0, 5)
+	c.stop(0, 1, 2)
+	path := c.getDatabasePath(0)
+	require.NoError(t, os.Remove(filepath.Join(c.newConfig(0).DataDirectory, manifestFileName)))
+	c.eraseDisk(1)
+	c.eraseDisk(2)
+	c.start(0, 1, 2)
+	require.ErrorContains(t, c.waitForExit(0), manifestFileName+" is missing")
+	require.FileExists(t, path)
+}
+
+func TestSeedWithUnreplicatedKeysJoinsALaterGeneration(t *testing.T) {
+	c := startCluster(t)
+	c.stop(0, 1, 2)
+	c.eraseDisk(1)
+	c.eraseDisk(2)
+	c.start(1, 2)
+	c.stop(1, 2)
+	c.start(0)
+	// The write stands for a lease expiry or an uncommitted entry, which a sole voter applies.
+	require.Eventually(t, func() bool {
+		seed := c.nodes[0].server.Load()
+		if seed == nil || !seed.isCaughtUp() {
+			return false
+		}
+		_, err := seed.client.Put(t.Context(), "unreplicated", "value")
+		return err == nil
+	}, testTimeout, time.Millisecond)
+	c.kill(0)
+	restore := c.copyDisk(0)
+	c.eraseDisk(0)
+	c.start(0, 1, 2)
+	c.writeKeys(1, 5)
+	c.checkKeys()
+	c.stop(0)
+	restore()
+	c.start(0)
+	c.checkKeys()
 }

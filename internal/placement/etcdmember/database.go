@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -78,7 +79,7 @@ func scanDatabase(path string, revisions ...int64) (scan *databaseScan, err erro
 		if encoded := meta.Get(schema.ScheduledCompactKeyName); encoded != nil {
 			scan.compactedRevision = mvcc.BytesToRev(encoded).Main
 		}
-		return errors.Join(checkLeases(tx), scan.readKeys(tx, slices.Sorted(slices.Values(revisions))))
+		return errors.Join(checkStorageVersion(tx), checkLeases(tx), scan.readKeys(tx, slices.Sorted(slices.Values(revisions))))
 	})
 }
 
@@ -90,6 +91,14 @@ func checkPages(tx *bbolt.Tx) error {
 	pageBytes := uint64(tx.DB().Info().PageSize)
 	checker := pageChecker{file: file, pageBytes: pageBytes, isVisited: make([]bool, uint64(tx.Size())/pageBytes)}
 	return errors.Join(checker.checkTree(uint64(tx.Cursor().Bucket().Root()), &keyOrder{}), file.Close())
+}
+
+// checkStorageVersion refuses a version on which etcd would fail at every start.
+func checkStorageVersion(tx *bbolt.Tx) error {
+	if stored := schema.ReadStorageVersionFromSnapshot(tx); stored != nil && (stored.LessThan(version.V3_5) || version.V3_6.LessThan(*stored)) {
+		return fmt.Errorf("storage version %s is outside %s to %s", stored, version.V3_5, version.V3_6)
+	}
+	return nil
 }
 
 func checkLeases(tx *bbolt.Tx) error {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/lease"
@@ -88,6 +89,22 @@ func TestFlippedBitIsDetectedOrChangesNoKey(t *testing.T) {
 		}
 	}
 	require.Greater(t, detectedCount, 40)
+}
+
+func TestCorruptStorageVersionIsDetected(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "db")
+	updateDatabase(t, path, func(mvcc.KV) {})
+	for storageVersion, expected := range map[string]error{"3.6.0": nil, "2.6.0": errCorrupt, "3.7.0": errCorrupt} {
+		database, err := bbolt.Open(path, 0, nil)
+		require.NoError(t, err)
+		err = database.Update(func(tx *bbolt.Tx) error {
+			return tx.Bucket(schema.Meta.Name()).Put(schema.MetaStorageVersionName, []byte(storageVersion))
+		})
+		require.NoError(t, errors.Join(err, database.Close()))
+		_, err = scanDatabase(path)
+		require.ErrorIs(t, err, expected, storageVersion)
+	}
 }
 
 func FuzzPageChecker(f *testing.F) {

@@ -42,6 +42,8 @@ type manifest struct {
 	Keys keyChecksum `json:"keys,omitzero"`
 	// DatabaseChecksum covers Replica's database file from a clean stop to etcd's next start on it.
 	DatabaseChecksum uint32 `json:"database_checksum,omitempty"`
+	// IsSeeding is set from a seed's start until it serves. Revisions after Keys may then be on no other disk.
+	IsSeeding bool `json:"is_seeding,omitempty"`
 
 	ClusterID uint64 `json:"cluster_id"`
 	Name      string `json:"name"`
@@ -52,6 +54,9 @@ type manifest struct {
 
 func (m manifest) computeChecksum() uint32 {
 	fields := fmt.Appendf(nil, "%d %d %d %d %q %q %d", m.Keys.Revision, m.Keys.Sum, m.DatabaseChecksum, m.ClusterID, m.Name, m.Replica, m.Generation)
+	if m.IsSeeding {
+		fields = append(fields, " seeding"...)
+	}
 	return crc32.Checksum(fields, castagnoliTable)
 }
 
@@ -110,11 +115,16 @@ func ReadDirectoryClusterID(directory string) (uint64, error) {
 }
 
 func (d *disk) loadManifest(expected manifest) (err error) {
-	switch d.manifest, err = readManifest(d.directory); {
-	case errors.Is(err, errCorrupt):
-		d.manifest, d.corruption = expected, err
-		d.retainedReplicas, err = fs.Glob(os.DirFS(d.directory), replicaPattern)
+	replicas, err := fs.Glob(os.DirFS(d.directory), replicaPattern)
+	if err != nil {
 		return err
+	}
+	if d.manifest, err = readManifest(d.directory); err == nil && d.manifest == (manifest{}) && len(replicas) > 0 {
+		err = fmt.Errorf("%w: %s is missing", errCorrupt, manifestFileName)
+	}
+	switch {
+	case errors.Is(err, errCorrupt):
+		d.manifest, d.corruption, d.retainedReplicas = expected, err, replicas
 	case err != nil:
 		return err
 	case d.manifest == manifest{}:
@@ -162,7 +172,7 @@ func (d *disk) adoptReplica(replicaDirectory string, generation uint64, keys key
 	next := d.manifest
 	// A seed keeps its checksum, because its last revisions may be on no other disk.
 	if replicaDirectory != d.getReplicaDirectory() {
-		next.Keys = keys
+		next.Keys, next.IsSeeding = keys, false
 	}
 	next.Replica, next.Generation, next.DatabaseChecksum = filepath.Base(replicaDirectory), generation, 0
 	if err := d.saveManifest(next); err != nil {
@@ -330,10 +340,22 @@ func (d *disk) saveDatabaseChecksum() (err error) {
 	return d.saveManifest(next)
 }
 
-// clearDatabaseChecksum must precede a start of etcd on the manifest's replica.
-func (d *disk) clearDatabaseChecksum() error {
+// getRequiredChecksum describes the keys that every later generation must contain.
+// A corrupt replica requires none, because it may have diverged.
+func (d *disk) getRequiredChecksum() keyChecksum {
+	switch {
+	case d.corruption != nil:
+		return keyChecksum{}
+	case d.scan == nil || d.manifest.IsSeeding:
+		return d.manifest.Keys
+	}
+	return d.scan.hashes.checksum
+}
+
+// prepareSeedManifest must precede a seed's start on the manifest's replica.
+func (d *disk) prepareSeedManifest() error {
 	next := d.manifest
-	next.DatabaseChecksum = 0
+	next.DatabaseChecksum, next.IsSeeding = 0, true
 	return d.saveManifest(next)
 }
 

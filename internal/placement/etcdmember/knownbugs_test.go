@@ -46,3 +46,18 @@ func TestCorruptSupersededVersionIsDetected(t *testing.T) {
 	}
 	knownbug.Expect(t, "etcd's checksum omits superseded values", violation)
 }
+
+func TestCorruptSeedWithoutAChecksumStopsOnlyItself(t *testing.T) {
+	c := startCluster(t)
+	c.killBeforeChecksum(false)
+	c.corruptKey(2)
+	c.start(0, 1, 2)
+	violation := c.waitForExit(0)
+	require.ErrorContains(t, violation, "to keep that replica")
+	require.ErrorContains(t, c.waitForExit(1), "to keep that replica")
+	c.stop(2)
+	c.eraseDisk(2)
+	c.start(0, 1, 2)
+	c.checkKeys()
+	knownbug.Expect(t, "a corrupt etcd seed without a current checksum stops the other members", violation)
+}

@@ -294,6 +294,9 @@ func (m *Member) planStart(ctx context.Context) (func() (*server, error), error)
 	if err != nil {
 		return nil, err
 	}
+	if current.isContradictedByMajority(m.config.Name) {
+		return nil, m.withdrawReplica(ctx)
+	}
 	if m.disk.corruption != nil && current.hasTooFewReplicas() {
 		return nil, fmt.Errorf("%w; too few other members have a replica to repair it: restore --data-dir %s from a copy, "+
 			"or empty it and run `kvbridge load-etcd` once etcd has started", m.disk.corruption, m.config.DataDirectory)
@@ -313,7 +316,7 @@ func (m *Member) planStart(ctx context.Context) (func() (*server, error), error)
 func (m *Member) startSeed(generation uint64) (*server, error) {
 	m.config.Logger.Info("seeding the etcd cluster", "generation", generation)
 	if directory := m.disk.getReplicaDirectory(); directory != "" {
-		if err := m.disk.clearDatabaseChecksum(); err != nil {
+		if err := m.disk.prepareSeedManifest(); err != nil {
 			return nil, err
 		}
 		if err := m.disk.prepareSeedLog(); err != nil {

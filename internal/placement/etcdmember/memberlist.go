@@ -54,6 +54,8 @@ type memberEntry struct {
 	Position logPosition `json:"position"`
 	// IsCorrupt means that Position is zero because the member's replica is unusable.
 	IsCorrupt bool `json:"is_corrupt,omitempty"`
+	// Keys is disk.getRequiredChecksum as of Position. Earlier releases drop it.
+	Keys keyChecksum `json:"keys,omitzero"`
 }
 
 func (r *memberList) listNames() []string {
@@ -86,6 +88,20 @@ func (r *memberList) hasTooFewReplicas() bool {
 	return hasCorruption && 2*missingCount > len(r.Entries)
 }
 
+// isContradictedByMajority reports whether most members agree on another checksum than
+// name's for the same generation and revision. It detects damage to keys that no manifest covers.
+func (r *memberList) isContradictedByMajority(name string) bool {
+	own, countBySum := r.Entries[name], map[uint64]int{}
+	for _, entry := range r.Entries {
+		if entry.Position.Generation == own.Position.Generation && entry.Keys.Revision == own.Keys.Revision && entry.Keys.Sum != own.Keys.Sum {
+			if countBySum[entry.Keys.Sum]++; 2*countBySum[entry.Keys.Sum] > len(r.Entries) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (r *memberList) hasStoppedMember() bool {
 	for _, entry := range r.Entries {
 		if !entry.IsRunning {
@@ -110,7 +126,7 @@ func (m *Member) register(ctx context.Context, position logPosition) error {
 		}
 		r.Entries[m.config.Name] = memberEntry{
 			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, OutdatedPeerAddress: m.config.OutdatedPeerAddress,
-			Incarnation: m.incarnation, Position: position, IsCorrupt: m.disk.corruption != nil,
+			Incarnation: m.incarnation, Position: position, IsCorrupt: m.disk.corruption != nil, Keys: m.disk.getRequiredChecksum(),
 		}
 		return nil
 	})
@@ -139,6 +155,7 @@ func (m *Member) updateEntry(ctx context.Context, modify func(*memberList, *memb
 func (m *Member) markStopped(ctx context.Context, position logPosition) error {
 	_, err := m.updateEntry(ctx, func(_ *memberList, entry *memberEntry) error {
 		entry.IsRunning, entry.Position, entry.IsCorrupt = false, position, m.disk.corruption != nil
+		entry.Keys = m.disk.getRequiredChecksum()
 		return nil
 	})
 	return err

@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 const (
@@ -101,12 +102,44 @@ func (s *scrubber) followChanges(hashes *keyHashes, interval time.Duration) (cha
 			if response.CompactRevision != 0 {
 				return nil, nil
 			}
-			for _, event := range response.Events {
-				hashes.applyChange(event.Kv.ModRevision, event.Kv, event.Type == mvccpb.DELETE)
-			}
+			err := s.applyEvents(hashes, response.Events)
 			s.checksum.Store(new(hashes.checksum))
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
+}
+
+// applyEvents stops before a revision that supersedes a corrupt record. A comparison with
+// that record may have made the replica diverge, and no later checksum would cover it.
+func (s *scrubber) applyEvents(hashes *keyHashes, events []mvccpb.Event) error {
+	for len(events) > 0 {
+		revision, count := events[0].Kv.ModRevision, 0
+		for ; count < len(events) && events[count].Kv.ModRevision == revision; count++ {
+			if err := s.verifyRecord(hashes, events[count].Kv.Key); err != nil {
+				return err
+			}
+		}
+		for _, event := range events[:count] {
+			hashes.applyChange(revision, event.Kv, event.Type == mvccpb.DELETE)
+		}
+		events = events[count:]
+	}
+	return nil
+}
+
+// verifyRecord compares the database's record of key with hashes, unless it is compacted.
+func (s *scrubber) verifyRecord(hashes *keyHashes, key []byte) error {
+	expected, exists := hashes.byKey[string(key)]
+	if !exists {
+		return nil
+	}
+	result, err := s.server.etcd.KV().Range(context.Background(), key, nil, mvcc.RangeOptions{Rev: hashes.checksum.Revision})
+	if err == nil && len(result.KVs) == 1 && computePairHash(&result.KVs[0]) != expected {
+		return fmt.Errorf("%w: a record at revision %d does not match its checksum", errCorrupt, hashes.checksum.Revision)
+	}
+	return nil
 }
 
 // waitForScrub returns nil once a recent scrub has found no corruption. A scrub

@@ -19,6 +19,14 @@ func (m *Member) verifyDisk() (logPosition, error) {
 	return position, err
 }
 
+// withdrawReplica publishes that the replica is corrupt. It always returns an error, so
+// that the caller reads the member list again.
+func (m *Member) withdrawReplica(ctx context.Context) error {
+	cause := errors.New("most members have other keys at the replica's last revision")
+	m.disk.corruption = fmt.Errorf("%w: %w", errCorrupt, cause)
+	return errors.Join(cause, m.stopAndPublish(ctx, false))
+}
+
 // checkManifestGeneration detects a corrupt generation in a manifest of an
 // earlier release, which has no checksum.
 func (m *Member) checkManifestGeneration(ctx context.Context) error {
@@ -82,7 +90,7 @@ func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
 }
 
 func (m *Member) verifyCopy(learner *server, leaderChecksum keyChecksum) (*keyHashes, error) {
-	previousChecksum := m.disk.manifest.Keys
+	previousChecksum := m.disk.getRequiredChecksum()
 	scan, err := learner.scanSnapshot(leaderChecksum.Revision, previousChecksum.Revision)
 	if err == nil {
 		err = classifyReadError(scan.compareChecksum(leaderChecksum))
@@ -103,7 +111,7 @@ func (m *Member) verifyCopy(learner *server, leaderChecksum keyChecksum) (*keyHa
 // serving, so that every later generation contains the checksum's revision.
 func (m *Member) saveKeyChecksum(current *server) {
 	next := m.disk.manifest
-	if next.Keys = *current.scrubber.checksum.Load(); next.Keys == m.disk.manifest.Keys {
+	if next.Keys, next.IsSeeding = *current.scrubber.checksum.Load(), false; next == m.disk.manifest {
 		return
 	}
 	err := current.syncDatabase()
