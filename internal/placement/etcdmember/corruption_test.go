@@ -70,6 +70,12 @@ func (c *testCluster) corruptKey(index int) {
 	}
 }
 
+// writePadding gives the keys pages of their own. bbolt keeps a small bucket in the
+// root page, which any commit during corruptKey would move.
+func (c *testCluster) writePadding() {
+	c.retry(0, clientv3.OpPut("padding", string(make([]byte, os.Getpagesize()))))
+}
+
 // waitForExit returns the error with which a member's Run has failed.
 func (c *testCluster) waitForExit(index int) (err error) {
 	result := c.nodes[index].result
@@ -292,10 +298,7 @@ func (c *testCluster) killBeforeChecksum(hasEqualRevisions bool) {
 	}
 	c.kill(1, 2)
 	for index := range 3 {
-		c.editManifest(index, func(stored *manifest) {
-			stored.Keys = outdated
-			stored.Checksum = stored.computeChecksum()
-		})
+		c.setSavedChecksum(index, outdated)
 	}
 	stopped, err := openDisk(c.newConfig(2).DataDirectory, 1, memberNames[2], zap.NewNop())
 	require.NoError(c.t, err)
@@ -304,6 +307,13 @@ func (c *testCluster) killBeforeChecksum(hasEqualRevisions bool) {
 	log.hardState.Term += 100
 	entry := raftpb.Entry{Term: log.hardState.Term, Index: log.position.Index + 1}
 	require.NoError(c.t, errors.Join(log.Save(log.hardState, []raftpb.Entry{entry}), log.Close(), stopped.lock.Close()))
+}
+
+func (c *testCluster) setSavedChecksum(index int, keys keyChecksum) {
+	c.editManifest(index, func(stored *manifest) {
+		stored.Keys = keys
+		stored.Checksum = stored.computeChecksum()
+	})
 }
 
 func (c *testCluster) waitForCurrentChecksum(index int) {
@@ -327,8 +337,21 @@ func TestCorruptKeyAfterTheLastChecksumIsRepaired(t *testing.T) {
 	}
 }
 
+func TestCorruptKeyAfterTheLastChecksumDoesNotPreventARejoin(t *testing.T) {
+	c := startCluster(t)
+	c.writeKeys(0, snapshotKeyCount)
+	c.waitForCurrentChecksum(2)
+	c.stop(2)
+	c.editManifest(2, removeChecksums)
+	c.setSavedChecksum(2, newKeyHashes().checksum)
+	c.corruptKey(2)
+	c.start(2)
+	c.checkKeys()
+}
+
 func TestReplicaThatDivergedOnACorruptValueIsReplaced(t *testing.T) {
 	c := startCluster(t)
+	c.writePadding()
 	c.retry(0, clientv3.OpPut("guard", "key77"))
 	c.waitForCurrentChecksum(2)
 	corruptReplica := c.readManifest(2).Replica

@@ -23,6 +23,7 @@ func (c *testCluster) checkKeyIsIntact(index int, options ...clientv3.OpOption) 
 
 func TestRunningMemberDoesNotAnswerFromACorruptDatabase(t *testing.T) {
 	c := startCluster(t)
+	c.writePadding()
 	c.retry(0, clientv3.OpPut("key77", "value"))
 	require.NoError(t, c.nodes[0].server.Load().syncDatabase())
 	c.corruptKey(0)

@@ -91,6 +91,10 @@ func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
 
 func (m *Member) verifyCopy(learner *server, leaderChecksum keyChecksum) (*keyHashes, error) {
 	previousChecksum := m.disk.getRequiredChecksum()
+	if m.disk.corruption == nil && learner.generation == m.disk.manifest.Generation {
+		// No seed has read the later revisions from a disk, so leaderChecksum covers them.
+		previousChecksum = m.disk.manifest.Keys
+	}
 	scan, err := learner.scanSnapshot(leaderChecksum.Revision, previousChecksum.Revision)
 	if err == nil {
 		err = classifyReadError(scan.compareChecksum(leaderChecksum))
