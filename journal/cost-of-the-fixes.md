@@ -10,3 +10,14 @@ The bounded reads, the undo records of atomic reads, the check of each message's
 | b6067df | 0.763, 0.768, 0.761 | 5.21, 5.31, 5.13 | 23.3, 23.4, 22.0 |
 
 The median adapter CPU is 2% higher, within the range of the earlier commit. The only runs on FoundationDB were [on a busy machine](old-snapshot-scans-and-the-lease.md).
+
+## Expired locks beside failovers
+
+After an adapter fails, no lock expires for up to 20 s, so that live transactions keep theirs. On the same kind of machine, `fault-suite --partitions=false --rate 500 --rows 200000 --faults kill/adapter --fault-hold 1500ms --workload freight,lock-storm --fault-duration 25s --seed 1478327184` ran alternately on the stand-in, with three kills in each run and no error or violation.
+
+| Commit | Resolving 1 million expired locks, s | `freight`'s p99 meanwhile, s |
+|---|---|---|
+| c28cc45 | 11.8, 11.8, 10.1 | 1.56, 1.64, 1.65 |
+| 896c3a1 | 31.0, 31.1, 15.2 | 1.50, 1.50, 1.51 |
+
+On FoundationDB the comparison ran only at load averages of 60 to 320, where both commits had lock wait timeouts at this size.
