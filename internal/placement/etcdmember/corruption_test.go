@@ -93,12 +93,8 @@ func (c *testCluster) waitForExit(index int) (err error) {
 func (c *testCluster) stopWithNewestLogOnLast(stop func(...int)) {
 	c.stop(0)
 	c.writeKeys(2, snapshotKeyCount)
-	c.waitForSavedChecksum(2)
+	c.waitForCurrentChecksum(2)
 	stop(1, 2)
-}
-
-func (c *testCluster) waitForSavedChecksum(index int) {
-	require.Eventually(c.t, func() bool { return c.readManifest(index).Keys.Revision > int64(c.keyCount) }, testTimeout, time.Millisecond)
 }
 
 func TestCorruptDatabaseDoesNotSeed(t *testing.T) {
@@ -136,7 +132,7 @@ func TestCorruptLeaderIsNotCopiedInARollingRestart(t *testing.T) {
 		leader = slices.Index(memberNames, c.nodes[0].GetLeaderName())
 		return leader >= 0
 	}, testTimeout, time.Millisecond)
-	c.waitForSavedChecksum(leader)
+	c.waitForCurrentChecksum(leader)
 	c.corruptKey(leader)
 	for offset := 1; offset <= 3; offset++ {
 		index := (leader + offset) % 3
@@ -174,7 +170,7 @@ func TestCorruptManifestDoesNotOutrankNewerLogs(t *testing.T) {
 func TestMemberKeepsReplicaThatTheCopyContradicts(t *testing.T) {
 	c := startCluster(t)
 	c.writeKeys(0, 5)
-	c.waitForSavedChecksum(0)
+	c.waitForCurrentChecksum(0)
 	c.stop(0, 1, 2)
 	c.editManifest(0, removeChecksums)
 	restore := c.copyDisk(0)
@@ -285,7 +281,7 @@ func TestIntactReplicasMatchTheirChecksums(t *testing.T) {
 // manifests' checksums do not cover. Member 2 will be the next seed.
 func (c *testCluster) killBeforeChecksum(hasEqualRevisions bool) {
 	c.writeKeys(0, 1)
-	c.waitForSavedChecksum(0)
+	c.waitForCurrentChecksum(0)
 	outdated := c.readManifest(0).Keys
 	c.writeKeys(0, snapshotKeyCount)
 	for index := range 3 {

@@ -34,8 +34,7 @@ func TestCorruptSupersededVersionIsDetected(t *testing.T) {
 	c := startCluster(t)
 	revision := c.retry(0, clientv3.OpPut("key77", "first value")).Put().Header.Revision
 	c.retry(0, clientv3.OpPut("key77", "second value"))
-	c.keyCount = 2
-	c.waitForSavedChecksum(0)
+	c.waitForCurrentChecksum(0)
 	c.kill(0)
 	content, err := os.ReadFile(c.getDatabasePath(0))
 	require.NoError(t, err)
