@@ -10,7 +10,7 @@ The same report suspected a second path, which a test confirmed: while the log w
 
 ## Fix
 
-A missing block durably drops every held range, whatever removed the block. The log is kept for a move's target, and a source is dropped only for replicas whose disks the log reaches back to. Cost: a full log waits for a dead target until `--repair-delay` cancels its move.
+A missing block durably drops every held range, whatever removed the block. The log is kept for a move's live target, and a source is dropped only for replicas whose disks the log reaches back to.
 
 ## Tests
 

@@ -170,8 +170,8 @@ func (b *Balancer) isHolding(id protocol.NodeID, keys kv.Range) bool {
 
 // GetTruncationIndex returns the index through which no storage node needs the
 // log. If isLogFull, it is enough that two complete replicas of each shard and the
-// target of its move do not.
-func (b *Balancer) GetTruncationIndex(clusterMap *protocol.ClusterMap, isLogFull bool) uint64 {
+// live target of its move do not.
+func (b *Balancer) GetTruncationIndex(clusterMap *protocol.ClusterMap, isLogFull bool, now time.Time) uint64 {
 	if len(clusterMap.Shards) == 0 {
 		return 0
 	}
@@ -189,7 +189,7 @@ func (b *Balancer) GetTruncationIndex(clusterMap *protocol.ClusterMap, isLogFull
 		} else {
 			truncationIndex = min(truncationIndex, durableIndexes[0])
 		}
-		if target := b.nodes[shard.Move.Target]; target != nil {
+		if target := b.nodes[shard.Move.Target]; target != nil && (!isLogFull || b.IsLive(shard.Move.Target, now)) {
 			truncationIndex = min(truncationIndex, target.report.DurableIndex)
 		}
 	}

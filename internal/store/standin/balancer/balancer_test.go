@@ -180,12 +180,12 @@ func TestColdShardsAreNotMovedToOffsetOneHotKey(t *testing.T) {
 func TestTruncationKeepsTwoCompleteReplicas(t *testing.T) {
 	s := newSimulation(t, 3, 3)
 	s.runUntilStable()
-	require.EqualValues(t, 100, s.balancer.GetTruncationIndex(s.clusterMap, false))
-	require.EqualValues(t, 200, s.balancer.GetTruncationIndex(s.clusterMap, true))
+	require.EqualValues(t, 100, s.balancer.GetTruncationIndex(s.clusterMap, false, s.now))
+	require.EqualValues(t, 200, s.balancer.GetTruncationIndex(s.clusterMap, true, s.now))
 	s.missing[3] = []kv.Range{kv.KeyRange([]byte("a"))}
 	s.runRound()
-	require.EqualValues(t, 100, s.balancer.GetTruncationIndex(s.clusterMap, true))
-	require.Zero(t, New(Config{}, s.now).GetTruncationIndex(s.clusterMap, true), "a new leader has heard from nobody")
+	require.EqualValues(t, 100, s.balancer.GetTruncationIndex(s.clusterMap, true, s.now))
+	require.Zero(t, New(Config{}, s.now).GetTruncationIndex(s.clusterMap, true, s.now), "a new leader has heard from nobody")
 }
 
 // startMoveToFourthNode excludes node 1. Node 4 does not complete its copy.
@@ -222,5 +222,20 @@ func TestFullLogIsRetainedForTargetOfMove(t *testing.T) {
 	s := newSimulation(t, 4, 4)
 	s.startMoveToFourthNode()
 	s.balancer.RecordReport(4, protocol.Report{DurableIndex: 150}, 0, s.now)
-	require.EqualValues(t, 150, s.balancer.GetTruncationIndex(s.clusterMap, true))
+	require.EqualValues(t, 150, s.balancer.GetTruncationIndex(s.clusterMap, true, s.now))
+}
+
+func TestFullLogIsNotRetainedForStoppedTarget(t *testing.T) {
+	s := newSimulation(t, 4, 4)
+	s.startMoveToFourthNode()
+	report := protocol.Report{DurableIndex: 50, DurableEpoch: s.clusterMap.Epoch}
+	s.balancer.RecordReport(4, report, 0, s.now.Add(-liveTimeout))
+	require.EqualValues(t, 50, s.balancer.GetTruncationIndex(s.clusterMap, false, s.now))
+	require.EqualValues(t, 200, s.balancer.GetTruncationIndex(s.clusterMap, true, s.now))
+
+	s.balancer.RecordTruncation(200)
+	s.balancer.RecordReport(4, report, 0, s.now)
+	require.Nil(t, s.balancer.Plan(s.clusterMap, s.now), "the source stays while the target is behind the retained log")
+	s.missing[4] = nil
+	require.Zero(t, s.runUntilStable().MovingShardCount)
 }

@@ -69,7 +69,7 @@ func (n *Node) tickLeader(now time.Time) {
 	if now.Sub(leader.lastPlanTime) >= planInterval && leader.clusterMap.Epoch == n.applied.Map.Epoch {
 		leader.lastPlanTime = now
 		isLogFull := n.getLogBytes() > n.config.RetainedBytes
-		leader.truncationIndex = leader.balancer.GetTruncationIndex(leader.clusterMap, isLogFull)
+		leader.truncationIndex = leader.balancer.GetTruncationIndex(leader.clusterMap, isLogFull, now)
 		leader.balancer.RecordTruncation(max(leader.truncationIndex, n.truncationIndex, n.store.checkpoint.Index))
 		if next := leader.balancer.Plan(leader.clusterMap, now); next != nil {
 			leader.proposeMap(next)
