@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/store/standin/protocol"
 )
 
 // seedTimeout is how long the first answer waits for those of the other seeds.
@@ -17,9 +19,9 @@ const seedTimeout = time.Second
 // node can remain among the seeds after another cluster has taken it.
 func (t *Tracker) identifyCluster(ctx context.Context) {
 	for lastLogTime := time.Now(); ; {
-		seedCounts, err := t.countSeedsByCluster(ctx)
-		if len(seedCounts) > 0 {
-			if t.clusterID, err = selectCluster(seedCounts); err == nil {
+		responses, err := t.pollSeeds(ctx)
+		if len(responses) > 0 {
+			if t.clusterID, err = selectCluster(countSeedsByCluster(t.seeds, responses)); err == nil {
 				return
 			}
 		}
@@ -33,12 +35,13 @@ func (t *Tracker) identifyCluster(ctx context.Context) {
 	}
 }
 
-// countSeedsByCluster polls the seeds until a majority names one cluster ID.
-func (t *Tracker) countSeedsByCluster(ctx context.Context) (seedCounts map[uint64]int, err error) {
+// pollSeeds collects responses by address until a majority of the seeds names one cluster ID.
+func (t *Tracker) pollSeeds(ctx context.Context) (responses map[string]protocol.DiscoverResponse, err error) {
 	for _, address := range t.seeds {
 		t.startPoll(ctx, address)
 	}
-	seedCounts = map[uint64]int{}
+	responses = map[string]protocol.DiscoverResponse{}
+	seedCounts := map[uint64]int{}
 	for timeout := time.After(hedgeDelay); len(t.isPolling) > 0; {
 		select {
 		case received := <-t.answers:
@@ -49,16 +52,34 @@ func (t *Tracker) countSeedsByCluster(ctx context.Context) (seedCounts map[uint6
 			if len(seedCounts) == 0 {
 				timeout = time.After(seedTimeout)
 			}
+			responses[received.address] = received.response
 			if seedCounts[received.response.ClusterID]++; 2*seedCounts[received.response.ClusterID] > len(t.seeds) {
-				return seedCounts, nil
+				return responses, nil
 			}
 		case <-timeout:
-			return seedCounts, errors.Join(err, context.DeadlineExceeded)
+			return responses, errors.Join(err, context.DeadlineExceeded)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	return seedCounts, err
+	return responses, err
+}
+
+// countSeedsByCluster counts a seed without a response for each cluster that lists it as a member.
+func countSeedsByCluster(seeds []string, responses map[string]protocol.DiscoverResponse) map[uint64]int {
+	seedCounts, membersByCluster := map[uint64]int{}, map[uint64]protocol.Members{}
+	for _, response := range responses {
+		seedCounts[response.ClusterID]++
+		membersByCluster[response.ClusterID] = membersByCluster[response.ClusterID].Merge(response.Members)
+	}
+	for id, members := range membersByCluster {
+		for _, member := range members {
+			if _, hasResponse := responses[member.Address]; !hasResponse && slices.Contains(seeds, member.Address) {
+				seedCounts[id]++
+			}
+		}
+	}
+	return seedCounts
 }
 
 // selectCluster returns the cluster ID with the highest count, or 0 if no seed has one.

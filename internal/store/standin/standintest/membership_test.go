@@ -93,3 +93,25 @@ func TestClientsIgnoreAnotherClusterAtReplacedAddress(t *testing.T) {
 		f.restartLeader()
 	}
 }
+
+func TestClientStartsWithOneForeignAndOneStoppedSeed(t *testing.T) {
+	f := newFixture(t, newFastOptions())
+	foreign := newSubtestFixture(t, newFastOptions())
+	require.NoError(t, f.compareStore())
+	require.NoError(t, foreign.compareStore())
+	// Both fixtures name their members alike, so the stopped one needs another address.
+	f.replaceLog(1, "stopped")
+	f.crash(f.Logs[1])
+	foreignLeader := foreign.getStatus().Leader
+	db, err := client.Open(client.Config{LogAddresses: []string{"replaced", "stopped", "log2"}, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		if address == "replaced" {
+			return foreign.Network.NewDialer("client")(ctx, foreignLeader)
+		}
+		return f.Network.NewDialer("client")(ctx, address)
+	}})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	status, err := db.GetStatus(f.ctx)
+	require.NoError(t, err)
+	require.Equal(t, f.getStatus().ClusterID, status.ClusterID)
+}
