@@ -23,6 +23,16 @@ The danger is an adapter that takes the others' load for the store's latency: it
 
 Probing on adapters without a queue too failed `TestSlowStoreWithSpareCapacityIsNotThrottled`. Wrong guess: a steady rise from 20 to 350 ms in 10 s did not show the bug, because the first probe came late enough for its target to cover the rest.
 
+## On real processes
+
+`freight` ran at 250 transactions a second on two adapters and one FoundationDB process. A proxy delayed the store's replies to the adapters by 40 ms for 8 s, then by 300 ms for 30 s, at three phases of the probe interval. Other work loaded the machine unevenly, so the figures are rough. Runs that fell behind before any delay, and a first series with other scheduling settings, are left out.
+
+| Build | Commits a second at 300 ms | p99 of the run, s | Failed transactions |
+|---|---|---|---|
+| c28cc45 | 138, 103, 110 | 19.3, 24.4, 25.8 | 0, 11, 2 |
+| The fix above | 157, 128, 244 | 16.0, 24.0, 13.1 | 0, 2, 0 |
+| With [representative samples](overload-fast-samples.md) | 243, 262, 277 | 13.1, 12.2, 12.5 | 0, 0, 0 |
+
 ## Tests
 
 `TestStoreThatSlowsDownByItselfKeepsItsThroughput`.

@@ -103,9 +103,10 @@ type Controller struct {
 		_ [48]byte
 	}
 	// queues has nil for the foreground's classes.
-	queues                    [classCount]*windowQueue
-	gate                      *gate
-	writeLatency, intakeDelay latencySamples
+	queues       [classCount]*windowQueue
+	gate         *gate
+	writeLatency writeSamples
+	intakeDelay  latencySamples
 	// suspendedBytes is the budget of the permits between Suspend and Resume.
 	suspendedBytes atomic.Int64
 }
@@ -179,6 +180,7 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	if p.slot = held; command.Class == Write {
 		p.startTime = time.Now()
 	}
+	p.addRunningCount(1)
 	return p, nil
 }
 
@@ -245,6 +247,7 @@ func (c *Controller) passGate(ctx context.Context, command Command, size int64) 
 func (p *Permit) Suspend() {
 	p.suspendTime = time.Now()
 	p.controller.suspendedBytes.Add(p.size)
+	p.addRunningCount(-1)
 	p.controller.gate.leave(p.slot)
 }
 
@@ -252,7 +255,14 @@ func (p *Permit) Suspend() {
 func (p *Permit) Resume() {
 	p.startTime = p.startTime.Add(time.Since(p.suspendTime))
 	p.controller.suspendedBytes.Add(-p.size)
+	p.addRunningCount(1)
 	p.slot, _ = p.controller.gate.tryEnter(false)
+}
+
+func (p *Permit) addRunningCount(delta int64) {
+	if p.class == Write {
+		p.controller.writeLatency.runningCount.Add(delta)
+	}
 }
 
 // Release must be called once for each Permit that Admit returned without an error.
@@ -261,8 +271,9 @@ func (p Permit) Release() {
 	if p.weight != 0 {
 		c.queues[p.class].capacity.Release(p.weight)
 	} else if p.class == Write {
-		c.writeLatency.add(time.Since(p.startTime))
+		c.writeLatency.addWrite(p.startTime)
 	}
+	p.addRunningCount(-1)
 	c.budgets[p.class].Release(p.share, p.size)
 	c.gate.leave(p.slot)
 }

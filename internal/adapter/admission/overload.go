@@ -86,6 +86,36 @@ func (s *latencySamples) takeMean() time.Duration {
 	return 0
 }
 
+// writeSamples measures the Write commands. Some end without the store, as when they meet a lock.
+// If the store takes longer than a tick, they can be all that ends in one.
+type writeSamples struct {
+	// spanning has those of all that were running at the previous tick.
+	all, spanning latencySamples
+	runningCount  atomic.Int64
+	tickTime      atomic.Pointer[time.Time]
+	// tickRunningCount is runningCount at tickTime. Only takeMean uses it.
+	tickRunningCount int64
+}
+
+func (s *writeSamples) addWrite(startTime time.Time) {
+	duration := time.Since(startTime)
+	s.all.add(duration)
+	if tickTime := s.tickTime.Load(); tickTime != nil && startTime.Before(*tickTime) {
+		s.spanning.add(duration)
+	}
+}
+
+// takeMean ignores the writes that began after the previous tick if most earlier ones still run.
+func (s *writeSamples) takeMean() time.Duration {
+	isSlowerThanTick := 2*s.spanning.count.Load() < s.tickRunningCount
+	mean, spanningMean := s.all.takeMean(), s.spanning.takeMean()
+	s.tickTime.Store(new(time.Now()))
+	if s.tickRunningCount = s.runningCount.Load(); isSlowerThanTick {
+		return spanningMean
+	}
+	return mean
+}
+
 // overloadControl moves the backlog of a lasting overload from the queues that all
 // commands share, in the adapter and the store, to the gate. Locks are then held
 // about as briefly as without overload.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // computeStoreLatency rises twice. The first rise activates the gate and sets its target.
@@ -25,7 +27,7 @@ func computeStoreLatency(elapsed time.Duration) time.Duration {
 
 // measureSlowdown returns the commands that end in each second on a store without a limit on
 // concurrency, which slows down after startDelay.
-func measureSlowdown(t *testing.T, commandsPerSecond int, startDelay time.Duration) (counts []int64) {
+func measureSlowdown(t *testing.T, commandsPerSecond, valueBytes int, startDelay time.Duration) (counts []int64) {
 	synctest.Test(t, func(t *testing.T) {
 		controller, startTime := NewController(), time.Now().Add(startDelay)
 		go controller.RunOverloadControl(t.Context())
@@ -36,7 +38,7 @@ func measureSlowdown(t *testing.T, commandsPerSecond int, startDelay time.Durati
 			for startTS := uint64(1); ctx.Err() == nil; startTS++ {
 				time.Sleep(time.Second / time.Duration(commandsPerSecond))
 				commands.Go(func() {
-					if permit, err := controller.Admit(ctx, Command{Class: Write, NewWorkTS: startTS}); err == nil {
+					if permit, err := controller.Admit(ctx, Command{Class: Write, NewWorkTS: startTS, ValueBytes: valueBytes}); err == nil {
 						time.Sleep(computeStoreLatency(time.Since(startTime)))
 						permit.Release()
 						endedCount.Add(1)
@@ -58,7 +60,7 @@ func TestStoreThatSlowsDownByItselfKeepsItsThroughput(t *testing.T) {
 	const commandsPerSecond = 2000
 	for startDelay := time.Second; startDelay <= probeInterval; startDelay += 2 * time.Second {
 		t.Run(fmt.Sprint(startDelay), func(t *testing.T) {
-			counts := measureSlowdown(t, commandsPerSecond, startDelay)
+			counts := measureSlowdown(t, commandsPerSecond, 0, startDelay)
 			t.Log(counts)
 			backlogCount := int64(0)
 			for _, count := range counts {
@@ -67,4 +69,39 @@ func TestStoreThatSlowsDownByItselfKeepsItsThroughput(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWriteThatEndsWithoutSlowStoreIsNoLatencySample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		runWrite := func(duration time.Duration) {
+			permit, err := controller.Admit(t.Context(), Command{Class: Write})
+			require.NoError(t, err)
+			time.AfterFunc(duration, permit.Release)
+		}
+		measureTick := func() time.Duration {
+			time.Sleep(tickInterval)
+			return controller.writeLatency.takeMean()
+		}
+		const storeLatency = 250 * time.Millisecond
+		runWrite(storeLatency)
+		require.Zero(t, measureTick())
+		runWrite(time.Microsecond)
+		require.Zero(t, measureTick())
+		require.Equal(t, storeLatency, measureTick())
+		runWrite(time.Millisecond)
+		require.Equal(t, time.Millisecond, measureTick())
+	})
+}
+
+func TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput(t *testing.T) {
+	const commandsPerSecond = 2000
+	var violation error
+	backlogCount := int64(0)
+	for _, count := range measureSlowdown(t, commandsPerSecond, 80_000, 5*time.Second) {
+		if backlogCount += commandsPerSecond - count; backlogCount >= 5*commandsPerSecond {
+			violation = fmt.Errorf("the backlog is %d commands", backlogCount)
+		}
+	}
+	knownbug.Expect(t, "a slower store throttles wide rows until the next probe", violation)
 }
