@@ -36,3 +36,7 @@ Probing on adapters without a queue too failed `TestSlowStoreWithSpareCapacityIs
 ## Tests
 
 `TestStoreThatSlowsDownByItselfKeepsItsThroughput`.
+
+## With spare CPU
+
+The comparison was repeated on FoundationDB at a load average of about 40, with all six clusters side by side at a raised priority. Neither build failed a transaction, and the fix made no measurable difference: the p99 of the whole run was 10.0, 7.6 and 5.2 s on c28cc45, and 8.4, 8.1 and 6.0 s with it. So the lasting collapse showed only on a busier machine, and the first dip remains.
