@@ -197,12 +197,7 @@ func TestTargetCheckCoversMoreKeysThanItsMemoryHolds(t *testing.T) {
 // Without its record, a range deletion is like a KvDeleteRange whose counters TiKV has not published yet.
 func TestReusedComparisonMissesAChangeThatTiKVDoesNotReport(t *testing.T) {
 	t.Parallel()
-	source, target := startSide(t), startSide(t)
-	source.loadRows(400, 8)
-	m := openMigration(source, target)
-	requireCopy(t, m, false)
-	requireComparison(t, m, CompareOptions{})
-	source.deleteRangeUnreported()
+	source, _, m := deleteRangeAfterComparison(t)
 	require.NoError(t, topology.DeleteRangeChanges(t.Context(), source.DB, math.MaxUint64))
 	startFollow(t, m)
 	violation := errors.New("the cut-over passed although the target has 30 deleted rows")
@@ -215,12 +210,7 @@ func TestReusedComparisonMissesAChangeThatTiKVDoesNotReport(t *testing.T) {
 
 func TestComparisonIsNotReusedAfterAnEarlierReleasesFollow(t *testing.T) {
 	t.Parallel()
-	source, target := startSide(t), startSide(t)
-	source.loadRows(400, 8)
-	m := openMigration(source, target)
-	requireCopy(t, m, false)
-	requireComparison(t, m, CompareOptions{})
-	source.deleteRangeUnreported()
+	source, target, m := deleteRangeAfterComparison(t)
 	// That release advances the sync point, and drops the fields that it does not define.
 	require.NoError(t, m.target.updateState(t.Context(), func(current *state) error {
 		current.SyncPoint, current.MinCompared = SyncPoint{SourceTS: source.getTimestamp(), TargetTS: target.getTimestamp()}, SyncPoint{}
@@ -262,4 +252,15 @@ func TestRepeatedCutOverReportsALaterDifference(t *testing.T) {
 	target.writeValues(map[string]string{"production": "value"})
 	require.EqualValues(t, 1, requireComparison(t, m, CompareOptions{}).DifferenceCount)
 	requireCutOverError(t, m, false, errComparisonOutdated)
+}
+
+// deleteRangeAfterComparison returns a migration whose source lost rows after a passed comparison.
+func deleteRangeAfterComparison(t *testing.T) (source, target *testSide, m *Migration) {
+	source, target = startSide(t), startSide(t)
+	source.loadRows(400, 8)
+	m = openMigration(source, target)
+	requireCopy(t, m, false)
+	requireComparison(t, m, CompareOptions{})
+	source.deleteRangeUnreported()
+	return source, target, m
 }

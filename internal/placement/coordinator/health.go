@@ -50,18 +50,21 @@ func (c *Coordinator) RunHealthChecks(ctx context.Context) {
 	defer checks.Wait()
 	leader := leaderProbe{Coordinator: c}
 	for _, check := range []func(context.Context){c.probeQuorum, leader.probeLeader, c.resignForNominee} {
-		checks.Go(func() {
-			ticker := time.NewTicker(probeInterval)
-			defer ticker.Stop()
-			for {
-				select {
-				case <-ctx.Done():
-					return
-				case <-ticker.C:
-					check(ctx)
-				}
-			}
-		})
+		checks.Go(func() { runPeriodically(ctx, probeInterval, check) })
+	}
+}
+
+// runPeriodically calls task once in each interval until ctx ends.
+func runPeriodically(ctx context.Context, interval time.Duration, task func(context.Context)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			task(ctx)
+		}
 	}
 }
 

@@ -50,18 +50,11 @@ func (l *Leadership) runRouter(ctx context.Context) {
 		return
 	}
 	defer l.router.Close()
-	ticker := time.NewTicker(pauseCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if err := l.endExpiredPause(ctx); err != nil && ctx.Err() == nil {
-				l.coordinator.Logger.Warn("cannot check the pause of scheduling", "error", err)
-			}
+	runPeriodically(ctx, pauseCheckInterval, func(ctx context.Context) {
+		if err := l.endExpiredPause(ctx); err != nil && ctx.Err() == nil {
+			l.coordinator.Logger.Warn("cannot check the pause of scheduling", "error", err)
 		}
-	}
+	})
 }
 
 func (l *Leadership) loadRouter(ctx context.Context) bool {
