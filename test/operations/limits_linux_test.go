@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -80,15 +81,21 @@ func (f *limitsFixture) requireServing(step string) {
 	f.put(f.client, "key", step)
 	usage, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", f.adapter.PID))
 	require.NoError(f.t, err)
-	f.t.Logf("after %s: %s", step, regexp.MustCompile(`Vm(HWM|Data):.*`).FindAll(usage, -1))
+	usage = append(usage, f.fetch(f.t, f.adapter.StatusAddress, "/metrics")...)
+	f.t.Logf("after %s: %s", step, regexp.MustCompile(`(?m)^(VmHWM:|VmData:|Threads:|go_memstats_sys_bytes ).*`).FindAll(usage, -1))
 }
 
+// startLimitsFixture uses the FoundationDB that FDB_CLUSTER_FILE names, if it is set. KVBRIDGE_BINARY must then support it.
 func startLimitsFixture(t *testing.T, adapterFlags ...string) *limitsFixture {
-	f := &limitsFixture{fixture: startCluster(t, launcher.Config{AdapterCount: 1, EditNode: func(node *launcher.NodeInfo) {
+	config := launcher.Config{AdapterCount: 1, FDBClusterFile: os.Getenv("FDB_CLUSTER_FILE"), EditNode: func(node *launcher.NodeInfo) {
 		if node.Role == launcher.RoleAdapter {
 			node.Argv = slices.Concat([]string{"sh", "-c", memoryCapCommand, "sh"}, node.Argv, adapterFlags)
 		}
-	}})}
+	}}
+	if config.FDBClusterFile != "" {
+		config.KeyPrefix = "t" + rand.Text()[:8] + "/"
+	}
+	f := &limitsFixture{fixture: startCluster(t, config)}
 	// Requests wait for a connection, so the test must end when the adapter does.
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithCancel(f.ctx)

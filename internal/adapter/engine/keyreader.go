@@ -40,6 +40,8 @@ type keyReader struct {
 	states []*mvcc.KeyState
 	index  map[string]*mvcc.KeyState
 	values mvcc.ValueWindow
+	// usesLockValue selects the locks whose values are loaded ahead.
+	usesLockValue mvcc.LockFilter
 	// firstState and stateBuffer spare small commands two allocations.
 	firstState  mvcc.KeyState
 	stateBuffer [4]*mvcc.KeyState
@@ -323,13 +325,31 @@ func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 	if err := mvcc.LoadVersions(&k.store, states, k.timestamp, nil); err != nil {
 		return err
 	}
-	_, err := mvcc.LoadVersionValues(&k.store, states, k.timestamp, maxPrefetchValueBytes)
+	_, err := mvcc.LoadVersionValues(&k.store, states, k.timestamp, k.usesLockValue, maxPrefetchValueBytes)
 	return err
 }
 
 // PrefetchHistory implements mvcc.KeyReader.
 func (k *keyReader) PrefetchHistory(ts uint64) error {
 	return mvcc.LoadRecentHistories(&k.store, k.states, ts)
+}
+
+// AnnounceLockValues implements mvcc.Snapshot.
+func (s *snapshot) AnnounceLockValues(isUsed mvcc.LockFilter) { s.usesLockValue = isUsed }
+
+// GetStoreReadCount implements mvcc.KeyReader.
+func (k *keyReader) GetStoreReadCount() int { return k.store.readCount }
+
+// InterleaveTasks implements mvcc.KeyReader.
+func (k *keyReader) InterleaveTasks(taskCount int, run func(index int) error) error {
+	store, heldBytes := &k.store, k.store.results.heldBytes
+	store.interleaver = &mvcc.Interleaver{}
+	defer func() { store.interleaver = nil }()
+	return store.interleaver.RunTasks(taskCount, run, func(queries []kv.Query) ([]kv.Result, error) {
+		// A key's next history page replaces its previous one.
+		store.results.heldBytes = heldBytes
+		return store.readThrough(nil, queries)
+	})
 }
 
 func (k *keyReader) findDistinctStates(keys [][]byte) []*mvcc.KeyState {
@@ -384,8 +404,8 @@ func (k *keyReader) LoadValue(key []byte, value mvcc.Value) ([]byte, error) {
 	if data, isLoaded := value.Bytes(); isLoaded {
 		return data, nil
 	}
-	if state := k.findState(key); state != nil && len(k.states) > 1 {
-		return k.values.LoadValue(&k.store, k.states, state, value, k.timestamp, maxPrefetchValueBytes)
+	if state := k.findState(key); state != nil && len(k.states) > 1 && k.store.interleaver == nil {
+		return k.values.LoadValue(&k.store, k.states, state, value, k.timestamp, k.usesLockValue, maxPrefetchValueBytes)
 	}
 	return mvcc.LoadValue(&k.store, k.keyspace, k.shortenKey(key), value)
 }

@@ -419,7 +419,7 @@ func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
 	}
 	store := &it.snapshot.store
 	if !it.options.KeyOnly {
-		count, err := mvcc.LoadVersionValues(store, states, ts, maxPageValueBytes)
+		count, err := mvcc.LoadVersionValues(store, states, ts, it.snapshot.usesLockValue, maxPageValueBytes)
 		if err != nil {
 			return err
 		}

@@ -121,7 +121,7 @@ func (it *iterator) completeBatchedPage() error {
 		if err != nil {
 			return err
 		}
-		loadedCount, err := mvcc.LoadVersionValues(&it.snapshot.store, states, ts, maxPageValueBytes)
+		loadedCount, err := mvcc.LoadVersionValues(&it.snapshot.store, states, ts, it.snapshot.usesLockValue, maxPageValueBytes)
 		if err != nil {
 			return err
 		}

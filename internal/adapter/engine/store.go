@@ -32,6 +32,10 @@ type storeAccess struct {
 	// needsFenceRead means that the next read must also verify the fence.
 	needsFenceRead bool
 	hasRead        bool
+	// readCount counts the calls of ReadStore.
+	readCount int
+	// interleaver takes those calls during keyReader.InterleaveTasks.
+	interleaver *mvcc.Interleaver
 	// waitTime is the time spent in store reads and in waits for pending writes.
 	waitTime time.Duration
 }
@@ -97,6 +101,9 @@ func (s *storeAccess) waitForWrite(w *write) error {
 // ReadStore implements mvcc.StoreReader. The results hold every write published before the
 // call. They are one snapshot, unless a command's queries exceed maxPartWeight.
 func (s *storeAccess) ReadStore(queries []kv.Query) ([]kv.Result, error) {
+	if s.readCount++; s.interleaver != nil {
+		return s.interleaver.ReadStore(queries)
+	}
 	return s.readThrough(nil, queries)
 }
 

@@ -72,8 +72,12 @@ type Batch struct {
 
 	// A request can repeat a key any number of times. These maps keep the results
 	// whose cost depends on the stored state, so that a repeat costs constant time.
-	searches   map[recordSearch]*mvcc.Record
+	searches   map[recordSearch]searchResult
 	editedSets map[*mvcc.Lock]*mvcc.Lock
+	// serialSearchCounts counts the calls of searchKey that have read the store.
+	serialSearchCounts [searchKindCount]int
+	// sweepsLocks means that the command ends whichever transaction holds each key's lock.
+	sweepsLocks bool
 }
 
 // position is the length of each list of a Batch at one time.
@@ -215,11 +219,8 @@ func (b *Batch) getLiveVersion(key []byte, ts uint64) (version *mvcc.Record) {
 	return version
 }
 
-func (b *Batch) hasRollback(key []byte, startTS uint64) (found bool) {
-	if b.prefetch(mvcc.PrefetchRecords) {
-		found, b.err = b.reader.HasRollback(key, startTS)
-	}
-	return found
+func (b *Batch) hasRollback(key []byte, startTS uint64) bool {
+	return b.searchKey(key, searchRollback, startTS).hasRollback
 }
 
 // loadReplyValue is loadValue for a value that the reply returns.

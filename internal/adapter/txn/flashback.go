@@ -123,15 +123,31 @@ func FindFlashbackKeys(r *Reader, request *kvrpcpb.FlashbackToVersionRequest, ma
 // a prefix of keys, and returns the length of that prefix.
 func RestoreKeys(b *Batch, request *kvrpcpb.FlashbackToVersionRequest, keys [][]byte) (count int) {
 	b.spansEntries = true
-	b.prefetchHistory(request.Version)
-	for valueBytes := 0; count < len(keys) && valueBytes < sweepBatchBytes; count++ {
-		key := keys[count]
-		record := &mvcc.Record{Type: mvcc.RecordDelete, StartTS: request.StartTs, CommitTS: request.CommitTs}
-		if old := b.getLiveVersion(key, request.Version); old != nil {
-			record.Type, record.Value = mvcc.RecordPut, mvcc.NewValue(b.loadValue(key, old.Value))
-			valueBytes += old.Value.Len()
+	if !b.prefetch(mvcc.PrefetchRecords) {
+		return 0
+	}
+	records := make([]mvcc.Record, len(keys))
+	b.err = b.reader.InterleaveTasks(len(keys), func(index int) error {
+		records[index] = mvcc.Record{Type: mvcc.RecordDelete, StartTS: request.StartTs, CommitTS: request.CommitTs}
+		old, err := b.reader.GetVersion(keys[index], request.Version)
+		if old != nil && old.Type == mvcc.RecordPut {
+			records[index].Type, records[index].Value = mvcc.RecordPut, old.Value
 		}
-		b.putRecord(key, record)
+		return err
+	})
+	if b.err != nil {
+		return 0
+	}
+	for valueBytes := 0; count < len(keys) && valueBytes < sweepBatchBytes; count++ {
+		valueBytes += records[count].Value.Len()
+	}
+	b.err = b.reader.InterleaveTasks(count, func(index int) error {
+		data, err := b.reader.LoadValue(keys[index], records[index].Value)
+		records[index].Value = mvcc.NewValue(data)
+		return err
+	})
+	for index, key := range keys[:count] {
+		b.putRecord(key, &records[index])
 	}
 	return count
 }

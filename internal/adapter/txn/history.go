@@ -29,25 +29,102 @@ const (
 	searchTransaction searchKind = iota
 	// searchPastRollbacks skips the Rollback records above ts.
 	searchPastRollbacks
+	// searchRollback is mvcc.KeyReader.HasRollback at ts.
+	searchRollback
+	// searchLastChange is computeLastChange.
+	searchLastChange
+	searchKindCount
 )
+
+// searchResult has the field of its search's kind set.
+type searchResult struct {
+	// record is the newest record at which the search ends, or nil.
+	record      *mvcc.Record
+	hasRollback bool
+	lastChange  mvcc.LastChange
+}
+
+// runSearch also returns the count of records that it has skipped.
+func runSearch(reader mvcc.KeyReader, key []byte, kind searchKind, ts uint64) (result searchResult, length int, err error) {
+	switch kind {
+	case searchRollback:
+		result.hasRollback, err = reader.HasRollback(key, ts)
+	case searchLastChange:
+		result.lastChange, err = computeLastChange(reader, key)
+	default:
+		for maxTS := mvcc.MaxTimestamp; ; length++ {
+			record, err := reader.SeekRecord(key, 0, maxTS)
+			if err != nil || record == nil || record.CommitTS <= ts ||
+				(kind == searchTransaction && record.StartTS == ts) || (kind == searchPastRollbacks && record.Type != mvcc.RecordRollback) {
+				return searchResult{record: record}, length, err
+			}
+			maxTS = record.CommitTS - 1
+		}
+	}
+	return result, 0, err
+}
+
+// maxSerialSearchCount is the count of searches of one kind that read the store one after another, before
+// the command searches all its keys together. A command often ends at the first key that needs the store.
+const maxSerialSearchCount = 2
+
+// searchKey runs a search in the stored records of key.
+func (b *Batch) searchKey(key []byte, kind searchKind, ts uint64) searchResult {
+	const minCachedLength = 8
+	if result, found := b.searches[recordSearch{string(key), kind, ts}]; found || !b.prefetch(mvcc.PrefetchRecords) {
+		return result
+	}
+	readCount := b.reader.GetStoreReadCount()
+	result, length, err := runSearch(b.reader, key, kind, ts)
+	if b.err = err; err != nil {
+		return searchResult{}
+	}
+	hasRead := b.reader.GetStoreReadCount() > readCount
+	if length >= minCachedLength || hasRead && len(b.keys) > 1 {
+		setLazily(&b.searches, recordSearch{string(key), kind, ts}, result)
+	}
+	if hasRead {
+		if b.serialSearchCounts[kind]++; b.serialSearchCounts[kind] == maxSerialSearchCount && len(b.keys) > maxSerialSearchCount {
+			b.searchAllKeys(kind, ts)
+		}
+	}
+	return result
+}
+
+// searchAllKeys adds a search of each key of the command to b.searches.
+func (b *Batch) searchAllKeys(kind searchKind, ts uint64) {
+	var searches []recordSearch
+	isListed := make(map[string]bool, len(b.keys))
+	for _, key := range b.keys {
+		search := recordSearch{string(key), kind, ts}
+		if b.sweepsLocks {
+			lock := b.getLock(key)
+			if lock == nil {
+				continue
+			} else if !isShared(lock) {
+				search.ts = lock.StartTS
+			}
+		}
+		if _, found := b.searches[search]; !found && !isListed[search.key] {
+			searches, isListed[search.key] = append(searches, search), true
+		}
+	}
+	if b.err != nil {
+		return
+	}
+	b.err = b.reader.InterleaveTasks(len(searches), func(index int) error {
+		search := searches[index]
+		result, _, err := runSearch(b.reader, []byte(search.key), kind, search.ts)
+		if err == nil {
+			setLazily(&b.searches, search, result)
+		}
+		return err
+	})
+}
 
 // searchRecords returns the newest record of key at which the search ends, or nil.
 func (b *Batch) searchRecords(key []byte, kind searchKind, ts uint64) *mvcc.Record {
-	const minCachedLength = 8
-	if record, found := b.searches[recordSearch{string(key), kind, ts}]; found {
-		return record
-	}
-	record, length := b.seekRecord(key, mvcc.MaxTimestamp), 0
-	for ; record != nil && record.CommitTS > ts; length++ {
-		if (kind == searchTransaction && record.StartTS == ts) || (kind == searchPastRollbacks && record.Type != mvcc.RecordRollback) {
-			break
-		}
-		record = b.seekRecord(key, record.CommitTS-1)
-	}
-	if length >= minCachedLength {
-		setLazily(&b.searches, recordSearch{string(key), kind, ts}, record)
-	}
-	return record
+	return b.searchKey(key, kind, ts).record
 }
 
 // findTxnState walks the records of key from the newest down to startTS.

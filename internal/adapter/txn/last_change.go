@@ -14,30 +14,34 @@ var noLastChange = mvcc.LastChange{VersionCount: 1}
 
 // findLastChange returns the reference for a new lock on key.
 func (b *Batch) findLastChange(key []byte) mvcc.LastChange {
-	newest := b.seekRecord(key, mvcc.MaxTimestamp)
+	return b.searchKey(key, searchLastChange, 0).lastChange
+}
+
+func computeLastChange(reader mvcc.KeyReader, key []byte) (mvcc.LastChange, error) {
+	newest, err := reader.SeekRecord(key, 0, mvcc.MaxTimestamp)
 	switch {
-	case newest == nil || newest.LastChange == noLastChange:
-		return noLastChange
+	case err != nil || newest == nil || newest.LastChange == noLastChange:
+		return noLastChange, err
 	case newest.IsVersion():
-		return mvcc.LastChange{CommitTS: newest.CommitTS, VersionCount: 1}
+		return mvcc.LastChange{CommitTS: newest.CommitTS, VersionCount: 1}, nil
 	case newest.LastChange.VersionCount > 0:
-		return mvcc.LastChange{CommitTS: newest.LastChange.CommitTS, VersionCount: newest.LastChange.VersionCount + 1}
+		return mvcc.LastChange{CommitTS: newest.LastChange.CommitTS, VersionCount: newest.LastChange.VersionCount + 1}, nil
 	}
-	version := b.getLiveVersion(key, mvcc.MaxTimestamp)
-	if version == nil {
-		return noLastChange
+	version, err := reader.GetVersion(key, mvcc.MaxTimestamp)
+	if err != nil || version == nil || version.Type != mvcc.RecordPut {
+		return noLastChange, err
 	}
 	lastChange := mvcc.LastChange{CommitTS: version.CommitTS, VersionCount: 1}
-	for record := newest; record != nil && record.LastChange.VersionCount < minSkippedVersionCount; {
+	for record := newest; err == nil && record != nil && record.LastChange.VersionCount < minSkippedVersionCount; {
 		if record.LastChange == noLastChange {
-			return noLastChange
+			return noLastChange, nil
 		}
 		if lastChange.VersionCount++; record.CommitTS-1 == version.CommitTS {
 			break
 		}
-		record, b.err = b.reader.SeekRecord(key, version.CommitTS+1, record.CommitTS-1)
+		record, err = reader.SeekRecord(key, version.CommitTS+1, record.CommitTS-1)
 	}
-	return lastChange
+	return lastChange, err
 }
 
 // countStepsToVersion returns the iterator steps that TiKV's get at ts takes after its

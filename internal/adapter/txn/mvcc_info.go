@@ -37,31 +37,27 @@ func GetMvccInfo(r *Reader, key []byte, maxTS uint64) (*kvrpcpb.MvccInfo, error)
 			Type: lockOperations[lock.Type], StartTs: lock.StartTS, Primary: lock.Primary,
 			LastChangeTs: lock.LastChange.CommitTS, VersionsToLastChange: lock.LastChange.VersionCount,
 		}
-		if info.Lock.ShortValue, err = r.describeValue(info, key, lock.StartTS, lock.Value); err != nil {
+		if err := r.ReserveReply(lock.Value.Len()); err != nil {
 			return nil, err
 		}
+		value, err := r.snapshot.LoadValue(key, lock.Value)
+		if err != nil {
+			return nil, err
+		}
+		info.Lock.ShortValue = describeValue(info, lock.StartTS, value)
 	}
-	var records []*mvcc.Record
-	if err := visitRecords(r.snapshot, key, 0, func(record *mvcc.Record) bool { records = append(records, record); return true }); err != nil {
+	records, values, err := r.loadHistory(key)
+	if err != nil {
 		return nil, err
 	}
-	for _, record := range records {
-		value := record.Value
-		if record.Type != mvcc.RecordPut {
-			value = mvcc.Value{}
-		}
-		if record.CommitTS > maxTS {
-			if _, err := r.describeValue(info, key, record.StartTS, value); err != nil {
-				return nil, err
-			}
-			continue
-		}
-		write := &kvrpcpb.MvccWrite{Type: recordOperations[record.Type], StartTs: record.StartTS, CommitTs: record.CommitTS}
-		info.Writes = append(info.Writes, write)
+	for index, record := range records {
+		write := &kvrpcpb.MvccWrite{
+			Type: recordOperations[record.Type], StartTs: record.StartTS, CommitTs: record.CommitTS, ShortValue: describeValue(info, record.StartTS, values[index])}
 		if record.IsProtected {
 			write.ShortValue = []byte(protectedRollbackValue)
-		} else if write.ShortValue, err = r.describeValue(info, key, record.StartTS, value); err != nil {
-			return nil, err
+		}
+		if record.CommitTS <= maxTS {
+			info.Writes = append(info.Writes, write)
 		}
 	}
 	// TiKV stores long values by start timestamp.
@@ -70,17 +66,32 @@ func GetMvccInfo(r *Reader, key []byte, maxTS uint64) (*kvrpcpb.MvccInfo, error)
 	return info, nil
 }
 
+// loadHistory returns the records of key, newest first, and the value of each Put among them.
+func (r *Reader) loadHistory(key []byte) (records []*mvcc.Record, values [][]byte, err error) {
+	var reserveErr error
+	err = visitRecords(r.snapshot, key, 0, func(record *mvcc.Record) bool {
+		records, reserveErr = append(records, record), r.ReserveReply(record.Value.Len())
+		return reserveErr == nil
+	})
+	if err = cmp.Or(err, reserveErr); err != nil {
+		return nil, nil, err
+	}
+	values = make([][]byte, len(records))
+	return records, values, r.snapshot.InterleaveTasks(len(records), func(index int) (err error) {
+		if records[index].Type == mvcc.RecordPut {
+			values[index], err = r.snapshot.LoadValue(key, records[index].Value)
+		}
+		return err
+	})
+}
+
 // describeValue returns a short value, and adds a long one to info.
-func (r *Reader) describeValue(info *kvrpcpb.MvccInfo, key []byte, startTS uint64, value mvcc.Value) ([]byte, error) {
-	if err := r.ReserveReply(value.Len()); err != nil {
-		return nil, err
+func describeValue(info *kvrpcpb.MvccInfo, startTS uint64, value []byte) []byte {
+	if len(value) <= maxShortValueBytes {
+		return value
 	}
-	data, err := r.snapshot.LoadValue(key, value)
-	if len(data) <= maxShortValueBytes {
-		return data, err
-	}
-	info.Values = append(info.Values, &kvrpcpb.MvccValue{StartTs: startTS, Value: data})
-	return nil, nil
+	info.Values = append(info.Values, &kvrpcpb.MvccValue{StartTs: startTS, Value: value})
+	return nil
 }
 
 // visitRecords calls visit for the records of key from the newest down to minTS,
@@ -120,15 +131,18 @@ func FindKeyByStartTS(r *Reader, startTS uint64, start []byte) (KeySearch, error
 	if err != nil {
 		return KeySearch{}, err
 	}
-	for _, key := range keys {
-		search := KeySearch{Key: key, IsFinished: true}
-		err := visitRecords(r.snapshot, key, startTS, func(record *mvcc.Record) bool {
-			search.IsFound, search.CommitTS = record.StartTS == startTS, record.CommitTS
-			return !search.IsFound
+	var first KeySearch
+	firstIndex := len(keys)
+	err = r.snapshot.InterleaveTasks(len(keys), func(index int) error {
+		return visitRecords(r.snapshot, keys[index], startTS, func(record *mvcc.Record) bool {
+			if index < firstIndex && record.StartTS == startTS {
+				firstIndex, first = index, KeySearch{Key: keys[index], IsFound: true, IsFinished: true, CommitTS: record.CommitTS}
+			}
+			return index < firstIndex
 		})
-		if search.IsFound || err != nil {
-			return search, err
-		}
+	})
+	if first.IsFound || err != nil {
+		return first, err
 	}
 	if len(keys) < searchStepKeyCount {
 		return KeySearch{IsFinished: true}, nil

@@ -48,6 +48,10 @@ type GetStatistics struct {
 
 // NewReader returns a Reader of snapshot at ts.
 func NewReader(snapshot mvcc.Snapshot, region Region, context *kvrpcpb.Context, ts uint64) Reader {
+	if timestamps := context.GetCommittedLocks(); len(timestamps) > 0 {
+		committed := timestampSet{timestamps: timestamps}
+		snapshot.AnnounceLockValues(func(lock *mvcc.Lock) bool { return committed.contains(lock.StartTS) })
+	}
 	return Reader{
 		Region: region, snapshot: snapshot, ts: ts, context: context,
 		resolvedLocks: timestampSet{timestamps: context.GetResolvedLocks()}, committedLocks: timestampSet{timestamps: context.GetCommittedLocks()},

@@ -87,14 +87,33 @@ func (l *chunkLoader) flush() error {
 	return nil
 }
 
-// LoadVersionValues loads the values of the stored versions at ts, in order,
-// until it has loaded maxBytes. It returns how many of states it has covered,
+// LockFilter selects locks. A nil LockFilter selects none.
+type LockFilter func(*Lock) bool
+
+// getUnloadedLockValue returns the chunked value of the key's lock if isSelected accepts that lock.
+func (k *KeyState) getUnloadedLockValue(isSelected LockFilter) (_ Value, isFound bool) {
+	if lock := k.lock; lock != nil && isSelected != nil && lock.Value.isChunked() && len(lock.Value.data) != lock.Value.length && isSelected(lock) {
+		return lock.Value, true
+	}
+	return Value{}, false
+}
+
+// LoadVersionValues loads the values of the stored versions at ts and of the locks that isUsed
+// selects, in order, until it has loaded maxBytes. It returns how many of states it has covered,
 // which is at least one. The heads must be set.
-func LoadVersionValues(store StoreReader, states []*KeyState, ts uint64, maxBytes int) (int, error) {
+func LoadVersionValues(store StoreReader, states []*KeyState, ts uint64, isUsed LockFilter, maxBytes int) (int, error) {
 	loader := chunkLoader{store: store}
 	for index, state := range states {
 		if maxBytes <= 0 {
 			return index, loader.flush()
+		}
+		if value, isFound := state.getUnloadedLockValue(isUsed); isFound {
+			// Other commands share the lock.
+			lock := *state.lock
+			state.lock, maxBytes = &lock, maxBytes-value.length
+			if err := loader.add(state.Keyspace, state.Key, &lock.Value); err != nil {
+				return 0, err
+			}
 		}
 		version, err := state.seekStored(store, 0, ts, true)
 		if err != nil {

@@ -11,6 +11,11 @@ type KeyReader interface {
 	// PrefetchHistory loads, in one round trip, the first few older records of each
 	// key that has its newest record loaded and committed after ts.
 	PrefetchHistory(ts uint64) error
+	// InterleaveTasks calls run for each index below taskCount, as an Interleaver does. A task may read values,
+	// and the records of a key that no other task searches. Those keys must be loaded to PrefetchRecords.
+	InterleaveTasks(taskCount int, run func(index int) error) error
+	// GetStoreReadCount returns a count that rises with each store read.
+	GetStoreReadCount() int
 	// GetLock returns the key's lock, or nil.
 	GetLock(key []byte) (*Lock, error)
 	// SeekRecord returns the newest record of any type with a commit timestamp
@@ -56,6 +61,8 @@ type Snapshot interface {
 	// AnnounceScans names the bounds of the next calls of Scan, in order, so that they can
 	// share store reads. Those calls must agree in Reverse, Timestamp and KeyOnly.
 	AnnounceScans(spans []Span)
+	// AnnounceLockValues names the locks whose values the read will use, so that those share store reads.
+	AnnounceLockValues(isUsed LockFilter)
 	// ScanLocks calls visit for each lock in key order until it returns false.
 	ScanLocks(options ScanLocksOptions, visit func(key []byte, lock *Lock) bool) error
 }

@@ -10,32 +10,35 @@ type ValueWindow struct {
 	values    map[ChunkID]*Value
 }
 
-// LoadValue returns the content of a value of state, which is one of states. If the value is in a lock or in
-// the version at ts, it loads up to maxBytes of the same transaction's locks or of such versions.
-func (w *ValueWindow) LoadValue(store StoreReader, states []*KeyState, state *KeyState, value Value, ts uint64, maxBytes int) ([]byte, error) {
+// LoadValue returns the content of a value of state, which is one of states. If the value is in the version at ts or in a lock
+// that isUsed selects, it loads up to maxBytes of such values. If it is in another lock, it loads those of that transaction's locks.
+func (w *ValueWindow) LoadValue(store StoreReader, states []*KeyState, state *KeyState, value Value, ts uint64, isUsed LockFilter, maxBytes int) ([]byte, error) {
 	if loaded := w.values[value.chunks]; loaded != nil {
 		return loaded.data, nil
 	}
-	selectValue := func(other *KeyState) Value { return other.getLoadedVersionValue(ts) }
-	if lock := state.lock; lock != nil && lock.Value.chunks == value.chunks {
-		selectValue = func(other *KeyState) Value {
-			if other.lock == nil || other.lock.StartTS != lock.StartTS {
-				return Value{}
-			}
-			return other.lock.Value
-		}
+	usesVersions := true
+	if lock := state.lock; lock != nil && lock.Value.chunks == value.chunks && (isUsed == nil || !isUsed(lock)) {
+		usesVersions, isUsed = false, func(other *Lock) bool { return other.StartTS == lock.StartTS }
 	}
-	offset := slices.Index(states[w.nextIndex:], state)
-	if offset < 0 || !value.isChunked() || selectValue(state).chunks != value.chunks {
+	selectValues := func(other *KeyState) (values [2]Value) {
+		if values[0], _ = other.getUnloadedLockValue(isUsed); usesVersions {
+			values[1] = other.getLoadedVersionValue(ts)
+		}
+		return values
+	}
+	offset, own := slices.Index(states[w.nextIndex:], state), selectValues(state)
+	if offset < 0 || !value.isChunked() || own[0].chunks != value.chunks && own[1].chunks != value.chunks {
 		return LoadValue(store, state.Keyspace, state.Key, value)
 	}
 	loader, values := chunkLoader{store: store}, map[ChunkID]*Value{}
 	for w.nextIndex, w.values = w.nextIndex+offset, nil; w.nextIndex < len(states) && maxBytes > 0; w.nextIndex++ {
 		other := states[w.nextIndex]
-		if next := selectValue(other); next.isChunked() && (other == state || len(next.data) != next.length) {
-			values[next.chunks], maxBytes = &next, maxBytes-next.length
-			if err := loader.add(other.Keyspace, other.Key, &next); err != nil {
-				return nil, err
+		for _, next := range selectValues(other) {
+			if next.isChunked() && (other == state || len(next.data) != next.length) {
+				values[next.chunks], maxBytes = &next, maxBytes-next.length
+				if err := loader.add(other.Keyspace, other.Key, &next); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}
