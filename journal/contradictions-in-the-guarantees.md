@@ -15,6 +15,6 @@
 | Resource groups are served | By placement and the front ends only | Not TiKV's behaviour: scheduling by group in adapters is a missing feature, and both pages now say so. |
 | A commit is undetermined when its retries run out | Also when a prewrite's transport error is followed by a key error | client-go's `prewrite.go` marks any error after an RPC error. `compareConflictAfterLostPrewrite` shows it on both engines. |
 
-A tester's run that killed each kvbridge node once had 4 undetermined commits, none of which took 3 s. That fits the last row, since the retries last far longer, but was not confirmed: `freight` on the stand-in gave none in six adapter kills at 500 transactions a second, and none with each node of c28cc45 killed once at 300.
+A tester's run that killed each kvbridge node once had 4 undetermined commits, none of which took 3 s. That run was not kept, but a repetition shows the last row's cause. With client-go changed to print each such error, 32 conflicting writers ran on c28cc45 and FoundationDB through six kills of adapters and three of placement members. All 7 undetermined commits, beside 14,349 acknowledged ones, were a reset connection followed by a write conflict, and the history had no violation. `freight` does not show it: 18 adapter kills gave none on either store, since its optimistic transactions do not conflict.
 
 `TestAnswersMatchTiKV/contexts` failed once on TiKV's side, which clears a flashback mark only after its reply. Its last write now waits for that, as the earlier ones did.
