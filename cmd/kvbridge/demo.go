@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/verify/workload"
@@ -25,7 +26,7 @@ func init() {
 		Short: "Start a temporary cluster, run the freight workload on it and check the result",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runDemo(command.Context(), options.getConfig(), load)
+			return runDemo(command.Context(), options.getConfig(), load, connect.Config.OpenTemporary)
 		},
 	}
 	flags := command.Flags()
@@ -37,7 +38,10 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func runDemo(ctx context.Context, config launcher.Config, load loadOptions) (err error) {
+// prefixOpener is the type of connect.Config.OpenTemporary.
+type prefixOpener func(connect.Config, context.Context, transport.Security) (*connect.TemporaryPrefix, error)
+
+func runDemo(ctx context.Context, config launcher.Config, load loadOptions, openPrefix prefixOpener) (err error) {
 	load.config.WarmUp = time.Second
 	if err := load.config.Validate(); err != nil {
 		return err
@@ -51,7 +55,7 @@ func runDemo(ctx context.Context, config launcher.Config, load loadOptions) (err
 		config.KeyPrefix = "demo-" + rand.Text()[:8] + "/"
 	}
 	store := connect.Config{FDBClusterFile: config.FDBClusterFile, KeyPrefix: config.KeyPrefix}
-	prefix, err := store.OpenTemporary(ctx, config.Security)
+	prefix, err := openPrefix(store, ctx, config.Security)
 	if err != nil {
 		return err
 	}

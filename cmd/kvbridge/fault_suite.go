@@ -40,7 +40,9 @@ after a violation, a failed transaction, or a fault from which the cluster did n
 Faults:
   ` + strings.Join(faults.ListFaultNames(), "\n  "),
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runFaultSuite(command.Context(), config) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runFaultSuite(command.Context(), config, connect.Config.OpenTemporary)
+		},
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
@@ -67,7 +69,7 @@ Faults:
 	rootCommand.AddCommand(command)
 }
 
-func runFaultSuite(ctx context.Context, config faults.Config) (err error) {
+func runFaultSuite(ctx context.Context, config faults.Config, openPrefix prefixOpener) (err error) {
 	if config.DataDirectory == "" {
 		return errors.New("--data-dir is required")
 	}
@@ -84,7 +86,7 @@ func runFaultSuite(ctx context.Context, config faults.Config) (err error) {
 		return rerunInPrivateNetwork(ctx, config.Binary)
 	}
 	if config.FDBClusterFile != "" && !launcher.HasCluster(config.DataDirectory) {
-		if err := checkDefaultPrefixUnused(ctx, config.FDBClusterFile); err != nil {
+		if err := checkDefaultPrefixUnused(ctx, config.FDBClusterFile, openPrefix); err != nil {
 			return err
 		}
 	}
@@ -102,8 +104,8 @@ func runFaultSuite(ctx context.Context, config faults.Config) (err error) {
 }
 
 // checkDefaultPrefixUnused keeps the suite's workloads and garbage collection off another cluster's data.
-func checkDefaultPrefixUnused(ctx context.Context, clusterFile string) error {
-	prefix, err := connect.Config{FDBClusterFile: clusterFile, KeyPrefix: connect.DefaultKeyPrefix}.OpenTemporary(ctx, transport.Security{})
+func checkDefaultPrefixUnused(ctx context.Context, clusterFile string, openPrefix prefixOpener) error {
+	prefix, err := openPrefix(connect.Config{FDBClusterFile: clusterFile, KeyPrefix: connect.DefaultKeyPrefix}, ctx, transport.Security{})
 	if errors.Is(err, connect.ErrForeignData) {
 		return fmt.Errorf("the FoundationDB of %s has data under %q: use an empty one, or the --data-dir that created the data", clusterFile, connect.DefaultKeyPrefix)
 	} else if err != nil {

@@ -60,6 +60,20 @@ func TestLiveTransactionSurvivesFailoverOfAnyAdapter(t *testing.T) {
 	})
 }
 
+func TestCleanupAfterFailoverWaitsForLiveTransaction(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		startTS := f.prewriteKeys("value", key)
+		f.endOtherAdapter(true)
+		f.advanceTime(4 * time.Second)
+		defer time.AfterFunc(10*time.Second, func() { f.commitKeys(startTS, key) }).Stop()
+		response, err := f.KvCleanup(f.ctx, &kvrpcpb.CleanupRequest{Context: f.context, Key: key, StartVersion: startTS, CurrentTs: f.allocateTS()})
+		require.NoError(t, err)
+		require.NotZero(t, response.CommitVersion)
+		synctest.Wait()
+	})
+}
+
 func TestShutdownOfAnotherAdapterDefersNoRollback(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -39,5 +40,22 @@ func TestCommandWhoseKeysExceedTheEntryLimitReadsNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, rawResponse.RegionError.GetRaftEntryTooLarge())
 		require.Equal(t, initialCount, f.store.readCount.Load())
+	})
+}
+
+func TestRangesOfRawBatchScanShareStoreReads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		put, scan := &kvrpcpb.RawBatchPutRequest{Context: f.context}, &kvrpcpb.RawBatchScanRequest{Context: f.context, EachLimit: 10}
+		for _, key := range buildKeys(1000) {
+			put.Pairs = append(put.Pairs, &kvrpcpb.KvPair{Key: key, Value: key})
+			scan.Ranges = append(scan.Ranges, &kvrpcpb.KeyRange{StartKey: key, EndKey: kv.KeyAfter(key)})
+		}
+		_, err := f.RawBatchPut(f.ctx, put)
+		require.NoError(t, err)
+		initialCount := f.store.readCount.Load()
+		response, err := f.RawBatchScan(f.ctx, scan)
+		require.NoError(t, err)
+		require.Len(t, response.Kvs, len(put.Pairs))
+		require.Less(t, int(f.store.readCount.Load()-initialCount), 50)
 	})
 }

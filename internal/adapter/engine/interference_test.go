@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -138,4 +139,43 @@ func TestCollectionOfLongHistoriesBatchesItsReads(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowRangeStore delays each read that starts with a range query.
+type slowRangeStore struct {
+	kv.DB
+	delay time.Duration
+}
+
+func (s slowRangeStore) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	if queries[0].End != nil {
+		time.Sleep(s.delay)
+	}
+	return s.DB.Read(ctx, version, queries)
+}
+
+func TestBusyKeyIsWrittenBetweenCollectionPasses(t *testing.T) {
+	const readDelay, writeInterval = 100 * time.Millisecond, time.Millisecond
+	runWithOwner(t, func() kv.DB { return slowRangeStore{memkv.New(), readDelay} }, func(t *testing.T, o *owner) {
+		o.closeArchive()
+		const safePoint = 8000
+		for commitTS := uint64(10); commitTS < safePoint; commitTS += 2 {
+			require.NoError(t, o.put("key", commitTS, "old"))
+		}
+		collected := startAsync(func() error { return o.CollectGarbage(t.Context(), safePoint) })
+		// A write that waits for a pass takes virtual time.
+		blockedCount, wasBlocked := 0, false
+		for commitTS := uint64(2 * safePoint); len(collected) == 0; commitTS += 2 {
+			startTime := time.Now()
+			require.NoError(t, o.put("key", commitTS, "new"))
+			isBlocked := time.Since(startTime) > readDelay/2
+			require.False(t, wasBlocked && isBlocked, "only one write ran between two passes")
+			if wasBlocked = isBlocked; isBlocked {
+				blockedCount++
+			}
+			time.Sleep(writeInterval)
+		}
+		require.NoError(t, <-collected)
+		require.Greater(t, blockedCount, 1)
+	})
 }

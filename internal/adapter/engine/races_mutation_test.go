@@ -109,6 +109,11 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
+			Name: "prefetched archived record is older than the history page", File: "../../format/mvcc/history.go", Test: "TestDeletedRowStaysAbsentAfterCollectionOfItsPrefetchedHistory",
+			Original:    "k.history, k.archived = page, nil",
+			Replacement: "k.history = page",
+		},
+		{
 			Name: "checkpoint removes the newest record first", File: "../../format/mvcc/keys.go", Test: "TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep",
 			Original:    "rank + 1, -1",
 			Replacement: "rank + 1, 1",

@@ -207,3 +207,36 @@ func TestReadOfFewRowsDoesNotWaitBehindLargeReads(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnavailable)
 	})
 }
+
+func TestConcurrentBatchGetsStayWithinTheReadBudget(t *testing.T) {
+	runWithOwner(t, newSlowStore, func(t *testing.T, o *owner) {
+		keys := makeKeys(2000)
+		require.NoError(t, errors.Join(o.putAll(keys, 10, "value"), o.Checkpoint(t.Context())))
+		var reads errgroup.Group
+		for range 30 {
+			reads.Go(func() error {
+				return o.Read(t.Context(), ReadOptions{Timestamp: 15}, func(s mvcc.Snapshot) error { return s.Prefetch(keys, mvcc.PrefetchValues) })
+			})
+		}
+		synctest.Wait()
+		value := startAsync(func() string { return o.getAt(string(keys[0]), 15) })
+		synctest.Wait()
+		require.Len(t, value, 1, "gets that finished without a wait")
+		require.NoError(t, reads.Wait())
+		require.Less(t, o.store.(*slowStore).addInFlight(0), 4200)
+	})
+}
+
+func TestScanReadsAdjacentOldVersionsWithRangeQueries(t *testing.T) {
+	runWithOwner(t, newSlowStore, func(t *testing.T, o *owner) {
+		keys := makeKeys(2000)
+		for batch := range slices.Chunk(keys, 20) {
+			require.NoError(t, errors.Join(o.putAll(batch, 10, "old"), o.putAll(batch, 20, "new")))
+		}
+		require.NoError(t, o.Checkpoint(t.Context()))
+		scanned, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 15}, func() {})
+		require.NoError(t, err)
+		require.Len(t, scanned, len(keys))
+		require.Less(t, o.store.(*slowStore).addInFlight(0), 50)
+	})
+}

@@ -89,6 +89,24 @@ func TestDeletedRowStaysAbsentForReadDuringGarbageCollection(t *testing.T) {
 	})
 }
 
+func TestDeletedRowStaysAbsentAfterCollectionOfItsPrefetchedHistory(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		o.writeDeletedRow("key")
+		for commitTS := uint64(32); commitTS < 40; commitTS += 2 {
+			require.NoError(t, o.putEmptyRecord("key", mvcc.RecordLock, commitTS))
+		}
+		require.NoError(t, o.Checkpoint(t.Context()))
+		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: deletedRowSafePoint}, func(s mvcc.Snapshot) error {
+			// PrefetchHistory loads Lock records and the archived Put, but not the Delete.
+			require.NoError(t, errors.Join(s.Prefetch([][]byte{[]byte("key")}, mvcc.PrefetchRecords), s.PrefetchHistory(deletedRowSafePoint)))
+			require.NoError(t, o.CollectGarbage(t.Context(), deletedRowSafePoint))
+			version, err := s.GetVersion([]byte("key"), deletedRowSafePoint)
+			require.Nil(t, version)
+			return err
+		}))
+	})
+}
+
 func TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep(t *testing.T) {
 	for stepCount, isComplete := 1, false; !isComplete && !t.Failed(); stepCount++ {
 		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {

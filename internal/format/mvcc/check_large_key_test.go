@@ -75,10 +75,15 @@ func TestCheckVerifiesAKeyThatOutlastsAVersionBesideWrites(t *testing.T) {
 	}
 	writer.appendVersion("a", valueBytes)
 	writer.appendVersion("z", valueBytes)
-	store := &shortVersionStore{DB: writer.db, onNewVersion: func() { writer.appendVersion("large", valueBytes) }}
 	for expectedProblemCount := range 2 {
+		versionCount := 0
+		store := &shortVersionStore{DB: writer.db, onNewVersion: func() {
+			versionCount++
+			writer.appendVersion("large", valueBytes)
+		}}
 		report, err := CheckSpan(t.Context(), store, CheckOptions{Concurrency: 1, PageBytes: valueBytes})
 		require.NoError(t, err)
+		require.Greater(t, versionCount, 5, "versions that pages of PageBytes need")
 		require.Equal(t, 3, report.KeyCount)
 		require.Greater(t, report.RecordCount, 102)
 		require.Equal(t, expectedProblemCount, report.ProblemCount, report.Problems)

@@ -14,6 +14,7 @@ func TestConcurrentReadersOfThrottledPagesKeepToTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readerCount, readCount, rateMiB = 16, 16, 128
 		require.Equal(t, 1<<20, GetThrottledPageBytes(rateMiB<<20, readerCount))
+		require.Equal(t, 8<<10, GetThrottledPageBytes(1<<20, readerCount))
 		db, startTime := ThrottleReads(mebibyteDB{}, rateMiB<<20), time.Now()
 		var group sync.WaitGroup
 		for range readerCount {

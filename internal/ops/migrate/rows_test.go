@@ -1,12 +1,14 @@
 package migrate
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -58,4 +60,20 @@ func TestPageOfLargeRowsAfterSmallRowsIsBounded(t *testing.T) {
 		require.Equal(t, keys[0], first.key)
 		require.Equal(t, minPageRowCount, len(scanner.rows))
 	}
+}
+
+// client-go's scanner has no context, and retries a transport error until its backoff is exhausted.
+func TestCanceledScanIsNotRetried(t *testing.T) {
+	t.Parallel()
+	source := startSide(t)
+	scanner := openMigration(source, startSide(t)).source.newScanner(mvcc.Span{}, source.getTimestamp())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := scanner.readPage(ctx, func(snapshot *txnsnapshot.KVSnapshot) ([]row, error) {
+		cancel()
+		rows, err := scanner.scanPage(snapshot)
+		require.ErrorContains(t, err, "its read was canceled")
+		return rows, err
+	})
+	require.ErrorIs(t, err, context.Canceled)
 }

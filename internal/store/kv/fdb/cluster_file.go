@@ -2,6 +2,8 @@ package fdb
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -33,4 +35,15 @@ func followClusterFile(ctx context.Context, db reconnector, config Config, conne
 			slog.Warn("cannot reconnect to the coordinators in the FoundationDB cluster file", "path", config.ClusterFile, "error", err)
 		}
 	}
+}
+
+// checkInstanceID refuses the coordinators of another cluster, such as a standby, because a node
+// checks its store's binding only at its start.
+func checkInstanceID(actualID string, expectedID *string) error {
+	if expectedID == nil {
+		return errors.New("the ID of the previous FoundationDB cluster is unknown; restart this process")
+	} else if actualID != *expectedID {
+		return fmt.Errorf("they belong to FoundationDB cluster %s, expected %s", actualID, *expectedID)
+	}
+	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // recordingReconnector fails its first reconnect.
@@ -47,4 +49,14 @@ func TestOnlyALostConnectionFollowsAChangedClusterFile(t *testing.T) {
 		}
 		require.Equal(t, "test:b@new:1", <-db.attempts)
 	})
+}
+
+func TestReconnectRefusesAnotherCluster(t *testing.T) {
+	require.NoError(t, checkInstanceID("primary", new("primary")))
+	require.ErrorContains(t, checkInstanceID("standby", new("primary")), "cluster standby, expected primary")
+	require.ErrorContains(t, checkInstanceID("primary", nil), "restart this process")
+}
+
+func TestReadThatAReconnectCancelsIsRetryable(t *testing.T) {
+	require.True(t, kv.IsRetryable(convertReadError(codeCancelled, errors.New("canceled"))))
 }

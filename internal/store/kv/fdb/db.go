@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	codeTimedOut = 1031
-
 	// statusKey is answered by the cluster controller, which contacts every process.
 	statusKey = "\xff\xff/status/json"
 	// healthKey is answered by a proxy from the ratekeeper's last report.
@@ -114,22 +112,16 @@ func probeHandle(current *handle, timeout time.Duration) error {
 	if err := options.SetTimeout(max(timeout.Milliseconds(), 1)); err != nil {
 		return err
 	}
-	var lastErr error
-	for {
-		if err := options.SetPrioritySystemImmediate(); err != nil {
-			return err
+	return retryProbe(func() error {
+		err := options.SetPrioritySystemImmediate()
+		if err == nil {
+			_, err = transaction.GetReadVersion().Get()
 		}
-		if _, err = transaction.GetReadVersion().Get(); err == nil {
-			return nil
-		}
-		if getErrorCode(err) != codeTimedOut {
-			lastErr = err
-		}
+		return err
+	}, getErrorCode, func(code int) error {
 		// A first connection always reports cluster_version_changed. OnError keeps the timeout running.
-		if err := transaction.OnError(binding.Error{Code: getErrorCode(err)}).Get(); err != nil {
-			return selectProbeError(getErrorCode(lastErr), lastErr, err)
-		}
-	}
+		return transaction.OnError(binding.Error{Code: code}).Get()
+	})
 }
 
 func describeConnectError(config Config, err error) error {

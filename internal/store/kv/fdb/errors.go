@@ -13,6 +13,7 @@ import (
 const (
 	// codeClusterVersionChanged means that the client switched to another library
 	// version while the request was in flight.
+	codeTimedOut              = 1031
 	codeClusterVersionChanged = 1039
 	codeIncompatibleClient    = 2125
 	codePermissionDenied      = 6000
@@ -62,6 +63,23 @@ func reportPersistentError(code int, cause error) error {
 	}
 	persistentErrorLog.Do(func() { slog.Error("FoundationDB refuses requests", "error", cause, "remedy", remedy) })
 	return fmt.Errorf("%w; %s", cause, remedy)
+}
+
+// retryProbe repeats probe until it succeeds, or backOff fails for the code of its error.
+func retryProbe(probe func() error, getCode func(error) int, backOff func(code int) error) error {
+	var lastErr error
+	for {
+		err := probe()
+		if err == nil {
+			return nil
+		}
+		if getCode(err) != codeTimedOut {
+			lastErr = err
+		}
+		if err := backOff(getCode(err)); err != nil {
+			return selectProbeError(getCode(lastErr), lastErr, err)
+		}
+	}
 }
 
 // selectProbeError returns lastErr, the last attempt's error with lastCode, and its remedy

@@ -8,9 +8,22 @@ import (
 )
 
 func TestProbeThatTimesOutNamesALockedDatabase(t *testing.T) {
-	lastErr, timeoutErr := errors.New("refused"), errors.New("timed out")
-	err := selectProbeError(1038, lastErr, timeoutErr)
-	require.ErrorIs(t, err, lastErr)
+	lockedErr, upgradeErr, timeoutErr := errors.New("locked"), errors.New("version changed"), errors.New("timed out")
+	codes := map[error]int{lockedErr: 1038, upgradeErr: codeClusterVersionChanged, timeoutErr: codeTimedOut}
+	runProbes := func(results ...error) error {
+		return retryProbe(func() (err error) {
+			err, results = results[0], results[1:]
+			return err
+		}, func(err error) int { return codes[err] }, func(code int) error {
+			if code == codeTimedOut {
+				return timeoutErr
+			}
+			return nil
+		})
+	}
+	err := runProbes(upgradeErr, lockedErr, timeoutErr)
+	require.ErrorIs(t, err, lockedErr)
 	require.ErrorContains(t, err, "`unlock`")
-	require.Equal(t, timeoutErr, selectProbeError(codeClusterVersionChanged, lastErr, timeoutErr))
+	require.Equal(t, timeoutErr, runProbes(upgradeErr, timeoutErr))
+	require.NoError(t, runProbes(lockedErr, nil))
 }

@@ -4,8 +4,6 @@ package fdb
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 )
 
@@ -16,12 +14,7 @@ func (db *DB) isConnected(ctx context.Context, config Config) bool {
 	return db.waitUntilConnected(ctx, config) == nil
 }
 
-// reconnect refuses another cluster, such as a standby, because a node checks its store's binding only at its start.
 func (db *DB) reconnect(ctx context.Context, config Config, connectionString string) error {
-	expectedID := db.instanceID.Load()
-	if expectedID == nil {
-		return errors.New("the ID of the previous FoundationDB cluster is unknown; restart this process")
-	}
 	replacement, err := connectHandles(ctx, config, connectionString)
 	if err != nil {
 		return err
@@ -33,8 +26,8 @@ func (db *DB) reconnect(ctx context.Context, config Config, connectionString str
 	if err != nil {
 		return err
 	}
-	if actualID != *expectedID {
-		return fmt.Errorf("they belong to FoundationDB cluster %s, expected %s", actualID, *expectedID)
+	if err := checkInstanceID(actualID, db.instanceID.Load()); err != nil {
+		return err
 	}
 	for index, current := range db.handles {
 		current.swapDatabase(replacement.handles[index])

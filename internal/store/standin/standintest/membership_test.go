@@ -10,6 +10,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/store/standin/client"
 	"github.com/parvane/kvbridge/internal/store/standin/protocol"
+	"github.com/parvane/kvbridge/internal/store/standin/standintest"
 	"github.com/parvane/kvbridge/internal/store/standin/wire"
 )
 
@@ -38,7 +39,21 @@ func TestOldLogDiskRejoinsAfterBothPeersWereReplaced(t *testing.T) {
 	f.replaceLog(2, "second")
 	f.crash(f.Logs[0])
 	f.Logs[0].Disk = disk
+	// A recovery request from a peer would also carry the current members.
+	for _, peer := range f.Logs[1:] {
+		f.Network.SetLinkFault(peer.Address, f.Logs[0].Address, blockedLink)
+	}
 	f.Logs[0].Start()
+	endpoint := wire.NewEndpoint(f.Network.NewDialer("client"), f.Logs[0].Address)
+	defer endpoint.Close()
+	f.waitUntil("the log node has the current members", func() bool {
+		var response protocol.DiscoverResponse
+		err := protocol.CallJSON(f.ctx, endpoint, protocol.KindDiscover, protocol.DiscoverRequest{}, &response)
+		return err == nil && response.Members[2].Address == "second"
+	})
+	for _, peer := range f.Logs[1:] {
+		f.Network.SetLinkFault(peer.Address, f.Logs[0].Address, standintest.LinkFault{})
+	}
 	f.getRoles()
 	f.crash(f.Logs[1])
 	f.waitForCommits()

@@ -92,3 +92,22 @@ func TestStreamChangesToLeaderIfFollowerIsBehind(t *testing.T) {
 	defer cancel()
 	require.Equal(t, leaderAddress, source.selectNextAddress(ctx, members[1].Address))
 }
+
+func TestStreamReturnsOnlyToFollowerWithinMaxSourceLag(t *testing.T) {
+	const leaderVersion, laggingProbeCount = 3 * kv.VersionsPerSecond, 3
+	var probeCount atomic.Int64
+	source, members := newTestSource(t, func(conn *wire.Conn, frame wire.Frame) error {
+		return protocol.ServeJSON(conn, frame, func(protocol.DiscoverRequest) (protocol.DiscoverResponse, error) {
+			if probeCount.Add(1) <= laggingProbeCount {
+				return protocol.DiscoverResponse{AppliedVersion: leaderVersion - maxSourceLag - 1}, nil
+			}
+			return protocol.DiscoverResponse{AppliedVersion: leaderVersion - maxSourceLag}, nil
+		})
+	})
+	source.leaderVersion.Store(int64(leaderVersion))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.Equal(t, members[1].Address, source.selectNextAddress(ctx, "leader"))
+	require.NoError(t, ctx.Err())
+	require.Greater(t, probeCount.Load(), int64(laggingProbeCount))
+}

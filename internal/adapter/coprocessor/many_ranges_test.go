@@ -1,0 +1,41 @@
+package coprocessor_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/testcluster"
+)
+
+func TestRangesOfAQueryShareStoreReads(t *testing.T) {
+	const rangeCount = 1000
+	db := faultkv.Wrap(memkv.New())
+	client := clusterClient{testcluster.Start(t, testcluster.Options{DB: db, AdapterCount: 1}).NewClient(), t}
+	writes := map[string][]byte{}
+	for _, pair := range newNumberTable(3 * rangeCount).Pairs {
+		writes[string(pair.Key)] = pair.Value
+	}
+	client.commit(writes)
+	request := newDAGRequest(t, plan.NewDAG(1, numberScan))
+	request.StartTs, request.Ranges = client.getTimestamp(), nil
+	for index := range int64(rangeCount) {
+		request.Ranges = append(request.Ranges, getRowRange(3*index+1, 3*index+3)...)
+	}
+	var readCount atomic.Int64
+	isRowRead := faultkv.MatchReadKey(getRowKey(0)[:len(getRowKey(0))-8])
+	db.FailRead(func(queries []kv.Query) bool {
+		if isRowRead(queries) {
+			readCount.Add(1)
+		}
+		return false
+	}, nil)
+	require.Len(t, decodeReply(t, client.send(request).Data, intType), 2*rangeCount)
+	require.Positive(t, readCount.Load())
+	require.Less(t, readCount.Load(), int64(rangeCount/10))
+}
