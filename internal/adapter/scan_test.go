@@ -42,6 +42,8 @@ func TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit(t *testing.T) {
 	}
 	commitMutations(rows...)
 	firstKey, lastRow := []byte("row"), rows[len(rows)-1]
+	// A scan outlives its region only if the adapter has a timestamp above the last commit. ScanLock fetches one.
+	testcluster.SendRequest(ctx, t, client, firstKey, tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{MaxVersion: getTimestamp()})
 	// This read raises max_ts above the timestamp of the next commit.
 	testcluster.SendRequest(ctx, t, client, firstKey, tikvrpc.CmdGet, &kvrpcpb.GetRequest{Key: firstKey, Version: getTimestamp() + oracle.ComposeTS(30_000, 0)})
 
