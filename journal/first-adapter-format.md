@@ -5,4 +5,4 @@
 - **Cause:** The first registration always chose the adapter's own format.
 - **Fix:** It takes the version of the store's format marker. A release below that version cannot start on the data, so every running node reads it.
 - **Cost:** Such a cluster needs `kvbridge upgrade-format`, like any other of format 1.
-- **Tests:** `TestOnlyTheFirstRegistrationSetsTheInitialFormat`, `TestReadFormatMarkerReturnsTheStoredVersion`.
+- **Tests:** `TestFirstAdapterKeepsTheFormatOfTheStoresMarker`, `TestOnlyTheFirstRegistrationSetsTheInitialFormat`, `TestReadFormatMarkerReturnsTheStoredVersion`.

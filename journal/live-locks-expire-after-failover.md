@@ -7,4 +7,4 @@
 - **Failed attempt.** A fixed 20 s after every failover and start let no lock expire while adapters kept restarting. The differential test found that.
 - **Starvation.** A check ignores failovers after it first found the transaction expired. Removing the stale lock of a decided transaction is no longer deferred.
 - **Cost.** For up to 20 s after an adapter's failure, no crashed client's transaction is rolled back anywhere. A placement leader of an earlier release does not raise the count.
-- **Tests.** `TestLiveTransactionSurvivesFailoverOfAnyAdapter`, `TestCrashedTransactionExpiresDuringRepeatedFailoversAndStalls`.
+- **Tests.** `TestLiveTransactionSurvivesFailoverOfAnyAdapter`, `TestCrashedTransactionExpiresDuringRepeatedFailoversAndStalls`. `TestCleanupAfterFailoverWaitsForLiveTransaction` covers `KvCleanup`.

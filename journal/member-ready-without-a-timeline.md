@@ -4,4 +4,4 @@
 - **Cause.** One read of the lease made a member ready, but it learns the leader's time only from a renewal. A member with an empty directory now starts to read the lease later, which exposed the gap.
 - **Fix.** Readiness needs a renewal, or a term of the member's own. The unchanged test then passed 21 of 21 runs.
 - **Cost.** A member is ready up to 250 ms later.
-- **Test.** That one, and `TestRestartedMemberHasATimelineOnlyAfterARenewal`.
+- **Test.** That one, `TestRestartedMemberHasATimelineOnlyAfterARenewal` and `TestRestartedMemberIsReadyOnlyAfterALeaseRenewal`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** `--reuse-compare` needs a `compare` after the tool and both clusters' adapters are upgraded. A hung adapter delays `compare` by up to 5 s for each cluster.
 
-**Test.** `TestComparisonIsNotReusedAfterAnEarlierReleasesFollow`, `TestComparisonBesideAnOldAdapterIsNotReusedAfterItsUpgrade`.
+**Test.** `TestComparisonIsNotReusedAfterAnEarlierReleasesFollow`, `TestComparisonBesideAnOldAdapterIsNotReusedAfterItsUpgrade`. `TestFollowRecordsAnOldAdapterInEitherFeed` covers the feeds.

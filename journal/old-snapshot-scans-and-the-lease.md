@@ -14,4 +14,4 @@
 
 `freight` ran alternately with c28cc45 on FoundationDB (100,000 rows, 500 a second, 20 s). The new build had other fixes too, and the load average was 50 to 280 on 32 cores, so the runs cannot exclude a cost of about 10%. In three pairs the adapters' CPU for a transaction was 3.35, 3.06 and 2.85 ms against 3.35, 2.70 and 3.07, and the store reads 0.52 to 0.55 against 0.47 to 0.57. In three earlier pairs their total CPU, including the import, was 9 to 32% higher.
 
-**Tests.** `TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand`, `TestLargeReadsLeaveTheFirstThreadIdle`.
+**Tests.** `TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand`, `TestLargeReadsLeaveTheFirstThreadIdle`. `TestConcurrentBatchGetsStayWithinTheReadBudget` and `TestScanReadsAdjacentOldVersionsWithRangeQueries` cover the budget and the range reads separately.

@@ -8,4 +8,4 @@
 
 **Cost.** A query that stops early has read up to twice the ranges that it needed.
 
-**Test.** `TestAnnouncedScansShareRoundTripsAndReturnTheSameRows`.
+**Test.** `TestAnnouncedScansShareRoundTripsAndReturnTheSameRows`. `TestRangesOfAQueryShareStoreReads` and `TestRangesOfRawBatchScanShareStoreReads` cover the commands.

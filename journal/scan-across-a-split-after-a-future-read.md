@@ -8,4 +8,4 @@
 
 **Cost.** A scan that starts within 200 ms before the split or move is repeated more often. One that continues reads each version of the next owner instead of seeking past them.
 
-**Test.** `TestAtomicScanThatOutlivesItsRangeKeepsItsSnapshot`.
+**Test.** `TestAtomicScanThatOutlivesItsRangeKeepsItsSnapshot`. `TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit` covers a whole adapter.

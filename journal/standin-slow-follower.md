@@ -12,4 +12,4 @@ A node that is 200 ms behind the leader probes its source, and changes to the le
 
 ## Tests
 
-`TestStreamChangesToLeaderIfFollowerIsBehind`.
+`TestStreamChangesToLeaderIfFollowerIsBehind`. Also `TestStreamReturnsOnlyToFollowerWithinMaxSourceLag` and `TestReportsUpdateTheLeaderVersion`.

@@ -47,9 +47,8 @@ func TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit(t *testing.T) {
 	// This read raises max_ts above the timestamp of the next commit.
 	testcluster.SendRequest(ctx, t, client, firstKey, tikvrpc.CmdGet, &kvrpcpb.GetRequest{Key: firstKey, Version: getTimestamp() + oracle.ComposeTS(30_000, 0)})
 
-	hold := db.HoldRead(func(queries []kv.Query) bool {
-		return bytes.Equal(queries[0].Begin, mvcc.HeadRange(mvcc.Transactional, mvcc.Span{Start: firstKey}).Begin)
-	}, faultkv.AfterStore)
+	firstStoreKey := mvcc.HeadKey(mvcc.Transactional, firstKey)
+	hold := db.HoldRead(func(queries []kv.Query) bool { return bytes.Equal(queries[0].Begin, firstStoreKey) }, faultkv.AfterStore)
 	var pairs []*kvrpcpb.KvPair
 	var scan sync.WaitGroup
 	scan.Go(func() {
@@ -63,6 +62,10 @@ func TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit(t *testing.T) {
 	// The checkpoint of a second split writes that commit to the tables, which the scan reads.
 	_, err = client.SplitRegions(ctx, [][]byte{lastRow.Key}, false, nil)
 	require.NoError(t, err)
+	// The scan's store version has expired, so its next page reads a current one.
+	db.FailRead(func(queries []kv.Query) bool {
+		return queries[0].End != nil && bytes.HasPrefix(queries[0].Begin, firstStoreKey)
+	}, kv.ErrTooOld)
 	hold.Release()
 	scan.Wait()
 	require.Equal(t, len(rows), len(pairs))
