@@ -43,7 +43,7 @@ var droppedRequestCounter = promauto.NewCounter(prometheus.CounterOpts{
 type Waits interface {
 	// ListWaits returns an entry for each waiter.
 	ListWaits() []*deadlockpb.WaitForEntry
-	// ListEdges returns a Detect request for each waiter that belongs in the graph.
+	// ListEdges returns a Detect request from MarkResent for each waiter that belongs in the graph.
 	ListEdges() []*deadlockpb.DeadlockRequest
 	// HasWait reports whether the transaction of entry waits for its key and holder.
 	HasWait(entry *deadlockpb.WaitForEntry) bool
@@ -60,6 +60,10 @@ type Detector struct {
 	graph    *waitGraph
 	// connectionError is nil while the detector is reachable without a relay.
 	connectionError atomic.Pointer[error]
+	// outageStart is nil while the detector is reachable, with or without a relay.
+	outageStart atomic.Pointer[time.Time]
+	// peerOutageTime is when an adapter last sent isolatedEdgesFilter.
+	peerOutageTime atomic.Pointer[time.Time]
 }
 
 // NewDetector returns a Detector, which finds cycles only while RunClient runs.
@@ -104,8 +108,6 @@ type client struct {
 	config        Config
 	peers         peerClient
 	confirmations errgroup.Group
-	// outageStart is nil while the detector is reachable, with or without a relay.
-	outageStart atomic.Pointer[time.Time]
 }
 
 func (c *client) getPlacementAddress() string {
@@ -172,9 +174,44 @@ func (c *client) runSession(ctx context.Context, location Location, connect func
 }
 
 func (c *client) detectLocally(ctx context.Context) error {
-	return c.sendRequests(ctx, func(request *deadlockpb.DeadlockRequest) error {
-		for _, response := range c.graph.apply(request, time.Now()) {
+	return c.serveAdapter(
+		func(apply func(*deadlockpb.DeadlockRequest) error) error { return c.sendRequests(ctx, apply) },
+		func(response *deadlockpb.DeadlockResponse) error {
 			c.reportCycle(ctx, response)
+			return nil
+		})
+}
+
+// serveAdapter applies one adapter's requests to the graph until readRequests returns.
+// It calls report for each of that adapter's victims, never concurrently.
+func (d *Detector) serveAdapter(
+	readRequests func(apply func(*deadlockpb.DeadlockRequest) error) error, report func(*deadlockpb.DeadlockResponse) error,
+) error {
+	var mutex sync.Mutex
+	reportSerially := func(response *deadlockpb.DeadlockResponse) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return report(response)
+	}
+	victims, done := make(victimQueue, maxConfirmationCount), make(chan struct{})
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	defer close(done)
+	reporter.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			case response := <-victims:
+				_ = reportSerially(response) // A failed stream also ends readRequests.
+			}
+		}
+	})
+	return readRequests(func(request *deadlockpb.DeadlockRequest) error {
+		for _, response := range d.graph.apply(request, victims, time.Now()) {
+			if err := reportSerially(response); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
@@ -216,7 +253,7 @@ func (d *Detector) sendRequests(ctx context.Context, send func(*deadlockpb.Deadl
 	for range len(d.requests) {
 		<-d.requests
 	}
-	for _, request := range d.waits.ListEdges() {
+	for _, request := range slices.SortedFunc(slices.Values(d.waits.ListEdges()), compareByStartTime) {
 		if err := send(request); err != nil {
 			return err
 		}
@@ -237,19 +274,19 @@ func (d *Detector) sendRequests(ctx context.Context, send func(*deadlockpb.Deadl
 // that briefly disagree about the detector can only miss a cycle until their
 // waiters register again.
 func (d *Detector) Detect(stream deadlockpb.Deadlock_DetectServer) error {
-	for {
-		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		for _, response := range d.graph.apply(request, time.Now()) {
-			if err := stream.Send(response); err != nil {
+	return d.serveAdapter(func(apply func(*deadlockpb.DeadlockRequest) error) error {
+		for {
+			request, err := stream.Recv()
+			if errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if err := apply(request); err != nil {
 				return err
 			}
 		}
-	}
+	}, stream.Send)
 }
 
 // GetWaitForEntries implements deadlockpb.DeadlockServer with this node's waiters.
@@ -258,6 +295,16 @@ func (d *Detector) GetWaitForEntries(ctx context.Context, _ *deadlockpb.WaitForE
 	filter := metadata.ValueFromIncomingContext(ctx, topology.WaiterFilterKey)
 	if slices.Equal(filter, []string{"0"}) {
 		return response, nil // The call is a probe.
+	}
+	isFromIsolated := slices.Equal(filter, []string{strconv.FormatUint(isolatedEdgesFilter, 10)})
+	if isFromIsolated {
+		d.peerOutageTime.Store(new(time.Now()))
+	}
+	if isFromIsolated || slices.Equal(filter, []string{strconv.FormatUint(edgesFilter, 10)}) {
+		for _, request := range d.waits.ListEdges() {
+			response.Entries = append(response.Entries, request.Entry)
+		}
+		return response, nil
 	}
 	for _, entry := range d.waits.ListWaits() {
 		if len(filter) == 0 || len(filter) > maxFilterCount || slices.Contains(filter, strconv.FormatUint(entry.Txn, 10)) {

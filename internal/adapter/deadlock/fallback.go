@@ -2,9 +2,11 @@ package deadlock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"math"
+	"slices"
 	"time"
 
 	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
@@ -16,10 +18,19 @@ import (
 const (
 	// probeInterval is the period at which a remote detector must answer a call.
 	probeInterval = 500 * time.Millisecond
-	// fallbackDelay exceeds the failover of a dead detector. Unlike the
-	// fallback, its successor selects exactly one victim for each cycle.
+	// fallbackDelay exceeds the failover of a dead detector.
 	fallbackDelay = 5 * time.Second
 )
+
+// These values of topology.WaiterFilterKey select all edges, with their start times.
+const (
+	edgesFilter uint64 = math.MaxUint64 - iota
+	// isolatedEdgesFilter also makes the receiver run the fallback, since it can have the victim of the sender's cycle.
+	isolatedEdgesFilter
+)
+
+// ErrNoRoute means that the detector has been unreachable for 5 s, also through the relay.
+var ErrNoRoute = errors.New("the relay through placement fails too")
 
 // runProbes returns the error of the first failed call. A stream whose packets are
 // dropped fails only at the connection's keepalive timeout.
@@ -51,44 +62,57 @@ func (c *client) recordConnectionError(address string, err error) {
 
 // GetConnectionError returns nil unless the last attempt to reach the detector failed.
 func (d *Detector) GetConnectionError() error {
-	if err := d.connectionError.Load(); err != nil {
-		return *err
+	err := d.connectionError.Load()
+	switch {
+	case err == nil:
+		return nil
+	case d.isIsolated():
+		return fmt.Errorf("%w; %w", *err, ErrNoRoute)
 	}
-	return nil
+	return *err
 }
 
-// runFallback looks for cycles while the detector is unreachable even through the relay.
-// Each cycle that the detector misses has a wait on an adapter in that state.
+func (d *Detector) isIsolated() bool {
+	start := d.outageStart.Load()
+	return start != nil && time.Since(*start) >= fallbackDelay
+}
+
+// runFallback looks for cycles while this adapter, or another one with waits, cannot reach
+// the detector even through the relay. Each cycle that the detector misses has a wait on such an adapter.
 func (c *client) runFallback(ctx context.Context) {
-	// The jitter makes it unlikely that two adapters each fail a waiter of one cycle.
 	for clock.Sleep(ctx, detectorPollInterval) == nil {
-		start := c.outageStart.Load()
-		if start != nil && time.Since(*start) >= fallbackDelay && clock.Sleep(ctx, rand.N(detectorPollInterval)) == nil {
-			c.detectThroughPlacement(ctx)
+		if c.isIsolated() {
+			c.detectThroughPlacement(ctx, isolatedEdgesFilter)
+		} else if last := c.peerOutageTime.Load(); last != nil && time.Since(*last) < EdgeLifetime {
+			c.detectThroughPlacement(ctx, edgesFilter)
 		}
 	}
 }
 
-// detectThroughPlacement adds this adapter's waits to a graph of those that placement can list.
-func (c *client) detectThroughPlacement(ctx context.Context) {
-	localEdges := c.waits.ListEdges()
-	if len(localEdges) == 0 {
+// detectThroughPlacement replays this adapter's waits and those that placement can list, in the order
+// of their starts. Each adapter thus selects the same victims, and fails those that wait on it.
+func (c *client) detectThroughPlacement(ctx context.Context, filter uint64) {
+	requests := c.waits.ListEdges()
+	if len(requests) == 0 {
 		return
 	}
-	entries, _ := c.peers.fetchWaits(ctx, c.getPlacementAddress()) // Local cycles are found without them.
-	graph, now := newWaitGraph(), time.Now()
+	entries, _ := c.peers.fetchWaits(ctx, c.getPlacementAddress(), filter) // Local cycles are found without them.
 	localWaits := map[waitID]bool{}
-	for _, request := range localEdges {
+	for _, request := range requests {
 		localWaits[getWaitID(&request.Entry)] = true
 	}
 	for _, entry := range entries {
 		if !localWaits[getWaitID(&entry)] {
-			graph.apply(&deadlockpb.DeadlockRequest{Entry: entry}, now)
+			requests = append(requests, &deadlockpb.DeadlockRequest{Entry: entry})
 		}
 	}
-	for _, request := range localEdges {
-		for _, response := range graph.apply(request, now) {
-			c.reportCycle(ctx, response)
+	slices.SortFunc(requests, compareByStartTime)
+	graph, now := newWaitGraph(), time.Now()
+	for _, request := range requests {
+		for _, response := range graph.apply(request, nil, now) {
+			if localWaits[getWaitID(&response.Entry)] {
+				c.reportCycle(ctx, response)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package deadlock
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -29,14 +30,24 @@ type lockNode struct {
 	lockID
 	key       []byte
 	edgeCount int
+	// holderChangeTime is in Unix nanoseconds, or 0.
+	holderChangeTime uint64
 }
+
+// victimQueue passes to one adapter the victims that other requests than their own have revealed.
+type victimQueue chan *deadlockpb.DeadlockResponse
 
 type waitEdge struct {
 	waiterTS         uint64
 	lock             *lockNode
 	resourceGroupTag []byte
 	expiry           time.Time
+	startTime        uint64
+	// victims belongs to the adapter that sent the edge.
+	victims victimQueue
 }
+
+func (e *waitEdge) getStartTime() uint64 { return max(e.startTime, e.lock.holderChangeTime) }
 
 func (e *waitEdge) buildEntry() *deadlockpb.WaitForEntry {
 	return &deadlockpb.WaitForEntry{
@@ -59,9 +70,9 @@ func newWaitGraph() *waitGraph {
 	return &waitGraph{locks: make(map[lockID]*lockNode), edges: make(map[uint64][]*waitEdge)}
 }
 
-// apply updates the graph and returns one response for each victim. A Detect
-// request with an empty list of replacements adds an edge that follows later ones.
-func (g *waitGraph) apply(request *deadlockpb.DeadlockRequest, now time.Time) []*deadlockpb.DeadlockResponse {
+// apply updates the graph and returns one response for each victim on the sender, whose queue
+// is victims. A Detect request with an empty list of replacements adds an edge that follows later ones.
+func (g *waitGraph) apply(request *deadlockpb.DeadlockRequest, victims victimQueue, now time.Time) []*deadlockpb.DeadlockResponse {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sweepExpiredEdges(now)
@@ -73,7 +84,7 @@ func (g *waitGraph) apply(request *deadlockpb.DeadlockRequest, now time.Time) []
 			responses = append(responses, g.replaceHolder(item, now)...)
 		}
 	case request.Tp == deadlockpb.DeadlockRequestType_Detect:
-		responses = g.addEdge(entry, request.ReplaceLocksByKeys != nil, now)
+		responses = g.addEdge(entry, request.ReplaceLocksByKeys != nil, victims, now)
 	case request.Tp == deadlockpb.DeadlockRequestType_CleanUpWaitFor:
 		g.removeKeyEdge(entry.Txn, entry.KeyHash)
 	case request.Tp == deadlockpb.DeadlockRequestType_CleanUp:
@@ -82,18 +93,37 @@ func (g *waitGraph) apply(request *deadlockpb.DeadlockRequest, now time.Time) []
 	return responses
 }
 
-func (g *waitGraph) addEdge(entry *deadlockpb.WaitForEntry, followsHolder bool, now time.Time) []*deadlockpb.DeadlockResponse {
+func (g *waitGraph) addEdge(entry *deadlockpb.WaitForEntry, followsHolder bool, victims victimQueue, now time.Time) (responses []*deadlockpb.DeadlockResponse) {
 	g.removeKeyEdge(entry.Txn, entry.KeyHash)
 	if entry.Txn == entry.WaitForTxn {
 		return nil
 	}
-	path := g.findPath(entry.WaitForTxn, now, func(edge *waitEdge) bool { return edge.lock.holderTS == entry.Txn })
-	if path != nil {
-		return []*deadlockpb.DeadlockResponse{buildResponse(entry, path)}
+	for {
+		path := g.findPath(entry.WaitForTxn, now, func(edge *waitEdge) bool { return edge.lock.holderTS == entry.Txn })
+		if path == nil {
+			break
+		}
+		index := findLaterEdge(entry, path)
+		if index < 0 {
+			return append(responses, buildResponse(entry, path))
+		}
+		victim, resent := path[index], &waitEdge{waiterTS: entry.Txn, resourceGroupTag: entry.ResourceGroupTag,
+			lock: &lockNode{lockID: lockID{keyHash: entry.KeyHash, holderTS: entry.WaitForTxn}, key: entry.Key}}
+		response := buildResponse(victim.buildEntry(), slices.Concat(path[index+1:], []*waitEdge{resent}, path[:index]))
+		g.removeKeyEdge(victim.waiterTS, victim.lock.keyHash)
+		if victim.victims == victims {
+			responses = append(responses, response)
+			continue
+		}
+		select {
+		case victim.victims <- response:
+		default:
+			droppedRequestCounter.Inc() // The victim times out and registers again.
+		}
 	}
 	if g.edgeCount >= maxEdgeCount {
 		droppedRequestCounter.Inc()
-		return nil
+		return responses
 	}
 	id := lockID{keyHash: entry.KeyHash, holderTS: entry.WaitForTxn, followsHolder: followsHolder}
 	lock := g.locks[id]
@@ -104,8 +134,18 @@ func (g *waitGraph) addEdge(entry *deadlockpb.WaitForEntry, followsHolder bool, 
 	lock.edgeCount++
 	g.edgeCount++
 	g.edges[entry.Txn] = append(g.edges[entry.Txn], &waitEdge{
-		waiterTS: entry.Txn, lock: lock, resourceGroupTag: entry.ResourceGroupTag, expiry: now.Add(EdgeLifetime)})
-	return nil
+		waiterTS: entry.Txn, lock: lock, resourceGroupTag: entry.ResourceGroupTag, expiry: now.Add(EdgeLifetime),
+		startTime: getStartTime(entry), victims: victims})
+	return responses
+}
+
+// findLaterEdge returns the index in path of the edge that closed the cycle, or -1 if entry did.
+func findLaterEdge(entry *deadlockpb.WaitForEntry, path []*waitEdge) int {
+	latest := slices.MaxFunc(path, func(a, b *waitEdge) int { return cmp.Compare(a.getStartTime(), b.getStartTime()) })
+	if entry.WaitTime&resentFlag == 0 || latest.getStartTime() <= getStartTime(entry) {
+		return -1
+	}
+	return slices.Index(path, latest)
 }
 
 // replaceHolder redirects the fair waiters of one lock. Each of them that the new
@@ -116,7 +156,7 @@ func (g *waitGraph) replaceHolder(item *deadlockpb.ReplaceLockByKeyItem, now tim
 		return nil
 	}
 	delete(g.locks, lock.lockID)
-	lock.holderTS = item.GetNewLockTs()
+	lock.holderTS, lock.holderChangeTime = item.GetNewLockTs(), uint64(now.UnixNano())
 	g.locks[lock.lockID] = lock
 	g.removeKeyEdge(lock.holderTS, lock.keyHash)
 

@@ -57,6 +57,7 @@ type keyQueue struct {
 	holder               *kvrpcpb.LockInfo
 	holderSeenSequence   uint64
 	holderChangeSequence uint64
+	holderChangeTime     uint64
 	acquiredSequence     uint64
 	acquiredTime         time.Time
 
@@ -73,9 +74,10 @@ type Manager struct {
 	// slots counts the waiters.
 	slots fairshare.Budget
 
-	mutex    sync.Mutex
-	queues   map[string]*keyQueue
-	sequence uint64
+	mutex      sync.Mutex
+	queues     map[string]*keyQueue
+	sequence   uint64
+	startTimes startTimes
 }
 
 // NewManager returns an empty Manager. Deadlocks are detected only while
@@ -110,6 +112,7 @@ func (m *Manager) Enqueue(waiter *Waiter, lock *kvrpcpb.LockInfo) error {
 	m.sequence++
 	m.setHolder(queue, lock, m.sequence)
 	waiter.arrival = m.sequence
+	waiter.startTime = m.startTimes.getStartTime(waitID{waiter.Request.StartVersion, lock.LockVersion, waiter.keyHash})
 	heap.Push(&queue.waiters, waiter)
 	waiterGauge.Inc()
 
@@ -123,7 +126,7 @@ func (m *Manager) addEdge(queue *keyQueue, waiter *Waiter, lock *kvrpcpb.LockInf
 	if !waiter.hasEdge && !waiter.Request.IsFirstLock && lock.LockType != kvrpcpb.Op_SharedLock {
 		waiter.hasEdge = true
 		queue.edgeCount++
-		m.Detector.SendUpdate(waiter.buildDetectRequest(lock.LockVersion))
+		m.Detector.SendUpdate(waiter.buildDetectRequest(lock.LockVersion, queue.getStartTime(waiter)))
 	}
 }
 
@@ -168,8 +171,16 @@ func (m *Manager) interrupt(waiter *Waiter, outcome Outcome) {
 	heap.Remove(&queue.waiters, waiter.heapIndex)
 	if outcome.Kind == TimedOut {
 		outcome.Lock = queue.buildTimeoutLock(waiter)
+		if waiter.hasEdge {
+			m.startTimes.recordTimeout(waitID{waiter.Request.StartVersion, queue.holder.LockVersion, waiter.keyHash}, queue.getStartTime(waiter))
+		}
 	}
 	m.endWait(queue, waiter, outcome)
+}
+
+// getStartTime returns since when waiter has waited for the current holder.
+func (q *keyQueue) getStartTime(waiter *Waiter) uint64 {
+	return max(waiter.startTime, q.holderChangeTime)
 }
 
 // getHolder returns the latest holder that waiter knows.
@@ -252,6 +263,7 @@ func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence ui
 	if queue.holder.LockVersion == lock.LockVersion {
 		return
 	}
+	queue.holderChangeTime = m.startTimes.readClock()
 	if queue.edgeCount > 0 {
 		m.Detector.SendUpdate(&deadlockpb.DeadlockRequest{ReplaceLocksByKeys: &deadlockpb.ReplaceLocksByKeysRequest{
 			Items: []*deadlockpb.ReplaceLockByKeyItem{{
@@ -284,10 +296,14 @@ func (m *Manager) ListWaits() (entries []*deadlockpb.WaitForEntry) {
 func (m *Manager) ListEdges() (requests []*deadlockpb.DeadlockRequest) {
 	m.visitWaiters(func(waiter *Waiter, holderTS uint64) {
 		if waiter.hasEdge {
-			requests = append(requests, waiter.buildDetectRequest(holderTS))
+			requests = append(requests, m.buildResentRequest(waiter, holderTS))
 		}
 	})
 	return requests
+}
+
+func (m *Manager) buildResentRequest(waiter *Waiter, holderTS uint64) *deadlockpb.DeadlockRequest {
+	return deadlock.MarkResent(waiter.buildDetectRequest(holderTS, m.queues[string(waiter.Mutation.Key)].getStartTime(waiter)))
 }
 
 func (m *Manager) visitWaiters(visit func(waiter *Waiter, holderTS uint64)) {
@@ -328,7 +344,7 @@ func (m *Manager) ResendEdge(entry *deadlockpb.WaitForEntry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if waiter, holderTS := m.findWaiter(entry); waiter != nil && waiter.hasEdge {
-		m.Detector.SendUpdate(waiter.buildDetectRequest(holderTS))
+		m.Detector.SendUpdate(m.buildResentRequest(waiter, holderTS))
 	}
 }
 
@@ -336,6 +352,7 @@ func (m *Manager) ResendEdge(entry *deadlockpb.WaitForEntry) {
 // same holder.
 func (m *Manager) OnDeadlock(response *deadlockpb.DeadlockResponse) {
 	victim := response.Entry
+	victim.WaitTime = 0 // The start time is not for clients.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	latest, holderTS := m.findWaiter(&victim)

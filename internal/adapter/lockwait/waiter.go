@@ -64,6 +64,8 @@ type Waiter struct {
 	// lock is the holder at arrival.
 	lock    *kvrpcpb.LockInfo
 	keyHash uint64
+	// startTime is a result of startTimes.getStartTime.
+	startTime uint64
 	// hasEdge is set while the deadlock detector knows about this wait.
 	hasEdge bool
 	// interruption is a timeout, deadlock or cancellation that arrived while a
@@ -91,8 +93,9 @@ func (w *Waiter) buildEntry(holderTS uint64) deadlockpb.WaitForEntry {
 	}
 }
 
-func (w *Waiter) buildDetectRequest(holderTS uint64) *deadlockpb.DeadlockRequest {
+func (w *Waiter) buildDetectRequest(holderTS, startTime uint64) *deadlockpb.DeadlockRequest {
 	request := &deadlockpb.DeadlockRequest{Tp: deadlockpb.DeadlockRequestType_Detect, Entry: w.buildEntry(holderTS)}
+	request.Entry.WaitTime = startTime
 	if w.IsFair() {
 		request.ReplaceLocksByKeys = &deadlockpb.ReplaceLocksByKeysRequest{}
 	}
