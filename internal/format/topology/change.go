@@ -345,7 +345,7 @@ func (c *Change) buildCommit(d *delta) *kv.Commit {
 		addMutation(kv.Set, makeKey(adapterPrefix, adapter.StoreID), encodeAdapter(adapter))
 	}
 	for _, region := range d.regions {
-		addMutation(kv.Set, makeKey(regionPrefix, region.ID), encodeRegion(region))
+		addMutation(kv.Set, makeKey(regionPrefix, region.ID), encodeStoredRegion(region, c.limits.ValueBytes))
 	}
 	for _, id := range d.deletedRegionIDs {
 		addMutation(kv.Clear, makeKey(regionPrefix, id), nil)

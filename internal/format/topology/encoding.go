@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -151,6 +152,7 @@ func decodeHeader(value []byte) (header, error) {
 }
 
 func decodeRegion(value []byte) (*Region, error) {
+	value, isCompact := bytes.CutPrefix(value, []byte{compactRecordMarker})
 	d := newDecoder(value)
 	// Every node holds every region, and the collector's work follows the object count.
 	record := new(struct {
@@ -169,6 +171,9 @@ func decodeRegion(value []byte) (*Region, error) {
 	}
 	// The keys are copied so that a region does not retain a whole read result.
 	start, end := d.readBytes(), d.readBytes()
+	if isCompact {
+		start, end = EncodeKey(start), EncodeKey(end)
+	}
 	keys := slices.Concat(start, end)
 	if len(start) > 0 {
 		r.StartKey = slices.Clip(keys[:len(start)])

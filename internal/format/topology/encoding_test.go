@@ -39,3 +39,14 @@ func FuzzDecodeKey(f *testing.F) {
 		require.True(t, bytes.Equal(input, raw))
 	})
 }
+
+func FuzzDecodeCompactRegion(f *testing.F) {
+	f.Add(encodeStoredRegion(&Region{ID: 2, EndKey: EncodeKey([]byte("m")), Peers: []Peer{{3, 1}}}, 0))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if decoded, err := decodeRegion(input); err == nil {
+			again, err := decodeRegion(encodeStoredRegion(decoded, 0))
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
+		}
+	})
+}

@@ -5,7 +5,7 @@ import "slices"
 // AddPeer lists the adapter storeID, which must not be listed yet, as a peer,
 // unless the region's record would exceed the store's value limit.
 func (c *Change) AddPeer(regionID, storeID uint64) {
-	c.tryRegionUpdate(regionID, func() { c.appendPeer(regionID, storeID) })
+	c.tryRegionUpdate(regionID, c.isRecordTooLarge, func() { c.appendPeer(regionID, storeID) })
 }
 
 func (c *Change) appendPeer(regionID, storeID uint64) {
@@ -25,9 +25,9 @@ func (c *Change) RemovePeer(regionID, storeID uint64) {
 
 // Transfer makes the adapter storeID the owner of the region. If the adapter is
 // not a peer it replaces one. A record above the store's value limit loses its other
-// peers. If it is still too large, Transfer changes nothing and returns false.
+// peers, and then becomes compact. If it is still too large, Transfer changes nothing and returns false.
 func (c *Change) Transfer(regionID, storeID uint64) bool {
-	return c.tryRegionUpdate(regionID, func() {
+	return c.tryRegionUpdate(regionID, c.isCompactRecordTooLarge, func() {
 		c.setOwner(regionID, storeID)
 		for _, peer := range c.GetRegion(regionID).Peers {
 			if peer.StoreID != storeID && c.isRecordTooLarge(regionID) {

@@ -53,14 +53,18 @@ func TestRecordAtValueLimitBlocksNoRegistrationOrTransfer(t *testing.T) {
 		require.Zero(t, change.GetCounts(successor))
 
 		if peerCount == 1 {
-			require.False(t, change.Transfer(region.ID, successor))
-			require.NotContains(t, change.regions, region.ID)
-			require.Zero(t, change.GetCounts(successor))
+			require.True(t, change.Transfer(region.ID, successor))
+			require.Equal(t, successor, change.GetRegion(region.ID).OwnerStoreID)
 		} else {
 			require.True(t, change.Transfer(region.ID, region.Peers[1].StoreID))
 			require.Equal(t, region.Peers[1:], change.GetRegion(region.ID).Peers)
 		}
-		require.LessOrEqual(t, len(encodeRegion(change.GetRegion(region.ID))), change.limits.ValueBytes)
+		record := encodeStoredRegion(change.GetRegion(region.ID), change.limits.ValueBytes)
+		require.LessOrEqual(t, len(record), change.limits.ValueBytes)
+		require.Equal(t, peerCount == 1, record[0] == compactRecordMarker)
+		decoded, err := decodeRegion(record)
+		require.NoError(t, err)
+		require.Equal(t, change.GetRegion(region.ID), decoded)
 	}
 }
 

@@ -2,7 +2,6 @@ package routing_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // defaultLimitsDB hides a lower value limit from topology.Change, so that it splits as an earlier release did.
@@ -57,13 +55,12 @@ func TestRecordAtValueLimitBlocksNoOtherRegion(t *testing.T) {
 				require.NoError(t, owner.Shutdown(t.Context()))
 			}
 			owner.Kill()
-			c.WaitUntil(10*time.Second, "the other regions move", func() bool { return countOwned(c, successor) >= 2 })
+			c.WaitUntil(10*time.Second, "all regions move", func() bool { return countOwned(c, successor) == 3 })
 			require.Equal(t, "1", c.Get("a"))
-			var violation error
-			if c.ReadTopology().GetRegion(regionID).OwnerStoreID != successor.StoreID() {
-				violation = fmt.Errorf("region %d has not moved", regionID)
-			}
-			knownbug.Expect(t, "region record at the value limit", violation)
+			require.Equal(t, successor.StoreID(), c.ReadTopology().GetRegion(regionID).OwnerStoreID)
+			require.Equal(t, c.Router().Topology().GetRegion(regionID).EndKey, c.ReadTopology().GetRegion(regionID).EndKey)
+			c.Put("yz", "2")
+			require.Equal(t, "2", c.Get("yz"))
 		})
 	}
 }
