@@ -23,6 +23,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
+	"github.com/parvane/kvbridge/internal/adapter/deadlock"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/server"
@@ -144,7 +145,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
-		ReadClock: config.ReadClock, InitialFormat: config.InitialFormat,
+		ReadClock: config.ReadClock, InitialFormat: config.InitialFormat, Dial: dial,
 		Witnesses: &witnessclient.Config{DB: config.DB, Dial: dial, Mode: config.WitnessMode, ReadBusyTimes: readBusyTimes},
 	})
 	if err != nil {
@@ -206,6 +207,9 @@ func (n *Node) Regions() *ownership.Manager {
 func (n *Node) CheckReady() error {
 	if !n.regions.IsReady() {
 		return errors.New("adapter has no lease from the store or no timestamp from placement")
+	}
+	if err := n.commands.GetDetectorError(); errors.Is(err, deadlock.ErrNoRoute) {
+		return fmt.Errorf("adapter %w", err)
 	}
 	return nil
 }

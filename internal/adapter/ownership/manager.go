@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -57,6 +59,8 @@ type Config struct {
 	Engine engine.Config
 	// Witnesses, unless nil, configures the client that becomes each incarnation's Engine.Witnesses.
 	Witnesses *witnessclient.Config
+	// Dial connects to another adapter. If it is nil, the adapter keeps regions whose shards it cannot read.
+	Dial func(address string) (*grpc.ClientConn, error)
 	// LeaseDuration is roughly the time from a failure to the failover. Zero
 	// selects DefaultLeaseDuration.
 	LeaseDuration time.Duration
@@ -83,6 +87,10 @@ type Manager struct {
 	current atomic.Pointer[incarnation]
 	// isStopping prevents a new registration.
 	isStopping atomic.Bool
+	// stalledReads is that of stallDetector.
+	stalledReads chan []kv.Query
+	// hasFailingQuery is set during monitorFailingQuery. isShardUnreachable defers a new registration.
+	hasFailingQuery, isShardUnreachable atomic.Bool
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -104,7 +112,7 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	if config.LeaseDuration < minLeaseDuration {
 		return nil, fmt.Errorf("lease duration %v is below the minimum of %v", config.LeaseDuration, minLeaseDuration)
 	}
-	m := &Manager{config: config}
+	m := &Manager{config: config, stalledReads: make(chan []kv.Query, 1)}
 	m.monitor = newMonitor(m)
 	m.catalog = topology.NewCatalog(config.DB, func(view *topology.Topology, regionIDs []uint64) {
 		m.failovers.observeTopology(view)
@@ -123,6 +131,9 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	m.goroutines.Go(func() { m.monitor.runWrittenEstimates(ctx) })
 	m.goroutines.Go(func() { m.monitor.runStaleEstimates(ctx) })
 	m.goroutines.Go(func() { m.monitor.runSizeRechecks(ctx) })
+	if config.Dial != nil {
+		m.goroutines.Go(func() { m.runReachabilityChecks(ctx) })
+	}
 	return m, nil
 }
 
@@ -183,6 +194,9 @@ func (m *Manager) waitForPredecessor(ctx context.Context) (*topology.Adapter, []
 func (m *Manager) runIncarnations(ctx context.Context) {
 	for {
 		m.current.Load().run()
+		for m.isShardUnreachable.Load() && ctx.Err() == nil {
+			_ = clock.Sleep(ctx, retryDelay)
+		}
 		if ctx.Err() != nil || m.isStopping.Load() {
 			return
 		}

@@ -62,3 +62,20 @@ func (s controlService) Execute(ctx context.Context, operation *topology.Operati
 	result.Sequence = m.Topology().Sequence()
 	return result, nil
 }
+
+func (s controlService) ProbeQuery(ctx context.Context, query *kv.Query) (*struct{}, error) {
+	var err error
+	switch m := s.manager; {
+	case m.hasFailingQuery.Load():
+		// Otherwise two adapters that lack different shards would give their regions to each other.
+		err = errHasFailingQuery
+	case !m.IsReady():
+		err = errIncarnationEnded
+	default:
+		err = m.probeQuery(ctx, *query, fastProbeTimeout)
+	}
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &struct{}{}, nil
+}

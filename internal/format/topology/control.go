@@ -8,9 +8,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// ControlServer is the service that an adapter offers to the placement leader.
+// ControlServer is the service that an adapter offers to the placement leader and to other adapters.
 // Safety does not depend on it: the adapter validates every request against the
 // store, so a lost, repeated or stale request costs only time.
 type ControlServer interface {
@@ -22,6 +24,8 @@ type ControlServer interface {
 	// Execute performs an operation on regions that the adapter owns. A refused
 	// operation fails with codes.FailedPrecondition.
 	Execute(context.Context, *Operation) (*OperationResult, error)
+	// ProbeQuery succeeds if the adapter is healthy and can run the query promptly. It returns no data.
+	ProbeQuery(context.Context, *kv.Query) (*struct{}, error)
 }
 
 // PollRequest carries what the placement leader already knows.
@@ -142,6 +146,7 @@ func RegisterControlServer(registrar grpc.ServiceRegistrar, server ControlServer
 		HandlerType: (*ControlServer)(nil),
 		Methods: []grpc.MethodDesc{
 			describeMethod("Poll", server.Poll), describeMethod("Notify", server.Notify), describeMethod("Execute", server.Execute),
+			describeMethod("ProbeQuery", server.ProbeQuery),
 		},
 	}, server)
 }
@@ -194,6 +199,11 @@ func (c ControlClient) Notify(ctx context.Context, request *Notification) (*Noti
 // Execute calls ControlServer.Execute.
 func (c ControlClient) Execute(ctx context.Context, request *Operation) (*OperationResult, error) {
 	return invokeMethod[OperationResult](ctx, c.Connection, "Execute", request)
+}
+
+// ProbeQuery calls ControlServer.ProbeQuery.
+func (c ControlClient) ProbeQuery(ctx context.Context, query *kv.Query) (*struct{}, error) {
+	return invokeMethod[struct{}](ctx, c.Connection, "ProbeQuery", query)
 }
 
 func invokeMethod[Response any](ctx context.Context, connection grpc.ClientConnInterface, name string, request any) (*Response, error) {

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/routing"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 type cluster = ownershiptest.Cluster
@@ -91,20 +91,62 @@ func TestAdapterThatCannotReadLosesItsRegions(t *testing.T) {
 	})
 }
 
+// stallShard holds the adapter's reads of key for duration.
+func stallShard(adapter *ownershiptest.Adapter, key string, duration time.Duration) {
+	for range 200 {
+		time.AfterFunc(duration, adapter.DB.HoldRead(faultkv.MatchReadKey([]byte(key)), faultkv.BeforeStore).Release)
+	}
+}
+
+func readWithTimeout(t *testing.T, c *cluster, key string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	return c.RunInRegion(ctx, key, 0, func(found *ownership.Region) error {
+		_, err := c.Read(ctx, found, key)
+		return err
+	})
+}
+
 func TestAdapterThatCannotReadOneShardLosesItsRegion(t *testing.T) {
-	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
 		const key = "unreachable"
 		c.Put("a", "1")
-		for range 100 {
-			defer c.GetOwner(key).DB.HoldRead(faultkv.MatchReadKey([]byte(key)), faultkv.BeforeStore).Release()
+		failed := c.GetOwner(key)
+		stallShard(failed, key, time.Minute)
+		require.NoError(t, readWithTimeout(t, c, key, 15*time.Second))
+		for range 40 {
+			require.Zero(t, countOwned(c, failed))
+			require.False(t, failed.IsReady())
+			time.Sleep(time.Second)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		knownbug.Expect(t, "unreachable shard", c.RunInRegion(ctx, key, 0, func(found *ownership.Region) error {
-			_, err := c.Read(ctx, found, key)
-			return err
-		}))
+		require.Equal(t, "1", c.Get("a"))
+		c.WaitUntil(20*time.Second, "the adapter serves again", failed.IsReady)
 	})
+}
+
+func TestShardProblemOfAllAdaptersDeposesNobody(t *testing.T) {
+	keys := []string{"a-unreachable", "z-unreachable"}
+	for name, selectKey := range map[string]func(index int) string{
+		"same shard":       func(int) string { return keys[0] },
+		"different shards": func(index int) string { return keys[index] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 2, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+				c.Split("m")
+				c.WaitUntil(time.Minute, "each adapter has a region", func() bool { return c.GetOwner(keys[0]) != c.GetOwner(keys[1]) })
+				sequence := c.ReadTopology().Sequence()
+				var clients errgroup.Group
+				for index, key := range keys {
+					// The first owner reconnects 3 s after the second.
+					stallShard(c.GetOwner(key), selectKey(index), time.Duration(33-3*index)*time.Second)
+					clients.Go(func() error { return readWithTimeout(t, c, key, time.Minute) })
+				}
+				require.NoError(t, clients.Wait())
+				time.Sleep(10 * time.Second)
+				require.Equal(t, sequence, c.ReadTopology().Sequence())
+			})
+		})
+	}
 }
 
 func TestStoreOutageDeposesNobody(t *testing.T) {

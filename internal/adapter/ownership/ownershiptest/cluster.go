@@ -173,7 +173,7 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 	startTime := time.Now()
 	var err error
 	adapter.Manager, err = ownership.Start(c.t.Context(), ownership.Config{
-		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engineConfig,
+		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engineConfig, Dial: c.dialAdapter,
 		GetTimestamp: func(ctx context.Context) (uint64, error) {
 			if adapter.IsCutOffFromPlacement.Load() {
 				<-ctx.Done()

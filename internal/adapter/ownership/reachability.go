@@ -1,0 +1,155 @@
+package ownership
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// A lease shows only that the adapter reaches the topology's shard. One that cannot run a
+// query that another adapter can ends its incarnation, and stays unregistered while that lasts.
+
+const (
+	// stalledReadDuration is the age at which a read of the engine starts the probes.
+	stalledReadDuration = time.Second
+	// A probe shows a fault only after probeTimeout, and health only within fastProbeTimeout.
+	probeTimeout     = 2 * time.Second
+	fastProbeTimeout = 500 * time.Millisecond
+	// minFailedProbeCount outlasts the store client's reconnection after an outage of a shard.
+	minFailedProbeCount = 3
+	maxProbedQueryCount = 1024
+)
+
+var errHasFailingQuery = errors.New("this adapter cannot read a part of the store")
+
+// stallDetector is the engine's connection to the store.
+type stallDetector struct {
+	kv.DB
+	// stalledReads has a capacity of 1, and receives the queries of reads that outlast stalledReadDuration.
+	stalledReads chan []kv.Query
+}
+
+// Read implements kv.DB.
+func (d stallDetector) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	var copying sync.WaitGroup
+	copying.Add(1)
+	timer := time.AfterFunc(stalledReadDuration, func() {
+		defer copying.Done()
+		d.reportStall(queries)
+	})
+	results, err := d.DB.Read(ctx, version, queries)
+	if !timer.Stop() {
+		copying.Wait() // The caller can reuse queries.
+	}
+	return results, err
+}
+
+func (d stallDetector) reportStall(queries []kv.Query) {
+	if len(d.stalledReads) > 0 {
+		return
+	}
+	var copies []kv.Query
+	for _, query := range queries[:min(len(queries), maxProbedQueryCount)] {
+		query.Begin, query.End = bytes.Clone(query.Begin), bytes.Clone(query.End)
+		copies = append(copies, query)
+	}
+	select {
+	case d.stalledReads <- copies:
+	default:
+	}
+}
+
+// probeQuery runs query at a fresh version.
+func (m *Manager) probeQuery(ctx context.Context, query kv.Query, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	query.Limit, query.ByteLimit = max(query.Limit, 0), min(max(query.ByteLimit, 0), mvcc.ScanPageBytes)
+	version, err := m.config.DB.GetReadVersion(ctx, kv.PriorityImmediate)
+	if err == nil {
+		_, err = m.config.DB.Read(ctx, version, []kv.Query{query})
+	}
+	return err
+}
+
+// findConcurrently returns one of the elements that satisfy matches, or nil.
+func findConcurrently[T any](elements []T, matches func(T) bool) *T {
+	isMatch := make([]bool, len(elements))
+	var calls sync.WaitGroup
+	for index, element := range elements {
+		calls.Go(func() { isMatch[index] = matches(element) })
+	}
+	calls.Wait()
+	for index := range elements {
+		if isMatch[index] {
+			return &elements[index]
+		}
+	}
+	return nil
+}
+
+// canSuccessorRead reports whether another adapter that accepts regions runs query within fastProbeTimeout.
+func (m *Manager) canSuccessorRead(ctx context.Context, query *kv.Query) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return findConcurrently(m.Topology().ListAdapters(), func(adapter *topology.Adapter) bool {
+		if adapter.Address == m.config.Address || !adapter.AcceptsRegions() {
+			return false
+		}
+		connection, err := m.config.Dial(adapter.Address)
+		if err != nil {
+			return false
+		}
+		defer func() { _ = connection.Close() }()
+		if _, err = (topology.ControlClient{Connection: connection}).ProbeQuery(ctx, query); err == nil {
+			cancel()
+		}
+		return err == nil
+	}) != nil
+}
+
+// runReachabilityChecks examines one stalled read at a time.
+func (m *Manager) runReachabilityChecks(ctx context.Context) {
+	for clock.Sleep(ctx, stalledReadDuration) == nil {
+		select {
+		case <-ctx.Done():
+		case queries := <-m.stalledReads:
+			if query := findConcurrently(queries, func(query kv.Query) bool { return m.probeQuery(ctx, query, probeTimeout) != nil }); query != nil {
+				m.monitorFailingQuery(ctx, query)
+			}
+		}
+	}
+}
+
+// monitorFailingQuery returns once query succeeds.
+func (m *Manager) monitorFailingQuery(ctx context.Context, query *kv.Query) {
+	m.hasFailingQuery.Store(true)
+	defer m.hasFailingQuery.Store(false)
+	defer m.isShardUnreachable.Store(false)
+	for failedCount := 0; ctx.Err() == nil; {
+		// The other adapter reads first, so the end of a shared outage does not count.
+		isReadable, startTime := m.canSuccessorRead(ctx, query), time.Now()
+		if err := m.probeQuery(ctx, *query, probeTimeout); err == nil || kv.IsInvalid(err) {
+			return
+		}
+		// An overloaded adapter also reads its fence slowly.
+		if isReadable && (m.isShardUnreachable.Load() || m.probeQuery(ctx, kv.Query{Begin: topology.FenceKey(m.StoreID())}, fastProbeTimeout) == nil) {
+			failedCount++
+		} else {
+			failedCount = 0
+		}
+		if m.isShardUnreachable.Store(failedCount >= minFailedProbeCount); failedCount >= minFailedProbeCount {
+			m.current.Load().lease.endLifetime()
+		}
+		if failedCount == minFailedProbeCount {
+			m.config.Logger.Error("adapter gives up its regions, because it cannot read a shard of the store that another adapter reads")
+		}
+		_ = clock.Sleep(ctx, probeTimeout-time.Since(startTime))
+	}
+}
