@@ -41,12 +41,14 @@ const (
 // readBudget bounds the store reads of an engine's commands. Each pool serves its waiters in order of arrival.
 type readBudget struct {
 	smallReads, mediumReads, largeReads, largeWrites *semaphore.Weighted
-	heldBytes                                        atomic.Int64
+	// stalledReads replaces the last three for a region whose reads time out.
+	stalledReads *semaphore.Weighted
+	heldBytes    atomic.Int64
 }
 
 func newReadBudget() *readBudget {
 	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight), mediumReads: semaphore.NewWeighted(largePoolWeight),
-		largeReads: semaphore.NewWeighted(largePoolWeight), largeWrites: semaphore.NewWeighted(largePoolWeight)}
+		largeReads: semaphore.NewWeighted(largePoolWeight), largeWrites: semaphore.NewWeighted(largePoolWeight), stalledReads: semaphore.NewWeighted(largePoolWeight)}
 }
 
 func (e *Engine) computeQueryWeight(query *kv.Query) int {
@@ -106,6 +108,10 @@ func (p *readPermit) release() {
 }
 
 func (s *storeAccess) waitForPermit(permit *readPermit) error {
+	if permit.pool == s.engine.readBudget.stalledReads && s.readRange != nil && s.results.queryCount == 0 {
+		// Waiting reads would hold the reply budget, and this one has no work to lose.
+		return fmt.Errorf("%w: reads of the region are stalled", ErrUnavailable)
+	}
 	timeout := s.engine.config.StoreTimeout
 	ctx, cancel := context.WithTimeout(s.request, timeout)
 	defer cancel()

@@ -2,10 +2,13 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,6 +26,8 @@ import (
 type revokedLogs struct {
 	mutex sync.Mutex
 	logs  map[uint64]*revokedLog
+	// blockedTruncation is the value of logState.truncated at which the store last refused a write.
+	blockedTruncation atomic.Pointer[chan struct{}]
 }
 
 type revokedLog struct {
@@ -234,7 +239,7 @@ func (r *Range) adoptStreams(log *revokedLog) error {
 		// A checkpoint can run between two steps, so they keep its order.
 		mvcc.SortForCheckpoint(mutations)
 		for _, step := range mvcc.PackSteps(append(mutations, kv.Mutation{Key: adoptionKey, Value: []byte{}}), r.engine.stepBytes) {
-			if err := r.engine.waitForLogSpace(r.engine.lifetime, false); err != nil {
+			if err := r.waitForAdoptionSpace(); err != nil {
 				return err
 			}
 			if r.stream.commitStep(r.engine.recovery, step, false) != nil {
@@ -244,6 +249,29 @@ func (r *Range) adoptStreams(log *revokedLog) error {
 		}
 	}
 	return nil
+}
+
+// writeProbeTimeout is the time after which a store counts as refusing commits of default priority.
+const writeProbeTimeout = 2 * time.Second
+
+// waitForAdoptionSpace waits while the log is full, unless the store refuses writes. No checkpoint
+// can then free space, and the log grows at most by the revoked logs, which are in memory already.
+func (r *Range) waitForAdoptionSpace() error {
+	e := r.engine
+	truncated := e.log.truncated.Load()
+	if truncated == nil || truncated == e.revoked.blockedTruncation.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(e.lifetime, writeProbeTimeout)
+	defer cancel()
+	if _, err := kv.Transact(ctx, e.db, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
+		transaction.Clear(commitlog.HeaderKey(0)) // No incarnation is 0.
+		return nil
+	}); err != nil {
+		e.revoked.blockedTruncation.Store(truncated)
+		return nil
+	}
+	return r.engine.waitForLogSpace(r.engine.lifetime, false)
 }
 
 // dropAbsentLocks removes the clears of locks that storedLocks proves absent.

@@ -193,3 +193,28 @@ func TestSuccessorServesLoggedRowsWhileStoreRefusesWrites(t *testing.T) {
 		require.Equal(t, "value", successor.getAt("a", 10))
 	})
 }
+
+func TestAdoptionNeedsNoLogSpaceWhileStoreRefusesWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, keys := newTestConfig(), makeKeys(100)
+		config.LogBytes, config.CheckpointDelay = 1<<20, time.Hour
+		first := startOwner(t, newSmallStore(), config)
+		for _, key := range keys {
+			require.NoError(t, first.put(string(key), 10, "value"))
+		}
+		first.stop()
+		first.revoke()
+		successor := startUnloadedOwner(t, first.store, Config{CommitsInFlight: 1, BulkCommitsInFlight: 1})
+		successor.engine.Close()
+		config.LogBytes = 1
+		successor.Range = NewEngine(fullStore{first.store}, successor.lease, config).OpenRange(mvcc.Bounds{}, nil, successor.getReadVersion())
+		successor.engine.SetClusterFormat(mvcc.LoggedFormatVersion)
+
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		require.NoError(t, successor.Load(ctx))
+		for _, key := range keys {
+			require.Equal(t, "value", successor.getAt(string(key), 10))
+		}
+	})
+}

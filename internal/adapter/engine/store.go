@@ -160,13 +160,13 @@ func (s *storeAccess) readPart(pages *cache.Pages, queries []kv.Query, permit re
 				pageCacheHits.Inc()
 				return []kv.Result{page}, nil
 			}
-			if refusal = s.checkCanWait(); refusal == nil && !permit.tryAcquire() {
+			if refusal = s.checkCanWait(); refusal == nil && !s.tryAcquirePermit(&permit) {
 				refusal = errNoPermit
 			}
 			if refusal != nil {
 				return nil, refusal
 			}
-			results, err := e.db.Read(ctx, view.Version, queries)
+			results, err := s.readWithPermit(ctx, &permit, view.Version, queries)
 			if err == nil && pageKey != nil {
 				pages.Put(pageKey, results[0])
 			}
@@ -178,6 +178,8 @@ func (s *storeAccess) readPart(pages *cache.Pages, queries []kv.Query, permit re
 				return nil, err
 			}
 			ctx = e.getStoreContext()
+			continue
+		case errors.Is(err, errReadStalled):
 			continue
 		case refusal != nil:
 			return nil, refusal

@@ -35,15 +35,24 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"`
 }
 
-// ProbeStore gets a read version and reads one key.
+// ProbeStore gets a read version and reads one key. As for an adapter's reads,
+// the version has immediate priority, which a store with a full disk still serves.
 func ProbeStore(ctx context.Context, db kv.DB) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	version, err := db.GetReadVersion(ctx, kv.PriorityDefault)
+	version, err := db.GetReadVersion(ctx, kv.PriorityImmediate)
 	if err == nil {
 		_, err = db.Read(ctx, version, []kv.Query{{Begin: []byte{0}, End: []byte{0xff}, Limit: 1}})
 	}
 	return err
+}
+
+// admitsTransactions reports whether db gives a read version at default priority, which a full disk prevents.
+func admitsTransactions(ctx context.Context, db kv.DB) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := db.GetReadVersion(ctx, kv.PriorityDefault)
+	return err == nil
 }
 
 // ReadReport probes db and asks it for its own status.
@@ -90,7 +99,7 @@ func listProblems(status kv.Health) (problems []string) {
 // StartMonitor exports the store's state as metrics until stop is called. A process calls it once.
 func StartMonitor(ctx context.Context, db kv.DB) (stop func()) {
 	isAvailable := promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "kvbridge_store_is_available", Help: "1 if the last read from the store succeeded within 2 s.",
+		Name: "kvbridge_store_is_available", Help: "1 if the store last served a read, and a read version at default priority, within 2 s each.",
 	})
 	problemCount := promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "kvbridge_store_problems", Help: "Problems of FoundationDB's configuration and health that kvbridge status lists.",
@@ -100,7 +109,7 @@ func StartMonitor(ctx context.Context, db kv.DB) (stop func()) {
 	monitor.Go(func() {
 		for ; ctx.Err() == nil; _ = clock.Sleep(ctx, monitorInterval) {
 			report := ReadReport(ctx, db)
-			if problemCount.Set(float64(len(report.Problems))); report.ReadError == "" {
+			if problemCount.Set(float64(len(report.Problems))); report.ReadError == "" && admitsTransactions(ctx, db) {
 				isAvailable.Set(1)
 			} else {
 				isAvailable.Set(0)

@@ -38,3 +38,17 @@ func TestEachUnsafeStateIsOneProblem(t *testing.T) {
 		require.Contains(t, problems[0], expected)
 	}
 }
+
+// fullDB gives read versions only at immediate priority, as FoundationDB does with a full disk.
+type fullDB struct{ kv.DB }
+
+func (d fullDB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
+	if priority != kv.PriorityImmediate {
+		return 0, context.DeadlineExceeded
+	}
+	return d.DB.GetReadVersion(ctx, priority)
+}
+
+func TestStoreWithAFullDiskIsReadable(t *testing.T) {
+	require.NoError(t, ProbeStore(t.Context(), fullDB{memkv.New()}))
+}

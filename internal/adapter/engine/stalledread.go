@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// sharedPoolTimeout bounds a read in a pool of large parts, which reads of a dead shard would otherwise fill.
+const sharedPoolTimeout = 2 * time.Second
+
+// errReadStalled makes readPart repeat its read in readBudget.stalledReads.
+var errReadStalled = errors.New("store read exceeded sharedPoolTimeout")
+
+func (s *storeAccess) isInSharedPool(permit *readPermit) bool {
+	return permit.weight > maxSmallPartWeight && permit.pool != nil && permit.pool != s.engine.readBudget.stalledReads && s.stream != nil
+}
+
+// tryAcquirePermit first moves permit to readBudget.stalledReads if a read of the region has recently stalled.
+func (s *storeAccess) tryAcquirePermit(permit *readPermit) bool {
+	if s.isInSharedPool(permit) {
+		if stallTime := s.stream.lastStallTime.Load(); stallTime != nil && time.Since(*stallTime) < s.engine.config.StoreTimeout+sharedPoolTimeout {
+			permit.release()
+			permit.pool, permit.isHeld = s.engine.readBudget.stalledReads, false
+		}
+	}
+	return permit.tryAcquire()
+}
+
+// readWithPermit requires that permit is held.
+func (s *storeAccess) readWithPermit(ctx context.Context, permit *readPermit, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	readContext := ctx
+	if s.isInSharedPool(permit) {
+		var cancel context.CancelFunc
+		readContext, cancel = context.WithTimeout(ctx, sharedPoolTimeout)
+		defer cancel()
+	} else if permit.pool != s.engine.readBudget.stalledReads {
+		return s.engine.db.Read(ctx, version, queries)
+	}
+	results, err := s.engine.db.Read(readContext, version, queries)
+	if err != nil && errors.Is(readContext.Err(), context.DeadlineExceeded) {
+		if s.stream.lastStallTime.Store(new(time.Now())); ctx.Err() == nil {
+			return nil, errReadStalled
+		}
+	}
+	return results, err
+}
