@@ -8,7 +8,7 @@ Raft checks only the quorum.
 
 ## Fix
 
-A storage node whose report fails tells the followers, and the leader hands over when such nodes outnumber those that reach it. Handing over whenever reports are missing would rotate the leadership during a storage outage, and each term restarts `--repair-delay`. Cost: two small polls of each follower a second. A leader that storage nodes reach but clients do not still keeps its role.
+A storage node whose report fails tells the followers, and the leader hands over when such nodes outnumber those that reach it. Handing over whenever reports are missing would rotate the leadership during a storage outage, and each term restarts `--repair-delay`. Cost: two small polls of each follower a second. Clients have [their own rule](roles-that-only-clients-cannot-reach.md).
 
 ## Tests
 

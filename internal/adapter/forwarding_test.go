@@ -44,10 +44,11 @@ func (c filteredConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestAdapterGetsTimestampsThroughPlacementFollower(t *testing.T) {
+// startWithUnreachableLeader returns a cluster whose adapters reach only placement's followers.
+func startWithUnreachableLeader(t *testing.T) (cluster *testcluster.Cluster, leaderIndex int) {
 	var rejectsAdapters [3]atomic.Bool
 	authority := transporttest.NewAuthority(t)
-	cluster := testcluster.Start(t, testcluster.Options{
+	cluster = testcluster.Start(t, testcluster.Options{
 		AdapterCount: 2,
 		Placement: placementtest.Options{
 			MemberCount: len(rejectsAdapters), Security: authority.Issue(t, "placement"),
@@ -57,7 +58,20 @@ func TestAdapterGetsTimestampsThroughPlacementFollower(t *testing.T) {
 		},
 		ConfigureAdapter: func(_ int, config *adapter.Config) { config.Security = authority.Issue(t, adapterCommonName) },
 	})
-	rejectsAdapters[cluster.Placement.WaitForLeader()].Store(true)
+	leaderIndex = cluster.Placement.WaitForLeader()
+	rejectsAdapters[leaderIndex].Store(true)
+	return cluster, leaderIndex
+}
+
+func TestPlacementLeaderThatNoAdapterOrClientReachesResigns(t *testing.T) {
+	cluster, leaderIndex := startWithUnreachableLeader(t)
+	require.Eventually(t, func() bool {
+		return cluster.Placement.Node((leaderIndex+1)%3).IsLeader() || cluster.Placement.Node((leaderIndex+2)%3).IsLeader()
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestAdapterGetsTimestampsThroughPlacementFollower(t *testing.T) {
+	cluster, _ := startWithUnreachableLeader(t)
 	// The successor serves the region only after it got a new timestamp.
 	ownerIndex := cluster.FindOwner(nil)
 	cluster.KillAdapter(ownerIndex)

@@ -49,7 +49,7 @@ func (c *Coordinator) RunHealthChecks(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	leader := leaderProbe{Coordinator: c}
-	for _, check := range []func(context.Context){c.probeQuorum, leader.probeLeader, c.resignForNominee} {
+	for _, check := range []func(context.Context){c.probeQuorum, leader.probeLeader, c.resignForNominee, c.resignForForwarder} {
 		checks.Go(func() { runPeriodically(ctx, probeInterval, check) })
 	}
 }
@@ -159,7 +159,11 @@ func (c *Coordinator) resignForNominee(ctx context.Context) {
 		return
 	}
 	c.Logger.Warn("resigning, because most members find this leader unreachable or not ready", "successor", successor)
-	ctx, cancel = context.WithTimeout(ctx, probeTimeout)
+	c.releaseLease(ctx, successor)
+}
+
+func (c *Coordinator) releaseLease(ctx context.Context, successor string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if err := c.Elector.Resign(ctx, successor); err != nil {
 		c.Logger.Warn("cannot release the lease", "error", err)

@@ -31,6 +31,7 @@ type Leadership struct {
 	router       *routing.Router
 	routerLoaded chan struct{}
 	pauseMutex   sync.Mutex
+	routes       clientRoutes
 }
 
 // startLeadership makes timestamps available at once and routing once loaded.

@@ -1,6 +1,7 @@
 package pdgrpc
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -21,6 +22,9 @@ import (
 // forwardedHostKey is the metadata by which a client that cannot reach the
 // leader names the leader's URL to a follower.
 const forwardedHostKey = "pd-forwarded-host"
+
+// forwarderNameKey is the metadata by which a follower names itself in a stream that it forwards.
+const forwarderNameKey = "kvbridge-forwarder-bin"
 
 // localMethods are the methods of pdpb.PD that every member answers itself.
 var localMethods = []string{"GetMembers", "GetClusterInfo", "StoreGlobalConfig", "LoadGlobalConfig", "WatchGlobalConfig"}
@@ -116,13 +120,32 @@ func (f *Forwarder) interceptStream(server any, downstream grpc.ServerStream, in
 	if err != nil {
 		return err
 	} else if connection == nil {
+		if info.FullMethod == "/pdpb.PD/Tso" {
+			downstream = timestampStream{downstream, f.node, cmp.Or(metadata.ValueFromIncomingContext(ctx, forwarderNameKey)...)}
+		}
 		return handler(server, downstream)
 	}
+	ctx = metadata.AppendToOutgoingContext(ctx, forwarderNameKey, f.node.Name)
 	upstream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, info.FullMethod)
 	if err == nil {
 		err = grpcproxy.CopyStreams(downstream, upstream)
 	}
 	return convertForwardingError(ctx, err)
+}
+
+// timestampStream reports the route of each request to node.
+type timestampStream struct {
+	grpc.ServerStream
+	node          *coordinator.Coordinator
+	forwarderName string
+}
+
+func (s timestampStream) RecvMsg(message any) error {
+	err := s.ServerStream.RecvMsg(message)
+	if err == nil {
+		s.node.RecordTimestampRequest(s.forwarderName)
+	}
+	return err
 }
 
 // convertForwardingError reports a call that replaceConnection cancelled as a change of leader.

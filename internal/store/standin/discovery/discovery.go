@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,10 @@ const (
 	hedgeDelay  = 100 * time.Millisecond
 	pollTimeout = 5 * time.Second
 	logInterval = 10 * time.Second
+	// memberPollInterval is the period at which all members learn that the tracker reaches them.
+	memberPollInterval = time.Second
+	// unreachableTimeout is the time without an answer after which a log node counts as unreachable.
+	unreachableTimeout = 2 * time.Second
 )
 
 // ConnectionIndex selects one of the connections to the leader, so that a large commit does
@@ -79,6 +84,10 @@ type Tracker struct {
 	// isPolling marks addresses with an unanswered poll.
 	isPolling map[string]bool
 	answers   chan answer
+	clientID  uint64
+	// answerTimes holds the last answer from each address of the tracked cluster.
+	answerTimes  map[string]time.Time
+	isLeaderless bool
 }
 
 type answer struct {
@@ -96,6 +105,7 @@ func Start(dial wire.DialFunc, addresses []string) (*Tracker, error) {
 	tracker := &Tracker{
 		dial: dial, refreshSignal: make(chan struct{}, 1), cancel: cancel, done: make(chan struct{}),
 		seeds: slices.Clone(addresses), endpoints: map[string]*wire.Endpoint{}, isPolling: map[string]bool{}, answers: make(chan answer),
+		clientID: rand.Uint64() | 1, answerTimes: map[string]time.Time{},
 	}
 	tracker.view.Store(&View{changed: make(chan struct{})})
 	go tracker.run(ctx)
@@ -141,14 +151,24 @@ func (t *Tracker) run(ctx context.Context) {
 	defer close(t.done)
 	t.identifyCluster(ctx)
 	lastLogTime := time.Now()
+	lastLeaderTime, lastMemberPollTime := time.Now(), time.Now()
 	for ctx.Err() == nil {
+		if time.Since(lastMemberPollTime) >= memberPollInterval {
+			lastMemberPollTime = time.Now()
+			for _, member := range t.GetView().Members {
+				if member.Address != "" {
+					t.startPoll(ctx, member.Address)
+				}
+			}
+		}
 		var err error
 		if leader := t.GetView().Leader; leader == nil || t.poll(ctx, leader.Address) != nil {
 			err = t.poll(ctx, t.listAddresses()...)
 		}
 		interval := pollInterval
+		t.isLeaderless = err != nil && time.Since(lastLeaderTime) >= unreachableTimeout
 		if err == nil {
-			lastLogTime = time.Now()
+			lastLogTime, lastLeaderTime = time.Now(), time.Now()
 		} else if interval = searchInterval; time.Since(lastLogTime) > logInterval {
 			lastLogTime = time.Now()
 			slog.Warn("store has no reachable log leader", "error", err)
@@ -215,6 +235,9 @@ func (t *Tracker) startPoll(ctx context.Context, address string) {
 	if clusterMap := t.GetView().Map; clusterMap != nil {
 		request.MapEpoch = clusterMap.Epoch
 	}
+	if time.Since(t.answerTimes[address]) < unreachableTimeout {
+		request.ClientID, request.IsLeaderless = t.clientID, t.isLeaderless
+	}
 	go func() {
 		callContext, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
@@ -234,6 +257,7 @@ func (t *Tracker) applyAnswer(received answer) (err error) {
 		return fmt.Errorf("the log node belongs to cluster %x, expected cluster %x", response.ClusterID, t.clusterID)
 	}
 	t.clusterID = cmp.Or(t.clusterID, response.ClusterID)
+	t.answerTimes[received.address] = time.Now()
 	next := *previous
 	next.Members = next.Members.Merge(response.Members)
 	if !response.IsLeader || response.Term < previous.term {

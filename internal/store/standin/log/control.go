@@ -151,6 +151,9 @@ func (n *Node) describe(request protocol.DiscoverRequest) (protocol.DiscoverResp
 		Members: n.identity.Members, MemberIndex: n.memberIndex, Term: n.store.hardState.Term, IsLeader: n.getServingLeader() != nil,
 		ClusterID: n.identity.ClusterID, AppliedVersion: n.applied.Version, RetainedBytes: n.store.getRetainedBytes(),
 	}
+	if n.clients.recordPoll(request); request.ListsClients {
+		response.Clients = n.clients.describeClients()
+	}
 	if !response.IsLeader {
 		if request.ClusterID == n.applied.Map.ClusterID && n.applied.Map.FindNode(request.LeaderlessNode) != nil {
 			n.leaderlessReportTimes[request.LeaderlessNode] = time.Now()

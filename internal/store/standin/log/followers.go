@@ -20,7 +20,7 @@ const (
 )
 
 // runFollowerMonitor tells a leader what only its followers know: the size of their logs,
-// which depends on how they group their syncs, and which storage nodes cannot reach it.
+// which depends on how they group their syncs, and which storage nodes and clients cannot reach it.
 func (n *Node) runFollowerMonitor() {
 	for clock.Sleep(n.Context, followerPollInterval) == nil {
 		n.mutex.Lock()
@@ -45,7 +45,7 @@ func (n *Node) runFollowerMonitor() {
 func (n *Node) describePeer(endpoint *wire.Endpoint) (response protocol.DiscoverResponse, err error) {
 	ctx, cancel := context.WithTimeout(n.Context, memberTimeout)
 	defer cancel()
-	err = protocol.CallJSON(ctx, endpoint, protocol.KindDiscover, protocol.DiscoverRequest{MapEpoch: math.MaxUint64}, &response)
+	err = protocol.CallJSON(ctx, endpoint, protocol.KindDiscover, protocol.DiscoverRequest{MapEpoch: math.MaxUint64, ListsClients: true}, &response)
 	return response, err
 }
 
@@ -76,7 +76,7 @@ func (n *Node) applyFollowerStates(leader *leaderState, followers []protocol.Dis
 			leaderlessCount++
 		}
 	}
-	if leaderlessCount > liveCount && now.Sub(leader.startTime) > minTermDuration && n.transferLeadership() {
+	if now.Sub(leader.startTime) > minTermDuration && !n.handOverForClients(followers) && leaderlessCount > liveCount && n.transferLeadership() {
 		slog.Warn("log leader hands over, because storage nodes reach only its followers", "leaderless_count", leaderlessCount, "live_count", liveCount)
 	}
 }

@@ -47,6 +47,9 @@ type Node struct {
 	subscribers     []*subscriber
 	// leaderlessReportTimes holds when each storage node last reported to this node as a follower.
 	leaderlessReportTimes map[protocol.NodeID]time.Time
+	clients               clientTable
+	// missingClientRoundCount counts the consecutive polls of the followers in which one had more clients.
+	missingClientRoundCount int
 
 	// hasHeartbeatResponse is set while Raft's output may contain a probe.
 	hasHeartbeatResponse bool
@@ -88,6 +91,7 @@ func (n *Node) open() (err error) {
 	n.writer = diskWriter{signal: make(chan struct{}, 1), hardState: n.store.hardState}
 	n.applied = n.store.checkpoint
 	n.leaderlessReportTimes = map[protocol.NodeID]time.Time{}
+	n.clients = clientTable{}
 	n.connectPeers()
 	return nil
 }

@@ -60,6 +60,12 @@ type DiscoverRequest struct {
 	// ClusterID and LeaderlessNode identify a storage node whose report the leader did not answer.
 	ClusterID      uint64 `json:"cluster_id,omitempty"`
 	LeaderlessNode NodeID `json:"leaderless_node,omitempty"`
+	// ClientID is random, and is set if the log node has recently answered the sender.
+	ClientID uint64 `json:"client_id,omitempty"`
+	// IsLeaderless means that no leader has answered the sender for seconds.
+	IsLeaderless bool `json:"is_leaderless,omitempty"`
+	// ListsClients asks for DiscoverResponse.Clients.
+	ListsClients bool `json:"lists_clients,omitempty"`
 }
 
 // DiscoverResponse describes one log node.
@@ -77,6 +83,8 @@ type DiscoverResponse struct {
 	// LeaderlessNodes are the storage nodes that recently reported to this follower,
 	// because the leader did not answer them.
 	LeaderlessNodes []NodeID `json:"leaderless_nodes,omitempty"`
+	// Clients maps the ClientID of recent requests to IsLeaderless. It is empty unless one is leaderless.
+	Clients map[uint64]bool `json:"clients,omitempty"`
 	// PrefersStaging asks clients to keep large blocks off the log.
 	PrefersStaging bool `json:"prefers_staging,omitempty"`
 	// Map is an encoded ClusterMap. Only the leader sets it.

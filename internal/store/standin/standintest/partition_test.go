@@ -11,7 +11,6 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/protocol"
 	"github.com/parvane/kvbridge/internal/store/standin/standintest"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 var blockedLink = standintest.LinkFault{IsBlocked: true}
@@ -48,15 +47,10 @@ func TestMoveToNodeThatCannotCopyIsRedirected(t *testing.T) {
 func TestLeaderThatOnlyClientsCannotReachHandsOver(t *testing.T) {
 	f := newFixture(t, standintest.Options{})
 	require.NoError(t, f.compareStore())
-	var err error
-	// An election for another reason ends a partition, so that attempt shows nothing.
-	for attempt := 0; attempt < 3 && err == nil; attempt++ {
-		leader, _, _ := f.getRoles()
-		f.Network.SetLinkFault("client", leader.Address, blockedLink)
-		ctx, cancel := context.WithTimeout(f.ctx, 8*time.Second)
-		_, err = f.db.GetReadVersion(ctx, kv.PriorityImmediate)
-		cancel()
-		f.Network.SetLinkFault("client", leader.Address, standintest.LinkFault{})
-	}
-	knownbug.Expect(t, "leader that only clients cannot reach", err)
+	leader, _, _ := f.getRoles()
+	f.Network.SetLinkFault("client", leader.Address, blockedLink)
+	ctx, cancel := context.WithTimeout(f.ctx, 40*time.Second)
+	defer cancel()
+	_, err := f.db.GetReadVersion(ctx, kv.PriorityImmediate)
+	require.NoError(t, err)
 }
