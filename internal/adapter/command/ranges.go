@@ -194,8 +194,15 @@ func (d *rangeDestroyer) destroyRemotely(ctx context.Context, address string, re
 	return nil
 }
 
-// deleteAndReportRange is deleteRange with a report to the change feeds.
+// deleteAndReportRange is deleteRange with a report to the change feeds. It commits nothing
+// for an empty span, so that a repeated UnsafeDestroyRange soon reaches its unfinished regions.
 func (s *Service) deleteAndReportRange(ctx context.Context, region *ownership.Region, span mvcc.Span) error {
+	// The stored form of a key can lie on the other side of a long bound.
+	if !mvcc.IsLongKey(span.Start) && !mvcc.IsLongKey(span.End) {
+		if isEmpty, err := region.Range.IsSpanEmpty(ctx, span); isEmpty || err != nil {
+			return err
+		}
+	}
 	return s.config.Changes.RunRangeChange(ctx, span, 0, func(ctx context.Context) error { return deleteRange(ctx, region, span) })
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // startClusterService returns a Service on the first adapter of c.
@@ -106,4 +108,51 @@ func TestReadBeforeTheFirstTimestampGetsMaxTimestampNotSynced(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, "value", string(f.getKey(key, f.allocateTS(), false).Value))
 	})
+}
+
+func TestRepeatedUnsafeDestroyRangeGetsPastItsFinishedRegions(t *testing.T) {
+	const regionCount, storeLatency, maxAttemptCount = 1000, 5 * time.Millisecond, 10
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1, StoreLatency: storeLatency}, func(t *testing.T, c *ownershiptest.Cluster) {
+		service := startClusterService(t, c)
+		// A deletion takes two timestamps. Their delay stands for the commits, which cost far more than a read.
+		service.config.Changes.GetTimestamp = func(ctx context.Context) (uint64, error) { return c.NextTimestamp(), clock.Sleep(ctx, 10*storeLatency) }
+		c.SplitEvenly(regionCount)
+		for index := range regionCount {
+			c.Put(ownershiptest.FormatKey(index), "value")
+		}
+		attemptCount := 0
+		for isFinished := false; !isFinished; attemptCount++ {
+			require.Less(t, attemptCount, maxAttemptCount)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			response, err := service.UnsafeDestroyRange(ctx, &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte{0}, EndKey: []byte{0xff}})
+			cancel()
+			require.NoError(t, err)
+			isFinished = response.Error == ""
+		}
+		require.Greater(t, attemptCount, 1)
+		for index := range regionCount {
+			require.Empty(t, c.Get(ownershiptest.FormatKey(index)))
+		}
+	})
+}
+
+func TestDeleteRangeRemovesALockOrARollbackWithoutARow(t *testing.T) {
+	f, keys := newFixture(t), buildKeys(3)
+	f.prewriteKeys("value", keys[0])
+	_, err := f.lockKey(f.buildLockRequest(keys[1], fairMode))
+	require.NoError(t, err)
+	_, err = f.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{Context: f.context, Keys: keys[2:], StartVersion: f.allocateTS()})
+	require.NoError(t, err)
+	for _, key := range keys {
+		getInfoBytes := func() int {
+			response, err := f.MvccGetByKey(f.ctx, &kvrpcpb.MvccGetByKeyRequest{Context: f.context, Key: key})
+			require.NoError(t, err)
+			require.NotNil(t, response.Info)
+			return response.Info.Size()
+		}
+		require.NotZero(t, getInfoBytes())
+		_, err := f.KvDeleteRange(f.ctx, &kvrpcpb.DeleteRangeRequest{Context: f.context, StartKey: key, EndKey: kv.KeyAfter(key)})
+		require.NoError(t, err)
+		require.Zero(t, getInfoBytes())
+	}
 }

@@ -57,3 +57,17 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 	}()
 	return r.waitForOutcome(w)
 }
+
+// IsSpanEmpty reports whether no transactional key of span has a lock or a record. Like
+// the commit of a deletion, a true result rests on the fence and not only on the lease.
+func (r *Range) IsSpanEmpty(ctx context.Context, span mvcc.Span) (isEmpty bool, err error) {
+	err = r.Read(ctx, ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMaxTS: true, RequiresOpenRange: true}, func(snapshot mvcc.Snapshot) error {
+		row, err := snapshot.Scan(mvcc.ScanOptions{Start: span.Start, End: span.End, Timestamp: mvcc.MaxTimestamp, ExpectedRowCount: 1, KeyOnly: true}).Next()
+		isEmpty = row == nil
+		return err
+	})
+	if err == nil && isEmpty {
+		err = r.engine.refreshVersion(ctx)
+	}
+	return isEmpty && err == nil, err
+}
