@@ -121,6 +121,8 @@ func convertTransitionError(id uint64, err error) (*errorpb.Error, error) {
 	case errors.As(err, &refusal):
 	case kv.IsInvalid(err):
 		refusal = newMessageError("change of region %d exceeds the store's limits: %v", id, err)
+		// client-go repeats a request after any other region error.
+		refusal.RaftEntryTooLarge = &errorpb.RaftEntryTooLarge{RegionId: id}
 	default:
 		refusal = newNotLeaderError(id, nil)
 	}

@@ -45,6 +45,7 @@ func TestOversizedSplitIsRefusedWithoutClosingTheRegion(t *testing.T) {
 		response, err := owner.SplitRegion(t.Context(), request)
 		require.NoError(t, err)
 		require.Contains(t, response.RegionError.GetMessage(), "exceeds the store's limits")
+		require.NotNil(t, response.RegionError.RaftEntryTooLarge)
 		require.Same(t, found, mustLookUp(t, c, owner, "key"))
 	})
 }
