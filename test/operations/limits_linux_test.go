@@ -22,6 +22,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
@@ -70,9 +71,9 @@ func (f *limitsFixture) encodePrewrite(valueBytes int) []byte {
 	return encoded
 }
 
-func (f *limitsFixture) sendPrewrite(connection *grpc.ClientConn, encoded []byte) (*kvrpcpb.PrewriteResponse, error) {
+func (f *limitsFixture) sendPrewrite(connection *grpc.ClientConn, encoded []byte, options ...grpc.CallOption) (*kvrpcpb.PrewriteResponse, error) {
 	response := &kvrpcpb.PrewriteResponse{}
-	return response, connection.Invoke(f.ctx, "/tikvpb.Tikv/KvPrewrite", encoded, response, grpc.ForceCodecV2(encodedCodec{}), grpc.WaitForReady(true))
+	return response, connection.Invoke(f.ctx, "/tikvpb.Tikv/KvPrewrite", encoded, response, append(options, grpc.ForceCodecV2(encodedCodec{}), grpc.WaitForReady(true))...)
 }
 
 // requireServing requires that the adapter has survived and still commits.
@@ -121,6 +122,8 @@ func TestAdapterStaysUnderAMemoryCapAtItsLimits(t *testing.T) {
 	f.requireServing("a message past the size limit")
 	f.sendLargeMessages()
 	f.requireServing("large messages")
+	f.sendCompressedMessages()
+	f.requireServing("compressed messages")
 	f.readLargeValues()
 	f.requireServing("large responses")
 	f.openExcessStreams()
@@ -155,6 +158,21 @@ func (f *limitsFixture) sendLargeMessages() {
 	metrics := string(f.fetch(f.t, f.adapter.StatusAddress, "/metrics"))
 	require.Regexp(f.t, `limit="receive_wait"} [1-9]`, metrics)
 	require.Regexp(f.t, `limit="receive_close"} [1-9]`, metrics)
+}
+
+// sendCompressedMessages offers a few MB at once that expand to more than the memory cap.
+func (f *limitsFixture) sendCompressedMessages() {
+	const requestCount = 64
+	encoded, connection := f.encodePrewrite(64<<20), f.dialAdapter()
+	var group sync.WaitGroup
+	for range requestCount {
+		group.Go(func() {
+			if response, err := f.sendPrewrite(connection, encoded, grpc.UseCompressor(gzip.Name)); assert.NoError(f.t, err) {
+				assert.NotNil(f.t, response.RegionError)
+			}
+		})
+	}
+	group.Wait()
 }
 
 // readLargeValues asks for more bytes at once than the memory cap.

@@ -17,7 +17,7 @@ var (
 
 func init() {
 	// A series that starts at 0 lets a rate show its first increase.
-	for _, limit := range []string{"streams", "receive_wait", "receive_close", "host_connections", "unread_replies", "decoding"} {
+	for _, limit := range []string{"streams", "receive_wait", "receive_close", "host_connections", "unread_replies", "decoding", "decompression"} {
 		limitHits.WithLabelValues(limit)
 	}
 }
