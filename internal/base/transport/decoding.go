@@ -75,6 +75,18 @@ func (b *decodingBudget) acquireBytes(byteCount int64) (isAcquired bool) {
 	return b.bytes.Acquire(ctx, byteCount) == nil
 }
 
+// maxPooledMessageBytes is the largest size class of gRPC's buffer pool. That pool would
+// keep a larger buffer for each CPU, outside every budget.
+const maxPooledMessageBytes = 1 << 20
+
+// MaterializeMessage returns data as one buffer, which the caller must free.
+func MaterializeMessage(data mem.BufferSlice) mem.Buffer {
+	if data.Len() > maxPooledMessageBytes {
+		return data.MaterializeToBuffer(mem.NopBufferPool{})
+	}
+	return data.MaterializeToBuffer(mem.DefaultBufferPool())
+}
+
 // admittingCodec applies AdmitMessage to gogo's messages. The decoder of the others has its own recursion limit.
 type admittingCodec struct{ encoding.CodecV2 }
 
@@ -84,7 +96,7 @@ func (c admittingCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !isGenerated {
 		return c.CodecV2.Unmarshal(data, value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := MaterializeMessage(data)
 	defer buffer.Free()
 	if err := AdmitMessage(message, buffer.ReadOnlyData()); err != nil {
 		return err
