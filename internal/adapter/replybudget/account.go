@@ -34,6 +34,7 @@ type Connection interface {
 type Account struct {
 	connection Connection
 	shares     [poolCount]fairshare.Share
+	shortShare fairshare.Share
 
 	// mutex guards the writes to shares, and the remaining fields.
 	mutex     sync.Mutex

@@ -54,11 +54,11 @@ const minTrackedBufferBytes = 1<<10 + 1
 var bufferPool, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20) // It fails only for an exponent beyond the word size.
 
 // NewBuffer returns a buffer of byteCount bytes for an encoded message, and its
-// content. From minTrackedBufferBytes it counts against account, which may be nil, until gRPC has written it.
+// content. It counts against account, which may be nil, until gRPC has written it.
 func NewBuffer(account *Account, byteCount int) (mem.Buffer, []byte) {
 	if byteCount < minTrackedBufferBytes {
-		data := bufferPool.Get(byteCount)
-		return mem.NewBuffer(data, bufferPool), *data
+		data := make([]byte, byteCount)
+		return newShortBuffer(account, data), data
 	}
 	charge := &bufferCharge{unsent: Unsent{Account: account}}
 	charge.unsent.chargeBytes(byteCount)

@@ -1,16 +1,15 @@
 package server
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
 
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // blockingStream completes a send only when the test takes its first request id.
@@ -49,13 +48,15 @@ func TestFlushReturnsWhileOtherResponsesKeepArriving(t *testing.T) {
 }
 
 func TestEncodedRepliesUpTo1KiBAreCharged(t *testing.T) {
-	message, previousBytes := make(rawMessage, 1<<10), replybudget.GetReservedBytes()
-	buffers, err := codec{}.Marshal(chargedMessage{&message, replybudget.NewAccount(nil)})
-	require.NoError(t, err)
-	defer buffers.Free()
-	var violation error
-	if replybudget.GetReservedBytes() <= previousBytes {
-		violation = fmt.Errorf("an unsent message of %d bytes reserved nothing", len(message))
+	message, account := make(rawMessage, 1<<10), replybudget.NewAccount(nil)
+	var unsent mem.BufferSlice
+	for !account.IsOverShortShare() {
+		buffers, err := codec{}.Marshal(chargedMessage{&message, account})
+		require.NoError(t, err)
+		unsent = append(unsent, buffers...)
+		require.Less(t, len(unsent)*len(message), 64<<20)
 	}
-	knownbug.Expect(t, "unread replies up to 1 KiB", violation)
+	require.False(t, replybudget.NewAccount(nil).IsOverShortShare())
+	unsent.Free()
+	require.False(t, account.IsOverShortShare())
 }

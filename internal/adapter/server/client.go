@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
@@ -42,6 +44,17 @@ func newChargedStream(stream grpc.ServerStream) *chargedStream {
 
 // Context implements grpc.ServerStream.
 func (s *chargedStream) Context() context.Context { return s.ctx }
+
+// RecvMsg implements grpc.ServerStream. It first waits while the connection holds its share of short unread replies.
+func (s *chargedStream) RecvMsg(message any) error {
+	const pollInterval = 100 * time.Millisecond
+	for s.replies.IsOverShortShare() {
+		if clock.Sleep(s.ctx, pollInterval) != nil {
+			break
+		}
+	}
+	return s.ServerStream.RecvMsg(message)
+}
 
 // SendMsg implements grpc.ServerStream.
 func (s *chargedStream) SendMsg(message any) error {

@@ -37,11 +37,6 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		return encoding.GetCodecV2(proto.Name).Marshal(value)
 	}
 	size := message.Size()
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		buffer := make([]byte, size)
-		_, err := message.MarshalToSizedBuffer(buffer)
-		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
-	}
 	defer account.BeginEncoding(size)()
 	buffer, data := replybudget.NewBuffer(account, size)
 	_, err := message.MarshalToSizedBuffer(data)
@@ -55,7 +50,7 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !isGenerated {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := transport.MaterializeMessage(data)
 	defer buffer.Free()
 	if request, isDecoded := value.(wirecheck.Message); isDecoded {
 		if err := transport.AdmitMessage(request, buffer.ReadOnlyData()); err != nil {

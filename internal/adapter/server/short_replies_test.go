@@ -1,0 +1,56 @@
+package server_test
+
+import (
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
+)
+
+func TestConnectionWithUnreadShortRepliesIsPausedUntilItReads(t *testing.T) {
+	// The client's window and the server's queue each take 64 KiB of a stream's replies.
+	const streamCount, maxMessageCount, valueBytes = 900, 300, 850
+	f := startFixture(t)
+	get := f.putRow(t, valueBytes)
+	connection, err := transport.Security{}.DialGRPC(f.connection.Target()[len("passthrough:///"):], grpc.WithInitialWindowSize(64<<10))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, connection.Close()) }()
+	client, streams := tikvpb.NewTikvClient(connection), make([]tikvpb.Tikv_BatchCommandsClient, streamCount)
+	for index := range streams {
+		streams[index], err = client.BatchCommands(t.Context())
+		require.NoError(t, err)
+	}
+	sentCount := 0
+	for ; err == nil && sentCount < maxMessageCount; sentCount++ {
+		for _, stream := range streams {
+			require.NoError(t, stream.Send(newGetBatch(get, 1)))
+		}
+		_, err = client.KvGet(t.Context(), get)
+	}
+	require.ErrorContains(t, err, "unread replies")
+	_, err = f.client.KvGet(t.Context(), get)
+	require.NoError(t, err, "another connection")
+	for _, stream := range streams {
+		require.NoError(t, stream.Send(newGetBatch(get, 1)))
+	}
+	var readers errgroup.Group
+	for _, stream := range streams {
+		readers.Go(func() error {
+			for count := 0; count <= sentCount; {
+				message, err := stream.Recv()
+				if err != nil {
+					return err
+				}
+				count += len(message.Responses)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, readers.Wait())
+	_, err = client.KvGet(t.Context(), get)
+	require.NoError(t, err)
+}
