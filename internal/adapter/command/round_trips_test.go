@@ -56,7 +56,9 @@ func (s *meteredStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Versio
 type dataShape struct {
 	name                                                string
 	keyCount, valueBytes, versionCount, lockRecordCount int
-	maxRoundTripCount                                   int
+	// spillsLocks makes the region read its locks from the store.
+	spillsLocks       bool
+	maxRoundTripCount int
 }
 
 func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
@@ -67,6 +69,7 @@ func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
 		{name: "wide", keyCount: 512, valueBytes: 5000, versionCount: 3, maxRoundTripCount: 50},
 		{name: "old", keyCount: 256, valueBytes: 64, versionCount: 30, maxRoundTripCount: 100},
 		{name: "lock records", keyCount: 256, valueBytes: 64, versionCount: 2, lockRecordCount: 20, maxRoundTripCount: 50},
+		{name: "spilled locks", keyCount: 512, valueBytes: 5000, versionCount: 3, spillsLocks: true, maxRoundTripCount: 100},
 		{name: "long history", keyCount: 2, valueBytes: 5000, versionCount: 400, maxRoundTripCount: 50},
 	} {
 		t.Run(shape.name, func(t *testing.T) {
@@ -103,6 +106,10 @@ type commandScript struct {
 // runEveryCommand writes the data of shape, and passes each command to measure.
 func runEveryCommand(f *fixture, shape dataShape, measure func(name string, send func())) {
 	s := &commandScript{fixture: f, dataShape: shape, table: table.Table{ID: 1, ColumnCount: 1}, measure: measure, earliestTS: f.allocateTS()}
+	if shape.spillsLocks {
+		f.prewriteKeys("value", buildKeys(33_000)...)
+		requireSuccess(s, s.KvDeleteRange, &kvrpcpb.DeleteRangeRequest{Context: f.context, StartKey: []byte("k"), EndKey: []byte("l")})
+	}
 	for index := range shape.keyCount {
 		s.keys = append(s.keys, s.table.EncodeKey(int64(index)))
 	}
@@ -280,6 +287,9 @@ func (s *commandScript) measureOptimisticWrites() {
 	prewrite := s.buildRowPrewrite(kvrpcpb.Op_Put, 1)
 	startTS := prewrite.StartVersion
 	measureCommand(s, "Prewrite", s.KvPrewrite, prewrite)
+	owned, regionError := s.config.Regions.OpenRegion(s.ctx, s.context.RegionId)
+	require.Nil(s.t, regionError)
+	require.Equal(s.t, s.spillsLocks, owned.Range.Engine().GetLockTableBytes() == 0)
 	measureCommand(s, "TxnHeartBeat", s.KvTxnHeartBeat, &kvrpcpb.TxnHeartBeatRequest{Context: s.context, PrimaryLock: s.keys[0], StartVersion: startTS, AdviseLockTtl: 9000})
 	measureCommand(s, "CheckSecondaryLocks", s.KvCheckSecondaryLocks, &kvrpcpb.CheckSecondaryLocksRequest{Context: s.context, Keys: s.keys, StartVersion: startTS})
 	measureCommand(s, "ScanLock", s.KvScanLock, &kvrpcpb.ScanLockRequest{Context: s.context, MaxVersion: startTS})

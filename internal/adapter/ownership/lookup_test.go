@@ -184,7 +184,8 @@ func TestSplitRegionReplies(t *testing.T) {
 		}}, split(owner, request, "x", "a").RegionError)
 		requireRegionError(t, &errorpb.Error{}, split(owner, request).RegionError)
 		requireRegionError(t, &errorpb.Error{}, split(owner, request, "m").RegionError)
-		requireRegionError(t, &errorpb.Error{}, split(owner, request, "x"+string(make([]byte, 200_000))).RegionError)
+		requireRegionError(t, &errorpb.Error{RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: route.Region.Id}},
+			split(owner, request, "x"+string(make([]byte, 200_000))).RegionError)
 		require.NotNil(t, split(owner, nil, "x").RegionError.GetRegionNotFound())
 
 		response = split(owner, request, "x")
