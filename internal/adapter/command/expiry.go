@@ -29,6 +29,14 @@ func computeRecoveryDuration(outage time.Duration) time.Duration {
 	return min(2*outage, maxTimestampRecovery)
 }
 
+// getRemainingRecovery returns for how long this adapter's write stalls and timestamp outages defer rollbacks.
+func (s *Service) getRemainingRecovery() time.Duration {
+	afterStall := s.stalls.getRemainingRecovery()
+	s.timestamps.mutex.Lock()
+	defer s.timestamps.mutex.Unlock()
+	return max(afterStall, time.Until(s.timestamps.recoveryEnd))
+}
+
 // expiryRule runs a status check. isExpiry means that its writes end an undecided
 // transaction because a TTL has passed.
 type expiryRule func(*txn.Batch) (isExpiry bool, err error)

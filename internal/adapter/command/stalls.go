@@ -72,12 +72,26 @@ func (g *writeGroup) endWrite() {
 
 // isRecovering reports whether a write of the group is stalled, or its client may not have resumed.
 func (g *writeGroup) isRecovering() bool {
+	return g.getRemainingRecovery() > 0
+}
+
+// getRemainingRecovery assumes that a stalled write ends now.
+func (g *writeGroup) getRemainingRecovery() time.Duration {
 	age := time.Since(g.startTime)
-	if g.runningCount.Load() > 0 {
-		return age >= minOutage
+	if g.runningCount.Load() > 0 && age >= minOutage {
+		return computeRecoveryDuration(age)
 	}
 	stall := g.stallDuration.Load()
-	return age < stall+computeRecoveryDuration(stall)
+	return stall + computeRecoveryDuration(stall) - age
+}
+
+func (t *stallTracker) getRemainingRecovery() (remaining time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, group := range t.groups {
+		remaining = max(remaining, group.getRemainingRecovery())
+	}
+	return remaining
 }
 
 func (t *stallTracker) hasRecentProbe() bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
@@ -32,12 +33,18 @@ type failoverTracker struct {
 	startRecoveryEnd time.Time
 	// hasCreatedCluster means that no transaction precedes this process.
 	hasCreatedCluster bool
+	// handOverRecoveryEnd is the end of the periods that adapters have added to Adapter.HandOverRecovery.
+	handOverRecoveryEnd time.Time
+	getLocalRecovery    atomic.Pointer[func() time.Duration]
 }
 
 type adapterFailure struct {
 	// count is Adapter.FailureCount.
 	count       uint64
 	recoveryEnd time.Time
+	// incarnation and handOverRecovery repeat the fields of Adapter.
+	incarnation      uint64
+	handOverRecovery time.Duration
 }
 
 // limitDeadline returns deadline, or the time after timeout if that is earlier.
@@ -61,7 +68,13 @@ func (t *failoverTracker) observeTopology(view *topology.Topology) {
 			// The address has a running process again, so no connection to it is silent.
 			failure.recoveryEnd = limitDeadline(failure.recoveryEnd, maxClientBackoff)
 		}
-		failure.count = adapter.FailureCount
+		if adapter.Incarnation != failure.incarnation {
+			failure.handOverRecovery = 0
+		}
+		if period := min(adapter.HandOverRecovery-failure.handOverRecovery, maxOutageRecovery); t.failures != nil && period > max(time.Until(t.handOverRecoveryEnd), 0) {
+			t.handOverRecoveryEnd = time.Now().Add(period)
+		}
+		failure.count, failure.incarnation, failure.handOverRecovery = adapter.FailureCount, adapter.Incarnation, adapter.HandOverRecovery
 		failures[adapter.StoreID] = failure
 	}
 	t.failures = failures
@@ -76,10 +89,11 @@ func (t *failoverTracker) observeTimestamp(ts uint64) {
 	}
 }
 
-// getRemainingTimes returns the rest of the recovery periods after failovers and after this process's start.
+// getRemainingTimes returns the rest of the recovery periods after failovers or hand-overs, and after this process's start.
 func (t *failoverTracker) getRemainingTimes() (afterFailover, afterStart time.Duration, firstTS uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	afterFailover = max(time.Until(t.handOverRecoveryEnd), 0)
 	for _, failure := range t.failures {
 		afterFailover = max(afterFailover, time.Until(failure.recoveryEnd))
 	}
@@ -133,4 +147,21 @@ func (i *incarnation) getRemainingRecovery() time.Duration {
 	now := i.lease.readClock()
 	lapse, afterLapse := now-time.Duration(i.lease.expiry.Load()), time.Duration(i.lease.recoveryEnd.Load())-now
 	return min(max(afterFailover, afterStart, lapse, afterLapse), maxOutageRecovery)
+}
+
+// SetRecoverySource sets the function that returns the rest of the recovery period after this
+// adapter's write stalls and timestamp outages.
+func (m *Manager) SetRecoverySource(getRemainingRecovery func() time.Duration) {
+	m.failovers.getLocalRecovery.Store(&getRemainingRecovery)
+}
+
+// addHandOverRecovery passes this adapter's recovery period to the next owners of the regions that change transfers.
+func (i *incarnation) addHandOverRecovery(change *topology.Change) {
+	remaining := time.Duration(i.lease.recoveryEnd.Load()) - i.lease.readClock()
+	if getLocalRecovery := i.manager.failovers.getLocalRecovery.Load(); getLocalRecovery != nil {
+		remaining = max(remaining, (*getLocalRecovery)())
+	}
+	if remaining > 0 {
+		change.UpdateAdapter(i.storeID, func(adapter *topology.Adapter) { adapter.HandOverRecovery += remaining })
+	}
 }

@@ -39,6 +39,9 @@ type Adapter struct {
 	IsRestart bool `json:"is_restart,omitempty"`
 	// FailureCount counts the store id's incarnations whose fence was revoked, not released.
 	FailureCount uint64 `json:"failure_count,omitempty"`
+	// HandOverRecovery is the sum of the recovery periods that remained at the incarnation's hand-overs.
+	// Each adapter defers lock expiry by each increase that it observes.
+	HandOverRecovery time.Duration `json:"hand_over_recovery,omitempty"`
 	// SupportedFormat is the newest cluster format of the incarnation's release; 0 means 1.
 	SupportedFormat uint64 `json:"supported_format,omitempty"`
 }
