@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
 const (
@@ -30,13 +31,13 @@ type admissionRequest struct {
 	RemoveID   uint64             `json:"remove_id,omitempty"`
 	Learner    *membership.Member `json:"learner,omitempty"`
 	PromoteID  uint64             `json:"promote_id,omitempty"`
+	// ShouldScrub makes the leader verify its database. Earlier releases ignore it.
+	ShouldScrub bool `json:"should_scrub,omitempty"`
 }
 
 type admissionResponse struct {
 	EtcdClusterID uint64               `json:"etcd_cluster_id"`
 	Members       []*membership.Member `json:"members"`
-	// Keys is the leader's current checksum. Earlier releases send none.
-	Keys keyChecksum `json:"keys,omitzero"`
 }
 
 // ServeHTTP serves the peer port: etcd's own peer protocol and admissions.
@@ -47,6 +48,8 @@ func (m *Member) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "etcd is not running", http.StatusServiceUnavailable)
 	case request.URL.Path == admissionPath:
 		m.serveAdmission(current, writer, request)
+	case request.URL.Path == rafthttp.RaftSnapshotPrefix:
+		m.serveSnapshot(current, writer, request)
 	default:
 		current.peerHandler.ServeHTTP(writer, request)
 	}
@@ -73,7 +76,7 @@ func (m *Member) serveAdmission(current *server, writer http.ResponseWriter, htt
 	}
 	cluster := current.etcd.Cluster()
 	// A write error means that the sender is gone; it asks again.
-	_ = json.NewEncoder(writer).Encode(admissionResponse{EtcdClusterID: uint64(cluster.ID()), Members: cluster.Members(), Keys: *current.scrubber.checksum.Load()})
+	_ = json.NewEncoder(writer).Encode(admissionResponse{EtcdClusterID: uint64(cluster.ID()), Members: cluster.Members()})
 }
 
 func (s *server) changeMembership(ctx context.Context, request admissionRequest) (err error) {
@@ -84,7 +87,7 @@ func (s *server) changeMembership(ctx context.Context, request admissionRequest)
 		return errors.New("member is not etcd's leader")
 	case request.RemoveID == uint64(s.etcd.MemberID()):
 		return errors.New("remove_id is the leader's own ID")
-	case request.RemoveID != 0 || request.Learner != nil:
+	case request.RemoveID != 0 || request.Learner != nil || request.ShouldScrub:
 		// The learner will receive this database, and etcd panics on invalid pages.
 		if err := s.scrubber.waitForScrub(ctx); err != nil {
 			return err
@@ -172,12 +175,25 @@ func (m *Member) isListedByLeader(ctx context.Context, current *server) bool {
 // isEtcdStoppedAtPeerURL reports whether a process without etcd, as this one is,
 // answers at Config.PeerURL. A wrong setting may name a running member instead.
 func (m *Member) isEtcdStoppedAtPeerURL(ctx context.Context) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.config.PeerURL+"/version", nil)
+	return m.probePeer(ctx, m.config.PeerURL) == http.StatusServiceUnavailable
+}
+
+// probePeer returns the status code with which the process at peerURL answers, or 0.
+func (m *Member) probePeer(ctx context.Context, peerURL string) int {
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL+"/version", nil)
 	if err != nil {
-		return false
+		return 0
 	}
 	response, err := m.peerClient.Do(request)
-	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
+	if err != nil {
+		return 0
+	}
+	// Only a connection whose body was read is reused.
+	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxAdmissionBytes))
+	_ = response.Body.Close()
+	return response.StatusCode
 }
 
 // replaceIdentity removes the earlier IDs with this member's name or peer address

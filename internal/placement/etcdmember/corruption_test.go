@@ -55,16 +55,20 @@ func removeChecksums(stored *manifest) {
 
 // corruptKey changes one bit of key77 in a member's database, in place.
 func (c *testCluster) corruptKey(index int) {
+	c.corruptText(index, "key77")
+}
+
+func (c *testCluster) corruptText(index int, text string) {
 	path := c.getDatabasePath(index)
 	content, err := os.ReadFile(path)
 	require.NoError(c.t, err)
-	require.True(c.t, bytes.Contains(content, []byte("key77")))
+	require.True(c.t, bytes.Contains(content, []byte(text)))
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(c.t, err)
 	defer file.Close()
 	for offset := range content {
-		if bytes.HasPrefix(content[offset:], []byte("key77")) {
-			_, err := file.WriteAt([]byte("j"), int64(offset))
+		if bytes.HasPrefix(content[offset:], []byte(text)) {
+			_, err := file.WriteAt([]byte{text[0] ^ 1}, int64(offset))
 			require.NoError(c.t, err)
 		}
 	}
@@ -93,7 +97,7 @@ func (c *testCluster) waitForExit(index int) (err error) {
 func (c *testCluster) stopWithNewestLogOnLast(stop func(...int)) {
 	c.stop(0)
 	c.writeKeys(2, snapshotKeyCount)
-	c.waitForCurrentChecksum(2)
+	c.syncDatabase(2)
 	stop(1, 2)
 }
 
@@ -124,15 +128,19 @@ func TestCorruptDatabaseDoesNotSeed(t *testing.T) {
 	}
 }
 
+func (c *testCluster) waitForLeader() (index int) {
+	require.Eventually(c.t, func() bool {
+		index = slices.Index(memberNames, c.nodes[0].GetLeaderName())
+		return index >= 0
+	}, testTimeout, time.Millisecond)
+	return index
+}
+
 func TestCorruptLeaderIsNotCopiedInARollingRestart(t *testing.T) {
 	c := startCluster(t)
 	c.writeKeys(0, snapshotKeyCount)
-	var leader int
-	require.Eventually(t, func() bool {
-		leader = slices.Index(memberNames, c.nodes[0].GetLeaderName())
-		return leader >= 0
-	}, testTimeout, time.Millisecond)
-	c.waitForCurrentChecksum(leader)
+	leader := c.waitForLeader()
+	c.syncDatabase(leader)
 	c.corruptKey(leader)
 	for offset := 1; offset <= 3; offset++ {
 		index := (leader + offset) % 3
@@ -170,7 +178,7 @@ func TestCorruptManifestDoesNotOutrankNewerLogs(t *testing.T) {
 func TestMemberKeepsReplicaThatTheCopyContradicts(t *testing.T) {
 	c := startCluster(t)
 	c.writeKeys(0, 5)
-	c.waitForCurrentChecksum(0)
+	c.syncDatabase(0)
 	c.stop(0, 1, 2)
 	c.editManifest(0, removeChecksums)
 	restore := c.copyDisk(0)
@@ -250,6 +258,7 @@ func TestIntactReplicasMatchTheirChecksums(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	newKey := func() string { return fmt.Sprint("other", random.IntN(30)) }
 	for range 3 {
+		servers := []*server{c.nodes[0].server.Load(), c.nodes[1].server.Load(), c.nodes[2].server.Load()}
 		// A failed lease or compaction only shortens the history.
 		for range 40 {
 			running := c.nodes[0].server.Load()
@@ -263,39 +272,49 @@ func TestIntactReplicasMatchTheirChecksums(t *testing.T) {
 			}
 		}
 		c.writeKeys(0, 1)
-		revision := c.retry(0, clientv3.OpGet("key")).Get().Header.Revision
-		require.Eventually(t, func() bool { return c.readManifest(0).Keys.Revision >= revision }, testTimeout, time.Millisecond)
+		require.NoError(t, c.nodes[0].server.Load().etcd.Defragment())
+		c.writeKeys(0, 1)
+		for _, running := range servers {
+			require.NoError(t, running.corruption.getError())
+		}
 		c.kill(0, 1, 2)
 		for index, name := range memberNames {
 			stopped, err := openDisk(c.newConfig(index).DataDirectory, 1, name, zap.NewNop())
 			require.NoError(t, err)
 			_, err = stopped.verifyReplica()
 			require.NoError(t, errors.Join(err, stopped.corruption, stopped.lock.Close()))
+			require.True(t, stopped.scan.hasChecksums)
 		}
 		c.start(0, 1, 2)
 		c.checkKeys()
 	}
 }
 
-// killBeforeChecksum kills all members while their databases have keys that their
-// manifests' checksums do not cover. Member 2 will be the next seed.
+// killBeforeChecksum kills all members while their databases have keys that no
+// checksum covers, as under an earlier release. Member 2 will be the next seed.
 func (c *testCluster) killBeforeChecksum(hasEqualRevisions bool) {
 	c.writeKeys(0, 1)
-	c.waitForCurrentChecksum(0)
+	c.syncDatabase(0)
 	outdated := c.readManifest(0).Keys
 	c.writeKeys(0, snapshotKeyCount)
 	for index := range 3 {
-		c.waitForCurrentChecksum(index)
+		c.syncDatabase(index)
 	}
 	c.kill(0)
 	if !hasEqualRevisions {
 		c.writeKeys(2, 1)
-		c.waitForCurrentChecksum(2)
+		c.syncDatabase(2)
 	}
 	c.kill(1, 2)
 	for index := range 3 {
 		c.setSavedChecksum(index, outdated)
+		c.commitAsEarlierRelease(index)
 	}
+	c.advanceLastMemberLog()
+}
+
+// advanceLastMemberLog makes member 2, which must be stopped, the next seed.
+func (c *testCluster) advanceLastMemberLog() {
 	stopped, err := openDisk(c.newConfig(2).DataDirectory, 1, memberNames[2], zap.NewNop())
 	require.NoError(c.t, err)
 	log, err := stopped.openLog()
@@ -312,9 +331,10 @@ func (c *testCluster) setSavedChecksum(index int, keys keyChecksum) {
 	})
 }
 
-func (c *testCluster) waitForCurrentChecksum(index int) {
-	revision := c.retry(index, clientv3.OpGet("key")).Get().Header.Revision
-	require.Eventually(c.t, func() bool { return c.readManifest(index).Keys.Revision >= revision }, testTimeout, time.Millisecond)
+// syncDatabase writes all acknowledged keys to a member's database file.
+func (c *testCluster) syncDatabase(index int) {
+	c.retry(index, clientv3.OpGet("key"))
+	require.NoError(c.t, c.nodes[index].server.Load().syncDatabase())
 }
 
 func TestCorruptKeyAfterTheLastChecksumIsRepaired(t *testing.T) {
@@ -333,13 +353,30 @@ func TestCorruptKeyAfterTheLastChecksumIsRepaired(t *testing.T) {
 	}
 }
 
+func TestCorruptSeedWithoutAChecksumStopsOnlyItself(t *testing.T) {
+	c := startCluster(t)
+	c.killBeforeChecksum(false)
+	c.corruptKey(2)
+	c.start(0, 1, 2)
+	c.checkKeys()
+}
+
+func TestCorruptJoiningMemberWithoutAChecksumIsRepaired(t *testing.T) {
+	c := startCluster(t)
+	c.killBeforeChecksum(true)
+	c.corruptKey(0)
+	c.start(1, 2, 0)
+	c.checkKeys()
+}
+
 func TestCorruptKeyAfterTheLastChecksumDoesNotPreventARejoin(t *testing.T) {
 	c := startCluster(t)
 	c.writeKeys(0, snapshotKeyCount)
-	c.waitForCurrentChecksum(2)
+	c.syncDatabase(2)
 	c.stop(2)
 	c.editManifest(2, removeChecksums)
 	c.setSavedChecksum(2, newKeyHashes().checksum)
+	c.commitAsEarlierRelease(2)
 	c.corruptKey(2)
 	c.start(2)
 	c.checkKeys()
@@ -349,7 +386,7 @@ func TestReplicaThatDivergedOnACorruptValueIsReplaced(t *testing.T) {
 	c := startCluster(t)
 	c.writePadding()
 	c.retry(0, clientv3.OpPut("guard", "key77"))
-	c.waitForCurrentChecksum(2)
+	c.syncDatabase(2)
 	corruptReplica := c.readManifest(2).Replica
 	c.corruptKey(2)
 	condition := clientv3.Compare(clientv3.Value("guard"), "=", "key77")

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"os"
 	"runtime/debug"
@@ -37,14 +36,15 @@ func classifyReadError(err error) error {
 	return fmt.Errorf("%w: %w", errCorrupt, err)
 }
 
-// databaseScan is the result of reading all of an etcd database, whose pages
-// have no checksums of their own.
+// databaseScan is the result of reading all of an etcd database.
 type databaseScan struct {
 	// hashes is at the database's last revision.
 	hashes *keyHashes
 	// appliedIndex is the index of the last log entry that the database contains.
 	appliedIndex      uint64
 	compactedRevision int64
+	// hasChecksums is false if only the structure could be verified, as after a commit by an earlier release.
+	hasChecksums bool
 	// sums holds keyChecksum.Sum for the requested revisions.
 	sums map[int64]uint64
 }
@@ -72,6 +72,10 @@ func scanDatabase(path string, revisions ...int64) (scan *databaseScan, err erro
 		if err := checkPages(tx); err != nil {
 			return err
 		}
+		if err := verifyChecksums(tx); err != nil {
+			return err
+		}
+		scan.hasChecksums = hasChecksums(tx)
 		meta := tx.Bucket(schema.Meta.Name())
 		if encoded := meta.Get(schema.MetaConsistentIndexKeyName); encoded != nil {
 			scan.appliedIndex = binary.BigEndian.Uint64(encoded)
@@ -141,14 +145,4 @@ func (s *databaseScan) compareChecksum(expected keyChecksum) error {
 		return fmt.Errorf("checksum of the keys at revision %d is %016x, expected %016x", expected.Revision, actual, expected.Sum)
 	}
 	return nil
-}
-
-func computeFileChecksum(path string) (uint32, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	hash := crc32.New(castagnoliTable)
-	_, err = io.Copy(hash, file)
-	return hash.Sum32(), errors.Join(err, file.Close())
 }

@@ -21,19 +21,26 @@ import (
 	"go.uber.org/zap"
 )
 
-// updateDatabase opens path as etcd does, and returns its keys after update.
+// updateDatabase opens path as the etcd of an earlier release does, and returns its keys after update.
 func updateDatabase(t testing.TB, path string, update func(mvcc.KV)) *mvcc.RangeResult {
 	config := backend.DefaultBackendConfig(zap.NewNop())
 	config.Path, config.UnsafeNoFsync = path, true
 	database := backend.New(config)
 	database.BatchTx().Lock()
 	schema.UnsafeCreateLeaseBucket(database.BatchTx())
+	schema.UnsafeCreateMetaBucket(database.BatchTx())
+	index, term := schema.UnsafeReadConsistentIndex(database.BatchTx())
+	schema.UnsafeUpdateConsistentIndex(database.BatchTx(), max(index, 1), max(term, 1))
 	database.BatchTx().Unlock()
 	store := mvcc.NewStore(zap.NewNop(), database, &lease.FakeLessor{}, mvcc.StoreConfig{})
 	update(store)
 	result, err := store.Range(t.Context(), []byte{0}, []byte{}, mvcc.RangeOptions{})
 	require.NoError(t, errors.Join(err, store.Close(), database.Close()))
 	return result
+}
+
+func (c *testCluster) commitAsEarlierRelease(index int) {
+	updateDatabase(c.t, c.getDatabasePath(index), func(mvcc.KV) {})
 }
 
 // createDatabase returns a compacted file with overwritten and deleted keys, its keys and their checksum.

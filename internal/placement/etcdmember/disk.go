@@ -40,7 +40,7 @@ type manifest struct {
 	Checksum uint32 `json:"checksum,omitempty"`
 	// Keys is at a revision that Replica's database has synced.
 	Keys keyChecksum `json:"keys,omitzero"`
-	// DatabaseChecksum covers Replica's database file from a clean stop to etcd's next start on it.
+	// DatabaseChecksum is written only by earlier builds, whose Checksum covers it.
 	DatabaseChecksum uint32 `json:"database_checksum,omitempty"`
 	// IsSeeding is set from a seed's start until it serves. Revisions after Keys may then be on no other disk.
 	IsSeeding bool `json:"is_seeding,omitempty"`
@@ -296,13 +296,6 @@ func (d *disk) verifyReplica() (logPosition, error) {
 
 func (d *disk) verifyDatabase(log *replicaLog) error {
 	path := etcddatadir.ToBackendFileName(d.getReplicaDirectory())
-	if expected := d.manifest.DatabaseChecksum; expected != 0 {
-		if actual, err := computeFileChecksum(path); err != nil {
-			return classifyReadError(err)
-		} else if actual != expected {
-			return fmt.Errorf("%w: checksum of %s is %08x, expected %08x", errCorrupt, path, actual, expected)
-		}
-	}
 	scan, err := scanDatabase(path, d.manifest.Keys.Revision)
 	if err == nil && scan.appliedIndex < log.snapshotIndex {
 		// After a crash during the installation of a snapshot, etcd starts from the received file.
@@ -328,18 +321,6 @@ func (d *disk) verifyDatabase(log *replicaLog) error {
 	return nil
 }
 
-// saveDatabaseChecksum records the checksum of the replica's database file. etcd must be stopped.
-func (d *disk) saveDatabaseChecksum() (err error) {
-	next := d.manifest
-	if next.Replica == "" || next.DatabaseChecksum != 0 || d.corruption != nil {
-		return nil
-	}
-	if next.DatabaseChecksum, err = computeFileChecksum(etcddatadir.ToBackendFileName(d.getReplicaDirectory())); err != nil {
-		return err
-	}
-	return d.saveManifest(next)
-}
-
 // getRequiredChecksum describes the keys that every later generation must contain.
 // A corrupt replica requires none, because it may have diverged.
 func (d *disk) getRequiredChecksum() keyChecksum {
@@ -355,7 +336,17 @@ func (d *disk) getRequiredChecksum() keyChecksum {
 // prepareSeedManifest must precede a seed's start on the manifest's replica.
 func (d *disk) prepareSeedManifest() error {
 	next := d.manifest
-	next.DatabaseChecksum, next.IsSeeding = 0, true
+	next.Keys, next.DatabaseChecksum, next.IsSeeding = d.getRequiredChecksum(), 0, true
+	return d.saveManifest(next)
+}
+
+// finishSeeding records that the replica serves, so that every later generation contains its revisions.
+func (d *disk) finishSeeding() error {
+	if !d.manifest.IsSeeding {
+		return nil
+	}
+	next := d.manifest
+	next.IsSeeding = false
 	return d.saveManifest(next)
 }
 

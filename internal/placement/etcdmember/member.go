@@ -14,9 +14,8 @@
 // Every acknowledged write is thus on two of three disks, and the newest of the
 // three logs holds it even if one disk is lost.
 //
-// Since every start copies a database, each is compared with checksums before it
-// is copied, and each copy before it replaces a replica. A corrupt replica counts
-// as a lost disk.
+// etcd's database gets checksums, which are verified at each read of a key, at each
+// start, and before a copy replaces a replica. A corrupt replica counts as a lost disk.
 package etcdmember
 
 import (
@@ -99,7 +98,8 @@ type Member struct {
 	memberList     atomic.Pointer[memberList]
 	admissionMutex sync.Mutex
 	// canResume makes Run's next start of etcd keep the Raft identity of the last.
-	canResume bool
+	canResume   bool
+	seedContact seedContact
 	// server is the running etcd; servingServer is the same once it may answer.
 	server, servingServer atomic.Pointer[server]
 }
@@ -159,7 +159,7 @@ func (m *Member) Run(ctx context.Context) error {
 			return nil
 		}
 		isRotation := errors.Is(err, errCredentialsChanged)
-		if !isRotation && !errors.Is(err, errQuorumLost) && !errors.Is(err, errCorrupt) {
+		if !isRotation && !errors.Is(err, errQuorumLost) && !errors.Is(err, errGenerationChanged) && !errors.Is(err, errCorrupt) {
 			return err
 		}
 		if m.canResume = isRotation && m.stopForReload(); m.canResume {
@@ -168,10 +168,6 @@ func (m *Member) Run(ctx context.Context) error {
 		m.config.Logger.Warn("stopping etcd to rejoin or seed the cluster", "reason", err)
 		if err := m.stopAndPublish(ctx, !errors.Is(err, errQuorumLost)); err != nil && ctx.Err() == nil {
 			return err
-		}
-		if errors.Is(err, errCopyRejected) {
-			// The next admission then makes the leader scrub its database.
-			_ = clock.Sleep(ctx, scrubLifetime)
 		}
 	}
 }
@@ -183,12 +179,6 @@ func (m *Member) Close(storeTimeout time.Duration) error {
 	m.stopServer(true)
 	if err := m.publishFinalPosition(storeTimeout); err != nil {
 		m.config.Logger.Warn("cannot publish etcd's log position; the member counts as crashed", "error", err)
-	}
-	// A sole member cannot replace its file, so a change to an unused page must not stop it.
-	if len(m.config.MemberNames) > 1 {
-		if err := m.disk.saveDatabaseChecksum(); err != nil {
-			m.config.Logger.Warn("cannot save the checksum of etcd's database", "error", err)
-		}
 	}
 	return m.release()
 }
@@ -233,9 +223,7 @@ func (m *Member) GetLeaderName() string {
 }
 
 func (m *Member) stopServer(isGraceful bool) {
-	if current := m.servingServer.Swap(nil); current != nil && isGraceful {
-		m.saveKeyChecksum(current)
-	}
+	m.servingServer.Store(nil)
 	setServingGauge(false)
 	if current := m.server.Load(); current != nil {
 		current.stop(isGraceful)
@@ -301,8 +289,12 @@ func (m *Member) planStart(ctx context.Context) (func() (*server, error), error)
 		return nil, fmt.Errorf("%w; too few other members have a replica to repair it: restore --data-dir %s from a copy, "+
 			"or empty it and run `kvbridge load-etcd` once etcd has started", m.disk.corruption, m.config.DataDirectory)
 	}
-	if m.disk.corruption == nil && current.canSeed(m.config.Name) {
-		generation, err := m.markSeeding(ctx)
+	if m.disk.corruption == nil && (current.canSeed(m.config.Name) || m.shouldReplaceSeed(ctx, current)) {
+		// etcd's start computes all checksums again, and the last verification may be long ago.
+		if err := m.stopAndPublish(ctx, false); err != nil || m.disk.corruption != nil {
+			return nil, cmp.Or(err, errNotSeed)
+		}
+		generation, err := m.markSeeding(ctx, current.Generation)
 		return func() (*server, error) { return m.startSeed(generation) }, err
 	}
 	etcdClusterID, memberID, err := m.replaceIdentity(ctx, current.Generation)
@@ -322,7 +314,7 @@ func (m *Member) startSeed(generation uint64) (*server, error) {
 		if err := m.disk.prepareSeedLog(); err != nil {
 			return nil, err
 		}
-		started, err := m.startServer(directory, generation, m.disk.scan.hashes)
+		started, err := m.startServer(directory, generation)
 		if errors.Is(err, errCorrupt) {
 			m.disk.corruption = err
 		}
@@ -335,7 +327,7 @@ func (m *Member) startSeed(generation uint64) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.startServer(directory, generation, newKeyHashes())
+	return m.startServer(directory, generation)
 }
 
 func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*server, error) {
@@ -347,7 +339,7 @@ func (m *Member) startLearner(generation, etcdClusterID, memberID uint64) (*serv
 	if err := m.disk.createLearnerLog(directory, etcdClusterID, memberID); err != nil {
 		return nil, err
 	}
-	return m.startServer(directory, generation, nil)
+	return m.startServer(directory, generation)
 }
 
 // superviseServer brings the server into service and returns once it must stop.
@@ -359,6 +351,9 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 		members, err := m.loadMemberList(ctx)
 		if isPermanent(err) {
 			return err
+		}
+		if err == nil && members.Generation > current.generation {
+			return errGenerationChanged
 		}
 		hasQuorum := current.etcd.Leader() != 0 && current.checkQuorum(ctx, membershipTimeout) == nil
 		// A member passes no quorum check while it receives the leader's database.
@@ -385,13 +380,17 @@ func (m *Member) superviseServer(ctx context.Context, current *server) error {
 		interval := retryInterval
 		if m.IsServing() {
 			interval = monitorInterval
-			m.saveKeyChecksum(current)
+			if err := m.disk.finishSeeding(); err != nil {
+				m.config.Logger.Debug("cannot save the manifest", "error", err)
+			}
 		}
 		var scrubberDone <-chan struct{}
 		if current.isCaughtUp() {
 			scrubberDone = current.scrubber.done
 		}
 		select {
+		case <-current.corruption.done:
+			return current.corruption.err
 		case <-scrubberDone:
 			return current.scrubber.err
 		case <-ctx.Done():

@@ -8,9 +8,11 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,10 +57,33 @@ type testCluster struct {
 	snapshotDelay atomic.Int64
 	securities    [3]transport.Security
 	beforeOpen    func(Config)
+	// isolatedName is the member whose peer port and Raft connections fail.
+	isolatedName atomic.Value
+	isolatedID   atomic.Value
+	// connections holds each net.Conn that a peer port has accepted.
+	connections sync.Map
+}
+
+// isolateMember cuts a member off from its peers, but not from the store.
+func (c *testCluster) isolateMember(index int) (reconnect func()) {
+	c.isolatedName.Store(memberNames[index])
+	if node := c.nodes[index]; node != nil {
+		c.isolatedID.Store(node.server.Load().etcd.MemberID().String())
+	}
+	for connection := range c.connections.Range {
+		_ = connection.(net.Conn).Close()
+	}
+	return func() {
+		c.isolatedName.Store("none")
+		c.isolatedID.Store("none")
+	}
 }
 
 func (c *testCluster) newPeerHandler(member *Member) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
+		if c.isolatedName.Load() == member.config.Name || c.isolatedID.Load() == request.Header.Get("X-Server-From") {
+			panic(http.ErrAbortHandler)
+		}
 		if request.URL.Path == admissionPath && c.blocksPromotions.Load() {
 			body, _ := io.ReadAll(request.Body)
 			if bytes.Contains(body, []byte("promote_id")) {
@@ -110,6 +135,7 @@ func (c *testCluster) start(indexes ...int) {
 		node.Member, err = Open(context.Background(), config)
 		require.NoError(c.t, err)
 		node.peerServer = &http.Server{Handler: c.newPeerHandler(node.Member), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
+		node.peerServer.ConnState = func(connection net.Conn, _ http.ConnState) { c.connections.Store(connection, nil) }
 		go func() { _ = node.peerServer.Serve(listener) }()
 		ctx, cancel := context.WithCancel(context.Background())
 		node.cancel = cancel

@@ -50,6 +50,9 @@ type memberEntry struct {
 	// IsRunning is set before the member starts etcd and cleared after etcd has
 	// stopped, so a crashed member counts as running until it returns.
 	IsRunning bool `json:"is_running"`
+	// IsSoleSeed is set while the member is the seed of a generation that no other has joined. Such
+	// a generation has acknowledged no write, so Position stays valid. Earlier releases drop it.
+	IsSoleSeed bool `json:"is_sole_seed,omitempty"`
 	// Position is that of the member's disk while IsRunning is false.
 	Position logPosition `json:"position"`
 	// IsCorrupt means that Position is zero because the member's replica is unusable.
@@ -70,6 +73,27 @@ func (r *memberList) canSeed(name string) bool {
 		}
 	}
 	return !r.hasTooFewReplicas()
+}
+
+// findSoleSeed returns the name of the member with IsSoleSeed, or "".
+func (r *memberList) findSoleSeed() string {
+	for name, entry := range r.Entries {
+		if entry.IsSoleSeed {
+			return name
+		}
+	}
+	return ""
+}
+
+// cloneWithoutSoleSeed returns a copy in which the member with IsSoleSeed counts as stopped.
+func (r *memberList) cloneWithoutSoleSeed() *memberList {
+	clone := &memberList{Generation: r.Generation, Entries: maps.Clone(r.Entries)}
+	if name := r.findSoleSeed(); name != "" {
+		entry := r.Entries[name]
+		entry.IsRunning, entry.IsSoleSeed = false, false
+		clone.Entries[name] = entry
+	}
+	return clone
 }
 
 // hasTooFewReplicas reports whether no member runs etcd, and corruption leaves a
@@ -155,23 +179,24 @@ func (m *Member) updateEntry(ctx context.Context, modify func(*memberList, *memb
 func (m *Member) markStopped(ctx context.Context, position logPosition) error {
 	_, err := m.updateEntry(ctx, func(_ *memberList, entry *memberEntry) error {
 		entry.IsRunning, entry.Position, entry.IsCorrupt = false, position, m.disk.corruption != nil
-		entry.Keys = m.disk.getRequiredChecksum()
+		entry.Keys, entry.IsSoleSeed = m.disk.getRequiredChecksum(), false
 		return nil
 	})
 	return err
 }
 
-// markSeeding starts the next generation with this member as its seed.
-func (m *Member) markSeeding(ctx context.Context) (generation uint64, err error) {
+// markSeeding starts the generation after previousGeneration with this member as its
+// seed. It replaces a seed that no member has joined.
+func (m *Member) markSeeding(ctx context.Context, previousGeneration uint64) (generation uint64, err error) {
 	current, err := m.updateEntry(ctx, func(r *memberList, entry *memberEntry) error {
 		if entry.IsRunning {
 			return nil // An earlier attempt with an unknown result was applied.
 		}
-		if !r.canSeed(m.config.Name) {
+		if *r = *r.cloneWithoutSoleSeed(); r.Generation != previousGeneration || !r.canSeed(m.config.Name) {
 			return errNotSeed
 		}
 		r.Generation++
-		entry.IsRunning = true
+		entry.IsRunning, entry.IsSoleSeed = true, true
 		return nil
 	})
 	return current.Generation, err
@@ -182,6 +207,10 @@ func (m *Member) markJoining(ctx context.Context, generation uint64) error {
 	_, err := m.updateEntry(ctx, func(r *memberList, entry *memberEntry) error {
 		if r.Generation != generation {
 			return errGenerationChanged
+		}
+		for name, other := range r.Entries {
+			other.IsSoleSeed = false
+			r.Entries[name] = other
 		}
 		entry.IsRunning = true
 		return nil

@@ -104,3 +104,18 @@ func TestMemberJoinsAtTheAddressOfADeadOne(t *testing.T) {
 	c.start(2)
 	c.checkKeys()
 }
+
+func TestClosePublishesThePositionAfterASlowStop(t *testing.T) {
+	const storeTimeout = 2 * time.Second
+	c := startCluster(t)
+	etcd := c.nodes[0].server.Load().etcd
+	etcd.GoAttach(func() {
+		<-etcd.StoppingNotify()
+		time.Sleep(storeTimeout)
+	})
+	c.shutDown(0, func(member *Member) error { return member.Close(storeTimeout) })
+	members, err := memberListCell.Load(t.Context(), c.db)
+	require.NoError(t, err)
+	require.False(t, members.Entries["a"].IsRunning)
+	require.NotZero(t, members.Entries["a"].Position)
+}

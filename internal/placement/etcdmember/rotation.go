@@ -73,5 +73,5 @@ func (m *Member) stopForReload() bool {
 
 func (m *Member) resumeServer() (*server, error) {
 	m.config.Logger.Info("restarting etcd with the new --ca-path")
-	return m.startServer(m.disk.getReplicaDirectory(), m.disk.manifest.Generation, m.disk.scan.hashes)
+	return m.startServer(m.disk.getReplicaDirectory(), m.disk.manifest.Generation)
 }

@@ -8,12 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 const (
@@ -26,12 +21,10 @@ const (
 	snapshotFileName = "scrub.db"
 )
 
-// scrubber computes the checksum of a running etcd's keys from its watch events,
-// and compares the database with it periodically and on request.
+// scrubber verifies all of a running etcd's database, periodically and on request.
 type scrubber struct {
-	server   *server
-	logger   *slog.Logger
-	checksum atomic.Pointer[keyChecksum]
+	server *server
+	logger *slog.Logger
 	// requests carries channels that are closed once a scrub is within scrubLifetime.
 	requests chan chan struct{}
 	// done is closed when the scrubber has ended with err.
@@ -39,38 +32,28 @@ type scrubber struct {
 	err  error
 }
 
-// startScrubber takes ownership of hashes, which describes verified keys of
-// current. The scrubber ends with etcd.
-func startScrubber(current *server, hashes *keyHashes, logger *slog.Logger) *scrubber {
+// startScrubber starts a scrubber that ends with etcd.
+func startScrubber(current *server, logger *slog.Logger) *scrubber {
 	s := &scrubber{server: current, logger: logger, requests: make(chan chan struct{}), done: make(chan struct{})}
-	s.checksum.Store(new(hashes.checksum))
 	go func() {
 		defer close(s.done)
-		s.err = current.runAttached(func() error { return s.run(hashes) })
+		s.err = current.runAttached(s.run)
 	}()
 	return s
 }
 
-func (s *scrubber) run(hashes *keyHashes) error {
+func (s *scrubber) run() error {
 	for interval := minScrubInterval; ; {
-		request, err := s.followChanges(hashes, interval)
+		request, err := s.waitUntilDue(interval)
 		if err != nil {
 			return err
 		}
 		startTime := time.Now()
-		scan, err := s.server.scanSnapshot(hashes.checksum.Revision)
-		if err == nil {
-			err = classifyReadError(scan.compareChecksum(hashes.checksum))
-		}
-		switch {
-		case errors.Is(err, errCorrupt):
+		if _, err := s.server.scanSnapshot(); errors.Is(err, errCorrupt) {
 			return err
-		case err != nil:
+		} else if err != nil {
 			s.logger.Warn("cannot verify etcd's database", "error", err)
 			time.Sleep(monitorInterval)
-		default:
-			hashes = scan.hashes
-			s.checksum.Store(new(hashes.checksum))
 		}
 		if request != nil {
 			close(request)
@@ -79,13 +62,8 @@ func (s *scrubber) run(hashes *keyHashes) error {
 	}
 }
 
-// followChanges updates hashes until a scrub is due, and returns the request for it, if any.
-func (s *scrubber) followChanges(hashes *keyHashes, interval time.Duration) (chan struct{}, error) {
-	stream := s.server.etcd.Watchable().NewWatchStream()
-	defer stream.Close()
-	if _, err := stream.Watch(clientv3.AutoWatchID, []byte{0}, []byte{}, hashes.checksum.Revision+1); err != nil {
-		return nil, fmt.Errorf("watch etcd's keys: %w", err)
-	}
+// waitUntilDue returns when a scrub is due, with the request for it, if any.
+func (s *scrubber) waitUntilDue(interval time.Duration) (chan struct{}, error) {
 	scrubTime, timeout := time.Now(), time.After(interval)
 	for {
 		select {
@@ -98,48 +76,8 @@ func (s *scrubber) followChanges(hashes *keyHashes, interval time.Duration) (cha
 				return request, nil
 			}
 			close(request)
-		case response := <-stream.Chan():
-			if response.CompactRevision != 0 {
-				return nil, nil
-			}
-			err := s.applyEvents(hashes, response.Events)
-			s.checksum.Store(new(hashes.checksum))
-			if err != nil {
-				return nil, err
-			}
 		}
 	}
-}
-
-// applyEvents stops before a revision that supersedes a corrupt record. A comparison with
-// that record may have made the replica diverge, and no later checksum would cover it.
-func (s *scrubber) applyEvents(hashes *keyHashes, events []mvccpb.Event) error {
-	for len(events) > 0 {
-		revision, count := events[0].Kv.ModRevision, 0
-		for ; count < len(events) && events[count].Kv.ModRevision == revision; count++ {
-			if err := s.verifyRecord(hashes, events[count].Kv.Key); err != nil {
-				return err
-			}
-		}
-		for _, event := range events[:count] {
-			hashes.applyChange(revision, event.Kv, event.Type == mvccpb.DELETE)
-		}
-		events = events[count:]
-	}
-	return nil
-}
-
-// verifyRecord compares the database's record of key with hashes, unless it is compacted.
-func (s *scrubber) verifyRecord(hashes *keyHashes, key []byte) error {
-	expected, exists := hashes.byKey[string(key)]
-	if !exists {
-		return nil
-	}
-	result, err := s.server.etcd.KV().Range(context.Background(), key, nil, mvcc.RangeOptions{Rev: hashes.checksum.Revision})
-	if err == nil && len(result.KVs) == 1 && computePairHash(&result.KVs[0]) != expected {
-		return fmt.Errorf("%w: a record at revision %d does not match its checksum", errCorrupt, hashes.checksum.Revision)
-	}
-	return nil
 }
 
 // waitForScrub returns nil once a recent scrub has found no corruption. A scrub

@@ -49,9 +49,8 @@ type server struct {
 	// caughtUp is closed once the replica is the manifest's.
 	caughtUp chan struct{}
 	// scrubber is set before caughtUp is closed.
-	scrubber *scrubber
-	// seedHashes describes the verified keys with which a seed or a resumed server started; nil for a new learner.
-	seedHashes *keyHashes
+	scrubber   *scrubber
+	corruption *corruptionFlag
 	// authorities is the CA file as of this run's start, and authoritiesChangeTime
 	// is when the supervisor first saw another.
 	authorities           []byte
@@ -103,17 +102,20 @@ func (m *Member) newServerConfig(directory string, generation uint64) (config.Se
 }
 
 // newEtcdServer converts the panics with which etcd rejects a replica to errCorrupt.
-func newEtcdServer(serverConfig config.ServerConfig) (etcd *etcdserver.EtcdServer, err error) {
+func newEtcdServer(serverConfig config.ServerConfig, corruption *corruptionFlag) (etcd *etcdserver.EtcdServer, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w or its disk is full (%v); free space, or empty the data directory to copy it from the other members", errCorrupt, cause)
 		}
 	}()
-	return etcdserver.NewServer(serverConfig)
+	if etcd, err = etcdserver.NewServer(serverConfig); err != nil {
+		return nil, err
+	}
+	return etcd, injectChecksumBackend(etcd, corruption)
 }
 
 // startServer starts etcd on directory. A seed drops all other members.
-func (m *Member) startServer(directory string, generation uint64, seedHashes *keyHashes) (*server, error) {
+func (m *Member) startServer(directory string, generation uint64) (*server, error) {
 	serverConfig, err := m.newServerConfig(directory, generation)
 	if err != nil {
 		return nil, err
@@ -128,8 +130,8 @@ func (m *Member) startServer(directory string, generation uint64, seedHashes *ke
 	if err != nil {
 		return nil, err
 	}
-	authorities := m.readAuthorities()
-	etcd, err := newEtcdServer(serverConfig)
+	authorities, corruption := m.readAuthorities(), newCorruptionFlag()
+	etcd, err := newEtcdServer(serverConfig, corruption)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), connection.Close())
 	}
@@ -139,11 +141,11 @@ func (m *Member) startServer(directory string, generation uint64, seedHashes *ke
 		directory:   directory,
 		generation:  generation,
 		peerHandler: etcdhttp.NewPeerHandler(m.etcdLogger, etcd),
-		grpcServer:  v3rpc.Server(etcd, nil, nil, grpc.WaitForHandlers(true)),
+		grpcServer:  v3rpc.Server(etcd, nil, corruption.interceptUnary, grpc.ChainStreamInterceptor(corruption.interceptStream), grpc.WaitForHandlers(true)),
 		connection:  connection,
 		client:      m.newClient(connection),
 		caughtUp:    make(chan struct{}),
-		seedHashes:  seedHashes,
+		corruption:  corruption,
 		authorities: authorities,
 	}
 	go func() { _ = started.grpcServer.Serve(listener) }() // It fails only by being stopped.

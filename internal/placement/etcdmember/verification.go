@@ -1,12 +1,12 @@
 package etcdmember
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
-
-var errCopyRejected = errors.New("the copy from etcd's leader failed verification")
 
 // verifyDisk returns the position that the stopped member may publish. A corrupt
 // database or manifest has none, and is replaced at the next join.
@@ -50,79 +50,75 @@ func (m *Member) checkManifestGeneration(ctx context.Context) error {
 }
 
 // adoptIfVerified makes the replica of current, which has passed a quorum check,
-// the manifest's once it is durable and has the keys of both etcd's leader and the
-// previous replica. It does nothing if the leader does not answer.
+// the manifest's once it is durable and verified. It does nothing without a quorum.
 func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
-	hashes := current.seedHashes
-	var leaderChecksum keyChecksum
-	if hashes == nil {
-		response, err := m.requestAdmission(ctx, admissionRequest{Generation: current.generation})
-		if err != nil {
-			m.config.Logger.Debug("cannot get the checksum of etcd's leader", "error", err)
-			return nil
-		}
-		leaderChecksum = response.Keys
-	}
 	// etcd applies committed entries while it still writes them to its log. It
 	// handles a read that starts after they were applied only after that write.
 	if err := current.checkQuorum(ctx, membershipTimeout); err != nil {
 		m.config.Logger.Debug("etcd's log is not yet durable", "error", err)
 		return nil
 	}
-	if hashes == nil {
-		err := current.runAttached(func() (err error) {
-			hashes, err = m.verifyCopy(current, leaderChecksum)
-			return err
-		})
-		if err != nil {
-			return err
+	var keys keyChecksum
+	err := current.runAttached(func() (err error) {
+		if current.directory == m.disk.getReplicaDirectory() {
+			return m.verifySeed(current)
 		}
+		keys, err = m.verifyCopy(current)
+		return err
+	})
+	if err == nil {
+		err = current.syncDatabase()
 	}
-	if err := current.syncDatabase(); err != nil {
+	if err := cmp.Or(current.corruption.getError(), err); err != nil {
 		return err
 	}
-	if err := m.disk.adoptReplica(current.directory, current.generation, hashes.checksum); err != nil {
+	if err := m.disk.adoptReplica(current.directory, current.generation, keys); err != nil {
 		return err
 	}
-	current.scrubber, current.seedHashes = startScrubber(current, hashes, m.config.Logger), nil
+	current.scrubber = startScrubber(current, m.config.Logger)
 	close(current.caughtUp)
 	return nil
 }
 
-func (m *Member) verifyCopy(learner *server, leaderChecksum keyChecksum) (*keyHashes, error) {
-	previousChecksum := m.disk.getRequiredChecksum()
-	if m.disk.corruption == nil && learner.generation == m.disk.manifest.Generation {
-		// No seed has read the later revisions from a disk, so leaderChecksum covers them.
-		previousChecksum = m.disk.manifest.Keys
+// verifySeed sets seed.corruption if most members had other keys at their last revisions,
+// all of which the seed has now applied. It detects damage to a database without checksums.
+func (m *Member) verifySeed(seed *server) error {
+	var checksums []keyChecksum
+	var revisions []int64
+	for _, entry := range m.memberList.Load().Entries {
+		if entry.Position.Generation == m.disk.manifest.Generation && entry.Keys != m.disk.manifest.Keys {
+			checksums, revisions = append(checksums, entry.Keys), append(revisions, entry.Keys.Revision)
+		}
 	}
-	scan, err := learner.scanSnapshot(leaderChecksum.Revision, previousChecksum.Revision)
-	if err == nil {
-		err = classifyReadError(scan.compareChecksum(leaderChecksum))
+	if 2*len(checksums) <= len(m.config.MemberNames) {
+		return nil
 	}
-	if errors.Is(err, errCorrupt) {
-		return nil, fmt.Errorf("%w: %w", errCopyRejected, err)
-	} else if err != nil {
-		return nil, err
+	scan, err := seed.scanSnapshot(revisions...)
+	if err != nil {
+		return err
 	}
-	if err := scan.compareChecksum(previousChecksum); err != nil {
-		return nil, fmt.Errorf("the running etcd lacks data of the replica in --data-dir %s (%w); to keep that replica, stop all members "+
-			"and empty the others' directories; to discard it, empty this one", m.config.DataDirectory, err)
+	checksums = slices.DeleteFunc(checksums, func(checksum keyChecksum) bool { return scan.compareChecksum(checksum) == nil })
+	if 2*len(checksums) > len(m.config.MemberNames) {
+		seed.corruption.setCause(errors.New("most members have other keys at their last revisions"))
+		return seed.corruption.getError()
 	}
-	return scan.hashes, nil
+	return nil
 }
 
-// saveKeyChecksum records the current checksum in the manifest. current must be
-// serving, so that every later generation contains the checksum's revision.
-func (m *Member) saveKeyChecksum(current *server) {
-	next := m.disk.manifest
-	if next.Keys, next.IsSeeding = *current.scrubber.checksum.Load(), false; next == m.disk.manifest {
-		return
+// verifyCopy returns the checksum of a new replica that is intact and has the keys of the previous one.
+func (m *Member) verifyCopy(learner *server) (keyChecksum, error) {
+	previousChecksum := m.disk.getRequiredChecksum()
+	if m.disk.corruption == nil && m.disk.scan != nil && !m.disk.scan.hasChecksums && learner.generation == m.disk.manifest.Generation {
+		// The previous replica's later revisions are unverified, and no seed has read them from a disk.
+		previousChecksum = m.disk.manifest.Keys
 	}
-	err := current.syncDatabase()
-	if err == nil {
-		err = m.disk.saveManifest(next)
-	}
+	scan, err := learner.scanSnapshot(previousChecksum.Revision)
 	if err != nil {
-		m.config.Logger.Debug("cannot save the checksum of etcd's keys; the previous one stays valid", "error", err)
+		return keyChecksum{}, err
 	}
+	if err := scan.compareChecksum(previousChecksum); err != nil {
+		return keyChecksum{}, fmt.Errorf("the running etcd lacks data of the replica in --data-dir %s (%w); to keep that replica, stop all members "+
+			"and empty the others' directories; to discard it, empty this one", m.config.DataDirectory, err)
+	}
+	return scan.hashes.checksum, nil
 }
