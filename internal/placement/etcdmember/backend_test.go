@@ -29,17 +29,21 @@ func editDatabase(t *testing.T, path string, edit func(*bbolt.Tx) error) {
 	require.NoError(t, errors.Join(database.Update(edit), database.Close()))
 }
 
+// evictRecordsFromMemory makes a member read all earlier keys from its file. etcd
+// reads the records of its last commit from memory until the next write.
+func (c *testCluster) evictRecordsFromMemory(index int) {
+	c.syncDatabase(index)
+	c.writePadding()
+	c.syncDatabase(index)
+}
+
 // startCorruptMember returns a cluster whose member 2 has a corrupt record of key77 at
 // revision. prepare runs before the corruption.
 func startCorruptMember(t *testing.T, prepare func(*testCluster)) (c *testCluster, corrupt *server, revision int64) {
 	c = startCluster(t)
-	c.writePadding()
 	revision = c.retry(0, clientv3.OpPut("key77", "key77")).Put().Header.Revision
 	prepare(c)
-	c.syncDatabase(2)
-	// etcd reads the records of its last commit from memory until the next write.
-	c.writePadding()
-	c.syncDatabase(2)
+	c.evictRecordsFromMemory(2)
 	corrupt = c.nodes[2].server.Load()
 	c.corruptKey(2)
 	return c, corrupt, revision
@@ -74,21 +78,45 @@ func TestReadOfAReceivedDatabaseIsVerified(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
 }
 
+// startWatch watches all keys from startRevision, without a client's retries.
+func startWatch(ctx context.Context, t *testing.T, target *server, startRevision int64) etcdserverpb.Watch_WatchClient {
+	watch, err := etcdserverpb.NewWatchClient(target.connection).Watch(ctx)
+	require.NoError(t, err)
+	require.NoError(t, watch.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: startRevision},
+	}}))
+	return watch
+}
+
 func TestWatchDoesNotReturnACorruptSupersededValue(t *testing.T) {
 	_, corrupt, revision := startCorruptMember(t, func(c *testCluster) { c.retry(0, clientv3.OpDelete("key77")) })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	watch, err := etcdserverpb.NewWatchClient(corrupt.connection).Watch(ctx)
-	require.NoError(t, err)
-	require.NoError(t, watch.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
-		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: revision},
-	}}))
+	watch := startWatch(ctx, t, corrupt, revision)
 	for response, err := watch.Recv(); err == nil; response, err = watch.Recv() {
 		require.Empty(t, response.Events)
 	}
 	require.NoError(t, ctx.Err())
-	// A later event or progress notification would make the client skip the corrupt revision.
-	require.ErrorIs(t, guardedStream{corruption: corrupt.corruption}.SendMsg(nil), errStopped)
+}
+
+// Without its supervisor, etcd keeps running after the corruption.
+func TestCorruptServerWithholdsEveryResponse(t *testing.T) {
+	c := startCluster(t)
+	node := c.nodes[2]
+	node.cancel()
+	node.result <- <-node.result
+	corrupt := node.server.Load()
+	c.retry(0, clientv3.OpPut("key77", "value"))
+	c.evictRecordsFromMemory(2)
+	c.corruptKey(2)
+	_, err := corrupt.client.Get(t.Context(), "key77", clientv3.WithSerializable())
+	require.ErrorIs(t, err, errStopped)
+	_, err = corrupt.client.Put(t.Context(), "other", "")
+	require.ErrorIs(t, err, errNotServing)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = startWatch(ctx, t, corrupt, 0).Recv()
+	require.Error(t, err)
 }
 
 func TestEveryChangedOrMissingRecordIsDetected(t *testing.T) {

@@ -1,6 +1,7 @@
 package etcdmember
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // A serializable read stands for one that passed its quorum check before the stop.
@@ -118,4 +120,30 @@ func TestClosePublishesThePositionAfterASlowStop(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, members.Entries["a"].IsRunning)
 	require.NotZero(t, members.Entries["a"].Position)
+}
+
+// stalledDB starts no transaction, and fails the test if one waits for testTimeout.
+type stalledDB struct {
+	kv.DB
+	t *testing.T
+}
+
+func (db stalledDB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-time.After(testTimeout):
+		db.t.Error("the transaction has no timeout")
+		return db.DB.GetReadVersion(ctx, priority)
+	}
+}
+
+func TestCloseReturnsWhileTheStoreStalls(t *testing.T) {
+	c := startCluster(t)
+	c.shutDown(0, func(member *Member) error {
+		member.config.DB = stalledDB{c.db, t}
+		return member.Close(100 * time.Millisecond)
+	})
+	c.start(0)
+	c.checkKeys()
 }
