@@ -4,6 +4,6 @@
 - **Cause.** Every start copies the leader's database, bbolt's pages have no checksums, and a learner deleted its replica without a comparison.
 - **Fix.** Each member keeps a checksum of the current keys, computed from watch events and saved in `placement.json`. It compares its database with it at a start, before it admits a learner and once a minute. A clean stop adds a checksum of the whole file. A corrupt replica has no log position and is copied again. A learner adopts a copy only if it matches the leader's checksum and its own last one.
 - **Rejected.** A vote on hashes: a learner's copy is not independent of its source, so two corrupt copies would outvote the intact one. etcd's `HashKV`: it depends on the compaction revision. bbolt's `Check`: without a stored free list it panics in a goroutine of its own.
-- **Not covered.** Damage to a superseded value or to a lease's TTL, other than between a clean stop and the next start.
+- **Replaced** by [checksums in the database](etcd-checksum-omitted-records.md), because superseded values and leases were not covered.
 - **Cost.** A temporary copy and a read of the database for each comparison, and up to two manifest writes a second while etcd is written.
 - **Tests.** `TestCorruptDatabaseDoesNotSeed`, `TestCorruptLeaderIsNotCopiedInARollingRestart`, `TestMemberKeepsReplicaThatTheCopyContradicts`, `TestFlippedBitIsDetectedOrChangesNoKey`.
