@@ -78,6 +78,14 @@ func TestReadOfAReceivedDatabaseIsVerified(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
 }
 
+func TestSnapshotOfACorruptDatabaseIsRefused(t *testing.T) {
+	c, _, _ := startCorruptMember(t, func(*testCluster) { time.Sleep(2 * scrubLifetime) })
+	snapshot, err := etcdserverpb.NewMaintenanceClient(c.dialProxy(2)).Snapshot(t.Context(), &etcdserverpb.SnapshotRequest{})
+	require.NoError(t, err)
+	_, err = snapshot.Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
+}
+
 // startWatch watches all keys from startRevision, without a client's retries.
 func startWatch(ctx context.Context, t *testing.T, target *server, startRevision int64) etcdserverpb.Watch_WatchClient {
 	watch, err := etcdserverpb.NewWatchClient(target.connection).Watch(ctx)

@@ -85,6 +85,10 @@ func (m *Member) ForwardStream(_ any, downstream grpc.ServerStream) error {
 	if err != nil {
 		return err
 	}
+	// A snapshot copies the database's pages without reading its records.
+	if method == "/etcdserverpb.Maintenance/Snapshot" && current.scrubber.waitForScrub(downstream.Context()) != nil {
+		return errNotServing
+	}
 	incoming, _ := metadata.FromIncomingContext(downstream.Context())
 	ctx, cancel := context.WithCancelCause(metadata.NewOutgoingContext(downstream.Context(), incoming))
 	defer cancel(nil)

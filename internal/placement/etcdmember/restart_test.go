@@ -32,17 +32,21 @@ func TestClientDoesNotReadAStoppedServer(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
 }
 
+func (c *testCluster) dialProxy(index int) *grpc.ClientConn {
+	listener, err := transport.Security{}.Listen("127.0.0.1:0")
+	require.NoError(c.t, err)
+	proxy := grpc.NewServer(grpc.UnknownServiceHandler(c.nodes[index].ForwardStream))
+	go func() { _ = proxy.Serve(listener) }()
+	c.t.Cleanup(proxy.Stop)
+	connection, err := transport.Security{}.DialGRPC(listener.Addr().String())
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
 func TestForwardedWatchEndsWithARetryableError(t *testing.T) {
 	c := startCluster(t)
-	listener, err := transport.Security{}.Listen("127.0.0.1:0")
-	require.NoError(t, err)
-	proxy := grpc.NewServer(grpc.UnknownServiceHandler(c.nodes[0].ForwardStream))
-	go func() { _ = proxy.Serve(listener) }()
-	defer proxy.Stop()
-	connection, err := transport.Security{}.DialGRPC(listener.Addr().String())
-	require.NoError(t, err)
-	defer connection.Close()
-	watch, err := etcdserverpb.NewWatchClient(connection).Watch(t.Context())
+	watch, err := etcdserverpb.NewWatchClient(c.dialProxy(0)).Watch(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, watch.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: []byte("key")},
