@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -81,7 +80,7 @@ func (r *Registry) CompleteFlashback(ctx context.Context, span mvcc.Span, commit
 func (r *Registry) readPendingAttempts(ctx context.Context, span mvcc.Span, commitTS, now uint64) ([]topology.RangeChange, error) {
 	records, err := topology.ReadRangeChanges(ctx, r.DB, now)
 	return slices.DeleteFunc(records, func(record topology.RangeChange) bool {
-		return record.FlashbackCommitTS != commitTS || !bytes.Equal(record.StartKey, span.Start) || !bytes.Equal(record.EndKey, span.End)
+		return record.FlashbackCommitTS != commitTS || !record.HasBounds(span.Start, span.End)
 	}), err
 }
 

@@ -3,6 +3,7 @@ package topology
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -27,6 +28,21 @@ type RangeChange struct {
 	// StartKey and EndKey are transactional keys, and an empty EndKey is unbounded.
 	// Long bounds are stored as those of an enclosing range.
 	StartKey, EndKey []byte
+	// boundsDigest identifies the original bounds of a decoded record with such a range.
+	boundsDigest []byte
+}
+
+func computeBoundsDigest(startKey, endKey []byte) []byte {
+	digest := sha256.Sum256(append(binaryreader.AppendPrefixed(nil, startKey), endKey...))
+	return digest[:]
+}
+
+// HasBounds reports whether the record was written with exactly startKey and endKey.
+func (c RangeChange) HasBounds(startKey, endKey []byte) bool {
+	if c.boundsDigest != nil {
+		return bytes.Equal(c.boundsDigest, computeBoundsDigest(startKey, endKey))
+	}
+	return bytes.Equal(c.StartKey, startKey) && bytes.Equal(c.EndKey, endKey)
 }
 
 func (c RangeChange) makeKey() []byte {
@@ -46,7 +62,11 @@ func (c RangeChange) encode(maxBoundBytes int) []byte {
 	for _, timestamp := range []uint64{c.StartTS, c.EndTS, c.FlashbackCommitTS} {
 		buffer = binary.BigEndian.AppendUint64(buffer, timestamp)
 	}
-	return binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, start), end)
+	buffer = binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, start), end)
+	if max(len(c.StartKey), len(c.EndKey)) > maxBoundBytes {
+		buffer = append(buffer, computeBoundsDigest(c.StartKey, c.EndKey)...)
+	}
+	return buffer
 }
 
 func decodeRangeChange(data []byte) (RangeChange, error) {
@@ -54,6 +74,9 @@ func decodeRangeChange(data []byte) (RangeChange, error) {
 	version := d.ReadUint8()
 	change := RangeChange{
 		StartTS: d.ReadBigEndian(), EndTS: d.ReadBigEndian(), FlashbackCommitTS: d.ReadBigEndian(), StartKey: d.ReadPrefixed(), EndKey: d.ReadPrefixed(),
+	}
+	if len(d.Rest) == sha256.Size {
+		change.boundsDigest, d.Rest = d.Rest, nil
 	}
 	if d.IsInvalid || len(d.Rest) > 0 || version != rangeChangeFormatVersion {
 		return RangeChange{}, fmt.Errorf("%w: range change record of %d bytes is not in format %d", ErrCorrupt, len(data), rangeChangeFormatVersion)

@@ -17,9 +17,11 @@ func FuzzRangeChangeEncoding(f *testing.F) {
 		if _, err := decodeRangeChange(start); err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 		}
-		decoded, err := decodeRangeChange(RangeChange{1, 2, 3, start, end}.encode(4))
+		decoded, err := decodeRangeChange(RangeChange{1, 2, 3, start, end, nil}.encode(4))
 		require.NoError(t, err)
-		require.Equal(t, RangeChange{1, 2, 3, decoded.StartKey, decoded.EndKey}, decoded)
+		require.Equal(t, RangeChange{1, 2, 3, decoded.StartKey, decoded.EndKey, decoded.boundsDigest}, decoded)
+		require.True(t, decoded.HasBounds(start, end))
+		require.False(t, decoded.HasBounds(start, append(bytes.Clone(end), 0)))
 		require.True(t, bytes.HasPrefix(start, decoded.StartKey))
 		require.True(t, len(decoded.EndKey) == 0 || len(end) > 0 && bytes.Compare(end, decoded.EndKey) <= 0)
 	})
