@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -106,13 +107,18 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 					continue
 				}
 			}
-			if err != nil {
+			if isKeyError(err) {
+				return cmp.Or(region.Range.Engine().ConfirmFence(ctx), err)
+			} else if err != nil {
 				return err
-			} else if command.NoWait && !e.completion.write.IsZero() {
+			} else if command.NoWait {
 				pending = e.completion
 				return nil
 			}
-			return e.completion.Wait()
+			if err := e.completion.Wait(); err != nil || !e.completion.write.IsZero() || e.completion.waiter != nil {
+				return err
+			}
+			return region.Range.Engine().ConfirmFence(ctx)
 		}
 	})
 	return pending, err
@@ -173,7 +179,7 @@ func (e *execution) start(rule writeRule) (err error) {
 	options := engine.WriteOptions{
 		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval,
 		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues,
-		NoWait: command.NoWait, Signal: command.Signal, Observer: completion,
+		NoWait: command.NoWait, RequiresCommit: command.NoWait, Signal: command.Signal, Observer: completion,
 	}
 	if !options.IsBulk {
 		options.Contention = e

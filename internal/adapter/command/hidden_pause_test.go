@@ -2,59 +2,104 @@ package command
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
-// runAfterHiddenPause revokes the adapter's fence one revocation delay later by placement's
-// timestamps, while no time passes for the adapter. It then calls test with a cached key.
-func runAfterHiddenPause(t *testing.T, test func(t *testing.T, f *fixture, key []byte)) {
-	synctest.Test(t, func(t *testing.T) {
-		key, startTime := []byte("key"), time.Now()
-		f := newFixtureWithOwnership(t, ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }})
-		f.putKeys("old", key)
-		f.advanceTime(450 * time.Millisecond)
-		require.Equal(t, "old", string(f.getKey(key, f.allocateTS(), false).Value))
-		readCount := f.store.readCount.Load()
-		require.Equal(t, "old", string(f.getKey(key, f.allocateTS(), false).Value))
-		require.Equal(t, readCount, f.store.readCount.Load(), "a read within the lease needs no store")
-
-		heartbeats, err := topology.ReadHeartbeats(f.ctx, f.store.DB)
-		require.NoError(t, err)
-		adapter := f.config.Regions.Topology().GetAdapter(f.config.Regions.StoreID())
-		f.lastTS.Add(addDuration(0, adapter.RevocationDelay()))
-		_, err = topology.NewCatalog(f.store.DB, nil).Update(f.ctx, func(change *topology.Change) error {
-			change.Revoke(adapter.StoreID, heartbeats[adapter.StoreID])
-			return nil
-		})
-		require.NoError(t, err)
-		test(t, f, key)
+// revokeDuringHiddenPause revokes the adapter's fence one revocation delay later by
+// placement's timestamps, while no time passes for the adapter.
+func (f *fixture) revokeDuringHiddenPause(t *testing.T) {
+	synctest.Wait()
+	heartbeats, err := topology.ReadHeartbeats(f.ctx, f.store.DB)
+	require.NoError(t, err)
+	adapter := f.config.Regions.Topology().GetAdapter(f.config.Regions.StoreID())
+	f.lastTS.Add(addDuration(0, adapter.RevocationDelay()))
+	_, err = topology.NewCatalog(f.store.DB, nil).Update(f.ctx, func(change *topology.Change) error {
+		change.Revoke(adapter.StoreID, heartbeats[adapter.StoreID])
+		return nil
 	})
+	require.NoError(t, err)
 }
 
-func TestDeposedAdapterRefusesSnapshotReadAfterHiddenPause(t *testing.T) {
-	runAfterHiddenPause(t, func(t *testing.T, f *fixture, key []byte) {
-		incarnation := f.config.Regions.Engine()
-		// The adapter may also answer as a new incarnation.
-		require.True(t, f.getKey(key, f.allocateTS(), false).RegionError != nil || f.config.Regions.Engine() != incarnation)
-	})
-}
-
-func TestDeposedAdapterRefusesLatestReadAfterHiddenPause(t *testing.T) {
-	runAfterHiddenPause(t, func(t *testing.T, f *fixture, key []byte) {
-		var violation error
-		if incarnation := f.config.Regions.Engine(); f.getKey(key, mvcc.MaxTimestamp, false).RegionError == nil && f.config.Regions.Engine() == incarnation {
-			violation = errors.New("a revoked incarnation answered a read at the maximum timestamp")
+func TestDeposedAdapterAnswersNothingAfterHiddenPause(t *testing.T) {
+	type regionResponse interface{ GetRegionError() *errorpb.Error }
+	key, lockedKey := []byte("key"), []byte("locked")
+	// The lease covers lockTS, which is the start of the transaction that holds lockedKey.
+	for name, send := range map[string]func(f *fixture, lockTS uint64) (regionResponse, error){
+		"get": func(f *fixture, _ uint64) (regionResponse, error) { return f.getKey(key, f.allocateTS(), false), nil },
+		"get at the maximum timestamp": func(f *fixture, _ uint64) (regionResponse, error) {
+			return f.getKey(key, mvcc.MaxTimestamp, false), nil
+		},
+		"get that checks for newer versions": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			request := &kvrpcpb.GetRequest{Context: f.context, Key: key, Version: lockTS}
+			request.Context.IsolationLevel = kvrpcpb.IsolationLevel_RCCheckTS
+			return f.KvGet(f.ctx, request)
+		},
+		"raw get": func(f *fixture, _ uint64) (regionResponse, error) {
+			return f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: f.context, Key: key})
+		},
+		"failed compare and swap": func(f *fixture, _ uint64) (regionResponse, error) {
+			return f.RawCompareAndSwap(f.ctx, &kvrpcpb.RawCASRequest{Context: f.context, Key: key, Value: key, PreviousValue: key})
+		},
+		"scan of locks": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			return f.KvScanLock(f.ctx, &kvrpcpb.ScanLockRequest{Context: f.context, MaxVersion: lockTS})
+		},
+		"status of a live lock": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			return f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{Context: f.context, PrimaryKey: lockedKey, LockTs: lockTS, CurrentTs: lockTS})
+		},
+		"resolution without locks": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			return f.KvResolveLock(f.ctx, &kvrpcpb.ResolveLockRequest{Context: f.context, StartVersion: lockTS + 1})
+		},
+		"commit without a lock": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			request := &kvrpcpb.CommitRequest{Context: f.context, Keys: [][]byte{key}, StartVersion: lockTS, CommitVersion: lockTS + 1}
+			if response, _, err := f.StartCommit(f.ctx, request, Options{NoWait: true}); !errors.Is(err, engine.ErrWouldBlock) {
+				return response, err
+			}
+			return f.KvCommit(f.ctx, request)
+		},
+		"pessimistic rollback without a lock": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			return f.KVPessimisticRollback(f.ctx, &kvrpcpb.PessimisticRollbackRequest{
+				Context: f.context, Keys: [][]byte{key}, StartVersion: lockTS, ForUpdateTs: lockTS})
+		},
+		"lock wait timeout": func(f *fixture, _ uint64) (regionResponse, error) {
+			request := f.buildLockRequest(lockedKey, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeNormal)
+			request.WaitTimeout = 1
+			return f.KvPessimisticLock(f.ctx, request)
+		},
+	} {
+		for _, uptime := range []time.Duration{0, 450 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " after ", uptime), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					startTime := time.Now()
+					f := newFixtureWithOwnership(t, ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }})
+					f.putKeys("old", key)
+					lockTS := f.prewriteKeys("new", lockedKey)
+					f.advanceTime(uptime)
+					require.Equal(t, "old", string(f.getKey(key, f.allocateTS(), false).Value))
+					if readCount := f.store.readCount.Load(); uptime > 0 {
+						require.Equal(t, "old", string(f.getKey(key, f.allocateTS(), false).Value))
+						require.Equal(t, readCount, f.store.readCount.Load(), "a read within the lease needs no store")
+					}
+					incarnation := f.config.Regions.Engine()
+					f.revokeDuringHiddenPause(t)
+					response, err := send(f, lockTS)
+					require.NoError(t, err)
+					// The adapter may also answer as a new incarnation.
+					require.True(t, response.GetRegionError() != nil || f.config.Regions.Engine() != incarnation, "the revoked incarnation answered %v", response)
+				})
+			})
 		}
-		knownbug.Expect(t, "hidden pause", violation)
-	})
+	}
 }

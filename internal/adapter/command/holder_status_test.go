@@ -30,6 +30,7 @@ func TestStatusChecksOfOldHolderSearchItsKeyOnce(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, lock.StartVersion, response.GetLockInfo().GetLockVersion())
 		}
-		require.Less(t, int(f.store.readCount.Load()-initialReadCount), checkCount)
+		const fenceReadCount = checkCount
+		require.Less(t, int(f.store.readCount.Load()-initialReadCount)-fenceReadCount, checkCount)
 	})
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -74,6 +75,7 @@ func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
 	if l.command.Options = options; l.request.IsFirstLock {
 		l.command.newWorkTS = l.request.StartVersion
 	}
+	incarnation := l.service.config.Regions.Engine()
 	// A waiter holds no latch and no admission budget.
 	for err = l.attempt(ctx); err == nil && l.waiter != nil; {
 		waiter := l.waiter
@@ -82,9 +84,9 @@ func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
 		case lockwait.Resumed:
 			err = l.attempt(ctx)
 		case lockwait.TimedOut:
-			err = txn.NewLockedError(outcome.Lock)
+			err = cmp.Or(confirmFence(ctx, incarnation, l.request.Context), error(txn.NewLockedError(outcome.Lock)))
 		case lockwait.Deadlocked:
-			err = txn.NewDeadlockError(outcome.Deadlock)
+			err = cmp.Or(confirmFence(ctx, incarnation, l.request.Context), error(txn.NewDeadlockError(outcome.Deadlock)))
 		case lockwait.Released:
 			err = txn.NewPessimisticRetryError(l.request, waiter.Mutation.Key, outcome.Release.StartTS, outcome.Release.CommitTS)
 		case lockwait.Executed, lockwait.Canceled:

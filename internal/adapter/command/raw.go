@@ -205,8 +205,9 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
 		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys), Contention: permitSuspender{&permit}}
-		return s.rawWrites.runWrite(ctx, owned.ID, func() error {
-			return owned.Range.Write(ctx, options, func(writer mvcc.Writer) error {
+		var hasWritten bool
+		err := s.rawWrites.runWrite(ctx, owned.ID, func() error {
+			pending, err := owned.Range.StartWrite(ctx, options, func(writer mvcc.Writer) error {
 				if command.condition != nil {
 					if isMet, err := command.condition(writer, &region); err != nil || !isMet {
 						return err
@@ -214,7 +215,15 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 				}
 				return command.Apply(writer, &region)
 			})
+			if hasWritten = !pending.IsZero(); err != nil {
+				return err
+			}
+			return pending.Wait()
 		})
+		if err != nil || hasWritten {
+			return err
+		}
+		return owned.Range.Engine().ConfirmFence(ctx)
 	})
 }
 

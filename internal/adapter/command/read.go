@@ -29,6 +29,8 @@ type readCommand struct {
 	newWorkTS uint64
 	// options.NoWait applies to all steps of the command.
 	options engine.ReadOptions
+	// skipsFenceCheck is set if the lease covers the read's timestamp, or the caller confirms the fence.
+	skipsFenceCheck bool
 }
 
 // read runs rule on a snapshot of the request's region. It can run rule more
@@ -55,6 +57,11 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 	}
 	defer permit.Release()
 	return s.runWithOptions(ctx, options, command.context, command.lookup, func(region *ownership.Region) error {
+		if !command.skipsFenceCheck {
+			if err := region.Range.Engine().ConfirmFence(ctx); err != nil {
+				return err
+			}
+		}
 		return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
 			reader := txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
 			err := rule(&reader)
@@ -79,8 +86,13 @@ func (s *Service) readAt(
 	} else if request.GetStaleRead() && !s.CanServeStaleRead(ctx, request, ts) {
 		return s.refuseStaleRead(ctx, request, lookup)
 	}
-	if err := s.validateTimestamp(ctx, options, ts, maxTimestampDrift); err != nil {
+	if err := s.validateMaxTS(ctx, options, ts, maxTimestampDrift); err != nil {
 		return err
+	}
+	// RCCheckTS also reports the versions above ts.
+	isCovered := s.config.Regions.IsCoveredByLease(ts) && request.GetIsolationLevel() != kvrpcpb.IsolationLevel_RCCheckTS
+	if !isCovered && options.NoWait {
+		return engine.ErrWouldBlock
 	}
 	// Without locks or a fixed timestamp, only one store snapshot keeps several
 	// keys consistent with each other.
@@ -91,7 +103,7 @@ func (s *Service) readAt(
 		newWorkTS = s.timestamps.latest.Load()
 	}
 	return s.read(ctx, readCommand{
-		context: request, keys: keys, newWorkTS: newWorkTS, lookup: lookup,
+		context: request, keys: keys, newWorkTS: newWorkTS, lookup: lookup, skipsFenceCheck: isCovered,
 		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, CanOutliveRange: true, NoWait: options.NoWait},
 	}, rule)
 }

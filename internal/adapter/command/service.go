@@ -178,14 +178,13 @@ func (s *Service) runWithOptions(
 	return err
 }
 
-// validateTimestamp precedes a read at ts. Beyond the lease's timestamps it checks the fence in the store.
-func (s *Service) validateTimestamp(ctx context.Context, options Options, ts uint64, drift time.Duration) error {
-	if err := s.validateMaxTS(ctx, options, ts, drift); err != nil || ts == mvcc.MaxTimestamp || s.config.Regions.IsCoveredByLease(ts) {
-		return err
-	} else if options.NoWait {
-		return engine.ErrWouldBlock
+// confirmFence precedes an answer that neither a commit nor a timestamp within the lease
+// proves current. incarnation is the result of Regions.Engine from before the command read.
+func confirmFence(ctx context.Context, incarnation *engine.Engine, request *kvrpcpb.Context) error {
+	if incarnation == nil {
+		return convertEngineError(engine.ErrNotOwner, request.GetRegionId())
 	}
-	return convertEngineError(s.config.Regions.RefreshFence(ctx), 0)
+	return convertEngineError(incarnation.ConfirmFence(ctx), request.GetRegionId())
 }
 
 func (s *Service) validateMaxTS(ctx context.Context, options Options, ts uint64, drift time.Duration) error {
@@ -193,6 +192,11 @@ func (s *Service) validateMaxTS(ctx context.Context, options Options, ts uint64,
 		return engine.ErrWouldBlock
 	}
 	return s.timestamps.validate(ctx, ts, drift)
+}
+
+func isKeyError(err error) bool {
+	_, found := errors.AsType[*txn.KeyError](err)
+	return found
 }
 
 func isRegionChange(err error) bool {

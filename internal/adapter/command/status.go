@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -17,8 +18,11 @@ import (
 func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
 	command := newFinishCommand(request.Context, request.PrimaryKey)
 	command.lockTS = txn.GetStatusCheckTS(request)
+	incarnation := s.config.Regions.Engine()
 	response, err := s.readStatusAfterConcurrent(ctx, command, request)
-	if response == nil && err == nil {
+	if isKeyError(err) || err == nil && response != nil && response.CommitVersion == 0 {
+		err = cmp.Or(confirmFence(ctx, incarnation, request.Context), err)
+	} else if response == nil && err == nil {
 		err = s.checkStatus(ctx, command, request.LockTs, func(batch *txn.Batch) (_ bool, err error) {
 			response, err = txn.CheckTxnStatus(batch, request)
 			// Without an action, the check removes at most a stale lock of a decided transaction.
@@ -57,7 +61,7 @@ func (s *Service) readStatus(
 		return nil, nil //nolint:nilerr // The write reports this error, after the region checks.
 	}
 	err = s.read(ctx, readCommand{
-		context: command.context, keys: command.keys, class: command.class,
+		context: command.context, keys: command.keys, class: command.class, skipsFenceCheck: true,
 		lookup: ownership.LookupOptions{Key: request.PrimaryKey}, options: engine.ReadOptions{Timestamp: command.lockTS},
 	}, func(reader *txn.Reader) (err error) {
 		response, err = txn.ReadTxnStatus(reader, txn.Inputs{UndecidedLocks: &s.undecidedLocks}, request)

@@ -34,6 +34,7 @@ func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
 		if err != nil {
 			return err
 		}
+		command.read.skipsFenceCheck = true
 		for len(keys) >= txn.StepKeyCount || (len(keys) > 0 && !hasMore) {
 			var keyCount int
 			step := command.write

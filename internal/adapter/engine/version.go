@@ -103,6 +103,15 @@ func (e *Engine) refreshVersion(ctx context.Context) error {
 	return e.waitForCall(ctx, e.startRefresh())
 }
 
+// ConfirmFence returns nil if the store had not revoked the fence when the call began.
+// Unlike the lease, it does not depend on the clock. Concurrent calls share one store read.
+func (e *Engine) ConfirmFence(ctx context.Context) error {
+	if e.config.OwnershipCheck != CheckLease {
+		return nil // Each read and write has checked the fence.
+	}
+	return e.refreshVersion(ctx)
+}
+
 func (e *Engine) startRefresh() *sharedCall {
 	tracker := &e.versions
 	tracker.mutex.Lock()

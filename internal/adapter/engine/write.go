@@ -23,6 +23,8 @@ type WriteOptions struct {
 	SkipsCommitInterval bool
 	// NoWait ends the command with ErrWouldBlock where it would wait for anything but its commit.
 	NoWait bool
+	// RequiresCommit ends a command that would commit nothing with ErrWouldBlock.
+	RequiresCommit bool
 	// BypassesCache removes the written heads from the cache instead of storing
 	// them, so that a large transaction does not evict other traffic's entries.
 	BypassesCache bool
@@ -134,6 +136,9 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 	}()
 
 	err = w.orderAfterHandOvers(options, w.prepare(rule))
+	if options.RequiresCommit && (err != nil || w.getPendingWrite().IsZero()) {
+		err = ErrWouldBlock
+	}
 	w.countLookups(err)
 	if leaseErr := w.store.verifyOwnership(); leaseErr != nil {
 		err = leaseErr

@@ -53,6 +53,9 @@ type lease struct {
 	readTime atomic.Int64
 	// issuedTS is the newest known timestamp, and maxCoveredTS the bound of IsCoveredByLease.
 	issuedTS, maxCoveredTS atomicmax.Value[uint64]
+	// firstTimestamp gets one element from signalFirstTimestamp, which causes an extra heartbeat.
+	firstTimestamp       chan struct{}
+	signalFirstTimestamp func()
 	// wasFoundExpired lets Lookup notice an expiry without reading the clock.
 	wasFoundExpired atomic.Bool
 
@@ -77,6 +80,8 @@ func newLease(ctx context.Context, config *Config, adapter *topology.Adapter, fe
 		db: config.DB, adapter: adapter, readClock: config.ReadClock, fencedVersion: fencedVersion, renewed: make(chan struct{}),
 		fence: kv.Pair{Key: topology.FenceKey(adapter.StoreID), Value: topology.FenceValue(adapter.Incarnation)},
 	}
+	l.firstTimestamp = make(chan struct{}, 1)
+	l.signalFirstTimestamp = sync.OnceFunc(func() { l.firstTimestamp <- struct{}{} })
 	l.lifetime, l.endLifetime = context.WithCancel(ctx)
 	l.expiry.Store(int64(l.readClock()))
 	l.recordRead()
@@ -147,6 +152,7 @@ func (l *lease) runHeartbeats(getRemainingRecovery func() time.Duration) {
 		select {
 		case <-l.lifetime.Done():
 		case <-ticker.C:
+		case <-l.firstTimestamp:
 		}
 		if l.endActivePeriodIfLapsed(); l.lifetime.Err() != nil {
 			return
