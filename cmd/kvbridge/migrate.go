@@ -133,6 +133,6 @@ func newCutOverCommand() *cobra.Command {
 			return err
 		})
 	command.Flags().BoolVar(&options.ReusesCompare, "reuse-compare", false,
-		"accept an earlier passed compare of all keys instead of comparing during the write pause; some later changes on TiKV go unnoticed")
+		"accept an earlier passed compare of all keys instead of comparing during the write pause; has no such effect if either cluster is TiKV, which does not report all changes")
 	return command
 }

@@ -88,26 +88,19 @@ func (c Comparison) String() string {
 // It does not use the coprocessor's checksum: an XOR of CRCs is linear, so the same
 // missed update in two rows of equal length leaves it unchanged.
 func (m *Migration) Compare(ctx context.Context, options CompareOptions) (Comparison, error) {
-	var counters storeCounters
-	// The counters must precede the snapshots. Without them a comparison of TiKV cannot be reused.
-	if !options.UsesLastSyncPoint {
-		var err error
-		if counters, err = m.source.readStoreCounters(ctx); err != nil {
-			return Comparison{}, err
-		}
-	}
 	point, err := m.selectSnapshots(ctx, options.UsesLastSyncPoint)
-	if err == nil {
-		err = m.recordOldAdapters(ctx, point.SourceTS)
-	}
 	if err != nil {
 		return Comparison{}, err
 	}
-	return m.compareAndRecord(ctx, options.Span, point, counters)
+	return m.compareAndRecord(ctx, options.Span, point)
 }
 
 // compareAndRecord compares span at point, which it protects from garbage collection, and stores the result.
-func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point SyncPoint, counters storeCounters) (Comparison, error) {
+func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point SyncPoint) (Comparison, error) {
+	processes, err := m.verifyAdapters(ctx, point.SourceTS)
+	if err != nil {
+		return Comparison{}, err
+	}
 	serviceID := "kvbridge-compare-" + rand.Text()
 	retainSnapshots := func(ctx context.Context) error {
 		return errors.Join(m.source.setSafePoint(ctx, serviceID, point.SourceTS, comparisonRetention),
@@ -130,7 +123,7 @@ func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point 
 	if err != nil {
 		return Comparison{}, err
 	}
-	return result, m.recordComparison(ctx, span, result, counters)
+	return result, m.recordComparison(ctx, span, result, processes)
 }
 
 func (m *Migration) selectSnapshots(ctx context.Context, usesLastSyncPoint bool) (point SyncPoint, err error) {

@@ -25,8 +25,9 @@ type compareRecord struct {
 	OldestSourceTS uint64 `json:"oldest_source_ts"`
 	// SchemaVersion is the value of schemaVersionKey in all of those snapshots.
 	SchemaVersion string `json:"schema_version,omitempty"`
-	// StoreCounters precedes those snapshots.
-	StoreCounters storeCounters `json:"store_counters,omitempty"`
+	// VerifiedProcesses identifies the stores' processes before the comparisons. It is
+	// empty unless each of them confirmed that its change feed reports every change.
+	VerifiedProcesses string `json:"verified_processes,omitempty"`
 }
 
 func (c *cluster) readSchemaVersion(ctx context.Context, timestamp uint64) (string, error) {
@@ -45,7 +46,7 @@ func (s *state) invalidateComparisons(point SyncPoint) {
 }
 
 // recordComparison stores the result for span, if a migration in this direction has a sync point.
-func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result Comparison, counters storeCounters) error {
+func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result Comparison, processes string) error {
 	sourceTS := result.Timestamps.SourceTS
 	schemaVersion, err := m.source.readSchemaVersion(ctx, sourceTS)
 	if err != nil {
@@ -68,10 +69,8 @@ func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result
 			current.invalidateComparisons(now)
 		case sourceTS < current.MinCompared.SourceTS || result.Timestamps.TargetTS < current.MinCompared.TargetTS:
 			return errStateUnchanged
-		case len(counters) == 0 && len(record.StoreCounters) > 0:
-			return errStateUnchanged
-		case len(record.Spans) == 0 || record.SchemaVersion != schemaVersion || record.StoreCounters.checkUnchanged(counters) != nil || len(span.Start)+len(span.End) == 0:
-			*record = compareRecord{Spans: spanSet{span}, OldestSourceTS: sourceTS, SchemaVersion: schemaVersion, StoreCounters: counters}
+		case len(record.Spans) == 0 || record.SchemaVersion != schemaVersion || record.VerifiedProcesses != processes || len(span.Start)+len(span.End) == 0:
+			*record = compareRecord{Spans: spanSet{span}, OldestSourceTS: sourceTS, SchemaVersion: schemaVersion, VerifiedProcesses: processes}
 		default:
 			record.Spans, record.OldestSourceTS = record.Spans.add(span), min(record.OldestSourceTS, sourceTS)
 		}
@@ -79,17 +78,13 @@ func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result
 	})
 }
 
-// checkNoUnreportedChange returns nil if the source, whose present counters are
-// given, has no change since s.Compared that its change feed would have omitted.
-func (s *state) checkNoUnreportedChange(counters storeCounters) error {
+// checkNoUnreportedChange fails if an earlier release is known to have run since s.Compared.
+func (s *state) checkNoUnreportedChange() error {
 	if s.isFromEarlierRelease() {
 		return fmt.Errorf("%w: a command of an earlier release has run since 'follow' of this release last started", ErrNotCompared)
 	}
 	if s.OldAdapterTS >= s.Compared.OldestSourceTS {
 		return fmt.Errorf("%w: since the last one, --from-pd or --to-pd has had an adapter of an earlier release, which reports no range deletions", ErrNotCompared)
-	}
-	if err := s.Compared.StoreCounters.checkUnchanged(counters); err != nil {
-		return fmt.Errorf("%w: %w", ErrNotCompared, err)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -36,9 +37,8 @@ var (
 // CutOverOptions selects how CutOver verifies the target.
 type CutOverOptions struct {
 	// ReusesCompare accepts the stored results of Compare in place of a comparison
-	// during the write pause, which then takes seconds at any data size. It is off
-	// because it cannot detect every write that TiKV hides from its change feed.
-	// See journal/migration-range-deletion.md.
+	// during the write pause, which then takes seconds at any data size. CutOver still
+	// compares if a change may be unreported, as any on TiKV may be.
 	ReusesCompare bool
 }
 
@@ -86,7 +86,7 @@ func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint
 	if err := quiet.checkSourceQuiet(startTS); err != nil {
 		return state{}, err
 	}
-	checkComparisons, err := m.prepareCutOver(ctx, quiet.SyncPoint, options)
+	checkComparisons, err := m.prepareCutOver(ctx, quiet.SyncPoint, &options)
 	if err != nil {
 		return state{}, err
 	}
@@ -132,33 +132,56 @@ func (m *Migration) waitForTargetCheck(ctx context.Context, current state) error
 	return err
 }
 
-// prepareCutOver compares the clusters at point unless options.ReusesCompare is set, and raises
-// the target's timestamps. checkComparisons returns nil if a state's comparisons allow the cut-over.
-func (m *Migration) prepareCutOver(ctx context.Context, point SyncPoint, options CutOverOptions) (checkComparisons func(*state) error, _ error) {
-	counters, err := m.source.readStoreCounters(ctx)
+// prepareCutOver compares the clusters at point unless options.ReusesCompare is set, and raises the target's
+// timestamps. It clears ReusesCompare if a change since the stored comparisons may be unreported.
+// checkComparisons returns nil if a state's comparisons allow the cut-over.
+func (m *Migration) prepareCutOver(ctx context.Context, point SyncPoint, options *CutOverOptions) (checkComparisons func(*state) error, _ error) {
+	schemaVersion, err := m.source.readSchemaVersion(ctx, point.SourceTS)
 	if err != nil {
 		return nil, err
 	}
+	checkComparisons = func(current *state) error {
+		if err := current.Compared.checkCoverage(schemaVersion); options.ReusesCompare {
+			return cmp.Or(err, current.checkNoUnreportedChange())
+		} else if err != nil {
+			return errComparisonOutdated
+		}
+		return nil
+	}
+	if options.ReusesCompare {
+		if options.ReusesCompare, err = m.canReuseComparisons(ctx, checkComparisons); err != nil {
+			return nil, err
+		}
+	}
 	if !options.ReusesCompare {
-		m.printProgress("cut-over: comparing all keys; --reuse-compare accepts an earlier 'kvbridge migrate compare' instead")
-		if result, err := m.compareAndRecord(ctx, mvcc.Span{}, point, counters); err != nil {
+		m.printProgress("cut-over: comparing all keys")
+		if result, err := m.compareAndRecord(ctx, mvcc.Span{}, point); err != nil {
 			return nil, err
 		} else if result.DifferenceCount > 0 {
 			return nil, fmt.Errorf("%w\n%v", ErrClustersDiffer, result)
 		}
 	}
-	schemaVersion, err := m.source.readSchemaVersion(ctx, point.SourceTS)
-	if err != nil {
-		return nil, err
+	return checkComparisons, m.raiseTargetTimestamps(ctx)
+}
+
+// canReuseComparisons reports whether only processes that report every change have served since the stored comparisons.
+func (m *Migration) canReuseComparisons(ctx context.Context, checkComparisons func(*state) error) (bool, error) {
+	current, err := m.target.readState(ctx)
+	if err == nil {
+		err = checkComparisons(&current)
 	}
-	return func(current *state) error {
-		if err := current.Compared.checkCoverage(schemaVersion); options.ReusesCompare {
-			return cmp.Or(err, current.checkNoUnreportedChange(counters))
-		} else if err != nil {
-			return errComparisonOutdated
-		}
-		return nil
-	}, m.raiseTargetTimestamps(ctx)
+	if err != nil {
+		return false, err
+	}
+	processes, err := m.readProcesses(ctx, func(*cluster, []*metapb.Store) bool { return true })
+	if err != nil {
+		return false, err
+	} else if processes == "" || processes != current.Compared.VerifiedProcesses {
+		m.printProgress("cut-over: --reuse-compare cannot exclude an unreported change: a cluster is TiKV, " +
+			"or an adapter did not answer 'kvbridge migrate compare' or has started since")
+		return false, nil
+	}
+	return true, nil
 }
 
 // verifyCompletedCutOver returns nil if the source still has the content that the target had at its cut-over.
@@ -167,13 +190,10 @@ func (m *Migration) verifyCompletedCutOver(ctx context.Context, final state, opt
 		return err
 	}
 	checkedTS, err := m.source.getTimestamp(ctx)
-	if err == nil {
-		err = m.recordOldAdapters(ctx, checkedTS)
-	}
 	if err != nil {
 		return err
 	}
-	checkComparisons, err := m.prepareCutOver(ctx, SyncPoint{SourceTS: checkedTS, TargetTS: final.SyncPoint.TargetTS}, options)
+	checkComparisons, err := m.prepareCutOver(ctx, SyncPoint{SourceTS: checkedTS, TargetTS: final.SyncPoint.TargetTS}, &options)
 	if err != nil {
 		return err
 	}

@@ -2,17 +2,16 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"math"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func startFollowedCopy(t *testing.T) (m *Migration, source, target *testSide) {
@@ -114,7 +113,7 @@ func TestPassedComparisonDoesNotOutrankALaterDifferenceOrRepair(t *testing.T) {
 	require.Zero(t, requireComparison(t, m, CompareOptions{UsesLastSyncPoint: true}).DifferenceCount)
 	for range 2 {
 		// A slow comparison of an early snapshot ends now.
-		require.NoError(t, m.recordComparison(t.Context(), mvcc.Span{}, early, nil))
+		require.NoError(t, m.recordComparison(t.Context(), mvcc.Span{}, early, ""))
 		startFollow(t, m)
 		requireCutOverError(t, m, true, ErrNotCompared)
 		requireCopy(t, m, true)
@@ -194,18 +193,32 @@ func TestTargetCheckCoversMoreKeysThanItsMemoryHolds(t *testing.T) {
 	requireCutOverError(t, m, true, nil)
 }
 
-// Without its record, a range deletion is like a KvDeleteRange whose counters TiKV has not published yet.
-func TestReusedComparisonMissesAChangeThatTiKVDoesNotReport(t *testing.T) {
+// An adapter of c28cc45 stores no record of a range deletion.
+func TestCutOverFindsARangeDeletionByAnUnverifiedAdapter(t *testing.T) {
 	t.Parallel()
-	source, _, m := deleteRangeAfterComparison(t)
-	require.NoError(t, topology.DeleteRangeChanges(t.Context(), source.DB, math.MaxUint64))
-	startFollow(t, m)
-	violation := errors.New("the cut-over passed although the target has 30 deleted rows")
-	if _, err := m.CutOver(t.Context(), CutOverOptions{ReusesCompare: true}); err != nil {
-		require.ErrorIs(t, err, ErrNotCompared)
-		violation = nil
+	for _, isRestarted := range []bool{false, true} {
+		source, target := startSide(t), startSide(t)
+		startTime, idleIndex := time.Now(), 1-source.FindOwner(nil)
+		source.writeValues(map[string]string{formatKey(100): "value"})
+		m := openMigration(source, target)
+		requireCopy(t, m, false)
+		comparer := openMigration(source, target)
+		if !isRestarted {
+			closed, err := comparer.source.getConnection(source.Adapter(idleIndex).Address())
+			require.NoError(t, err)
+			require.NoError(t, closed.Close())
+		}
+		requireComparison(t, comparer, CompareOptions{})
+		source.deleteRangeUnreported()
+		require.NoError(t, topology.DeleteRangeChanges(t.Context(), source.DB, math.MaxUint64))
+		if isRestarted {
+			time.Sleep(time.Until(startTime.Add(time.Second))) // Start times are whole seconds.
+			source.StopAdapter(idleIndex)
+			source.RestartAdapter(idleIndex)
+		}
+		startFollow(t, m)
+		requireCutOverError(t, m, true, ErrClustersDiffer)
 	}
-	knownbug.Expect(t, "--reuse-compare misses changes that TiKV does not report", violation)
 }
 
 func TestComparisonIsNotReusedAfterAnEarlierReleasesFollow(t *testing.T) {
