@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestDefaultAdvertiseAddressKeepsTheHostName(t *testing.T) {
@@ -31,6 +33,23 @@ func TestAdapterThatIsRegisteredByIPAddressKeepsIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, step.expected, address)
 	}
+}
+
+func TestDowngradeKeepsTheEntryOfAnAdapterWithAHostName(t *testing.T) {
+	const boundAddress = "127.0.0.1:7"
+	db := memkv.New()
+	address, err := selectAdapterAddress(t.Context(), db, transport.Security{}, "node:7", boundAddress)
+	require.NoError(t, err)
+	view, err := topology.NewCatalog(db, nil).Update(t.Context(), func(change *topology.Change) error {
+		change.Register(topology.Adapter{Address: address})
+		return nil
+	})
+	require.NoError(t, err)
+	var violation error
+	if view.FindAdapter(boundAddress) == nil {
+		violation = fmt.Errorf("c28cc45 registers as %s, beside the entry of %s", boundAddress, address)
+	}
+	knownbug.Expect(t, "a downgrade duplicates an adapter with a host name", violation)
 }
 
 func TestAdvertisedStatusAddressFollowsItsListener(t *testing.T) {

@@ -21,7 +21,7 @@ func init() {
 	command.AddCommand(
 		newStoreCommand("show", "Print the cluster ID and the store's location; fail if nodes would refuse the data",
 			withStoreTimeout(showIdentity)),
-		newStoreCommand("reset", "Make restored or copied data a cluster of its own", resetIdentity),
+		newResetCommand(),
 		newStoreCommand("confirm-move", "Keep the identity of a store whose addresses all changed while no node ran", withStoreTimeout(confirmMove)))
 	rootCommand.AddCommand(command)
 }
@@ -78,12 +78,19 @@ func showIdentity(ctx context.Context, store *connect.LocatedStore, _ transport.
 	return binding.CheckLocation(actual)
 }
 
-func resetIdentity(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {
-	if _, err := restore.ResetIdentity(ctx, store, security); err != nil {
-		return err
-	}
-	fmt.Println("Start the placement members with empty data directories, then the adapters, then the SQL layer.")
-	return showIdentity(ctx, store, security)
+func newResetCommand() *cobra.Command {
+	var assumesStopped bool
+	command := newStoreCommand("reset", "Make restored or copied data a cluster of its own",
+		func(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {
+			if _, err := restore.ResetIdentity(ctx, store, restore.ResetOptions{Security: security, AssumesStopped: assumesStopped}); err != nil {
+				return err
+			}
+			fmt.Println("Start the placement members with empty data directories, then the adapters, then the SQL layer.")
+			return showIdentity(ctx, store, security)
+		})
+	command.Flags().BoolVar(&assumesStopped, "assume-stopped", false,
+		"accept recorded nodes whose addresses do not refuse connections, as after the loss of their machines")
+	return command
 }
 
 func confirmMove(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {

@@ -23,17 +23,17 @@ const (
 )
 
 // FindRunningMember returns the address of a recorded member that answers with db's
-// cluster ID, which it does without the store. It returns "" if none answers, or if
-// db is demonstrably a copy of that member's store. It fails if a TLS server at a recorded
-// address does not answer a client with security, since it may be such a member.
-func FindRunningMember(ctx context.Context, db kv.DB, security transport.Security) (string, error) {
+// cluster ID, which it does without the store, or else the addresses at which no member answers.
+// It returns ErrStoreIsCopy if db is demonstrably a copy of that member's store. It fails if a TLS
+// server at a recorded address does not answer a client with security, since it may be such a member.
+func FindRunningMember(ctx context.Context, db kv.DB, security transport.Security) (runningAddress string, silentAddresses []string, _ error) {
 	clusterID, err := coordinator.ReadClusterID(ctx, db)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	peers, err := etcdmember.ReadPeers(ctx, db)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	var addresses []string
 	for _, peer := range peers {
@@ -46,17 +46,16 @@ func FindRunningMember(ctx context.Context, db kv.DB, security transport.Securit
 		case memberClusterID == clusterID:
 			addresses, security = append(addresses, address), memberSecurity
 		case memberClusterID == 0 && usesTLS && isTLSServer(ctx, address):
-			return "", fmt.Errorf("placement member %q may be running: a TLS server at %s does not answer this client; "+
+			return "", nil, fmt.Errorf("placement member %q may be running: a TLS server at %s does not answer this client; "+
 				"set --ca-path, --cert-path and --key-path as on the nodes, or stop that server", peer.Name, address)
+		case memberClusterID == 0 && address != "":
+			silentAddresses = append(silentAddresses, address)
 		}
 	}
 	if len(addresses) == 0 {
-		return "", nil
+		return "", silentAddresses, nil
 	}
-	if err = CheckNotCopy(ctx, db, security, clusterID, addresses); errors.Is(err, ErrStoreIsCopy) {
-		return "", nil
-	}
-	return addresses[0], err
+	return addresses[0], nil, CheckNotCopy(ctx, db, security, clusterID, addresses)
 }
 
 // isTLSServer reports whether the server at address presents a certificate, trusted or not.

@@ -41,7 +41,8 @@ func TestNodeThatResumesAfterAResetLeavesTheNewClusterRunning(t *testing.T) {
 			node.Kill()
 		}
 	})
-	require.NoError(t, f.runOnStore("identity", "reset"))
+	require.ErrorContains(t, f.runOnStore("identity", "reset"), "may be frozen")
+	require.NoError(t, f.runOnStore("identity", "reset", "--assume-stopped"))
 	f.requireRefusal(f.GetNodes(launcher.RolePlacement)[0], "start every member with an empty --data-dir")
 	frozen.Resume()
 	f.requireExit(frozen, rollbackMessage)

@@ -18,6 +18,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/continuity"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -34,29 +35,38 @@ const (
 // ErrClusterRunning means that nodes write to the store.
 var ErrClusterRunning = errors.New("a cluster is running on this store; check --fdb-cluster-file, --log-addresses and --key-prefix, or stop its nodes")
 
+// ResetOptions configures ResetIdentity.
+type ResetOptions struct {
+	Security transport.Security
+	// AssumesStopped accepts recorded addresses that neither answer as a node nor refuse a connection.
+	AssumesStopped bool
+}
+
 // ResetIdentity gives the data in store a new cluster ID, which it returns, and
 // removes every address of the cluster that wrote it. It writes nothing if it finds
 // a running node. If it is interrupted, nodes refuse the store until it has been repeated.
 //
 // It waits for the longest lease, and fails after RequestTimeout without progress.
-func ResetIdentity(ctx context.Context, store *connect.LocatedStore, security transport.Security) (uint64, error) {
+func ResetIdentity(ctx context.Context, store *connect.LocatedStore, options ResetOptions) (uint64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(RequestTimeout, cancel)
-	clusterID, err := resetIdentity(ctx, store, security, func() { stallTimer.Reset(RequestTimeout) })
+	clusterID, err := resetIdentity(ctx, store, options, func() { stallTimer.Reset(RequestTimeout) })
 	if hasExpired := !stallTimer.Stop(); hasExpired && err != nil {
 		return 0, fmt.Errorf("the store completed no request for %v: %w", RequestTimeout, err)
+	} else if errors.Is(err, continuity.ErrRolledBack) {
+		return 0, errors.New("another reset or a restore has replaced this one; check the result with `kvbridge identity show`")
 	}
 	return clusterID, err
 }
 
-func resetIdentity(ctx context.Context, store *connect.LocatedStore, security transport.Security, reportProgress func()) (uint64, error) {
-	catalog := topology.NewCatalog(store, nil)
-	heartbeats, err := blockIdleStore(ctx, store, security, catalog, reportProgress)
+func resetIdentity(ctx context.Context, store *connect.LocatedStore, options ResetOptions, reportProgress func()) (uint64, error) {
+	store, heartbeats, err := blockIdleStore(ctx, store, options, topology.NewCatalog(store, nil), reportProgress)
 	if err != nil {
 		return 0, err
 	}
-	if err := retireAdapters(ctx, catalog, heartbeats); err != nil {
+	defer store.Close()
+	if err := retireAdapters(ctx, topology.NewCatalog(store, nil), heartbeats); err != nil {
 		return 0, fmt.Errorf("retire the adapters: %w", err)
 	}
 	clusterID, err := placement.ResetIdentity(ctx, store)
@@ -79,18 +89,18 @@ func readRenewals(ctx context.Context, transaction *kv.Transaction) (current ren
 	return current, err
 }
 
-// blockIdleStore blocks the nodes and returns the adapters' last heartbeats, provided
-// that no node renews its lease before that commit. Otherwise it returns ErrClusterRunning.
+// blockIdleStore blocks the nodes and returns the view of BeginReset and the adapters' last heartbeats,
+// provided that no node renews its lease before that commit. Otherwise it returns ErrClusterRunning.
 func blockIdleStore(
-	ctx context.Context, store *connect.LocatedStore, security transport.Security, catalog *topology.Catalog, reportProgress func(),
-) (map[uint64][]byte, error) {
+	ctx context.Context, store *connect.LocatedStore, options ResetOptions, catalog *topology.Catalog, reportProgress func(),
+) (*connect.LocatedStore, map[uint64][]byte, error) {
 	var first renewals
 	err := record.Transact(ctx, store, func(transaction *kv.Transaction) (err error) {
 		first, err = readRenewals(ctx, transaction)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	checkIdle := func(transaction *kv.Transaction) error {
 		current, err := readRenewals(ctx, transaction)
@@ -101,11 +111,11 @@ func blockIdleStore(
 	}
 	idleDuration, err := getLongestLease(ctx, catalog)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	binding, actual, err := store.LoadBinding(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	admitsNodes := binding.CheckLocation(actual) == nil
 	if admitsNodes {
@@ -115,17 +125,15 @@ func blockIdleStore(
 		slog.Warn("waiting for the adapters' longest --lease to expire", "duration", idleDuration)
 	}
 	if err := commitProbes(ctx, store, idleDuration, checkIdle, reportProgress); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if admitsNodes {
-		// Nodes that are partitioned from the store renew nothing.
-		if address, err := placement.FindRunningMember(ctx, store, security); err != nil {
-			return nil, err
-		} else if address != "" {
-			return nil, fmt.Errorf("the placement member at %s answers: %w", address, ErrClusterRunning)
+		if err := checkNodesStopped(ctx, store, catalog, options); err != nil {
+			return nil, nil, err
 		}
 	}
-	return first.heartbeats, store.BlockNodesIf(ctx, "a reset of the identity has not finished", checkIdle)
+	exclusive, err := store.BeginReset(ctx, checkIdle)
+	return exclusive, first.heartbeats, err
 }
 
 // getLongestLease returns a duration after which every lease without a renewal has ended.

@@ -3,6 +3,7 @@ package restore_test
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/restore"
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/placement/record"
@@ -21,14 +23,17 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func requireResetRefusal(t *testing.T, connection kv.DB) {
+	requireResetError(t, connection, restore.ErrClusterRunning)
+}
+
+func requireResetError(t *testing.T, connection kv.DB, expected error) {
 	located, err := connect.AttachLocated(t.Context(), backEnd{connection, "original"}, "")
 	require.NoError(t, err)
-	_, err = restore.ResetIdentity(t.Context(), located, transport.Security{})
-	require.ErrorIs(t, err, restore.ErrClusterRunning)
+	_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+	require.ErrorIs(t, err, expected)
 	require.NoError(t, openAsNode(t.Context(), backEnd{connection, "original"}))
 }
 
@@ -94,7 +99,7 @@ func TestResetWithOtherTLSSettingsRefusesAPartitionedCluster(t *testing.T) {
 			located, err := connect.AttachLocated(t.Context(), store, "")
 			require.NoError(t, err)
 			// A renewal that was in flight at the partition is a valid reason too.
-			if _, err = restore.ResetIdentity(t.Context(), located, test.commandSecurity); !errors.Is(err, restore.ErrClusterRunning) {
+			if _, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{Security: test.commandSecurity}); !errors.Is(err, restore.ErrClusterRunning) {
 				require.ErrorContains(t, err, test.expectedError)
 			}
 			require.NoError(t, openAsNode(t.Context(), store))
@@ -115,28 +120,79 @@ func TestResetOutlastsALongLeaseButNotAStalledStore(t *testing.T) {
 		located, err := connect.AttachLocated(t.Context(), backEnd{connection, "copy"}, "")
 		require.NoError(t, err)
 		time.AfterFunc(time.Minute, connection.CutOff)
-		_, err = restore.ResetIdentity(t.Context(), located, transport.Security{})
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
 		require.ErrorContains(t, err, "completed no request")
 		connection.Reconnect()
-		_, err = restore.ResetIdentity(t.Context(), located, transport.Security{})
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
 		require.NoError(t, err)
 	})
 }
 
+// The kernel accepts connections for a frozen process, as it does for this listener.
+func listenWithoutAccepting(t *testing.T, address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func createStoreWithAdapter(t *testing.T, address string) kv.DB {
+	store := memkv.New()
+	require.NoError(t, openAsNode(t.Context(), backEnd{store, "original"}))
+	_, err := topology.NewCatalog(store, nil).Update(t.Context(), func(change *topology.Change) error {
+		change.Register(topology.Adapter{Address: address, LeaseDuration: time.Second})
+		return nil
+	})
+	require.NoError(t, err)
+	return store
+}
+
 func TestResetRefusesAClusterWhoseNodesAreAllFrozen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	t.Parallel()
+	t.Run("adapter", func(t *testing.T) {
+		t.Parallel()
+		requireResetError(t, createStoreWithAdapter(t, listenWithoutAccepting(t, "127.0.0.1:0").Addr().String()), restore.ErrNodeMayRun)
+	})
+	t.Run("failed dial", func(t *testing.T) {
+		t.Parallel()
+		requireResetError(t, createStoreWithAdapter(t, "127.0.0.1:65536"), restore.ErrNodeMayRun)
+	})
+	t.Run("member", func(t *testing.T) {
+		t.Parallel()
 		store := backEnd{memkv.New(), "original"}
-		// The node has the store open, and neither renews a lease nor answers.
-		node, err := connect.AttachForNode(t.Context(), store, "", func(context.Context) error { return nil })
-		require.NoError(t, err)
-		defer node.Close()
-		located, err := connect.AttachLocated(t.Context(), store, "")
-		require.NoError(t, err)
-		var violation error
-		if _, err = restore.ResetIdentity(t.Context(), located, transport.Security{}); !errors.Is(err, restore.ErrClusterRunning) {
-			require.NoError(t, err)
-			violation = errors.New("the reset succeeded although a node has the store open")
+		require.NoError(t, openAsNode(t.Context(), store))
+		members := placementtest.Start(t, store, placementtest.Options{})
+		address := members.Addresses()[0]
+		members.Stop(0)
+		listenWithoutAccepting(t, address)
+		requireResetError(t, store, restore.ErrNodeMayRun)
+	})
+}
+
+func TestDelayedResetDoesNotChangeTheIdentityOfALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := createStoreWithAdapter(t, "adapter:1")
+		runReset := func(connection kv.DB) (uint64, error) {
+			located, err := connect.AttachLocated(t.Context(), backEnd{connection, "copy"}, "")
+			if err != nil {
+				return 0, err
+			}
+			return restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
 		}
-		knownbug.Expect(t, "identity reset accepts a frozen cluster", violation)
+		connection, delayedErr := faultkv.Wrap(store), make(chan error)
+		hold := connection.HoldCommit(faultkv.MatchWrittenData([]byte("cluster_id")), faultkv.BeforeStore)
+		go func() {
+			_, err := runReset(connection)
+			delayedErr <- err
+		}()
+		<-hold.Reached()
+		expectedID, err := runReset(store)
+		require.NoError(t, err)
+		hold.Release()
+		assert.ErrorContains(t, <-delayedErr, "another reset")
+		actualID, err := coordinator.ReadClusterID(t.Context(), store)
+		require.NoError(t, err)
+		require.Equal(t, expectedID, actualID)
+		require.NoError(t, openAsNode(t.Context(), backEnd{store, "copy"}))
 	})
 }

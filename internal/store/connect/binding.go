@@ -16,6 +16,9 @@ const (
 	// bindingKey, below the key prefix, holds bindingFormat and a Binding in JSON.
 	bindingKey    = "Qb"
 	bindingFormat = 1
+	// resizedPrefixBindingFormat marks data whose original prefix had another length.
+	// It excludes the releases that ignore originalPrefixKey, which would miss long keys.
+	resizedPrefixBindingFormat = 2
 )
 
 var (
@@ -71,20 +74,27 @@ func readBinding(ctx context.Context, transaction *kv.Transaction, actual Locati
 }
 
 func decodeBinding(encoded []byte) (binding Binding, err error) {
-	document, hasFormat := bytes.CutPrefix(encoded, []byte{bindingFormat})
-	if !hasFormat {
-		return binding, fmt.Errorf("%w (key %q does not have format %d)", ErrNewerFormat, bindingKey, bindingFormat)
+	if len(encoded) == 0 || encoded[0] != bindingFormat && encoded[0] != resizedPrefixBindingFormat {
+		return binding, fmt.Errorf("%w (key %q has neither format %d nor %d)", ErrNewerFormat, bindingKey, bindingFormat, resizedPrefixBindingFormat)
 	}
-	if err := json.Unmarshal(document, &binding); err != nil {
+	if err := json.Unmarshal(encoded[1:], &binding); err != nil {
 		return binding, fmt.Errorf("key %q is corrupt: %w", bindingKey, err)
 	}
 	return binding, nil
 }
 
-func writeBinding(transaction *kv.Transaction, binding Binding) error {
+func writeBinding(ctx context.Context, transaction *kv.Transaction, binding Binding) error {
+	originalPrefix, err := readOriginalPrefix(ctx, transaction, binding.KeyPrefix)
+	if err != nil {
+		return err
+	}
+	format := byte(bindingFormat)
+	if len(originalPrefix) != len(binding.KeyPrefix) {
+		format = resizedPrefixBindingFormat
+	}
 	document, err := json.Marshal(binding)
 	if err == nil {
-		transaction.Set([]byte(bindingKey), append([]byte{bindingFormat}, document...))
+		transaction.Set([]byte(bindingKey), append([]byte{format}, document...))
 	}
 	return err
 }

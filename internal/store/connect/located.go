@@ -73,24 +73,45 @@ func (s *LocatedStore) updateBinding(ctx context.Context, modify func(*kv.Transa
 		if err := modify(transaction, &binding, actual); err != nil {
 			return err
 		}
-		return writeBinding(transaction, binding)
+		return writeBinding(ctx, transaction, binding)
 	})
 }
 
 // BlockNodes stops every node that uses the data, and refuses new ones until ResetBinding.
 func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
-	return s.BlockNodesIf(ctx, reason, func(*kv.Transaction) error { return nil })
+	return transact(ctx, s, func(transaction *kv.Transaction) error { return s.writeBlockedBinding(ctx, transaction, reason) })
 }
 
-// BlockNodesIf is BlockNodes in a transaction that check can refuse.
-func (s *LocatedStore) BlockNodesIf(ctx context.Context, reason string, check func(*kv.Transaction) error) error {
-	return s.updateBinding(ctx, func(transaction *kv.Transaction, binding *Binding, _ Location) error {
-		if err := assumeOriginalPrefix(ctx, transaction, s.keyPrefix); err != nil {
+func (s *LocatedStore) writeBlockedBinding(ctx context.Context, transaction *kv.Transaction, reason string) error {
+	binding, _, err := s.readBinding(ctx, transaction)
+	if err == nil {
+		err = assumeOriginalPrefix(ctx, transaction, s.keyPrefix)
+	}
+	if err != nil {
+		return err
+	}
+	blockNodes(transaction, &binding, reason)
+	return writeBinding(ctx, transaction, binding)
+}
+
+// borrowedStore leaves its store open.
+type borrowedStore struct{ kv.DB }
+
+func (borrowedStore) Close() error { return nil }
+
+// BeginReset is BlockNodes in a transaction that check can refuse. The returned view fails with
+// continuity.ErrRolledBack after any later BeginReset. Closing it leaves s open.
+func (s *LocatedStore) BeginReset(ctx context.Context, check func(*kv.Transaction) error) (*LocatedStore, error) {
+	guard, err := continuity.Start(ctx, borrowedStore{s.DB}, func(transaction *kv.Transaction) error {
+		if err := check(transaction); err != nil {
 			return err
 		}
-		blockNodes(transaction, binding, reason)
-		return check(transaction)
+		return s.writeBlockedBinding(ctx, transaction, "a reset of the identity has not finished")
 	})
+	if err != nil {
+		return nil, err
+	}
+	return &LocatedStore{DB: guard, backEnd: s.backEnd, keyPrefix: s.keyPrefix}, nil
 }
 
 func blockNodes(transaction *kv.Transaction, binding *Binding, reason string) {

@@ -64,7 +64,7 @@ func AttachForNode(ctx context.Context, backEnd BackEnd, keyPrefix string, check
 			return err
 		}
 		s.resetTime, binding.Location = binding.ResetTime, actual
-		return writeBinding(transaction, binding)
+		return writeBinding(ctx, transaction, binding)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open --key-prefix %q: %w", keyPrefix, err)
@@ -106,7 +106,7 @@ func (s *NodeStore) recordAddresses(ctx context.Context) error {
 			return err
 		}
 		binding.Addresses = actual.Addresses
-		return writeBinding(transaction, binding)
+		return writeBinding(ctx, transaction, binding)
 	})
 }
 

@@ -84,8 +84,9 @@ func Start(ctx context.Context, inner kv.DB, admit func(*kv.Transaction) error) 
 	sendTime := time.Now()
 	options := kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}
 	version, err := kv.Transact(ctx, inner, options, func(transaction *kv.Transaction) error {
+		err := admit(transaction) // It may call RevokeGuards.
 		transaction.Set(first.slot, encodeNumber(first.number))
-		return admit(transaction)
+		return err
 	})
 	if err != nil {
 		return nil, err
