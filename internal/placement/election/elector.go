@@ -24,6 +24,8 @@ const (
 	pollInterval  = 50 * time.Millisecond
 	// leaseDuration runs from before the renewal was sent.
 	leaseDuration = time.Second
+	// leaseVersionCount is leaseDuration in store versions, from the renewal's commit.
+	leaseVersionCount = kv.VersionsPerSecond * kv.Version(leaseDuration) / kv.Version(time.Second)
 	// takeoverDelay exceeds leaseDuration by the margin for clock rate differences.
 	takeoverDelay = 1250 * time.Millisecond
 	// maxPollCredit is the most that one poll counts towards takeoverDelay. Time
@@ -261,7 +263,7 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 		physical = e.leaderTimeline.getPhysical(now)
 	}
 	physical = max(physical, time.Duration(e.observed.Bound+1)*time.Millisecond)
-	term := newTerm(e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
+	term := newTerm(e.config.DB, e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
 	err := e.writeGrant(ctx, term, func(current lease) bool { return current == e.observed })
 	if errors.Is(err, errLeaseChanged) {
 		return nil
@@ -292,21 +294,25 @@ func (e *Elector) renewLease(ctx context.Context, term *Term) error {
 // record, and only then lets the term use it.
 func (e *Elector) writeGrant(ctx context.Context, term *Term, isExpected func(lease) bool) error {
 	var next grant
-	written, err := leaseCell.Update(ctx, e.config.DB, func(current *lease) error {
-		if !isExpected(*current) {
+	var written lease
+	version, err := record.Commit(ctx, e.config.DB, func(transaction *kv.Transaction) error {
+		current, err := leaseCell.Get(ctx, transaction)
+		if err != nil {
+			return err
+		} else if !isExpected(current) {
 			return errLeaseChanged
 		}
 		next = term.prepareGrant()
-		*current = lease{
+		written = lease{
 			Sequence: current.Sequence + 1, Holder: e.holderID, Name: e.config.Name,
 			Physical: next.physical, Bound: next.bound, FormatVersion: current.FormatVersion,
 		}
-		return nil
+		return leaseCell.Set(transaction, written)
 	})
 	if err != nil {
 		return err
 	}
-	term.applyGrant(next)
+	term.applyGrant(next, version)
 	e.observeLease(written, next.startTime)
 	return nil
 }

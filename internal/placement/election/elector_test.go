@@ -48,7 +48,8 @@ func (m *simulatedMember) GetReadVersion(ctx context.Context, priority kv.Priori
 	if m.isCutOff {
 		return 0, errUnreachable
 	}
-	return m.DB.GetReadVersion(ctx, priority)
+	// tryAllocate cancels ctx to prevent waits, and this store answers without one.
+	return m.DB.GetReadVersion(context.WithoutCancel(ctx), priority)
 }
 
 func (m *simulatedMember) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
@@ -301,4 +302,21 @@ func TestRestartedMemberHasATimelineOnlyAfterARenewal(t *testing.T) {
 	require.False(t, follower.HasTimeline())
 	s.advance(2 * renewInterval)
 	require.True(t, follower.HasTimeline())
+}
+
+func TestDeposedLeaderIssuesNoTimestampAfterHiddenPause(t *testing.T) {
+	s := newSimulation(t, 2)
+	_, leaderIndex := s.waitForTimestamp()
+	term := s.members[leaderIndex].elector.GetTerm()
+	pauseTime := term.clock.GetMonotonicTime()
+	term.clock.GetMonotonicTime = func() time.Duration { return pauseTime }
+	s.members[leaderIndex].isPaused = true
+	s.db.(*memkv.DB).AdvanceVersion(kv.Version(takeoverDelay.Seconds() * float64(kv.VersionsPerSecond)))
+	s.waitForTimestamp()
+
+	_, isAllocated := s.tryAllocate(leaderIndex, 1)
+	require.False(t, isAllocated)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, term.ConfirmLease(ctx))
 }

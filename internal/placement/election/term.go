@@ -1,11 +1,14 @@
 package election
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -35,6 +38,7 @@ func (t Timestamp) ToUint64() uint64 {
 // Term is one member's uninterrupted hold of the lease record. It outlives a
 // lapse of the lease, during which it answers nothing.
 type Term struct {
+	db    kv.DB
 	clock Clock
 	done  chan struct{}
 
@@ -42,6 +46,8 @@ type Term struct {
 	timeline timeline
 	// leaseExpiry is the monotonic time before which no other term can start.
 	leaseExpiry time.Duration
+	// expiryVersion is the store version below which no other term can start.
+	expiryVersion kv.Version
 	// bound is the persisted limit: last.Physical <= bound.
 	bound   int64
 	last    Timestamp
@@ -51,8 +57,9 @@ type Term struct {
 }
 
 // newTerm returns a term without a lease whose timestamps follow start.
-func newTerm(clock Clock, start timeline) *Term {
+func newTerm(db kv.DB, clock Clock, start timeline) *Term {
 	return &Term{
+		db:       db,
 		clock:    clock,
 		done:     make(chan struct{}),
 		timeline: start,
@@ -119,28 +126,28 @@ func (t *Term) getNextTimestamp(now time.Duration, count int64) Timestamp {
 
 // runUnderLease calls attempt with the mutex held and the lease valid, again
 // after each renewal until it returns true.
+//
+// A hypervisor can hide a pause from this member's clock, so the lease must also
+// cover a store version that was taken after the call.
 func (t *Term) runUnderLease(ctx context.Context, attempt func(now time.Duration) bool) error {
-	var timeout <-chan time.Time
+	waitContext, cancel := context.WithTimeout(ctx, renewalWaitTimeout)
+	defer cancel()
 	for {
+		version, err := t.db.GetReadVersion(waitContext, kv.PriorityImmediate)
 		t.mutex.Lock()
 		now := t.clock.GetMonotonicTime()
-		isDone := !t.isEnded && now < t.leaseExpiry && attempt(now)
+		isDone := err == nil && version < t.expiryVersion && !t.isEnded && now < t.leaseExpiry && attempt(now)
 		renewed := t.renewed
 		t.mutex.Unlock()
 		if isDone {
 			return nil
 		}
-		if timeout == nil {
-			timeout = time.After(renewalWaitTimeout)
-		}
 		select {
 		case <-renewed:
 		case <-t.done:
 			return ErrNotLeader
-		case <-timeout:
-			return ErrNotLeader
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-waitContext.Done():
+			return cmp.Or(ctx.Err(), ErrNotLeader)
 		}
 	}
 }
@@ -164,10 +171,11 @@ func (t *Term) prepareGrant() grant {
 	return grant{startTime: now, physical: physical, bound: physical + boundLead.Milliseconds()}
 }
 
-func (t *Term) applyGrant(committed grant) {
+func (t *Term) applyGrant(committed grant, commitVersion kv.Version) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.leaseExpiry = committed.startTime + leaseDuration
+	t.expiryVersion = commitVersion + leaseVersionCount
 	t.bound = committed.bound
 	close(t.renewed)
 	t.renewed = make(chan struct{})

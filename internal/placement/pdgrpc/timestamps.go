@@ -25,7 +25,7 @@ var (
 	})
 )
 
-// Tso answers each request on the stream's own goroutine, without store access.
+// Tso answers each request on the stream's own goroutine.
 func (s *pdService) Tso(stream pdpb.PD_TsoServer) error {
 	ctx := stream.Context()
 	var request pdpb.TsoRequest

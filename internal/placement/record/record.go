@@ -84,8 +84,13 @@ func (c Cell[T]) Update(ctx context.Context, db kv.DB, modify func(*T) error) (v
 // Transact runs an idempotent transaction until it commits or ctx ends. Its
 // priority is immediate, because placement's few writes keep the cluster alive.
 func Transact(ctx context.Context, db kv.DB, run func(*kv.Transaction) error) error {
-	_, err := kv.Transact(ctx, db, kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, run)
+	_, err := Commit(ctx, db, run)
 	return err
+}
+
+// Commit is Transact that also returns the commit version.
+func Commit(ctx context.Context, db kv.DB, run func(*kv.Transaction) error) (kv.Version, error) {
+	return kv.Transact(ctx, db, kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, run)
 }
 
 func encode(value any) ([]byte, error) {
