@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** A new `follow` kept the comparisons in a state whose sync point the old one had moved past the deletion. Old adapters were detected only in `follow`'s feed of the source.
 
-**Fix.** A takeover cancels the comparisons of a state without `min_compared`, which the old release drops. `follow` checks both feeds for old adapters, and `compare` and a repeated `cut-over` ask every adapter of both clusters. An old adapter is still missed if it is unreachable during `compare`, and deletes a range and is upgraded before `follow` starts.
+**Fix.** A takeover cancels the comparisons of a state without `min_compared`, which the old release drops. `follow` checks both feeds for old adapters, and each comparison asks every adapter of both clusters. An adapter that neither of them saw [causes a full comparison](migration-unreported-changes.md).
 
 **Cost.** `--reuse-compare` needs a `compare` after the tool and both clusters' adapters are upgraded. A hung adapter delays `compare` by up to 5 s for each cluster.
 

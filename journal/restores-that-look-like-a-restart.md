@@ -11,5 +11,16 @@
 | A clone at the same addresses, whose original does not answer | Each byte that it reads and each answer that it gets are those of the original after a restart. |
 | A running node reads its cache for one lease after a restore in place | Those answers hold every acknowledged commit. No restored cluster can commit before the reset, which outlasts the lease. |
 
+When all disks are rolled back, only clients remember the lost period. Their requests were reviewed for evidence:
+
+| Evidence | Why it does not decide |
+|---|---|
+| A client's last timestamp | `TsoRequest` does not carry it. |
+| A timestamp above the stored bound | Placement restarts from the wall clock, above all of them. |
+| A timestamp from the apparent downtime | Stale reads and safe points compute theirs from the wall clock, so healthy clients send them too. Only a transaction that spans the outage writes with one, and only after the cluster has begun to serve. To stop on it would let one request stop every node. |
+| A region epoch or an etcd revision that is too high | It needs a change in the lost period, also arrives late, and is an ordinary error in both protocols. |
+
+After a restart of the front ends, which a rollback of all machines includes, no evidence is left at all.
+
 - **Cost.** A member with an empty directory serves no timestamps while all its peers are down.
 - **Tests.** `TestMemberWithAnEmptyDirectoryDoesNotLeadBeforeItsPeersCheckTheStore`; `TestRollbackOfTheStoreWithAllPlacementDirectoriesIsDetected` is an expected failure.
