@@ -168,6 +168,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		defer close(n.stopped)
 		n.serveErr = n.server.Serve(config.Listener)
 	})
+	n.goroutines.Go(func() { n.commands.RunDeadlockFallback(lifetime, config.DB) })
 	n.startMaintenance(lifetime)
 	return n, nil
 }

@@ -62,6 +62,8 @@ type Detector struct {
 	connectionError atomic.Pointer[error]
 	// outageStart is nil while the detector is reachable, with or without a relay.
 	outageStart atomic.Pointer[time.Time]
+	// isPlacementUnreachable is the result of probePlacement.
+	isPlacementUnreachable atomic.Bool
 	// peerOutageTime is when an adapter last sent isolatedEdgesFilter.
 	peerOutageTime atomic.Pointer[time.Time]
 }
@@ -141,6 +143,7 @@ func (d *Detector) RunClient(ctx context.Context, config Config) {
 		if errors.Is(err, errDetectorMoved) || errors.Is(err, errDetectorReachable) {
 			continue
 		}
+		c.probePlacement(ctx)
 		select {
 		case <-ctx.Done():
 		case <-time.After(detectorPollInterval):

@@ -29,8 +29,8 @@ const (
 	isolatedEdgesFilter
 )
 
-// ErrNoRoute means that the detector has been unreachable for 5 s, also through the relay.
-var ErrNoRoute = errors.New("the relay through placement fails too")
+// ErrNoRoute means that the detector has been unreachable for 5 s, and that the fault is probably this adapter's.
+var ErrNoRoute = errors.New("the placement leader is unreachable too")
 
 // runProbes returns the error of the first failed call. A stream whose packets are
 // dropped fails only at the connection's keepalive timeout.
@@ -47,7 +47,16 @@ func runProbes(ctx context.Context, connection *grpc.ClientConn, onSuccess func(
 	}
 }
 
+// probePlacement follows a failure of the relay, which placement's link to the detector can also cause.
+func (c *client) probePlacement(ctx context.Context) {
+	if c.isIsolated() {
+		_, err := c.peers.fetchWaits(ctx, c.getPlacementAddress(), 0)
+		c.isPlacementUnreachable.Store(err != nil)
+	}
+}
+
 func (c *client) recordDirectContact() {
+	c.isPlacementUnreachable.Store(false)
 	c.connectionError.Store(nil)
 	c.outageStart.Store(nil)
 }
@@ -66,7 +75,7 @@ func (d *Detector) GetConnectionError() error {
 	switch {
 	case err == nil:
 		return nil
-	case d.isIsolated():
+	case d.isIsolated() && d.isPlacementUnreachable.Load():
 		return fmt.Errorf("%w; %w", *err, ErrNoRoute)
 	}
 	return *err
@@ -106,13 +115,19 @@ func (c *client) detectThroughPlacement(ctx context.Context, filter uint64) {
 			requests = append(requests, &deadlockpb.DeadlockRequest{Entry: entry})
 		}
 	}
+	for _, response := range findVictims(requests) {
+		if localWaits[getWaitID(&response.Entry)] {
+			c.reportCycle(ctx, response)
+		}
+	}
+}
+
+// findVictims sorts requests by their starts, and returns those that close a cycle.
+func findVictims(requests []*deadlockpb.DeadlockRequest) (responses []*deadlockpb.DeadlockResponse) {
 	slices.SortFunc(requests, compareByStartTime)
 	graph, now := newWaitGraph(), time.Now()
 	for _, request := range requests {
-		for _, response := range graph.apply(request, nil, now) {
-			if localWaits[getWaitID(&response.Entry)] {
-				c.reportCycle(ctx, response)
-			}
-		}
+		responses = append(responses, graph.apply(request, nil, now)...)
 	}
+	return responses
 }

@@ -196,7 +196,7 @@ func TestSuccessorServesLoggedRowsWhileStoreRefusesWrites(t *testing.T) {
 
 func TestAdoptionNeedsNoLogSpaceWhileStoreRefusesWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config, keys := newTestConfig(), makeKeys(100)
+		config, keys := newTestConfig(), makeKeys(2000)
 		config.LogBytes, config.CheckpointDelay = 1<<20, time.Hour
 		first := startOwner(t, newSmallStore(), config)
 		for _, key := range keys {
@@ -206,7 +206,7 @@ func TestAdoptionNeedsNoLogSpaceWhileStoreRefusesWrites(t *testing.T) {
 		first.revoke()
 		successor := startUnloadedOwner(t, first.store, Config{CommitsInFlight: 1, BulkCommitsInFlight: 1})
 		successor.engine.Close()
-		config.LogBytes = 1
+		config.LogBytes = 10_000
 		successor.Range = NewEngine(fullStore{first.store}, successor.lease, config).OpenRange(mvcc.Bounds{}, nil, successor.getReadVersion())
 		successor.engine.SetClusterFormat(mvcc.LoggedFormatVersion)
 

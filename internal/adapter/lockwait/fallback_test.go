@@ -17,7 +17,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/deadlock"
 	"github.com/parvane/kvbridge/internal/format/topology"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 // createCyclesWithoutDetector returns a Manager that reaches no other node. Each
@@ -54,7 +54,7 @@ func TestFallbackFailsTheRequestThatClosesTheCycle(t *testing.T) {
 		for _, entry := range m.ListWaits() {
 			require.Zero(t, entry.Txn%2, "transaction %d closed a cycle, but %d was the victim", entry.Txn, entry.WaitForTxn)
 		}
-		require.ErrorContains(t, m.Detector.GetConnectionError(), "the relay through placement fails too")
+		require.ErrorIs(t, m.Detector.GetConnectionError(), deadlock.ErrNoRoute)
 	})
 }
 
@@ -177,12 +177,24 @@ func TestFallbackFailsAVictimOnAnAdapterThatReachesTheDetector(t *testing.T) {
 }
 
 func TestCycleThroughAnAdapterThatNoNodeReachesHasAVictim(t *testing.T) {
-	t.Parallel()
-	c := createRemoteCycle(t)
-	c.addresses["a"] = serveFailingNode(t)
-	startDetectorClient(t, c.managers[0], localConfig)
-	c.startClient(t, 1, c.addresses["a"], serveWaitLister(t, c.managers[1]))
-	ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
-	defer cancel()
-	knownbug.Expect(t, "deadlock through an adapter that no node reaches", c.managers[1].Wait(ctx, c.waiters[1]).Err)
+	for _, isFirstCrashed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			db, first, second := memkv.New(), NewManager(), NewManager()
+			defer db.Close()
+			firstContext, crashFirst := context.WithCancel(t.Context())
+			defer crashFirst()
+			go first.Detector.RunStoreFallback(firstContext, db, func() uint64 { return 1 })
+			go second.Detector.RunStoreFallback(t.Context(), db, func() uint64 { return 2 })
+			enqueueWaiter(t, first, "a", 2, 1, fairMode)
+			time.Sleep(7 * time.Second)
+			expected := Deadlocked
+			if isFirstCrashed {
+				// The wait that it leaves in the store has ended.
+				crashFirst()
+				expected = TimedOut
+			}
+			require.Equal(t, expected, second.Wait(t.Context(), enqueueWaiter(t, second, "b", 1, 2, fairMode)).Kind)
+			require.Len(t, first.ListWaits(), 1)
+		})
+	}
 }

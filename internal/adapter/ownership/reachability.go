@@ -22,8 +22,9 @@ const (
 	// A probe shows a fault only after probeTimeout, and health only within fastProbeTimeout.
 	probeTimeout     = 2 * time.Second
 	fastProbeTimeout = 500 * time.Millisecond
-	// minFailedProbeCount outlasts the store client's reconnection after an outage of a shard.
-	minFailedProbeCount = 3
+	// minProbeRoundCount consecutive rounds change isShardUnreachable. They outlast
+	// the store client's reconnection after an outage of a shard.
+	minProbeRoundCount  = 3
 	maxProbedQueryCount = 1024
 )
 
@@ -132,23 +133,24 @@ func (m *Manager) monitorFailingQuery(ctx context.Context, query *kv.Query) {
 	m.hasFailingQuery.Store(true)
 	defer m.hasFailingQuery.Store(false)
 	defer m.isShardUnreachable.Store(false)
-	for failedCount := 0; ctx.Err() == nil; {
+	for roundCount := 0; ctx.Err() == nil; {
 		// The other adapter reads first, so the end of a shared outage does not count.
 		isReadable, startTime := m.canSuccessorRead(ctx, query), time.Now()
 		if err := m.probeQuery(ctx, *query, probeTimeout); err == nil || kv.IsInvalid(err) {
 			return
 		}
 		// An overloaded adapter also reads its fence slowly.
-		if isReadable && (m.isShardUnreachable.Load() || m.probeQuery(ctx, kv.Query{Begin: topology.FenceKey(m.StoreID())}, fastProbeTimeout) == nil) {
-			failedCount++
-		} else {
-			failedCount = 0
+		wasUnreachable := m.isShardUnreachable.Load()
+		isUnreachable := isReadable && (wasUnreachable || m.probeQuery(ctx, kv.Query{Begin: topology.FenceKey(m.StoreID())}, fastProbeTimeout) == nil)
+		if isUnreachable == wasUnreachable {
+			roundCount = 0
+		} else if roundCount++; roundCount == minProbeRoundCount {
+			roundCount = 0
+			m.isShardUnreachable.Store(isUnreachable)
 		}
-		if m.isShardUnreachable.Store(failedCount >= minFailedProbeCount); failedCount >= minFailedProbeCount {
-			m.current.Load().lease.endLifetime()
-		}
-		if failedCount == minFailedProbeCount {
+		if lease := m.current.Load().lease; m.isShardUnreachable.Load() && lease.lifetime.Err() == nil {
 			m.config.Logger.Error("adapter gives up its regions, because it cannot read a shard of the store that another adapter reads")
+			lease.endLifetime()
 		}
 		_ = clock.Sleep(ctx, probeTimeout-time.Since(startTime))
 	}

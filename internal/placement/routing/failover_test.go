@@ -114,6 +114,9 @@ func TestAdapterThatCannotReadOneShardLosesItsRegion(t *testing.T) {
 		failed := c.GetOwner(key)
 		stallShard(failed, key, time.Minute)
 		require.NoError(t, readWithTimeout(t, c, key, 15*time.Second))
+		for _, adapter := range c.ListAdapters() {
+			stallShard(adapter, key, 2500*time.Millisecond) // A brief outage of the shard changes nothing.
+		}
 		for range 40 {
 			require.Zero(t, countOwned(c, failed))
 			require.False(t, failed.IsReady())
