@@ -119,8 +119,9 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	var getPlacementAddress func() string
 	if n.placement = config.Placement; n.placement == nil {
 		// The client's own TLS would read the CA file only once, so its dialer does the handshake.
+		// Without keepalives, it would never forward around a connection whose packets are dropped.
 		n.placement, err = pd.NewClientWithContext(lifetime, config.PlacementAddresses, pd.SecurityOption{},
-			opt.WithGRPCDialOptions(security.GRPCDialer()), opt.WithForwardingOption(true))
+			opt.WithGRPCDialOptions(security.GRPCDialOptions()...), opt.WithForwardingOption(true))
 		if err != nil {
 			n.placement = nil
 			return nil, fmt.Errorf("connect to placement at %v: %w", config.PlacementAddresses, err)

@@ -19,8 +19,10 @@ import (
 const adapterCommonName = "adapter"
 
 // filteringListener closes the TLS connections of adapters while rejectsAdapters is set.
+// With isSilent, it discards their output instead.
 type filteringListener struct {
 	net.Listener
+	isSilent        bool
 	rejectsAdapters *atomic.Bool
 }
 
@@ -29,23 +31,27 @@ func (l filteringListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return filteredConnection{connection.(*tls.Conn), l.rejectsAdapters}, nil
+	return filteredConnection{connection.(*tls.Conn), l.isSilent, l.rejectsAdapters}, nil
 }
 
 type filteredConnection struct {
 	*tls.Conn
+	isSilent        bool
 	rejectsAdapters *atomic.Bool
 }
 
 func (c filteredConnection) Write(data []byte) (int, error) {
 	if peers := c.ConnectionState().PeerCertificates; c.rejectsAdapters.Load() && len(peers) > 0 && peers[0].Subject.CommonName == adapterCommonName {
+		if c.isSilent {
+			return len(data), nil
+		}
 		_ = c.Close()
 	}
 	return c.Conn.Write(data)
 }
 
 // startWithUnreachableLeader returns a cluster whose adapters reach only placement's followers.
-func startWithUnreachableLeader(t *testing.T) (cluster *testcluster.Cluster, leaderIndex int) {
+func startWithUnreachableLeader(t *testing.T, isSilent bool) (cluster *testcluster.Cluster, leaderIndex int) {
 	var rejectsAdapters [3]atomic.Bool
 	authority := transporttest.NewAuthority(t)
 	cluster = testcluster.Start(t, testcluster.Options{
@@ -53,7 +59,7 @@ func startWithUnreachableLeader(t *testing.T) (cluster *testcluster.Cluster, lea
 		Placement: placementtest.Options{
 			MemberCount: len(rejectsAdapters), Security: authority.Issue(t, "placement"),
 			Configure: func(index int, config *placement.Config) {
-				config.Listener = filteringListener{config.Listener, &rejectsAdapters[index]}
+				config.Listener = filteringListener{config.Listener, isSilent, &rejectsAdapters[index]}
 			},
 		},
 		ConfigureAdapter: func(_ int, config *adapter.Config) { config.Security = authority.Issue(t, adapterCommonName) },
@@ -64,14 +70,14 @@ func startWithUnreachableLeader(t *testing.T) (cluster *testcluster.Cluster, lea
 }
 
 func TestPlacementLeaderThatNoAdapterOrClientReachesResigns(t *testing.T) {
-	cluster, leaderIndex := startWithUnreachableLeader(t)
+	cluster, leaderIndex := startWithUnreachableLeader(t, true)
 	require.Eventually(t, func() bool {
 		return cluster.Placement.Node((leaderIndex+1)%3).IsLeader() || cluster.Placement.Node((leaderIndex+2)%3).IsLeader()
-	}, time.Minute, 10*time.Millisecond)
+	}, 2*time.Minute, 10*time.Millisecond)
 }
 
 func TestAdapterGetsTimestampsThroughPlacementFollower(t *testing.T) {
-	cluster, _ := startWithUnreachableLeader(t)
+	cluster, _ := startWithUnreachableLeader(t, false)
 	// The successor serves the region only after it got a new timestamp.
 	ownerIndex := cluster.FindOwner(nil)
 	cluster.KillAdapter(ownerIndex)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -194,27 +195,35 @@ func TestSuccessorServesLoggedRowsWhileStoreRefusesWrites(t *testing.T) {
 	})
 }
 
+// fillingStore becomes a fullStore once isFull is set.
+type fillingStore struct {
+	kv.DB
+	isFull atomic.Bool
+}
+
+func (db *fillingStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	if db.isFull.Load() {
+		return fullStore{db.DB}.Commit(ctx, commit)
+	}
+	return db.DB.Commit(ctx, commit)
+}
+
 func TestAdoptionNeedsNoLogSpaceWhileStoreRefusesWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config, keys := newTestConfig(), makeKeys(2000)
-		config.LogBytes, config.CheckpointDelay = 1<<20, time.Hour
-		first := startOwner(t, newSmallStore(), config)
+	runWithOwner(t, newSmallStore, func(t *testing.T, first *owner) {
+		keys, value := makeKeys(1000), strings.Repeat("v", 40)
 		for _, key := range keys {
-			require.NoError(t, first.put(string(key), 10, "value"))
+			require.NoError(t, first.put(string(key), 10, value))
 		}
 		first.stop()
 		first.revoke()
-		successor := startUnloadedOwner(t, first.store, Config{CommitsInFlight: 1, BulkCommitsInFlight: 1})
-		successor.engine.Close()
-		config.LogBytes = 10_000
-		successor.Range = NewEngine(fullStore{first.store}, successor.lease, config).OpenRange(mvcc.Bounds{}, nil, successor.getReadVersion())
-		successor.engine.SetClusterFormat(mvcc.LoggedFormatVersion)
-
-		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		defer cancel()
-		require.NoError(t, successor.Load(ctx))
+		config, store := newTestConfig(), &fillingStore{DB: first.store}
+		config.LogBytes, config.CheckpointDelay = 10_000, 20*time.Second
+		successor := startUnloadedOwner(t, store, config)
+		store.isFull.Store(true)
+		defer store.isFull.Store(false)
+		require.NoError(t, successor.Load(t.Context()))
 		for _, key := range keys {
-			require.Equal(t, "value", successor.getAt(string(key), 10))
+			require.Equal(t, value, successor.getAt(string(key), 10))
 		}
 	})
 }
