@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -122,6 +124,72 @@ func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
 			go func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(startTS, nil, []byte("secondary"))) }()
 			f.advanceTime(checkDelay)
 			f.requireLateCommit(key, startTS, stall+10*time.Second-checkDelay)
+		})
+	}
+}
+
+// handOverRegion shuts the adapter down, and directs further commands to successor.
+func (f *fixture) handOverRegion(successor *ownership.Manager) {
+	f.Close()
+	require.NoError(f.t, f.config.Regions.Shutdown(f.ctx))
+	view, err := successor.RefreshTopology(f.ctx, f.config.Regions.Topology().Sequence())
+	require.NoError(f.t, err)
+	f.Service, err = NewService(Config{Regions: successor, GetTimestamp: f.config.GetTimestamp})
+	require.NoError(f.t, err)
+	f.t.Cleanup(f.Close)
+	record := view.FindRegion(nil)
+	f.context = &kvrpcpb.Context{RegionId: record.ID, RegionEpoch: record.Epoch(), Peer: record.Leader()}
+}
+
+func (f *fixture) startSecondAdapter() *ownership.Manager {
+	regions, err := ownership.Start(f.ctx, ownership.Config{
+		DB: f.store.DB, Address: "127.0.0.1:2", GetTimestamp: f.config.GetTimestamp, Engine: engine.DefaultConfig(),
+		LeaseDuration: time.Hour, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(f.t, err)
+	f.t.Cleanup(regions.Close)
+	// The recovery period after its start ends.
+	f.advanceTime(time.Minute)
+	return regions
+}
+
+func TestLiveTransactionSurvivesHandOverAfterOutage(t *testing.T) {
+	const outage = 45 * time.Second
+	for name, runOutage := range map[string]func(*fixture){
+		"write stall": func(f *fixture) {
+			f.stallCommits(outage)
+			f.prewriteKeys("value", []byte("other"))
+		},
+		"timestamp outage": func(f *fixture) {
+			f.isPlacementFrozen.Store(true)
+			time.Sleep(outage)
+			f.isPlacementFrozen.Store(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
+				key, successor := []byte("key"), f.startSecondAdapter()
+				startTS := f.prewriteKeys("value", key)
+				runOutage(f)
+				f.advanceTime(4 * time.Second)
+				f.handOverRegion(successor)
+				f.requireLateCommit(key, startTS, 10*time.Second)
+			})
+		})
+	}
+}
+
+func TestHandOverDefersRollbackOnlyForTheRemainingRecovery(t *testing.T) {
+	for stall, expectedDelay := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: 2 * time.Second} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			key, successor := []byte("key"), f.startSecondAdapter()
+			f.stallCommits(stall)
+			startTS := f.prewriteKeys("value", key)
+			f.advanceTime(4 * time.Second)
+			f.handOverRegion(successor)
+			startTime := time.Now()
+			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
+			require.InDelta(t, expectedDelay, time.Since(startTime), float64(2*gracePollInterval))
 		})
 	}
 }

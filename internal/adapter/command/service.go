@@ -101,6 +101,7 @@ func NewService(config Config) (*Service, error) {
 		}
 		return ts, err
 	}
+	config.Regions.SetRecoverySource(s.getRemainingRecovery)
 	s.safeTS.Regions, s.rawWrites = config.Regions, newRawWriteTable()
 	s.background.Go(func() { s.admission.RunOverloadControl(ctx) })
 	s.background.Go(func() { s.timestamps.runProbes(ctx) })
