@@ -29,6 +29,8 @@ const (
 type Report struct {
 	// ReadError is the error of ProbeStore, or empty.
 	ReadError string `json:"read_error,omitempty"`
+	// isThrottled is set if the store serves only requests of immediate priority.
+	isThrottled bool
 	// FoundationDB is nil on the stand-in store.
 	FoundationDB *kv.Health `json:"foundationdb,omitempty"`
 	// Problems says what an operator should know or change, apart from ReadError.
@@ -63,6 +65,8 @@ func ReadReport(ctx context.Context, db kv.DB) (report Report) {
 	probe.Go(func() {
 		if err := ProbeStore(ctx, db); err != nil {
 			report.ReadError = err.Error()
+		} else {
+			report.isThrottled = !admitsTransactions(ctx, db)
 		}
 	})
 	if status, err := kv.ReadHealth(ctx, db); err == nil {
@@ -70,7 +74,9 @@ func ReadReport(ctx context.Context, db kv.DB) (report Report) {
 	} else if !errors.Is(err, errors.ErrUnsupported) {
 		report.Problems = []string{fmt.Sprintf("FoundationDB does not report its status: %v", err)}
 	}
-	probe.Wait()
+	if probe.Wait(); report.isThrottled {
+		report.Problems = append(report.Problems, "the store serves reads but holds writes back; check its disk space and load")
+	}
 	return report
 }
 
@@ -109,7 +115,7 @@ func StartMonitor(ctx context.Context, db kv.DB) (stop func()) {
 	monitor.Go(func() {
 		for ; ctx.Err() == nil; _ = clock.Sleep(ctx, monitorInterval) {
 			report := ReadReport(ctx, db)
-			if problemCount.Set(float64(len(report.Problems))); report.ReadError == "" && admitsTransactions(ctx, db) {
+			if problemCount.Set(float64(len(report.Problems))); report.ReadError == "" && !report.isThrottled {
 				isAvailable.Set(1)
 			} else {
 				isAvailable.Set(0)

@@ -50,5 +50,8 @@ func (d fullDB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Ve
 }
 
 func TestStoreWithAFullDiskIsReadable(t *testing.T) {
-	require.NoError(t, ProbeStore(t.Context(), fullDB{memkv.New()}))
+	report := ReadReport(t.Context(), fullDB{memkv.New()})
+	require.Empty(t, report.ReadError)
+	require.Len(t, report.Problems, 1)
+	require.Contains(t, report.Problems[0], "holds writes back")
 }
