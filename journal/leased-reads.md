@@ -36,4 +36,4 @@ FoundationDB. Across machines it would add at least two round trips to every com
 
 ## Decision
 
-`lease` is the default. `shared` stays as a switch for machines whose monotonic clocks cannot be trusted.
+`lease` is the default, [for reads at a timestamp that it covers](hidden-pause-stale-read.md). `shared` stays as a switch for machines whose monotonic clocks cannot be trusted.

@@ -234,10 +234,15 @@ func (s *stream) resolvePeriodically(ctx context.Context) error {
 		}
 		startTime := time.Now()
 		regionIDs := map[uint64][]uint64{}
+		// The subscriptions of any other incarnation fail in flush.
+		var fenceErr error
+		if incarnation := s.config.Regions.Engine(); incarnation != nil && !s.config.Regions.IsCoveredByLease(now) {
+			fenceErr = incarnation.ConfirmFence(ctx)
+		}
 		for _, subscribed := range s.listSubscriptions() {
-			if resolvedTS, err := s.flush(ctx, subscribed, now); err != nil {
+			if resolvedTS, err := s.flush(ctx, subscribed, now); err != nil || fenceErr != nil {
 				s.config.Registry.remove(subscribed)
-				s.failRequest(subscribed.request, err)
+				s.failRequest(subscribed.request, errors.Join(err, fenceErr))
 			} else {
 				regionIDs[resolvedTS] = append(regionIDs[resolvedTS], subscribed.request.RegionId)
 			}

@@ -54,7 +54,7 @@ type Config struct {
 type OwnershipCheck string
 
 const (
-	// CheckLease relies on the lease and costs no store round trip.
+	// CheckLease relies on the lease, unless the caller uses Engine.ConfirmFence.
 	CheckLease OwnershipCheck = "lease"
 	// CheckShared also reads the fence at a fresh version, once for all commands
 	// that wait at the same time. Reads then assume nothing about clock rates,
