@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,6 +79,10 @@ func newFixtureWithOwnership(t testing.TB, config ownership.Config) *fixture {
 	f.Service, err = NewService(Config{Regions: regions, GetTimestamp: getTimestamp})
 	require.NoError(t, err)
 	t.Cleanup(f.Close)
+	// Until a heartbeat has followed the first timestamp, every read also reads the fence.
+	for !regions.IsCoveredByLease(f.lastTS.Load()) {
+		runtime.Gosched()
+	}
 	record := regions.ListOwnedRegions(nil, nil)[0]
 	f.context = &kvrpcpb.Context{RegionId: record.ID, RegionEpoch: record.Epoch(), Peer: record.Leader()}
 	return f
