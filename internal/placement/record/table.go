@@ -12,9 +12,12 @@ import (
 
 const (
 	// chunkBytes is well below the store's value limit, also where tests shrink it.
-	chunkBytes = 8000
+	chunkBytes      = 8000
+	chunkIndexBytes = 4
 	// chunkSuffixBytes counts the ID terminator and the chunk index.
-	chunkSuffixBytes = 2 + 4
+	chunkSuffixBytes = 2 + chunkIndexBytes
+	// maxRecordsPerRead bounds the work that GetMany queues in the store's client.
+	maxRecordsPerRead = 256
 )
 
 // Table is the name of a set of records that are ordered by ID. A record may be
@@ -31,6 +34,44 @@ func (t Table[T]) Get(ctx context.Context, tx *kv.Transaction, id string) (value
 		return value, false, err
 	}
 	return values[0], true, nil
+}
+
+// GetMany returns the existing records among ids, with few store round trips.
+func (t Table[T]) GetMany(ctx context.Context, tx *kv.Transaction, ids []string) (map[string]T, error) {
+	valuesByID := make(map[string]T, len(ids))
+	for batch := range slices.Chunk(ids, maxRecordsPerRead) {
+		ranges := make([]kv.Range, len(batch))
+		for index, id := range batch {
+			ranges[index] = kv.PrefixRange(t.getRecordPrefix(id))
+		}
+		results, err := tx.GetRanges(ctx, ranges)
+		if err != nil {
+			return nil, err
+		}
+		for index, pairs := range results {
+			values, err := t.decodeRecords(pairs)
+			if err != nil {
+				return nil, err
+			} else if len(values) > 0 {
+				valuesByID[batch[index]] = values[0]
+			}
+		}
+	}
+	return valuesByID, nil
+}
+
+// GetFirst returns the record with the lowest ID, or the zero value if there is none.
+func (t Table[T]) GetFirst(ctx context.Context, tx *kv.Transaction) (value T, err error) {
+	pairs, err := tx.GetRange(ctx, kv.PrefixRange(t.getTablePrefix()), 1)
+	if err != nil || len(pairs) == 0 {
+		return value, err
+	}
+	key := pairs[0].Key
+	values, err := t.readRange(ctx, tx, kv.PrefixRange(key[:len(key)-chunkIndexBytes]))
+	if err != nil {
+		return value, err
+	}
+	return values[0], nil
 }
 
 // List returns all records in ID order. The result is never nil.
@@ -84,6 +125,10 @@ func (t Table[T]) readRange(ctx context.Context, tx *kv.Transaction, keys kv.Ran
 	if err != nil {
 		return nil, err
 	}
+	return t.decodeRecords(pairs)
+}
+
+func (t Table[T]) decodeRecords(pairs []kv.Pair) (_ []T, err error) {
 	var documents [][]byte
 	for _, pair := range pairs {
 		switch {

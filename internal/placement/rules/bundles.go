@@ -61,16 +61,19 @@ type Transaction struct {
 	tx      *kv.Transaction
 	stores  []*metapb.Store
 	changes map[string]*changedBundle
-	// listed holds all bundles once a second group is modified.
-	listed map[string]Bundle
+	// deferred holds the modifications of the groups that are not yet in changes.
+	deferred map[string][]func(*changedBundle)
 }
 
 // Transact runs an idempotent function on the placement rules. New rules must
 // match one of stores, and one rule must remain.
 func Transact(ctx context.Context, db kv.DB, stores []*metapb.Store, run func(Transaction) error) error {
 	return record.Transact(ctx, db, func(tx *kv.Transaction) error {
-		transaction := Transaction{tx: tx, stores: stores, changes: map[string]*changedBundle{}, listed: map[string]Bundle{}}
-		if err := run(transaction); err != nil || len(transaction.changes) == 0 {
+		transaction := Transaction{tx: tx, stores: stores, changes: map[string]*changedBundle{}, deferred: map[string][]func(*changedBundle){}}
+		if err := run(transaction); err != nil {
+			return err
+		}
+		if err := transaction.applyDeferred(ctx); err != nil || len(transaction.changes) == 0 {
 			return err
 		}
 		for id, changed := range transaction.changes {
@@ -82,8 +85,17 @@ func Transact(ctx context.Context, db kv.DB, stores []*metapb.Store, run func(Tr
 	})
 }
 
+// checkRuleRemains lists all groups only as its last step, because that conflicts with every other change.
 func (t Transaction) checkRuleRemains(ctx context.Context) error {
+	for _, changed := range t.changes {
+		if len(changed.rulesByID) > 0 {
+			return nil
+		}
+	}
 	if bundle, err := t.GetBundle(ctx, defaultGroupID); err != nil || len(bundle.Rules) > 0 {
+		return err
+	}
+	if bundle, err := bundleTable.GetFirst(ctx, t.tx); err != nil || len(bundle.Rules) > 0 {
 		return err
 	}
 	bundles, err := t.ListBundles(ctx)
@@ -117,6 +129,7 @@ func (t Transaction) SetBundles(bundles []Bundle, isPartial bool) error {
 	if !isPartial {
 		bundleTable.DeleteAll(t.tx)
 		clear(t.changes)
+		clear(t.deferred)
 		t.changes[defaultGroupID] = newChangedBundle(Bundle{})
 	}
 	for _, bundle := range bundles {
@@ -159,30 +172,36 @@ func (t Transaction) storeBundle(id string, changed *changedBundle) error {
 	return bundleTable.Set(t.tx, id, bundle)
 }
 
-// loadBundle is GetBundle without a store round trip for each group of a batch.
-func (t Transaction) loadBundle(ctx context.Context, id string) (Bundle, error) {
-	if len(t.changes) == 0 {
-		return t.GetBundle(ctx, id)
+// applyDeferred reads only the modified groups, so changes of other groups do not conflict.
+func (t Transaction) applyDeferred(ctx context.Context) error {
+	stored, err := bundleTable.GetMany(ctx, t.tx, slices.Collect(maps.Keys(t.deferred)))
+	if err != nil {
+		return err
 	}
-	if len(t.listed) > 0 {
-		return t.listed[id], nil
+	for id, modifications := range t.deferred {
+		if t.changes[id] != nil {
+			continue // A later operation has replaced the group.
+		}
+		bundle, isStored := stored[id]
+		if !isStored {
+			bundle = newUnsetBundle(id)
+		}
+		t.changes[id] = newChangedBundle(bundle)
+		for _, modify := range modifications {
+			if err := t.modifyBundle(ctx, id, modify); err != nil {
+				return err
+			}
+		}
 	}
-	bundles, err := t.ListBundles(ctx)
-	for _, bundle := range bundles {
-		t.listed[bundle.ID] = bundle
-	}
-	return t.listed[id], err
+	return nil
 }
 
 func (t Transaction) modifyBundle(ctx context.Context, id string, modify func(*changedBundle)) error {
-	if t.changes[id] == nil {
-		bundle, err := t.loadBundle(ctx, id)
-		if err != nil {
-			return err
-		}
-		t.changes[id] = newChangedBundle(bundle)
+	if changed := t.changes[id]; changed != nil {
+		modify(changed)
+	} else {
+		t.deferred[id] = append(t.deferred[id], modify)
 	}
-	modify(t.changes[id])
 	return ctx.Err()
 }
 

@@ -2,11 +2,13 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -62,6 +64,50 @@ func TestRulesOfManyGroupsTakeFewReads(t *testing.T) {
 		for _, bundle := range bundles[:groupCount] {
 			require.Len(t, bundle.Rules, 2)
 		}
+		return err
+	}))
+}
+
+func TestChangesOfDisjointGroupsDoNotConflict(t *testing.T) {
+	setRules := func(tx Transaction, prefix string) error {
+		return errors.Join(tx.SetRule(t.Context(), Rule{GroupID: prefix + "1", ID: "rule", Role: "voter", Count: 1}),
+			tx.SetRule(t.Context(), Rule{GroupID: prefix + "2", ID: "rule", Role: "voter", Count: 1}))
+	}
+	deleteRule := func(tx Transaction, prefix string) error {
+		return tx.DeleteRules(t.Context(), prefix+"1", "rule", false)
+	}
+	for _, deletedID := range []string{"absent", "default"} {
+		db, stores := memkv.New(), []*metapb.Store{{}}
+		require.NoError(t, Transact(t.Context(), db, stores, func(tx Transaction) error {
+			return errors.Join(setRules(tx, "a"), tx.DeleteRules(t.Context(), defaultGroupID, deletedID, false))
+		}))
+		for index, change := range []func(Transaction, string) error{setRules, deleteRule} {
+			attemptCount := 0
+			require.NoError(t, Transact(t.Context(), db, stores, func(tx Transaction) error {
+				if attemptCount++; attemptCount == 1 {
+					require.NoError(t, Transact(t.Context(), db, stores, func(other Transaction) error { return change(other, "b") }))
+				}
+				return change(tx, "c")
+			}))
+			assert.Equal(t, 1, attemptCount, "change %d after the deletion of pd/%s", index, deletedID)
+		}
+	}
+}
+
+func TestConcurrentChangesOfOneGroupAreBothKept(t *testing.T) {
+	db, stores, attemptCount := memkv.New(), []*metapb.Store{{}}, 0
+	setRule := func(tx Transaction, id string) error {
+		return tx.SetRule(t.Context(), Rule{GroupID: "group", ID: id, Role: "voter", Count: 1})
+	}
+	require.NoError(t, Transact(t.Context(), db, stores, func(tx Transaction) error {
+		if attemptCount++; attemptCount == 1 {
+			require.NoError(t, Transact(t.Context(), db, stores, func(other Transaction) error { return setRule(other, "first") }))
+		}
+		return setRule(tx, "second")
+	}))
+	require.NoError(t, Transact(t.Context(), db, stores, func(tx Transaction) error {
+		bundle, err := tx.GetBundle(t.Context(), "group")
+		require.Len(t, bundle.Rules, 2)
 		return err
 	}))
 }

@@ -58,6 +58,33 @@ func (t *Transaction) GetRangeReverse(ctx context.Context, keys Range, limit int
 	return t.getRange(ctx, keys, limit, true)
 }
 
+// GetRanges is GetRange without a limit for each of ranges. Those that are
+// short and that the transaction has not written share one store call.
+func (t *Transaction) GetRanges(ctx context.Context, ranges []Range) ([][]Pair, error) {
+	queries := make([]Query, len(ranges))
+	for index, keys := range ranges {
+		if err := ValidateRange(keys); err != nil {
+			return nil, err
+		}
+		queries[index] = Query{Begin: keys.Begin, End: keys.End}
+	}
+	results, err := t.db.Read(ctx, t.commit.ReadVersion, queries)
+	if err != nil {
+		return nil, err
+	}
+	pairs := make([][]Pair, len(ranges))
+	for index, keys := range ranges {
+		isWritten := slices.ContainsFunc(t.commit.Mutations, func(m Mutation) bool { return keys.Contains(m.Key) || m.covers(keys.Begin) })
+		if !results[index].More && !isWritten && !keys.IsEmpty() {
+			pairs[index] = results[index].Pairs
+			t.AddReadConflict(keys)
+		} else if pairs[index], err = t.GetRange(ctx, keys, 0); err != nil {
+			return nil, err
+		}
+	}
+	return pairs, nil
+}
+
 func (t *Transaction) getRange(ctx context.Context, keys Range, limit int, reverse bool) ([]Pair, error) {
 	if err := ValidateRange(keys); err != nil || keys.IsEmpty() {
 		return nil, err

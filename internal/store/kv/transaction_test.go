@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -41,6 +42,16 @@ func TestTransactionReadsItsWrites(t *testing.T) {
 				key := drawKey(t)
 				transaction.Clear(key)
 				delete(expected, string(key))
+			},
+			"getRanges": func(t *rapid.T) {
+				ranges := []kv.Range{drawRange(t), drawRange(t)}
+				results, err := transaction.GetRanges(ctx, ranges)
+				require.NoError(t, err)
+				for index, keys := range ranges {
+					pairs, err := transaction.GetRange(ctx, keys, 0)
+					require.NoError(t, err)
+					require.Equal(t, fmt.Sprint(pairs), fmt.Sprint(results[index]))
+				}
 			},
 			"clearRange": func(t *rapid.T) {
 				keys := drawRange(t)
