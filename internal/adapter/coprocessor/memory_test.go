@@ -91,3 +91,12 @@ func TestInvalidPatternIsFormattedOncePerBatch(t *testing.T) {
 	require.Equal(t, patternBytes, bytes.Count(response.Data, []byte("255")))
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(10*rowCount*patternBytes))
 }
+
+func TestInvalidJSONPathIsReservedOncePerBatch(t *testing.T) {
+	document := plan.NewCall(tipb.ScalarFuncSig_JsonArraySig, plantest.ParseType("json"))
+	path := plan.NewConstant(numberColumns[1].Type, sqltype.Value{Bytes: bytes.Repeat([]byte("a"), 64<<10)})
+	request := newDAGRequest(t, plan.NewDAG(0, numberScan, plan.NewSelection(plan.NewCall(tipb.ScalarFuncSig_JsonLengthSig, intType, document, path))))
+	response := send(t, newService(32<<20, newNumberTable(32)), request)
+	require.Empty(t, response.OtherError)
+	require.Contains(t, string(response.Data), "Invalid JSON path")
+}

@@ -70,7 +70,7 @@ func (c *pathCall) parsePaths(arguments []*value, firstIndex, stride int) (isPar
 		}
 		cached.text = append(cached.text[:0], text...)
 		if cached.Path, err = binaryjson.ParsePath(cached.text); err != nil {
-			cached.text = nil
+			cached.text = cached.text[:0]
 			return false, err
 		}
 	}
