@@ -127,5 +127,6 @@ func (l *taskLimiter) waitForSlot() {
 func (l *taskLimiter) releaseSlot() {
 	if l.hasSlot {
 		<-l.budget.shared.longTaskSlots
+		l.hasSlot = false
 	}
 }

@@ -20,7 +20,10 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/retry"
 )
 
 const (
@@ -30,6 +33,9 @@ const (
 	// maxConcurrentTasks bounds the regions of one store-batched request that are read at once.
 	maxConcurrentTasks = 8
 )
+
+// budgetBackoff is client-go's schedule for ReadIndexNotReady, so a waiting task has no advantage over other commands.
+var budgetBackoff = retry.Backoff{InitialDelay: 2 * time.Millisecond, MaxDelay: 500 * time.Millisecond}
 
 // SnapshotReader runs read on a request's region at ts. It can run read more
 // than once. *command.Service implements it.
@@ -167,6 +173,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			t.context = copyContext(t.context)
 			t.context.CommittedLocks = nil
 		}
+		isLoadRefused := false
 		runAttempt := func(snapshot scan.Snapshot) (err error) {
 			responses = nil
 			limiter.releaseMemory()
@@ -175,6 +182,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			attemptStart, earlierWaitTime := time.Now(), limiter.waitTime+getWaitTime(snapshot)
 			responses, err = evaluateGuarded(t, source)
 			readAhead.Wait()
+			isLoadRefused = errors.Is(err, replybudget.ErrExhausted)
 			processTime = max(time.Since(attemptStart)-(limiter.waitTime+getWaitTime(snapshot)-earlierWaitTime), 0)
 			if err != nil && t.isStreamed {
 				responses, err = endStreamAtLock(responses, err)
@@ -184,12 +192,23 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			}
 			return err
 		}
-		if err = s.readSnapshot(ctx, t, runAttempt); errors.Is(err, errSlotNeeded) {
-			responses, *source = nil, scan.Source{}
-			limiter.releaseMemory()
-			limiter.waitForSlot()
-			if err = ctx.Err(); err == nil {
-				err = s.readSnapshot(ctx, t, runAttempt)
+		// Scans of wide rows can hold the reply budget for longer than a client backs off.
+		// So a task that cannot load its rows waits here, for up to a tenth of its timeout.
+		waitDeadline := startTime.Add(getTimeout(t.context) / 10)
+		for attempt := 0; err == nil; attempt++ {
+			err = s.readSnapshot(ctx, t, runAttempt)
+			needsSlot := errors.Is(err, errSlotNeeded)
+			if !needsSlot && (!isLoadRefused || time.Until(waitDeadline) <= 0) {
+				break
+			}
+			responses, *source, isLoadRefused = nil, scan.Source{}, false
+			if limiter.releaseMemory(); needsSlot {
+				limiter.waitForSlot()
+				err = ctx.Err()
+			} else {
+				// The tasks that hold the budget may be waiting for a slot.
+				limiter.releaseSlot()
+				err = clock.Sleep(ctx, min(budgetBackoff.GetDelay(attempt), time.Until(waitDeadline)))
 			}
 		}
 	}
