@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -110,4 +111,16 @@ func TestConcurrentChangesOfOneGroupAreBothKept(t *testing.T) {
 		require.Len(t, bundle.Rules, 2)
 		return err
 	}))
+}
+
+func TestDeletionOfAllGroupsIsRefusedAfterFewReads(t *testing.T) {
+	db := &readCountingDB{DB: memkv.New()}
+	bundles := make([]Bundle, 500)
+	for index := range bundles {
+		bundles[index] = Bundle{ID: fmt.Sprint(index), Rules: []Rule{{ID: "rule", Role: "voter", Count: 1}}}
+	}
+	require.NoError(t, Transact(t.Context(), db, []*metapb.Store{{}}, func(tx Transaction) error { return tx.SetBundles(bundles, true) }))
+	err := Transact(t.Context(), db, nil, func(tx Transaction) error { return tx.DeleteBundles(t.Context(), regexp.MustCompile(".*")) })
+	require.ErrorContains(t, err, "no rule left")
+	require.Less(t, db.readCount, 30)
 }

@@ -115,8 +115,9 @@ func (t *Transaction) getRange(ctx context.Context, keys Range, limit int, rever
 func (t *Transaction) readUnwrittenPairs(ctx context.Context, keys Range, limit int, reverse bool) ([]Pair, error) {
 	var pairs []Pair
 	query := Query{Begin: keys.Begin, End: keys.End, Reverse: reverse}
-	for hasNext := true; hasNext && (limit == 0 || len(pairs) < limit); {
-		query.Limit = limit
+	// Pages double, so a long run of covered pairs takes few round trips.
+	for hasNext, pageLimit := true, limit; hasNext && (limit == 0 || len(pairs) < limit); {
+		query.Limit = pageLimit
 		results, err := t.db.Read(ctx, t.commit.ReadVersion, []Query{query})
 		if err != nil {
 			return nil, err
@@ -124,6 +125,8 @@ func (t *Transaction) readUnwrittenPairs(ctx context.Context, keys Range, limit 
 		for _, pair := range results[0].Pairs {
 			if _, isWritten := t.findLastMutation(pair.Key); !isWritten {
 				pairs = append(pairs, pair)
+			} else if limit > 0 {
+				pageLimit++
 			}
 		}
 		query.Limit = 0 // covered pairs do not count toward limit
