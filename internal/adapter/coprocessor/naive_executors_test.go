@@ -18,6 +18,8 @@ type randomPlan struct {
 	dag                     *tipb.DAGRequest
 	usesIndex, isDescending bool
 	pagingSize              uint64
+	// isUnordered means that the rows have the order of hash groups, which only the comparison with TiKV knows.
+	isUnordered bool
 	// scannedColumns are indexes into tableColumns.
 	scannedColumns []int
 	executors      []naiveExecutor
@@ -44,6 +46,14 @@ func (g *planGenerator) generatePlan() *randomPlan {
 	for _, generate := range generators {
 		if g.IntN(3) == 0 {
 			message, executor := generate()
+			switch {
+			case message.Tp == tipb.ExecType_TypeAggregation:
+				p.isUnordered = len(message.Aggregation.GroupBy) > 0
+			case message.Tp == tipb.ExecType_TypeTopN && (p.pagingSize == 0 || message.TopN.Limit <= p.pagingSize):
+				p.isUnordered = false
+			case message.Tp == tipb.ExecType_TypeLimit && p.isUnordered && message.Limit.Limit > 0:
+				continue
+			}
 			messages, p.executors = append(messages, message), append(p.executors, executor)
 		}
 	}

@@ -239,6 +239,9 @@ func (p *randomPlan) formatRows(rows []naiveRow) (lines []string) {
 		}
 		lines = append(lines, fmt.Sprintf("%q", normalized))
 	}
+	if p.isUnordered {
+		slices.Sort(lines)
+	}
 	return lines
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	keycodec "github.com/tikv/client-go/v2/util/codec"
 
@@ -40,19 +41,60 @@ var ErrCorrupt = errors.New("corrupted data")
 
 var errShortDatum = fmt.Errorf("%w: datum is truncated", ErrCorrupt)
 
+// corruptionError is an ErrCorrupt with TiKV's wording.
+type corruptionError string
+
+func (e corruptionError) Error() string { return string(e) }
+func (corruptionError) Unwrap() error   { return ErrCorrupt }
+
+func newCorruptionError(format string, arguments ...any) error {
+	return corruptionError(fmt.Sprintf(format, arguments...))
+}
+
+const errShortNumber = corruptionError("Codec: Io error: Unexpected EOF")
+
+// newShortDatumError reports that data ends inside its first datum.
+func newShortDatumError(data []byte) error {
+	if len(data) > 0 {
+		switch data[0] {
+		case FlagVarint:
+			return corruptionError("invalid data type: Failed to decode datum payload as var_i64")
+		case FlagUvarint:
+			return corruptionError("invalid data type: Failed to decode datum payload as var_u64")
+		case FlagBytes, FlagCompactBytes, FlagJSON, FlagVector:
+			return errShortDatum
+		case FlagDecimal:
+			if _, err := decimal.GetEncodedSize(data[1:]); err != nil {
+				return errShortDatum
+			}
+		}
+	}
+	var escaped []byte
+	for _, character := range data {
+		if index := strings.IndexByte("\n\r\t\"\\", character); index >= 0 {
+			escaped = append(escaped, '\\', `nrt"\`[index])
+		} else if character < ' ' || character > '~' {
+			escaped = fmt.Appendf(escaped, `\%03o`, character)
+		} else {
+			escaped = append(escaped, character)
+		}
+	}
+	return newCorruptionError("%s is too short", escaped)
+}
+
 var nullDatum = []byte{FlagNull}
 
 // SplitDatum returns the first datum of data, with its flag, and the remaining bytes.
 func SplitDatum(data []byte) (datum, rest []byte, err error) {
 	if len(data) == 0 {
-		return nil, nil, errShortDatum
+		return nil, nil, newShortDatumError(data)
 	}
 	size, err := measurePayload(data[0], data[1:])
 	if err != nil {
 		return nil, nil, err
 	}
 	if size >= uint64(len(data)) {
-		return nil, nil, errShortDatum
+		return nil, nil, newShortDatumError(data)
 	}
 	return data[:size+1], data[size+1:], nil
 }
@@ -93,7 +135,7 @@ func measurePayload(flag byte, payload []byte) (uint64, error) {
 			return 4 + 4*uint64(binary.LittleEndian.Uint32(payload)), nil
 		}
 	default:
-		return 0, fmt.Errorf("%w: unsupported datum flag %d", ErrCorrupt, flag)
+		return 0, newCorruptionError("invalid data type: unsupported data type `%d`", flag)
 	}
 	return invalidSize, nil
 }

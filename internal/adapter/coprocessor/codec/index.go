@@ -2,7 +2,6 @@ package codec
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/pingcap/tipb/go-tipb"
@@ -40,7 +39,7 @@ func cutPartitionID(data []byte) (partitionID, rest []byte, err error) {
 	case len(data) == 0 || data[0] != segmentPartitionID:
 		return nil, data, nil
 	case len(data) < 9:
-		return nil, nil, fmt.Errorf("%w: partition id is truncated", ErrCorrupt)
+		return nil, nil, newCorruptionError("Remaining len %d is too short to decode partition ID", len(data))
 	}
 	return data[1:9], data[9:], nil
 }
@@ -54,24 +53,27 @@ func (v *indexValue) parse(value []byte) (err error) {
 		v.isVersion1, headerSize = true, 3
 	}
 	if headerSize+tailSize > len(value) {
-		return errMalformedIndexValue
+		return newCorruptionError("`tail_len`: %d is corrupted", tailSize)
 	}
 	segments := value[headerSize : len(value)-tailSize]
 	if tailSize >= 8 {
 		v.intHandle = value[len(value)-tailSize:]
 	}
 	if len(segments) > 0 && segments[0] == segmentClusteredHandle {
-		if len(segments) < 3 || 3+int(binary.BigEndian.Uint16(segments[1:])) > len(segments) {
-			return errMalformedIndexValue
+		if len(segments) < 3 {
+			return newCorruptionError("Fail to read common handle's length from value: %X", segments)
 		}
 		end := 3 + int(binary.BigEndian.Uint16(segments[1:]))
+		if end > len(segments) {
+			return newCorruptionError("`handle_len` is corrupted: %d", end-3)
+		}
 		v.clusteredHandle, segments = segments[3:end], segments[end:]
 	}
 	if v.partitionID, segments, err = cutPartitionID(segments); err != nil || len(segments) == 0 {
 		return err
 	}
 	if segments[0] != segmentRestoredData {
-		return errMalformedIndexValue
+		return newCorruptionError("Unexpected corrupted extra bytes: %X", segments)
 	}
 	v.restoredData = segments
 	return nil
@@ -106,9 +108,9 @@ func NewIndexDecoder(columns []*tipb.ColumnInfo, primaryColumnCount int) (*Index
 	d.handleStart = d.handleEnd - primaryColumnCount
 	switch {
 	case d.hasIntHandle && primaryColumnCount > 0:
-		return nil, errors.New("index scan requests both an integer handle and a clustered handle")
+		return nil, sqltype.NewPlanError("Both int handle and common handle are push downed")
 	case d.handleStart < 0:
-		return nil, fmt.Errorf("index scan has %d columns, fewer than its %d handle columns", d.handleEnd, primaryColumnCount)
+		return nil, sqltype.NewPlanError("The number of handle columns exceeds the length of `columns_info`")
 	case d.hasIntHandle:
 		d.handleStart--
 	}
@@ -117,6 +119,9 @@ func NewIndexDecoder(columns []*tipb.ColumnInfo, primaryColumnCount int) (*Index
 
 func loadDatums(cells Row, data []byte) (rest []byte, err error) {
 	for index := range cells {
+		if len(data) == 0 {
+			return nil, newCorruptionError("%dth column is missing value", index)
+		}
 		if data, err = cells[index].SetNextDatum(data); err != nil {
 			return nil, err
 		}
@@ -167,12 +172,14 @@ func (d *IndexDecoder) loadHandle(row Row, parsed *indexValue, keySuffix []byte)
 		_, err := loadDatums(row[d.handleStart:d.handleEnd], keySuffix)
 		return err
 	case len(parsed.clusteredHandle) > 0:
-		return errors.New("index value has a clustered handle, but the scan has no primary_column_ids")
+		return corruptionError("Expect to decode index values with common handles in `DecodeCommonHandle` mode.")
 	case !d.hasIntHandle:
 		return nil
 	case len(parsed.intHandle) >= 8:
 		row[d.handleStart].SetInt(int64(binary.BigEndian.Uint64(parsed.intHandle)))
 		return nil
+	case len(parsed.intHandle) > 0:
+		return corruptionError("Failed to decode handle in value as i64")
 	}
 	partitionID, keySuffix, err := cutPartitionID(keySuffix)
 	if err != nil {
@@ -181,8 +188,15 @@ func (d *IndexDecoder) loadHandle(row Row, parsed *indexValue, keySuffix []byte)
 	if parsed.partitionID == nil {
 		parsed.partitionID = partitionID
 	}
-	if len(keySuffix) < 9 || (keySuffix[0] != FlagInt && keySuffix[0] != FlagUint) {
-		return fmt.Errorf("%w: index entry has no integer handle", ErrCorrupt)
+	switch {
+	case len(keySuffix) == 0:
+		return corruptionError("Key is empty, cannot decode handle")
+	case keySuffix[0] != FlagInt && keySuffix[0] != FlagUint:
+		return newCorruptionError("Unexpected handle flag %d", keySuffix[0])
+	case len(keySuffix) < 9 && keySuffix[0] == FlagInt:
+		return corruptionError("Failed to decode handle in key as i64")
+	case len(keySuffix) < 9:
+		return corruptionError("Failed to decode handle in key as u64")
 	}
 	handle, _ := DecodeIntegerDatum(keySuffix)
 	row[d.handleStart].SetInt(handle)
@@ -220,7 +234,7 @@ func (d *IndexDecoder) restoreColumns(row Row, parsed *indexValue) error {
 		}
 		position := restored.findColumn(d.columns[index].ColumnId)
 		if position == columnIsAbsent || (parsed.isVersion1 && position == columnIsNull) {
-			return fmt.Errorf("%w: restored data lacks column %d", ErrCorrupt, d.columns[index].ColumnId)
+			return newCorruptionError("Unexpected missing column %d", d.columns[index].ColumnId)
 		}
 		var err error
 		if parsed.isVersion1 && isPaddedBinary(fieldType) {

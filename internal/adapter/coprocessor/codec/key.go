@@ -2,7 +2,6 @@ package codec
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	keycodec "github.com/tikv/client-go/v2/util/codec"
 )
@@ -43,7 +42,7 @@ func EncodeIndexPrefix(tableID, indexID int64) []byte {
 // CutRecordPrefix returns the encoded handle of a row key.
 func CutRecordPrefix(key []byte) ([]byte, error) {
 	if len(key) < recordPrefixSize || key[0] != 't' || string(key[tablePrefixSize:recordPrefixSize]) != "_r" {
-		return nil, fmt.Errorf("%w: expected a row key", ErrCorrupt)
+		return nil, newKeyTypeError("_r", key)
 	}
 	return key[recordPrefixSize:], nil
 }
@@ -51,9 +50,13 @@ func CutRecordPrefix(key []byte) ([]byte, error) {
 // CutIndexPrefix returns the datums of an index key.
 func CutIndexPrefix(key []byte) ([]byte, error) {
 	if len(key) < indexPrefixSize || key[0] != 't' || string(key[tablePrefixSize:recordPrefixSize]) != "_i" {
-		return nil, fmt.Errorf("%w: expected an index key", ErrCorrupt)
+		return nil, newKeyTypeError("_i", key)
 	}
 	return key[indexPrefixSize:], nil
+}
+
+func newKeyTypeError(separator string, key []byte) error {
+	return newCorruptionError("invalid data type: expected key sep type %X, but got key %X)", separator, key)
 }
 
 // decodeComparableInt requires at least 8 bytes.

@@ -37,7 +37,7 @@ type rowV2 struct {
 
 func (r *rowV2) parse(data []byte) error {
 	if len(data) < rowV2HeaderSize {
-		return errMalformedRow
+		return errShortNumber
 	}
 	r.isLarge = data[1]&rowV2FlagLarge != 0
 	r.nonNullCount = int(binary.LittleEndian.Uint16(data[2:]))
@@ -47,7 +47,7 @@ func (r *rowV2) parse(data []byte) error {
 	}
 	layoutEnd := rowV2HeaderSize + idBytes
 	if len(data) < layoutEnd+offsetBytes {
-		return errMalformedRow
+		return corruptionError(`codec:Io(Custom { kind: UnexpectedEof, error: "eof" })`)
 	}
 	r.layout, r.offsets, r.values = data[:layoutEnd], data[layoutEnd:layoutEnd+offsetBytes], data[layoutEnd+offsetBytes:]
 	return nil
@@ -113,7 +113,10 @@ func decodeRowV2Integer(data []byte, isUnsigned bool) (int64, error) {
 	case 8:
 		bits = binary.LittleEndian.Uint64(data)
 	default:
-		return 0, fmt.Errorf("%w: integer column has %d bytes", ErrCorrupt, len(data))
+		if isUnsigned {
+			return 0, corruptionError("invalid data type: Failed to decode row v2 data as u64")
+		}
+		return 0, corruptionError("invalid data type: Failed to decode row v2 data as i64")
 	}
 	if isUnsigned {
 		return int64(bits), nil

@@ -101,7 +101,7 @@ func (d *TableDecoder) Decode(row Row, key, value []byte, commitTS uint64) error
 	for index, column := range d.columns {
 		switch {
 		case column.PkHandle && len(handle) < 8:
-			return fmt.Errorf("%w: row key has no integer handle", ErrCorrupt)
+			return errShortNumber
 		case column.PkHandle:
 			row[index].SetInt(decodeComparableInt(handle))
 		case d.isFilled[index]:
@@ -122,7 +122,7 @@ func (d *TableDecoder) loadDefault(row Row, index int) error {
 	datum := d.columns[index].DefaultVal
 	if len(datum) == 0 {
 		if d.Schema[index].Flags&sqltype.FlagNotNull != 0 {
-			return fmt.Errorf("%w: missing data for NOT NULL column (offset = %d)", ErrCorrupt, index)
+			return newCorruptionError("Data is corrupted, missing data for NOT NULL column (offset = %d)", index)
 		}
 		datum = nullDatum
 	}
@@ -168,8 +168,10 @@ func (d *TableDecoder) loadRowV1(row Row, value []byte) error {
 	}
 	for missingCount := len(d.indexesByID); len(value) > 0 && missingCount > 0; {
 		idDatum, rest, err := SplitDatum(value)
-		if err != nil || idDatum[0] != FlagVarint {
-			return fmt.Errorf("%w: column id in a row of format 1 is not a varint", ErrCorrupt)
+		if value[0] != FlagVarint {
+			return corruptionError("Unable to decode row: column id must be VAR_INT")
+		} else if err != nil {
+			return corruptionError("Io error: Unexpected EOF")
 		}
 		var datum []byte
 		if datum, value, err = SplitDatum(rest); err != nil {

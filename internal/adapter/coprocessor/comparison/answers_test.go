@@ -28,6 +28,9 @@ import (
 func (c *testCase) evaluateLocally() (response *wire.Response) {
 	source := getTable().NewSource()
 	source.Snapshot, source.Ranges = &plantest.Snapshot{Pairs: getTable().Pairs}, c.request.Ranges
+	if c.pairs != nil {
+		source.Snapshot = &plantest.Snapshot{Pairs: c.pairs}
+	}
 	var message analyze.Message
 	var err error
 	switch {
@@ -89,7 +92,7 @@ func (c *testCase) describeAnswer(response *wire.Response) string {
 	for _, executorSummary := range result.ExecutionSummaries {
 		summary += fmt.Sprint(" ", executorSummary.GetNumProducedRows())
 	}
-	if result.EncodeType == tipb.EncodeType_TypeDefault && !c.isUnordered && c.ignoredColumns == nil &&
+	if result.EncodeType == tipb.EncodeType_TypeDefault && c.ignoredColumns == nil &&
 		!volatilePattern.MatchString(c.family) && !transcendentalPattern.MatchString(c.family) {
 		var datums []byte
 		for _, chunk := range result.Chunks {
@@ -140,9 +143,6 @@ func (c *testCase) describeRows(result *tipb.SelectResponse) (lines []string) {
 			}
 		}
 		lines = append(lines, line)
-	}
-	if c.isUnordered {
-		slices.Sort(lines)
 	}
 	for index := range len(result.Chunks) - 1 {
 		chunk := &tipb.SelectResponse{EncodeType: result.EncodeType, Chunks: result.Chunks[index : index+1]}

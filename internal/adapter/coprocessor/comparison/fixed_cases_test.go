@@ -2,6 +2,7 @@ package comparison
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -23,7 +24,8 @@ type fixedCase struct {
 	name         string
 	executor     *tipb.Executor
 	expectedPart string
-	isKnownBug   bool
+	// knownIssue is set if kvbridge gives another answer.
+	knownIssue string
 }
 
 func listFixedCases() []fixedCase {
@@ -36,7 +38,7 @@ func listFixedCases() []fixedCase {
 		return plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_RegexpLikeSig, intType, newText("a"), pattern))
 	}
 	document := plan.NewCall(tipb.ScalarFuncSig_JsonArraySig, jsonType)
-	return []fixedCase{
+	cases := []fixedCase{
 		{
 			name: "long list of bytes", executor: matchPattern(newText(strings.Repeat("a", 70_000) + "\xff")),
 			expectedPart: "[" + strings.Repeat("97, ", 70_000) + "255]",
@@ -49,11 +51,38 @@ func listFixedCases() []fixedCase {
 		},
 		{
 			name: "order of hash groups", executor: plan.NewAggregation([]*tipb.Expr{handle}),
-			expectedPart: "row \"2\"\nrow \"0\"\nrow \"3\"\nrow \"4\"\nrow \"1\"", isKnownBug: true,
+			expectedPart: "row \"2\"\nrow \"0\"\nrow \"3\"\nrow \"4\"\nrow \"1\"",
 		},
-		{name: "large automaton", executor: matchPattern(newText(`\w{300}`)), expectedPart: "CompiledTooBig", isKnownBug: true},
-		{name: "malformed plan", executor: plan.NewProjection(plan.NewColumnReference(7, intType)), expectedPart: "Invalid column offset", isKnownBug: true},
+		{
+			name: "Unicode 17 in a JSON path", knownIssue: "a JSON path error escapes the characters of Unicode 17",
+			executor:     plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_JsonSetSig, jsonType, document, newText("$.\"\u20c1 \".*"), document)),
+			expectedPart: strings.Trim(strconv.Quote("\u20c1 "), `"`),
+		},
+		{
+			name: "pattern just above the size limit", knownIssue: "a pattern just above 10 MiB is evaluated",
+			executor: matchPattern(newText(`\w{210}`)), expectedPart: "CompiledTooBig",
+		},
+		{
+			name: "large alternation", knownIssue: "the size of a pattern omits alternatives",
+			executor: matchPattern(newText(`(\w|-){300}`)), expectedPart: "CompiledTooBig",
+		},
+		{
+			name: "many groups", knownIssue: "the instruction limit refuses a pattern below 10 MiB",
+			executor: matchPattern(newText(`(?:a){200000}`)), expectedPart: `row "0"`,
+		},
 	}
+	// Each pair has the highest count that TiKV accepts, and the lowest that kvbridge refuses.
+	for format, counts := range map[string][2]int{
+		`\w{%d}`: {209, 211}, `^b\w{1,%d}$`: {209, 211}, `\pL{%d,}`: {244, 246}, `\d{%d}`: {2046, 2050}, `\W{%d}`: {225, 226},
+		`.{%d}`: {10485, 10486}, `[a-z0-9]{%d}`: {131069, 131073}, `é{%d}`: {163836, 163841}, `(?i)k{%d}`: {44430, 44432},
+		`(\w+\s){%d}`: {206, 208}, `x|\w{%d}`: {209, 211}, `(?:\w|\W){%d}`: {10877, 87500},
+	} {
+		for index, expectedPart := range []string{`row "0"`, "CompiledTooBig"} {
+			pattern := fmt.Sprintf(format, counts[index])
+			cases = append(cases, fixedCase{name: pattern, executor: matchPattern(newText(pattern)), expectedPart: expectedPart})
+		}
+	}
+	return cases
 }
 
 // buildRequest applies the executor to the handles 0 to 4.
@@ -79,12 +108,14 @@ func (f fixedCase) checkAnswer(answer string) error {
 
 func TestFixedCasesEqualRecordedTiKV(t *testing.T) {
 	for _, fixed := range listFixedCases() {
-		c := fixed.buildRequest()
-		if err := fixed.checkAnswer(c.describeAnswer(c.evaluateLocally())); fixed.isKnownBug {
-			knownbug.Expect(t, "coprocessor differences", err)
-		} else {
-			assert.NoError(t, err)
-		}
+		t.Run(fixed.name, func(t *testing.T) {
+			c := fixed.buildRequest()
+			if err := fixed.checkAnswer(c.describeAnswer(c.evaluateLocally())); fixed.knownIssue != "" {
+				knownbug.Expect(t, fixed.knownIssue, err)
+			} else {
+				assert.NoError(t, err)
+			}
+		})
 	}
 }
 

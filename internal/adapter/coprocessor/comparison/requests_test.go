@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan/plantest"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
@@ -26,18 +27,18 @@ type testCase struct {
 	analysis   *tipb.AnalyzeReq
 	schema     []sqltype.FieldType
 	signatures []tipb.ScalarFuncSig
-	// isUnordered is set if TiKV defines no order for the rows.
-	isUnordered bool
 	// isPlan is set if the request can read several rows through any executors.
 	isPlan bool
 	// ignoredColumns are the indexes of the output columns that are not compared.
 	ignoredColumns []int
+	// pairs, if set, replace the table.
+	pairs []scan.Pair
 }
 
 // familyWeights has the families of cases other than one for each signature, and their relative case counts.
 var familyWeights = map[string]int{
 	"nested": 100, "decimals": 20, "plan": 40, "analyze": 2, "checksum": 1, "clustered": 4,
-	"pattern": 40, "property": 13, "document": 20, "compression": 3, "lowercase": 4,
+	"pattern": 40, "property": 13, "document": 20, "compression": 3, "lowercase": 4, "groups": 10,
 }
 
 func listFamilies() []string {
@@ -63,6 +64,8 @@ func generateCase(family string, seed int) *testCase {
 		payload = g.generateClusteredRequest(c)
 	case "plan":
 		payload = g.generatePlan(c, g.isOneIn(5))
+	case "groups":
+		payload = g.generateGrouping(c)
 	case "nested":
 		payload = g.generateProjection(c, g.generateExpression(g.generateKind(), plainText, 3))
 	case "decimals":
@@ -180,10 +183,23 @@ func (g *generator) generateAggregation(c *testCase) *tipb.Executor {
 		executor.Aggregation.AggFunc = append(executor.Aggregation.AggFunc, plan.NewAggregate(tipb.ExprType(tipb.ExprType_value[name]), types[len(types)-1], argument))
 	}
 	c.schema = append(c.schema, getResultTypes(executor.Aggregation.GroupBy...)...)
-	if c.isUnordered = !g.isOneIn(3); !c.isUnordered {
+	if g.isOneIn(3) {
 		executor.Tp = tipb.ExecType_TypeStreamAgg
 	}
 	return executor
+}
+
+// generateGrouping returns a hash aggregation of the whole table, for the order of many groups.
+func (g *generator) generateGrouping(c *testCase) *tipb.DAGRequest {
+	var keys []*tipb.Expr
+	for keyCount := choose(g, 1, 1, 2); len(keys) < keyCount; {
+		if key := g.generateOperand(); key.Tp == tipb.ExprType_ColumnRef {
+			keys = append(keys, key)
+		}
+	}
+	c.isPlan, c.schema = true, getResultTypes(keys...)
+	c.request.Ranges = []*wire.KeyRange{{Start: codec.EncodeRowKey(plantest.TableID, 0), End: codec.EncodeRowKey(plantest.TableID, rowCount)}}
+	return g.generateDAG(c, plan.NewTableScan(false, g.columns...), plan.NewAggregation(keys))
 }
 
 func (g *generator) generatePlan(c *testCase, usesIndex bool) *tipb.DAGRequest {

@@ -32,6 +32,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan/plantest"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/verify/pddouble/tikvtest"
@@ -63,7 +64,7 @@ func (copyingCodec) Unmarshal(data []byte, message any) error {
 	return message.(*wire.Response).Unmarshal(bytes.Clone(data))
 }
 
-func startReferenceServer(t *testing.T) *referenceServer {
+func startReferenceServer(t *testing.T, extraPairs ...scan.Pair) *referenceServer {
 	addresses := []string{*pdAddress}
 	if *pdAddress == "" {
 		addresses = tikvtest.Start(t, "--for-replay").PDAddresses
@@ -75,7 +76,7 @@ func startReferenceServer(t *testing.T) *referenceServer {
 	transaction, err := client.Begin()
 	require.NoError(t, err)
 	var keys [][]byte
-	for _, pair := range getTable().Pairs {
+	for _, pair := range slices.Concat(getTable().Pairs, extraPairs) {
 		require.NoError(t, transaction.Set(pair.Key, pair.Value))
 		keys = append(keys, pair.Key)
 	}

@@ -68,7 +68,7 @@ func compileAggregate(context *sqltype.Context, call *tipb.Expr, schema []sqltyp
 		err = fmt.Errorf("aggregation function %s is not supported", call.Tp)
 	}
 	if err == nil && (resultType.Kind != f.argument.Type.Kind || resultType.Kind == sqltype.KindNone) {
-		err = fmt.Errorf("unexpected return field type %d of %s", resultType.Code, call.Tp)
+		err = sqltype.NewPlanError("Unexpected return field type %s", resultType.GetCodeName())
 	}
 	return f, err
 }

@@ -17,9 +17,12 @@ type aggregation struct {
 	operands []*sqltype.Value
 	// groupsByKey is nil if equal keys are adjacent, so that one group is open at a time.
 	groupsByKey map[string]*group
-	hashKey     []byte
-	// groups are the open groups in order of their first rows.
-	groups []*group
+	// table has the groups of groupsByKey in the order of the reply.
+	table groupTable
+	// hashKey and datums are buffers.
+	hashKey, datums []byte
+	// current is the open group if groupsByKey is nil.
+	current *group
 	// groupCount includes the groups that are already emitted.
 	groupCount uint64
 	row        codec.Row
@@ -28,6 +31,7 @@ type aggregation struct {
 type group struct {
 	key    []sqltype.Value
 	states []aggregateState
+	hash   fxHash
 }
 
 func (p *Pipeline) buildAggregation(message *tipb.Aggregation, isSorted bool, out *output) (operator, error) {
@@ -123,16 +127,27 @@ func (a *aggregation) findGroup() (*group, error) {
 			return nil, err
 		}
 		created, err := a.openGroup()
+		if err != nil {
+			return nil, err
+		}
 		a.groupsByKey[string(a.hashKey)] = created
-		return created, err
-	case len(a.groups) == 0:
-		return a.openGroup()
-	case a.groupBy.compare(a.groupBy.current, a.groups[0].key) != 0:
+		// This bounds the excess of a datum over its part of hashKey.
+		const maxExtraDatumBytes = 64
+		if a.datums, err = a.context.GrowBuffer(a.datums[:0], len(a.hashKey)+maxExtraDatumBytes*len(created.key)); err != nil {
+			return nil, err
+		}
+		created.hash = a.computeGroupHash(created.key)
+		return created, a.table.addGroup(a.context, created)
+	case a.current == nil:
+		var err error
+		a.current, err = a.openGroup()
+		return a.current, err
+	case a.groupBy.compare(a.groupBy.current, a.current.key) != 0:
 		if err := a.replaceGroup(); err != nil {
 			return nil, err
 		}
 	}
-	return a.groups[0], nil
+	return a.current, nil
 }
 
 func (a *aggregation) openGroup() (created *group, err error) {
@@ -143,14 +158,13 @@ func (a *aggregation) openGroup() (created *group, err error) {
 	if created.key, err = a.groupBy.retain(nil); err != nil {
 		return nil, err
 	}
-	a.groups = append(a.groups, created)
 	a.groupCount++
 	return created, nil
 }
 
 // replaceGroup emits the only open group and reuses it for the current key.
 func (a *aggregation) replaceGroup() error {
-	open := a.groups[0]
+	open := a.current
 	err := a.emitGroup(open)
 	if err != nil {
 		return err
@@ -192,8 +206,14 @@ func (a *aggregation) fillRow(completed *group) error {
 }
 
 func (a *aggregation) flushRows() error {
-	for _, completed := range a.groups {
-		if err := a.emitGroup(completed); err != nil {
+	if a.current != nil {
+		return a.emitGroup(a.current)
+	}
+	for _, bucket := range a.table.buckets {
+		if bucket.group == nil {
+			continue
+		}
+		if err := a.emitGroup(bucket.group); err != nil {
 			return err
 		}
 	}

@@ -162,7 +162,7 @@ func TestAggregateFunctions(t *testing.T) {
 func TestHashAndStreamAggregation(t *testing.T) {
 	tb := newAggregationFixture()
 	count, average := newAggregate(tipb.ExprType_Count, "int", tb.refer(0)), newAggregate(tipb.ExprType_Avg, "real", tb.refer(1))
-	tb.requireRows(t, "uint uint real varchar", []string{"0|1|1|aa", "2|2|6.5|aaa", "0|1|4.5|NULL"},
+	tb.requireRows(t, "uint uint real varchar", []string{"0|1|4.5|NULL", "0|1|1|aa", "2|2|6.5|aaa"},
 		plan.NewAggregation([]*tipb.Expr{tb.refer(4)}, count, average))
 	streamed := plan.NewAggregation([]*tipb.Expr{tb.refer(1)}, count)
 	streamed.Tp = tipb.ExecType_TypeStreamAgg

@@ -100,7 +100,9 @@ type Pipeline struct {
 
 // NewPipeline compiles request. TiKV reports errors of this step as other_error.
 func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint64) (*Pipeline, error) {
-	if count := len(request.Executors); count == 0 || count > maxExecutorCount {
+	if count := len(request.Executors); count == 0 {
+		return nil, sqltype.NewPlanError("No executors")
+	} else if count > maxExecutorCount {
 		return nil, fmt.Errorf("request has %d executors, expected 1 to %d", count, maxExecutorCount)
 	}
 	context, err := sqltype.NewRequestContext(request)
@@ -139,11 +141,11 @@ func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint6
 	return p, nil
 }
 
-// validateLinearPlan refuses the tree-shaped plans of index lookup push-down.
+// validateLinearPlan refuses the tree-shaped plans of index lookup push-down. TiKV ignores the scan's parent.
 func validateLinearPlan(request *tipb.DAGRequest) error {
 	for index, message := range request.Executors {
-		if parent := int(message.GetParentIdx()); parent != 0 && (parent != index+1 || parent == len(request.Executors)) {
-			return fmt.Errorf("invalid parent index: %d for executor at index %d", parent, index)
+		if parent := int(message.GetParentIdx()); index > 0 && parent != 0 && (parent != index+1 || parent == len(request.Executors)) {
+			return sqltype.NewPlanError("Invalid parent index: %d for executor at index %d", parent, index)
 		}
 	}
 	if len(request.IntermediateOutputChannels) > 0 {
@@ -175,7 +177,7 @@ func (p *Pipeline) buildScan(message *tipb.Executor, source *scan.Source) error 
 		p.decoder, p.schema = decoder, decoder.Schema
 		options.Reverse, allowsPoints = index.GetDesc(), index.GetUnique()
 	default:
-		return fmt.Errorf("unexpected first executor %s", message.Tp)
+		return sqltype.NewPlanError("Unexpected first executor %s", message.Tp)
 	}
 	if p.pagingSize > 0 {
 		options.ExpectedRowCount = int(min(p.pagingSize+initialBatchSize, maxBatchSize))
@@ -201,6 +203,6 @@ func (p *Pipeline) buildOperator(message *tipb.Executor, out *output) (operator,
 		}
 		return p.buildLimit(message.Limit, out)
 	default:
-		return nil, fmt.Errorf("unexpected non-first executor %s", message.Tp)
+		return nil, sqltype.NewPlanError("Unexpected non-first executor %s", message.Tp)
 	}
 }

@@ -38,7 +38,7 @@ func newReplyEncoder(context *sqltype.Context, schema []sqltype.FieldType, offse
 	e := &replyEncoder{context: context.CloneWithoutWarnings(), step: &context.Step, schema: schema, offsets: offsets, encodeType: encodeType}
 	for _, offset := range offsets {
 		if int(offset) >= len(schema) {
-			return nil, fmt.Errorf("invalid output offset (schema has %d columns, access index %d)", len(schema), offset)
+			return nil, sqltype.NewPlanError("Invalid output offset (schema has %d columns, access index %d)", len(schema), offset)
 		}
 		if schema[offset].Kind == sqltype.KindNone {
 			// TiDB decodes by the reply's encode type, not by the request's.

@@ -215,9 +215,21 @@ func isZero(kind sqltype.Kind, operand *value) bool {
 	}
 }
 
+var operandNames = map[tipb.ExprType]string{
+	tipb.ExprType_ColumnRef: "column reference offset", tipb.ExprType_Int64: "int64", tipb.ExprType_Uint64: "uint64",
+	tipb.ExprType_Float32: "float", tipb.ExprType_Float64: "float", tipb.ExprType_MysqlDecimal: "decimal",
+	tipb.ExprType_MysqlEnum: "enum", tipb.ExprType_MysqlTime: "date time", tipb.ExprType_MysqlDuration: "duration",
+	tipb.ExprType_MysqlJson: "json", tipb.ExprType_TiDBVectorFloat32: "vector float32",
+}
+
+// newOperandError reports the invalid Val of a constant or column reference.
+func newOperandError(message *tipb.Expr) error {
+	return sqltype.NewPlanError("Unable to decode %s from the request", operandNames[message.Tp])
+}
+
 func decodeFixedInteger(message *tipb.Expr, isSigned bool) (int64, error) {
 	if len(message.Val) < 8 {
-		return 0, fmt.Errorf("unable to decode %s from the request: %d bytes", message.Tp, len(message.Val))
+		return 0, newOperandError(message)
 	}
 	bits := binary.BigEndian.Uint64(message.Val)
 	if isSigned {
@@ -232,7 +244,7 @@ func (e *Expression) compileColumn(message *tipb.Expr, schema []sqltype.FieldTyp
 		return err
 	}
 	if uint64(offset) >= uint64(len(schema)) {
-		return fmt.Errorf("invalid column offset (schema has %d columns, access index %d)", len(schema), offset)
+		return sqltype.NewPlanError("Invalid column offset (schema has %d columns, access index %d)", len(schema), uint64(offset))
 	}
 	e.columnIndex, e.Type = int(offset), schema[offset]
 	return nil
@@ -256,19 +268,19 @@ func (e *Expression) compileConstant(message *tipb.Expr) error {
 		return nil
 	}
 	if constantKinds[message.Tp] != e.Type.Kind {
-		return fmt.Errorf("unexpected ExprType %s and EvalType %s", message.Tp, e.Type.Kind)
+		return sqltype.NewPlanError("Unexpected ExprType %s and EvalType %s", sqltype.FormatEnumName(message.Tp), e.Type.Kind)
 	}
 	// A constant keeps the precision in which it was sent.
 	exactType := e.Type
 	switch e.Type.Kind {
 	case sqltype.KindReal:
 		exactType.Code = sqltype.TypeDouble
-		return codec.ConvertPayload(&e.result, &exactType, message.Val)
+		return e.decodePayload(message, &exactType)
 	case sqltype.KindDuration:
 		exactType.Scale = sqltype.MaxFSP
 	case sqltype.KindInt, sqltype.KindEnum, sqltype.KindTime:
 	default:
-		return cmp.Or(codec.ConvertPayload(&e.result, &exactType, message.Val), e.result.ValidateEncoding(e.Type.Kind))
+		return e.decodePayload(message, &exactType)
 	}
 	if message.Tp == tipb.ExprType_MysqlBit {
 		e.result.Int = decodeBigEndian(message.Val)
@@ -279,10 +291,20 @@ func (e *Expression) compileConstant(message *tipb.Expr) error {
 		return err
 	}
 	if err = codec.ConvertInteger(&e.result, e.context, &exactType, stored); err != nil && e.Type.Kind != sqltype.KindEnum {
-		name := map[kind]string{timeKind: "date time", durationKind: "duration"}[e.Type.Kind]
-		return fmt.Errorf("Unable to decode %s from the request", name) //nolint:staticcheck // TiKV's wording.
+		return newOperandError(message)
 	}
 	return err
+}
+
+func (e *Expression) decodePayload(message *tipb.Expr, exactType *sqltype.FieldType) error {
+	payload := message.Val
+	if len(payload) == 0 && e.Type.Kind == sqltype.KindVector {
+		payload = make([]byte, 4) // TiKV reads a vector of 0 dimensions.
+	}
+	if cmp.Or(codec.ConvertPayload(&e.result, exactType, payload), e.result.ValidateEncoding(e.Type.Kind)) != nil {
+		return newOperandError(message)
+	}
+	return nil
 }
 
 func decodeBigEndian(data []byte) (number int64) {
@@ -295,7 +317,7 @@ func decodeBigEndian(data []byte) (number int64) {
 func (e *Expression) compileCall(message *tipb.Expr, schema []sqltype.FieldType) error {
 	definition, isSupported := functions[message.Sig]
 	if !isSupported {
-		return fmt.Errorf("ScalarFunction %s is not supported in batch mode", message.Sig)
+		return fmt.Errorf("ScalarFunction %s is not supported in batch mode", sqltype.FormatEnumName(message.Sig))
 	}
 	arguments := make([]*Expression, len(message.Children))
 	for index, child := range message.Children {
@@ -307,7 +329,7 @@ func (e *Expression) compileCall(message *tipb.Expr, schema []sqltype.FieldType)
 	e.metadata = message.Val
 	e.arguments = arguments
 	if err := definition.validateCall(e); err != nil {
-		return fmt.Errorf("invalid signature %s: %w", message.Sig, err)
+		return sqltype.NewPlanError("Invalid function (sig = %s) signature: Evaluate error: %v", sqltype.FormatEnumName(message.Sig), err)
 	}
 	return e.bindFunction(definition, arguments)
 }

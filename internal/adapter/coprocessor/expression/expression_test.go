@@ -219,15 +219,15 @@ func TestCompileRefusesInvalidExpressions(t *testing.T) {
 	one, column := plan.NewConstant(integer, value{Int: 1}), plan.NewColumnReference(0, text)
 	for expected, message := range map[string]*tipb.Expr{
 		"ScalarFunction Sleep is not supported in batch mode": plan.NewCall(tipb.ScalarFuncSig_Sleep, text, column),
-		"expected 2 arguments, received 1":                    plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one),
-		"argument 1: expected `Int`, received `Bytes`":        plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one, column),
-		"result: expected `Int`, received `Bytes`":            plan.NewCall(tipb.ScalarFuncSig_PlusInt, text, one, one),
+		"Expect 2 arguments, received 1":                      plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one),
+		"Expect `Int`, received `Bytes`":                      plan.NewCall(tipb.ScalarFuncSig_PlusInt, integer, one, column),
+		"error: Expect `Int`, received `Bytes`":               plan.NewCall(tipb.ScalarFuncSig_PlusInt, text, one, one),
 		"UnsupportedCollation { code: -250 }":                 plan.NewCall(tipb.ScalarFuncSig_EQString, plantest.ParseType("int@-250"), column, column),
 		"unsupported cast from Int to Vector":                 plan.NewCall(tipb.ScalarFuncSig_CastIntAsInt, plantest.ParseType("vector"), one),
 		"Invalid fsp 7":                                       plan.NewCall(tipb.ScalarFuncSig_CastIntAsTime, plantest.ParseType("datetime(7)"), one),
 		"schema has 1 columns, access index 1":                plan.NewColumnReference(1, text),
-		"unable to decode Int64":                              {Tp: tipb.ExprType_Int64, FieldType: one.FieldType},
-		"unexpected ExprType String and EvalType Int":         {Tp: tipb.ExprType_String, FieldType: one.FieldType},
+		"Unable to decode int64":                              {Tp: tipb.ExprType_Int64, FieldType: one.FieldType},
+		"Unexpected ExprType String and EvalType Int":         {Tp: tipb.ExprType_String, FieldType: one.FieldType},
 	} {
 		_, err := Compile(sqltype.NewContext(), message, []sqltype.FieldType{text})
 		require.ErrorContains(t, err, expected)

@@ -1,8 +1,6 @@
 package expression
 
 import (
-	"fmt"
-
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
@@ -116,11 +114,11 @@ func (f *function) getParameterKind(index, argumentCount int) kind {
 func (f *function) validateCall(call *Expression) error {
 	count := len(call.arguments)
 	if !f.acceptsArgumentCount(count) {
-		return fmt.Errorf("expected %d arguments, received %d", len(f.parameters), count)
+		return sqltype.NewPlanError("Expect %d arguments, received %d", len(f.parameters), count)
 	}
 	for index, argument := range call.arguments {
 		if expected := f.getParameterKind(index, count); !isUsableAs(argument.Type.Kind, expected) {
-			return fmt.Errorf("argument %d: expected `%s`, received `%s`", index, expected, argument.Type.Kind)
+			return sqltype.NewPlanError("Expect `%s`, received `%s`", expected, argument.Type.Kind)
 		}
 	}
 	if f.result == anyKind || call.Type.Kind == f.result {
@@ -135,5 +133,5 @@ func (f *function) validateCall(call *Expression) error {
 		}
 		return nil
 	}
-	return fmt.Errorf("result: expected `%s`, received `%s`", f.result, call.Type.Kind)
+	return sqltype.NewPlanError("Expect `%s`, received `%s`", f.result, call.Type.Kind)
 }

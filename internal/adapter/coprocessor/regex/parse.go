@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxProgramSize bounds the instructions, and maxRangeCount the ranges of all
-	// classes. TiKV's limit of 10 MiB on a compiled pattern is reached earlier.
+	// classes. TiKV's limit of 10 MiB on a compiled pattern is usually reached earlier.
 	maxProgramSize = 350_000
 	maxRangeCount  = 1_000_000
 	endOfText      = -1

@@ -140,6 +140,9 @@ func Compile(pattern string, reserveMemory func(totalBytes int) error, chargeWor
 	if err != nil {
 		return nil, err
 	}
+	if computeMinTiKVSize(tree, false) > tikvSizeLimit {
+		return nil, errTooBig
+	}
 	program, err := compileTree(tree)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
 )
 
 // Pair is the version of a key that the request's timestamp selects.
@@ -81,13 +82,23 @@ type Source struct {
 
 // ValidateTableRanges refuses empty ranges and bounds outside the tables' key space.
 func (s *Source) ValidateTableRanges() error {
-	for index, keys := range s.Ranges {
-		if !codec.HasTablePrefix(keys.Start) || !codec.HasTablePrefix(keys.End) {
-			return fmt.Errorf("invalid data type: record key or index key expected in range %d", index)
+	for _, keys := range s.Ranges {
+		hasTablePrefixes := codec.HasTablePrefix(keys.Start) && codec.HasTablePrefix(keys.End)
+		if hasTablePrefixes && bytes.Compare(keys.Start, keys.End) < 0 {
+			continue
 		}
-		if bytes.Compare(keys.Start, keys.End) >= 0 {
-			return fmt.Errorf("invalid data type: invalid range %d, range.start should be smaller than range.end", index)
+		if err := s.Limiter.ReserveMemory(sqltype.ErrorBytesPerQuotedByte * (len(keys.Start) + len(keys.End))); err != nil {
+			return err
 		}
+		if hasTablePrefixes {
+			return fmt.Errorf("invalid data type: invalid range,range.start should be smaller than range.end, but got [%s,%s)",
+				sqltype.ListBytes(keys.Start), sqltype.ListBytes(keys.End))
+		}
+		bound := keys.Start
+		if codec.HasTablePrefix(bound) {
+			bound = keys.End
+		}
+		return fmt.Errorf("invalid data type: record key or index key expected, but got %s", sqltype.ListBytes(bound))
 	}
 	return nil
 }

@@ -143,7 +143,7 @@ func (t *FieldType) IsBinaryString() bool {
 // CheckEvaluable returns an error if values of the type cannot be evaluated.
 func (t *FieldType) CheckEvaluable() error {
 	if t.Kind == KindNone {
-		return fmt.Errorf("unsupported type: field type code %d cannot be evaluated", t.Code)
+		return NewPlanError("Unsupported type: %s", t.GetCodeName())
 	}
 	return nil
 }
