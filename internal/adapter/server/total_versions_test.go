@@ -1,14 +1,12 @@
 package server_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func (f *peerFixture) commitLockRecord(t *testing.T) {
@@ -40,9 +38,30 @@ func TestTotalVersionsCountsLockRecordsOfAnOldSnapshot(t *testing.T) {
 	f.commitLockRecord(t)
 	snapshotTS := f.getTimestamp()
 	f.commitLockRecord(t)
-	var violation error
-	if count := f.getTotalVersions(t, snapshotTS); count != 2 {
-		violation = fmt.Errorf("total_versions is %d, expected 2", count)
+	require.EqualValues(t, 2, f.getTotalVersions(t, snapshotTS))
+	f.prewriteRow(true)
+	require.EqualValues(t, 2, f.getTotalVersions(t, snapshotTS))
+}
+
+func TestTotalVersionsCountsRollbackRecords(t *testing.T) {
+	f := startPeerFixture(t)
+	f.prewriteRow(true)
+	f.commitLockRecord(t)
+	// A one-phase commit can have the next timestamp.
+	f.getTimestamp()
+	absentKey := append(slices.Clip(rowKey), 'x')
+	writeRollbackRecords := func(recordCount int, key []byte) {
+		for range recordCount {
+			response := f.sendRequest(tikvrpc.CmdCleanup, &kvrpcpb.CleanupRequest{Key: key, StartVersion: f.getTimestamp()})
+			require.Nil(t, response.(*kvrpcpb.CleanupResponse).Error)
+		}
 	}
-	knownbug.Expect(t, "total_versions omits older records", violation)
+	writeRollbackRecords(2, rowKey)
+	writeRollbackRecords(4, absentKey)
+	require.EqualValues(t, 4, f.getTotalVersions(t, f.getTimestamp()))
+	response := f.sendRequest(tikvrpc.CmdBatchGet, &kvrpcpb.BatchGetRequest{Keys: [][]byte{rowKey, absentKey, rowKey}, Version: f.getTimestamp()})
+	require.EqualValues(t, 4+5+4, response.(*kvrpcpb.BatchGetResponse).ExecDetailsV2.ScanDetailV2.TotalVersions)
+
+	writeRollbackRecords(110, rowKey)
+	require.EqualValues(t, 1+100, f.getTotalVersions(t, f.getTimestamp()), "the steps of one key are bounded")
 }

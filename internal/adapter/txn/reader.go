@@ -34,6 +34,9 @@ type Reader struct {
 	ReadBytes int
 	// GetStatistics describes the point reads so far.
 	GetStatistics GetStatistics
+	// countsSteps makes point reads collect stepSearches.
+	countsSteps  bool
+	stepSearches []stepSearch
 }
 
 // GetStatistics holds the counts that TiKV reports for point reads.
@@ -135,12 +138,9 @@ func (r *Reader) findRow(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	} else if version != nil && version.Type == mvcc.RecordPut {
 		r.GetStatistics.VersionCount++
 	}
-	// GetVersion has loaded the head, so this call needs no store read.
-	newest, err := r.snapshot.SeekRecord(key, 0, mvcc.MaxTimestamp)
-	if err != nil {
+	if err := r.deferStepCount(key, version); err != nil {
 		return Pair{}, false, err
 	}
-	r.GetStatistics.SeekCount += countStepsToVersion(newest, r.ts)
 	return r.readVersion(key, version, false)
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // shardedTable answers size queries as FoundationDB does, for a table of rows of rowBytes each.
@@ -115,12 +114,11 @@ func TestRawDataIsCountedAndDivided(t *testing.T) {
 	}
 }
 
-func TestRawKeysWithALongCommonPrefixAreDivided(t *testing.T) {
-	var violation error
-	if rowCount := countRowsBeforeRawSplit(t, Raw, func(index int) []byte { return fmt.Appendf(nil, "table-row-%04d", index) }); rowCount%1000 == 0 {
-		violation = fmt.Errorf("the left part has %d of 1000 rows", rowCount)
-	}
-	knownbug.Expect(t, "raw keys with a common prefix of 8 bytes", violation)
+// Any bound between these keys fails client-go's transactions; see checkAutomaticRawSplit in test/reference.
+func TestRawKeysWithALongCommonPrefixStayInOneRegion(t *testing.T) {
+	_, _, err := codec.DecodeBytes([]byte("table-row-"), nil)
+	require.ErrorContains(t, err, "invalid marker byte")
+	require.Zero(t, countRowsBeforeRawSplit(t, Raw, func(index int) []byte { return fmt.Appendf(nil, "table-row-%04d", index) }))
 }
 
 func FuzzComputeRawSplitKey(f *testing.F) {
