@@ -1,15 +1,12 @@
 package ownership
 
 import (
-	"bytes"
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
@@ -18,12 +15,12 @@ const (
 	maxTransactionAge = 24 * time.Hour
 	// maxClientBackoff is client-go's longest delay after a failed request.
 	maxClientBackoff = 2 * time.Second
-	// peerPollInterval is the period at which a new process reads the other adapters' heartbeats.
-	peerPollInterval = 250 * time.Millisecond
 )
 
 // failoverTracker records the events after which clients can be blocked although this adapter serves.
 type failoverTracker struct {
+	peers peerTracker
+
 	mutex sync.Mutex
 	// failures is indexed by store id. It is nil before the first topology.
 	failures map[uint64]adapterFailure
@@ -93,7 +90,7 @@ func (t *failoverTracker) observeTimestamp(ts uint64) {
 func (t *failoverTracker) getRemainingTimes() (afterFailover, afterStart time.Duration, firstTS uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	afterFailover = max(time.Until(t.handOverRecoveryEnd), 0)
+	afterFailover = max(time.Until(t.handOverRecoveryEnd), t.peers.getRemainingRecovery())
 	for _, failure := range t.failures {
 		afterFailover = max(afterFailover, time.Until(failure.recoveryEnd))
 	}
@@ -107,26 +104,12 @@ func (t *failoverTracker) getRemainingTimes() (afterFailover, afterStart time.Du
 	return afterFailover, afterStart, t.firstTS
 }
 
-// runStartRecovery shortens the period after this process's start to the shortest that running
-// adapters announce in their heartbeats. Without such an adapter, an outage stays assumed.
-func (m *Manager) runStartRecovery(ctx context.Context) {
-	t := &m.failovers
-	var previous map[uint64][]byte
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, peerPollInterval) {
-		if _, afterStart, _ := t.getRemainingTimes(); afterStart == 0 {
-			return
-		}
-		heartbeats, _ := topology.ReadHeartbeats(ctx, m.config.DB) // A failed read announces nothing.
-		for storeID, heartbeat := range heartbeats {
-			remaining, isAnnounced := topology.ParseRemainingRecovery(heartbeat)
-			if isAnnounced && storeID != m.StoreID() && previous[storeID] != nil && !bytes.Equal(previous[storeID], heartbeat) {
-				t.mutex.Lock()
-				t.startRecoveryEnd = limitDeadline(t.startRecoveryEnd, remaining)
-				t.mutex.Unlock()
-			}
-		}
-		previous = heartbeats
-	}
+// limitStartRecovery shortens the period after this process's start to the one that a running
+// adapter announces. Without such an adapter, an outage stays assumed.
+func (t *failoverTracker) limitStartRecovery(announced time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startRecoveryEnd = limitDeadline(t.startRecoveryEnd, announced)
 }
 
 // GetRemainingFailoverRecovery returns for how long the client of the transaction startTS
@@ -143,6 +126,9 @@ func (m *Manager) GetRemainingFailoverRecovery(startTS uint64) time.Duration {
 
 // getRemainingRecovery returns the period that the incarnation's next heartbeat announces.
 func (i *incarnation) getRemainingRecovery() time.Duration {
+	if i.manager.failovers.peers.hasReadOutage() {
+		return readOutageAnnouncement
+	}
 	afterFailover, afterStart, _ := i.manager.failovers.getRemainingTimes()
 	now := i.lease.readClock()
 	lapse, afterLapse := now-time.Duration(i.lease.expiry.Load()), time.Duration(i.lease.recoveryEnd.Load())-now

@@ -15,9 +15,11 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// heartbeatsPerLease is how many heartbeats are sent within one lease duration.
-// It also bounds the heartbeats in flight.
+// heartbeatsPerLease is how many heartbeats are at least sent within one lease duration.
 const heartbeatsPerLease = 6
+
+// maxHeartbeatInterval keeps the heartbeats of a long lease well within minPeerOutage.
+const maxHeartbeatInterval = minPeerOutage / 3
 
 // maxOutageRecovery is two of client-go's heartbeat intervals. One is too short:
 // a lock that is granted as the outage ends has a TTL from before the outage, and
@@ -141,7 +143,7 @@ func (l *lease) startActivePeriod() {
 func (l *lease) runHeartbeats(getRemainingRecovery func() time.Duration) {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
-	ticker := time.NewTicker(l.adapter.LeaseDuration / heartbeatsPerLease)
+	ticker := time.NewTicker(min(l.adapter.LeaseDuration/heartbeatsPerLease, maxHeartbeatInterval))
 	defer ticker.Stop()
 	for number := uint64(1); ; number++ {
 		heartbeats.Go(func() {

@@ -126,7 +126,7 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	m.current.Store(newIncarnation(ctx, m, adapter, version))
 	m.goroutines.Go(func() { m.runIncarnations(ctx) })
 	m.goroutines.Go(func() { m.runRefreshes(ctx) })
-	m.goroutines.Go(func() { m.runStartRecovery(ctx) })
+	m.goroutines.Go(func() { m.runPeerPolls(ctx) })
 	m.goroutines.Go(func() { m.monitor.runReports(ctx) })
 	m.goroutines.Go(func() { m.monitor.runWrittenEstimates(ctx) })
 	m.goroutines.Go(func() { m.monitor.runStaleEstimates(ctx) })

@@ -39,6 +39,8 @@ type Options struct {
 	Limits              kv.Limits
 	// StoreLatency delays the reply of each read version, read and commit of an adapter.
 	StoreLatency time.Duration
+	// LeaseDuration defaults to ownership.DefaultLeaseDuration.
+	LeaseDuration time.Duration
 }
 
 // Cluster is a set of adapters with a router.
@@ -174,6 +176,7 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 	var err error
 	adapter.Manager, err = ownership.Start(c.t.Context(), ownership.Config{
 		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engineConfig, Dial: c.dialAdapter,
+		LeaseDuration: c.options.LeaseDuration,
 		GetTimestamp: func(ctx context.Context) (uint64, error) {
 			if adapter.IsCutOffFromPlacement.Load() {
 				<-ctx.Done()
