@@ -48,10 +48,27 @@ func (p *prewriter) prewriteKey(m mutation) (minCommitTS uint64, isTooLate bool,
 	if err := p.checkRecords(m, state.records, hasOwn, isRepeated); err != nil {
 		return 0, false, err
 	}
+	if p.isPessimistic() && m.action == skipPessimisticCheck && !hasOwn {
+		if err := p.checkProtectedRollback(string(m.Key), state.records); err != nil {
+			return 0, false, err
+		}
+	}
 	if m.Op == kvrpcpb.Op_CheckNotExists {
 		return max(p.template.minCommitTS, p.template.startTS+1), false, nil
 	}
 	return p.writeLock(m, state.locks)
+}
+
+// checkProtectedRollback refuses a key on which a status check has rolled the
+// transaction back. TiKV reads no record there, and so can commit a part of it.
+func (p *prewriter) checkProtectedRollback(key string, records history) *failure {
+	startTS := p.template.startTS
+	older := records.sliceAt(startTS)
+	if len(older) == 0 || !older[0].rollsBack(startTS) || (!older[0].isProtected && !older[0].hasOverlappedRollback) {
+		return nil
+	}
+	p.result.UnsafeReason = "a prewrite of a key without a pessimistic lock follows the protected rollback of its transaction"
+	return newConflict(kvrpcpb.WriteConflict_SelfRolledBack, startTS, key, p.template.primary, older[0])
 }
 
 // checkOwnership returns nil if the key is free or the transaction may use its lock.
