@@ -164,7 +164,23 @@ func (k *keyPrewrite) checkRecords(isPrewritten bool) (err *KeyError) {
 		// An assertion describes the state before the transaction's first write.
 		return nil
 	}
-	return k.checkAssertion(newest, isLoaded)
+	if err := k.checkAssertion(newest, isLoaded); err != nil {
+		return err
+	}
+	return k.checkDecidingRollback()
+}
+
+// checkDecidingRollback refuses a key without a pessimistic lock on which a status check has
+// rolled the transaction back. TiKV accepts it, and its client then commits a part of the transaction.
+func (k *keyPrewrite) checkDecidingRollback() *KeyError {
+	isUnlocked := k.isPessimistic() && k.action == kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK && k.own == nil
+	if !isUnlocked || !k.hasRollback(k.key, k.request.StartVersion) {
+		return nil
+	}
+	if record := k.seekRecord(k.key, k.request.StartVersion); record != nil && (record.IsProtected || record.HasOverlappedRollback) {
+		return k.newConflictError(record, kvrpcpb.WriteConflict_SelfRolledBack)
+	}
+	return nil
 }
 
 // checkConstraints looks for a write conflict and enforces mustNotExist. It

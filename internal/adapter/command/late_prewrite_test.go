@@ -1,0 +1,50 @@
+package command
+
+import (
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+)
+
+func TestLatePrewriteOfUnlockedKeyFailsAfterDecidingRollback(t *testing.T) {
+	for name, test := range map[string]struct{ isPrimary, isRetry, hasNewerCommit, hasFallenBack bool }{
+		"async secondary":                           {},
+		"async secondary below a newer commit":      {hasNewerCommit: true},
+		"retry of a secondary below a newer commit": {isRetry: true, hasNewerCommit: true},
+		"secondary after a fallback to two phases":  {hasFallenBack: true},
+		"two-phase primary":                         {isPrimary: true},
+		"two-phase primary below a newer commit":    {isPrimary: true, hasNewerCommit: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				key, startTS := []byte("index"), f.allocateTS()
+				request := f.buildPrewrite(startTS, []byte("late"), key)
+				if test.isPrimary {
+					status, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
+						Context: f.context, PrimaryKey: key, LockTs: startTS, CurrentTs: f.allocateTS(), RollbackIfNotExist: true})
+					require.NoError(t, err)
+					require.Equal(t, kvrpcpb.Action_LockNotExistRollback, status.Action)
+				} else {
+					request.PrimaryLock, request.UseAsyncCommit = []byte("row"), !test.hasFallenBack
+					status, err := f.KvCheckSecondaryLocks(f.ctx, &kvrpcpb.CheckSecondaryLocksRequest{
+						Context: f.context, Keys: [][]byte{key}, StartVersion: startTS})
+					require.NoError(t, err)
+					require.Equal(t, &kvrpcpb.CheckSecondaryLocksResponse{}, status)
+				}
+				if test.hasNewerCommit {
+					f.putKeys("newer", key)
+				}
+				request.Context, request.ForUpdateTs = f.buildContext(key), f.allocateTS()
+				request.Context.IsRetryRequest = test.isRetry
+				request.PessimisticActions = []kvrpcpb.PrewriteRequest_PessimisticAction{kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK}
+
+				response, err := f.KvPrewrite(f.ctx, request)
+				require.NoError(t, err)
+				require.Len(t, response.Errors, 1)
+				require.Equal(t, kvrpcpb.WriteConflict_SelfRolledBack, response.Errors[0].GetConflict().GetReason())
+				require.Empty(t, f.scanAllLocks())
+			})
+		})
+	}
+}
