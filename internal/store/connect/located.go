@@ -79,7 +79,12 @@ func (s *LocatedStore) updateBinding(ctx context.Context, modify func(*kv.Transa
 
 // BlockNodes stops every node that uses the data, and refuses new ones until ResetBinding.
 func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
-	return transact(ctx, s, func(transaction *kv.Transaction) error { return s.writeBlockedBinding(ctx, transaction, reason) })
+	return transact(ctx, s, func(transaction *kv.Transaction) error {
+		if err := discardBoundPrefix(ctx, transaction, s.keyPrefix); err != nil {
+			return err
+		}
+		return s.writeBlockedBinding(ctx, transaction, reason)
+	})
 }
 
 func (s *LocatedStore) writeBlockedBinding(ctx context.Context, transaction *kv.Transaction, reason string) error {

@@ -40,7 +40,21 @@ func assumeOriginalPrefix(ctx context.Context, transaction *kv.Transaction, actu
 	if _, hasBinding, err := transaction.Get(ctx, []byte(bindingKey)); err != nil || hasBinding {
 		return err
 	}
+	return keepShortestPrefix(ctx, transaction, actualPrefix)
+}
+
+func keepShortestPrefix(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
 	return keepOriginalPrefix(ctx, transaction, actualPrefix[:max(0, len(actualPrefix)-maxPrefixGrowthBytes)])
+}
+
+// discardBoundPrefix is assumeOriginalPrefix for data that a node has found to be a copy after its start.
+// In format 1 that start may have created the binding, whose prefix is then not the original one.
+func discardBoundPrefix(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
+	marker, _, err := transaction.Get(ctx, []byte(formatKey))
+	if version, _ := decodeMarker(marker); err != nil || version != 1 {
+		return err
+	}
+	return keepShortestPrefix(ctx, transaction, actualPrefix)
 }
 
 // Limits implements kv.DB.
