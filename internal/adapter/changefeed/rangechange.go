@@ -77,6 +77,22 @@ func (r *Registry) CompleteFlashback(ctx context.Context, span mvcc.Span, commit
 	})
 }
 
+// AbortFlashbacks completes the records of all interrupted flashbacks that overlap span. A failure leaves them pending.
+func (r *Registry) AbortFlashbacks(ctx context.Context, span mvcc.Span) {
+	if r == nil {
+		return
+	}
+	_ = r.callWithTimestamp(ctx, func(ctx context.Context, now uint64) error {
+		records, err := topology.ReadRangeChanges(ctx, r.DB, now)
+		for _, record := range records {
+			if err == nil && record.FlashbackCommitTS != 0 && !span.Intersect(mvcc.Span{Start: record.StartKey, End: record.EndKey}).IsEmpty() {
+				err = r.completeRecord(ctx, record, now)
+			}
+		}
+		return err
+	})
+}
+
 func (r *Registry) readPendingAttempts(ctx context.Context, span mvcc.Span, commitTS, now uint64) ([]topology.RangeChange, error) {
 	records, err := topology.ReadRangeChanges(ctx, r.DB, now)
 	return slices.DeleteFunc(records, func(record topology.RangeChange) bool {

@@ -79,6 +79,10 @@ func (s *Service) restoreRange(ctx context.Context, request *kvrpcpb.FlashbackTo
 	})
 	if err != nil {
 		return err
+	} else if request.Version == mvcc.MaxTimestamp {
+		// This request restores nothing and reopens the region, so no interrupted attempt continues.
+		s.config.Changes.AbortFlashbacks(ctx, span)
+		return nil
 	} else if !isPending {
 		s.config.Changes.CompleteFlashback(ctx, span, request.CommitTs)
 		return nil
