@@ -27,9 +27,7 @@ run again, on any machine. docs/migration.md has the procedure.`,
 	}
 	command.AddCommand(newCopyCommand(), newCompareCommand(),
 		newMigrateCommand("follow", "Apply the source's later commits to the target, until cut-over", runFollow),
-		newCutOverCommand(),
-		newMigrateCommand("release", "Give up resuming and the way back, and let both clusters collect garbage",
-			func(ctx context.Context, migration *migrate.Migration) error { return migration.Release(ctx) }))
+		newCutOverCommand(), newReleaseCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -112,6 +110,19 @@ func newCompareCommand() *cobra.Command {
 	}
 	keyRange.addFlags(command)
 	command.Flags().BoolVar(&options.UsesLastSyncPoint, "at-sync-point", false, "compare as of the last copy or cut-over, ignoring later writes to either cluster")
+	return command
+}
+
+func newReleaseCommand() *cobra.Command {
+	var clusterID uint64
+	command := newMigrateCommand("release", "Give up resuming and the way back, and let both clusters collect garbage",
+		func(ctx context.Context, migration *migrate.Migration) error {
+			if clusterID != 0 {
+				return migration.ReleaseCluster(ctx, clusterID)
+			}
+			return migration.Release(ctx)
+		})
+	command.Flags().Uint64Var(&clusterID, "cluster-id", 0, "instead release the migration with the cluster of this ID, which is gone or has a new identity")
 	return command
 }
 

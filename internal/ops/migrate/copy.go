@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -115,6 +116,11 @@ func (c *snapshotCopier) copyRanges(ctx context.Context, ranges []mvcc.Span) err
 	for _, span := range ranges {
 		reads.Go(func() error {
 			defer doneCount.Add(1)
+			// A read returns the value of a committed transaction's lock and can leave that lock.
+			// A flashback would then roll it back, which no change feed reports.
+			if err := c.source.retry(readContext, "resolve locks", func() error { return c.source.resolveSpan(readContext, span, c.timestamp) }); err != nil {
+				return err
+			}
 			return c.readRange(readContext, span, func(part mvcc.Span, rows []row) error {
 				c.writes.Go(func() error { return c.writeBatch(ctx, part, rows) })
 				return context.Cause(ctx)
@@ -146,7 +152,7 @@ func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit f
 		} else if c.readByteCount.Add(int64(sourceRow.getSize())); areRowsEqual(sourceRow, targetRow) {
 			return nil
 		}
-		if isBatchFull(len(batch), batchBytes, sourceRow) {
+		if isBatchFull(batch, batchBytes, sourceRow) {
 			if needsSplit {
 				// This spreads the writes over the target's nodes.
 				c.target.splitAtBounds(ctx, span, true)
@@ -164,8 +170,14 @@ func (c *snapshotCopier) readRange(ctx context.Context, span mvcc.Span, submit f
 	return submit(span, batch)
 }
 
-func isBatchFull(rowCount, byteCount int, next *row) bool {
-	return rowCount == maxPageRowCount || rowCount > 0 && byteCount+next.getSize() > BatchBytes
+// isBatchFull reports whether next must start a new transaction. batch is in key order, and has byteCount bytes.
+func isBatchFull(batch []row, byteCount int, next *row) bool {
+	if len(batch) == 0 {
+		return false
+	}
+	// Each lock holds the primary key, which is the first key that is not empty.
+	primaryBytes := cmp.Or(len(batch[0].key), len(batch[min(1, len(batch)-1)].key))
+	return len(batch) == maxPageRowCount || byteCount+next.getSize() > BatchBytes || len(batch)*primaryBytes > BatchBytes
 }
 
 func (c *snapshotCopier) writeBatch(ctx context.Context, part mvcc.Span, rows []row) error {

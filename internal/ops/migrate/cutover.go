@@ -11,7 +11,6 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
-	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 const (
@@ -155,10 +154,8 @@ func (m *Migration) prepareCutOver(ctx context.Context, point SyncPoint, options
 	}
 	if !options.ReusesCompare {
 		m.printProgress("cut-over: comparing all keys")
-		if result, err := m.compareAndRecord(ctx, mvcc.Span{}, point); err != nil {
+		if err := m.checkSnapshotsEqual(ctx, point); err != nil {
 			return nil, err
-		} else if result.DifferenceCount > 0 {
-			return nil, fmt.Errorf("%w\n%v", ErrClustersDiffer, result)
 		}
 	}
 	return checkComparisons, m.raiseTargetTimestamps(ctx)

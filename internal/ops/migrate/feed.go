@@ -220,28 +220,33 @@ func (f *feed) resolveStalledRanges() error {
 		}
 	})
 	for _, span := range stalled {
-		if txnclient.VisitLocks(f.ctx, f.cluster.store, span, maxStartTS, f.resolveLocks) != nil {
+		if f.cluster.resolveSpan(f.ctx, span, maxStartTS) != nil {
 			err = errors.New("a lock could not be read or resolved") // client-go's message can have a row key.
 		}
 	}
 	return err
 }
 
+// resolveSpan calls resolveLocks with the locks in span whose start timestamp is at most maxStartTS.
+func (c *cluster) resolveSpan(ctx context.Context, span mvcc.Span, maxStartTS uint64) error {
+	return txnclient.VisitLocks(ctx, c.store, span, maxStartTS, func(locks []*txnlock.Lock) error { return c.resolveLocks(ctx, locks) })
+}
+
 // resolveLocks completes the transactions that have ended, and rolls back those whose grace period has passed.
-func (f *feed) resolveLocks(locks []*txnlock.Lock) error {
+func (c *cluster) resolveLocks(ctx context.Context, locks []*txnlock.Lock) error {
 	// These hold no resolved timestamp, and each would take a write of its own.
 	locks = slices.DeleteFunc(locks, func(lock *txnlock.Lock) bool {
 		return lock.IsPessimistic() || lock.IsShared() || lock.LockType == kvrpcpb.Op_Lock
 	})
-	grace := &f.cluster.lockGrace
+	grace := &c.lockGrace
 	for _, lock := range locks {
 		lock.TTL = grace.extendTTL(lock.TxnID, lock.TTL)
 	}
-	ctx := interceptor.WithRPCInterceptor(f.ctx, interceptor.NewRPCInterceptor("lock grace period", grace.interceptRequests))
+	ctx = interceptor.WithRPCInterceptor(ctx, interceptor.NewRPCInterceptor("lock grace period", grace.interceptRequests))
 	// client-go waits for a missing primary lock, and a cut-over can end the grace period meanwhile.
 	backoffer := tikv.NewBackofferWithVars(ctx, int(stallTimeout.Milliseconds()), nil)
 	// A caller timestamp of 0 pushes no min_commit_ts.
-	_, err := f.cluster.store.GetLockResolver().ResolveLocks(backoffer, 0, locks)
+	_, err := c.store.GetLockResolver().ResolveLocks(backoffer, 0, locks)
 	return err
 }
 

@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"google.golang.org/grpc"
@@ -40,8 +41,8 @@ func (f *feed) startStream(storeID uint64) *nodeStream {
 	return s
 }
 
-// openStream opens the adapter's service or, if the node lacks it, TiKV's.
-func (f *feed) openStream(ctx context.Context, connection *grpc.ClientConn) (grpc.ClientStream, error) {
+// openStream opens the adapter's service or, if the node lacks it and isTiKV is set, TiKV's.
+func (f *feed) openStream(ctx context.Context, connection *grpc.ClientConn, isTiKV bool) (grpc.ClientStream, error) {
 	description := &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}
 	stream, err := connection.NewStream(ctx, description, changefeed.Method)
 	if err != nil {
@@ -53,6 +54,12 @@ func (f *feed) openStream(ctx context.Context, connection *grpc.ClientConn) (grp
 	}
 	if err := stream.RecvMsg(&cdcpb.ChangeDataEvent{}); status.Code(err) != codes.Unimplemented {
 		return nil, fmt.Errorf("open %s: %w", changefeed.Method, err)
+	}
+	if !isTiKV {
+		err := fmt.Errorf("the adapter at %s of --%s has no change feed; restart it with this release",
+			strings.TrimPrefix(connection.Target(), "passthrough:///"), f.cluster.flagName)
+		f.cancel(err)
+		return nil, err
 	}
 	f.isTiKV.Store(true)
 	return connection.NewStream(ctx, description, tikvFeedMethod)
@@ -71,7 +78,7 @@ func (s *nodeStream) receiveEvents(storeID uint64) error {
 		return err
 	}
 	defer connection.Close()
-	stream, err := s.feed.openStream(ctx, connection)
+	stream, err := s.feed.openStream(ctx, connection, isTiKVStore(store))
 	if err != nil {
 		return err
 	}

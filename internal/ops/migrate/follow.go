@@ -122,6 +122,10 @@ func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64
 	} else if differingKey != nil {
 		w.printProgress("the clusters differ after a range deletion or another client's write to the target; run 'kvbridge migrate copy --repair'")
 	}
+	isTargetCollected, err := w.areUncheckedChangesCollected(ctx)
+	if err != nil {
+		return err
+	}
 	hasOldAdapter := feed.hasOldAdapter.Swap(false)
 	if w.targetFeed != nil && w.targetFeed.hasOldAdapter.Swap(false) {
 		hasOldAdapter = true
@@ -129,9 +133,10 @@ func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64
 	return w.storeSyncPoint(ctx, appliedTS, func(current *state) {
 		current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !isLast
 		current.TargetCheckedTS = max(current.TargetCheckedTS, targetCheckedTS)
-		if differingKey != nil {
+		if differingKey != nil || isTargetCollected {
 			current.invalidateComparisons(current.SyncPoint)
 		}
+		w.targetCheckpointTS = current.getTargetCheckpointTS()
 		if hasOldAdapter {
 			current.OldAdapterTS = appliedTS
 		}
@@ -178,7 +183,7 @@ func (w *writer) copyUnreportedKeys(ctx context.Context, feed *feed, timestamp u
 func (w *writer) writePage(ctx context.Context, rows []row) error {
 	for len(rows) > 0 {
 		rowCount := 0
-		for byteCount := 0; rowCount < len(rows) && !isBatchFull(rowCount, byteCount, &rows[rowCount]); rowCount++ {
+		for byteCount := 0; rowCount < len(rows) && !isBatchFull(rows[:rowCount], byteCount, &rows[rowCount]); rowCount++ {
 			byteCount += rows[rowCount].getSize()
 		}
 		if err := w.writeRows(ctx, rows[:rowCount]); err != nil {

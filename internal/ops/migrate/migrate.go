@@ -110,7 +110,35 @@ func (m *Migration) Release(ctx context.Context) error {
 	if err := newer.deleteState(ctx, older.id); err != nil {
 		return err
 	}
+	for _, c := range []*cluster{m.source, m.target} {
+		if remaining, err := c.readState(ctx); err != nil {
+			return err
+		} else if remaining.SourceID != 0 {
+			m.printProgress("--%s is still a copy of cluster %d; %s", c.flagName, remaining.SourceID, formatReleaseRemedy(remaining.SourceID))
+		}
+	}
 	return m.removeSafePoints(ctx)
+}
+
+// ReleaseCluster ends the migration between either cluster and the cluster that had
+// clusterID, which no longer exists or has a new identity.
+func (m *Migration) ReleaseCluster(ctx context.Context, clusterID uint64) error {
+	if clusterID == m.source.id || clusterID == m.target.id {
+		return fmt.Errorf("--cluster-id %d is the present ID of --from-pd or --to-pd; omit the flag", clusterID)
+	}
+	for _, c := range []*cluster{m.source, m.target} {
+		if err := c.deleteState(ctx, clusterID); err != nil {
+			return err
+		}
+		if err := c.removeSafePoint(ctx, getServiceID(&cluster{id: clusterID})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatReleaseRemedy(clusterID uint64) string {
+	return fmt.Sprintf("if cluster %d is gone or has a new identity, run 'kvbridge migrate release --cluster-id %[1]d'", clusterID)
 }
 
 func (m *Migration) removeSafePoints(ctx context.Context) error {

@@ -24,7 +24,7 @@ func (c *cluster) listStores(ctx context.Context) (stores []*metapb.Store, err e
 }
 
 // isTiKVStore is false for adapters, which register no Git hash.
-func isTiKVStore(store *metapb.Store) bool { return store.GitHash != "" }
+func isTiKVStore(store *metapb.Store) bool { return store.GetGitHash() != "" }
 
 // formatProcesses returns a text that changes whenever a store joins or restarts.
 func formatProcesses(stores []*metapb.Store) string {

@@ -50,6 +50,9 @@ type state struct {
 	// HasLaterWrites means that the migration may have written after SyncPoint.TargetTS.
 	// Otherwise any later commit on the target is another client's.
 	HasLaterWrites bool `json:"has_later_writes,omitempty"`
+	// HasUncheckedWrites means that a writer took over while HasLaterWrites was set,
+	// so other clients' commits on the target may precede SyncPoint.TargetTS.
+	HasUncheckedWrites bool `json:"has_unchecked_writes,omitempty"`
 	// Compared lets a cut-over reuse the comparisons that ran beside follow.
 	Compared compareRecord `json:"compared,omitzero"`
 	// MinCompared holds the oldest snapshots whose comparison counts. They follow the last difference and repair.

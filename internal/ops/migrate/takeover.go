@@ -42,7 +42,8 @@ func (m *Migration) readStates(ctx context.Context) (stored state, opposite *sta
 		if other.SourceID == m.target.id && stored.hasSyncPoint() && other.SyncPoint.SourceTS > stored.SyncPoint.TargetTS {
 			return stored, &other, nil
 		}
-		return state{}, nil, fmt.Errorf("%w: it is a copy of cluster %d, and --from-pd is cluster %d", ErrOtherData, stored.SourceID, m.source.id)
+		return state{}, nil, fmt.Errorf("%w: it is a copy of cluster %d, and --from-pd is cluster %d; %s",
+			ErrOtherData, stored.SourceID, m.source.id, formatReleaseRemedy(stored.SourceID))
 	}
 	if other.SourceID == m.target.id && other.Generation > stored.Generation {
 		opposite = &other
@@ -138,6 +139,8 @@ func (m *Migration) planState(ctx context.Context, next state, opposite *state, 
 	}
 	if err == nil && !next.HasLaterWrites {
 		err = m.checkTargetUnchanged(ctx, next.SyncPoint, opposite)
+	} else if next.hasSyncPoint() {
+		next.HasUncheckedWrites = true
 	}
 	return next, err
 }
@@ -155,14 +158,28 @@ func (m *Migration) checkReversal(ctx context.Context, opposite *state, mode wri
 	point := opposite.SyncPoint.swapSides()
 	if key, err := m.findLaterWrite(ctx, m.source, point); key == nil {
 		return cmp.Or(err, refusal)
-	} else if mode != modeRepair {
-		return nil
+	}
+	err := m.source.checkRetained(ctx, point.SourceTS)
+	if err == nil && opposite.HasUncheckedWrites {
+		err = m.checkSnapshotsEqual(ctx, point)
+	}
+	if mode != modeRepair {
+		return err
 	}
 	// With exchanged addresses a repair could delete the original's rows, so it is accepted only if a copy is impossible.
-	if err := m.source.checkRetained(ctx, point.SourceTS); !errors.Is(err, ErrVersionsCollected) {
+	if !errors.Is(err, ErrVersionsCollected) && !errors.Is(err, ErrClustersDiffer) {
 		return cmp.Or(err, refusal)
 	}
 	return m.checkTargetUnchanged(ctx, point, opposite)
+}
+
+// checkSnapshotsEqual compares all keys at point, and returns ErrClustersDiffer for a difference.
+func (m *Migration) checkSnapshotsEqual(ctx context.Context, point SyncPoint) error {
+	result, err := m.compareAndRecord(ctx, mvcc.Span{}, point)
+	if err == nil && result.DifferenceCount > 0 {
+		return fmt.Errorf("%w\n%v", ErrClustersDiffer, result)
+	}
+	return err
 }
 
 func (m *Migration) planSnapshot(ctx context.Context, generation int, isRepair bool) (next state, err error) {

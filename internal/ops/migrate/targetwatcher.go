@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -60,13 +61,31 @@ func (o *ownCommits) removeCommits(maxCommitTS uint64) {
 	})
 }
 
+// getTargetCheckpointTS returns the timestamp after which the target's changes need a check.
+func (s *state) getTargetCheckpointTS() uint64 {
+	return max(s.TargetCheckedTS, s.MinCompared.TargetTS)
+}
+
+// areUncheckedChangesCollected reports whether garbage collection may have hidden a deletion from
+// w.targetFeed. The service safe point follows the sync point, which can be ahead of that feed.
+func (w *writer) areUncheckedChangesCollected(ctx context.Context) (bool, error) {
+	if w.targetFeed == nil {
+		return false, nil
+	}
+	err := w.target.checkRetained(ctx, w.targetCheckpointTS)
+	if errors.Is(err, ErrVersionsCollected) {
+		return true, nil
+	}
+	return false, err
+}
+
 // watchTarget collects other clients' changes of the target that no earlier follow has checked.
 func (w *writer) watchTarget(ctx context.Context, initial state) (stop func()) {
-	sinceTS := max(initial.TargetCheckedTS, initial.MinCompared.TargetTS)
+	w.targetCheckpointTS = initial.getTargetCheckpointTS()
 	w.ownCommits = &ownCommits{keyHashes: map[uint64][]uint64{}}
 	changes := newChangeSet(w.config.ChangedKeyBytes)
 	changes.ignored = w.ownCommits
-	w.targetFeed = startFeed(ctx, w.target, sinceTS, changes)
+	w.targetFeed = startFeed(ctx, w.target, w.targetCheckpointTS, changes)
 	return w.targetFeed.stop
 }
 
@@ -76,6 +95,9 @@ func (w *writer) watchTarget(ctx context.Context, initial state) (stop func()) {
 func (w *writer) findUnappliedChange(ctx context.Context, sourceFeed *feed, appliedTS uint64) (key admin.Key, targetCheckedTS uint64, err error) {
 	spans, point := sourceFeed.changes.takeDeletedSpans(), SyncPoint{SourceTS: appliedTS}
 	if w.targetFeed != nil {
+		if err := context.Cause(w.targetFeed.ctx); err != nil {
+			return nil, 0, err
+		}
 		targetCheckedTS = w.targetFeed.getResolvedTS()
 		w.ownCommits.removeCommits(targetCheckedTS)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type writer struct {
 	// targetFeed and ownCommits are set only in Follow.
 	targetFeed *feed
 	ownCommits *ownCommits
+	// targetCheckpointTS is state.getTargetCheckpointTS as of the last round.
+	targetCheckpointTS uint64
 }
 
 func (w *writer) checkOwnership(current *state) error {
@@ -111,6 +114,9 @@ func (w *writer) writeRows(ctx context.Context, rows []row) error {
 		transaction.SetRPCInterceptor(interceptor.ChainRPCInterceptors(w.newCommitFence(ctx, rows), interceptor.NewRPCInterceptor("empty values", translateEmptyValues)))
 		if err := transaction.Commit(ctx); tikverr.IsErrWriteConflict(err) {
 			return errors.New("write conflict") // client-go's message has the row key, and retry logs it.
+		} else if err != nil && strings.Contains(err.Error(), "raft_entry_too_large") { // client-go returns only the text.
+			return permanentError{fmt.Errorf("the write of %d bytes from key %s exceeds the entry limit of --to-pd; "+
+				"raise its adapters' --max-entry-mib, or TiKV's raftstore.raft-entry-max-size", byteCount, admin.Key(rows[0].key).Describe())}
 		} else if err != nil {
 			return err
 		}
