@@ -334,6 +334,12 @@ func (k *keyReader) PrefetchHistory(ts uint64) error {
 	return mvcc.LoadRecentHistories(&k.store, k.states, ts)
 }
 
+// PrefetchVersions implements mvcc.KeyReader.
+func (k *keyReader) PrefetchVersions(ts uint64) error {
+	k.timestamp = ts
+	return mvcc.LoadVersions(&k.store, k.states, ts, nil)
+}
+
 // AnnounceLockValues implements mvcc.Snapshot.
 func (s *snapshot) AnnounceLockValues(isUsed mvcc.LockFilter) { s.usesLockValue = isUsed }
 

@@ -78,6 +78,8 @@ type Batch struct {
 	serialSearchCounts [searchKindCount]int
 	// sweepsLocks means that the command ends whichever transaction holds each key's lock.
 	sweepsLocks bool
+	// hasPrefetchedVersions is set by prefetchVersions.
+	hasPrefetchedVersions bool
 }
 
 // position is the length of each list of a Batch at one time.
@@ -174,6 +176,13 @@ func (b *Batch) prefetch(depth mvcc.PrefetchDepth) bool {
 func (b *Batch) prefetchHistory(ts uint64) {
 	if b.prefetch(mvcc.PrefetchRecords) {
 		b.err = b.reader.PrefetchHistory(ts)
+	}
+}
+
+// prefetchVersions prepares getLiveVersion at ts on all keys of the command. Only its first call has an effect.
+func (b *Batch) prefetchVersions(ts uint64) {
+	if !b.hasPrefetchedVersions && b.prefetch(mvcc.PrefetchRecords) {
+		b.hasPrefetchedVersions, b.err = true, b.reader.PrefetchVersions(ts)
 	}
 }
 

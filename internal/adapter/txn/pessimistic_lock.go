@@ -124,13 +124,18 @@ func (a *lockAttempt) buildKeyResult(result lockResult) *kvrpcpb.PessimisticLock
 	return wire
 }
 
+// readsVersion reports whether the answer depends on the key's version at for_update_ts.
+func (a *lockAttempt) readsVersion() bool {
+	return a.mustNotExist || a.request.ReturnValues || a.request.CheckExistence
+}
+
 // run returns the result, or the lock that blocks the key.
 func (a *lockAttempt) run() (result lockResult, blocking *mvcc.Lock, err error) {
 	request := a.request
 	if request.LockOnlyIfExists && !request.ReturnValues {
 		return result, nil, newKeyAbortError("LockIfExistsFailed", a.key, request.StartVersion, "")
 	}
-	if a.mustNotExist || request.ReturnValues || request.CheckExistence {
+	if a.readsVersion() {
 		// The request reads at for_update_ts, so no commit may fall below it later.
 		a.raiseMaxTS(request.ForUpdateTs)
 	}
@@ -202,6 +207,9 @@ func (a *lockAttempt) reacquire(own *mvcc.Lock) (lockResult, error) {
 	}
 	if a.isFair && request.ForUpdateTs < own.ForUpdateTS {
 		result.conflictTS = own.ForUpdateTS
+	} else if request.ForUpdateTs < own.ForUpdateTS && a.readsVersion() {
+		// The request's retry has overtaken it, so the versions at its for_update_ts can be old ones.
+		a.prefetchVersions(request.ForUpdateTs)
 	}
 	version := a.readVersion(max(request.ForUpdateTs, result.conflictTS), &result)
 	if a.mustNotExist && version != nil {

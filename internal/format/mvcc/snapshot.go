@@ -11,6 +11,9 @@ type KeyReader interface {
 	// PrefetchHistory loads, in one round trip, the first few older records of each
 	// key that has its newest record loaded and committed after ts.
 	PrefetchHistory(ts uint64) error
+	// PrefetchVersions loads the version at ts of each key, which must be loaded to
+	// PrefetchRecords. From then on, the values that are loaded ahead are those at ts.
+	PrefetchVersions(ts uint64) error
 	// InterleaveTasks calls run for each index below taskCount, as an Interleaver does. A task may read values,
 	// and the records of a key that no other task searches. Those keys must be loaded to PrefetchRecords.
 	InterleaveTasks(taskCount int, run func(index int) error) error
