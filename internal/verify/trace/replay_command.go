@@ -70,6 +70,11 @@ func (r *run) findSkipReason(step Step, c *command) string {
 	if lowest, _ := findTimestampRange(step); lowest != 0 && lowest+r.offset <= r.safePoint {
 		return "a timestamp is at or below the safe point"
 	}
+	if scan, isScan := c.request.(*kvrpcpb.ScanRequest); isScan && r.safePoint != 0 && scan.Reverse &&
+		scan.Context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS {
+		// TiKV checks only a key's 16 oldest records, among them those that await collection.
+		return "the answer to a reverse RCCheckTS scan depends on the progress of garbage collection"
+	}
 	reason := r.findHazard(c.expected.Result)
 	for _, candidate := range r.candidates[1:] {
 		reason = cmp.Or(reason, r.findHazard(c.current.applyTo(candidate, model.Variation{}).Result))

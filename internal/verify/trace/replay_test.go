@@ -177,6 +177,30 @@ func TestReplayProtectsCluster(t *testing.T) {
 	require.Equal(t, Stats{SkippedCount: 1}, replayer.Stats)
 }
 
+func TestReverseRCCheckTSScanDoesNotDependOnTheCollectorsProgress(t *testing.T) {
+	const oldVersionCount, readTS = 20, 100
+	key := []byte("k")
+	var steps Trace
+	appendPut := func(startTS uint64) {
+		steps = append(steps, NewStep(&kvrpcpb.PrewriteRequest{Mutations: []*kvrpcpb.Mutation{{Key: key, Value: key}}, PrimaryLock: key, StartVersion: startTS}),
+			NewStep(&kvrpcpb.CommitRequest{Keys: [][]byte{key}, StartVersion: startTS, CommitVersion: startTS + 1}))
+	}
+	for index := range uint64(oldVersionCount) {
+		appendPut(2*index + 1)
+	}
+	appendPut(readTS + 1)
+	scan := NewStep(&kvrpcpb.ScanRequest{
+		Context: &kvrpcpb.Context{IsolationLevel: kvrpcpb.IsolationLevel_RCCheckTS}, StartKey: []byte("l"), EndKey: key, Reverse: true, Limit: 1, Version: readTS})
+	steps = append(steps, scan, Step{Op: OpSafePoint, TS: readTS - 1}, scan)
+	// The fake cluster collects garbage at about half of the safe points.
+	const replayCount = 8
+	replayer := NewReplayer(newFakeCluster(), Options{AllowsSafePoint: true})
+	for range replayCount {
+		require.NoError(t, replayer.Replay(t.Context(), steps))
+	}
+	require.Equal(t, replayCount, replayer.Stats.SkippedCount, "only the scan after the safe point is skipped")
+}
+
 func TestInterruptedReplayLeavesNoLocks(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
