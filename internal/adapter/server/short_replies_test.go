@@ -3,13 +3,28 @@ package server_test
 import (
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
+
+func countFinishedGets(t *testing.T) (count int) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "kvbridge_server_command_seconds" && metric.Label[0].GetValue() == "KvGet" {
+				count += int(metric.Histogram.GetSampleCount())
+			}
+		}
+	}
+	return count
+}
 
 func TestConnectionWithUnreadShortRepliesIsPausedUntilItReads(t *testing.T) {
 	// The client's window and the server's queue each take 64 KiB of a stream's replies.
@@ -24,12 +39,16 @@ func TestConnectionWithUnreadShortRepliesIsPausedUntilItReads(t *testing.T) {
 		streams[index], err = client.BatchCommands(t.Context())
 		require.NoError(t, err)
 	}
-	sentCount := 0
+	sentCount, initialCount := 0, countFinishedGets(t)
 	for ; err == nil && sentCount < maxMessageCount; sentCount++ {
 		for _, stream := range streams {
 			require.NoError(t, stream.Send(newGetBatch(get, 1)))
 		}
-		_, err = client.KvGet(t.Context(), get)
+		// The replies to concurrent gets of one stream can share a message, which is then not short.
+		for isFinished := false; err == nil && !isFinished; {
+			isFinished = countFinishedGets(t)-initialCount >= (sentCount+1)*streamCount
+			_, err = client.RawGet(t.Context(), &kvrpcpb.RawGetRequest{Context: get.Context, Key: get.Key})
+		}
 	}
 	require.ErrorContains(t, err, "unread replies")
 	_, err = f.client.KvGet(t.Context(), get)
