@@ -83,7 +83,7 @@ func scanDatabase(path string, revisions ...int64) (scan *databaseScan, err erro
 		if encoded := meta.Get(schema.ScheduledCompactKeyName); encoded != nil {
 			scan.compactedRevision = mvcc.BytesToRev(encoded).Main
 		}
-		return errors.Join(checkStorageVersion(tx), checkLeases(tx), scan.readKeys(tx, slices.Sorted(slices.Values(revisions))))
+		return errors.Join(checkBuckets(tx), checkStorageVersion(tx), checkLeases(tx), scan.readKeys(tx, slices.Sorted(slices.Values(revisions))))
 	})
 }
 
@@ -95,6 +95,16 @@ func checkPages(tx *bbolt.Tx) error {
 	pageBytes := uint64(tx.DB().Info().PageSize)
 	checker := pageChecker{file: file, pageBytes: pageBytes, isVisited: make([]bool, uint64(tx.Size())/pageBytes)}
 	return errors.Join(checker.checkTree(uint64(tx.Cursor().Bucket().Root()), &keyOrder{}), file.Close())
+}
+
+// checkBuckets refuses a top-level key that is not a bucket, on which etcd would exit at every start.
+func checkBuckets(tx *bbolt.Tx) error {
+	return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+		if bucket == nil {
+			return fmt.Errorf("top-level key %.32q is not a bucket", name)
+		}
+		return nil
+	})
 }
 
 // checkStorageVersion refuses a version on which etcd would fail at every start.

@@ -32,15 +32,16 @@ type pageChecker struct {
 
 // keyOrder is the last key of an in-order traversal of one bucket.
 type keyOrder struct {
-	lastKey []byte
-	isLeaf  bool
+	lastKey  []byte
+	isBranch bool
 }
 
-// advanceTo reports whether key may follow. A branch key may equal its child's first key.
+// advanceTo reports whether key may follow. A branch key must equal its child's first key,
+// by which bbolt finds the element to replace when it rewrites the child.
 func (o *keyOrder) advanceTo(key []byte, isLeaf bool) bool {
 	comparison := bytes.Compare(key, o.lastKey)
-	isValid := comparison > 0 || comparison == 0 && !o.isLeaf
-	o.lastKey, o.isLeaf = key, isLeaf
+	isValid := o.isBranch && comparison == 0 || !o.isBranch && comparison > 0
+	o.lastKey, o.isBranch = key, !isLeaf
 	return isValid
 }
 
@@ -116,6 +117,10 @@ func (c *pageChecker) checkBucket(pageID uint64, value []byte) error {
 	}
 	if len(value) < bucketHeaderBytes+pageHeaderBytes {
 		return fmt.Errorf("page %d has a truncated bucket", pageID)
+	}
+	// bbolt frees the page with this ID when the bucket outgrows its inline page.
+	if inlineID := binary.NativeEndian.Uint64(value[bucketHeaderBytes:]); inlineID != 0 {
+		return fmt.Errorf("page %d has an inline bucket with page ID %d, expected 0", pageID, inlineID)
 	}
 	return c.checkElements(pageID, value[bucketHeaderBytes:], &keyOrder{})
 }
