@@ -32,6 +32,7 @@ const (
 	// soleMemberTickMilliseconds speeds up a start that waits for no peer.
 	soleMemberTickMilliseconds = 10
 	electionTickCount          = 14
+	maxTransactionOperations   = 128
 	quotaBytes                 = 8 << 30
 	pipeBufferBytes            = 256 << 10
 )
@@ -89,7 +90,7 @@ func (m *Member) newServerConfig(directory string, generation uint64) (config.Se
 		AutoCompactionMode:      v3compactor.ModePeriodic,
 		AutoCompactionRetention: time.Hour,
 		QuotaBackendBytes:       quotaBytes,
-		MaxTxnOps:               128,
+		MaxTxnOps:               maxTransactionOperations,
 		MaxRequestBytes:         MaxRequestBytes,
 		MaxConcurrentStreams:    math.MaxUint32,
 
@@ -136,12 +137,14 @@ func (m *Member) startServer(directory string, generation uint64) (*server, erro
 		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), connection.Close())
 	}
 	etcd.Start()
+	grpcServer := v3rpc.Server(etcd, nil, corruption.interceptUnary,
+		grpc.ChainUnaryInterceptor(validateRequest), grpc.ChainStreamInterceptor(corruption.interceptStream), grpc.WaitForHandlers(true))
 	started := &server{
 		etcd:        etcd,
 		directory:   directory,
 		generation:  generation,
 		peerHandler: etcdhttp.NewPeerHandler(m.etcdLogger, etcd),
-		grpcServer:  v3rpc.Server(etcd, nil, corruption.interceptUnary, grpc.ChainStreamInterceptor(corruption.interceptStream), grpc.WaitForHandlers(true)),
+		grpcServer:  grpcServer,
 		connection:  connection,
 		client:      m.newClient(connection),
 		caughtUp:    make(chan struct{}),
