@@ -55,7 +55,7 @@ func newIncarnation(ctx context.Context, manager *Manager, adapter *topology.Ada
 	}
 	i := &incarnation{
 		manager: manager, storeID: adapter.StoreID, lease: lease, closeWitnesses: closeWitnesses,
-		engine:         engine.NewEngine(stallDetector{manager.config.DB, manager.stalledReads}, engineLease{lease, manager}, engineConfig),
+		engine:         engine.NewEngine(stallDetector{manager.config.DB, manager.stalledReads, lease}, engineLease{lease, manager}, engineConfig),
 		transitionLock: semaphore.NewWeighted(1),
 	}
 	i.engine.SetClusterFormat(manager.Topology().ClusterFormat())

@@ -51,8 +51,10 @@ type lease struct {
 	// recoveryEnd is a time of readClock: the end of the last lapse plus its
 	// length, or plus maxOutageRecovery if that is less. It is written before expiry.
 	recoveryEnd atomic.Int64
-	// readTime is a time of readClock: the end of the last read at a fresh version.
+	// readTime is a time of readClock: the end of the last read at a fresh version, or of a slow one.
 	readTime atomic.Int64
+	// congestionEnd is a time of readClock: maxReadAge after the last call of recordSlowRead.
+	congestionEnd atomic.Int64
 	// issuedTS is the newest known timestamp, and maxCoveredTS the bound of IsCoveredByLease.
 	issuedTS, maxCoveredTS atomicmax.Value[uint64]
 	// firstTimestamp gets one element from signalFirstTimestamp, which causes an extra heartbeat.
@@ -92,6 +94,15 @@ func newLease(ctx context.Context, config *Config, adapter *topology.Adapter, fe
 }
 
 func (l *lease) recordRead() { l.readTime.Store(int64(l.readClock())) }
+
+// recordSlowRead records a read that succeeded after stalledReadDuration. The adapter reaches
+// the store then, although reads of its fence can time out in the same queue.
+func (l *lease) recordSlowRead() {
+	l.recordRead()
+	l.congestionEnd.Store(int64(l.readClock() + maxReadAge))
+}
+
+func (l *lease) hasRecentSlowRead() bool { return int64(l.readClock()) < l.congestionEnd.Load() }
 
 // Incarnation implements engine.Lease.
 func (l *lease) Incarnation() uint64 { return l.adapter.Incarnation }

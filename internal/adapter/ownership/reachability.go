@@ -35,6 +35,7 @@ type stallDetector struct {
 	kv.DB
 	// stalledReads has a capacity of 1, and receives the queries of reads that outlast stalledReadDuration.
 	stalledReads chan []kv.Query
+	lease        *lease
 }
 
 // Read implements kv.DB.
@@ -48,6 +49,9 @@ func (d stallDetector) Read(ctx context.Context, version kv.Version, queries []k
 	results, err := d.DB.Read(ctx, version, queries)
 	if !timer.Stop() {
 		copying.Wait() // The caller can reuse queries.
+		if err == nil {
+			d.lease.recordSlowRead()
+		}
 	}
 	return results, err
 }
@@ -128,6 +132,11 @@ func (m *Manager) runReachabilityChecks(ctx context.Context) {
 	}
 }
 
+// isOverloaded reports whether reads of the engine succeed slowly, or the adapter reads its fence slowly.
+func (m *Manager) isOverloaded(ctx context.Context) bool {
+	return m.current.Load().lease.hasRecentSlowRead() || m.probeQuery(ctx, kv.Query{Begin: topology.FenceKey(m.StoreID())}, fastProbeTimeout) != nil
+}
+
 // monitorFailingQuery returns once query succeeds.
 func (m *Manager) monitorFailingQuery(ctx context.Context, query *kv.Query) {
 	m.hasFailingQuery.Store(true)
@@ -139,9 +148,8 @@ func (m *Manager) monitorFailingQuery(ctx context.Context, query *kv.Query) {
 		if err := m.probeQuery(ctx, *query, probeTimeout); err == nil || kv.IsInvalid(err) {
 			return
 		}
-		// An overloaded adapter also reads its fence slowly.
 		wasUnreachable := m.isShardUnreachable.Load()
-		isUnreachable := isReadable && (wasUnreachable || m.probeQuery(ctx, kv.Query{Begin: topology.FenceKey(m.StoreID())}, fastProbeTimeout) == nil)
+		isUnreachable := isReadable && (wasUnreachable || !m.isOverloaded(ctx))
 		if isUnreachable == wasUnreachable {
 			roundCount = 0
 		} else if roundCount++; roundCount == minProbeRoundCount {
@@ -152,6 +160,8 @@ func (m *Manager) monitorFailingQuery(ctx context.Context, query *kv.Query) {
 			m.config.Logger.Error("adapter gives up its regions, because it cannot read a shard of the store that another adapter reads")
 			lease.endLifetime()
 		}
-		_ = clock.Sleep(ctx, probeTimeout-time.Since(startTime))
+		if remaining := probeTimeout - time.Since(startTime); remaining > 0 {
+			_ = clock.Sleep(ctx, remaining)
+		}
 	}
 }
