@@ -15,11 +15,11 @@ import (
 const (
 	exchangeInterval = 500 * time.Millisecond
 	exchangeTimeout  = 3 * time.Second
-	// baselineRoundCount gives every adapter time to confirm the edges of a baseline.
-	baselineRoundCount = 4
+	// confirmationInterval replaces exchangeInterval while a cycle is unconfirmed, because a request waits at most 1 s.
+	confirmationInterval = 25 * time.Millisecond
 )
 
-// edgeID is equal only for one uninterrupted wait.
+// edgeID is equal only for one request.
 type edgeID struct {
 	waitID
 	startTime uint64
@@ -29,32 +29,60 @@ func getEdgeID(entry *deadlockpb.WaitForEntry) edgeID {
 	return edgeID{getWaitID(entry), getStartTime(entry)}
 }
 
-// edgeBaseline holds the edges that were listed before a store version.
-type edgeBaseline struct {
-	version kv.Version
-	edges   map[edgeID]bool
+// listedEdge is a request that waited at least from store version firstVersion to lastVersion.
+type listedEdge struct {
+	entry                     deadlockpb.WaitForEntry
+	firstVersion, lastVersion kv.Version
+	// updateTime is when lastVersion was first read.
+	updateTime time.Time
 }
 
-func newEdgeBaseline(version kv.Version, lists []topology.WaitList) edgeBaseline {
-	baseline := edgeBaseline{version, map[edgeID]bool{}}
-	for _, list := range lists {
-		for _, entry := range list.Entries {
-			baseline.edges[getEdgeID(&entry)] = true
-		}
-	}
-	return baseline
-}
+type listedEdges map[edgeID]listedEdge
 
-// selectConfirmed returns the edges that were also listed after b.version, and so all existed at that version.
-func (b edgeBaseline) selectConfirmed(lists []topology.WaitList) (requests []*deadlockpb.DeadlockRequest) {
+// mergeLists returns the edges of lists, which were read at version, with their history in e.
+func (e listedEdges) mergeLists(lists []topology.WaitList, version kv.Version) listedEdges {
+	merged, now := listedEdges{}, time.Now()
 	for _, list := range lists {
 		for _, entry := range list.Entries {
-			if list.Version > b.version && b.edges[getEdgeID(&entry)] {
-				requests = append(requests, &deadlockpb.DeadlockRequest{Entry: entry})
+			edge, isKnown := e[getEdgeID(&entry)]
+			if !isKnown {
+				edge = listedEdge{entry: entry, firstVersion: version}
 			}
+			if list.Version > edge.lastVersion {
+				edge.lastVersion, edge.updateTime = list.Version, now
+			}
+			merged[getEdgeID(&entry)] = edge
 		}
 	}
-	return requests
+	return merged
+}
+
+// findCycles returns the cycles whose requests all waited at one store version, and whether there are others.
+func (e listedEdges) findCycles() (confirmed []*deadlockpb.DeadlockResponse, hasUnconfirmed bool) {
+	latest := map[waitID]listedEdge{}
+	for id, edge := range e {
+		if time.Since(edge.updateTime) < exchangeTimeout && edge.lastVersion > latest[id.waitID].lastVersion {
+			latest[id.waitID] = edge
+		}
+	}
+	var requests []*deadlockpb.DeadlockRequest
+	for _, edge := range latest {
+		requests = append(requests, &deadlockpb.DeadlockRequest{Entry: edge.entry})
+	}
+	for _, response := range findVictims(requests) {
+		victim := latest[getWaitID(&response.Entry)]
+		firstVersion, lastVersion := victim.firstVersion, victim.lastVersion
+		for _, entry := range response.WaitChain {
+			edge := latest[getWaitID(entry)]
+			firstVersion, lastVersion = max(firstVersion, edge.firstVersion), min(lastVersion, edge.lastVersion)
+		}
+		if firstVersion < lastVersion {
+			confirmed = append(confirmed, response)
+		} else {
+			hasUnconfirmed = true
+		}
+	}
+	return confirmed, hasUnconfirmed
 }
 
 func (d *Detector) listLongEdges() (entries []deadlockpb.WaitForEntry) {
@@ -70,31 +98,33 @@ func (d *Detector) listLongEdges() (entries []deadlockpb.WaitForEntry) {
 // RunStoreFallback finds cycles of waits that have lasted 5 s until ctx ends. It needs no link
 // to another node, because the waits pass through db, which every adapter with a lease reaches.
 func (d *Detector) RunStoreFallback(ctx context.Context, db kv.DB, getStoreID func() uint64) {
-	var baseline edgeBaseline
-	// roundCount is 0 while db has no wait of this process.
-	for roundCount := 0; clock.Sleep(ctx, exchangeInterval) == nil; {
-		if roundCount == 0 && len(d.listLongEdges()) == 0 {
+	var edges listedEdges
+	// hasStoredWaits is false only if db has no wait of this process.
+	hasStoredWaits := false
+	for interval := exchangeInterval; clock.Sleep(ctx, interval) == nil; {
+		if interval = exchangeInterval; !hasStoredWaits && len(d.listLongEdges()) == 0 {
+			edges = nil
 			continue
 		}
 		var own []deadlockpb.WaitForEntry
 		exchangeContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
 		lists, version, err := topology.ExchangeWaits(exchangeContext, db, getStoreID(), func() []deadlockpb.WaitForEntry {
 			own = d.listLongEdges()
+			hasStoredWaits = hasStoredWaits || len(own) > 0
 			return own
 		})
 		if cancel(); err != nil {
 			continue
 		}
-		for _, response := range findVictims(baseline.selectConfirmed(lists)) {
+		edges, hasStoredWaits = edges.mergeLists(lists, version), len(own) > 0
+		confirmed, hasUnconfirmed := edges.findCycles()
+		if hasUnconfirmed {
+			interval = confirmationInterval
+		}
+		for _, response := range confirmed {
 			if slices.ContainsFunc(own, func(entry deadlockpb.WaitForEntry) bool { return getWaitID(&entry) == getWaitID(&response.Entry) }) {
 				d.waits.OnDeadlock(response)
 			}
-		}
-		if roundCount%baselineRoundCount == 0 {
-			baseline = newEdgeBaseline(version, lists)
-		}
-		if roundCount++; len(own) == 0 {
-			roundCount, baseline = 0, edgeBaseline{}
 		}
 	}
 }

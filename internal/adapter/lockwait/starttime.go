@@ -31,7 +31,8 @@ func (s *startTimes) dropExpired() {
 	}
 }
 
-// getStartTime returns the current time, unless the wait id has just timed out.
+// getStartTime returns the current time, unless the wait id has just timed out. That wait's
+// start then advances by 1 ns, which keeps its order but distinguishes its requests.
 func (s *startTimes) getStartTime(id waitID) uint64 {
 	s.dropExpired()
 	startTime := max(s.recent[id], s.older[id])
@@ -40,7 +41,7 @@ func (s *startTimes) getStartTime(id waitID) uint64 {
 	}
 	delete(s.recent, id)
 	delete(s.older, id)
-	return startTime
+	return startTime + 1
 }
 
 func (s *startTimes) recordTimeout(id waitID, startTime uint64) {
