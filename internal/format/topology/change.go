@@ -343,6 +343,10 @@ func (c *Change) buildCommit(d *delta) *kv.Commit {
 	addMutation(kv.Set, []byte(headerKey), encodeHeader(d.header))
 	for _, adapter := range d.adapters {
 		addMutation(kv.Set, makeKey(adapterPrefix, adapter.StoreID), encodeAdapter(adapter))
+		if previous := c.base.GetAdapter(adapter.StoreID); previous != nil && (previous.Incarnation != adapter.Incarnation || !adapter.HoldsFence()) {
+			waitLists := makePrefixRange(waitListPrefix, adapter.StoreID)
+			addMutation(kv.ClearRange, waitLists.Begin, waitLists.End)
+		}
 	}
 	for _, region := range d.regions {
 		addMutation(kv.Set, makeKey(regionPrefix, region.ID), encodeStoredRegion(region, c.limits.ValueBytes))
