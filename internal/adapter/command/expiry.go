@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -74,6 +75,8 @@ type rollbackDeferral struct {
 	expiryTime            time.Time
 	failoverRecoveryEnd   time.Time
 	needsProbe, hasProbed bool
+	// maxExpiryTS is the first timestamp that the adapter fetched after expiryTime, or 0.
+	maxExpiryTS uint64
 }
 
 func (d *rollbackDeferral) waitForNextAttempt(ctx context.Context) error {
@@ -103,14 +106,18 @@ func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 	if d.expiryTime.IsZero() {
 		d.expiryTime, d.failoverRecoveryEnd = time.Now(), time.Now().Add(failoverRecovery)
 	}
-	if s.config.Regions.IsRecoveringFromOutage() || s.timestamps.isRecoveringFromOutage() {
+	if d.maxExpiryTS == 0 && s.timestamps.getAge() < time.Since(d.expiryTime) {
+		d.maxExpiryTS = s.timestamps.latest.Load()
+	}
+	isSeriesRecovering := s.checks.isRecovering(failoverRecovery, expiryTS, s.timestamps.latest.Load())
+	if s.config.Regions.IsRecoveringFromOutage() || s.timestamps.isRecoveringFromOutage(min(expiryTS, cmp.Or(d.maxExpiryTS, expiryTS))) {
 		return true
 	}
 	// A younger transaction has expired because its client chose a TTL below client-go's minimum.
 	if s.timestamps.latest.Load() < addDuration(d.startTS, minOutage) {
 		return false
 	}
-	if failoverRecovery > 0 && time.Now().Before(d.failoverRecoveryEnd) {
+	if (isSeriesRecovering || s.config.Regions.GetRemainingStartRecovery(d.startTS) > 0) && time.Now().Before(d.failoverRecoveryEnd) {
 		return true
 	}
 	d.needsProbe = !d.hasProbed && !s.stalls.hasRecentProbe() && s.stalls.probeTS.Load() <= expiryTS

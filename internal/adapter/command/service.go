@@ -69,6 +69,7 @@ type Service struct {
 	admission   *admission.Controller
 	timestamps  timestampTracker
 	stalls      stallTracker
+	checks      checkSeries
 	statusCache statusCache
 	// statusReads is keyed by start timestamp.
 	statusReads    singleflight.Group

@@ -41,6 +41,12 @@ type timestampTracker struct {
 	recoveryEnd time.Time
 	// isRecoveryAssumed means that recoveryEnd was set during the present outage.
 	isRecoveryAssumed bool
+	// probedTimestamps holds latest after each of the last successful probes, oldest first.
+	probedTimestamps []uint64
+	// longestOutage is the longest of the last outages whose recovery periods overlap.
+	longestOutage time.Duration
+	// recoveryEnd does not apply to the locks that expired before minAffectedTS.
+	minAffectedTS uint64
 }
 
 // getAllowedDrift returns the drift for the commands that take their timestamps
@@ -59,8 +65,34 @@ func addDuration(ts uint64, duration time.Duration) uint64 {
 // runProbes fetches timestamps until ctx ends.
 func (t *timestampTracker) runProbes(ctx context.Context) {
 	for t.fetchLatest(ctx); clock.Sleep(ctx, timestampProbeInterval) == nil; {
-		t.fetchLatest(ctx)
+		if t.fetchLatest(ctx) {
+			t.recordProbe()
+		}
 	}
+}
+
+func countProbes(duration time.Duration) int { return int(duration/timestampProbeInterval) + 1 }
+
+func (t *timestampTracker) recordProbe() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.probedTimestamps = append(t.probedTimestamps, t.latest.Load())
+	if len(t.probedTimestamps) > countProbes(maxTimestampRecovery) {
+		t.probedTimestamps = t.probedTimestamps[1:]
+	}
+}
+
+// measureOutage returns longestOutage and minAffectedTS for an outage that began at fetchTime. A lock
+// is unaffected if placement has answered for a whole recovery period between its expiry and the
+// outage, so that a series of outages starves no check. It requires t.mutex.
+func (t *timestampTracker) measureOutage(outage time.Duration) (longestOutage time.Duration, minAffectedTS uint64) {
+	if t.fetchTime.Before(t.recoveryEnd) {
+		outage = max(outage, t.longestOutage)
+	}
+	if index := len(t.probedTimestamps) - countProbes(computeRecoveryDuration(outage)); index >= 0 {
+		return outage, t.probedTimestamps[index]
+	}
+	return outage, 0
 }
 
 // isKnownValid reports whether validate would accept ts without asking placement.
@@ -121,7 +153,7 @@ func (t *timestampTracker) fetchLatest(ctx context.Context) bool {
 	}
 	now := time.Now()
 	if outage := now.Sub(t.fetchTime); outage >= minOutage && !t.fetchTime.IsZero() {
-		t.extendRecovery(now.Add(computeRecoveryDuration(outage)))
+		t.extendRecovery(outage)
 	}
 	t.latest.Store(max(t.latest.Load(), ts))
 	t.fetchTime, t.isRecoveryAssumed = now, false
@@ -139,26 +171,28 @@ func (t *timestampTracker) getAge() time.Duration {
 }
 
 // extendRecovery requires t.mutex.
-func (t *timestampTracker) extendRecovery(end time.Time) {
-	if end.After(t.recoveryEnd) {
+func (t *timestampTracker) extendRecovery(outage time.Duration) {
+	t.longestOutage, t.minAffectedTS = t.measureOutage(outage)
+	if end := time.Now().Add(computeRecoveryDuration(outage)); end.After(t.recoveryEnd) {
 		t.recoveryEnd = end
 	}
 }
 
-// isRecoveringFromOutage reports whether live clients may still lack the timestamp
-// that a commit or a heartbeat needs.
-func (t *timestampTracker) isRecoveringFromOutage() bool {
+// isRecoveringFromOutage reports whether the client of a lock that expired at expiryTS
+// may still lack the timestamp that a commit or a heartbeat needs.
+func (t *timestampTracker) isRecoveringFromOutage(expiryTS uint64) bool {
 	outage := t.getAge()
-	if minOutage <= outage && outage < maxTimestampRecovery {
-		return true
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if minOutage <= outage && outage < maxTimestampRecovery {
+		_, minAffectedTS := t.measureOutage(outage)
+		return expiryTS >= minAffectedTS
+	}
 	if outage >= maxTimestampRecovery && !t.isRecoveryAssumed {
 		// The caller has a timestamp, so the outage has just ended or concerns only
 		// this adapter. One recovery period covers the first case and ends the second.
 		t.isRecoveryAssumed = true
-		t.extendRecovery(time.Now().Add(maxTimestampRecovery))
+		t.extendRecovery(outage)
 	}
-	return time.Now().Before(t.recoveryEnd)
+	return time.Now().Before(t.recoveryEnd) && expiryTS >= t.minAffectedTS
 }

@@ -117,11 +117,17 @@ func (t *failoverTracker) limitStartRecovery(announced time.Duration) {
 // of a frozen adapter for about 13 s. That concerns every region, because the blocked
 // request need not be for the primary key.
 func (m *Manager) GetRemainingFailoverRecovery(startTS uint64) time.Duration {
-	afterFailover, afterStart, firstTS := m.failovers.getRemainingTimes()
+	afterFailover, _, _ := m.failovers.getRemainingTimes()
+	return max(afterFailover, m.GetRemainingStartRecovery(startTS))
+}
+
+// GetRemainingStartRecovery returns the part of GetRemainingFailoverRecovery that follows this process's start.
+func (m *Manager) GetRemainingStartRecovery(startTS uint64) time.Duration {
+	_, afterStart, firstTS := m.failovers.getRemainingTimes()
 	if startTS < firstTS && oracle.ExtractPhysical(firstTS-startTS) < maxTransactionAge.Milliseconds() {
-		return max(afterFailover, afterStart)
+		return afterStart
 	}
-	return afterFailover
+	return 0
 }
 
 // getRemainingRecovery returns the period that the incarnation's next heartbeat announces.

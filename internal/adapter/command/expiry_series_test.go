@@ -1,0 +1,85 @@
+package command
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+)
+
+// repeatFault calls runFault until stop is called, or for five minutes.
+func (f *fixture) repeatFault(runFault func(*fixture)) (stop func()) {
+	ctx, cancel := context.WithTimeout(f.ctx, 5*time.Minute)
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		for ctx.Err() == nil {
+			runFault(f)
+		}
+	})
+	return func() {
+		cancel()
+		faults.Wait()
+	}
+}
+
+func (f *fixture) runTimestampGap() {
+	f.isPlacementFrozen.Store(true)
+	f.advanceTime(time.Second)
+	f.isPlacementFrozen.Store(false)
+	f.advanceTime(3 * time.Second)
+}
+
+// announceHandOver commits the part of a hand-over after a write stall that other adapters observe.
+func (f *fixture) announceHandOver() {
+	_, err := topology.NewCatalog(f.store.DB, nil).Update(f.ctx, func(change *topology.Change) error {
+		change.UpdateAdapter(f.config.Regions.StoreID(), func(adapter *topology.Adapter) { adapter.HandOverRecovery += 5 * time.Second })
+		return nil
+	})
+	require.NoError(f.t, err)
+	f.advanceTime(time.Second)
+}
+
+var repeatedFaults = map[string]func(*fixture){"timestamp gaps": (*fixture).runTimestampGap, "hand-overs": (*fixture).announceHandOver}
+
+func TestRepeatedFaultsDelaySerialChecksOnlyOnce(t *testing.T) {
+	for name, runFault := range repeatedFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				defer f.repeatFault(runFault)()
+				startTimestamps := make([]uint64, 20)
+				for index := range startTimestamps {
+					startTimestamps[index] = f.prewriteKeys("value", fmt.Append(nil, index))
+				}
+				time.Sleep(5 * time.Second)
+				startTime := time.Now()
+				for index, startTS := range startTimestamps {
+					require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(fmt.Append(nil, index), startTS).Action)
+				}
+				require.Less(t, time.Since(startTime), maxTimestampRecovery)
+			})
+		})
+	}
+}
+
+func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.T) {
+	for name, runFault := range repeatedFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				defer f.repeatFault(runFault)()
+				key := []byte("key")
+				startTS := f.prewriteKeys("value", key)
+				time.Sleep(5 * time.Second)
+				require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
+				startTS = f.prewriteKeys("value", key)
+				time.Sleep(8 * time.Second)
+				f.requireLateCommit(key, startTS, 2*time.Second)
+			})
+		})
+	}
+}
