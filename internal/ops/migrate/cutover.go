@@ -85,7 +85,7 @@ func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint
 	if err := quiet.checkSourceQuiet(startTS); err != nil {
 		return state{}, err
 	}
-	checkComparisons, err := m.prepareCutOver(ctx, quiet.SyncPoint, &options)
+	checkComparisons, err := m.prepareCutOver(ctx, quiet.SyncPoint, &options, m.source, m.target)
 	if err != nil {
 		return state{}, err
 	}
@@ -134,7 +134,9 @@ func (m *Migration) waitForTargetCheck(ctx context.Context, current state) error
 // prepareCutOver compares the clusters at point unless options.ReusesCompare is set, and raises the target's
 // timestamps. It clears ReusesCompare if a change since the stored comparisons may be unreported.
 // checkComparisons returns nil if a state's comparisons allow the cut-over.
-func (m *Migration) prepareCutOver(ctx context.Context, point SyncPoint, options *CutOverOptions) (checkComparisons func(*state) error, _ error) {
+func (m *Migration) prepareCutOver(
+	ctx context.Context, point SyncPoint, options *CutOverOptions, quietClusters ...*cluster,
+) (checkComparisons func(*state) error, _ error) {
 	schemaVersion, err := m.source.readSchemaVersion(ctx, point.SourceTS)
 	if err != nil {
 		return nil, err
@@ -153,29 +155,46 @@ func (m *Migration) prepareCutOver(ctx context.Context, point SyncPoint, options
 		}
 	}
 	if !options.ReusesCompare {
-		m.printProgress("cut-over: comparing all keys")
-		if err := m.checkSnapshotsEqual(ctx, point); err != nil {
+		if err := m.checkClustersEqual(ctx, point, quietClusters); err != nil {
 			return nil, err
 		}
 	}
 	return checkComparisons, m.raiseTargetTimestamps(ctx)
 }
 
+// checkClustersEqual is checkSnapshotsEqual. That can take hours, so it also
+// fails if a TiKV store of quietClusters counts an unreported change meanwhile.
+func (m *Migration) checkClustersEqual(ctx context.Context, point SyncPoint, quietClusters []*cluster) error {
+	before, err := readStoreCounters(ctx, quietClusters)
+	if err != nil {
+		return err
+	}
+	m.printProgress("cut-over: comparing all keys")
+	if err := m.checkSnapshotsEqual(ctx, point); err != nil {
+		return err
+	}
+	after, err := readStoreCounters(ctx, quietClusters)
+	return cmp.Or(err, before.checkUnchanged(after))
+}
+
 // canReuseComparisons reports whether only processes that report every change have served since the stored comparisons.
 func (m *Migration) canReuseComparisons(ctx context.Context, checkComparisons func(*state) error) (bool, error) {
+	const messagePrefix = "cut-over: --reuse-compare cannot exclude an unreported change: "
+	processes, err := m.readProcesses(ctx, func(*cluster, []*metapb.Store) bool { return true })
+	if err != nil {
+		return false, err
+	} else if processes == "" {
+		m.printProgress(messagePrefix + "a cluster is TiKV")
+		return false, nil
+	}
 	current, err := m.target.readState(ctx)
 	if err == nil {
 		err = checkComparisons(&current)
 	}
 	if err != nil {
 		return false, err
-	}
-	processes, err := m.readProcesses(ctx, func(*cluster, []*metapb.Store) bool { return true })
-	if err != nil {
-		return false, err
-	} else if processes == "" || processes != current.Compared.VerifiedProcesses {
-		m.printProgress("cut-over: --reuse-compare cannot exclude an unreported change: a cluster is TiKV, " +
-			"or an adapter did not answer 'kvbridge migrate compare' or has started since")
+	} else if processes != current.Compared.VerifiedProcesses {
+		m.printProgress(messagePrefix + "an adapter did not answer 'kvbridge migrate compare' or has started since")
 		return false, nil
 	}
 	return true, nil
@@ -190,7 +209,7 @@ func (m *Migration) verifyCompletedCutOver(ctx context.Context, final state, opt
 	if err != nil {
 		return err
 	}
-	checkComparisons, err := m.prepareCutOver(ctx, SyncPoint{SourceTS: checkedTS, TargetTS: final.SyncPoint.TargetTS}, &options)
+	checkComparisons, err := m.prepareCutOver(ctx, SyncPoint{SourceTS: checkedTS, TargetTS: final.SyncPoint.TargetTS}, &options, m.source)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 // listStores includes the tombstones.
 func (c *cluster) listStores(ctx context.Context) (stores []*metapb.Store, err error) {
 	err = c.callPlacement(ctx, "list the stores", func(ctx context.Context) (err error) {
-		stores, err = c.store.GetPDClient().GetAllStores(ctx)
+		stores, err = c.getStores(ctx)
 		return err
 	})
 	return stores, err

@@ -1,0 +1,125 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/pd/client/opt"
+
+	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
+)
+
+// addTiKVStore adds a store to those of c, whose status port serves the returned counts.
+func addTiKVStore(t *testing.T, c *cluster) (destroyCount, ingestCount *atomic.Int64) {
+	destroyCount, ingestCount = new(atomic.Int64), new(atomic.Int64)
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `# TYPE tikv_gcworker_gc_task_duration_vec histogram
+tikv_gcworker_gc_task_duration_vec_count{task="gc"} %d
+tikv_gcworker_gc_task_duration_vec_count{task="unsafe_destroy_range"} %d
+# TYPE tikv_import_ingest_duration histogram
+tikv_import_ingest_duration_count{type="ingest"} %d
+`, requestCount.Add(1), destroyCount.Load(), ingestCount.Load())
+	}))
+	t.Cleanup(server.Close)
+	getStores := c.getStores
+	c.getStores = func(ctx context.Context, options ...opt.GetStoreOption) ([]*metapb.Store, error) {
+		stores, err := getStores(ctx, options...)
+		return append(stores, &metapb.Store{Id: math.MaxUint64, GitHash: "hash", StatusAddress: server.Listener.Addr().String()}), err
+	}
+	return destroyCount, ingestCount
+}
+
+// runAfterComparison calls change once, after a comparison has read all keys and before the final counts are read.
+func runAfterComparison(t *testing.T, m *Migration, change func()) {
+	getStores, changeOnce := m.source.getStores, sync.OnceFunc(change)
+	m.source.getStores = func(ctx context.Context, options ...opt.GetStoreOption) ([]*metapb.Store, error) {
+		current, err := m.target.readState(t.Context())
+		require.NoError(t, err)
+		if len(current.Compared.Spans) > 0 {
+			changeOnce()
+		}
+		return getStores(ctx, options...)
+	}
+}
+
+func TestCutOverFailsIfTiKVCountsAChangeDuringItsComparison(t *testing.T) {
+	t.Parallel()
+	for _, changesTarget := range []bool{false, true} {
+		m, _, _ := startFollowedCopy(t)
+		_, count := addTiKVStore(t, m.source)
+		if changesTarget {
+			count, _ = addTiKVStore(t, m.target)
+		}
+		runAfterComparison(t, m, func() { count.Add(1) })
+		requireCutOverError(t, m, false, errChangedDuringComparison)
+		requireCutOverError(t, m, false, nil)
+	}
+}
+
+func TestCutOverFailsIfTiKVDestroysARangeDuringItsComparison(t *testing.T) {
+	m, source, _ := openMigrationFromTiKV(t)
+	source.loadRows(8, 8)
+	requireCopy(t, m, false)
+	startFollow(t, m)
+	runAfterComparison(t, m, func() { source.destroyRow(1) })
+	requireCutOverError(t, m, false, errChangedDuringComparison)
+	requireCutOverError(t, m, false, ErrClustersDiffer)
+}
+
+// Without its record, a range deletion is like a KvDeleteRange on TiKV.
+func TestCutOverFindsAnUncountedChangeDuringItsComparison(t *testing.T) {
+	t.Parallel()
+	source, target := startSide(t), startSide(t)
+	source.writeValues(map[string]string{formatKey(100): "value"})
+	m := openMigration(source, target)
+	requireCopy(t, m, false)
+	cancelFollow, waitForFollow := startFollow(t, m)
+	addTiKVStore(t, m.source)
+	runAfterComparison(t, m, func() {
+		cancelFollow()
+		_ = waitForFollow()
+		source.deleteRangeUnreported()
+		require.NoError(t, topology.DeleteRangeChanges(t.Context(), source.DB, math.MaxUint64))
+		startFollow(t, m)
+	})
+	violation := errors.New("the cut-over passed although the target has a deleted row")
+	if _, err := m.CutOver(t.Context(), CutOverOptions{}); err != nil {
+		require.ErrorIs(t, err, errChangedDuringComparison)
+		violation = nil
+	}
+	require.NotEqual(t, source.readAll(), target.readAll())
+	knownbug.Expect(t, "cut-over misses an uncounted change on TiKV during its comparison", violation)
+}
+
+func TestCutOverWithTiKVNeedsNoEarlierComparison(t *testing.T) {
+	t.Parallel()
+	m, _, _ := startFollowedCopy(t)
+	addTiKVStore(t, m.source)
+	requireCutOverError(t, m, true, nil)
+}
+
+func TestStoreCountersAcrossRestartsAndFailedReads(t *testing.T) {
+	for index, test := range []struct {
+		before, after storeCounter
+		expected      error
+	}{
+		{storeCounter{1, 5, true}, storeCounter{2, 0, true}, nil},
+		{storeCounter{1, 5, true}, storeCounter{2, 1, true}, errChangedDuringComparison},
+		{storeCounter{1, 0, false}, storeCounter{1, 5, true}, nil},
+		{storeCounter{1, 0, false}, storeCounter{2, 1, true}, errChangedDuringComparison},
+		{storeCounter{1, 5, true}, storeCounter{1, 0, false}, nil},
+	} {
+		require.ErrorIs(t, storeCounters{{}: test.before}.checkUnchanged(storeCounters{{}: test.after}), test.expected, "case %d", index)
+	}
+}
