@@ -35,6 +35,8 @@ const (
 // ErrClusterRunning means that nodes write to the store.
 var ErrClusterRunning = errors.New("a cluster is running on this store; check --fdb-cluster-file, --log-addresses and --key-prefix, or stop its nodes")
 
+var errReplaced = errors.New("another reset or a restore has replaced this one; check the result with `kvbridge identity show`")
+
 // ResetOptions configures ResetIdentity.
 type ResetOptions struct {
 	Security transport.Security
@@ -55,16 +57,28 @@ func ResetIdentity(ctx context.Context, store *connect.LocatedStore, options Res
 	if hasExpired := !stallTimer.Stop(); hasExpired && err != nil {
 		return 0, fmt.Errorf("the store completed no request for %v: %w", RequestTimeout, err)
 	} else if errors.Is(err, continuity.ErrRolledBack) {
-		return 0, errors.New("another reset or a restore has replaced this one; check the result with `kvbridge identity show`")
+		return 0, errReplaced
 	}
 	return clusterID, err
 }
 
 func resetIdentity(ctx context.Context, store *connect.LocatedStore, options ResetOptions, reportProgress func()) (uint64, error) {
-	store, heartbeats, err := blockIdleStore(ctx, store, options, topology.NewCatalog(store, nil), reportProgress)
+	initial, _, err := store.LoadBinding(ctx)
 	if err != nil {
 		return 0, err
 	}
+	exclusive, heartbeats, err := blockIdleStore(ctx, store, options, topology.NewCatalog(store, nil), reportProgress)
+	if errors.Is(err, ErrClusterRunning) {
+		// A concurrent reset also changes the renewals, after it has changed the binding.
+		current, _, loadErr := store.LoadBinding(ctx)
+		if loadErr == nil && (current.BlockReason != initial.BlockReason || !current.ResetTime.Equal(initial.ResetTime)) {
+			return 0, errReplaced
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	store = exclusive
 	defer store.Close()
 	if err := retireAdapters(ctx, topology.NewCatalog(store, nil), heartbeats); err != nil {
 		return 0, fmt.Errorf("retire the adapters: %w", err)

@@ -196,3 +196,25 @@ func TestDelayedResetDoesNotChangeTheIdentityOfALaterOne(t *testing.T) {
 		require.NoError(t, openAsNode(t.Context(), backEnd{store, "copy"}))
 	})
 }
+
+func TestWaitingResetReportsAConcurrentResetAndNoRunningCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := createStoreWithAdapter(t, "adapter:1")
+		view, err := topology.NewCatalog(store, nil).Refresh(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, record.Transact(t.Context(), store, func(transaction *kv.Transaction) error {
+			adapter := view.FindAdapter("adapter:1")
+			transaction.Set(topology.HeartbeatKey(adapter.StoreID), topology.HeartbeatValue(adapter.Incarnation, 1))
+			return nil
+		}))
+		located, err := connect.AttachLocated(t.Context(), backEnd{store, "copy"}, "")
+		require.NoError(t, err)
+		go func() {
+			_, err := restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+			assert.NoError(t, err)
+		}()
+		time.Sleep(510 * time.Millisecond)
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+		require.ErrorContains(t, err, "another reset")
+	})
+}
