@@ -47,6 +47,14 @@ func TestDeposedAdapterAnswersNothingAfterHiddenPause(t *testing.T) {
 			request.Context.IsolationLevel = kvrpcpb.IsolationLevel_RCCheckTS
 			return f.KvGet(f.ctx, request)
 		},
+		"read-committed get": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			request := &kvrpcpb.GetRequest{Context: f.context, Key: lockedKey, Version: lockTS + 1}
+			request.Context.IsolationLevel = kvrpcpb.IsolationLevel_RC
+			return f.KvGet(f.ctx, request)
+		},
+		"get of flushed values": func(f *fixture, lockTS uint64) (regionResponse, error) {
+			return f.KvBufferBatchGet(f.ctx, &kvrpcpb.BufferBatchGetRequest{Context: f.context, Keys: [][]byte{lockedKey}, Version: lockTS})
+		},
 		"raw get": func(f *fixture, _ uint64) (regionResponse, error) {
 			return f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: f.context, Key: key})
 		},

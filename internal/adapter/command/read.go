@@ -16,6 +16,8 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
+const bufferBatchGetName = "buffer_batch_get"
+
 var errExecutionTimeout = errors.New("max_execution_duration_ms has passed")
 
 // readCommand describes a read to Service.read.
@@ -89,8 +91,9 @@ func (s *Service) readAt(
 	if err := s.validateMaxTS(ctx, options, ts, maxTimestampDrift); err != nil {
 		return err
 	}
-	// RCCheckTS also reports the versions above ts.
-	isCovered := s.config.Regions.IsCoveredByLease(ts) && request.GetIsolationLevel() != kvrpcpb.IsolationLevel_RCCheckTS
+	// Only a snapshot read is determined by ts. RCCheckTS also reports the versions above it, RC skips
+	// a lock that another owner may have committed, and a buffer read returns the latest flush.
+	isCovered := s.config.Regions.IsCoveredByLease(ts) && request.GetIsolationLevel() == kvrpcpb.IsolationLevel_SI && name != bufferBatchGetName
 	if !isCovered && options.NoWait {
 		return engine.ErrWouldBlock
 	}
@@ -202,7 +205,7 @@ func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRe
 // KvBufferBatchGet reads the values that a pipelined transaction has flushed.
 func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
 	response := &kvrpcpb.BufferBatchGetResponse{}
-	err := s.readAt(ctx, Options{}, "buffer_batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, Options{}, bufferBatchGetName, request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
 		response.ExecDetailsV2 = newReadDetails(startTime, reader.GetWaitTime(), txn.GetStatistics{})
