@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/oracle"
 
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// maxTimestampDrift is how far a request may raise max_ts ahead of placement.
-	maxTimestampDrift = 60 * time.Second
+	maxTimestampDrift = ownership.MaxTimestampDrift
 	// timestampTimeout bounds one request to placement.
 	timestampTimeout = 2 * time.Second
 	// timestampProbeInterval is the period at which placement is asked for a timestamp.

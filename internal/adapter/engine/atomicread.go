@@ -47,6 +47,12 @@ func (w *writer) addUndoRecords() {
 	r.undoLog.AddWrite(records)
 }
 
+// GetMaxCommitTS returns an upper bound of the commit timestamps in the engine's ranges.
+func (e *Engine) GetMaxCommitTS() uint64 { return e.maxCommitTS.Load() }
+
+// RaiseMaxCommitTS takes an upper bound of an earlier owner's commit timestamps, before its range is opened.
+func (e *Engine) RaiseMaxCommitTS(commitTS uint64) { e.maxCommitTS.Raise(commitTS) }
+
 func (w *writer) computeMaxCommitTS() (commitTS uint64) {
 	for _, state := range w.states {
 		commitTS = max(commitTS, state.GetBufferedVersionTS())

@@ -98,7 +98,7 @@ type Engine struct {
 	revoked revokedLogs
 
 	maxTS atomicmax.Value[uint64]
-	// maxCommitTS covers every Put and Delete that has begun to commit.
+	// maxCommitTS covers every Put and Delete that has begun to commit, also under an earlier owner.
 	maxCommitTS atomicmax.Value[uint64]
 	// publishedCount counts the writes of records that have reached the overlay or the tables.
 	publishedCount atomic.Uint64

@@ -46,7 +46,7 @@ type snapshot struct {
 	batch        scanBatch
 
 	canOutliveRange bool
-	// maxCommitTS covers the engine's own commits in an atomic read's snapshot.
+	// maxCommitTS covers the commits in an atomic read's snapshot.
 	maxCommitTS uint64
 	// final is set once an atomic scan has read a page that a later range may have written.
 	final *finalState

@@ -27,6 +27,8 @@ type incarnation struct {
 	lease   *lease
 	engine  *engine.Engine
 	synced  atomic.Pointer[syncPoint]
+	// coveredTakeoverCount is the value of countTakeovers that the engine's maximum commit timestamp covers.
+	coveredTakeoverCount atomic.Uint64
 	// closeWitnesses may be called repeatedly.
 	closeWitnesses func()
 
@@ -107,6 +109,7 @@ func (i *incarnation) runMaxTSSync() {
 			continue
 		}
 		i.engine.RaiseMaxTS(timestamp)
+		i.inheritMaxCommitTS(view, timestamp)
 		i.manager.failovers.observeTimestamp(timestamp)
 		close(i.synced.Swap(&syncPoint{sequence: view.Sequence(), superseded: make(chan struct{})}).superseded)
 		select {

@@ -249,6 +249,7 @@ func (i *incarnation) transferInBatches(ids []uint64, destinations map[uint64]ui
 				i.addHandOverRecovery(change)
 				for handledCount = 0; handledCount < len(batch) && !change.IsFull(); handledCount++ {
 					if id := batch[handledCount]; t.regionIDs[id] && isPossible(change.Base(), id) {
+						i.passMaxCommitTS(change, destinations[id])
 						change.Transfer(id, destinations[id])
 					}
 				}

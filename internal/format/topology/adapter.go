@@ -42,6 +42,10 @@ type Adapter struct {
 	// HandOverRecovery is the sum of the recovery periods that remained at the incarnation's hand-overs.
 	// Each adapter defers lock expiry by each increase that it observes.
 	HandOverRecovery time.Duration `json:"hand_over_recovery,omitempty"`
+	// InheritedCommitTS covers the commits of the regions that were handed over to the incarnation.
+	InheritedCommitTS uint64 `json:"inherited_commit_ts,omitempty"`
+	// TakeoverCount grows whenever the incarnation receives a region that InheritedCommitTS does not cover.
+	TakeoverCount uint64 `json:"takeover_count,omitempty"`
 	// SupportedFormat is the newest cluster format of the incarnation's release; 0 means 1.
 	SupportedFormat uint64 `json:"supported_format,omitempty"`
 }

@@ -171,6 +171,7 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 		db = delayedDB{DB: db, latency: c.options.StoreLatency}
 	}
 	engineConfig := engine.DefaultConfig()
+	engineConfig.GetSafePoint = func(context.Context) (uint64, error) { return 0, nil }
 	engineConfig.OwnershipCheck, engineConfig.CacheBytes, engineConfig.LockTableBytes = engine.CheckLease, 1<<20, 1<<20
 	startTime := time.Now()
 	var err error
