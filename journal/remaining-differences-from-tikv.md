@@ -9,7 +9,6 @@
 | Chunks of a query's reply | They ended at 1,024 rows or 1 MiB, and now end with each batch. | All groups of a hash aggregation are one chunk. | `TestAnswersEqualRecordedTiKV`, recorded again with each chunk's row count |
 | An error text that lists bytes | It was cut at 64 KiB. It is now whole, and its memory is reserved first. | 32 bytes of the request's budget for each byte | `TestFixedCasesEqualRecordedTiKV` |
 | Escapes in a quoted JSON path | Go's were used. The characters that are new in Unicode 17 are still escaped, because the tables are those of 16. | | The same |
-| A get's `total_versions` | [It walks the records](total-versions-of-lock-records.md). | Up to four rounds of store reads | `TestTotalVersionsCountsRollbackRecords` |
 | The order of hash groups | [TiKV's hash and buckets](order-of-hash-groups.md) | About 80 bytes for each group | `TestAnswersEqualRecordedTiKV` |
 | Texts for malformed plans and corrupt rows | They had their own wording. About 80 answers were recorded from TiKV. It also ignores a scan's parent index, and reads an empty vector constant as `[]`. | | `TestErrorsEqualRecordedTiKV` |
 | The refusal of `\w{300}` | A lower bound of the automaton's size is computed from the UTF-8 trie of each class. Bisecting the count of 19 patterns on both engines gave limits at most 0.5% above TiKV's. | Patterns that TiKV refuses no longer run. | `TestFixedCasesEqualRecordedTiKV` |
@@ -25,15 +24,13 @@
 | `KvScanLock`'s limit | `checkInMemoryLocks` in `test/reference` gets both answers from TiKV, before and after a leader move. kvbridge gives the one for durable locks, which it promises. |
 | Raw keys that share 8 bytes stay in one region | In `checkAutomaticRawSplit`, TiKV split such a region by itself at `split/table-row-1026`. client-go could read a committed row before, and then failed with `failed to decode region range key`. Every bound between such keys has the same invalid ninth byte. Splits must fail no transaction. |
 | `total_versions` below the safe point | In `checkTotalVersionsAfterCompaction`, the same get on TiKV reports 4, and 1 after a compaction. |
-| `total_versions` counts at most 100 steps for a key | TiKV's count has no bound (`checkUncountedSteps`: 122 after 120 rollbacks). Each get would read a run of any length from the store, and a command's round trips must be bounded. |
 | A truncated string in a row; an unsupported aggregate | TiKV returned NULL for the next column (`tikv_errors.txt`), and panicked on `GROUP_CONCAT`. |
 
 ## Open
 
-These are possible, and were not built.
-
 | Difference | What TiKV's answer needs | Expected failure |
 |---|---|---|
+| A get's `total_versions` in an old snapshot or beside Rollback records | A walk over each key's records. It was built, and [stalled batch gets](counting-steps-stalled-gets.md). | `TestTotalVersionsCountsLockRecordsOfAnOldSnapshot`, `TestTotalVersionsCountsRollbackRecords` |
 | The coprocessor's `total_versions` | Each scan would read the history of every row. TiKV gave 3 for a Put and a Lock record, and kvbridge 1. | `TestTotalVersionsOfACoprocessorScanCountsSteps` |
 | `\w{210}` runs | The collisions in the state caches of Rust's library | `TestFixedCasesEqualRecordedTiKV/pattern_just_above_the_size_limit` |
 | `(\w\|-){300}` runs | That library's rewrites of alternatives. TiKV refuses `(?:a\w\|b\w)` from 105 copies, `(?:\wa\|\wb)` from 210 and `(?:\w\|\W)` from 10,878, so a sum would refuse patterns that it accepts. | `…/large_alternation` |

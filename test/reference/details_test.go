@@ -2,7 +2,6 @@ package reference
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"reflect"
 	"strings"
 
@@ -72,37 +71,20 @@ func compareExecutionDetails(s *session) {
 	checkUncountedSteps(s)
 }
 
-// compareTotalVersions reads each snapshot after each record of a history. Its letters are Put, Delete, Lock,
-// Lock with an unknown last change (U), Rollback, protected Rollback (C) and Rollback below the newest record (B).
+// compareTotalVersions reads after each record of a history of Puts, Deletes, Locks and Rollbacks.
 func compareTotalVersions(s *session) {
-	histories := []string{"PLLLLLLLLLLPL", "LLL", "PDLLLLLLLLL", "PRLL", "RLL", "PDRLL", "PLRLL", "PLLLLLLLLLULCL", "P" + strings.Repeat("C", 30)}
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 30 {
-		history := make([]byte, 14)
-		for index := range history {
-			history[index] = "PDLLLLLURCB"[random.IntN(11)]
-		}
-		histories = append(histories, string(history))
-	}
-	recordCount := func(label string, request proto.Message) {
-		response, err := s.sendRequest(request)
-		require.NoError(s.t, err)
-		require.Regexp(s.t, "seeks=[1-9]", describeDetails(response))
-		s.recordText(label, describeDetails(response))
-	}
-	var keys [][]byte
-	for _, history := range histories {
+	for _, history := range []string{"PLLLLLLLLLLPL", "LLL", "PDLLLLLLLLL", "PRLL", "RLL", "PDRLL", "PLRLL"} {
 		key := s.makeKey("history" + history)
-		var snapshots []uint64
 		for index, recordType := range history {
 			writeHistoryRecord(s, key, recordType)
-			snapshots = append(snapshots, s.allocateTS())
-			for snapshotIndex, ts := range snapshots {
-				recordCount(fmt.Sprintf("snapshot %d of %s", snapshotIndex, history[:index+1]), &kvrpcpb.GetRequest{Key: key, Version: ts})
+			response, err := s.sendRequest(&kvrpcpb.GetRequest{Key: key, Version: s.allocateTS()})
+			require.NoError(s.t, err)
+			if records := history[:index+1]; records == "PLR" {
+				s.checkDeviation("steps below a Rollback record", describeDetails(response), "seeks=3 ", "seeks=2 ")
+			} else {
+				s.recordText("total_versions after "+records, describeDetails(response))
 			}
 		}
-		keys = append(keys, key, key)
-		recordCount("batch get after "+history, &kvrpcpb.BatchGetRequest{Keys: keys, Version: snapshots[len(snapshots)/2]})
 	}
 }
 
@@ -121,22 +103,16 @@ func checkUncountedSteps(s *session) {
 	}
 	response, err = s.sendRequest(&kvrpcpb.GetRequest{Key: key, Version: s.allocateTS()})
 	require.NoError(s.t, err)
-	s.checkDeviation("steps over many Rollback records", describeDetails(response), "seeks=122 ", "seeks=101 ")
+	s.checkDeviation("steps over many Rollback records", describeDetails(response), "seeks=122 ", "seeks=2 ")
 }
 
+// writeHistoryRecord takes the initial of a record type, or C for a protected Rollback.
 func writeHistoryRecord(s *session, key []byte, recordType rune) {
 	switch recordType {
 	case 'R':
 		s.requireSuccess(&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{key}, StartVersion: s.allocateTS()})
 	case 'C':
 		s.requireSuccess(&kvrpcpb.CleanupRequest{Key: key, StartVersion: s.allocateTS()})
-	case 'B':
-		s.requireSuccess(&kvrpcpb.CleanupRequest{Key: key, StartVersion: s.lastTS - 15})
-	case 'U':
-		prewrite := buildPrewrite(s.allocateTS(), kvrpcpb.Op_Lock, nil, key)
-		prewrite.SkipConstraintCheck = true
-		s.requireSuccess(prewrite)
-		s.requireSuccess(&kvrpcpb.CommitRequest{StartVersion: prewrite.StartVersion, CommitVersion: s.allocateTS(), Keys: [][]byte{key}})
 	default:
 		s.commitMutations(map[rune]kvrpcpb.Op{'P': kvrpcpb.Op_Put, 'D': kvrpcpb.Op_Del, 'L': kvrpcpb.Op_Lock}[recordType], "", key)
 	}

@@ -11,11 +11,7 @@ import (
 
 // Get reads one key.
 func Get(r *Reader, request *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
-	r.countsSteps = true
 	pair, found, err := r.get(request.Key, request.NeedCommitTs)
-	if err == nil {
-		err = r.addStepCounts()
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +27,6 @@ func BatchGet(r *Reader, request *kvrpcpb.BatchGetRequest) ([]*kvrpcpb.KvPair, e
 	if err := r.Prefetch(request.Keys); err != nil {
 		return nil, err
 	}
-	r.countsSteps = true
 	pairs := r.newPairList(len(request.Keys))
 	for _, key := range request.Keys {
 		pair, found, err := r.get(key, request.NeedCommitTs)
@@ -46,9 +41,6 @@ func BatchGet(r *Reader, request *kvrpcpb.BatchGetRequest) ([]*kvrpcpb.KvPair, e
 		if err != nil {
 			return nil, err
 		}
-	}
-	if err := r.addStepCounts(); err != nil {
-		return nil, err
 	}
 	return pairs.pairs, nil
 }

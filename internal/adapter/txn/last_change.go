@@ -43,3 +43,16 @@ func computeLastChange(reader mvcc.KeyReader, key []byte) (mvcc.LastChange, erro
 	}
 	return lastChange, err
 }
+
+// countStepsToVersion returns the iterator steps that TiKV's get at ts takes after its
+// seek, as far as the key's newest record determines them. The result is a lower bound
+// if newest is a Rollback or is above ts.
+func countStepsToVersion(newest *mvcc.Record, ts uint64) uint64 {
+	switch {
+	case newest == nil || newest.IsVersion() || newest.CommitTS > ts || newest.LastChange == noLastChange:
+		return 0
+	case newest.LastChange.VersionCount >= minSkippedVersionCount:
+		return 1
+	}
+	return max(newest.LastChange.VersionCount, 1)
+}

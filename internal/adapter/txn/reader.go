@@ -34,9 +34,6 @@ type Reader struct {
 	ReadBytes int
 	// GetStatistics describes the point reads so far.
 	GetStatistics GetStatistics
-	// countsSteps makes point reads collect stepSearches.
-	countsSteps  bool
-	stepSearches []stepSearch
 }
 
 // GetStatistics holds the counts that TiKV reports for point reads.
@@ -138,9 +135,12 @@ func (r *Reader) findRow(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	} else if version != nil && version.Type == mvcc.RecordPut {
 		r.GetStatistics.VersionCount++
 	}
-	if err := r.deferStepCount(key, version); err != nil {
+	// GetVersion has loaded the head, so this call needs no store read.
+	newest, err := r.snapshot.SeekRecord(key, 0, mvcc.MaxTimestamp)
+	if err != nil {
 		return Pair{}, false, err
 	}
+	r.GetStatistics.SeekCount += countStepsToVersion(newest, r.ts)
 	return r.readVersion(key, version, false)
 }
 
