@@ -158,7 +158,16 @@ func (p *prewriter) preparePessimistic(mutations []mutation, constraints []*kvrp
 		}
 	}
 	p.isRetry = p.context.IsRetryRequest || (isCachedAsCommitted && !p.call.Variation.MissesStatusCache)
+	if !p.isRetry && !p.call.Variation.MissesStatusCache && slices.ContainsFunc(mutations, p.isCommittedWithoutLock) {
+		p.isRetry = true
+		p.result.UnsafeReason = "a prewrite follows its own commit on a store that has not cached it, and is applied twice"
+	}
 	return nil
+}
+
+// isCommittedWithoutLock reports whether the transaction has committed a key that needs no pessimistic lock.
+func (p *prewriter) isCommittedWithoutLock(m mutation) bool {
+	return m.action == skipPessimisticCheck && p.keys[string(m.Key)].records.findOutcome(p.template.startTS).commitTS > p.template.forUpdateTS
 }
 
 // prepareOptimistic sorts a large request, and skips its constraint checks if
