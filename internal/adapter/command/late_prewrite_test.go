@@ -48,3 +48,40 @@ func TestLatePrewriteOfUnlockedKeyFailsAfterDecidingRollback(t *testing.T) {
 		})
 	}
 }
+
+func TestLatePrewriteOfCommittedKeyWritesNothingWithoutStatusCache(t *testing.T) {
+	for name, test := range map[string]struct{ useAsyncCommit, tryOnePC, hasNewerCommit bool }{
+		"two phases":                     {},
+		"async commit":                   {useAsyncCommit: true},
+		"one phase":                      {tryOnePC: true},
+		"one phase below a newer commit": {tryOnePC: true, hasNewerCommit: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				key, startTS, expectedValue := []byte("index"), f.allocateTS(), "late"
+				request := f.buildPrewrite(startTS, []byte(expectedValue), key)
+				request.ForUpdateTs, request.UseAsyncCommit, request.TryOnePc = f.allocateTS(), test.useAsyncCommit, test.tryOnePC
+				request.PessimisticActions = []kvrpcpb.PrewriteRequest_PessimisticAction{kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK}
+				first, err := f.KvPrewrite(f.ctx, request)
+				require.NoError(t, err)
+				if !test.tryOnePC {
+					f.commitKeys(startTS, key)
+				}
+				if test.hasNewerCommit {
+					expectedValue = "newer"
+					f.putKeys(expectedValue, key)
+				}
+				require.Equal(t, map[string]int{expectedValue: 1}, f.countValues(f.allocateTS()))
+				clear(f.statusCache.getShard(startTS).current)
+
+				late, err := f.KvPrewrite(f.ctx, request)
+				require.NoError(t, err)
+				require.Nil(t, late.RegionError)
+				require.Empty(t, late.Errors)
+				require.Equal(t, first.OnePcCommitTs, late.OnePcCommitTs)
+				require.Empty(t, f.scanAllLocks())
+				require.Equal(t, map[string]int{expectedValue: 1}, f.countValues(f.allocateTS()))
+			})
+		})
+	}
+}

@@ -115,7 +115,7 @@ func (p *prewriter) prepare() error {
 		return p.region.checkSeek(p.mutations[0].Key)
 	}
 	// A duplicate that arrives after the commit must not lock index keys again.
-	p.isRetry = request.Context.GetIsRetryRequest() || p.inputs.Commits.IsKnownCommitted(request.StartVersion)
+	p.isRetry = request.Context.GetIsRetryRequest() || p.inputs.Commits.IsKnownCommitted(request.StartVersion) || p.hasCommittedUnlockedKey()
 	if len(request.ForUpdateTsConstraints) > 0 {
 		p.expectedForUpdateTS = make(map[uint32]uint64, len(request.ForUpdateTsConstraints))
 	}
@@ -127,6 +127,21 @@ func (p *prewriter) prepare() error {
 		p.expectedForUpdateTS[constraint.GetIndex()] = constraint.GetExpectedForUpdateTs()
 	}
 	return nil
+}
+
+// hasCommittedUnlockedKey reports whether a key with SKIP_PESSIMISTIC_CHECK has the transaction's commit
+// above for_update_ts. Inputs.Commits lacks old commits and those of the region's previous owners.
+func (p *prewriter) hasCommittedUnlockedKey() bool {
+	for index, mutation := range p.mutations {
+		if p.request.PessimisticActions[index] != kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK || !p.region.Contains(mutation.Key) {
+			continue
+		}
+		newest := p.seekRecord(mutation.Key, mvcc.MaxTimestamp)
+		if newest != nil && newest.CommitTS > p.request.ForUpdateTs && p.findTxnState(mutation.Key, p.request.StartVersion).commitTS > p.request.ForUpdateTs {
+			return true
+		}
+	}
+	return false
 }
 
 // prewriteMutations collects foreign locks and continues past an assertion
