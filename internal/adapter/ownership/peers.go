@@ -73,9 +73,14 @@ func (t *peerTracker) observeHeartbeats(heartbeats map[uint64][]byte, startTime 
 			}
 			peer.heartbeat, peer.changeTime = heartbeat, t.readTime
 		}
-		if remaining != readOutageAnnouncement && startTime.Sub(peer.changeTime) < minPeerOutage {
+		adapter, minOutage := view.GetAdapter(storeID), minPeerOutage
+		if adapter != nil && !isAnnounced {
+			// Earlier releases have no maxHeartbeatInterval.
+			minOutage = max(minOutage, adapter.LeaseDuration/heartbeatsPerLease+minPeerOutage-maxHeartbeatInterval)
+		}
+		if remaining != readOutageAnnouncement && startTime.Sub(peer.changeTime) < minOutage {
 			peer.endOutage()
-		} else if adapter := view.GetAdapter(storeID); adapter != nil && !peer.hasOutage {
+		} else if adapter != nil && !peer.hasOutage {
 			peer.hasOutage, peer.recoveryEnd = true, t.readTime.Add(adapter.RevocationDelay()+maxOutageRecovery)
 		}
 	}
