@@ -1,6 +1,8 @@
 package coprocessor_test
 
 import (
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -8,6 +10,7 @@ import (
 
 	wire "github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
@@ -74,5 +77,28 @@ func TestWaitForTheReplyBudgetEndsBeforeTheDeadline(t *testing.T) {
 			require.ErrorIs(t, err, replybudget.ErrExhausted)
 			require.Equal(t, timeout/10, time.Since(startTime))
 		}
+	})
+}
+
+func TestWaitingTasksShareALimitOnRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		taskCount := 100 * runtime.GOMAXPROCS(0)
+		table, isExhausted := newNumberTable(1), new(atomic.Bool)
+		isExhausted.Store(true)
+		var attemptCount atomic.Int64
+		service := coprocessor.NewServiceOnSnapshots(1<<40, func(*kvrpcpb.Context, uint64) (scan.Snapshot, error) {
+			attemptCount.Add(1)
+			return &refusingSnapshot{Snapshot: new(*table), isExhausted: isExhausted}, nil
+		})
+		var tasks sync.WaitGroup
+		for range taskCount {
+			request := newDAGRequest(t, plan.NewDAG(1, numberScan))
+			tasks.Go(func() {
+				_, err := service.Coprocessor(t.Context(), request)
+				assert.ErrorIs(t, err, replybudget.ErrExhausted)
+			})
+		}
+		tasks.Wait()
+		require.Less(t, int(attemptCount.Load()), 3*taskCount)
 	})
 }

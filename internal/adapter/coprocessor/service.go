@@ -17,6 +17,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
@@ -32,6 +33,8 @@ const (
 	defaultTimeout = 60 * time.Second
 	// maxConcurrentTasks bounds the regions of one store-batched request that are read at once.
 	maxConcurrentTasks = 8
+	// retriesPerCoreSecond gives refused attempts, of about 3 ms each, a twentieth of the CPU.
+	retriesPerCoreSecond = 16
 )
 
 // budgetBackoff is client-go's schedule for ReadIndexNotReady, so a waiting task has no advantage over other commands.
@@ -57,6 +60,8 @@ type Config struct {
 type Service struct {
 	readSnapshot func(ctx context.Context, t task, read func(scan.Snapshot) error) error
 	resources    sharedResources
+	// retryLimiter bounds the repeats of refused tasks. Each reads a page of heads, in competition with the running scans.
+	retryLimiter *rate.Limiter
 }
 
 // NewService returns a Service. It starts no goroutine.
@@ -76,6 +81,8 @@ func NewService(config Config) *Service {
 	s.resources.memoryLimit, s.resources.requestLimit = min(memoryBytes, heapLimit/3*2), min(memoryBytes, heapLimit)/2
 	// Long tasks spend about half of their time waiting for the store.
 	s.resources.longTaskSlots = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
+	retriesPerSecond := retriesPerCoreSecond * runtime.GOMAXPROCS(0)
+	s.retryLimiter = rate.NewLimiter(rate.Limit(retriesPerSecond), retriesPerSecond)
 	return s
 }
 
@@ -208,7 +215,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			} else {
 				// The tasks that hold the budget may be waiting for a slot.
 				limiter.releaseSlot()
-				err = clock.Sleep(ctx, min(budgetBackoff.GetDelay(attempt), time.Until(waitDeadline)))
+				err = s.waitForRetry(ctx, attempt, waitDeadline, err)
 			}
 		}
 	}
@@ -231,6 +238,17 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 		recordTask(t.query.kind, last, source, elapsed)
 	}
 	return responses, nil
+}
+
+// waitForRetry returns nil when a refused task may run again, or refusal at waitDeadline.
+func (s *Service) waitForRetry(ctx context.Context, attempt int, waitDeadline time.Time, refusal error) error {
+	for ; time.Until(waitDeadline) > 0; attempt++ {
+		err := clock.Sleep(ctx, min(budgetBackoff.GetDelay(attempt), time.Until(waitDeadline)))
+		if err != nil || s.retryLimiter.Allow() {
+			return err
+		}
+	}
+	return refusal
 }
 
 // endStreamAtLock turns a lock error into the last response, because TiKV sends the parts before a lock.
