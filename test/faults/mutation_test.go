@@ -109,8 +109,10 @@ var simulationBugs = []mutation.Bug{
 		Replacement: "engine.ReadOptions{Timestamp: ts, KeepMaxTS: request.GetStaleRead(),",
 	},
 	{
+		// The lease ends on the clock and at a timestamp, and either prevents a stale read.
 		Name: "lease never expires", File: "adapter/ownership/lease.go",
-		Original: "int64(l.readClock()) < l.expiry.Load() && ",
+		Original:    "int64(l.readClock()) < l.expiry.Load() && ",
+		Replacement: "func() bool { l.maxCoveredTS.Raise(1 << 63); return true }() && ",
 	},
 	{
 		Name: "recovery skips the witnesses", File: "adapter/engine/recovery.go",

@@ -19,6 +19,10 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "range c.expectedHeartbeats[:0] {",
 		},
 		{
+			Name: "lease never expires on the clock", File: "lease.go", Test: "TestLeaseEndsBeforeTheFenceIsRevoked",
+			Original: "int64(l.readClock()) < l.expiry.Load() && ",
+		},
+		{
 			Name: "revocation has no margin", File: "../../format/topology/adapter.go", Test: "TestLeaseEndsBeforeTheFenceIsRevoked",
 			Original:    " + a.LeaseDuration/8",
 			Replacement: "",
