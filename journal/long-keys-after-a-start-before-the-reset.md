@@ -2,7 +2,8 @@
 
 - **Found by** an independent tester (a model). A member was started on a backup of 4bdd5e7 under `copy/`. It exited and named the reset, after which `RawGet` missed a key of 8,850 bytes.
 - **Cause.** The member had stored a binding with the new prefix, so the [reset](long-keys-of-format-1-under-another-prefix.md) took that for the original one.
-- **Fix.** A member that marks data of format 1 as a copy records the shortest supported original prefix.
-- **Cost.** c28cc45 refuses such a copy.
-- **Remains.** By reading: nodes that run without a reset on a copy that they cannot detect store the same binding.
-- **Test.** `TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix`.
+- **Fix.** In format 1, the first binding and each reset record the shortest supported original prefix, if there are raw rows and the prefix has more than 3 bytes. That format stores no digest, so this hides no row.
+- **Failed attempt.** At first only a member that detected the copy did so. A second tester (a model) stopped the original, and the row was hidden again.
+- **Cost.** Such data cannot be told from a cluster that is upgraded directly from 4bdd5e7. c28cc45 refuses both, and a later restore has less than 13 bytes for a longer prefix.
+- **Remains.** By reading: a copy on which c28cc45 stored the first binding, and whose format was raised before a reset, no longer tells its original prefix. Restore it again.
+- **Tests.** `TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix`, `TestUndetectedCopyOfFormat1KeepsItsLongRawKeys`.

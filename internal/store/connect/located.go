@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -79,18 +80,16 @@ func (s *LocatedStore) updateBinding(ctx context.Context, modify func(*kv.Transa
 
 // BlockNodes stops every node that uses the data, and refuses new ones until ResetBinding.
 func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
-	return transact(ctx, s, func(transaction *kv.Transaction) error {
-		if err := discardBoundPrefix(ctx, transaction, s.keyPrefix); err != nil {
-			return err
-		}
-		return s.writeBlockedBinding(ctx, transaction, reason)
-	})
+	return transact(ctx, s, func(transaction *kv.Transaction) error { return s.writeBlockedBinding(ctx, transaction, reason) })
 }
 
 func (s *LocatedStore) writeBlockedBinding(ctx context.Context, transaction *kv.Transaction, reason string) error {
 	binding, _, err := s.readBinding(ctx, transaction)
 	if err == nil {
 		err = assumeOriginalPrefix(ctx, transaction, s.keyPrefix)
+	}
+	if err == nil && bytes.Equal(binding.KeyPrefix, s.keyPrefix) {
+		err = discardBoundPrefix(ctx, transaction, s.keyPrefix)
 	}
 	if err != nil {
 		return err

@@ -14,6 +14,12 @@ const originalPrefixKey = "Qo"
 // maxPrefixGrowthBytes is the growth of the key prefix at which every store key still fits.
 const maxPrefixGrowthBytes = 13
 
+// maxNeutralPrefixBytes is the length up to which all key prefixes shorten the same keys.
+const maxNeutralPrefixBytes = 3
+
+// rawTables holds the raw API's rows in format 1.
+var rawTables = kv.Range{Begin: []byte("1"), End: []byte("7")}
+
 // readOriginalPrefix returns boundPrefix for data that has never been reset.
 func readOriginalPrefix(ctx context.Context, transaction *kv.Transaction, boundPrefix []byte) ([]byte, error) {
 	prefix, found, err := transaction.Get(ctx, []byte(originalPrefixKey))
@@ -47,14 +53,28 @@ func keepShortestPrefix(ctx context.Context, transaction *kv.Transaction, actual
 	return keepOriginalPrefix(ctx, transaction, actualPrefix[:max(0, len(actualPrefix)-maxPrefixGrowthBytes)])
 }
 
-// discardBoundPrefix is assumeOriginalPrefix for data that a node has found to be a copy after its start.
-// In format 1 that start may have created the binding, whose prefix is then not the original one.
+// discardBoundPrefix is assumeOriginalPrefix for data of format 1, whose binding a node may have
+// created in a copy. That excludes earlier releases, so it needs a raw row that actualPrefix could hide.
 func discardBoundPrefix(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
+	if len(actualPrefix) <= maxNeutralPrefixBytes {
+		return nil
+	}
 	marker, _, err := transaction.Get(ctx, []byte(formatKey))
 	if version, _ := decodeMarker(marker); err != nil || version != 1 {
 		return err
 	}
+	if rows, err := transaction.GetRange(ctx, rawTables, 1); err != nil || len(rows) == 0 {
+		return err
+	}
 	return keepShortestPrefix(ctx, transaction, actualPrefix)
+}
+
+// prepareFirstBinding calls discardBoundPrefix for data without a binding, which may be an undetectable copy.
+func prepareFirstBinding(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
+	if _, hasBinding, err := transaction.Get(ctx, []byte(bindingKey)); err != nil || hasBinding {
+		return err
+	}
+	return discardBoundPrefix(ctx, transaction, actualPrefix)
 }
 
 // Limits implements kv.DB.
