@@ -17,11 +17,13 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 const (
-	connectTimeout = 30 * time.Second
+	connectTimeout       = 30 * time.Second
+	connectRetryInterval = time.Second
 	// backoffMilliseconds spans the failover of a region or of placement's leader.
 	backoffMilliseconds = 20_000
 )
@@ -52,7 +54,7 @@ func Connect(ctx context.Context, flagName string, pdAddresses []string) (*tikv.
 	// NewClient takes no context and retries for 100 s.
 	results := make(chan result)
 	go func() {
-		client, err := txnkv.NewClient(pdAddresses)
+		client, err := openClient(ctx, pdAddresses)
 		select {
 		case results <- result{client, err}:
 		case <-ctx.Done():
@@ -70,6 +72,24 @@ func Connect(ctx context.Context, flagName string, pdAddresses []string) (*tikv.
 	case <-ctx.Done():
 		return nil, fmt.Errorf("no placement leader answered at --%s %s within %v: %w", flagName, strings.Join(pdAddresses, ","),
 			time.Since(startTime).Round(time.Second), ctx.Err())
+	}
+}
+
+// openClient repeats txnkv.NewClient until ctx ends. That call does not retry its first
+// timestamp request, which fails during a placement failover or a store outage.
+func openClient(ctx context.Context, pdAddresses []string) (*txnkv.Client, error) {
+	if _, err := config.GetGlobalConfig().Security.ToTLSConfig(); err != nil {
+		return nil, err
+	}
+	for {
+		client, err := txnkv.NewClient(pdAddresses)
+		if err == nil {
+			return client, nil
+		}
+		slog.Warn("cannot connect to placement", "pd", pdAddresses, "error", err)
+		if clock.Sleep(ctx, connectRetryInterval) != nil {
+			return nil, err
+		}
 	}
 }
 
