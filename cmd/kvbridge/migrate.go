@@ -123,6 +123,12 @@ func newReleaseCommand() *cobra.Command {
 			return migration.Release(ctx)
 		})
 	command.Flags().Uint64Var(&clusterID, "cluster-id", 0, "instead release the migration with the cluster of this ID, which is gone or has a new identity")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("cluster-id") && clusterID == 0 {
+			return errors.New("--cluster-id is 0, which no cluster has; omit the flag to release the migration between --from-pd and --to-pd")
+		}
+		return nil
+	}
 	return command
 }
 
