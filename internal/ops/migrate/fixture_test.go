@@ -2,8 +2,10 @@ package migrate
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +28,11 @@ const testTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) {
 	txnclient.Configure(transport.Security{}, zapcore.FatalLevel)
+	// Each test runs two clusters in this process. With one test for each of 32 cores, the race
+	// detector delays requests beyond their timeouts. An explicit -parallel overrides this value.
+	if err := flag.Set("test.parallel", fmt.Sprint(min(4, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 	os.Exit(m.Run())
 }
 
@@ -38,7 +45,13 @@ type testSide struct {
 
 func startSide(t *testing.T) *testSide {
 	started := testcluster.Start(t, testcluster.Options{AdapterCount: 2})
-	return &testSide{Cluster: started, t: t, client: started.NewClient()}
+	client := started.NewClient()
+	// Placement lists an adapter shortly after it is ready. To a comparison, a later entry is a new process.
+	require.Eventually(t, func() bool {
+		stores, err := client.GetPDClient().GetAllStores(t.Context())
+		return err == nil && len(stores) == 2
+	}, testTimeout, pollInterval)
+	return &testSide{Cluster: started, t: t, client: client}
 }
 
 func openMigration(source, target *testSide, options ...func(*Config)) *Migration {
