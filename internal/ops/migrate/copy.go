@@ -116,11 +116,6 @@ func (c *snapshotCopier) copyRanges(ctx context.Context, ranges []mvcc.Span) err
 	for _, span := range ranges {
 		reads.Go(func() error {
 			defer doneCount.Add(1)
-			// A read returns the value of a committed transaction's lock and can leave that lock.
-			// A flashback would then roll it back, which no change feed reports.
-			if err := c.source.retry(readContext, "resolve locks", func() error { return c.source.resolveSpan(readContext, span, c.timestamp) }); err != nil {
-				return err
-			}
 			return c.readRange(readContext, span, func(part mvcc.Span, rows []row) error {
 				c.writes.Go(func() error { return c.writeBatch(ctx, part, rows) })
 				return context.Cause(ctx)

@@ -48,20 +48,9 @@ func (g *lockGrace) interceptRequests(next interceptor.RPCInterceptorFunc) inter
 		if reply, isStatus := response.Resp.(*kvrpcpb.CheckTxnStatusResponse); isStatus && reply.LockInfo != nil {
 			reply.LockTtl = g.extendTTL(reply.LockInfo.LockVersion, reply.LockTtl)
 		}
-		if reply, hasError := response.Resp.(interface{ GetError() *kvrpcpb.KeyError }); hasError {
-			g.extendLock(reply.GetError().GetLocked())
-		}
-		if reply, hasPairs := response.Resp.(pairsResponse); hasPairs {
-			for _, pair := range reply.GetPairs() {
-				g.extendLock(pair.Error.GetLocked())
-			}
+		for _, lock := range listReplyLocks(response) {
+			lock.LockTtl = g.extendTTL(lock.LockVersion, lock.LockTtl)
 		}
 		return response, nil
-	}
-}
-
-func (g *lockGrace) extendLock(lock *kvrpcpb.LockInfo) {
-	if lock != nil {
-		lock.LockTtl = g.extendTTL(lock.LockVersion, lock.LockTtl)
 	}
 }

@@ -41,18 +41,27 @@ func (c *cluster) newPageReader(timestamp uint64) pageReader {
 	return pageReader{cluster: c, timestamp: timestamp, rowLimit: max(minPageRowCount, int(c.pageRowCount.Load()))}
 }
 
-// readPage repeats read, which uses p.rowLimit, until it succeeds, and applies the rate limit.
+// readPage repeats the idempotent read, which uses p.rowLimit, until it succeeds
+// without the lock of a committed transaction, and applies the rate limit.
 func (p *pageReader) readPage(ctx context.Context, read func(*txnsnapshot.KVSnapshot) ([]row, error)) (rows []row, err error) {
 	err = p.cluster.retry(ctx, "read rows", func() (err error) {
 		for {
-			limiter := p.cluster.newReplyLimiter(ctx, p.rowLimit)
+			limiter, recorder := p.cluster.newReplyLimiter(ctx, p.rowLimit), newLockRecorder()
 			snapshot := p.cluster.store.GetSnapshot(p.timestamp)
 			snapshot.SetNotFillCache(true)
 			snapshot.SetRPCInterceptor(interceptor.NewRPCInterceptor("page", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
-				return translateEmptyValues(p.cluster.lockGrace.interceptRequests(limiter.interceptRequests(next)))
+				return translateEmptyValues(p.cluster.lockGrace.interceptRequests(recorder.interceptRequests(limiter.interceptRequests(next))))
 			}))
 			if rows, err = read(snapshot); err == nil {
-				return nil
+				locks := recorder.listCommittedLocks()
+				if len(locks) == 0 {
+					return nil
+				}
+				if err := p.cluster.resolveLocks(ctx, locks); err != nil {
+					return err
+				}
+				// rows may hold the values of other locks, or of those that a flashback has since rolled back.
+				continue
 			}
 			// The reply may also have been too large for the server.
 			if p.rowLimit = minPageRowCount; !limiter.isExceeded() {
@@ -101,12 +110,24 @@ func (c *cluster) newScanner(span mvcc.Span, timestamp uint64) *rowScanner {
 }
 
 // peekRow returns the next row without consuming it, or nil at the end.
-func (s *rowScanner) peekRow(ctx context.Context) (_ *row, err error) {
+func (s *rowScanner) peekRow(ctx context.Context) (*row, error) {
 	if len(s.rows) == 0 && s.hasRest {
-		s.rows, err = s.readPage(ctx, s.scanPage)
+		isFull := false
+		rows, err := s.readPage(ctx, func(snapshot *txnsnapshot.KVSnapshot) ([]row, error) {
+			rows, err := s.scanPage(snapshot)
+			isFull = len(rows) == s.rowLimit
+			return rows, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if isFull {
+			s.rest.Start = kv.NextKey(rows[len(rows)-1].key)
+		}
+		s.rows, s.hasRest = rows, isFull && !s.rest.IsEmpty()
 	}
-	if len(s.rows) == 0 || err != nil {
-		return nil, err
+	if len(s.rows) == 0 {
+		return nil, nil
 	}
 	return &s.rows[0], nil
 }
@@ -116,12 +137,9 @@ func (s *rowScanner) scanPage(snapshot *txnsnapshot.KVSnapshot) (rows []row, _ e
 	iterator, err := snapshot.Iter(s.rest.Start, s.rest.End)
 	for ; err == nil && iterator.Valid(); err = iterator.Next() {
 		if rows = append(rows, row{key: iterator.Key(), value: decodeValue(iterator.Value())}); len(rows) == s.rowLimit {
-			s.rest.Start = kv.NextKey(iterator.Key())
-			s.hasRest = !s.rest.IsEmpty()
 			return rows, nil
 		}
 	}
-	s.hasRest = err != nil
 	return rows, err
 }
 
