@@ -10,8 +10,8 @@ Some writes end without waiting for the store. Slow writes end in waves, so a ti
 
 While most writes of the previous tick still run, those that began after it are no sample. Cost: two atomic additions for each write.
 
-Still open: the detection counts bytes, so with wide rows the limit stays low until the next probe. Counting commands instead still left a backlog of over 5 s in virtual time.
+Wide rows needed [another fix](overload-wide-rows.md).
 
 ## Tests
 
-`TestWriteThatEndsWithoutSlowStoreIsNoLatencySample`, and the expected failure `TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput`.
+`TestWriteThatEndsWithoutSlowStoreIsNoLatencySample`.

@@ -109,6 +109,8 @@ type Controller struct {
 	intakeDelay  latencySamples
 	// suspendedBytes is the budget of the permits between Suspend and Resume.
 	suspendedBytes atomic.Int64
+	// runningFinishCount counts the permits of the class Finish that are not suspended.
+	runningFinishCount atomic.Int64
 }
 
 // NewController returns a Controller with nothing in progress.
@@ -260,8 +262,11 @@ func (p *Permit) Resume() {
 }
 
 func (p *Permit) addRunningCount(delta int64) {
-	if p.class == Write {
+	switch p.class {
+	case Write:
 		p.controller.writeLatency.runningCount.Add(delta)
+	case Finish:
+		p.controller.runningFinishCount.Add(delta)
 	}
 }
 

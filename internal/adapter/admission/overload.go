@@ -49,6 +49,8 @@ const (
 	probeTickCount      = 2
 	drainedCommandCount = 8 * minNewCommandCount
 	maxProbeDuration    = 3 * time.Second
+	// A latency that varies by at most 1/latencyToleranceDivisor in a probe counts as unchanged.
+	latencyToleranceDivisor = 8
 	// A probe of a remote store stops new work for most of a second, so its target is
 	// reused for remoteTargetLifetime, unless the limit falls to its minimum.
 	remoteTargetLifetime = 10 * time.Minute
@@ -156,6 +158,7 @@ type limitDescent struct {
 
 type latencyProbe struct {
 	start            time.Time
+	maxLatency       time.Duration
 	minLatency       time.Duration
 	isDrained        bool
 	drainedTickCount int
@@ -170,6 +173,8 @@ func (c *Controller) RunOverloadControl(ctx context.Context) {
 			latency: c.writeLatency.takeMean(), intakeDelay: c.intakeDelay.takeMean(),
 			writeBytes: c.GetUsedBytes(Write) + c.GetUsedBytes(Finish) - c.suspendedBytes.Load(),
 		}
+		commandCount := c.writeLatency.runningCount.Load() + c.runningFinishCount.Load()
+		sample.payloadBytes = sample.writeBytes - commandCount*commandOverheadBytes
 		if sample.latency > 0 {
 			sample.latency += sample.intakeDelay
 		}
@@ -188,9 +193,16 @@ type loadSample struct {
 	latency, intakeDelay time.Duration
 	// writeBytes is the budget that foreground writes hold now.
 	writeBytes int64
+	// payloadBytes is the part of writeBytes that exceeds commandOverheadBytes for each command.
+	payloadBytes int64
 }
 
 func (s loadSample) isDrained() bool { return s.writeBytes <= drainedCommandCount*commandOverheadBytes }
+
+// hasFewWrites ignores payloadBytes, because the gate admits minNewCommandCount commands of any size.
+func (s loadSample) hasFewWrites() bool {
+	return s.writeBytes-s.payloadBytes <= drainedCommandCount*commandOverheadBytes
+}
 
 func (o *overloadControl) tick(now time.Time, sample loadSample) {
 	if sample.latency > 0 {
@@ -271,6 +283,7 @@ func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
 	// Without load there is no intake delay.
 	probe, latency := o.probe, sample.latency-sample.intakeDelay
 	if latency > 0 {
+		probe.maxLatency = max(probe.maxLatency, latency)
 		if probe.minLatency == 0 || latency < probe.minLatency {
 			probe.minLatency = latency
 		}
@@ -279,7 +292,12 @@ func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
 		}
 	}
 	probe.isDrained = sample.isDrained()
-	if probe.drainedTickCount == probeTickCount || now.Sub(probe.start) >= maxProbeDuration {
+	// Wide writes never satisfy isDrained, and a few can saturate a store. They end a probe
+	// early only if the latency stays unchanged while earlier transactions lock, prewrite and commit.
+	isLoadIndependent := sample.hasFewWrites() && 2*sample.payloadBytes > sample.writeBytes &&
+		latency > 0 && now.Sub(probe.start) >= slowStoreDuration+3*latency &&
+		probe.maxLatency-probe.minLatency <= probe.maxLatency/latencyToleranceDivisor
+	if probe.drainedTickCount == probeTickCount || isLoadIndependent || now.Sub(probe.start) >= maxProbeDuration {
 		o.baseLatency, o.probe, o.descent = probe.minLatency, nil, nil
 		o.target, o.isTargetProvisional = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency)), false
 		if o.remoteTargetExpiry = now; o.target > max(overloadLatency, latencyFactor*o.baseLatency) {
@@ -305,7 +323,7 @@ func (o *overloadControl) detectSlowStore(now time.Time, sample loadSample) {
 	}
 	descent, latency := o.descent, sample.latency-sample.intakeDelay
 	switch {
-	case !sample.isDrained() || latency <= max(addMargin(o.target), overloadLatency):
+	case !sample.hasFewWrites() || latency <= max(addMargin(o.target), overloadLatency):
 		descent.drainTime = time.Time{}
 	case descent.drainTime.IsZero() || addMargin(latency) < descent.drainLatency:
 		// A latency that still falls is the rest of a queue.

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // computeStoreLatency rises twice. The first rise activates the gate and sets its target.
@@ -96,12 +94,13 @@ func TestWriteThatEndsWithoutSlowStoreIsNoLatencySample(t *testing.T) {
 
 func TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput(t *testing.T) {
 	const commandsPerSecond = 2000
-	var violation error
-	backlogCount := int64(0)
-	for _, count := range measureSlowdown(t, commandsPerSecond, 80_000, 5*time.Second) {
-		if backlogCount += commandsPerSecond - count; backlogCount >= 5*commandsPerSecond {
-			violation = fmt.Errorf("the backlog is %d commands", backlogCount)
-		}
+	for startDelay := time.Second; startDelay <= probeInterval; startDelay += 2 * time.Second {
+		t.Run(fmt.Sprint(startDelay), func(t *testing.T) {
+			backlogCount := int64(0)
+			for _, count := range measureSlowdown(t, commandsPerSecond, 80_000, startDelay) {
+				backlogCount += commandsPerSecond - count
+				require.Less(t, backlogCount, int64(5*commandsPerSecond))
+			}
+		})
 	}
-	knownbug.Expect(t, "a slower store throttles wide rows until the next probe", violation)
 }
