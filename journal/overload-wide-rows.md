@@ -10,6 +10,8 @@ An expected-failure test showed it, and an independent tester (a model) repeated
 
 The detection counts commands. A probe with few but wide writes ends once the latency has stayed within an eighth for 300 ms plus three times its length. Cost: two atomic additions for each commit. The descent still slows new work for about 3 s, and a probe of wide rows whose latency varies still lasts 3 s.
 
+On FoundationDB the same run then stayed below half for 3 s, all of it in one such probe. Overload of a link of 10 MB/s was controlled as before.
+
 ## Failed attempts
 
 The hold times are from the overload test's model with 2,000 sessions, 80 KB prewrites and a store that runs 40 commands of 10 to 30 ms. Before the fix they were 0.16 to 0.21 s.
