@@ -11,6 +11,22 @@ The bounded reads, the undo records of atomic reads, the check of each message's
 
 The median adapter CPU is 2% higher, within the range of the earlier commit. The only runs on FoundationDB were [on a busy machine](old-snapshot-scans-and-the-lease.md).
 
+## With the store checks for hidden pauses
+
+Each timestamp now [takes a store version](hidden-pause-stale-read.md), and a pessimistic prewrite [reads its unlocked keys](late-prewrite-after-deciding-rollback.md). The same method gave:
+
+| Commit | Adapter CPU, ms a transaction | p50, ms | p99, ms |
+|---|---|---|---|
+| c28cc45 | 0.743, 0.730, 0.709 | 5.34, 5.09, 4.70 | 24.2, 22.4, 19.9 |
+| f29bbb9 | 0.728, 0.697, 0.681 | 8.65, 8.10, 7.81 | 34.2, 30.3, 28.9 |
+
+`test/hot-account.sh` with `--partitions=false --seed 1773523915` passed all six alternating runs on the stand-in:
+
+| Commit | Commits a second | Longest transaction, s |
+|---|---|---|
+| 5f64fe5, without the checks | 70, 79, 82 | 28.2, 25.8, 25.0 |
+| 5f8bf9a | 52, 62, 56 | 35.5, 30.8, 33.2 |
+
 ## Expired locks beside failovers
 
 After an adapter fails, no lock expires for up to 20 s, so that live transactions keep theirs. On the same kind of machine, `fault-suite --partitions=false --rate 500 --rows 200000 --faults kill/adapter --fault-hold 1500ms --workload freight,lock-storm --fault-duration 25s --seed 1478327184` ran alternately on the stand-in, with three kills in each run and no error or violation.
