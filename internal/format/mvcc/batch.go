@@ -82,16 +82,17 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 		return nil
 	}
 	maxBytes := b.Format.getMaxKeyBytes()
+	isWholeKey := len(state.Key) < maxBytes || len(state.Key) == maxBytes && state.areAttachedKeysWhole()
 	if len(state.Key) != maxBytes || b.Format.Version < LoggedFormatVersion {
 		// Only a result of ShortenKey needs the whole key, and format 1 cannot store it.
 		if err := state.dropAttachedKeys(); err != nil {
 			return err
 		}
 	}
-	if len(state.Key) >= maxBytes && slices.ContainsFunc(state.changes, func(change Change) bool {
+	if !isWholeKey && slices.ContainsFunc(state.changes, func(change Change) bool {
 		return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback && !change.Record.HasKey
 	}) {
-		return fmt.Errorf("%w: the limit is %d bytes", ErrKeyTooLarge, maxBytes-1)
+		return fmt.Errorf("%w: the limit is %d bytes", ErrKeyTooLarge, maxBytes)
 	}
 	if len(state.Key) > maxBytes {
 		// The result of ShortenKey lies in another region. The key can never be locked, so its rollback needs no record.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -73,6 +74,21 @@ func splitKeyTail(record *Record, data []byte) (tail []byte, _ *Record, err erro
 	tail = d.ReadPrefixed()
 	detached.HasKey, detached.Value = false, NewValue(d.ReadBytes(uint64(len(d.Rest))))
 	return tail, &detached, d.checkEnd("value of a long key")
+}
+
+// areAttachedKeysWhole reports whether each buffered write is a record to which AttachKey has attached k.Key itself.
+func (k *KeyState) areAttachedKeysWhole() bool {
+	for _, change := range k.changes {
+		if change.Lock != nil || change.Record != nil && !change.Record.HasKey {
+			return false
+		} else if change.Record == nil {
+			continue
+		}
+		if tail, _, err := splitKeyTail(change.Record, change.Record.Value.data); err != nil || !bytes.Equal(tail, k.Key[min(len(k.Key), OrderedKeyBytes):]) {
+			return false
+		}
+	}
+	return true
 }
 
 // dropAttachedKeys reverses AttachKey for the buffered records.
