@@ -67,7 +67,7 @@ func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (SyncPo
 	} else if err != nil {
 		return SyncPoint{}, err
 	}
-	if final, err = m.commitCutOver(ctx, final, startTS, options); err != nil {
+	if final, err = m.commitCutOver(ctx, final, startTS, &options); err != nil {
 		return SyncPoint{}, err
 	}
 	if options.ReusesCompare {
@@ -81,11 +81,11 @@ func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (SyncPo
 }
 
 // commitCutOver verifies the target and sets state.IsCutOver. The sync point of quiet follows the quiet period.
-func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint64, options CutOverOptions) (state, error) {
+func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint64, options *CutOverOptions) (state, error) {
 	if err := quiet.checkSourceQuiet(startTS); err != nil {
 		return state{}, err
 	}
-	checkComparisons, err := m.prepareCutOver(ctx, quiet.SyncPoint, &options, m.source, m.target)
+	checkComparisons, err := m.prepareCutOver(ctx, quiet.SyncPoint, options, m.source, m.target)
 	if err != nil {
 		return state{}, err
 	}
