@@ -48,7 +48,7 @@ type expiryRule func(*txn.Batch) (isExpiry bool, err error)
 // would roll back is discarded and run again. The answer is TiKV's for a request
 // that arrived later.
 func (s *Service) checkStatus(ctx context.Context, command writeCommand, startTS uint64, rule expiryRule) error {
-	deferral := rollbackDeferral{service: s, startTS: startTS}
+	deferral := rollbackDeferral{service: s, startTS: startTS, regionID: command.context.GetRegionId()}
 	for {
 		err := s.write(ctx, command, func(batch *txn.Batch) error {
 			isExpiry, err := rule(batch)
@@ -68,8 +68,8 @@ func (s *Service) checkStatus(ctx context.Context, command writeCommand, startTS
 
 // rollbackDeferral is the state of one status check.
 type rollbackDeferral struct {
-	service *Service
-	startTS uint64
+	service           *Service
+	startTS, regionID uint64
 	// expiryTime is when the check first found the transaction expired. Later failovers and
 	// write stalls did not cause that. They are ignored, so that a series of them starves no check.
 	expiryTime            time.Time
@@ -102,6 +102,8 @@ func (d *rollbackDeferral) waitForNextAttempt(ctx context.Context) error {
 // expiryTS is the result of txn.Batch.GetExpiryTS.
 func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 	s := d.service
+	// view is read first, so failoverRecovery includes its earlier hand-overs.
+	view := s.config.Regions.Topology()
 	failoverRecovery := s.config.Regions.GetRemainingFailoverRecovery(d.startTS)
 	if d.expiryTime.IsZero() {
 		d.expiryTime, d.failoverRecoveryEnd = time.Now(), time.Now().Add(failoverRecovery)
@@ -109,7 +111,11 @@ func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 	if d.maxExpiryTS == 0 && s.timestamps.getAge() < time.Since(d.expiryTime) {
 		d.maxExpiryTS = s.timestamps.latest.Load()
 	}
-	isSeriesRecovering := s.checks.isRecovering(failoverRecovery, expiryTS, s.timestamps.latest.Load())
+	lock := seriesPosition{expiryTS, view.Sequence()}
+	if region := view.GetRegion(d.regionID); region != nil {
+		lock.sequence = region.OwnerSequence
+	}
+	isSeriesRecovering := s.checks.isRecovering(failoverRecovery, lock, seriesPosition{s.timestamps.latest.Load(), view.Sequence()})
 	if s.config.Regions.IsRecoveringFromOutage() || s.timestamps.isRecoveringFromOutage(min(expiryTS, cmp.Or(d.maxExpiryTS, expiryTS))) {
 		return true
 	}

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
@@ -82,4 +84,42 @@ func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.
 			})
 		})
 	}
+}
+
+// controlRegistrar gives direct access to the service that ownership.Manager registers.
+type controlRegistrar struct{ topology.ControlServer }
+
+func (r *controlRegistrar) RegisterService(_ *grpc.ServiceDesc, service any) {
+	r.ControlServer = service.(topology.ControlServer)
+}
+
+func TestLiveTransactionSurvivesHandOverDuringASeriesOfChecks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		liveKey, earlierKey, source, successor := []byte("a"), []byte("z"), f.config.Regions, f.startSecondAdapter()
+		liveTS, earlierTS := f.prewriteKeys("value", liveKey), f.prewriteKeys("value", earlierKey)
+		_, err := f.SplitRegion(f.ctx, &kvrpcpb.SplitRegionRequest{Context: f.context, SplitKeys: [][]byte{[]byte("m")}})
+		require.NoError(t, err)
+		f.Close()
+		refuseDial := func(string) (*grpc.ClientConn, error) { return nil, errors.ErrUnsupported }
+		f.Service, err = NewService(Config{Regions: successor, GetTimestamp: f.config.GetTimestamp, Dial: refuseDial})
+		require.NoError(t, err)
+		t.Cleanup(f.Close)
+		var control controlRegistrar
+		source.RegisterService(&control)
+		handOverKey := func(key []byte, recovery time.Duration) {
+			source.SetRecoverySource(func() time.Duration { return recovery })
+			id := source.Topology().FindRegion(topology.EncodeKey(key)).ID
+			_, err := control.Execute(f.ctx, &topology.Operation{Transfer: &topology.TransferOperation{Destinations: map[uint64]uint64{id: successor.StoreID()}}})
+			require.NoError(t, err)
+			view, err := successor.RefreshTopology(f.ctx, source.Topology().Sequence())
+			require.NoError(t, err)
+			f.context = &kvrpcpb.Context{RegionId: id, RegionEpoch: view.GetRegion(id).Epoch(), Peer: view.GetRegion(id).Leader()}
+		}
+		f.advanceTime(8 * time.Second)
+
+		handOverKey(earlierKey, 2*time.Second)
+		f.requireLateCommit(earlierKey, earlierTS, time.Second)
+		handOverKey(liveKey, 16*time.Second)
+		f.requireLateCommit(liveKey, liveTS, 10*time.Second)
+	})
 }
