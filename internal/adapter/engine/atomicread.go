@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
@@ -18,6 +21,9 @@ import (
 
 // maxUndoBytes bounds the undo logs of an engine.
 const maxUndoBytes = 256 << 20
+
+// maxIssuedTSAge is how far Config.GetIssuedTimestamp is expected to lag. A greater lag only repeats scans.
+const maxIssuedTSAge = 5 * time.Second
 
 // openUndoSnapshot fixes the state that the read shows. The caller closes s.undo, also after an error.
 func (s *snapshot) openUndoSnapshot() error {
@@ -144,6 +150,8 @@ type finalState struct {
 	isUsable bool
 	maxTS    uint64
 	ownedTS  uint64
+	// getIssuedTS is Config.GetIssuedTimestamp.
+	getIssuedTS func() uint64
 	// locks are in ascending order.
 	locks []locktable.KeyLock
 }
@@ -161,7 +169,7 @@ func (r *Range) captureFinalState() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	final := &finalState{isUsable: r.undoLog.HasSnapshots() && !r.locks.IsSpilled && !r.hasUnknownOutcome,
-		maxTS: r.engine.getIssuedMaxTS(), ownedTS: r.ownedTS}
+		maxTS: r.engine.getIssuedMaxTS(), ownedTS: r.ownedTS, getIssuedTS: r.engine.config.GetIssuedTimestamp}
 	r.locks.Visit(mvcc.Span{}, false, func(entry *lockEntry) bool {
 		if entry.Lock != nil {
 			final.locks = append(final.locks, locktable.KeyLock{Key: entry.Key, Lock: entry.Lock})
@@ -188,15 +196,19 @@ func (f *finalState) commitsLock(key []byte, version *mvcc.Record) bool {
 	return isFound && f.locks[index].Lock.Type != mvcc.LockPessimistic && f.locks[index].Lock.StartTS == version.StartTS
 }
 
+func (f *finalState) isAheadOfPlacement(ts uint64) bool {
+	return f.getIssuedTS != nil && ts > f.getIssuedTS()+oracle.ComposeTS(maxIssuedTSAge.Milliseconds(), 0)
+}
+
 // loadVersions is mvcc.LoadVersions without the versions of later ranges. It fails at a version above
-// maxTS that started before ownedTS, because an earlier owner may have committed that ahead of placement.
+// maxTS that started before ownedTS or is still ahead of placement, because an earlier owner may have committed it.
 func (f *finalState) loadVersions(store mvcc.StoreReader, states []*mvcc.KeyState, ts uint64) error {
 	isAmbiguous := false
 	err := mvcc.LoadVersions(store, states, ts, func(key []byte, version *mvcc.Record) bool {
 		if version.CommitTS <= f.maxTS {
 			return f.commitsLock(key, version)
 		}
-		if version.StartTS < f.ownedTS {
+		if version.StartTS < f.ownedTS || f.isAheadOfPlacement(version.CommitTS) {
 			index, isLocked := f.findLockIndex(key)
 			isAmbiguous = isAmbiguous || !isLocked || f.locks[index].Lock.StartTS != version.StartTS
 		}
