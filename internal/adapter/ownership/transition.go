@@ -248,9 +248,8 @@ func (i *incarnation) transferInBatches(ids []uint64, destinations map[uint64]ui
 			return i.commitChange(func(change *topology.Change) error {
 				i.addHandOverRecovery(change)
 				for handledCount = 0; handledCount < len(batch) && !change.IsFull(); handledCount++ {
-					if id := batch[handledCount]; t.regionIDs[id] && isPossible(change.Base(), id) {
+					if id := batch[handledCount]; t.regionIDs[id] && isPossible(change.Base(), id) && change.Transfer(id, destinations[id]) {
 						i.passMaxCommitTS(change, destinations[id])
-						change.Transfer(id, destinations[id])
 					}
 				}
 				return nil

@@ -187,8 +187,9 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, expired *observat
 				id := orphans[handledCount].ID
 				record, successor := change.GetRegion(id), change.GetAdapter(destinations[id])
 				if record != nil && record.OwnerStoreID == storeID && successor != nil && successor.State == topology.AdapterRunning {
-					change.UpdateAdapter(successor.StoreID, func(adapter *topology.Adapter) { adapter.TakeoverCount++ })
-					if !change.Transfer(id, destinations[id]) {
+					if change.Transfer(id, destinations[id]) {
+						change.UpdateAdapter(successor.StoreID, func(adapter *topology.Adapter) { adapter.TakeoverCount++ })
+					} else {
 						oversizedCount++
 						oversizedErr = fmt.Errorf("record of region %d is too large for another owner; restart store %d and merge the region at its longer bound", id, storeID)
 					}
