@@ -61,6 +61,16 @@ func newFixture(t testing.TB) *fixture {
 
 // newFixtureWithOwnership takes the store, the lease duration and the clock from config.
 func newFixtureWithOwnership(t testing.TB, config ownership.Config) *fixture {
+	f := startFixture(t, config, func() {})
+	// Until a heartbeat has followed the first timestamp, every read also reads the fence.
+	for !f.config.Regions.IsCoveredByLease(f.lastTS.Load()) {
+		runtime.Gosched()
+	}
+	return f
+}
+
+// startFixture does not wait for the lease's timestamp bound. It calls beforeService before the lease learns any timestamp.
+func startFixture(t testing.TB, config ownership.Config, beforeService func()) *fixture {
 	f := &fixture{t: t, ctx: t.Context(), store: &countingStore{DB: config.DB}}
 	f.lastTS.Store(oracle.ComposeTS(1_000_000, 0))
 	getTimestamp := func(ctx context.Context) (uint64, error) {
@@ -76,13 +86,10 @@ func newFixtureWithOwnership(t testing.TB, config ownership.Config) *fixture {
 	})
 	require.NoError(t, err)
 	t.Cleanup(regions.Close)
+	beforeService()
 	f.Service, err = NewService(Config{Regions: regions, GetTimestamp: getTimestamp})
 	require.NoError(t, err)
 	t.Cleanup(f.Close)
-	// Until a heartbeat has followed the first timestamp, every read also reads the fence.
-	for !regions.IsCoveredByLease(f.lastTS.Load()) {
-		runtime.Gosched()
-	}
 	record := regions.ListOwnedRegions(nil, nil)[0]
 	f.context = &kvrpcpb.Context{RegionId: record.ID, RegionEpoch: record.Epoch(), Peer: record.Leader()}
 	return f

@@ -1,8 +1,11 @@
 package command
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,8 +18,24 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
+
+// singleHeartbeatStore lets every heartbeat after the first time out, so the lease gets no timestamp bound.
+type singleHeartbeatStore struct {
+	kv.DB
+	heartbeatCount atomic.Int64
+}
+
+func (s *singleHeartbeatStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	heartbeatPrefix := bytes.TrimRight(topology.HeartbeatKey(0), "\x00")
+	if len(commit.Mutations) == 1 && bytes.HasPrefix(commit.Mutations[0].Key, heartbeatPrefix) && s.heartbeatCount.Add(1) > 1 {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
+	return s.DB.Commit(ctx, commit)
+}
 
 // revokeDuringHiddenPause revokes the adapter's fence one revocation delay later by
 // placement's timestamps, while no time passes for the adapter.
@@ -36,7 +55,7 @@ func (f *fixture) revokeDuringHiddenPause(t *testing.T) {
 func TestDeposedAdapterAnswersNothingAfterHiddenPause(t *testing.T) {
 	type regionResponse interface{ GetRegionError() *errorpb.Error }
 	key, lockedKey := []byte("key"), []byte("locked")
-	// The lease covers lockTS, which is the start of the transaction that holds lockedKey.
+	// A lease with a timestamp bound covers lockTS, which is the start of the transaction that holds lockedKey.
 	for name, send := range map[string]func(f *fixture, lockTS uint64) (regionResponse, error){
 		"get": func(f *fixture, _ uint64) (regionResponse, error) { return f.getKey(key, f.allocateTS(), false), nil },
 		"get at the maximum timestamp": func(f *fixture, _ uint64) (regionResponse, error) {
@@ -87,21 +106,32 @@ func TestDeposedAdapterAnswersNothingAfterHiddenPause(t *testing.T) {
 			return f.KvPessimisticLock(f.ctx, request)
 		},
 	} {
-		for _, uptime := range []time.Duration{0, 450 * time.Millisecond} {
-			t.Run(fmt.Sprint(name, " after ", uptime), func(t *testing.T) {
+		for _, test := range []struct {
+			uptime            time.Duration
+			hasTimestampBound bool
+		}{{0, false}, {0, true}, {450 * time.Millisecond, true}} {
+			t.Run(fmt.Sprintf("%s after %v, timestamp bound %t", name, test.uptime, test.hasTimestampBound), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					startTime := time.Now()
-					f := newFixtureWithOwnership(t, ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }})
+					config := ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }}
+					var f *fixture
+					if test.hasTimestampBound {
+						f = newFixtureWithOwnership(t, config)
+					} else {
+						config.DB = &singleHeartbeatStore{DB: config.DB}
+						f = startFixture(t, config, synctest.Wait)
+					}
 					f.putKeys("old", key)
 					lockTS := f.prewriteKeys("new", lockedKey)
-					f.advanceTime(uptime)
+					f.advanceTime(test.uptime)
 					require.Equal(t, "old", string(f.getKey(key, f.allocateTS(), false).Value))
-					if readCount := f.store.readCount.Load(); uptime > 0 {
+					if readCount := f.store.readCount.Load(); test.uptime > 0 {
 						require.Equal(t, "old", string(f.getKey(key, f.allocateTS(), false).Value))
 						require.Equal(t, readCount, f.store.readCount.Load(), "a read within the lease needs no store")
 					}
 					incarnation := f.config.Regions.Engine()
 					f.revokeDuringHiddenPause(t)
+					require.Equal(t, test.hasTimestampBound, f.config.Regions.IsCoveredByLease(lockTS))
 					response, err := send(f, lockTS)
 					require.NoError(t, err)
 					// The adapter may also answer as a new incarnation.

@@ -20,6 +20,8 @@ type randomPlan struct {
 	pagingSize              uint64
 	// isUnordered means that the rows have the order of hash groups, which only the comparison with TiKV knows.
 	isUnordered bool
+	// groupLimit is a positive Limit above unordered rows, or 0. executors omits it.
+	groupLimit int
 	// scannedColumns are indexes into tableColumns.
 	scannedColumns []int
 	executors      []naiveExecutor
@@ -52,6 +54,7 @@ func (g *planGenerator) generatePlan() *randomPlan {
 			case message.Tp == tipb.ExecType_TypeTopN && (p.pagingSize == 0 || message.TopN.Limit <= p.pagingSize):
 				p.isUnordered = false
 			case message.Tp == tipb.ExecType_TypeLimit && p.isUnordered && message.Limit.Limit > 0:
+				messages, p.groupLimit = append(messages, message), int(message.Limit.Limit)
 				continue
 			}
 			messages, p.executors = append(messages, message), append(p.executors, executor)

@@ -200,7 +200,7 @@ func (r *randomTable) checkPlans(t *testing.T, count uint64, boundaries [][]byte
 				response := send(request)
 				require.Empty(t, response.OtherError, "seed %d", seed)
 				expected := r.evaluateNaively(p, clipRanges(request.Ranges, response.Range.GetStart(), response.Range.GetEnd()), request.StartTs)
-				require.Equal(t, p.formatRows(expected), p.formatRows(p.decodeRows(t, response.Data)), "seed %d: %v", seed, p.dag)
+				p.checkRows(t, seed, p.formatRows(expected), p.formatRows(p.decodeRows(t, response.Data)))
 				nonEmptyCount += uint64(min(len(expected), 1))
 				switch {
 				case response.Range == nil:
@@ -214,6 +214,20 @@ func (r *randomTable) checkPlans(t *testing.T, count uint64, boundaries [][]byte
 		}
 	}
 	require.Greater(t, nonEmptyCount, count/2)
+}
+
+// checkRows accepts any p.groupLimit of the expected rows, each at most once, if that limit applies.
+func (p *randomPlan) checkRows(t *testing.T, seed uint64, expected, actual []string) {
+	if p.groupLimit == 0 {
+		require.Equal(t, expected, actual, "seed %d: %v", seed, p.dag)
+		return
+	}
+	require.Len(t, actual, min(p.groupLimit, len(expected)), "seed %d: %v", seed, p.dag)
+	for _, row := range actual {
+		index := slices.Index(expected, row)
+		require.GreaterOrEqual(t, index, 0, "seed %d: %s is a duplicate or no group of %v", seed, row, p.dag)
+		expected = slices.Delete(expected, index, index+1)
+	}
 }
 
 func (p *randomPlan) decodeRows(t *testing.T, data []byte) (rows []naiveRow) {
