@@ -1,10 +1,18 @@
 package command
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 func TestLatePrewriteOfUnlockedKeyFailsAfterDecidingRollback(t *testing.T) {
@@ -84,4 +92,43 @@ func TestLatePrewriteOfCommittedKeyWritesNothingWithoutStatusCache(t *testing.T)
 			})
 		})
 	}
+}
+
+// returnedPairCounter counts the pairs that a store's reads return.
+type returnedPairCounter struct {
+	kv.DB
+	pairCount atomic.Int64
+}
+
+func (c *returnedPairCounter) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	results, err := c.DB.Read(ctx, version, queries)
+	for _, result := range results {
+		c.pairCount.Add(int64(len(result.Pairs)))
+	}
+	return results, err
+}
+
+func TestPrewriteOfUnlockedKeysReadsNoHistoryBelowForUpdateTS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, keys := &returnedPairCounter{DB: memkv.New()}, buildKeys(10)
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), keys...)
+		for range 100 {
+			f.putKeys("older", keys...)
+		}
+		request.ForUpdateTs = f.allocateTS()
+		for range keys {
+			request.PessimisticActions = append(request.PessimisticActions, kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK)
+		}
+		f.putKeys("newer", keys...)
+		f.advanceTime(time.Minute) // The records reach the store's tables.
+		synctest.Wait()
+		store.pairCount.Store(0)
+
+		response, err := f.KvPrewrite(f.ctx, request)
+		require.NoError(t, err)
+		require.Empty(t, response.Errors)
+		require.LessOrEqual(t, int(store.pairCount.Load()), 2*len(keys))
+		require.Len(t, f.scanAllLocks(), len(keys))
+	})
 }

@@ -20,6 +20,8 @@ type recordSearch struct {
 	key  string
 	kind searchKind
 	ts   uint64
+	// minTS is the lowest commit timestamp that searchTransaction and searchPastRollbacks read.
+	minTS uint64
 }
 
 type searchKind uint8
@@ -45,7 +47,7 @@ type searchResult struct {
 }
 
 // runSearch also returns the count of records that it has skipped.
-func runSearch(reader mvcc.KeyReader, key []byte, kind searchKind, ts uint64) (result searchResult, length int, err error) {
+func runSearch(reader mvcc.KeyReader, key []byte, kind searchKind, ts, minTS uint64) (result searchResult, length int, err error) {
 	switch kind {
 	case searchRollback:
 		result.hasRollback, err = reader.HasRollback(key, ts)
@@ -53,7 +55,7 @@ func runSearch(reader mvcc.KeyReader, key []byte, kind searchKind, ts uint64) (r
 		result.lastChange, err = computeLastChange(reader, key)
 	default:
 		for maxTS := mvcc.MaxTimestamp; ; length++ {
-			record, err := reader.SeekRecord(key, 0, maxTS)
+			record, err := reader.SeekRecord(key, minTS, maxTS)
 			if err != nil || record == nil || record.CommitTS <= ts ||
 				(kind == searchTransaction && record.StartTS == ts) || (kind == searchPastRollbacks && record.Type != mvcc.RecordRollback) {
 				return searchResult{record: record}, length, err
@@ -70,33 +72,38 @@ const maxSerialSearchCount = 2
 
 // searchKey runs a search in the stored records of key.
 func (b *Batch) searchKey(key []byte, kind searchKind, ts uint64) searchResult {
+	return b.searchKeyFromTS(key, kind, ts, 0)
+}
+
+// searchKeyFromTS is searchKey with a recordSearch.minTS.
+func (b *Batch) searchKeyFromTS(key []byte, kind searchKind, ts, minTS uint64) searchResult {
 	const minCachedLength = 8
-	if result, found := b.searches[recordSearch{string(key), kind, ts}]; found || !b.prefetch(mvcc.PrefetchRecords) {
+	if result, found := b.searches[recordSearch{string(key), kind, ts, minTS}]; found || !b.prefetch(mvcc.PrefetchRecords) {
 		return result
 	}
 	readCount := b.reader.GetStoreReadCount()
-	result, length, err := runSearch(b.reader, key, kind, ts)
+	result, length, err := runSearch(b.reader, key, kind, ts, minTS)
 	if b.err = err; err != nil {
 		return searchResult{}
 	}
 	hasRead := b.reader.GetStoreReadCount() > readCount
 	if length >= minCachedLength || hasRead && len(b.keys) > 1 {
-		setLazily(&b.searches, recordSearch{string(key), kind, ts}, result)
+		setLazily(&b.searches, recordSearch{string(key), kind, ts, minTS}, result)
 	}
 	if hasRead {
 		if b.serialSearchCounts[kind]++; b.serialSearchCounts[kind] == maxSerialSearchCount && len(b.keys) > maxSerialSearchCount {
-			b.searchAllKeys(kind, ts)
+			b.searchAllKeys(kind, ts, minTS)
 		}
 	}
 	return result
 }
 
 // searchAllKeys adds a search of each key of the command to b.searches.
-func (b *Batch) searchAllKeys(kind searchKind, ts uint64) {
+func (b *Batch) searchAllKeys(kind searchKind, ts, minTS uint64) {
 	var searches []recordSearch
 	isListed := make(map[string]bool, len(b.keys))
 	for _, key := range b.keys {
-		search := recordSearch{string(key), kind, ts}
+		search := recordSearch{string(key), kind, ts, minTS}
 		if b.sweepsLocks {
 			lock := b.getLock(key)
 			if lock == nil {
@@ -114,7 +121,7 @@ func (b *Batch) searchAllKeys(kind searchKind, ts uint64) {
 	}
 	b.err = b.reader.InterleaveTasks(len(searches), func(index int) error {
 		search := searches[index]
-		result, _, err := runSearch(b.reader, []byte(search.key), kind, search.ts)
+		result, _, err := runSearch(b.reader, []byte(search.key), kind, search.ts, minTS)
 		if err == nil {
 			setLazily(&b.searches, search, result)
 		}

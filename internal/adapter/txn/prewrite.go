@@ -137,7 +137,11 @@ func (p *prewriter) hasCommittedUnlockedKey() bool {
 			continue
 		}
 		newest := p.seekRecord(mutation.Key, mvcc.MaxTimestamp)
-		if newest != nil && newest.CommitTS > p.request.ForUpdateTs && p.findTxnState(mutation.Key, p.request.StartVersion).commitTS > p.request.ForUpdateTs {
+		if newest == nil || newest.CommitTS <= p.request.ForUpdateTs {
+			continue
+		}
+		record := p.searchKeyFromTS(mutation.Key, searchTransaction, p.request.StartVersion, p.request.ForUpdateTs+1).record
+		if record != nil && record.StartTS == p.request.StartVersion && record.Type != mvcc.RecordRollback {
 			return true
 		}
 	}
