@@ -5,5 +5,5 @@
 - **Cause.** An attempt reads a page of heads before it is refused. Each waiting task made up to 20 attempts in 6 s, and they competed with the running scans for CPU and store reads.
 - **Fix.** The waiting tasks of an adapter share 16 retries a second for each core. 133 to 141 counts then finished, and 154 with 1,000 clients.
 - **Failed attempt.** Skipping retries while a pool is over its limit gave 61 counts, and 13 with 1,000 clients.
-- **Cost.** In a burst of more refusals than that, a task can wait although the budget is free, still for at most a tenth of its timeout.
+- **Cost.** A shorter query that is refused waits as long as the large ones. Beside 200 of them, counts of 1.6 MB took up to 12 s. [Successful retries are exempt](retry-limit-delayed-query-bursts.md) from the limit.
 - **Test.** `TestWaitingTasksShareALimitOnRetries`.

@@ -102,3 +102,28 @@ func TestWaitingTasksShareALimitOnRetries(t *testing.T) {
 		require.Less(t, int(attemptCount.Load()), 3*taskCount)
 	})
 }
+
+func TestSuccessfulRetriesDoNotCountTowardsTheRetryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, isExhausted := newNumberTable(1), new(atomic.Bool)
+		isExhausted.Store(true)
+		service := coprocessor.NewServiceOnSnapshots(1<<40, func(*kvrpcpb.Context, uint64) (scan.Snapshot, error) {
+			time.Sleep(time.Microsecond)
+			return &refusingSnapshot{Snapshot: new(*table), isExhausted: isExhausted}, nil
+		})
+		var failureCount atomic.Int64
+		var tasks sync.WaitGroup
+		for range 200 * runtime.GOMAXPROCS(0) {
+			request := newDAGRequest(t, plan.NewDAG(1, numberScan))
+			tasks.Go(func() {
+				if _, err := service.Coprocessor(t.Context(), request); err != nil {
+					failureCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		isExhausted.Store(false)
+		tasks.Wait()
+		require.Zero(t, failureCount.Load())
+	})
+}

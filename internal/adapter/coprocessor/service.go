@@ -23,7 +23,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
-	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/retry"
 )
 
@@ -62,6 +61,8 @@ type Service struct {
 	resources    sharedResources
 	// retryLimiter bounds the repeats of refused tasks. Each reads a page of heads, in competition with the running scans.
 	retryLimiter *rate.Limiter
+	// retryPermits passes the permit of a successful retry to a waiting task. It has no buffer.
+	retryPermits chan struct{}
 }
 
 // NewService returns a Service. It starts no goroutine.
@@ -83,6 +84,7 @@ func NewService(config Config) *Service {
 	s.resources.longTaskSlots = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 	retriesPerSecond := retriesPerCoreSecond * runtime.GOMAXPROCS(0)
 	s.retryLimiter = rate.NewLimiter(rate.Limit(retriesPerSecond), retriesPerSecond)
+	s.retryPermits = make(chan struct{})
 	return s
 }
 
@@ -202,6 +204,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 		// Scans of wide rows can hold the reply budget for longer than a client backs off.
 		// So a task that cannot load its rows waits here, for up to a tenth of its timeout.
 		waitDeadline := startTime.Add(getTimeout(t.context) / 10)
+		hasRetryPermit := false
 		for attempt := 0; err == nil; attempt++ {
 			err = s.readSnapshot(ctx, t, runAttempt)
 			needsSlot := errors.Is(err, errSlotNeeded)
@@ -216,6 +219,13 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 				// The tasks that hold the budget may be waiting for a slot.
 				limiter.releaseSlot()
 				err = s.waitForRetry(ctx, attempt, waitDeadline, err)
+				hasRetryPermit = err == nil
+			}
+		}
+		if hasRetryPermit && err == nil {
+			select {
+			case s.retryPermits <- struct{}{}:
+			default:
 			}
 		}
 	}
@@ -243,9 +253,15 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 // waitForRetry returns nil when a refused task may run again, or refusal at waitDeadline.
 func (s *Service) waitForRetry(ctx context.Context, attempt int, waitDeadline time.Time, refusal error) error {
 	for ; time.Until(waitDeadline) > 0; attempt++ {
-		err := clock.Sleep(ctx, min(budgetBackoff.GetDelay(attempt), time.Until(waitDeadline)))
-		if err != nil || s.retryLimiter.Allow() {
-			return err
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.retryPermits:
+			return nil
+		case <-time.After(min(budgetBackoff.GetDelay(attempt), time.Until(waitDeadline))):
+			if s.retryLimiter.Allow() {
+				return nil
+			}
 		}
 	}
 	return refusal
