@@ -126,13 +126,23 @@ func (m *Migration) ReleaseCluster(ctx context.Context, clusterID uint64) error 
 	if clusterID == m.source.id || clusterID == m.target.id {
 		return fmt.Errorf("--cluster-id %d is the present ID of --from-pd or --to-pd; omit the flag", clusterID)
 	}
+	hasCopy := false
 	for _, c := range []*cluster{m.source, m.target} {
+		current, err := c.readState(ctx)
+		if err != nil {
+			return err
+		}
+		hasCopy = hasCopy || current.SourceID == clusterID
 		if err := c.deleteState(ctx, clusterID); err != nil {
 			return err
 		}
 		if err := c.removeSafePoint(ctx, getServiceID(&cluster{id: clusterID})); err != nil {
 			return err
 		}
+	}
+	if !hasCopy {
+		// This is no error: a source holds only a safe point, and its removal does not report whether it existed.
+		m.printProgress("release: neither --from-pd nor --to-pd held a migration state for --cluster-id %d; only its service safe points, if any, were removed", clusterID)
 	}
 	return nil
 }
