@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix(t *testing.T) {
@@ -21,6 +23,8 @@ func TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix(t *testing.T) {
 			transaction.Set([]byte("1key"), []byte("raw row"))
 			return nil
 		}))
+		// With an existing binding, AttachForNode records no original prefix, so the result depends on BlockNodes.
+		require.NoError(t, located.ConfirmMove(ctx))
 		node, err := AttachForNode(ctx, backEnd, "copy/", nil)
 		require.NoError(t, err)
 		require.NoError(t, node.Close())
@@ -77,4 +81,63 @@ func TestUndetectedCopyOfFormat1KeepsItsLongRawKeys(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCopyOfFormat1ThatAnEarlierReleaseBoundKeepsItsLongRawKeys(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		format  int
+		isReset bool
+	}{
+		"format 1 without a reset":   {1, false},
+		"reset after upgrade-format": {2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, backEnd := t.Context(), &movableBackEnd{DB: memkv.New()}
+			backEnd.setAddresses("a:1")
+			key, original := make([]byte, 8850), mvcc.Format{Limits: backEnd.Limits().WithKeyPrefix(len(DefaultKeyPrefix))}
+			require.Len(t, original.ShortenKey(key), len(key))
+			located, err := attachLocated(ctx, backEnd, "copy/", false)
+			require.NoError(t, err)
+			require.NoError(t, transact(ctx, located, func(transaction *kv.Transaction) error {
+				transaction.Set([]byte(formatKey), fmt.Append(nil, formatMagic, testCase.format))
+				transaction.Set(mvcc.HeadRange(mvcc.Raw, mvcc.Span{Start: key}).Begin, []byte("raw row"))
+				return nil
+			}))
+			// A node of c28cc45 stores this binding.
+			require.NoError(t, located.ConfirmMove(ctx))
+			if testCase.isReset {
+				require.NoError(t, located.BlockNodes(ctx, "reset"))
+				require.NoError(t, located.ResetBinding(ctx))
+			}
+			node, err := AttachForNode(ctx, backEnd, "copy/", nil)
+			require.NoError(t, err)
+			defer node.Close()
+			var violation error
+			if lookupKey := (&mvcc.Format{Limits: node.Limits()}).ShortenKey(key); len(lookupKey) != len(key) {
+				violation = fmt.Errorf("a row that is stored under a key of %d bytes is read under one of %d", len(key), len(lookupKey))
+			}
+			knownbug.Expect(t, "A 4bdd5e7 copy that c28cc45 opened first hides long raw keys", violation)
+		})
+	}
+}
+
+func TestUpgradeOfFormat1LeavesPrefixGrowthForARestore(t *testing.T) {
+	const prefix = "production/"
+	ctx, backEnd := t.Context(), &movableBackEnd{DB: memkv.New()}
+	backEnd.setAddresses("a:1")
+	located, err := attachLocated(ctx, backEnd, prefix, false)
+	require.NoError(t, err)
+	require.NoError(t, transact(ctx, located, func(transaction *kv.Transaction) error {
+		transaction.Set([]byte(formatKey), fmt.Append(nil, formatMagic, 1))
+		transaction.Set([]byte("1key"), []byte("raw row"))
+		return nil
+	}))
+	node, err := AttachForNode(ctx, backEnd, prefix, nil)
+	require.NoError(t, err)
+	defer node.Close()
+	var violation error
+	if growthBytes := node.Limits().PrefixGrowthBytes; growthBytes > 0 {
+		violation = fmt.Errorf("data that was never copied has used %d of the %d bytes of prefix growth", growthBytes, maxPrefixGrowthBytes)
+	}
+	knownbug.Expect(t, "Raw keys above 8,800 bytes", violation)
 }
