@@ -27,6 +27,13 @@ Each timestamp now [takes a store version](hidden-pause-stale-read.md), and a pe
 | 5f64fe5, without the checks | 70, 79, 82 | 28.2, 25.8, 25.0 |
 | 5f8bf9a | 52, 62, 56 | 35.5, 30.8, 33.2 |
 
+On FoundationDB, sharing the machine at load averages of 14 to 43, **the checks use up the margin to the 50 s lock wait timeout**, and one run failed on it. At load averages of 45 to 110 they failed both runs, and c28cc45 one of two. They stay, because the bug that they prevent is a wrong answer.
+
+| Commit | Commits a second | Longest transaction, s |
+|---|---|---|
+| c28cc45 | 36, 56, 58 | 44.0, 34.1, 31.9 |
+| 3592b85 | 32, 26, 41 | 50.1, 49.5, 49.1 |
+
 ## Expired locks beside failovers
 
 After an adapter fails, no lock expires for up to 20 s, so that live transactions keep theirs. On the same kind of machine, `fault-suite --partitions=false --rate 500 --rows 200000 --faults kill/adapter --fault-hold 1500ms --workload freight,lock-storm --fault-duration 25s --seed 1478327184` ran alternately on the stand-in, with three kills in each run and no error or violation.

@@ -28,9 +28,10 @@ FoundationDB 7.4.11 with two copies, two alternating runs of each build. The 32-
 | The same with 2,000 waiters (load average 90 to 145) | | 32, 62 | 32, 33 |
 | Its lock wait timeouts | | 604, 0 | 38, 0 |
 
-**The leader's check costs a hot row about 40% of its rate**, because a transaction takes timestamps while it holds the lock. In one run each of `test/hot-account.sh` on the stand-in, at a load average above 100, the longest transaction took 74 s with both checks and 52 s before; both exceed its 50 s. A quiet machine was not measured.
+**The leader's check costs a hot row about 40% of its rate**, because a transaction takes timestamps while it holds the lock. In one run each of `test/hot-account.sh` on the stand-in, at a load average above 100, the longest transaction took 74 s with both checks and 52 s before; both exceed its 50 s. [Quieter machines](cost-of-the-fixes.md) lose about 30%.
 
 These requests also wait from the start of a store outage, where the lease used to bridge a second. Over a restart of a one-process FoundationDB, the longest timestamp request took 1.5 s (before: 0.5 s) and the longest maximum-timestamp get 1.7 s (0.6 s). Both continued without an error while it then admitted no transactions for lack of disk space, since the checks have immediate priority.
+In one run each, a frozen log process stalled timestamps for 0.3 to 0.8 s (c28cc45: 7 ms), and while storage servers lagged after a version jump, cached gets at the maximum timestamp waited up to 9.9 s (6 ms).
 
 ## Tests
 
