@@ -11,13 +11,13 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/pddouble/tikvtest"
 )
 
-func openMigrationFromTiKV(t *testing.T) (m *Migration, source, target *testSide) {
+func openMigrationFromTiKV(t *testing.T, options ...func(*Config)) (m *Migration, source, target *testSide) {
 	addresses := tikvtest.Start(t, "--cores", "2").PDAddresses
 	client, err := txnkv.NewClient(addresses)
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	source, target = &testSide{t: t, client: client}, startSide(t)
-	m = openMigration(target, target, setLockGracePeriod(time.Second), func(config *Config) { config.SourceAddresses = addresses })
+	m = openMigration(target, target, append(options, func(config *Config) { config.SourceAddresses = addresses })...)
 	return m, source, target
 }
 
@@ -58,7 +58,7 @@ func TestUnreportedSpanHoldsNoResolvedTimestampOfTiKV(t *testing.T) {
 }
 
 func TestFollowFromTiKVCoversEveryKeyPrefixAndOrphanedLocks(t *testing.T) {
-	m, source, target := openMigrationFromTiKV(t)
+	m, source, target := openMigrationFromTiKV(t, setLockGracePeriod(time.Second))
 	source.writeValues(map[string]string{"removed": "value"})
 	requireCopy(t, m, false)
 	startFollow(t, m)
