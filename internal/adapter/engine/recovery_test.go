@@ -91,12 +91,7 @@ func TestLogIsCollectedWhileAnotherWaitsForWitnesses(t *testing.T) {
 
 func TestAdoptionWaitsForLogSpace(t *testing.T) {
 	runWithOwner(t, newSmallStore, func(t *testing.T, o *owner) {
-		keys, value := makeKeys(1000), strings.Repeat("v", 40)
-		for _, key := range keys {
-			require.NoError(t, o.put(string(key), 10, value))
-		}
-		o.stop()
-		o.revoke()
+		keys, value := fillLogAndRevoke(t, o)
 		config := newTestConfig()
 		config.LogBytes, config.CheckpointDelay = 10_000, 20*time.Second
 		successor := startUnloadedOwner(t, o.store, config)
@@ -210,12 +205,7 @@ func (db *fillingStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Versi
 
 func TestAdoptionNeedsNoLogSpaceWhileStoreRefusesWrites(t *testing.T) {
 	runWithOwner(t, newSmallStore, func(t *testing.T, first *owner) {
-		keys, value := makeKeys(1000), strings.Repeat("v", 40)
-		for _, key := range keys {
-			require.NoError(t, first.put(string(key), 10, value))
-		}
-		first.stop()
-		first.revoke()
+		keys, value := fillLogAndRevoke(t, first)
 		config, store := newTestConfig(), &fillingStore{DB: first.store}
 		config.LogBytes, config.CheckpointDelay = 10_000, 20*time.Second
 		successor := startUnloadedOwner(t, store, config)
@@ -226,4 +216,14 @@ func TestAdoptionNeedsNoLogSpaceWhileStoreRefusesWrites(t *testing.T) {
 			require.Equal(t, value, successor.getAt(string(key), 10))
 		}
 	})
+}
+
+func fillLogAndRevoke(t *testing.T, o *owner) (keys [][]byte, value string) {
+	keys, value = makeKeys(1000), strings.Repeat("v", 40)
+	for _, key := range keys {
+		require.NoError(t, o.put(string(key), 10, value))
+	}
+	o.stop()
+	o.revoke()
+	return keys, value
 }

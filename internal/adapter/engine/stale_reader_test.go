@@ -67,13 +67,17 @@ func TestDeletedRowStaysAbsentAtEveryGarbageCollectionStep(t *testing.T) {
 	}
 }
 
+func writeDeletedRowBelowLockRecords(t *testing.T, o *owner) {
+	o.writeDeletedRow("key")
+	for commitTS := uint64(32); commitTS < 40; commitTS += 2 {
+		require.NoError(t, o.putEmptyRecord("key", mvcc.RecordLock, commitTS))
+	}
+	require.NoError(t, o.Checkpoint(t.Context()))
+}
+
 func TestDeletedRowStaysAbsentForReadDuringGarbageCollection(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
-		o.writeDeletedRow("key")
-		for commitTS := uint64(32); commitTS < 40; commitTS += 2 {
-			require.NoError(t, o.putEmptyRecord("key", mvcc.RecordLock, commitTS))
-		}
-		require.NoError(t, o.Checkpoint(t.Context()))
+		writeDeletedRowBelowLockRecords(t, o)
 		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: deletedRowSafePoint}, func(s mvcc.Snapshot) error {
 			// The first read returns Lock records and the archived Put, but not the Delete.
 			hold := o.faults.HoldRead(func(queries []kv.Query) bool { return len(queries) == 2 }, faultkv.AfterStore)
@@ -91,11 +95,7 @@ func TestDeletedRowStaysAbsentForReadDuringGarbageCollection(t *testing.T) {
 
 func TestDeletedRowStaysAbsentAfterCollectionOfItsPrefetchedHistory(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
-		o.writeDeletedRow("key")
-		for commitTS := uint64(32); commitTS < 40; commitTS += 2 {
-			require.NoError(t, o.putEmptyRecord("key", mvcc.RecordLock, commitTS))
-		}
-		require.NoError(t, o.Checkpoint(t.Context()))
+		writeDeletedRowBelowLockRecords(t, o)
 		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: deletedRowSafePoint}, func(s mvcc.Snapshot) error {
 			// PrefetchHistory loads Lock records and the archived Put, but not the Delete.
 			require.NoError(t, errors.Join(s.Prefetch([][]byte{[]byte("key")}, mvcc.PrefetchRecords), s.PrefetchHistory(deletedRowSafePoint)))
