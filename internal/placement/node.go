@@ -204,14 +204,16 @@ func newCoordinator(ctx context.Context, config Config, peer *peerPort) (*coordi
 		return nil, errors.Join(err, etcd.Abort())
 	}
 	return coordinator.New(coordinator.Config{
-		Identity:   identity,
-		Name:       config.Name,
-		DB:         config.DB,
-		Etcd:       etcd,
-		Clock:      election.Clock{GetMonotonicTime: clock.Now, GetWallTime: config.GetWallTime},
-		Routing:    config.Routing,
-		HTTPClient: security.NewHTTPClient(0),
-		Logger:     config.Logger,
+		Identity:    identity,
+		Name:        config.Name,
+		DB:          config.DB,
+		Etcd:        etcd,
+		Clock:       election.Clock{GetMonotonicTime: clock.Now, GetWallTime: config.GetWallTime},
+		Routing:     config.Routing,
+		HTTPClient:  security.NewHTTPClient(0),
+		DialMember:  security.DialGRPC,
+		MemberCount: len(config.MemberNames),
+		Logger:      config.Logger,
 	}), nil
 }
 

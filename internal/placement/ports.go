@@ -50,6 +50,7 @@ func servePorts(config Config, member *coordinator.Coordinator, lockWitness *wit
 		httpServer: newHTTPServer(pdhttp.NewHandler(member, config.Security), config.Logger),
 	}
 	pdgrpc.Register(served.grpcServer, member)
+	member.RegisterLeaseServer(served.grpcServer)
 	if lockWitness != nil {
 		witnessproto.RegisterServer(served.grpcServer, lockWitness)
 	}

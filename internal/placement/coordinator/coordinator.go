@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
@@ -79,6 +80,9 @@ type Config struct {
 	Logger  *slog.Logger
 	// HTTPClient reaches the other members' client ports.
 	HTTPClient *http.Client
+	// DialMember connects to another member's client port.
+	DialMember  func(address string, options ...grpc.DialOption) (*grpc.ClientConn, error)
+	MemberCount int
 }
 
 // Coordinator is one placement member's view of the cluster.
@@ -88,6 +92,7 @@ type Coordinator struct {
 	StartTime time.Time
 
 	leadership atomic.Pointer[Leadership]
+	confirmer  leaseConfirmer
 	tasks      sync.WaitGroup
 	// quorumFailureCount counts the consecutive failed reads of this member's etcd.
 	quorumFailureCount atomic.Int64
@@ -96,9 +101,10 @@ type Coordinator struct {
 // New returns a coordinator that becomes the leader through its Elector.
 func New(config Config) *Coordinator {
 	c := &Coordinator{Config: config, StartTime: time.Now()}
+	c.confirmer = leaseConfirmer{Config: &c.Config, connections: map[string]memberConnection{}}
 	c.Elector = election.NewElector(election.Config{
 		DB: config.DB, Name: config.Name, Clock: config.Clock, Logger: config.Logger, OnElected: c.startLeadership,
-		IsDegraded: c.hasLostQuorum,
+		IsDegraded: c.hasLostQuorum, ConfirmHolder: c.confirmer.confirmHolder,
 	})
 	return c
 }
@@ -107,6 +113,7 @@ func New(config Config) *Coordinator {
 // have stopped and ended its term.
 func (c *Coordinator) WaitForTasks() {
 	c.tasks.Wait()
+	c.confirmer.close()
 }
 
 // GetLeadership returns the current term's state, or election.ErrNotLeader.

@@ -85,11 +85,14 @@ type Config struct {
 	OnElected func(*Term)
 	// IsDegraded, unless nil, reports whether this member should yield to any other candidate. It must not block.
 	IsDegraded func() bool
+	// ConfirmHolder returns nil if other members exist and each passed IsFollowing(holderID) during the call.
+	ConfirmHolder func(ctx context.Context, holderID uint64) error
 }
 
 // leaderView is the leader as of this member's last store access.
 type leaderView struct {
-	name string
+	name     string
+	holderID uint64
 	// changeTime is when the record was last seen to change.
 	changeTime time.Duration
 }
@@ -134,11 +137,21 @@ func (e *Elector) GetTerm() *Term {
 // GetLeaderName returns the name of the leader, or "" unless this member has
 // seen the lease renewed within leaseDuration.
 func (e *Elector) GetLeaderName() string {
+	return e.getCurrentView().name
+}
+
+// IsFollowing reports whether holderID is the leader of GetLeaderName. It turns
+// false before this member starts a term of its own.
+func (e *Elector) IsFollowing(holderID uint64) bool {
+	return e.getCurrentView().holderID == holderID
+}
+
+func (e *Elector) getCurrentView() leaderView {
 	view := e.view.Load()
 	if e.config.Clock.GetMonotonicTime()-view.changeTime >= leaseDuration {
-		return ""
+		return leaderView{}
 	}
-	return view.name
+	return *view
 }
 
 // HasTimeline reports whether this member could continue the leader's timestamps without trusting its wall clock.
@@ -223,7 +236,7 @@ func (e *Elector) pollLease(ctx context.Context) error {
 func (e *Elector) observeLease(current lease, now time.Duration) {
 	e.observed, e.unchangedDuration = current, 0
 	e.leaseSequence.Store(current.Sequence)
-	view := &leaderView{changeTime: now}
+	view := &leaderView{holderID: current.Holder, changeTime: now}
 	if current.Holder != 0 {
 		view.name = current.Name
 	}
@@ -263,7 +276,7 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 		physical = e.leaderTimeline.getPhysical(now)
 	}
 	physical = max(physical, time.Duration(e.observed.Bound+1)*time.Millisecond)
-	term := newTerm(e.config.DB, e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
+	term := newTerm(e.getTakeoverBound, e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
 	err := e.writeGrant(ctx, term, func(current lease) bool { return current == e.observed })
 	if errors.Is(err, errLeaseChanged) {
 		return nil
@@ -278,6 +291,15 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 	e.term.Store(term)
 	e.config.OnElected(term)
 	return nil
+}
+
+// getTakeoverBound returns a version at or above that of any takeover whose term started before the call.
+// It is 0 if all other members confirm that they have no term, which takes less time than a read version.
+func (e *Elector) getTakeoverBound(ctx context.Context) (kv.Version, error) {
+	if e.config.ConfirmHolder(ctx, e.holderID) == nil {
+		return 0, nil
+	}
+	return e.config.DB.GetReadVersion(ctx, kv.PriorityImmediate)
 }
 
 func (e *Elector) renewLease(ctx context.Context, term *Term) error {

@@ -83,6 +83,14 @@ func (s *simulation) restartMember(index int) {
 	bootTime := s.now // Each process has its own monotonic origin.
 	member.elector = NewElector(Config{
 		DB: member, Name: fmt.Sprint(index), Logger: slog.New(slog.DiscardHandler), OnElected: func(*Term) {},
+		ConfirmHolder: func(_ context.Context, holderID uint64) error {
+			for _, other := range s.members {
+				if len(s.members) == 1 || other != member && (other.isPaused || !other.elector.IsFollowing(holderID)) {
+					return errors.New("lease is not confirmed")
+				}
+			}
+			return nil
+		},
 		Clock: Clock{
 			GetMonotonicTime: func() time.Duration { return s.now - bootTime },
 			GetWallTime:      func() time.Time { return startTime.Add(s.now + member.wallOffset) },

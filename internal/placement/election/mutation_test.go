@@ -13,5 +13,10 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Original:    "boundLead = time.Second",
 			Replacement: "boundLead = 5 * time.Second",
 		},
+		{
+			Name: "member confirms a deposed leader", File: "elector.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
+			Original:    "e.getCurrentView().holderID == holderID",
+			Replacement: "e.getCurrentView().holderID != 0",
+		},
 	})
 }

@@ -38,9 +38,9 @@ func (t Timestamp) ToUint64() uint64 {
 // Term is one member's uninterrupted hold of the lease record. It outlives a
 // lapse of the lease, during which it answers nothing.
 type Term struct {
-	db    kv.DB
-	clock Clock
-	done  chan struct{}
+	getTakeoverBound func(context.Context) (kv.Version, error)
+	clock            Clock
+	done             chan struct{}
 
 	mutex    sync.Mutex
 	timeline timeline
@@ -57,14 +57,14 @@ type Term struct {
 }
 
 // newTerm returns a term without a lease whose timestamps follow start.
-func newTerm(db kv.DB, clock Clock, start timeline) *Term {
+func newTerm(getTakeoverBound func(context.Context) (kv.Version, error), clock Clock, start timeline) *Term {
 	return &Term{
-		db:       db,
-		clock:    clock,
-		done:     make(chan struct{}),
-		timeline: start,
-		last:     Timestamp{Physical: start.anchorPhysical.Milliseconds()},
-		renewed:  make(chan struct{}),
+		getTakeoverBound: getTakeoverBound,
+		clock:            clock,
+		done:             make(chan struct{}),
+		timeline:         start,
+		last:             Timestamp{Physical: start.anchorPhysical.Milliseconds()},
+		renewed:          make(chan struct{}),
 	}
 }
 
@@ -127,13 +127,13 @@ func (t *Term) getNextTimestamp(now time.Duration, count int64) Timestamp {
 // runUnderLease calls attempt with the mutex held and the lease valid, again
 // after each renewal until it returns true.
 //
-// A hypervisor can hide a pause from this member's clock, so the lease must also
-// cover a store version that was taken after the call.
+// A hypervisor can hide a pause from this member's clock, so the other members
+// or the store must also rule out a later term.
 func (t *Term) runUnderLease(ctx context.Context, attempt func(now time.Duration) bool) error {
 	waitContext, cancel := context.WithTimeout(ctx, renewalWaitTimeout)
 	defer cancel()
 	for {
-		version, err := t.db.GetReadVersion(waitContext, kv.PriorityImmediate)
+		version, err := t.getTakeoverBound(waitContext)
 		t.mutex.Lock()
 		now := t.clock.GetMonotonicTime()
 		isDone := err == nil && version < t.expiryVersion && !t.isEnded && now < t.leaseExpiry && attempt(now)

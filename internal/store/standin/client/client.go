@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/base/coalesce"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/discovery"
 	"github.com/parvane/kvbridge/internal/store/standin/wire"
@@ -34,7 +35,7 @@ type DB struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	readVersions [kv.PriorityImmediate + 1]readVersionQueue
+	readVersions [kv.PriorityImmediate + 1]coalesce.Group[kv.Version]
 	// highestVersion is the newest version that this client has received.
 	highestVersion atomicmax.Value[kv.Version]
 	bulkCount      atomic.Uint32

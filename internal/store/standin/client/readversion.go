@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -15,20 +14,6 @@ import (
 // Further callers share the next request.
 const maxReadVersionRequestCount = 2
 
-// readVersionRound is one request. Callers join it only before it is sent, so
-// its version covers every commit acknowledged before their calls.
-type readVersionRound struct {
-	done    chan struct{}
-	version kv.Version
-	err     error
-}
-
-type readVersionQueue struct {
-	mutex        sync.Mutex
-	next         *readVersionRound
-	requestCount int
-}
-
 // GetReadVersion implements kv.DB.
 func (db *DB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
 	if err := db.checkOpen(ctx); err != nil {
@@ -37,39 +22,7 @@ func (db *DB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Vers
 	if priority > kv.PriorityImmediate {
 		priority = kv.PriorityDefault
 	}
-	queue := &db.readVersions[priority]
-	queue.mutex.Lock()
-	if queue.next == nil {
-		queue.next = &readVersionRound{done: make(chan struct{})}
-		if queue.requestCount < maxReadVersionRequestCount {
-			queue.requestCount++
-			go db.runReadVersionRounds(queue, priority)
-		}
-	}
-	round := queue.next
-	queue.mutex.Unlock()
-	select {
-	case <-round.done:
-		return round.version, round.err
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
-}
-
-func (db *DB) runReadVersionRounds(queue *readVersionQueue, priority kv.Priority) {
-	for {
-		queue.mutex.Lock()
-		round := queue.next
-		if queue.next = nil; round == nil {
-			queue.requestCount--
-		}
-		queue.mutex.Unlock()
-		if round == nil {
-			return
-		}
-		round.version, round.err = db.requestReadVersion(priority)
-		close(round.done)
-	}
+	return db.readVersions[priority].Call(ctx, maxReadVersionRequestCount, func() (kv.Version, error) { return db.requestReadVersion(priority) })
 }
 
 // requestReadVersion retries until the DB is closed.
