@@ -5,5 +5,5 @@
 - **Fix.** In format 1, the first binding and each reset record the shortest supported original prefix, if there are raw rows and the prefix has more than 3 bytes. That format stores no digest, so this hides no row.
 - **Failed attempt.** At first only a member that detected the copy did so. A second tester (a model) stopped the original, and the row was hidden again.
 - **Cost.** Such data cannot be told from a cluster that is upgraded directly from 4bdd5e7. c28cc45 refuses both, and a later restore has less than 13 bytes for a longer prefix.
-- **Remains.** A third tester (a model) showed two cases on FoundationDB. If c28cc45 stored a copy's first binding, at a start or in its own reset, the rows stay hidden until this release resets the copy. After `upgrade-format` that no longer helps: restore it again. And after a direct upgrade under `production/`, writes of long keys with large values fail in a copy whose prefix is 13 bytes longer.
-- **Tests.** `TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix`, `TestUndetectedCopyOfFormat1KeepsItsLongRawKeys`. `TestCopyOfFormat1ThatAnEarlierReleaseBoundKeepsItsLongRawKeys` and `TestUpgradeOfFormat1LeavesPrefixGrowthForARestore` are expected failures.
+- **Replaced.** The rows stayed hidden if c28cc45 had stored a copy's first binding. [Reads now need no original prefix](long-keys-of-an-unknown-prefix.md), and only the exclusion of c28cc45 remains.
+- **Tests.** `TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix`, `TestUndetectedCopyOfFormat1KeepsItsLongRawKeys`.

@@ -4,5 +4,5 @@
 - **Cause.** The position of a long key's digest followed from the store's key limit less the current prefix.
 - **Fix.** `identity reset` records the original prefix in `Qo`, and the position follows from that. Data without the record has never changed its prefix, so both released formats open unchanged. The staging record, the only store key without slack, moves its chunk key into its value when it does not fit.
 - **Rejected.** A constant for new clusters: the previous release reads the same format version, and would silently miss their rows. Rewriting the keys in the reset: it needs a scan of all raw tables, commit logs and intents.
-- **Remains.** A chunk key has 13 bytes of slack, so under a prefix that is longer by more, such a row's restore or write fails with an error. A copy that the previous release has already reset no longer knows its original prefix: restore it again.
+- **Later.** [Another fix](long-keys-of-an-unknown-prefix.md) covers an unknown original prefix, and one that grows by over 13 bytes.
 - **Tests.** `TestLongRawKeysSurviveRestoresUnderPrefixesOfOtherLengths`, `TestStagingRecordFitsUnderALongerKeyPrefix`.

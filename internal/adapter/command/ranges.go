@@ -232,11 +232,12 @@ func deleteLongKeys(ctx context.Context, region *ownership.Region, span mvcc.Spa
 		if err != nil || len(keys) == 0 {
 			return err
 		}
-		err = region.Range.Write(ctx, engine.WriteOptions{Keys: keys}, func(writer mvcc.Writer) error { return txn.DeleteOldestRecords(writer, keys) })
+		err = region.Range.Write(ctx, engine.WriteOptions{Keys: keys, HasStoredKeys: true}, func(writer mvcc.Writer) error {
+			return txn.DeleteOldestRecords(writer, keys)
+		})
 		if err != nil {
 			return err
 		}
-		span.Start = keys[0]
 	}
 }
 

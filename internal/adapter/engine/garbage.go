@@ -58,7 +58,7 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 	for ; err == nil && len(keys) > 0; prepare = nil {
 		garbageKeys.Add(float64(len(keys)))
 		var latchTime time.Time
-		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, IsBulk: true}, func(w *writer) error {
+		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, HasStoredKeys: true, IsBulk: true}, func(w *writer) error {
 			latchTime, w.skipsCacheFill = time.Now(), true
 			err := w.load(w.states, true)
 			for _, state := range w.states {

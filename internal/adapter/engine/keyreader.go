@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
@@ -26,6 +27,8 @@ type keyReader struct {
 	waitTS uint64
 	// isLatched means that the keys are fixed and that no other write can touch them.
 	isLatched bool
+	// hasStoredKeys is WriteOptions.HasStoredKeys.
+	hasStoredKeys bool
 	// bypassesMemory reads each lock and its head from one store snapshot.
 	bypassesMemory bool
 	skipsCacheFill bool
@@ -47,7 +50,32 @@ type keyReader struct {
 	stateBuffer [4]*mvcc.KeyState
 }
 
+// ListStoredKeys implements mvcc.KeyReader.
+func (k *keyReader) ListStoredKeys(key []byte) [][]byte {
+	return k.region.engine.format.Load().ListStoredKeys(key, k.region.bounds.GetSpan(k.keyspace))
+}
+
+// expandRawKeys replaces each raw key by its stored keys, and charges a read for the added ones.
+func (k *keyReader) expandRawKeys(keys [][]byte) (expanded [][]byte, _ error) {
+	if k.keyspace == mvcc.Transactional || !slices.ContainsFunc(keys, mvcc.IsLongKey) {
+		return keys, nil
+	}
+	for _, key := range keys {
+		storedKeys := k.ListStoredKeys(key)
+		for _, added := range storedKeys[1:] {
+			if err := k.store.ReserveValue(len(added)); err != nil {
+				return nil, err
+			}
+		}
+		expanded = append(expanded, storedKeys...)
+	}
+	return expanded, nil
+}
+
 func (k *keyReader) shortenKey(key []byte) []byte {
+	if k.keyspace != mvcc.Transactional || k.hasStoredKeys {
+		return key
+	}
 	if short := k.region.engine.format.Load().ShortenKey(key); len(short) != len(key) && k.region.bounds.Contains(k.keyspace, short) {
 		return short
 	}
@@ -308,6 +336,10 @@ const maxPrefetchValueBytes = 8 << 20
 
 // Prefetch implements mvcc.KeyReader.
 func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
+	keys, err := k.expandRawKeys(keys)
+	if err != nil {
+		return err
+	}
 	if err := k.preparePrefetch(len(keys)); err != nil {
 		return err
 	}
@@ -325,7 +357,7 @@ func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 	if err := mvcc.LoadVersions(&k.store, states, k.timestamp, nil); err != nil {
 		return err
 	}
-	_, err := mvcc.LoadVersionValues(&k.store, states, k.timestamp, k.usesLockValue, maxPrefetchValueBytes)
+	_, err = mvcc.LoadVersionValues(&k.store, states, k.timestamp, k.usesLockValue, maxPrefetchValueBytes)
 	return err
 }
 
@@ -410,8 +442,13 @@ func (k *keyReader) LoadValue(key []byte, value mvcc.Value) ([]byte, error) {
 	if data, isLoaded := value.Bytes(); isLoaded {
 		return data, nil
 	}
-	if state := k.findState(key); state != nil && len(k.states) > 1 && k.store.interleaver == nil {
+	state := k.findState(key)
+	if state == nil {
+		// The key is from a scan, and so already a stored key.
+		return mvcc.LoadValue(&k.store, k.keyspace, key, value)
+	}
+	if len(k.states) > 1 && k.store.interleaver == nil {
 		return k.values.LoadValue(&k.store, k.states, state, value, k.timestamp, k.usesLockValue, maxPrefetchValueBytes)
 	}
-	return mvcc.LoadValue(&k.store, k.keyspace, k.shortenKey(key), value)
+	return mvcc.LoadValue(&k.store, k.keyspace, state.Key, value)
 }

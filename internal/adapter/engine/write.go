@@ -17,6 +17,8 @@ type WriteOptions struct {
 	Keyspace mvcc.Keyspace
 	// Keys are latched for the command. They may repeat.
 	Keys [][]byte
+	// HasStoredKeys means that the transactional Keys were read from the store, and must not be shortened.
+	HasStoredKeys bool
 	// IsBulk selects the bulk commit queue, which a large command uses in any case.
 	IsBulk bool
 	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
@@ -168,8 +170,13 @@ func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, e
 		timestamp: mvcc.MaxTimestamp,
 
 		skipsCacheFill: options.BypassesCache,
+		hasStoredKeys:  options.HasStoredKeys,
 	}, bypassesCache: options.BypassesCache}
-	if err := w.addStates(options.Keys...); err != nil {
+	keys, err := w.expandRawKeys(options.Keys)
+	if err == nil {
+		err = w.addStates(keys...)
+	}
+	if err != nil {
 		return nil, err
 	}
 	w.isLatched, w.observer, w.write.contention = true, options.Observer, options.Contention

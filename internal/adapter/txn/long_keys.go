@@ -10,21 +10,27 @@ import (
 // Rollbacks and atomic raw writes accept keys of any length. The store orders such a
 // key only by its first mvcc.OrderedKeyBytes, and its records carry the whole key.
 
+// restoredRow is a row with its whole key.
+type restoredRow struct {
+	*mvcc.Row
+	storedKey []byte
+}
+
 // longKeyIterator returns rows with their whole keys, in the order of those.
 type longKeyIterator struct {
 	snapshot mvcc.Snapshot
 	rows     mvcc.Iterator
 	options  ScanOptions
 	// ready holds rows in scan order, and lookahead the stored row that follows them.
-	ready     []*mvcc.Row
+	ready     []restoredRow
 	lookahead *mvcc.Row
 	isAtEnd   bool
 }
 
 // scanWholeKeys is scanRows for the scans that can return a long key.
-func scanWholeKeys(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) mvcc.Iterator {
+func scanWholeKeys(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) *longKeyIterator {
 	if isEmptyRange(options.Start, options.End) {
-		return emptyIterator{}
+		return &longKeyIterator{isAtEnd: true}
 	}
 	stored := options
 	stored.Start = mvcc.GetOrderedSpan(options.Start).Start
@@ -35,13 +41,18 @@ func scanWholeKeys(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) mvcc.
 }
 
 func (i *longKeyIterator) Next() (*mvcc.Row, error) {
+	row, err := i.readRow()
+	return row.Row, err
+}
+
+func (i *longKeyIterator) readRow() (restoredRow, error) {
 	for len(i.ready) == 0 && !i.isAtEnd {
 		if err := i.readGroup(); err != nil {
-			return nil, err
+			return restoredRow{}, err
 		}
 	}
 	if len(i.ready) == 0 {
-		return nil, nil
+		return restoredRow{}, nil
 	}
 	row := i.ready[0]
 	i.ready = i.ready[1:]
@@ -62,6 +73,7 @@ func (i *longKeyIterator) readGroup() (err error) {
 			i.lookahead = row
 			break
 		}
+		storedKey := row.Key
 		if isComplete = !mvcc.IsLongKey(row.Key); !isComplete {
 			prefix = row.Key[:mvcc.OrderedKeyBytes]
 			if row, err = i.restoreKey(row); err != nil {
@@ -69,14 +81,27 @@ func (i *longKeyIterator) readGroup() (err error) {
 			}
 		}
 		if (mvcc.Span{Start: i.options.Start, End: i.options.End}).Contains(row.Key) {
-			i.ready = append(i.ready, row)
+			i.ready = append(i.ready, restoredRow{row, storedKey})
 		}
 	}
-	slices.SortFunc(i.ready, func(a, b *mvcc.Row) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(i.ready, i.compareRows)
+	i.ready = slices.CompactFunc(i.ready, func(a, b restoredRow) bool { return bytes.Equal(a.Key, b.Key) })
 	if i.options.Reverse {
 		slices.Reverse(i.ready)
 	}
 	return nil
+}
+
+// compareRows orders by whole key. An earlier release can have stored a key twice; its valid row sorts first.
+func (i *longKeyIterator) compareRows(a, b restoredRow) int {
+	if order := bytes.Compare(a.Key, b.Key); order != 0 {
+		return order
+	}
+	storedKeys := i.snapshot.ListStoredKeys(a.Key)
+	findIndex := func(row restoredRow) int {
+		return slices.IndexFunc(storedKeys, func(key []byte) bool { return bytes.Equal(key, row.storedKey) })
+	}
+	return findIndex(a) - findIndex(b)
 }
 
 func (i *longKeyIterator) restoreKey(row *mvcc.Row) (*mvcc.Row, error) {
@@ -113,16 +138,16 @@ func DivideDeletion(span mvcc.Span) (interior mvcc.Span, hasInterior bool, edges
 	return interior, !interior.IsEmpty(), edges
 }
 
-// ListKeys returns up to limit keys of span that have a record.
+// ListKeys returns the stored keys of up to limit keys of span that have a record.
 func ListKeys(snapshot mvcc.Snapshot, span mvcc.Span, limit int) (keys [][]byte, err error) {
 	rows := scanWholeKeys(snapshot, ScanOptions{Start: span.Start, End: span.End, KeyOnly: true}, mvcc.MaxTimestamp)
 	for len(keys) < limit {
-		row, err := rows.Next()
-		if row == nil || err != nil {
+		row, err := rows.readRow()
+		if row.Row == nil || err != nil {
 			return keys, err
 		}
 		if row.Newest != nil {
-			keys = append(keys, row.Key)
+			keys = append(keys, row.storedKey)
 		}
 	}
 	return keys, nil

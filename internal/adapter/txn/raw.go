@@ -13,12 +13,18 @@ import (
 // The raw commands use a key space without locks or history. Their keys compare
 // directly with the region's wire bounds.
 
+// getRawVersion returns a record whose value is either loaded or stored under key itself.
 func getRawVersion(reader mvcc.KeyReader, key []byte) (*mvcc.Record, error) {
-	version, err := reader.GetVersion(key, mvcc.RawTimestamp)
-	if err == nil {
-		_, version, err = mvcc.DetachKey(reader, key, version)
+	for _, storedKey := range reader.ListStoredKeys(key) {
+		version, err := reader.GetVersion(storedKey, mvcc.RawTimestamp)
+		if err == nil {
+			_, version, err = mvcc.DetachKey(reader, storedKey, version)
+		}
+		if version != nil || err != nil {
+			return version, err
+		}
 	}
-	return version, err
+	return nil, nil
 }
 
 // RawGet returns the value of key, if it has one.
@@ -176,13 +182,15 @@ func (w *RawWrite) Apply(writer mvcc.Writer, region *Region) error {
 		return err
 	}
 	for index, key := range w.Keys {
-		switch {
-		case !region.Contains(key):
+		if !region.Contains(key) {
 			return region.NewKeyNotInRegionError(key)
-		case w.Values == nil:
-			writer.DeleteRecord(key, mvcc.RawTimestamp)
-		default:
-			writer.PutRecord(key, mvcc.AttachKey(key, &mvcc.Record{
+		}
+		for position, storedKey := range writer.ListStoredKeys(key) {
+			if w.Values == nil || position > 0 {
+				writer.DeleteRecord(storedKey, mvcc.RawTimestamp)
+				continue
+			}
+			writer.PutRecord(storedKey, mvcc.AttachKey(key, &mvcc.Record{
 				Type: mvcc.RecordPut, StartTS: mvcc.RawTimestamp, CommitTS: mvcc.RawTimestamp, Value: mvcc.NewValue(w.Values[index])}))
 		}
 	}

@@ -82,19 +82,21 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 		return nil
 	}
 	maxBytes := b.Format.getMaxKeyBytes()
-	isWholeKey := len(state.Key) < maxBytes || len(state.Key) == maxBytes && state.areAttachedKeysWhole()
+	// A key above maxBytes has a record only if it was written under a shorter key prefix.
+	isStorable := len(state.Key) <= maxBytes || state.head.Newest != nil
+	acceptsAnyChange := len(state.Key) < maxBytes || state.Keyspace != Transactional && isStorable
 	if len(state.Key) != maxBytes || b.Format.Version < LoggedFormatVersion {
 		// Only a result of ShortenKey needs the whole key, and format 1 cannot store it.
 		if err := state.dropAttachedKeys(); err != nil {
 			return err
 		}
 	}
-	if !isWholeKey && slices.ContainsFunc(state.changes, func(change Change) bool {
+	if !acceptsAnyChange && slices.ContainsFunc(state.changes, func(change Change) bool {
 		return change.Lock != nil || change.Record != nil && change.Record.Type != RecordRollback && !change.Record.HasKey
 	}) {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrKeyTooLarge, maxBytes)
 	}
-	if len(state.Key) > maxBytes {
+	if !isStorable {
 		// The result of ShortenKey lies in another region. The key can never be locked, so its rollback needs no record.
 		return nil
 	}

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -29,20 +28,53 @@ func GetOrderedSpan(key []byte) Span {
 	return Span{Start: prefix}
 }
 
-// getMaxKeyBytes returns the length of the longest key whose store keys all fit under
-// the original key prefix. It positions the digest, so a restore must not change it.
+// maxPrefixGrowthBytes is the growth of the key prefix at which every chunk key still fits.
+const maxPrefixGrowthBytes = maxKeyOverheadBytes - (1 + chunkIDBytes + chunkIndexBytes)
+
+// shortenedKeyLengths holds the results of getMaxKeyBytes for key prefixes of 0 to 32 bytes.
+var shortenedKeyLengths = [...]int{8855, 8847, 8839, 8831, 8823}
+
+// getMaxKeyBytes returns the length of the longest key that is written whole. A restore changes
+// it only if the key prefix grows by more than maxPrefixGrowthBytes, or the original one is unknown.
 func (f *Format) getMaxKeyBytes() int {
-	return (f.Limits.KeyBytes+f.Limits.PrefixGrowthBytes-maxKeyOverheadBytes)/9*8 - 1
+	return (f.Limits.KeyBytes+min(f.Limits.PrefixGrowthBytes, maxPrefixGrowthBytes)-maxKeyOverheadBytes)/9*8 - 1
 }
 
-// ShortenKey returns the key under which the records of key are stored. A digest
+// ShortenKey returns the key under which the records of key are written. A digest
 // replaces the tail of a key that is too long for the store.
 func (f *Format) ShortenKey(key []byte) []byte {
 	if len(key) <= f.getMaxKeyBytes() {
 		return key
 	}
-	digest := sha256.Sum256(key)
-	return slices.Concat(key[:max(f.getMaxKeyBytes()-len(digest), 0)], digest[:])
+	return replaceTail(key, f.getMaxKeyBytes(), sha256.Sum256(key))
+}
+
+func replaceTail(key []byte, resultBytes int, digest [sha256.Size]byte) []byte {
+	return slices.Concat(key[:max(resultBytes-len(digest), 0)], digest[:])
+}
+
+// ListStoredKeys returns the keys in region that can hold the raw row of key, whatever the key prefix
+// was when it was written. A write uses the first. If several have a row, the earliest in the list is valid.
+func (f *Format) ListStoredKeys(key []byte, region Span) [][]byte {
+	if len(key) <= slices.Min(shortenedKeyLengths[:]) {
+		return [][]byte{key}
+	}
+	canBeWhole, digest := len(key) <= shortenedKeyLengths[0], sha256.Sum256(key)
+	keys := [][]byte{f.ShortenKey(key)}
+	if !region.Contains(keys[0]) || f.Version < LoggedFormatVersion {
+		keys[0] = key
+	}
+	for _, length := range shortenedKeyLengths {
+		if length < len(key) && length != len(keys[0]) {
+			if short := replaceTail(key, length, digest); region.Contains(short) {
+				keys = append(keys, short)
+			}
+		}
+	}
+	if canBeWhole && len(keys[0]) != len(key) {
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // AttachKey returns record in the form to write under key. The content of its value must be in memory.
@@ -56,7 +88,7 @@ func AttachKey(key []byte, record *Record) *Record {
 	return &attached
 }
 
-// DetachKey reverses AttachKey for a record, or nil, of the stored or the whole key.
+// DetachKey reverses AttachKey for a record, or nil, of a stored key.
 func DetachKey(reader KeyReader, key []byte, record *Record) (wholeKey []byte, _ *Record, err error) {
 	if record == nil || !record.HasKey {
 		return key, record, nil
@@ -74,21 +106,6 @@ func splitKeyTail(record *Record, data []byte) (tail []byte, _ *Record, err erro
 	tail = d.ReadPrefixed()
 	detached.HasKey, detached.Value = false, NewValue(d.ReadBytes(uint64(len(d.Rest))))
 	return tail, &detached, d.checkEnd("value of a long key")
-}
-
-// areAttachedKeysWhole reports whether each buffered write is a record to which AttachKey has attached k.Key itself.
-func (k *KeyState) areAttachedKeysWhole() bool {
-	for _, change := range k.changes {
-		if change.Lock != nil || change.Record != nil && !change.Record.HasKey {
-			return false
-		} else if change.Record == nil {
-			continue
-		}
-		if tail, _, err := splitKeyTail(change.Record, change.Record.Value.data); err != nil || !bytes.Equal(tail, k.Key[min(len(k.Key), OrderedKeyBytes):]) {
-			return false
-		}
-	}
-	return true
 }
 
 // dropAttachedKeys reverses AttachKey for the buffered records.

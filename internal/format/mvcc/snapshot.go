@@ -30,6 +30,9 @@ type KeyReader interface {
 	// has the overlapped flag. It rarely needs the store, unlike SeekRecord at
 	// an old timestamp.
 	HasRollback(key []byte, startTS uint64) (bool, error)
+	// ListStoredKeys is Format.ListStoredKeys for the region. In a raw keyspace, Prefetch
+	// and the latches cover all of these keys, and every other method takes one of them.
+	ListStoredKeys(key []byte) [][]byte
 	// LoadValue returns the content of a value of key. The caller must not modify it.
 	LoadValue(key []byte, value Value) ([]byte, error)
 	// ReserveReply accounts for byteCount more bytes of the command's reply. An

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestStagingRecordFitsUnderALongerKeyPrefix(t *testing.T) {
@@ -26,5 +25,5 @@ func TestChunksOfALongKeyFitUnderTheLongestKeyPrefix(t *testing.T) {
 	batch := Batch{Format: &Format{Limits: kv.DefaultLimits().WithKeyPrefix(32), NewChunkID: func() ChunkID { return ChunkID{1, 1} }}}
 	batch.Format.Limits.PrefixGrowthBytes = 32 - len("kb/")
 	batch.addChunks(Raw, batch.Format.ShortenKey(make([]byte, 20_000)), []byte("value"))
-	knownbug.Expect(t, "Raw keys above 8,800 bytes", batch.Format.Limits.ValidateCommit(&kv.Commit{Mutations: batch.chunks}))
+	require.NoError(t, batch.Format.Limits.ValidateCommit(&kv.Commit{Mutations: batch.chunks}))
 }

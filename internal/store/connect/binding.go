@@ -16,7 +16,7 @@ const (
 	// bindingKey, below the key prefix, holds bindingFormat and a Binding in JSON.
 	bindingKey    = "Qb"
 	bindingFormat = 1
-	// resizedPrefixBindingFormat marks data whose original prefix had another length.
+	// resizedPrefixBindingFormat marks data whose original prefix is unknown or had another length.
 	// It excludes the releases that ignore originalPrefixKey, which would miss long keys.
 	resizedPrefixBindingFormat = 2
 )
@@ -88,8 +88,12 @@ func writeBinding(ctx context.Context, transaction *kv.Transaction, binding Bind
 	if err != nil {
 		return err
 	}
+	_, isPrefixUnknown, err := transaction.Get(ctx, []byte(unknownPrefixKey))
+	if err != nil {
+		return err
+	}
 	format := byte(bindingFormat)
-	if len(originalPrefix) != len(binding.KeyPrefix) {
+	if isPrefixUnknown || len(originalPrefix) != len(binding.KeyPrefix) {
 		format = resizedPrefixBindingFormat
 	}
 	document, err := json.Marshal(binding)

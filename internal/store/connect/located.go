@@ -86,7 +86,7 @@ func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
 func (s *LocatedStore) writeBlockedBinding(ctx context.Context, transaction *kv.Transaction, reason string) error {
 	binding, _, err := s.readBinding(ctx, transaction)
 	if err == nil {
-		err = assumeOriginalPrefix(ctx, transaction, s.keyPrefix)
+		err = markUnboundData(ctx, transaction)
 	}
 	if err == nil && bytes.Equal(binding.KeyPrefix, s.keyPrefix) {
 		err = discardBoundPrefix(ctx, transaction, s.keyPrefix)

@@ -11,8 +11,8 @@ import (
 // first identity reset. It is not part of Binding, whose unknown fields older nodes drop.
 const originalPrefixKey = "Qo"
 
-// maxPrefixGrowthBytes is the growth of the key prefix at which every store key still fits.
-const maxPrefixGrowthBytes = 13
+// unknownPrefixKey, below the key prefix, exists if rows may have been written under an unrecorded prefix.
+const unknownPrefixKey = "Qu"
 
 // maxNeutralPrefixBytes is the length up to which all key prefixes shorten the same keys.
 const maxNeutralPrefixBytes = 3
@@ -40,20 +40,16 @@ func keepOriginalPrefix(ctx context.Context, transaction *kv.Transaction, boundP
 	return err
 }
 
-// assumeOriginalPrefix records the shortest supported original prefix for data without a binding,
-// which does not tell its prefix. Such data has no shortened key, so a prefix that is too short hides none.
-func assumeOriginalPrefix(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
-	if _, hasBinding, err := transaction.Get(ctx, []byte(bindingKey)); err != nil || hasBinding {
-		return err
+// markUnboundData sets unknownPrefixKey for data without a binding, which does not tell its prefix.
+func markUnboundData(ctx context.Context, transaction *kv.Transaction) error {
+	_, hasBinding, err := transaction.Get(ctx, []byte(bindingKey))
+	if err == nil && !hasBinding {
+		transaction.Set([]byte(unknownPrefixKey), []byte{})
 	}
-	return keepShortestPrefix(ctx, transaction, actualPrefix)
+	return err
 }
 
-func keepShortestPrefix(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
-	return keepOriginalPrefix(ctx, transaction, actualPrefix[:max(0, len(actualPrefix)-maxPrefixGrowthBytes)])
-}
-
-// discardBoundPrefix is assumeOriginalPrefix for data of format 1, whose binding a node may have
+// discardBoundPrefix is markUnboundData for data of format 1, whose binding a node may have
 // created in a copy. That excludes earlier releases, so it needs a raw row that actualPrefix could hide.
 func discardBoundPrefix(ctx context.Context, transaction *kv.Transaction, actualPrefix []byte) error {
 	if len(actualPrefix) <= maxNeutralPrefixBytes {
@@ -66,7 +62,8 @@ func discardBoundPrefix(ctx context.Context, transaction *kv.Transaction, actual
 	if rows, err := transaction.GetRange(ctx, rawTables, 1); err != nil || len(rows) == 0 {
 		return err
 	}
-	return keepShortestPrefix(ctx, transaction, actualPrefix)
+	transaction.Set([]byte(unknownPrefixKey), []byte{})
+	return nil
 }
 
 // prepareFirstBinding calls discardBoundPrefix for data without a binding, which may be an undetectable copy.

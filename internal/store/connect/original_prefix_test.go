@@ -9,11 +9,20 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
+// excludesEarlierReleases reports whether c28cc45 refuses the binding of node.
+func excludesEarlierReleases(t *testing.T, node *NodeStore) bool {
+	var encoded []byte
+	require.NoError(t, transact(t.Context(), node, func(transaction *kv.Transaction) (err error) {
+		encoded, _, err = transaction.Get(t.Context(), []byte(bindingKey))
+		return err
+	}))
+	return encoded[0] != bindingFormat
+}
+
 func TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix(t *testing.T) {
-	for format, expectedGrowthBytes := range map[int]int{1: len("copy/"), 2: 0} {
+	for format, expectsExclusion := range map[int]bool{1: true, 2: false} {
 		ctx, backEnd := t.Context(), &movableBackEnd{DB: memkv.New()}
 		backEnd.setAddresses("a:1")
 		located, err := attachLocated(ctx, backEnd, "copy/", false)
@@ -32,22 +41,22 @@ func TestNodeThatDetectsACopyOfFormat1DiscardsItsBoundPrefix(t *testing.T) {
 		require.NoError(t, located.ResetBinding(ctx))
 		node, err = AttachForNode(ctx, backEnd, "copy/", nil)
 		require.NoError(t, err)
-		require.Equal(t, expectedGrowthBytes, node.Limits().PrefixGrowthBytes)
+		require.Equal(t, expectsExclusion, excludesEarlierReleases(t, node))
 		require.NoError(t, node.Close())
 	}
 }
 
 func TestUndetectedCopyOfFormat1KeepsItsLongRawKeys(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		format              int
-		prefix, rowKey      string
-		expectedGrowthBytes int
+		format           int
+		prefix, rowKey   string
+		expectsExclusion bool
 	}{
-		"first raw table": {1, "copy/", "1key", len("copy/")},
-		"last raw table":  {1, "copy/", "5\xff", len("copy/")},
-		"no raw row":      {1, "copy/", "hkey", 0},
-		"default prefix":  {1, DefaultKeyPrefix, "1key", 0},
-		"format 2":        {2, "copy/", "1key", 0},
+		"first raw table": {1, "copy/", "1key", true},
+		"last raw table":  {1, "copy/", "5\xff", true},
+		"no raw row":      {1, "copy/", "hkey", false},
+		"default prefix":  {1, DefaultKeyPrefix, "1key", false},
+		"format 2":        {2, "copy/", "1key", false},
 	} {
 		for _, hasBinding := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", hasBinding=", hasBinding), func(t *testing.T) {
@@ -55,11 +64,11 @@ func TestUndetectedCopyOfFormat1KeepsItsLongRawKeys(t *testing.T) {
 				backEnd.setAddresses("a:1")
 				located, err := attachLocated(ctx, backEnd, testCase.prefix, false)
 				require.NoError(t, err)
-				getGrowthBytes := func() int {
+				isExcluded := func() bool {
 					node, err := AttachForNode(ctx, backEnd, testCase.prefix, nil)
 					require.NoError(t, err)
 					defer node.Close()
-					return node.Limits().PrefixGrowthBytes
+					return excludesEarlierReleases(t, node)
 				}
 				require.NoError(t, transact(ctx, located, func(transaction *kv.Transaction) error {
 					transaction.Set([]byte(formatKey), fmt.Append(nil, formatMagic, testCase.format))
@@ -69,15 +78,15 @@ func TestUndetectedCopyOfFormat1KeepsItsLongRawKeys(t *testing.T) {
 				if hasBinding {
 					// A node of c28cc45 stores this binding, and must be able to restart until a reset.
 					require.NoError(t, located.ConfirmMove(ctx))
-					require.Zero(t, getGrowthBytes())
+					require.False(t, isExcluded())
 				} else {
-					require.Equal(t, testCase.expectedGrowthBytes, getGrowthBytes())
+					require.Equal(t, testCase.expectsExclusion, isExcluded())
 				}
 				exclusive, err := located.BeginReset(ctx, func(*kv.Transaction) error { return nil })
 				require.NoError(t, err)
 				require.NoError(t, exclusive.ResetBinding(ctx))
 				require.NoError(t, exclusive.Close())
-				require.Equal(t, testCase.expectedGrowthBytes, getGrowthBytes())
+				require.Equal(t, testCase.expectsExclusion, isExcluded())
 			})
 		}
 	}
@@ -112,11 +121,8 @@ func TestCopyOfFormat1ThatAnEarlierReleaseBoundKeepsItsLongRawKeys(t *testing.T)
 			node, err := AttachForNode(ctx, backEnd, "copy/", nil)
 			require.NoError(t, err)
 			defer node.Close()
-			var violation error
-			if lookupKey := (&mvcc.Format{Limits: node.Limits()}).ShortenKey(key); len(lookupKey) != len(key) {
-				violation = fmt.Errorf("a row that is stored under a key of %d bytes is read under one of %d", len(key), len(lookupKey))
-			}
-			knownbug.Expect(t, "A 4bdd5e7 copy that c28cc45 opened first hides long raw keys", violation)
+			format := mvcc.Format{Version: uint64(testCase.format), Limits: node.Limits()}
+			require.Contains(t, format.ListStoredKeys(key, mvcc.Span{}), key)
 		})
 	}
 }
@@ -135,9 +141,5 @@ func TestUpgradeOfFormat1LeavesPrefixGrowthForARestore(t *testing.T) {
 	node, err := AttachForNode(ctx, backEnd, prefix, nil)
 	require.NoError(t, err)
 	defer node.Close()
-	var violation error
-	if growthBytes := node.Limits().PrefixGrowthBytes; growthBytes > 0 {
-		violation = fmt.Errorf("data that was never copied has used %d of the %d bytes of prefix growth", growthBytes, maxPrefixGrowthBytes)
-	}
-	knownbug.Expect(t, "Raw keys above 8,800 bytes", violation)
+	require.Zero(t, node.Limits().PrefixGrowthBytes)
 }
