@@ -4,5 +4,4 @@
 - **Cause.** The fenced writer uses two-phase commit, so each of a batch's 2,048 locks holds its first key. The batch limit did not count that.
 - **Fix.** A batch also ends at 512 KiB of primary keys. A write above the target's limit fails at once and names the setting.
 - **Cost.** Smaller transactions after a key above 256 bytes.
-- **Remains.** A row that fitted the source's limit only with a shorter primary key, or with one-phase commit, needs a higher limit on the target (`TestRowAtTheEntryLimitIsCopied`).
 - **Test.** `TestLongPrimaryKeyOfManySmallRowsIsCopied`.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	tikverr "github.com/tikv/client-go/v2/error"
+	tikvkv "github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 
@@ -24,6 +26,8 @@ var (
 	ErrSuperseded = errors.New("another 'kvbridge migrate' command has taken over or released this migration")
 	// ErrCutOver means that the target no longer takes the source's changes.
 	ErrCutOver = errors.New("the migration to --to-pd was cut over; to return, exchange --from-pd and --to-pd")
+
+	errEntryTooLarge = errors.New("exceeds the entry limit of --to-pd; raise its adapters' --max-entry-mib, or TiKV's raftstore.raft-entry-max-size")
 )
 
 // writer is the process that state.WriterID names.
@@ -38,6 +42,8 @@ type writer struct {
 	ownCommits *ownCommits
 	// targetCheckpointTS is state.getTargetCheckpointTS as of the last round.
 	targetCheckpointTS uint64
+	// minimalLocksMutex prevents write conflicts on minimalPrimaryKey.
+	minimalLocksMutex sync.Mutex
 }
 
 func (w *writer) checkOwnership(current *state) error {
@@ -91,6 +97,16 @@ func (w *writer) newCommitFence(ctx context.Context, rows []row) interceptor.RPC
 
 // writeRows commits rows to the target in one transaction.
 func (w *writer) writeRows(ctx context.Context, rows []row) error {
+	err := w.commitRows(ctx, rows, false)
+	if errors.Is(err, errEntryTooLarge) {
+		w.minimalLocksMutex.Lock()
+		defer w.minimalLocksMutex.Unlock()
+		return w.commitRows(ctx, rows, true)
+	}
+	return err
+}
+
+func (w *writer) commitRows(ctx context.Context, rows []row, usesMinimalLocks bool) error {
 	return w.target.retry(ctx, "write rows", func() error {
 		transaction, err := w.target.store.Begin()
 		if err != nil {
@@ -112,11 +128,16 @@ func (w *writer) writeRows(ctx context.Context, rows []row) error {
 		transaction.SetEnable1PC(false)
 		transaction.SetEnableAsyncCommit(false)
 		transaction.SetRPCInterceptor(interceptor.ChainRPCInterceptors(w.newCommitFence(ctx, rows), interceptor.NewRPCInterceptor("empty values", translateEmptyValues)))
+		if usesMinimalLocks {
+			transaction.AddRPCInterceptor(interceptor.NewRPCInterceptor("minimal locks", minimizeLocks))
+			if err := transaction.LockKeys(ctx, &tikvkv.LockCtx{}, minimalPrimaryKey); err != nil {
+				return err
+			}
+		}
 		if err := transaction.Commit(ctx); tikverr.IsErrWriteConflict(err) {
 			return errors.New("write conflict") // client-go's message has the row key, and retry logs it.
 		} else if err != nil && strings.Contains(err.Error(), "raft_entry_too_large") { // client-go returns only the text.
-			return permanentError{fmt.Errorf("the write of %d bytes from key %s exceeds the entry limit of --to-pd; "+
-				"raise its adapters' --max-entry-mib, or TiKV's raftstore.raft-entry-max-size", byteCount, admin.Key(rows[0].key).Describe())}
+			return permanentError{fmt.Errorf("the write of %d bytes from key %s %w", byteCount, admin.Key(rows[0].key).Describe(), errEntryTooLarge)}
 		} else if err != nil {
 			return err
 		}
