@@ -35,10 +35,10 @@ func (i *incarnation) inheritMaxCommitTS(view *topology.Topology, timestamp uint
 // passMaxCommitTS accompanies the transfer of a drained region to destinationID.
 func (i *incarnation) passMaxCommitTS(change *topology.Change, destinationID uint64) {
 	source := change.GetAdapter(i.storeID)
+	if countTakeovers(source) > i.coveredTakeoverCount.Load() {
+		change.RecordTakeover(destinationID)
+	}
 	change.UpdateAdapter(destinationID, func(destination *topology.Adapter) {
-		if countTakeovers(source) > i.coveredTakeoverCount.Load() {
-			destination.TakeoverCount++
-		}
 		destination.InheritedCommitTS = max(destination.InheritedCommitTS, source.InheritedCommitTS, i.engine.GetMaxCommitTS())
 	})
 }

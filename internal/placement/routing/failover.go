@@ -188,7 +188,7 @@ func (r *Router) failOver(ctx context.Context, storeID uint64, expired *observat
 				record, successor := change.GetRegion(id), change.GetAdapter(destinations[id])
 				if record != nil && record.OwnerStoreID == storeID && successor != nil && successor.State == topology.AdapterRunning {
 					if change.Transfer(id, destinations[id]) {
-						change.UpdateAdapter(successor.StoreID, func(adapter *topology.Adapter) { adapter.TakeoverCount++ })
+						change.RecordTakeover(successor.StoreID)
 					} else {
 						oversizedCount++
 						oversizedErr = fmt.Errorf("record of region %d is too large for another owner; restart store %d and merge the region at its longer bound", id, storeID)
