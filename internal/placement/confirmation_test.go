@@ -2,13 +2,13 @@ package placement_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"fmt"
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/store/kv"

@@ -211,7 +211,7 @@ func newCoordinator(ctx context.Context, config Config, peer *peerPort) (*coordi
 		Clock:       election.Clock{GetMonotonicTime: clock.Now, GetWallTime: config.GetWallTime},
 		Routing:     config.Routing,
 		HTTPClient:  security.NewHTTPClient(0),
-		DialMember:  security.DialGRPC,
+		DialMember:  security.Dial,
 		MemberCount: len(config.MemberNames),
 		Logger:      config.Logger,
 	}), nil

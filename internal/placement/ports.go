@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"net/http"
@@ -32,11 +33,12 @@ const (
 
 // ports serves the client port, split by protocol.
 type ports struct {
-	listener   net.Listener
-	splitter   cmux.CMux
-	grpcServer *grpc.Server
-	forwarder  *pdgrpc.Forwarder
-	httpServer *http.Server
+	listener          net.Listener
+	splitter          cmux.CMux
+	grpcServer        *grpc.Server
+	forwarder         *pdgrpc.Forwarder
+	httpServer        *http.Server
+	stopConfirmations context.CancelFunc
 }
 
 func servePorts(config Config, member *coordinator.Coordinator, lockWitness *witness.Witness) *ports {
@@ -50,18 +52,33 @@ func servePorts(config Config, member *coordinator.Coordinator, lockWitness *wit
 		httpServer: newHTTPServer(pdhttp.NewHandler(member, config.Security), config.Logger),
 	}
 	pdgrpc.Register(served.grpcServer, member)
-	member.RegisterLeaseServer(served.grpcServer)
 	if lockWitness != nil {
 		witnessproto.RegisterServer(served.grpcServer, lockWitness)
 	}
 	grpc_health_v1.RegisterHealthServer(served.grpcServer, health.NewServer())
 	served.splitter.SetReadTimeout(headerTimeout)
-	grpcListener, httpListener := served.splitter.Match(cmux.HTTP2()), served.splitter.Match(cmux.Any())
+	grpcListener := served.splitter.Match(cmux.HTTP2())
+	// The prefix is shorter than any HTTP request, because its matcher waits for that many bytes.
+	confirmationListener := served.splitter.Match(cmux.PrefixMatcher(coordinator.ConfirmationPreface[:10]))
+	httpListener := served.splitter.Match(cmux.Any())
+	ctx, cancel := context.WithCancel(context.Background())
+	served.stopConfirmations = cancel
+	go acceptConfirmations(ctx, confirmationListener, member)
 	// Each Serve retries temporary errors, so it returns only once it is closed.
 	go func() { _ = served.grpcServer.Serve(grpcListener) }()
 	go func() { _ = served.httpServer.Serve(httpListener) }()
 	go func() { _ = served.splitter.Serve() }()
 	return served
+}
+
+func acceptConfirmations(ctx context.Context, listener net.Listener, member *coordinator.Coordinator) {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go member.ServeConfirmations(ctx, connection)
+	}
 }
 
 func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
@@ -77,6 +94,7 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 func (p *ports) closeClientPort() {
 	_ = p.listener.Close()
 	p.splitter.Close()
+	p.stopConfirmations()
 	_ = p.httpServer.Close()
 	p.grpcServer.Stop()
 	p.forwarder.Close()

@@ -2,10 +2,13 @@ package topology
 
 import (
 	"context"
+	"encoding/json"
 
+	"github.com/gogo/protobuf/types"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"github.com/parvane/kvbridge/internal/base/jsonrpc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -133,16 +136,50 @@ type OperationResult struct {
 	LoadFractions []float64 `json:",omitempty"`
 }
 
-const controlService jsonrpc.Service = "kvbridge.region.v1.Control"
+const controlServiceName = "kvbridge.region.v1.Control"
 
-// RegisterControlServer adds the service to registrar.
+// RegisterControlServer adds the service to registrar. Messages travel as JSON
+// in a protobuf BytesValue, which passes through any protobuf codec.
 func RegisterControlServer(registrar grpc.ServiceRegistrar, server ControlServer) {
-	controlService.Register(registrar,
-		jsonrpc.DescribeMethod(controlService, "Poll", server.Poll),
-		jsonrpc.DescribeMethod(controlService, "Notify", server.Notify),
-		jsonrpc.DescribeMethod(controlService, "Execute", server.Execute),
-		jsonrpc.DescribeMethod(controlService, "ProbeQuery", server.ProbeQuery))
+	registrar.RegisterService(&grpc.ServiceDesc{
+		ServiceName: controlServiceName,
+		HandlerType: (*ControlServer)(nil),
+		Methods: []grpc.MethodDesc{
+			describeMethod("Poll", server.Poll), describeMethod("Notify", server.Notify), describeMethod("Execute", server.Execute),
+			describeMethod("ProbeQuery", server.ProbeQuery),
+		},
+	}, server)
 }
+
+func describeMethod[Request, Response any](name string, method func(context.Context, *Request) (*Response, error)) grpc.MethodDesc {
+	handle := func(ctx context.Context, envelope any) (any, error) {
+		request := new(Request)
+		if err := json.Unmarshal(envelope.(*types.BytesValue).Value, request); err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "%s request: %v", name, err)
+		}
+		response, err := method(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		text, err := json.Marshal(response)
+		return &types.BytesValue{Value: text}, err
+	}
+	return grpc.MethodDesc{
+		MethodName: name,
+		Handler: func(server any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+			envelope := &types.BytesValue{}
+			if err := decode(envelope); err != nil {
+				return nil, err
+			}
+			if interceptor == nil {
+				return handle(ctx, envelope)
+			}
+			return interceptor(ctx, envelope, &grpc.UnaryServerInfo{Server: server, FullMethod: formatMethod(name)}, handle)
+		},
+	}
+}
+
+func formatMethod(name string) string { return "/" + controlServiceName + "/" + name }
 
 // ControlClient calls the ControlServer of one adapter.
 type ControlClient struct {
@@ -151,20 +188,33 @@ type ControlClient struct {
 
 // Poll calls ControlServer.Poll.
 func (c ControlClient) Poll(ctx context.Context, request *PollRequest) (*PollResponse, error) {
-	return jsonrpc.InvokeMethod[PollResponse](ctx, c.Connection, controlService, "Poll", request)
+	return invokeMethod[PollResponse](ctx, c.Connection, "Poll", request)
 }
 
 // Notify calls ControlServer.Notify.
 func (c ControlClient) Notify(ctx context.Context, request *Notification) (*Notification, error) {
-	return jsonrpc.InvokeMethod[Notification](ctx, c.Connection, controlService, "Notify", request)
+	return invokeMethod[Notification](ctx, c.Connection, "Notify", request)
 }
 
 // Execute calls ControlServer.Execute.
 func (c ControlClient) Execute(ctx context.Context, request *Operation) (*OperationResult, error) {
-	return jsonrpc.InvokeMethod[OperationResult](ctx, c.Connection, controlService, "Execute", request)
+	return invokeMethod[OperationResult](ctx, c.Connection, "Execute", request)
 }
 
 // ProbeQuery calls ControlServer.ProbeQuery.
 func (c ControlClient) ProbeQuery(ctx context.Context, query *kv.Query) (*struct{}, error) {
-	return jsonrpc.InvokeMethod[struct{}](ctx, c.Connection, controlService, "ProbeQuery", query)
+	return invokeMethod[struct{}](ctx, c.Connection, "ProbeQuery", query)
+}
+
+func invokeMethod[Response any](ctx context.Context, connection grpc.ClientConnInterface, name string, request any) (*Response, error) {
+	text, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	envelope := &types.BytesValue{}
+	if err := connection.Invoke(ctx, formatMethod(name), &types.BytesValue{Value: text}, envelope); err != nil {
+		return nil, err
+	}
+	response := new(Response)
+	return response, json.Unmarshal(envelope.Value, response)
 }

@@ -1,67 +1,70 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"io"
+	"net"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/parvane/kvbridge/internal/base/coalesce"
-	"github.com/parvane/kvbridge/internal/base/jsonrpc"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
-	"sync"
 )
 
+// The leader asks the other members whom they follow before it answers a request. After ConfirmationPreface,
+// each byte that it sends gets one reply of encodeConfirmation. A gRPC call takes longer than a read version.
+
 const (
-	leaseService        jsonrpc.Service = "kvbridge.placement.v1.Lease"
-	confirmHolderMethod                 = "ConfirmHolder"
+	// ConfirmationPreface starts a connection for ServeConfirmations. Earlier releases refuse it as malformed HTTP.
+	ConfirmationPreface = "KVBRIDGE-LEASE/1\r\n\r\n"
 
 	// confirmationTimeout is the delay that a silent member adds, once in each confirmationBackoff.
 	confirmationTimeout = 20 * time.Millisecond
 	confirmationBackoff = time.Second
+	// confirmationIdleTimeout ends the connection of a former leader.
+	confirmationIdleTimeout = time.Minute
 )
 
-// confirmationRequest asks the member MemberName whether the process HolderID is its leader.
-type confirmationRequest struct {
-	MemberName string
-	HolderID   uint64
+// encodeConfirmation includes memberName, so that a member at another's old address cannot confirm twice.
+func encodeConfirmation(memberName string, holderID uint64) []byte {
+	nameHash := sha256.Sum256([]byte(memberName))
+	return binary.BigEndian.AppendUint64(nameHash[:8], holderID)
 }
 
-// RegisterLeaseServer adds the service by which this member confirms the leader's lease.
-func (c *Coordinator) RegisterLeaseServer(registrar grpc.ServiceRegistrar) {
-	leaseService.Register(registrar, jsonrpc.DescribeMethod(leaseService, confirmHolderMethod, c.serveConfirmation))
-}
-
-func (c *Coordinator) serveConfirmation(_ context.Context, request *confirmationRequest) (*struct{}, error) {
-	// A member at another's old address must not confirm twice.
-	if request.MemberName != c.Name || !c.Elector.IsFollowing(request.HolderID) {
-		return nil, status.Errorf(codes.FailedPrecondition, "member %q does not confirm lease holder %d as member %.64q", c.Name, request.HolderID, request.MemberName)
+// ServeConfirmations answers a leader until connection fails or ctx ends, and closes it.
+func (c *Coordinator) ServeConfirmations(ctx context.Context, connection net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	for request := make([]byte, len(ConfirmationPreface)+1); ; request = request[:1] {
+		_ = connection.SetDeadline(time.Now().Add(confirmationIdleTimeout))
+		if _, err := io.ReadFull(connection, request); err != nil || ctx.Err() != nil {
+			return
+		}
+		if _, err := connection.Write(encodeConfirmation(c.Name, c.Elector.GetLeaderHolderID())); err != nil {
+			return
+		}
 	}
-	return &struct{}{}, nil
 }
 
 // leaseConfirmer implements election.Config.ConfirmHolder.
 type leaseConfirmer struct {
 	*Config
-	rounds coalesce.Group[struct{}]
+	listPeers func(context.Context) []etcdmember.Peer
+	rounds    coalesce.Group[struct{}]
 
 	mutex sync.Mutex
-	// connections is indexed by member name.
-	connections map[string]memberConnection
+	// connections is indexed by member name. Between rounds it is empty or complete, and no reply is unread.
+	connections map[string]net.Conn
 	// lastErr is the result of each round before the monotonic time retryTime.
 	lastErr   error
 	retryTime time.Duration
 	isClosed  bool
-}
-
-type memberConnection struct {
-	*grpc.ClientConn
-	clientURL string
 }
 
 func (c *leaseConfirmer) confirmHolder(ctx context.Context, holderID uint64) error {
@@ -75,57 +78,75 @@ func (c *leaseConfirmer) runRound(holderID uint64) error {
 	if c.isClosed {
 		return election.ErrNotLeader
 	}
-	if c.lastErr == nil || c.Clock.GetMonotonicTime() >= c.retryTime {
-		c.lastErr = c.callMembers(holderID)
+	if c.lastErr != nil && c.Clock.GetMonotonicTime() < c.retryTime {
+		return c.lastErr
+	}
+	if c.lastErr = c.queryMembers(holderID, time.Now().Add(confirmationTimeout)); c.lastErr != nil {
+		// A late reply must not answer the next round.
+		c.closeConnections()
 		c.retryTime = c.Clock.GetMonotonicTime() + confirmationBackoff
 	}
 	return c.lastErr
 }
 
-func (c *leaseConfirmer) callMembers(holderID uint64) error {
-	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+func (c *leaseConfirmer) queryMembers(holderID uint64, deadline time.Time) error {
+	request := "?"
+	if len(c.connections) == 0 {
+		if err := c.dialMembers(deadline); err != nil {
+			return err
+		}
+		request = ConfirmationPreface + request
+	}
+	for _, connection := range c.connections {
+		_ = connection.SetDeadline(deadline)
+		if _, err := io.WriteString(connection, request); err != nil {
+			return err
+		}
+	}
+	for name, connection := range c.connections {
+		expected := encodeConfirmation(name, holderID)
+		reply := make([]byte, len(expected))
+		if _, err := io.ReadFull(connection, reply); err != nil {
+			return err
+		}
+		if !bytes.Equal(reply, expected) {
+			return fmt.Errorf("member %q does not confirm lease holder %d", name, holderID)
+		}
+	}
+	return nil
+}
+
+func (c *leaseConfirmer) dialMembers(deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	peers := c.Etcd.ListPeers(ctx)
+	peers := c.listPeers(ctx)
 	if len(peers) < max(c.MemberCount, 2) {
 		return fmt.Errorf("%d of %d members are registered, and a confirmation needs all and at least 2", len(peers), c.MemberCount)
 	}
-	var calls errgroup.Group
+	c.connections = map[string]net.Conn{}
 	for _, peer := range peers {
 		if peer.Name == c.Name {
 			continue
 		}
-		connection, err := c.getConnection(peer)
-		calls.Go(func() error {
-			if err == nil {
-				_, err = jsonrpc.InvokeMethod[struct{}](ctx, connection, leaseService, confirmHolderMethod, confirmationRequest{peer.Name, holderID})
-			}
+		connection, err := c.DialMember(ctx, etcdmember.TrimScheme(peer.ClientURL))
+		if err != nil {
 			return err
-		})
+		}
+		c.connections[peer.Name] = connection
 	}
-	return calls.Wait()
+	return nil
 }
 
-func (c *leaseConfirmer) getConnection(peer etcdmember.Peer) (*grpc.ClientConn, error) {
-	previous, exists := c.connections[peer.Name]
-	if exists && previous.clientURL == peer.ClientURL {
-		return previous.ClientConn, nil
+func (c *leaseConfirmer) closeConnections() {
+	for _, connection := range c.connections {
+		_ = connection.Close()
 	}
-	connection, err := c.DialMember(etcdmember.TrimScheme(peer.ClientURL))
-	if err != nil {
-		return nil, err
-	}
-	if exists {
-		_ = previous.Close()
-	}
-	c.connections[peer.Name] = memberConnection{connection, peer.ClientURL}
-	return connection, nil
+	c.connections = nil
 }
 
 func (c *leaseConfirmer) close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	for _, connection := range c.connections {
-		_ = connection.Close()
-	}
+	c.closeConnections()
 }

@@ -8,13 +8,13 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
@@ -81,7 +81,7 @@ type Config struct {
 	// HTTPClient reaches the other members' client ports.
 	HTTPClient *http.Client
 	// DialMember connects to another member's client port.
-	DialMember  func(address string, options ...grpc.DialOption) (*grpc.ClientConn, error)
+	DialMember  func(ctx context.Context, address string) (net.Conn, error)
 	MemberCount int
 }
 
@@ -101,7 +101,7 @@ type Coordinator struct {
 // New returns a coordinator that becomes the leader through its Elector.
 func New(config Config) *Coordinator {
 	c := &Coordinator{Config: config, StartTime: time.Now()}
-	c.confirmer = leaseConfirmer{Config: &c.Config, connections: map[string]memberConnection{}}
+	c.confirmer = leaseConfirmer{Config: &c.Config, listPeers: config.Etcd.ListPeers}
 	c.Elector = election.NewElector(election.Config{
 		DB: config.DB, Name: config.Name, Clock: config.Clock, Logger: config.Logger, OnElected: c.startLeadership,
 		IsDegraded: c.hasLostQuorum, ConfirmHolder: c.confirmer.confirmHolder,

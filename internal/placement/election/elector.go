@@ -85,7 +85,7 @@ type Config struct {
 	OnElected func(*Term)
 	// IsDegraded, unless nil, reports whether this member should yield to any other candidate. It must not block.
 	IsDegraded func() bool
-	// ConfirmHolder returns nil if other members exist and each passed IsFollowing(holderID) during the call.
+	// ConfirmHolder returns nil if other members exist and each had holderID as GetLeaderHolderID during the call.
 	ConfirmHolder func(ctx context.Context, holderID uint64) error
 }
 
@@ -140,10 +140,10 @@ func (e *Elector) GetLeaderName() string {
 	return e.getCurrentView().name
 }
 
-// IsFollowing reports whether holderID is the leader of GetLeaderName. It turns
-// false before this member starts a term of its own.
-func (e *Elector) IsFollowing(holderID uint64) bool {
-	return e.getCurrentView().holderID == holderID
+// GetLeaderHolderID returns the process of GetLeaderName, or 0. It changes before
+// this member starts a term of its own.
+func (e *Elector) GetLeaderHolderID() uint64 {
+	return e.getCurrentView().holderID
 }
 
 func (e *Elector) getCurrentView() leaderView {

@@ -85,7 +85,7 @@ func (s *simulation) restartMember(index int) {
 		DB: member, Name: fmt.Sprint(index), Logger: slog.New(slog.DiscardHandler), OnElected: func(*Term) {},
 		ConfirmHolder: func(_ context.Context, holderID uint64) error {
 			for _, other := range s.members {
-				if len(s.members) == 1 || other != member && (other.isPaused || !other.elector.IsFollowing(holderID)) {
+				if len(s.members) == 1 || other != member && (other.isPaused || other.elector.GetLeaderHolderID() != holderID) {
 					return errors.New("lease is not confirmed")
 				}
 			}

@@ -14,9 +14,9 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "boundLead = 5 * time.Second",
 		},
 		{
-			Name: "member confirms a deposed leader", File: "elector.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
-			Original:    "e.getCurrentView().holderID == holderID",
-			Replacement: "e.getCurrentView().holderID != 0",
+			Name: "leader ignores a refused confirmation", File: "elector.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
+			Original:    "e.config.ConfirmHolder(ctx, e.holderID) == nil",
+			Replacement: "e.config.ConfirmHolder != nil",
 		},
 	})
 }
