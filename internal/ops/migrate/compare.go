@@ -101,8 +101,20 @@ func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point 
 	if err != nil {
 		return Comparison{}, err
 	}
+	var result Comparison
+	if err := m.retainSnapshots(ctx, point, func() (err error) {
+		result, err = m.compareSnapshots(ctx, span, point)
+		return err
+	}); err != nil {
+		return Comparison{}, err
+	}
+	return result, m.recordComparison(ctx, span, result, processes)
+}
+
+// retainSnapshots protects point from garbage collection while read runs.
+func (m *Migration) retainSnapshots(ctx context.Context, point SyncPoint, read func() error) error {
 	serviceID := "kvbridge-compare-" + rand.Text()
-	retainSnapshots := func(ctx context.Context) error {
+	setSafePoints := func(ctx context.Context) error {
 		return errors.Join(m.source.setSafePoint(ctx, serviceID, point.SourceTS, comparisonRetention),
 			m.target.setSafePoint(ctx, serviceID, point.TargetTS, comparisonRetention))
 	}
@@ -111,19 +123,15 @@ func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point 
 		defer cancel()
 		_, _ = m.source.removeSafePoint(ctx, serviceID), m.target.removeSafePoint(ctx, serviceID) // They also expire.
 	}()
-	if err := retainSnapshots(ctx); err != nil {
-		return Comparison{}, err
+	if err := setSafePoints(ctx); err != nil {
+		return err
 	}
-	// The last call of retainSnapshots reports a lapse.
-	defer startPeriodicTask(ctx, maxRenewalInterval, func(ctx context.Context) { _ = retainSnapshots(ctx) })()
-	result, err := m.compareSnapshots(ctx, span, point)
-	if err == nil {
-		err = retainSnapshots(ctx)
+	// The last call of setSafePoints reports a lapse.
+	defer startPeriodicTask(ctx, maxRenewalInterval, func(ctx context.Context) { _ = setSafePoints(ctx) })()
+	if err := read(); err != nil {
+		return err
 	}
-	if err != nil {
-		return Comparison{}, err
-	}
-	return result, m.recordComparison(ctx, span, result, processes)
+	return setSafePoints(ctx)
 }
 
 func (m *Migration) selectSnapshots(ctx context.Context, usesLastSyncPoint bool) (point SyncPoint, err error) {

@@ -163,14 +163,21 @@ func (m *Migration) prepareCutOver(
 }
 
 // checkClustersEqual is checkSnapshotsEqual. That can take hours, so it also
-// fails if a TiKV store of quietClusters counts an unreported change meanwhile.
+// fails if a TiKV among quietClusters has an unreported change meanwhile.
 func (m *Migration) checkClustersEqual(ctx context.Context, point SyncPoint, quietClusters []*cluster) error {
 	before, err := readStoreCounters(ctx, quietClusters)
 	if err != nil {
 		return err
 	}
+	versions, err := m.readRegionVersions(ctx, quietClusters)
+	if err != nil {
+		return err
+	}
 	m.printProgress("cut-over: comparing all keys")
 	if err := m.checkSnapshotsEqual(ctx, point); err != nil {
+		return err
+	}
+	if err := m.compareChangedRegions(ctx, point, quietClusters, versions); err != nil {
 		return err
 	}
 	after, err := readStoreCounters(ctx, quietClusters)

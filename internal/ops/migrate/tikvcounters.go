@@ -13,8 +13,9 @@ import (
 	"github.com/prometheus/common/expfmt"
 )
 
-var errChangedDuringComparison = errors.New("has deleted a range or ingested a file during the comparison; " +
-	"stop all front ends and imports, and run 'kvbridge migrate cut-over' again")
+var errChangedDuringComparison = errors.New("during the comparison; stop all front ends and imports, and run 'kvbridge migrate cut-over' again")
+
+var errNoStatusPort = errors.New("'kvbridge migrate cut-over' must reach the status port of at least one TiKV store")
 
 // unreportedWriteMetrics maps TiKV's histograms of range deletions and ingested files to the label value
 // that selects them. An empty value selects all series. The counters of KvDeleteRange are omitted:
@@ -44,12 +45,13 @@ func readStoreCounters(ctx context.Context, clusters []*cluster) (storeCounters,
 	counters := storeCounters{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	defer group.Wait()
 	for _, c := range clusters {
 		stores, err := c.listStores(ctx)
 		if err != nil {
 			return nil, err
 		}
+		var lastErr error
+		hasAnswer := false
 		for _, store := range stores {
 			if !isTiKVStore(store) || store.State == metapb.StoreState_Tombstone {
 				continue
@@ -62,7 +64,12 @@ func readStoreCounters(ctx context.Context, clusters []*cluster) (storeCounters,
 				mutex.Lock()
 				defer mutex.Unlock()
 				counters[storeKey{c.flagName, store.Id}] = storeCounter{startSeconds: store.StartTimestamp, count: count, isValid: err == nil}
+				hasAnswer, lastErr = hasAnswer || err == nil, err
 			})
+		}
+		// Clients send UnsafeDestroyRange to every store, so one answer suffices.
+		if group.Wait(); !hasAnswer && lastErr != nil {
+			return nil, fmt.Errorf("--%s: %w: %w", c.flagName, errNoStatusPort, lastErr)
 		}
 	}
 	return counters, nil
@@ -105,7 +112,7 @@ func (c storeCounters) checkUnchanged(later storeCounters) error {
 			before = storeCounter{isValid: true}
 		}
 		if before.isValid && after.count > before.count {
-			return fmt.Errorf("TiKV store %d of --%s %w", key.storeID, key.flagName, errChangedDuringComparison)
+			return fmt.Errorf("TiKV store %d of --%s has deleted a range or ingested a file %w", key.storeID, key.flagName, errChangedDuringComparison)
 		}
 	}
 	return nil

@@ -10,13 +10,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/pd/client/opt"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // addTiKVStore adds a store to those of c, whose status port serves the returned counts.
@@ -32,12 +35,16 @@ tikv_import_ingest_duration_count{type="ingest"} %d
 `, requestCount.Add(1), destroyCount.Load(), ingestCount.Load())
 	}))
 	t.Cleanup(server.Close)
+	addStoreWithStatusServer(c, math.MaxUint64, server)
+	return destroyCount, ingestCount
+}
+
+func addStoreWithStatusServer(c *cluster, storeID uint64, server *httptest.Server) {
 	getStores := c.getStores
 	c.getStores = func(ctx context.Context, options ...opt.GetStoreOption) ([]*metapb.Store, error) {
 		stores, err := getStores(ctx, options...)
-		return append(stores, &metapb.Store{Id: math.MaxUint64, GitHash: "hash", StatusAddress: server.Listener.Addr().String()}), err
+		return append(stores, &metapb.Store{Id: storeID, GitHash: "hash", StatusAddress: server.Listener.Addr().String()}), err
 	}
-	return destroyCount, ingestCount
 }
 
 // runAfterComparison calls change once, after a comparison has read all keys and before the final counts are read.
@@ -86,20 +93,79 @@ func TestCutOverFindsAnUncountedChangeDuringItsComparison(t *testing.T) {
 	requireCopy(t, m, false)
 	cancelFollow, waitForFollow := startFollow(t, m)
 	addTiKVStore(t, m.source)
+	appliedIndex := addAppliedIndex(m.source)
 	runAfterComparison(t, m, func() {
+		appliedIndex.Add(1)
 		cancelFollow()
 		_ = waitForFollow()
 		source.deleteRangeUnreported()
 		require.NoError(t, topology.DeleteRangeChanges(t.Context(), source.DB, math.MaxUint64))
 		startFollow(t, m)
 	})
-	violation := errors.New("the cut-over passed although the target has a deleted row")
-	if _, err := m.CutOver(t.Context(), CutOverOptions{}); err != nil {
-		require.ErrorIs(t, err, errChangedDuringComparison)
-		violation = nil
-	}
+	requireCutOverError(t, m, false, errChangedDuringComparison)
 	require.NotEqual(t, source.readAll(), target.readAll())
-	knownbug.Expect(t, "cut-over misses an uncounted change on TiKV during its comparison", violation)
+}
+
+// appliedIndexClient adds TiKV's applied index to the coprocessor's replies.
+type appliedIndexClient struct {
+	tikv.Client
+	appliedIndex atomic.Uint64
+}
+
+func (c *appliedIndexClient) SendRequest(ctx context.Context, address string, request *tikvrpc.Request, timeout time.Duration) (*tikvrpc.Response, error) {
+	reply, err := c.Client.SendRequest(ctx, address, request, timeout)
+	if err == nil && request.Type == tikvrpc.CmdCop {
+		reply.Resp.(*coprocessor.Response).CacheLastVersion = c.appliedIndex.Load()
+	}
+	return reply, err
+}
+
+func addAppliedIndex(c *cluster) *atomic.Uint64 {
+	client := &appliedIndexClient{Client: c.store.GetTiKVClient()}
+	c.store.SetTiKVClient(client)
+	return &client.appliedIndex
+}
+
+func TestCutOverPassesIfOnlyTheAppliedIndexChanges(t *testing.T) {
+	t.Parallel()
+	m, _, _ := startFollowedCopy(t)
+	addTiKVStore(t, m.source)
+	appliedIndex := addAppliedIndex(m.source)
+	runAfterComparison(t, m, func() { appliedIndex.Add(1) })
+	requireCutOverError(t, m, false, nil)
+}
+
+func TestCutOverNeedsOneStatusPortOfTiKV(t *testing.T) {
+	t.Parallel()
+	m, _, _ := startFollowedCopy(t)
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	addStoreWithStatusServer(m.source, math.MaxUint64-1, server)
+	requireCutOverError(t, m, false, errNoStatusPort)
+}
+
+func TestCutOverFindsUncountedChangesOfARunningTiKV(t *testing.T) {
+	// TiKV's change feed omits the transactions of a lossy schema change.
+	const lossyDDLSource = 1 << 8
+	for name, change := range map[string]func(*testSide){
+		"KvDeleteRange": (*testSide).deleteRangeUnreported,
+		"filtered write": func(source *testSide) {
+			transaction, err := source.client.Begin()
+			require.NoError(source.t, err)
+			transaction.SetTxnSource(lossyDDLSource)
+			require.NoError(source.t, errors.Join(transaction.Set([]byte(formatKey(100)), []byte("new")), transaction.Commit(source.t.Context())))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, source, _ := openMigrationFromTiKV(t)
+			source.writeValues(map[string]string{formatKey(100): "value"})
+			requireCopy(t, m, false)
+			startFollow(t, m)
+			runAfterComparison(t, m, func() { change(source) })
+			requireCutOverError(t, m, false, errChangedDuringComparison)
+			requireCutOverError(t, m, false, ErrClustersDiffer)
+		})
+	}
 }
 
 func TestCutOverWithTiKVNeedsNoEarlierComparison(t *testing.T) {
