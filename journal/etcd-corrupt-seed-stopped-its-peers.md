@@ -3,5 +3,8 @@
 - **Found by** an independent tester (a model). If the replicas ended at different revisions, the two intact members disagreed with the damaged seed and exited.
 - **Cause.** The newest keys had no checksum, and members compared their keys only at equal last revisions.
 - **Fix.** [Checksums in the database](etcd-checksum-omitted-records.md) are always current. For a directory of an earlier release, the seed applies its log and compares its keys at each other member's last revision before it admits anyone. It counts as corrupt if most members contradict it.
-- **Not covered.** An earlier release wrote no checksums. Damage to its directory has no majority against it if only one other member has the key, and the member that disagrees with the seed then exits. The comparison omits superseded values and leases.
-- **Tests.** `TestCorruptSeedWithoutAChecksumStopsOnlyItself`; expected to fail: `TestCorruptSupersededValueOfAnEarlierReleaseIsDetected`.
+- **Second fix.** That comparison omitted superseded values and leases. Each member now also publishes a checksum of its records since its last compaction, and of its leases' TTLs.
+- **Open.** A vote needs two other replicas with the record. With one, as in the expected failure, the vote fails: both databases are well-formed, and nothing says which is damaged. Preferring the other member's would lose the writes that only the seed has. The log's CRCs cover a record only until the log is cut. The vote also omits history that the others have compacted, and lease sets that differ.
+- **Not built.** A member that joins a running c28cc45 copies the leader's history unchecked. A vote through etcd's `HashKV` could notice damage, but cannot make that leader replace its replica.
+- **Cost.** One more hash of each record in each scan of a database.
+- **Tests.** `TestCorruptSeedWithoutAChecksumStopsOnlyItself`, `TestCorruptSupersededValueOfAnEarlierReleaseIsDetected`, `TestCorruptLeaseTTLOfAnEarlierReleaseIsDetected`; expected to fail: `TestCorruptValueOfAnEarlierReleaseIsDetectedWithOneOtherReplica`.

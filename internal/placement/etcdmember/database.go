@@ -45,8 +45,11 @@ type databaseScan struct {
 	compactedRevision int64
 	// hasChecksums is false if only the structure could be verified, as after a commit by an earlier release.
 	hasChecksums bool
-	// sums holds keyChecksum.Sum for the requested revisions.
+	// sums holds keyChecksum.Sum for the requested revisions and compactedRevision.
 	sums map[int64]uint64
+	// recordSums holds the sum of the hashes of all records up to each of those revisions, and up to the last.
+	recordSums map[int64]uint64
+	leases     leaseChecksum
 }
 
 // scanDatabase reads the file at path, which no etcd may have open, and computes
@@ -67,7 +70,7 @@ func scanDatabase(path string, revisions ...int64) (scan *databaseScan, err erro
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	scan = &databaseScan{hashes: newKeyHashes(), sums: map[int64]uint64{}}
+	scan = &databaseScan{hashes: newKeyHashes(), sums: map[int64]uint64{}, recordSums: map[int64]uint64{}}
 	return scan, database.View(func(tx *bbolt.Tx) error {
 		if err := checkPages(tx); err != nil {
 			return err
@@ -83,7 +86,8 @@ func scanDatabase(path string, revisions ...int64) (scan *databaseScan, err erro
 		if encoded := meta.Get(schema.ScheduledCompactKeyName); encoded != nil {
 			scan.compactedRevision = mvcc.BytesToRev(encoded).Main
 		}
-		return errors.Join(checkBuckets(tx), checkStorageVersion(tx), checkLeases(tx), scan.readKeys(tx, slices.Sorted(slices.Values(revisions))))
+		sortedRevisions := slices.Sorted(slices.Values(append([]int64{scan.compactedRevision}, revisions...)))
+		return errors.Join(checkBuckets(tx), checkStorageVersion(tx), scan.readLeases(tx), scan.readKeys(tx, sortedRevisions))
 	})
 }
 
@@ -115,17 +119,19 @@ func checkStorageVersion(tx *bbolt.Tx) error {
 	return nil
 }
 
-func checkLeases(tx *bbolt.Tx) error {
+func (s *databaseScan) readLeases(tx *bbolt.Tx) error {
 	return tx.Bucket(schema.Lease.Name()).ForEach(func(key, value []byte) error {
 		var lease leasepb.Lease
 		if id := int64(binary.BigEndian.Uint64(key)); lease.Unmarshal(value) != nil || lease.ID != id {
 			return fmt.Errorf("record of lease %x is invalid", id)
 		}
+		s.leases.addLease(key, lease.TTL)
 		return nil
 	})
 }
 
 func (s *databaseScan) readKeys(tx *bbolt.Tx, sortedRevisions []int64) error {
+	var recordSum uint64
 	err := tx.Bucket(schema.Key.Name()).ForEach(func(key, value []byte) error {
 		revision, isDeletion := mvcc.BytesToRev(key).Main, mvcc.IsTombstone(key)
 		var pair mvccpb.KeyValue
@@ -133,15 +139,17 @@ func (s *databaseScan) readKeys(tx *bbolt.Tx, sortedRevisions []int64) error {
 			return fmt.Errorf("record of revision %d is invalid", revision)
 		}
 		for ; len(sortedRevisions) > 0 && sortedRevisions[0] < revision; sortedRevisions = sortedRevisions[1:] {
-			s.sums[sortedRevisions[0]] = s.hashes.checksum.Sum
+			s.sums[sortedRevisions[0]], s.recordSums[sortedRevisions[0]] = s.hashes.checksum.Sum, recordSum
 		}
+		recordSum += computeRecordHash(key, value)
 		s.hashes.applyChange(revision, &pair, isDeletion)
 		return nil
 	})
 	for _, revision := range sortedRevisions {
-		s.sums[revision] = s.hashes.checksum.Sum
+		s.sums[revision], s.recordSums[revision] = s.hashes.checksum.Sum, recordSum
 	}
 	s.hashes.checksum.Revision = max(s.hashes.checksum.Revision, s.compactedRevision)
+	s.recordSums[s.hashes.checksum.Revision] = recordSum
 	return err
 }
 

@@ -59,6 +59,8 @@ type memberEntry struct {
 	IsCorrupt bool `json:"is_corrupt,omitempty"`
 	// Keys is disk.getRequiredChecksum as of Position. Earlier releases drop it.
 	Keys keyChecksum `json:"keys,omitzero"`
+	// History is disk.getHistoryChecksum as of Position. Earlier releases drop it.
+	History historyChecksum `json:"history,omitzero"`
 }
 
 func (r *memberList) listNames() []string {
@@ -151,6 +153,7 @@ func (m *Member) register(ctx context.Context, position logPosition) error {
 		r.Entries[m.config.Name] = memberEntry{
 			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, OutdatedPeerAddress: m.config.OutdatedPeerAddress,
 			Incarnation: m.incarnation, Position: position, IsCorrupt: m.disk.corruption != nil, Keys: m.disk.getRequiredChecksum(),
+			History: m.disk.getHistoryChecksum(),
 		}
 		return nil
 	})
@@ -179,7 +182,7 @@ func (m *Member) updateEntry(ctx context.Context, modify func(*memberList, *memb
 func (m *Member) markStopped(ctx context.Context, position logPosition) error {
 	_, err := m.updateEntry(ctx, func(_ *memberList, entry *memberEntry) error {
 		entry.IsRunning, entry.Position, entry.IsCorrupt = false, position, m.disk.corruption != nil
-		entry.Keys, entry.IsSoleSeed = m.disk.getRequiredChecksum(), false
+		entry.Keys, entry.History, entry.IsSoleSeed = m.disk.getRequiredChecksum(), m.disk.getHistoryChecksum(), false
 		return nil
 	})
 	return err

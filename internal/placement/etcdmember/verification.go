@@ -80,26 +80,29 @@ func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
 	return nil
 }
 
-// verifySeed sets seed.corruption if most members had other keys at their last revisions,
+// verifySeed sets seed.corruption if most members had other records at their last revisions,
 // all of which the seed has now applied. It detects damage to a database without checksums.
 func (m *Member) verifySeed(seed *server) error {
-	var checksums []keyChecksum
+	var entries []memberEntry
 	var revisions []int64
-	for _, entry := range m.memberList.Load().Entries {
-		if entry.Position.Generation == m.disk.manifest.Generation && entry.Keys != m.disk.manifest.Keys {
-			checksums, revisions = append(checksums, entry.Keys), append(revisions, entry.Keys.Revision)
+	for name, entry := range m.memberList.Load().Entries {
+		if name != m.config.Name && entry.Position.Generation == m.disk.manifest.Generation &&
+			(entry.Keys != m.disk.manifest.Keys || m.disk.scan != nil && entry.History != m.disk.scan.getHistoryChecksum()) {
+			entries, revisions = append(entries, entry), append(revisions, entry.Keys.Revision, entry.History.CompactedRevision, entry.History.Revision)
 		}
 	}
-	if 2*len(checksums) <= len(m.config.MemberNames) {
+	if 2*len(entries) <= len(m.config.MemberNames) {
 		return nil
 	}
 	scan, err := seed.scanSnapshot(revisions...)
 	if err != nil {
 		return err
 	}
-	checksums = slices.DeleteFunc(checksums, func(checksum keyChecksum) bool { return scan.compareChecksum(checksum) == nil })
-	if 2*len(checksums) > len(m.config.MemberNames) {
-		seed.corruption.setCause(errors.New("most members have other keys at their last revisions"))
+	entries = slices.DeleteFunc(entries, func(entry memberEntry) bool {
+		return scan.compareChecksum(entry.Keys) == nil && !scan.contradictsHistory(entry.History)
+	})
+	if 2*len(entries) > len(m.config.MemberNames) {
+		seed.corruption.setCause(errors.New("most members have other keys or leases at their last revisions"))
 		return seed.corruption.getError()
 	}
 	return nil
