@@ -1,13 +1,18 @@
 package placement_test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/placement"
+	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -33,29 +38,74 @@ func TestRollbackOfTheStoreWithAllPlacementDirectoriesIsDetected(t *testing.T) {
 	store := memkv.New()
 	members := placementtest.Start(t, store, placementtest.Options{})
 	members.Stop(0)
-	directory := members.GetDataDirectory(0)
-	require.NoError(t, os.CopyFS(directory+".snapshot", os.DirFS(directory)))
-	var backup []kv.Pair
-	require.NoError(t, record.Transact(t.Context(), store, func(transaction *kv.Transaction) (err error) {
-		backup, err = transaction.GetRange(t.Context(), kv.PrefixRange(nil), 0)
-		return err
-	}))
+	rollBack := takeSnapshot(t, store, members.GetDataDirectory(0))
 	members.Restart(0)
 	members.WaitUntilReady()
 	members.Stop(0)
 
-	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".snapshot", directory)))
-	require.NoError(t, record.Transact(t.Context(), store, func(transaction *kv.Transaction) error {
-		transaction.ClearRange(kv.PrefixRange(nil))
-		for _, pair := range backup {
-			transaction.Set(pair.Key, pair.Value)
-		}
-		return nil
-	}))
+	rollBack()
 	members.Restart(0)
 	var violation error
 	if members.Node(0).WaitUntilReady(t.Context()) == nil {
 		violation = errors.New("the member serves the rolled-back store without an identity reset")
 	}
 	knownbug.Expect(t, "A rollback of all disks looks like a restart", violation)
+}
+
+// takeSnapshot returns a function that restores the present content of store and directory.
+func takeSnapshot(t *testing.T, store kv.DB, directory string) (rollBack func()) {
+	require.NoError(t, os.CopyFS(directory+".snapshot", os.DirFS(directory)))
+	var backup []kv.Pair
+	require.NoError(t, record.Transact(t.Context(), store, func(transaction *kv.Transaction) (err error) {
+		backup, err = transaction.GetRange(t.Context(), kv.PrefixRange(nil), 0)
+		return err
+	}))
+	return func() {
+		require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".snapshot", directory)))
+		require.NoError(t, record.Transact(t.Context(), store, func(transaction *kv.Transaction) error {
+			transaction.ClearRange(kv.PrefixRange(nil))
+			for _, pair := range backup {
+				transaction.Set(pair.Key, pair.Value)
+			}
+			return nil
+		}))
+	}
+}
+
+func TestMemberDetectsARollbackAfterAPeerHasRenewedTheLease(t *testing.T) {
+	t.Parallel()
+	store := memkv.New()
+	var configs [3]placement.Config
+	members := placementtest.Start(t, store, placementtest.Options{MemberCount: 3, Configure: func(index int, config *placement.Config) { configs[index] = *config }})
+	readSequence := func() uint64 {
+		progress, err := election.ReadProgress(t.Context(), store)
+		assert.NoError(t, err)
+		return progress.Sequence
+	}
+	members.Stop(0)
+	rollBack := takeSnapshot(t, store, members.GetDataDirectory(0))
+	snapshotSequence := readSequence()
+	require.Eventually(t, func() bool {
+		var saved map[string]uint64
+		encoded, err := os.ReadFile(filepath.Join(members.GetDataDirectory(1), "watermark.json"))
+		return err == nil && json.Unmarshal(encoded, &saved) == nil && saved["stored_sequence"] > snapshotSequence
+	}, time.Minute, 10*time.Millisecond)
+	members.Stop(1)
+	members.Stop(2)
+	lostSequence := readSequence()
+
+	rollBack()
+	members.Restart(0)
+	require.Eventually(t, func() bool { return readSequence() > lostSequence }, time.Minute, 10*time.Millisecond)
+	var err error
+	config := configs[1]
+	config.Listener, err = config.Security.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	config.PeerListener, err = config.Security.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	node, err := placement.Start(t.Context(), config)
+	if err == nil {
+		require.NoError(t, node.Kill())
+	}
+	require.ErrorIs(t, err, election.ErrLeaseRolledBack)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/datadir"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -27,6 +28,25 @@ const (
 type watermark struct {
 	ClusterID     uint64 `json:"cluster_id"`
 	LeaseSequence uint64 `json:"lease_sequence"`
+	// StoredSequence is the last LeaseSequence that the member has committed to its cell. Other
+	// members raise the lease's sequence number in a restored store, but never write that cell.
+	StoredSequence uint64 `json:"stored_sequence,omitempty"`
+}
+
+func (w watermark) getCell(memberName string) record.Cell[uint64] {
+	return record.Cell[uint64](fmt.Sprintf("watermark/%d/%s", w.ClusterID, memberName))
+}
+
+// storeSequence keeps w.StoredSequence if the commit fails.
+func (w *watermark) storeSequence(ctx context.Context, db kv.DB, memberName string) {
+	ctx, cancel := context.WithTimeout(ctx, watermarkInterval)
+	defer cancel()
+	if _, err := w.getCell(memberName).Update(ctx, db, func(sequence *uint64) error {
+		*sequence = max(*sequence, w.LeaseSequence)
+		return nil
+	}); err == nil {
+		w.StoredSequence = w.LeaseSequence
+	}
 }
 
 // loadWatermark returns the zero value if directory has none.
@@ -52,10 +72,16 @@ func (w watermark) save(directory string) error {
 	return datadir.WriteFileAtomically(filepath.Join(directory, watermarkFileName), encoded)
 }
 
-func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64) error {
+func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64, memberName string) error {
 	progress, err := election.ReadProgress(ctx, db)
-	if err == nil && w.ClusterID == clusterID && progress.Sequence < w.LeaseSequence {
-		err = election.NewRollbackError(progress.Sequence, w.LeaseSequence)
+	if err != nil || w.ClusterID != clusterID {
+		return err
+	} else if progress.Sequence < w.LeaseSequence {
+		return election.NewRollbackError(progress.Sequence, w.LeaseSequence)
+	}
+	storedSequence, err := w.getCell(memberName).Load(ctx, db)
+	if err == nil && storedSequence < w.StoredSequence {
+		err = election.NewRollbackError(storedSequence, w.StoredSequence)
 	}
 	return err
 }
@@ -63,6 +89,10 @@ func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64) e
 // runWatermarkUpdates saves the watermark every watermarkInterval, and when ctx ends.
 func runWatermarkUpdates(ctx context.Context, directory string, member *coordinator.Coordinator) {
 	var savedSequence uint64
+	next := watermark{ClusterID: member.ClusterID}
+	if saved, err := loadWatermark(directory); err == nil && saved.ClusterID == member.ClusterID {
+		next = saved
+	}
 	wasFailing := false
 	for ctx.Err() == nil {
 		select {
@@ -73,7 +103,9 @@ func runWatermarkUpdates(ctx context.Context, directory string, member *coordina
 		if sequence <= savedSequence {
 			continue
 		}
-		err := watermark{ClusterID: member.ClusterID, LeaseSequence: sequence}.save(directory)
+		next.LeaseSequence = sequence
+		next.storeSequence(ctx, member.DB, member.Name)
+		err := next.save(directory)
 		if err != nil && !wasFailing {
 			member.Logger.Warn("cannot save the store's watermark", "error", err)
 		}
