@@ -103,6 +103,7 @@ func NewService(config Config) (*Service, error) {
 		return ts, err
 	}
 	config.Regions.SetRecoverySource(s.getRemainingRecovery)
+	config.Regions.SetStallSource(s.stalls.hasOutage)
 	s.safeTS.Regions, s.rawWrites = config.Regions, newRawWriteTable()
 	s.background.Go(func() { s.admission.RunOverloadControl(ctx) })
 	s.background.Go(func() { s.timestamps.runProbes(ctx) })

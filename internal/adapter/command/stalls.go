@@ -12,6 +12,9 @@ import (
 // writeGroupInterval is the resolution of a write's start time in a stallTracker.
 const writeGroupInterval = 100 * time.Millisecond
 
+// minAnnouncedStall lets the other adapters notice a stall within client-go's shortest lock TTL, 3 s.
+const minAnnouncedStall = 1500 * time.Millisecond
+
 // stallTracker finds the writes that take minOutage or longer, whatever their result. Leases
 // and timestamps continue while the store throttles commits, lacks the shard of some rows,
 // or a region waits for lock witnesses.
@@ -92,6 +95,11 @@ func (t *stallTracker) getRemainingRecovery() (remaining time.Duration) {
 		remaining = max(remaining, group.getRemainingRecovery())
 	}
 	return remaining
+}
+
+// hasOutage is true from when a write has taken minAnnouncedStall until shortly before the end of its recovery period.
+func (t *stallTracker) hasOutage() bool {
+	return t.getRemainingRecovery() >= computeRecoveryDuration(minAnnouncedStall)
 }
 
 func (t *stallTracker) hasRecentProbe() bool {

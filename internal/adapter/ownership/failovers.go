@@ -33,6 +33,7 @@ type failoverTracker struct {
 	// handOverRecoveryEnd is the end of the periods that adapters have added to Adapter.HandOverRecovery.
 	handOverRecoveryEnd time.Time
 	getLocalRecovery    atomic.Pointer[func() time.Duration]
+	hasStall            atomic.Pointer[func() bool]
 }
 
 type adapterFailure struct {
@@ -132,8 +133,8 @@ func (m *Manager) GetRemainingStartRecovery(startTS uint64) time.Duration {
 
 // getRemainingRecovery returns the period that the incarnation's next heartbeat announces.
 func (i *incarnation) getRemainingRecovery() time.Duration {
-	if i.manager.failovers.peers.hasReadOutage() {
-		return readOutageAnnouncement
+	if hasStall := i.manager.failovers.hasStall.Load(); i.manager.failovers.peers.hasReadOutage() || hasStall != nil && (*hasStall)() {
+		return outageAnnouncement
 	}
 	afterFailover, afterStart, _ := i.manager.failovers.getRemainingTimes()
 	now := i.lease.readClock()
@@ -145,6 +146,12 @@ func (i *incarnation) getRemainingRecovery() time.Duration {
 // adapter's write stalls and timestamp outages.
 func (m *Manager) SetRecoverySource(getRemainingRecovery func() time.Duration) {
 	m.failovers.getLocalRecovery.Store(&getRemainingRecovery)
+}
+
+// SetStallSource sets the function that reports whether heartbeats must announce a write stall.
+// The stalled write can be for a secondary key, whose primary lock is on another adapter.
+func (m *Manager) SetStallSource(hasStall func() bool) {
+	m.failovers.hasStall.Store(&hasStall)
 }
 
 // addHandOverRecovery passes this adapter's recovery period to the next owners of the regions that change transfers.

@@ -17,9 +17,9 @@ const (
 	// minPeerOutage is the time without a heartbeat, or without a store read, that counts as an
 	// adapter's outage. The others notice it within client-go's shortest lock TTL, 3 s.
 	minPeerOutage = 1500 * time.Millisecond
-	// readOutageAnnouncement replaces the recovery period in the heartbeats of an adapter
-	// that cannot read. It exceeds maxOutageRecovery.
-	readOutageAnnouncement = time.Minute
+	// outageAnnouncement replaces the recovery period in the heartbeats of an adapter
+	// that cannot read or has a stalled write. It exceeds maxOutageRecovery.
+	outageAnnouncement = time.Minute
 )
 
 // peerTracker finds the outages of other adapters that still hold their fence.
@@ -67,7 +67,8 @@ func (t *peerTracker) observeHeartbeats(heartbeats map[uint64][]byte, startTime 
 			peer = &peerState{}
 			t.peers[storeID] = peer
 		}
-		if !bytes.Equal(peer.heartbeat, heartbeat) {
+		isChanged := !bytes.Equal(peer.heartbeat, heartbeat)
+		if isChanged {
 			if isAnnounced && peer.heartbeat != nil {
 				announced = append(announced, remaining)
 			}
@@ -78,9 +79,9 @@ func (t *peerTracker) observeHeartbeats(heartbeats map[uint64][]byte, startTime 
 			// Earlier releases have no maxHeartbeatInterval.
 			minOutage = max(minOutage, adapter.LeaseDuration/heartbeatsPerLease+minPeerOutage-maxHeartbeatInterval)
 		}
-		if remaining != readOutageAnnouncement && startTime.Sub(peer.changeTime) < minOutage {
+		if remaining != outageAnnouncement && startTime.Sub(peer.changeTime) < minOutage {
 			peer.endOutage()
-		} else if adapter != nil && !peer.hasOutage {
+		} else if adapter != nil && (isChanged || !peer.hasOutage) {
 			peer.hasOutage, peer.recoveryEnd = true, t.readTime.Add(adapter.RevocationDelay()+maxOutageRecovery)
 		}
 	}
