@@ -1,39 +1,63 @@
 package command
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
+	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 )
+
+// retryLockRequest is a client that sends no status check. It returns the lock that still blocks its last attempt, or nil.
+func (f *fixture) retryLockRequest(request *kvrpcpb.PessimisticLockRequest) (blocking *kvrpcpb.LockInfo) {
+	for range staleLockCheckInterval/lockwait.MaxWaitDuration + 2 {
+		startTime := time.Now()
+		response, err := f.KvPessimisticLock(f.ctx, request)
+		require.NoError(f.t, err)
+		require.Nil(f.t, response.RegionError)
+		if len(response.Errors) == 0 {
+			return nil
+		}
+		blocking = response.Errors[0].Locked
+		require.NotNil(f.t, blocking)
+		time.Sleep(lockwait.MaxWaitDuration - time.Since(startTime))
+	}
+	return blocking
+}
 
 // client-go sends no status check for a transaction whose outcome it has cached, and no rollback for a primary key.
 func TestDelayedFairLockOfCommittedTransactionBlocksNoWaiter(t *testing.T) {
+	const mode, noWait = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock, -1
+	for _, waitTimeout := range []int64{0, noWait} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			key := []byte("key")
+			request := f.buildLockRequest(key, mode)
+			_, err := f.lockKey(request)
+			require.NoError(t, err)
+			committed, err := f.KvPrewrite(f.ctx, f.buildOnePhaseCommit(request, []byte("value")))
+			require.NoError(t, err)
+			require.NotZero(t, committed.OnePcCommitTs)
+			_, err = f.KvPessimisticLock(f.ctx, request)
+			require.NoError(t, err)
+
+			waiter := f.buildLockRequest(key, mode)
+			waiter.WaitTimeout = waitTimeout
+			require.Nil(t, f.retryLockRequest(waiter))
+			require.Equal(t, map[string]int{"value": 1}, f.countValues(f.allocateTS()))
+		})
+	}
+}
+
+func TestRepeatedLockRequestsRemoveNoUndecidedLock(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const mode = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock
 		key := []byte("key")
-		request := f.buildLockRequest(key, mode)
-		_, err := f.lockKey(request)
-		require.NoError(t, err)
-		committed, err := f.KvPrewrite(f.ctx, f.buildOnePhaseCommit(request, []byte("value")))
-		require.NoError(t, err)
-		require.NotZero(t, committed.OnePcCommitTs)
-		_, err = f.KvPessimisticLock(f.ctx, request)
-		require.NoError(t, err)
+		holder := f.buildLockRequest(key, mode)
+		f.putKeys("conflict", key)
+		require.Nil(t, f.retryLockRequest(holder))
 		f.advanceTime(time.Minute)
-
-		response, err := f.KvPessimisticLock(f.ctx, f.buildLockRequest(key, mode))
-		require.NoError(t, err)
-		require.Nil(t, response.RegionError)
-		var violation error
-		if len(response.Errors) > 0 {
-			require.Equal(t, request.StartVersion, response.Errors[0].GetLocked().GetLockVersion())
-			violation = fmt.Errorf("committed transaction %d still locks its primary key", request.StartVersion)
-		}
-		knownbug.Expect(t, "A delayed fair lock request blocks a row", violation)
+		require.Equal(t, holder.StartVersion, f.retryLockRequest(f.buildLockRequest(key, mode)).GetLockVersion())
 	})
 }

@@ -74,6 +74,7 @@ type Service struct {
 	// statusReads is keyed by start timestamp.
 	statusReads    singleflight.Group
 	undecidedLocks txn.UndecidedLocks
+	reportedLocks  reportedLocks
 	pipelined      pipelinedTable
 	waits          *lockwait.Manager
 	resolvers      resolverTable
