@@ -31,6 +31,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -143,6 +144,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 	config.Engine.GetSafePoint = func(ctx context.Context) (uint64, error) { return n.placement.UpdateGCSafePoint(ctx, 0) }
 	config.Engine.GetIssuedTimestamp = n.issuedTS.Load
+	config.Engine.ReadFutureCommitTS = func(ctx context.Context) (uint64, error) { return topology.ReadFutureCommitTS(ctx, config.DB) }
 	n.regions, err = ownership.Start(ctx, ownership.Config{
 		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,

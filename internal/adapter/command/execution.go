@@ -216,7 +216,10 @@ func (e *execution) applyBatch(batch *txn.Batch, ruleErr error, request *kvrpcpb
 	if err := e.raiseMaxTS(effects.MaxTS, maxTimestampDrift); err != nil {
 		return effects, err
 	}
-	return effects, batch.Apply(ruleErr, request, e.service.config.MaxEntryBytes)
+	if err := batch.Apply(ruleErr, request, e.service.config.MaxEntryBytes); err != nil {
+		return effects, err
+	}
+	return effects, e.service.coverFutureCommit(e.ctx, e.command.Options, effects.MaxCommitTS)
 }
 
 func (e *execution) raiseMaxTS(ts uint64, drift time.Duration) error {

@@ -32,6 +32,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/adapter/safets"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -81,6 +82,8 @@ type Service struct {
 	claims         *claimTable
 	rawWrites      *rawWriteTable
 	safeTS         safets.Reader
+	// futureCommitTS is the last bound that coverFutureCommit has stored or read.
+	futureCommitTS atomicmax.Value[uint64]
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup

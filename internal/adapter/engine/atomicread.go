@@ -230,3 +230,14 @@ func (f *finalState) verifyNotCollected(ctx context.Context, getSafePoint func(c
 	}
 	return nil
 }
+
+// verifyNoFutureCommit fails if an earlier owner may have committed above maxTS.
+func (f *finalState) verifyNoFutureCommit(ctx context.Context, readFutureCommitTS func(context.Context) (uint64, error)) error {
+	if readFutureCommitTS == nil {
+		return nil
+	}
+	if commitTS, err := readFutureCommitTS(ctx); err != nil || commitTS > f.maxTS {
+		return ErrRangeClosed
+	}
+	return nil
+}

@@ -46,6 +46,8 @@ type Config struct {
 	GetSafePoint func(ctx context.Context) (uint64, error)
 	// GetIssuedTimestamp returns the greatest timestamp that the adapter has fetched from placement. With nil, max_ts counts as issued.
 	GetIssuedTimestamp func() uint64
+	// ReadFutureCommitTS, unless nil, returns an upper bound of the earlier owners' commit timestamps that Engine.RaiseMaxCommitTS omits.
+	ReadFutureCommitTS func(ctx context.Context) (uint64, error)
 	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
 	StoreTimeout time.Duration
 }

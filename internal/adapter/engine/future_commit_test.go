@@ -13,16 +13,16 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // checkScanOfUncoveredCommit returns a violation if a scan that outlives its range hides an earlier owner's
 // commit at commitTS. RaiseMaxCommitTS does not cover that commit, as after a failover if it was over 60 s ahead.
-func checkScanOfUncoveredCommit(t *testing.T, commitTS uint64) error {
+func checkScanOfUncoveredCommit(t *testing.T, commitTS, storedBoundTS uint64) error {
 	const issuedTS = 30
 	config := newTestConfig()
 	config.GetSafePoint = func(context.Context) (uint64, error) { return 0, nil }
 	config.GetIssuedTimestamp = func() uint64 { return issuedTS }
+	config.ReadFutureCommitTS = func(context.Context) (uint64, error) { return storedBoundTS, nil }
 	o := startOwner(t, memkv.New(), config)
 	require.Greater(t, makePut(commitTS, "").StartTS, uint64(issuedTS))
 	require.NoError(t, errors.Join(o.put("a", 10, "old"), o.put("b", 10, "old"), o.put("c", 10, "old"), o.put("d", commitTS, "future")))
@@ -46,9 +46,10 @@ func checkScanOfUncoveredCommit(t *testing.T, commitTS uint64) error {
 }
 
 func TestScanAcrossAMoveHidesNoCommitFarAheadOfPlacement(t *testing.T) {
-	require.NoError(t, checkScanOfUncoveredCommit(t, oracle.ComposeTS(600_000, 0)))
+	require.NoError(t, checkScanOfUncoveredCommit(t, oracle.ComposeTS(600_000, 0), 0))
 }
 
 func TestScanAcrossAMoveHidesNoFutureCommitThatPlacementAlmostReaches(t *testing.T) {
-	knownbug.Expect(t, "A scan can briefly hide a commit that was over 60 s ahead of placement", checkScanOfUncoveredCommit(t, oracle.ComposeTS(1000, 0)))
+	commitTS := oracle.ComposeTS(1000, 0)
+	require.NoError(t, checkScanOfUncoveredCommit(t, commitTS, commitTS))
 }

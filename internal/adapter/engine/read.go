@@ -119,6 +119,9 @@ func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 	if s.final != nil && readErr == nil {
 		readErr = s.final.verifyNotCollected(s.store.request, s.region.engine.config.GetSafePoint)
 	}
+	if s.final != nil && readErr == nil {
+		readErr = s.final.verifyNoFutureCommit(s.store.request, s.region.engine.config.ReadFutureCommitTS)
+	}
 	// A store snapshot can hold a write that is durable but not yet published.
 	// The lock rules hide it from other reads; these must not return before
 	// later readers can see it too.

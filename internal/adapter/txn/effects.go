@@ -33,9 +33,17 @@ type Effects struct {
 	LockChanges []LockChange
 	// Committed holds the start timestamps of the transactions found committed.
 	Committed []uint64
+	// MaxCommitTS is the greatest commit timestamp of the written Put and Delete records, or 0.
+	MaxCommitTS uint64
 }
 
 // GetEffects returns the effects of the rule that has run on b.
 func (b *Batch) GetEffects() Effects {
-	return Effects{MaxTS: b.maxTS, LockChanges: b.locks, Committed: b.committed}
+	effects := Effects{MaxTS: b.maxTS, LockChanges: b.locks, Committed: b.committed}
+	for _, change := range b.records {
+		if change.record != nil && change.record.IsVersion() {
+			effects.MaxCommitTS = max(effects.MaxCommitTS, change.record.CommitTS)
+		}
+	}
+	return effects
 }
