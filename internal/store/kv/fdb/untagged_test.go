@@ -4,6 +4,7 @@ package fdb
 
 import (
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,9 @@ func TestTaggedCodeTypeChecks(t *testing.T) {
 		require.Empty(t, current.TypeErrors, current.ID)
 		if current.Name == "fdb" {
 			require.NotNil(t, current.Types.Scope().Lookup("Open"), current.ID)
+			if runtime.GOOS == "linux" {
+				require.Contains(t, current.Imports, current.PkgPath+"/threadstack")
+			}
 		}
 	}
 }
