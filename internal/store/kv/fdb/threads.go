@@ -45,11 +45,20 @@ func computeReadWeight(queries []kv.Query) (weight int64) {
 	return weight
 }
 
-// acquireReadThread is acquireThread for a read. One that saturates a thread never
-// gets the first, which stays available to heartbeats, commits and small reads.
+// maxSmallReadWeight covers point reads of a few keys and one range read without a Limit.
+const maxSmallReadWeight = 16
+
+// acquireReadThread is acquireThread for a read. Reads never take the first thread beyond saturationWeight,
+// so it stays available to heartbeats and commits. Half of that weight is reserved for small reads.
 func (l threadLoads) acquireReadThread(weight int64) int {
-	if weight < saturationWeight || len(l) == 1 {
-		return l.acquireThread(weight)
+	maxLoad := int64(saturationWeight)
+	if weight > maxSmallReadWeight {
+		maxLoad /= 2
+	}
+	for load := l[0].Load(); load+weight <= maxLoad || len(l) == 1; load = l[0].Load() {
+		if l[0].CompareAndSwap(load, load+weight) {
+			return 0
+		}
 	}
 	return 1 + l[1:].acquireThread(weight)
 }

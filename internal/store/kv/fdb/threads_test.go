@@ -32,3 +32,19 @@ func TestRequestsUseOneThreadUntilItSaturates(t *testing.T) {
 	loads.releaseThread(1, saturationWeight)
 	require.Equal(t, 0, loads.acquireThread(1))
 }
+
+func TestCommitsWaitBehindFewReadsOfAnyWeight(t *testing.T) {
+	for _, threadCount := range []int{2, 8} {
+		for weight := int64(1); weight <= saturationWeight; weight++ {
+			loads := make(threadLoads, threadCount)
+			for range 2000 {
+				loads.acquireReadThread(weight)
+			}
+			require.LessOrEqual(t, loads[0].Load(), int64(saturationWeight), "reads of weight %d", weight)
+			require.Equal(t, 0, loads.acquireThread(3), "commit beside reads of weight %d", weight)
+			if weight > maxSmallReadWeight {
+				require.Equal(t, 0, loads.acquireReadThread(2), "read of the fence beside reads of weight %d", weight)
+			}
+		}
+	}
+}
