@@ -24,7 +24,7 @@ const (
 	maxPartWeight = 8 << 20
 	// Parts up to maxSmallPartWeight never wait behind larger ones.
 	maxSmallPartWeight = 512 << 10
-	smallPoolWeight    = 128 << 20
+	smallPoolWeight    = 64 << 20
 	largePoolWeight    = 64 << 20
 	// A read leaves the medium pool once its large parts exceed maxMediumQueries or have returned defaultPageRows pairs.
 	maxMediumQueries = 256
@@ -40,15 +40,17 @@ const (
 
 // readBudget bounds the store reads of an engine's commands. Each pool serves its waiters in order of arrival.
 type readBudget struct {
-	smallReads, mediumReads, largeReads, largeWrites *semaphore.Weighted
-	// stalledReads replaces the last three for a region whose reads time out.
+	// smallReads has no waiters: a read that finds it full uses overflowReads.
+	smallReads, overflowReads, mediumReads, largeReads, largeWrites *semaphore.Weighted
+	// stalledReads replaces all but smallReads for a region whose reads time out.
 	stalledReads *semaphore.Weighted
 	heldBytes    atomic.Int64
 }
 
 func newReadBudget() *readBudget {
-	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight), mediumReads: semaphore.NewWeighted(largePoolWeight),
-		largeReads: semaphore.NewWeighted(largePoolWeight), largeWrites: semaphore.NewWeighted(largePoolWeight), stalledReads: semaphore.NewWeighted(largePoolWeight)}
+	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight), overflowReads: semaphore.NewWeighted(smallPoolWeight),
+		mediumReads: semaphore.NewWeighted(largePoolWeight), largeReads: semaphore.NewWeighted(largePoolWeight),
+		largeWrites: semaphore.NewWeighted(largePoolWeight), stalledReads: semaphore.NewWeighted(largePoolWeight)}
 }
 
 func (e *Engine) computeQueryWeight(query *kv.Query) int {

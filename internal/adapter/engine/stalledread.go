@@ -8,18 +8,23 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// sharedPoolTimeout bounds a read in a pool of large parts, which reads of a dead shard would otherwise fill.
+// sharedPoolTimeout bounds a read in a pool that reads of a dead shard would otherwise fill.
+// Reads in readBudget.smallReads have none, because a context of their own costs CPU.
 const sharedPoolTimeout = 2 * time.Second
 
 // errReadStalled makes readPart repeat its read in readBudget.stalledReads.
 var errReadStalled = errors.New("store read exceeded sharedPoolTimeout")
 
 func (s *storeAccess) isInSharedPool(permit *readPermit) bool {
-	return permit.weight > maxSmallPartWeight && permit.pool != nil && permit.pool != s.engine.readBudget.stalledReads && s.stream != nil
+	budget := s.engine.readBudget
+	return permit.pool != nil && permit.pool != budget.smallReads && permit.pool != budget.stalledReads && s.stream != nil
 }
 
 // tryAcquirePermit first moves permit to readBudget.stalledReads if a read of the region has recently stalled.
 func (s *storeAccess) tryAcquirePermit(permit *readPermit) bool {
+	if permit.pool == s.engine.readBudget.smallReads && !permit.tryAcquire() {
+		permit.pool = s.engine.readBudget.overflowReads
+	}
 	if s.isInSharedPool(permit) {
 		if stallTime := s.stream.lastStallTime.Load(); stallTime != nil && time.Since(*stallTime) < s.engine.config.StoreTimeout+sharedPoolTimeout {
 			permit.release()

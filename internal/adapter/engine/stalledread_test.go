@@ -33,6 +33,15 @@ func (s *deadShardStore) Read(ctx context.Context, version kv.Version, queries [
 }
 
 func TestDeadShardBlocksNoLargeReadOfAnotherRegion(t *testing.T) {
+	checkDeadShardBlocksNoOtherRegion(t, 100, 1000)
+}
+
+func TestDeadShardBlocksNoSmallReadOfAnotherRegion(t *testing.T) {
+	checkDeadShardBlocksNoOtherRegion(t, 1000, 16)
+}
+
+// checkDeadShardBlocksNoOtherRegion has clientCount clients read the dead shard. Every read has keyCount keys.
+func checkDeadShardBlocksNoOtherRegion(t *testing.T, clientCount, keyCount int) {
 	runWithOwner(t, func() kv.DB { return &deadShardStore{DB: memkv.New()} }, func(t *testing.T, o *owner) {
 		openRange := func(start, end []byte) *Range {
 			bounds, err := mvcc.NewBounds(start, end)
@@ -45,7 +54,7 @@ func TestDeadShardBlocksNoLargeReadOfAnotherRegion(t *testing.T) {
 		bound := codec.EncodeBytes(nil, []byte("e"))
 		dead, healthy := openRange(nil, bound), openRange(bound, nil)
 		readKeys := func(ctx context.Context, r *Range, prefix string) error {
-			keys := makeKeys(1000)
+			keys := makeKeys(keyCount)
 			for index, key := range keys {
 				keys[index] = append([]byte(prefix), key...)
 			}
@@ -57,7 +66,7 @@ func TestDeadShardBlocksNoLargeReadOfAnotherRegion(t *testing.T) {
 		var clients sync.WaitGroup
 		defer clients.Wait()
 		defer cancel()
-		for range 100 {
+		for range clientCount {
 			clients.Go(func() {
 				for readKeys(ctx, dead, "dead") != nil && ctx.Err() == nil {
 					time.Sleep(2 * time.Second)
