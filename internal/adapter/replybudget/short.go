@@ -30,6 +30,11 @@ func (a *Account) IsOverShortShare() bool {
 	return true
 }
 
+// IsOverShortHardLimit is IsOverShortShare for commits and heartbeats, whose replies may fill the pool a second time.
+func (a *Account) IsOverShortHardLimit() bool {
+	return shortPool.GetUsed() > 2*shortPoolBytes && a.IsOverShortShare()
+}
+
 // shortBuffer counts its own references, which mem.NewBuffer does only for larger buffers.
 type shortBuffer struct {
 	mem.SliceBuffer

@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
@@ -22,6 +25,28 @@ type client struct {
 func getClient(ctx context.Context) *client {
 	connection := transport.GetConnection(ctx)
 	return connection.GetState(func() any { return &client{replies: replybudget.NewAccount(connection)} }).(*client)
+}
+
+func waitUntilBelowLimit(ctx context.Context, isOverLimit func() bool) error {
+	const pollInterval = 100 * time.Millisecond
+	for isOverLimit() {
+		if clock.Sleep(ctx, pollInterval) != nil {
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return nil
+}
+
+// admitUnaryRequest applies the limit on short unread replies. It never refuses a commit or a heartbeat.
+func (c *client) admitUnaryRequest(ctx context.Context, request any) error {
+	switch request.(type) {
+	case *kvrpcpb.CommitRequest, *kvrpcpb.TxnHeartBeatRequest:
+		return waitUntilBelowLimit(ctx, c.replies.IsOverShortHardLimit)
+	}
+	if c.replies.IsOverShortShare() {
+		return status.Error(codes.ResourceExhausted, "the connection's unread replies hold its share of the reply budget")
+	}
+	return nil
 }
 
 // chargedMessage makes codec charge the encoding of message to account.
@@ -47,12 +72,7 @@ func (s *chargedStream) Context() context.Context { return s.ctx }
 
 // RecvMsg implements grpc.ServerStream. It first waits while the connection holds its share of short unread replies.
 func (s *chargedStream) RecvMsg(message any) error {
-	const pollInterval = 100 * time.Millisecond
-	for s.replies.IsOverShortShare() {
-		if clock.Sleep(s.ctx, pollInterval) != nil {
-			break
-		}
-	}
+	_ = waitUntilBelowLimit(s.ctx, s.replies.IsOverShortShare) // RecvMsg reports the end of s.ctx.
 	return s.ServerStream.RecvMsg(message)
 }
 

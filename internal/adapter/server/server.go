@@ -163,8 +163,8 @@ func disableReplyCompression(ctx context.Context) {
 func (s *service) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	disableReplyCompression(ctx)
 	client := getClient(ctx)
-	if client.replies.IsOverShortShare() {
-		return nil, status.Error(codes.ResourceExhausted, "the connection's unread replies hold its share of the reply budget")
+	if err := client.admitUnaryRequest(ctx, request); err != nil {
+		return nil, err
 	}
 	response, err := s.serveUnary(admission.WithClient(ctx, &client.commands), request, info, handler)
 	if request, hasContext := request.(contextRequest); hasContext && err == nil && client.replies.IsOverHardLimit() {

@@ -53,6 +53,10 @@ func TestConnectionWithUnreadShortRepliesIsPausedUntilItReads(t *testing.T) {
 	require.ErrorContains(t, err, "unread replies")
 	_, err = f.client.KvGet(t.Context(), get)
 	require.NoError(t, err, "another connection")
+	_, err = client.KvCommit(t.Context(), &kvrpcpb.CommitRequest{Context: get.Context, Keys: [][]byte{get.Key}, StartVersion: 1, CommitVersion: 2})
+	require.NoError(t, err)
+	_, err = client.KvTxnHeartBeat(t.Context(), &kvrpcpb.TxnHeartBeatRequest{Context: get.Context, PrimaryLock: get.Key, StartVersion: 1})
+	require.NoError(t, err)
 	for _, stream := range streams {
 		require.NoError(t, stream.Send(newGetBatch(get, 1)))
 	}
