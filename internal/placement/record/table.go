@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -79,11 +80,22 @@ func (t Table[T]) List(ctx context.Context, tx *kv.Transaction) ([]T, error) {
 	return t.readRange(ctx, tx, kv.PrefixRange(t.getTablePrefix()))
 }
 
-// ListBetween returns the records from firstID to lastID, both included, in ID order.
-func (t Table[T]) ListBetween(ctx context.Context, tx *kv.Transaction, firstID, lastID string) ([]T, error) {
-	keys := kv.PrefixRange(t.getRecordPrefix(firstID))
-	keys.End = kv.PrefixRange(t.getRecordPrefix(lastID)).End
-	return t.readRange(ctx, tx, keys)
+// ListCovering returns, in any order, the existing records among ids. If few
+// others lie between them, it reads the whole span and returns those too.
+func (t Table[T]) ListCovering(ctx context.Context, tx *kv.Transaction, ids []string) ([]T, error) {
+	const maxPairsPerID = 4
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	span := kv.Range{Begin: t.getRecordPrefix(slices.Min(ids)), End: kv.PrefixEnd(t.getRecordPrefix(slices.Max(ids)))}
+	pairs, err := tx.GetRange(ctx, span, maxPairsPerID*len(ids))
+	if err != nil {
+		return nil, err
+	} else if len(pairs) < maxPairsPerID*len(ids) {
+		return t.decodeRecords(pairs)
+	}
+	valuesByID, err := t.GetMany(ctx, tx, ids)
+	return slices.Collect(maps.Values(valuesByID)), err
 }
 
 // Set adds or replaces the record with the given ID.

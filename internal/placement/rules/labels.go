@@ -145,7 +145,7 @@ func GetLabelRules(ctx context.Context, db kv.DB, ids []string, now time.Time) (
 	}
 	var stored []LabelRule
 	err = record.Transact(ctx, db, func(tx *kv.Transaction) (err error) {
-		stored, err = labelTable.ListBetween(ctx, tx, slices.Min(ids), slices.Max(ids))
+		stored, err = labelTable.ListCovering(ctx, tx, ids)
 		return err
 	})
 	liveByID := map[string]LabelRule{}

@@ -18,28 +18,46 @@ import (
 
 type readCountingDB struct {
 	kv.DB
-	readCount int
+	readCount, pairCount int
 }
 
 func (db *readCountingDB) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
 	db.readCount++
-	return db.DB.Read(ctx, version, queries)
+	results, err := db.DB.Read(ctx, version, queries)
+	for _, result := range results {
+		db.pairCount += len(result.Pairs)
+	}
+	return results, err
+}
+
+func TestGetLabelRulesSkipsTheRulesBetweenDistantIDs(t *testing.T) {
+	db, now := &readCountingDB{DB: memkv.New()}, time.Now()
+	var patch LabelPatch
+	for index := range 1000 {
+		patch.Sets = append(patch.Sets, newLabelRule(fmt.Sprintf("%03d", index)))
+	}
+	require.NoError(t, PatchLabelRules(t.Context(), db, patch, now))
+	actual, err := GetLabelRules(t.Context(), db, []string{"999", "absent", "000", "999"}, now)
+	require.NoError(t, err)
+	require.Equal(t, []LabelRule{patch.Sets[999], patch.Sets[0], patch.Sets[999]}, actual)
+	require.Less(t, db.pairCount, 50)
+}
+
+func newLabelRule(id string) LabelRule {
+	return LabelRule{ID: id, RuleType: "key-range", Labels: []Label{{Key: "k", Value: "v"}}, Data: []KeyRange{{}}}
 }
 
 func TestManyLabelRulesTakeFewReads(t *testing.T) {
 	db, now := &readCountingDB{DB: memkv.New()}, time.Now()
 	var ids []string
 	var expected []LabelRule
-	newRule := func(id string) LabelRule {
-		return LabelRule{ID: id, RuleType: "key-range", Labels: []Label{{Key: "k", Value: "v"}}, Data: []KeyRange{{}}}
-	}
 	for index := 8191; index >= 0; index-- {
 		ids = append(ids, fmt.Sprint("table/p", index))
 		if index%999 == 0 {
-			expected = append(expected, newRule(ids[len(ids)-1]))
+			expected = append(expected, newLabelRule(ids[len(ids)-1]))
 		}
 	}
-	patch := LabelPatch{Sets: append([]LabelRule{newRule("table/p5-other")}, expected...), Deletes: ids}
+	patch := LabelPatch{Sets: append([]LabelRule{newLabelRule("table/p5-other")}, expected...), Deletes: ids}
 	require.NoError(t, PatchLabelRules(t.Context(), db, patch, now))
 	actual, err := GetLabelRules(t.Context(), db, ids, now)
 	require.NoError(t, err)
