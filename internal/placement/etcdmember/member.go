@@ -34,6 +34,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
@@ -92,6 +93,7 @@ type Member struct {
 	snapshotEntryCount uint64
 	etcdLogger         *zap.Logger
 	peerClient         *http.Client
+	databaseLock       *semaphore.Weighted
 	// disk and keyPair are used by one goroutine at a time: Open, then Run, then Close.
 	disk           *disk
 	keyPair        keyPairCopy
@@ -116,6 +118,7 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 		snapshotEntryCount: cmp.Or(config.SnapshotEntryCount, etcdserver.DefaultSnapshotCount),
 		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), zap.ErrorLevel, routineErrors...),
 		peerClient:         config.Security.NewHTTPClient(requestTimeout),
+		databaseLock:       semaphore.NewWeighted(exclusiveLockWeight),
 		keyPair:            keyPairCopy{security: config.Security},
 	}
 	if member.disk, err = openDisk(config.DataDirectory, config.ClusterID, config.Name, member.etcdLogger); err != nil {

@@ -2,6 +2,7 @@ package etcdmember
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"strings"
 
@@ -86,12 +87,18 @@ func (m *Member) ForwardStream(_ any, downstream grpc.ServerStream) error {
 		return err
 	}
 	// A snapshot copies the database's pages without reading its records.
-	if method == "/etcdserverpb.Maintenance/Snapshot" && current.scrubber.waitForScrub(downstream.Context()) != nil {
+	if method == snapshotMethod && current.scrubber.waitForScrub(downstream.Context()) != nil {
 		return errNotServing
 	}
 	incoming, _ := metadata.FromIncomingContext(downstream.Context())
 	ctx, cancel := context.WithCancelCause(metadata.NewOutgoingContext(downstream.Context(), incoming))
 	defer cancel(nil)
+	if err := m.lockDatabase(ctx, method); err != nil {
+		return err
+	}
+	if method == snapshotMethod {
+		downstream = &snapshotStream{ServerStream: downstream, databaseLock: m.databaseLock, cancel: cancel}
+	}
 	upstream, err := current.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 	if err != nil {
 		return errNotServing
@@ -102,7 +109,7 @@ func (m *Member) ForwardStream(_ any, downstream grpc.ServerStream) error {
 		downstream = checked
 	}
 	err = grpcproxy.CopyStreams(downstream, upstream)
-	if refusal := context.Cause(ctx); status.Code(refusal) == codes.InvalidArgument {
+	if refusal := context.Cause(ctx); status.Code(refusal) == codes.InvalidArgument || errors.Is(refusal, errSnapshotStalled) {
 		return refusal
 	}
 	return convertCancellation(ctx, err)
