@@ -3,6 +3,8 @@ package command
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -27,6 +29,8 @@ import (
 
 // roundTripTime is simulated, so a command's duration divided by it is the count of its serial store calls.
 const roundTripTime = 10 * time.Millisecond
+
+const queryType, analyzeType, checksumType = 103, 104, 105
 
 // meteredStore delays each read and commit while isMetering is set.
 type meteredStore struct {
@@ -114,17 +118,7 @@ func runEveryCommand(f *fixture, shape dataShape, measure func(name string, send
 	for index := range shape.keyCount {
 		s.keys = append(s.keys, s.table.EncodeKey(int64(index)))
 	}
-	for version := range shape.versionCount + shape.lockRecordCount {
-		operation := kvrpcpb.Op_Put
-		if version >= shape.versionCount {
-			operation = kvrpcpb.Op_Lock
-		}
-		prewrite := s.buildRowPrewrite(operation, version)
-		requireSuccess(s, s.KvPrewrite, prewrite)
-		if commitTS := s.commitKeys(prewrite.StartVersion, s.keys...); version == 0 {
-			s.firstStartTS, s.firstCommitTS = prewrite.StartVersion, commitTS
-		}
-	}
+	s.firstStartTS, s.firstCommitTS = s.writeHistory(s.keys, s.buildRowPrewrite)
 	s.measureReads("", s.context, s.allocateTS(), shape.versionCount-1)
 	s.measureReads(" of an old snapshot", s.context, s.firstCommitTS, 0)
 	s.measureHistorySearches()
@@ -132,7 +126,24 @@ func runEveryCommand(f *fixture, shape dataShape, measure func(name string, send
 	s.measurePessimisticWrites()
 	s.measureOptimisticWrites()
 	s.measureRawCommands()
+	s.measureIndexScans()
 	s.measureRangeCommands()
+}
+
+// writeHistory gives keys the records of the dataShape, and returns the timestamps of the oldest.
+func (s *commandScript) writeHistory(keys [][]byte, buildPrewrite func(kvrpcpb.Op, int) *kvrpcpb.PrewriteRequest) (firstStartTS, firstCommitTS uint64) {
+	for version := range s.versionCount + s.lockRecordCount {
+		operation := kvrpcpb.Op_Put
+		if version >= s.versionCount {
+			operation = kvrpcpb.Op_Lock
+		}
+		prewrite := buildPrewrite(operation, version)
+		requireSuccess(s, s.KvPrewrite, prewrite)
+		if commitTS := s.commitKeys(prewrite.StartVersion, keys...); version == 0 {
+			firstStartTS, firstCommitTS = prewrite.StartVersion, commitTS
+		}
+	}
+	return firstStartTS, firstCommitTS
 }
 
 func (s *commandScript) encodeRow(index, version int) []byte {
@@ -199,7 +210,6 @@ func (s *commandScript) measureReads(suffix string, region *kvrpcpb.Context, ts 
 	for _, key := range s.keys {
 		points, ranges = append(points, &wire.KeyRange{Start: key, End: kv.PrefixEnd(key)}), append(ranges, &wire.KeyRange{Start: key, End: append(slices.Clip(key), 1)})
 	}
-	const queryType, analyzeType, checksumType = 103, 104, 105
 	service := coprocessor.NewService(coprocessor.Config{Reader: s.Service})
 	measureQuery := func(name string, requestType int64, data []byte, ranges []*wire.KeyRange) {
 		measureCommand(s, name+suffix, service.Coprocessor, &wire.Request{Context: region, Tp: requestType, Data: data, StartTs: ts, Ranges: ranges})
@@ -209,6 +219,70 @@ func (s *commandScript) measureReads(suffix string, region *kvrpcpb.Context, ts 
 	measureQuery("range lookups", queryType, query, ranges)
 	measureQuery("analyze", analyzeType, analyze, whole)
 	measureQuery("checksum", checksumType, nil, whole)
+}
+
+// measureIndexScans writes an index of the dataShape, and then deletes its entries.
+func (s *commandScript) measureIndexScans() {
+	index := table.Index{TableID: s.table.ID, ID: 1, Columns: []int{0}}
+	var keys [][]byte
+	var points, prefixes []*wire.KeyRange
+	for id := range int64(s.keyCount) {
+		row := table.Row{ID: id}
+		row.Columns[0] = 2 * id
+		key, _ := index.EncodeEntry(&row)
+		span := index.GetPrefixRange(row.Columns[0])
+		keys, points = append(keys, key), append(points, &wire.KeyRange{Start: key, End: kv.PrefixEnd(key)})
+		prefixes = append(prefixes, &wire.KeyRange{Start: span.Start, End: span.End})
+	}
+	// An entry's value has an empty tail and then restored columns in the row format.
+	buildPrewrite := func(operation kvrpcpb.Op, version int) *kvrpcpb.PrewriteRequest {
+		request := s.buildPrewrite(s.allocateTS(), nil, keys...)
+		for id, mutation := range request.Mutations {
+			if mutation.Op = operation; operation == kvrpcpb.Op_Put {
+				mutation.Value = append([]byte{0}, s.encodeRow(id, version)...)
+			}
+		}
+		return request
+	}
+	_, firstCommitTS := s.writeHistory(keys, buildPrewrite)
+
+	plan, span := table.NewIndexPlan(&index), index.GetRange()
+	encoded, err := plan.EncodeRequest(math.MaxInt32)
+	var query tipb.DAGRequest
+	require.NoError(s.t, errors.Join(err, query.Unmarshal(encoded)))
+	service := coprocessor.NewService(coprocessor.Config{Reader: s.Service})
+	measureScans := func(suffix string, region *kvrpcpb.Context, ts uint64, expectedRowCount int) {
+		for _, ranges := range [][]*wire.KeyRange{{{Start: span.Start, End: span.End}}, points, prefixes} {
+			for _, isDescending := range []bool{false, true} {
+				query.Executors[0].IdxScan.Desc = isDescending
+				data, err := query.Marshal()
+				require.NoError(s.t, err)
+				name := fmt.Sprintf("index scan%s (%d ranges, descending: %t)", suffix, len(ranges), isDescending)
+				response := measureCommand(s, name, service.Coprocessor, &wire.Request{Context: region, Tp: queryType, Data: data, StartTs: ts, Ranges: ranges})
+				var result tipb.SelectResponse
+				require.NoError(s.t, result.Unmarshal(response.Data))
+				require.Nil(s.t, result.Error, name)
+				rows, err := plan.DecodeResult(nil, &result)
+				require.NoError(s.t, err)
+				require.Len(s.t, rows, expectedRowCount, name)
+			}
+		}
+	}
+	measureScans("", s.context, s.allocateTS(), s.keyCount)
+	measureScans(" of an old snapshot", s.context, firstCommitTS, s.keyCount)
+	for _, operation := range []kvrpcpb.Op{kvrpcpb.Op_Put, kvrpcpb.Op_Del} {
+		prewrite, committed, resolved := buildPrewrite(operation, 0), *s.context, *s.context
+		requireSuccess(s, s.KvPrewrite, prewrite)
+		committed.CommittedLocks, resolved.ResolvedLocks = []uint64{prewrite.StartVersion}, []uint64{prewrite.StartVersion}
+		if operation == kvrpcpb.Op_Put {
+			measureScans(" through committed locks", &committed, s.allocateTS(), s.keyCount)
+		} else {
+			measureScans(" below resolved locks", &resolved, s.allocateTS(), s.keyCount)
+		}
+		s.commitKeys(prewrite.StartVersion, keys...)
+	}
+	measureScans(" of deleted entries", s.context, s.allocateTS(), 0)
+	measureScans(" below deletions", s.context, firstCommitTS, s.keyCount)
 }
 
 // measureHistorySearches sends the commands of transactions that all other records have passed.
