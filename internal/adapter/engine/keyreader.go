@@ -363,7 +363,10 @@ func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 
 // PrefetchHistory implements mvcc.KeyReader.
 func (k *keyReader) PrefetchHistory(ts uint64) error {
-	return mvcc.LoadRecentHistories(&k.store, k.states, ts)
+	if k.isOverHistoryLimit() {
+		return nil
+	}
+	return mvcc.LoadRecentHistories(&k.store, k.states, ts, k.isOverHistoryLimit)
 }
 
 // PrefetchVersions implements mvcc.KeyReader.

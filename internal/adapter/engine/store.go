@@ -26,7 +26,9 @@ type storeAccess struct {
 	results   resultCharge
 	// isWrite is set for a command that holds latches.
 	isWrite bool
-	noWait  bool
+	// historyBytes counts the older records that such a command has read.
+	historyBytes int
+	noWait       bool
 	// readsLatest selects the latest version for the logged tables too.
 	readsLatest bool
 	// needsFenceRead means that the next read must also verify the fence.
@@ -118,6 +120,8 @@ func (s *storeAccess) readThrough(pages *cache.Pages, queries []kv.Query) (resul
 		part, err := s.readPart(pages, queries[:queryCount], s.newPermit(queryCount, weight))
 		if err == nil && s.readRange != nil && weight > maxSmallPartWeight {
 			err = s.chargeResults(part)
+		} else if s.isWrite {
+			s.countHistoryBytes(part)
 		}
 		switch {
 		case err != nil:

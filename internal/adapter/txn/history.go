@@ -66,6 +66,15 @@ func runSearch(reader mvcc.KeyReader, key []byte, kind searchKind, ts, minTS uin
 	return result, 0, err
 }
 
+// runTrimmedSearch is runSearch that lets a command of several keys discard the records that it has skipped.
+func (b *Batch) runTrimmedSearch(key []byte, kind searchKind, ts, minTS uint64) (searchResult, int, error) {
+	result, length, err := runSearch(b.reader, key, kind, ts, minTS)
+	if len(b.keys) > maxSerialSearchCount && b.reader.TrimHistory(key, ts) {
+		result.record = result.record.Clone()
+	}
+	return result, length, err
+}
+
 // maxSerialSearchCount is the count of searches of one kind that read the store one after another, before
 // the command searches all its keys together. A command often ends at the first key that needs the store.
 const maxSerialSearchCount = 2
@@ -82,7 +91,7 @@ func (b *Batch) searchKeyFromTS(key []byte, kind searchKind, ts, minTS uint64) s
 		return result
 	}
 	readCount := b.reader.GetStoreReadCount()
-	result, length, err := runSearch(b.reader, key, kind, ts, minTS)
+	result, length, err := b.runTrimmedSearch(key, kind, ts, minTS)
 	if b.err = err; err != nil {
 		return searchResult{}
 	}
@@ -121,7 +130,7 @@ func (b *Batch) searchAllKeys(kind searchKind, ts, minTS uint64) {
 	}
 	b.err = b.reader.InterleaveTasks(len(searches), func(index int) error {
 		search := searches[index]
-		result, _, err := runSearch(b.reader, []byte(search.key), kind, search.ts, minTS)
+		result, _, err := b.runTrimmedSearch([]byte(search.key), kind, search.ts, minTS)
 		if err == nil {
 			setLazily(&b.searches, search, result)
 		}

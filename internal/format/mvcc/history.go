@@ -1,6 +1,11 @@
 package mvcc
 
-import "github.com/parvane/kvbridge/internal/store/kv"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
 
 // maxHistoryPageRecords bounds the records of one history read.
 const maxHistoryPageRecords = 256
@@ -40,6 +45,33 @@ func (k *KeyState) setHistory(minTS, maxTS uint64, result kv.Result) error {
 	// Garbage collection may have removed a loaded Put since, and then the Delete that hid it.
 	k.history, k.archived = page, nil
 	return err
+}
+
+// Clone returns a copy that does not keep a store's reply reachable. r can be nil.
+func (r *Record) Clone() *Record {
+	if r == nil {
+		return nil
+	}
+	cloned := *r
+	cloned.Value.data = bytes.Clone(r.Value.data)
+	return &cloned
+}
+
+// TrimHistory discards the loaded older records, except for the newest at or before ts in each table.
+func (k *KeyState) TrimHistory(ts uint64) {
+	page, archived := k.history, k.archived
+	k.history, k.archived = nil, nil
+	if page != nil && page.minTS <= ts {
+		k.history = &historyPage{minTS: page.minTS, maxTS: min(page.maxTS, ts)}
+		if index := slices.IndexFunc(page.records, func(record *Record) bool { return record.CommitTS <= ts }); index >= 0 {
+			k.history.records, k.history.minTS = []*Record{page.records[index].Clone()}, page.records[index].CommitTS
+		}
+	}
+	if p, hasPointer := k.head.pointers.seek(0, ts); hasPointer {
+		if record, isLoaded := archived[p.commitTS]; isLoaded {
+			k.archived = map[uint64]*Record{p.commitTS: record.Clone()}
+		}
+	}
 }
 
 // seekHistory returns the newest record in [minTS, maxTS] that is not in the head, or nil.
@@ -149,10 +181,16 @@ func (r *historyRead) run(store StoreReader) error {
 // the one that looks for its own record.
 const recentHistoryRecords = 4
 
-// LoadRecentHistories implements KeyReader.PrefetchHistory for the states.
-func LoadRecentHistories(store StoreReader, states []*KeyState, ts uint64) error {
+// LoadRecentHistories implements KeyReader.PrefetchHistory for the states, until isOverLimit returns true.
+func LoadRecentHistories(store StoreReader, states []*KeyState, ts uint64, isOverLimit func() bool) error {
 	var read historyRead
 	for _, state := range states {
+		if len(read.queries)+recentHistoryRecords >= maxRoundQueries {
+			if err := read.run(store); err != nil || isOverLimit() {
+				return err
+			}
+			read = historyRead{}
+		}
 		if newest := state.head.Newest; newest != nil && newest.CommitTS > ts {
 			read.addRecords(state, MaxTimestamp, recentHistoryRecords, 0)
 		}

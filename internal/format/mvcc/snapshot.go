@@ -8,9 +8,12 @@ package mvcc
 type KeyReader interface {
 	// Prefetch loads the state of keys in as few round trips as possible.
 	Prefetch(keys [][]byte, depth PrefetchDepth) error
-	// PrefetchHistory loads, in one round trip, the first few older records of each
+	// PrefetchHistory loads, up to a limit in bytes, the first few older records of each
 	// key that has its newest record loaded and committed after ts.
 	PrefetchHistory(ts uint64) error
+	// TrimHistory ends a search in the records of key. If the command has read too many
+	// older records to keep them, it calls KeyState.TrimHistory and returns true.
+	TrimHistory(key []byte, ts uint64) bool
 	// PrefetchVersions loads the version at ts of each key, which must be loaded to
 	// PrefetchRecords. From then on, the values that are loaded ahead are those at ts.
 	PrefetchVersions(ts uint64) error

@@ -1,0 +1,91 @@
+package command
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+	"weak"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/workload/table"
+)
+
+// retentionStore counts the older records that it has returned and that are still reachable.
+type retentionStore struct {
+	kv.DB
+	mutex         sync.Mutex
+	records       []weak.Pointer[byte]
+	peakHeldCount int
+}
+
+func (s *retentionStore) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	results, err := s.DB.Read(ctx, version, queries)
+	for _, result := range results {
+		for index, pair := range result.Pairs {
+			if mvcc.GetTableClass(pair.Key) == mvcc.HistoryClass && len(pair.Value) > 0 {
+				result.Pairs[index].Value = bytes.Clone(pair.Value)
+				s.trackRecord(result.Pairs[index].Value)
+			}
+		}
+	}
+	return results, err
+}
+
+func (s *retentionStore) trackRecord(record []byte) {
+	const recordsPerSample = 4096
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.records = append(s.records, weak.Make(&record[0])); len(s.records)%recordsPerSample != 0 {
+		return
+	}
+	runtime.GC()
+	heldCount := 0
+	for _, pointer := range s.records {
+		if pointer.Value() != nil {
+			heldCount++
+		}
+	}
+	s.peakHeldCount = max(s.peakHeldCount, heldCount)
+}
+
+func (s *retentionStore) resetCounts() (readCount, peakHeldCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	readCount, peakHeldCount = len(s.records), s.peakHeldCount
+	s.records, s.peakHeldCount = nil, 0
+	return readCount, peakHeldCount
+}
+
+func TestWriteHoldsTheHistoryOfABoundedCountOfKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The bound is the 512 keys that are searched together, and one prefetch.
+		const keyCount, versionCount, maxHeldCount = 2048, 12, 512*12 + 1024
+		store := &retentionStore{DB: memkv.New()}
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		s := &commandScript{fixture: f, dataShape: dataShape{valueBytes: 1000, versionCount: versionCount}, table: table.Table{ID: 1, ColumnCount: 1}}
+		s.measure = func(name string, send func()) {
+			store.resetCounts()
+			send()
+			readCount, peakHeldCount := store.resetCounts()
+			t.Logf("%s read %d records and held %d", name, readCount, peakHeldCount)
+			assert.Greater(t, readCount, 2*maxHeldCount, name)
+			assert.LessOrEqual(t, peakHeldCount, maxHeldCount, name)
+		}
+		for id := range int64(keyCount) {
+			s.keys = append(s.keys, s.table.EncodeKey(id))
+		}
+		startTS, commitTS := s.writeHistory(s.keys, s.buildRowPrewrite)
+		measureCommand(s, "Commit", s.KvCommit, &kvrpcpb.CommitRequest{Context: s.context, Keys: s.keys, StartVersion: startTS, CommitVersion: commitTS})
+		measureCommand(s, "BatchRollback", s.KvBatchRollback, &kvrpcpb.BatchRollbackRequest{Context: s.context, Keys: s.keys, StartVersion: startTS - 1})
+	})
+}

@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// A write cannot be refused for the older records that it reads. It keeps them only
+// up to a limit that grows with its key count, as its charge at admission does.
+const (
+	minHistoryBytes    = 64 << 10
+	historyBytesPerKey = 1 << 10
+)
+
+// countHistoryBytes adds the older records among results to s.historyBytes.
+func (s *storeAccess) countHistoryBytes(results []kv.Result) {
+	for _, result := range results {
+		for _, pair := range result.Pairs {
+			if mvcc.GetTableClass(pair.Key) == mvcc.HistoryClass {
+				s.historyBytes += len(pair.Key) + len(pair.Value) + pairOverheadBytes
+			}
+		}
+	}
+}
+
+func (k *keyReader) isOverHistoryLimit() bool {
+	return k.store.historyBytes > minHistoryBytes+historyBytesPerKey*len(k.states)
+}
+
+// TrimHistory implements mvcc.KeyReader.
+func (k *keyReader) TrimHistory(key []byte, ts uint64) bool {
+	if !k.isOverHistoryLimit() {
+		return false
+	}
+	if state := k.findState(key); state != nil {
+		state.TrimHistory(ts)
+	}
+	return true
+}
