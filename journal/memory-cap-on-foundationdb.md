@@ -5,4 +5,4 @@
 - **Cause:** Calls into the library raise the thread count to about 50, and glibc mapped 8 MiB of stack for each. Also, gRPC's pool kept the contiguous copies of large requests.
 - **Fix:** Threads get stacks of 1 MiB, and copies above 1 MiB are not pooled. The second change alone was not enough. In six runs the peak was 2,120 of 2,560 MiB.
 - **Cost:** A request above 1 MiB allocates its copy.
-- **Tests:** `TestAdapterStaysUnderAMemoryCapAtItsLimits` with `FDB_CLUSTER_FILE`. It does not show the bug on the stand-in.
+- **Tests:** `TestAdapterStaysUnderAMemoryCapAtItsLimits` with `FDB_CLUSTER_FILE`. It does not show the bug on the stand-in. `TestNewThreadsHaveStacksOf1MiB` needs no FoundationDB.

@@ -6,4 +6,4 @@
 - **Fix.** The waiting tasks of an adapter share 16 retries a second for each core. 133 to 141 counts then finished, and 154 with 1,000 clients.
 - **Failed attempt.** Skipping retries while a pool is over its limit gave 61 counts, and 13 with 1,000 clients.
 - **Cost.** A shorter query that is refused waits as long as the large ones. Beside 200 of them, counts of 1.6 MB took up to 12 s. [Successful retries are exempt](retry-limit-delayed-query-bursts.md) from the limit.
-- **Test.** `TestWaitingTasksShareALimitOnRetries`.
+- **Test.** `TestWaitingTasksShareALimitOnRetries`. `TestShorterQueryIsNotOvertakenByLaterWideScans` is an expected failure: the budget has no queue, so a new scan takes a released share before a waiting query retries.
