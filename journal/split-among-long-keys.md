@@ -1,10 +1,20 @@
 # A split among raw keys above 8,800 bytes differs from TiKV (open)
 
-- **Found by** replay against TiKV. With a split key that shares 8,192 bytes with such a key, the split is refused, or a later atomic raw write of the key fails.
+- **Found by** replay against TiKV. With a split key that shares 8,791 bytes with such a key, the split is refused, or a later atomic raw write of the key fails.
 - **Cause.** The store takes keys of 10,000 bytes, so a longer one is stored under its first 8,823 bytes and a digest. A longer region bound can put that stored key in another region than the whole key, and only a region's owner may write its store keys.
-- **Considered, not built.** No mapping to bounded keys keeps the order of unbounded ones, so no other digest helps. Narrowing the refusal from 8,192 to 8,823 shared bytes only moves the threshold. A trie of key parts works, and changes every table.
+- **Considered, not built.** No mapping to bounded keys keeps the order of unbounded ones, so no other digest helps. A trie of key parts works, and changes every table.
+- **Narrowed.** The refusal began at 8,192 shared bytes, and so also met keys that are stored whole. No digest begins before byte 8,791 (`TestSplitBeforeTheDigestsOfLongRawKeysKeepsTheirRows`). Beyond that it stays even if no existing row would be separated, because such a bound makes later writes fail.
 - **Effect.** Both cases are errors, and lose nothing. A missing rollback record belongs to a key that no transaction can lock.
 - **Tests.** `TestSplitAmongLongRawKeysSucceeds` and `TestLongKeyAtRegionBoundIsStored`, expected failures.
+
+## No fix is compatible with c28cc45
+
+That release serves format 2. Its `RawGet` reads one store key: the digest form if that lies in the region, and otherwise the whole key. Take a key whose digest form is outside its region.
+
+- Above 10,000 bytes the whole key cannot exist in the store. Whatever this release writes, c28cc45 reports an acknowledged row as absent.
+- Below that, a head with an inline value fits under the whole key. But c28cc45's `Batch.AddKey` acknowledges the deletion of such a key without a mutation, so the row would survive its `RawDelete`.
+
+Both are wrong answers in a rolling upgrade or after a downgrade, in place of today's error. This follows from that release's source; the attempt below showed the first.
 
 ## Failed attempt: a stored key belongs to the region of its whole key
 

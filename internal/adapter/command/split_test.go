@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -41,6 +42,28 @@ func TestSplitDoesNotSeparateLongRawKeyFromItsRow(t *testing.T) {
 	get, err := f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: f.context, Key: key})
 	require.NoError(t, err)
 	require.Equal(t, &kvrpcpb.RawGetResponse{Value: []byte("v")}, get)
+}
+
+func TestSplitBeforeTheDigestsOfLongRawKeysKeepsTheirRows(t *testing.T) {
+	f, splitKey := newFixture(t), bytes.Repeat([]byte("k"), 7800)
+	bound := txn.EncodeKey(splitKey)
+	// keys[index] lies in the region of regionKeys[index].
+	keys, regionKeys := [][]byte{slices.Concat(bound[:8700], make([]byte, 5000)), slices.Concat(bound, make([]byte, 5000))}, [][]byte{{0}, splitKey}
+	for _, key := range keys {
+		put, err := f.RawPut(f.ctx, &kvrpcpb.RawPutRequest{Context: f.context, Key: key, Value: []byte("v"), ForCas: true})
+		require.NoError(t, err)
+		require.Equal(t, &kvrpcpb.RawPutResponse{}, put)
+	}
+	f.splitAt(splitKey)
+	for index, key := range keys {
+		region := f.buildContext(regionKeys[index])
+		swap, err := f.RawCompareAndSwap(f.ctx, &kvrpcpb.RawCASRequest{Context: region, Key: key, PreviousValue: []byte("v"), Value: []byte("w")})
+		require.NoError(t, err)
+		require.True(t, swap.Succeed)
+		scan, err := f.RawScan(f.ctx, &kvrpcpb.RawScanRequest{Context: region, StartKey: key, Limit: 2})
+		require.NoError(t, err)
+		require.Equal(t, []*kvrpcpb.KvPair{{Key: key, Value: []byte("w")}}, scan.Kvs)
+	}
 }
 
 // The region holds only one key, so the key's stored form lies outside it.

@@ -104,7 +104,7 @@ func (m *Manager) checkLongRawKeys(ctx context.Context, bounds [][]byte) error {
 			if err != nil {
 				return err
 			} else if len(pairs) > 0 {
-				return newMessageError("a split key shares its first %d bytes with a longer raw key", mvcc.OrderedKeyBytes)
+				return newMessageError("a split key shares its first %d bytes with a longer raw key", mvcc.MinDigestOffset)
 			}
 		}
 	}

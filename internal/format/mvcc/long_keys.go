@@ -19,7 +19,10 @@ func IsLongKey(key []byte) bool {
 
 // GetOrderedSpan returns the keys that begin with the first OrderedKeyBytes of key.
 func GetOrderedSpan(key []byte) Span {
-	prefix := key[:min(len(key), OrderedKeyBytes)]
+	return getPrefixSpan(key[:min(len(key), OrderedKeyBytes)])
+}
+
+func getPrefixSpan(prefix []byte) Span {
 	for length := len(prefix); length > 0; length-- {
 		if last := prefix[length-1]; last != 0xff {
 			return Span{Start: prefix, End: append(prefix[:length-1:length-1], last+1)}
@@ -32,7 +35,10 @@ func GetOrderedSpan(key []byte) Span {
 const maxPrefixGrowthBytes = maxKeyOverheadBytes - (1 + chunkIDBytes + chunkIndexBytes)
 
 // shortenedKeyLengths holds the results of getMaxKeyBytes for key prefixes of 0 to 32 bytes.
-var shortenedKeyLengths = [...]int{8855, 8847, 8839, 8831, 8823}
+var shortenedKeyLengths = [...]int{8855, 8847, 8839, 8831, MinDigestOffset + sha256.Size}
+
+// MinDigestOffset is the length up to which every stored key equals its whole key.
+const MinDigestOffset = 8791
 
 // getMaxKeyBytes returns the length of the longest key that is written whole. A restore changes
 // it only if the key prefix grows by more than maxPrefixGrowthBytes, or the original one is unknown.
@@ -121,8 +127,8 @@ func (k *KeyState) dropAttachedKeys() (err error) {
 // ListLongRawRanges returns the store keys of the raw rows that a region bound could
 // separate from their whole keys. bound is memcomparable.
 func ListLongRawRanges(bound []byte) (ranges []kv.Range) {
-	if IsLongKey(bound) {
-		span := GetOrderedSpan(bound)
+	if len(bound) > MinDigestOffset {
+		span := getPrefixSpan(bound[:MinDigestOffset])
 		for keyspace := Raw; keyspace < KeyspaceCount; keyspace++ {
 			ranges = append(ranges, HeadRange(keyspace, Span{Start: kv.KeyAfter(span.Start), End: span.End}))
 		}
