@@ -205,6 +205,10 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
 		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys), Contention: permitSuspender{&permit}}
+		if command.condition == nil && lookup.WriteBytes > command.MaxEntryBytes {
+			// Apply refuses this size before it uses a key, so the stored forms of long keys need no memory.
+			options.Keys = nil
+		}
 		var hasWritten bool
 		err := s.rawWrites.runWrite(ctx, owned.ID, func() error {
 			pending, err := owned.Range.StartWrite(ctx, options, func(writer mvcc.Writer) error {
