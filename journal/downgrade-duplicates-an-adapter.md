@@ -1,7 +1,8 @@
-# A downgrade to c28cc45 duplicates an adapter with a host name
+# A downgrade to c28cc45 duplicated an adapter with a host name
 
-- **Found by** an independent tester (a model). Open.
-- **Symptom.** An adapter that first registered under this release, with a host name in `--listen` and no `--advertise`, gets a second store ID. Its regions fail over and no data is lost; the first entry stays Disconnected until `kvbridge drain --remove`.
+- **Found by** an independent tester (a model).
+- **Symptom.** An adapter that first registered under this release, with a host name in `--listen` and no `--advertise`, got a second store ID. The first entry stayed Disconnected.
 - **Cause.** c28cc45 advertises the listener's IP address, and finds its entry only by that exact text.
-- **Why no fix.** That release reads no alias. Registering by IP address would undo [the fix for host names](advertised-host-name.md), and add an entry at each change of the address. Refusing through the binding's format would also stop the downgrades that set `--advertise`.
-- **Test.** `TestDowngradeKeepsTheEntryOfAnAdapterWithAHostName` is an expected failure.
+- **Fix.** The record has the IP address in the field that c28cc45 reads, and the host name in a new one. An adapter also finds an entry that c28cc45 has rewritten without that field. A reused IP address stays in only one record. A certificate that lacks the IP address keeps the host name in the old field, since c28cc45 needs `--advertise` there anyway.
+- **Cost.** Once c28cc45 has rewritten its record, an adapter is known by its IP address, as in that release. In a mixed cluster, an adapter of c28cc45 refuses to forward a request to the host name.
+- **Tests.** `TestDowngradeKeepsTheEntryOfAnAdapterWithAHostName`, `TestReusedIPAddressStaysUniqueForThePreviousRelease`, `TestLegacyAddressIsTheCertifiedIPAddress`. On FoundationDB, a rolling downgrade of two adapters left two entries, and four without the fix.

@@ -122,7 +122,7 @@ func runAdapter(ctx context.Context, options adapterOptions) (err error) {
 		return err
 	}
 	if config.AdvertiseAddress == "" {
-		if config.AdvertiseAddress, err = selectAdapterAddress(ctx, store, config.Security, options.listen, boundAddress); err != nil {
+		if config.AdvertiseAddress, config.LegacyAddress, err = selectAdapterAddress(ctx, store, config.Security, options.listen, boundAddress); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestDefaultAdvertiseAddressKeepsTheHostName(t *testing.T) {
@@ -29,27 +27,19 @@ func TestAdapterThatIsRegisteredByIPAddressKeepsIt(t *testing.T) {
 			return nil
 		})
 		require.NoError(t, err)
-		address, err := selectAdapterAddress(t.Context(), db, transport.Security{}, "node:7", "127.0.0.1:7")
+		address, _, err := selectAdapterAddress(t.Context(), db, transport.Security{}, "node:7", "127.0.0.1:7")
 		require.NoError(t, err)
 		require.Equal(t, step.expected, address)
 	}
 }
 
-func TestDowngradeKeepsTheEntryOfAnAdapterWithAHostName(t *testing.T) {
-	const boundAddress = "127.0.0.1:7"
-	db := memkv.New()
-	address, err := selectAdapterAddress(t.Context(), db, transport.Security{}, "node:7", boundAddress)
-	require.NoError(t, err)
-	view, err := topology.NewCatalog(db, nil).Update(t.Context(), func(change *topology.Change) error {
-		change.Register(topology.Adapter{Address: address})
-		return nil
-	})
-	require.NoError(t, err)
-	var violation error
-	if view.FindAdapter(boundAddress) == nil {
-		violation = fmt.Errorf("c28cc45 registers as %s, beside the entry of %s", boundAddress, address)
+func TestLegacyAddressIsTheCertifiedIPAddress(t *testing.T) {
+	security := transporttest.NewAuthority(t).Issue(t, "node")
+	for boundAddress, expected := range map[string]string{"127.0.0.1:7": "127.0.0.1:7", "127.0.0.2:7": ""} {
+		address, legacyAddress, err := selectAdapterAddress(t.Context(), memkv.New(), security, "localhost:7", boundAddress)
+		require.NoError(t, err)
+		require.Equal(t, []string{"localhost:7", expected}, []string{address, legacyAddress})
 	}
-	knownbug.Expect(t, "a downgrade duplicates an adapter with a host name", violation)
 }
 
 func TestAdvertisedStatusAddressFollowsItsListener(t *testing.T) {

@@ -51,7 +51,9 @@ type Config struct {
 	// Listener accepts the clients' connections. The node closes it.
 	Listener net.Listener
 	// AdvertiseAddress is what clients dial; it defaults to the listener's address.
-	AdvertiseAddress   string
+	AdvertiseAddress string
+	// LegacyAddress is topology.Adapter.LegacyAddress.
+	LegacyAddress      string
 	StatusAddress      string
 	Labels             map[string]string
 	PlacementAddresses []string
@@ -146,7 +148,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	config.Engine.GetIssuedTimestamp = n.issuedTS.Load
 	config.Engine.ReadFutureCommitTS = func(ctx context.Context) (uint64, error) { return topology.ReadFutureCommitTS(ctx, config.DB) }
 	n.regions, err = ownership.Start(ctx, ownership.Config{
-		DB: config.DB, Address: config.AdvertiseAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
+		DB: config.DB, Address: config.AdvertiseAddress, LegacyAddress: config.LegacyAddress, StatusAddress: config.StatusAddress, Labels: config.Labels,
 		GetTimestamp: n.getTimestamp, Engine: config.Engine, LeaseDuration: config.LeaseDuration, ReadBusyTime: readBusyTime,
 		ReadClock: config.ReadClock, InitialFormat: config.InitialFormat, Dial: dial,
 		Witnesses: &witnessclient.Config{DB: config.DB, Dial: dial, Mode: config.WitnessMode, ReadBusyTimes: readBusyTimes},

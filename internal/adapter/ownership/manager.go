@@ -48,7 +48,9 @@ var ErrAddressInUse = errors.New("another running adapter advertises this addres
 type Config struct {
 	DB kv.DB
 	// Address is the advertised address. It determines the store id.
-	Address       string
+	Address string
+	// LegacyAddress is topology.Adapter.LegacyAddress.
+	LegacyAddress string
 	StatusAddress string
 	Labels        map[string]string
 	// GetTimestamp returns a timestamp allocated by placement after the call began.
@@ -147,7 +149,7 @@ func (m *Manager) register(ctx context.Context) (*topology.Adapter, kv.Version, 
 		}
 		var adapter *topology.Adapter
 		view, err := m.catalog.Update(ctx, func(change *topology.Change) error {
-			if holder := change.Base().FindAdapter(m.config.Address); holder.HoldsFence() {
+			if holder := change.Base().FindRegistration(m.config.Address, m.config.LegacyAddress); holder.HoldsFence() {
 				if predecessor == nil || holder.Incarnation != predecessor.Incarnation {
 					return topology.ErrHeartbeatChanged
 				}
@@ -155,7 +157,7 @@ func (m *Manager) register(ctx context.Context) (*topology.Adapter, kv.Version, 
 			}
 			change.SetInitialFormat(m.config.InitialFormat)
 			adapter = change.Register(topology.Adapter{
-				Address: m.config.Address, StatusAddress: m.config.StatusAddress, Labels: m.config.Labels,
+				Address: m.config.Address, LegacyAddress: m.config.LegacyAddress, StatusAddress: m.config.StatusAddress, Labels: m.config.Labels,
 				LeaseDuration: m.config.LeaseDuration, StartUnixSeconds: time.Now().Unix(),
 			})
 			return nil
@@ -179,7 +181,7 @@ func (m *Manager) waitForPredecessor(ctx context.Context) (*topology.Adapter, []
 	if err != nil {
 		return nil, nil, err
 	}
-	predecessor := view.FindAdapter(m.config.Address)
+	predecessor := view.FindRegistration(m.config.Address, m.config.LegacyAddress)
 	if !predecessor.HoldsFence() {
 		return nil, nil, nil
 	}

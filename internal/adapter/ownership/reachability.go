@@ -103,8 +103,10 @@ func findConcurrently[T any](elements []T, matches func(T) bool) *T {
 func (m *Manager) canSuccessorRead(ctx context.Context, query *kv.Query) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return findConcurrently(m.Topology().ListAdapters(), func(adapter *topology.Adapter) bool {
-		if adapter.Address == m.config.Address || !adapter.AcceptsRegions() {
+	view := m.Topology()
+	own := view.FindRegistration(m.config.Address, m.config.LegacyAddress)
+	return findConcurrently(view.ListAdapters(), func(adapter *topology.Adapter) bool {
+		if adapter == own || !adapter.AcceptsRegions() {
 			return false
 		}
 		connection, err := m.config.Dial(adapter.Address)

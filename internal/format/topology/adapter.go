@@ -24,6 +24,8 @@ type Adapter struct {
 	Address       string            `json:"address"`
 	StatusAddress string            `json:"status_address,omitempty"`
 	Labels        map[string]string `json:"labels,omitempty"`
+	// LegacyAddress, unless empty, is the IP address under which c28cc45 would register the adapter.
+	LegacyAddress string `json:"-"`
 	// Incarnation identifies one registration. It is never reused and is the
 	// value of the fence key while the fence is held.
 	Incarnation uint64       `json:"incarnation"`
@@ -58,6 +60,11 @@ const warmUpDuration = 5 * time.Second
 func (a *Adapter) IsWarmingUp() bool {
 	age := time.Since(time.Unix(a.StartUnixSeconds, 0))
 	return a.IsRestart && age.Abs() < warmUpDuration
+}
+
+// HasAddress reports whether a node of any release knows the adapter under address.
+func (a *Adapter) HasAddress(address string) bool {
+	return a.Address == address || address != "" && a.LegacyAddress == address
 }
 
 // HoldsFence reports whether the current incarnation may write. A nil adapter

@@ -113,12 +113,13 @@ func (c *Change) SetInitialFormat(format uint64) {
 // registration creates the region that covers all keys.
 func (c *Change) Register(template Adapter) *Adapter {
 	adapter := &template
-	if previous := c.base.FindAdapter(adapter.Address); previous != nil {
+	if previous := c.base.FindRegistration(adapter.Address, adapter.LegacyAddress); previous != nil {
 		adapter.StoreID, adapter.IsDraining, adapter.IsRestart = previous.StoreID, previous.IsDraining, true
 		adapter.FailureCount = c.GetAdapter(previous.StoreID).FailureCount
 	} else {
 		adapter.StoreID = c.AllocateID()
 	}
+	c.removeDuplicateAddresses(adapter)
 	adapter.SupportedFormat = SupportedFormat
 	if c.base.RegionCount() == 0 {
 		c.SetInitialFormat(SupportedFormat)
@@ -141,6 +142,19 @@ func (c *Change) Register(template Adapter) *Adapter {
 		}
 	}
 	return adapter
+}
+
+// removeDuplicateAddresses keeps the addresses that c28cc45 reads unique when an IP address is reused.
+func (c *Change) removeDuplicateAddresses(registered *Adapter) {
+	for _, other := range c.base.ListAdapters() {
+		switch {
+		case other.StoreID == registered.StoreID || other.State == AdapterRemoved:
+		case other.Address == registered.LegacyAddress:
+			registered.LegacyAddress = ""
+		case other.LegacyAddress != "" && registered.HasAddress(other.LegacyAddress):
+			c.UpdateAdapter(other.StoreID, func(adapter *Adapter) { adapter.LegacyAddress = "" })
+		}
+	}
 }
 
 // Revoke takes the fence from an adapter whose heartbeat key has held heartbeat

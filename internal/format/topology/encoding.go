@@ -76,9 +76,19 @@ func encodeRegion(r *Region) []byte {
 	return binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, r.StartKey), r.EndKey)
 }
 
+// storedAdapter has any LegacyAddress in the field "address", which is the only one that c28cc45 reads.
+type storedAdapter struct {
+	Adapter
+	AdvertisedAddress string `json:"advertised_address,omitempty"`
+}
+
 func encodeAdapter(a *Adapter) []byte {
+	stored := storedAdapter{Adapter: *a}
+	if a.LegacyAddress != "" {
+		stored.Address, stored.AdvertisedAddress = a.LegacyAddress, a.Address
+	}
 	// Adapter holds only types that always marshal.
-	text, _ := json.Marshal(a)
+	text, _ := json.Marshal(stored)
 	return binaryreader.AppendPrefixed([]byte{formatVersion}, text)
 }
 
@@ -186,11 +196,14 @@ func decodeRegion(value []byte) (*Region, error) {
 
 func decodeAdapter(value []byte) (*Adapter, error) {
 	d := newDecoder(value)
-	adapter := &Adapter{}
-	if err := json.Unmarshal(d.readBytes(), adapter); err != nil {
+	stored := &storedAdapter{}
+	if err := json.Unmarshal(d.readBytes(), stored); err != nil {
 		d.recordError(fmt.Errorf("%w: %w", ErrCorrupt, err))
 	}
-	return adapter, d.checkEnd()
+	if stored.AdvertisedAddress != "" {
+		stored.Address, stored.LegacyAddress = stored.AdvertisedAddress, stored.Address
+	}
+	return &stored.Adapter, d.checkEnd()
 }
 
 func decodeDelta(value []byte) (*delta, error) {

@@ -188,6 +188,25 @@ func (t *Topology) FindAdapter(address string) *Adapter {
 	return nil
 }
 
+// FindRegistration returns the entry of an adapter process, or nil. An entry that
+// c28cc45 has rewritten has legacyAddress as its Address.
+func (t *Topology) FindRegistration(address, legacyAddress string) *Adapter {
+	if adapter := t.FindAdapter(address); adapter != nil || legacyAddress == "" {
+		return adapter
+	}
+	return t.FindAdapter(legacyAddress)
+}
+
+// ResolveAddress is FindAdapter for an address that may come from a node of c28cc45.
+func (t *Topology) ResolveAddress(address string) *Adapter {
+	for _, adapter := range t.adapters {
+		if adapter.HasAddress(address) && adapter.State != AdapterRemoved {
+			return adapter
+		}
+	}
+	return nil
+}
+
 // ListAdapters returns all adapters, removed ones too, ordered by store id.
 func (t *Topology) ListAdapters() []*Adapter {
 	return slices.SortedFunc(maps.Values(t.adapters), func(a, b *Adapter) int { return cmp.Compare(a.StoreID, b.StoreID) })
