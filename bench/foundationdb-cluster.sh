@@ -15,6 +15,8 @@
 #   FDB_PROCESS_COUNTS    "LOG STORAGE STATELESS", in place of the layout's
 #   FDB_ENGINE            storage engine (default ssd-redwood-1)
 #   FDB_SERVER_FLAGS      extra flags of each fdbserver
+#   FDB_HOST              IP address of the processes (default 127.0.0.1)
+#   FDB_SEPARATE_USERS    if set, each process runs with its port as its user ID; needs root
 set -euo pipefail
 # Redwood's default cleanup window lets each storage file grow by gigabytes beyond its data.
 layout_flags="--cache-memory 1GiB --knob-redwood-remap-cleanup-window-bytes 268435456"
@@ -53,10 +55,16 @@ is_running() {
 } 2>/dev/null
 
 start_process() {
-  local port=$1 server_flags
+  local port=$1 server_flags address user_prefix=()
+  address=$(sed -nE 's/.*@([^:]+):.*/\1/p' "$cluster_file"):$port
   read -ra server_flags <"$directory/server_flags"
   mkdir -p "$directory/$port" "$directory/logs"
-  setsid fdbserver --cluster-file "$cluster_file" --public-address "127.0.0.1:$port" --listen-address "127.0.0.1:$port" \
+  if [ -e "$directory/separate_users" ]; then
+    chown "$port" "$directory/$port"
+    chmod 1777 "$directory/logs"
+    user_prefix=(setpriv --reuid "$port" --regid "$port" --clear-groups)
+  fi
+  setsid "${user_prefix[@]}" fdbserver --cluster-file "$cluster_file" --public-address "$address" --listen-address "$address" \
     --class "$(<"$directory/$port.class")" --datadir "$directory/$port" --logdir "$directory/logs" \
     --locality-zoneid "zone$port" --locality-machineid "machine$port" "${server_flags[@]}" \
     </dev/null >>"$directory/logs/$port.out" 2>&1 &
@@ -64,10 +72,11 @@ start_process() {
 }
 
 start_cluster() {
-  local port=$1 class index
+  local port=$1 class index host=${FDB_HOST:-127.0.0.1}
   read -r 'counts[log]' 'counts[storage]' 'counts[stateless]' <<<"${FDB_PROCESS_COUNTS:-$process_counts}"
   print_server_flags >"$directory/server_flags"
-  echo "test:c$RANDOM$RANDOM@127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))" >"$cluster_file"
+  [ -z "${FDB_SEPARATE_USERS:-}" ] || touch "$directory/separate_users"
+  echo "test:c$RANDOM$RANDOM@$host:$port,$host:$((port + 1)),$host:$((port + 2))" >"$cluster_file"
   for class in log storage stateless cluster_controller data_distributor; do
     for ((index = 0; index < counts[$class]; index++, port++)); do
       echo "$class" >"$directory/$port.class"

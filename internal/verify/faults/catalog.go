@@ -82,7 +82,7 @@ func listFaults() (faults []fault) {
 			add("cut-clients", partition)
 		}
 	}
-	return append(slices.Concat(faults, listWitnessFaults(), listPairFaults(), listLinkFaults()),
+	return append(slices.Concat(faults, listWitnessFaults(), listPairFaults(), listLinkFaults(), listFDBPairFaults()),
 		fault{name: "lose-commit-replies/clients", begin: setReplyLoss(true), heal: setReplyLoss(false)},
 		newCombinedFault(),
 		fault{name: "crash/cluster", allowsFailures: true, begin: (*suite).killCluster, heal: (*suite).startCluster},

@@ -46,28 +46,39 @@ func newFDBPartition(role string) fault {
 	return fault{
 		needsNetwork: true, needsFDB: true,
 		prepare: func(s *suite, ctx context.Context, node *launcher.Node) error {
-			ports, err := listFDBPorts(ctx, s.config.FDBClusterFile, role)
+			status, err := readFDBStatus(ctx, s.config.FDBClusterFile)
+			if err != nil {
+				return err
+			}
+			ports := status.listPorts(role)
+			if len(ports) == 0 {
+				return fmt.Errorf("no FoundationDB process on %s has the role %s", ExternalStoreIP, role)
+			}
 			links = nil
 			for _, port := range ports {
 				links = append(links, link{source: s.network.externalStore, destination: s.network.hosts[node.Name], sourcePort: port})
 			}
-			return err
+			return nil
 		},
 		begin: func(s *suite, _ context.Context, _ *launcher.Node) error { return s.network.setBlocked(links, true) },
 		heal:  func(s *suite, _ context.Context, _ *launcher.Node) error { return s.network.setBlocked(links, false) },
 	}
 }
 
-func listFDBPorts(ctx context.Context, clusterFile, role string) (ports []string, err error) {
-	type processRole struct{ Role string }
-	var status struct {
-		Cluster struct {
-			Processes map[string]struct {
-				Address string
-				Roles   []processRole
-			}
+type fdbRole struct{ Role string }
+
+type fdbStatus struct {
+	Cluster struct {
+		RecoveryState struct{ Name string } `json:"recovery_state"`
+		Processes     map[string]struct {
+			Address string
+			Roles   []fdbRole
 		}
 	}
+}
+
+func readFDBStatus(ctx context.Context, clusterFile string) (*fdbStatus, error) {
+	var status fdbStatus
 	output, err := exec.CommandContext(ctx, "fdbcli", "-C", clusterFile, "--timeout", "30", "--exec", "status json").Output()
 	if err == nil {
 		err = json.Unmarshal(output, &status)
@@ -75,13 +86,16 @@ func listFDBPorts(ctx context.Context, clusterFile, role string) (ports []string
 	if err != nil {
 		return nil, fmt.Errorf("read FoundationDB's status with fdbcli: %w", err)
 	}
-	for _, process := range status.Cluster.Processes {
-		if port, isFound := strings.CutPrefix(process.Address, ExternalStoreIP+":"); isFound && slices.Contains(process.Roles, processRole{role}) {
+	return &status, nil
+}
+
+// listPorts returns the sorted ports of the processes on ExternalStoreIP that have role.
+func (s *fdbStatus) listPorts(role string) (ports []string) {
+	for _, process := range s.Cluster.Processes {
+		if port, isFound := strings.CutPrefix(process.Address, ExternalStoreIP+":"); isFound && slices.Contains(process.Roles, fdbRole{role}) {
 			ports = append(ports, strings.TrimSuffix(port, ":tls"))
 		}
 	}
-	if len(ports) == 0 {
-		return nil, fmt.Errorf("no FoundationDB process on %s has the role %s", ExternalStoreIP, role)
-	}
-	return ports, nil
+	slices.Sort(ports)
+	return ports
 }

@@ -230,7 +230,10 @@ func (s *suite) injectFaults(ctx context.Context, deadline time.Time) (results [
 		f := s.queue[0]
 		s.queue = s.queue[1:]
 		result, err := s.injectFault(ctx, f)
-		if err != nil {
+		if errors.Is(err, errInseparableRoles) {
+			s.printf("%s is skipped: %v", f.name, err)
+			continue
+		} else if err != nil {
 			return results, fmt.Errorf("fault %s on %s: %w", f.name, result.Node, err)
 		}
 		s.printf("%s", result.formatProgress())
