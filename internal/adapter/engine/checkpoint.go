@@ -6,6 +6,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -42,6 +43,7 @@ func (s *stream) takeCheckpointStep(maxBytes int) (request groupcommit.Request, 
 		// An entry is published before it is settled, so the snapshot has all below the floor.
 		state.nextFloor, state.startTime, state.remaining = settled, time.Now(), s.overlay.ListFrom(state.floor)
 		s.waitForHandOvers()
+		s.backlogBytes.Store(int64(mvcc.Step(state.remaining).Size()))
 	}
 	count := 0
 	for request.Bytes = floorEntryBytes; count < len(state.remaining); count++ {
@@ -63,6 +65,8 @@ func (s *stream) completeCheckpointStep(request *groupcommit.Request, version kv
 		return
 	}
 	checkpointedKeys.Add(float64(len(request.Step)))
+	s.backlogBytes.Add(-int64(request.Bytes))
+	s.checkpointStepCount.Add(1)
 	state, log := &s.checkpoint, &s.engine.log
 	if state.remaining = state.remaining[len(request.Step):]; request.Entry.Sequence == 0 {
 		return
@@ -103,8 +107,7 @@ func (s *stream) flush() error {
 	return nil
 }
 
-// Checkpoint writes the range's logged writes to the tables. Calling it before Close
-// shortens the time for which the range is closed.
+// Checkpoint writes the range's logged writes to the tables.
 func (r *Range) Checkpoint(ctx context.Context) error {
 	// The commits must be settled even if the caller leaves.
 	call := sharedCall{done: make(chan struct{})}
@@ -113,6 +116,16 @@ func (r *Range) Checkpoint(ctx context.Context) error {
 		close(call.done)
 	}()
 	return r.engine.waitForCall(ctx, &call)
+}
+
+// PrepareClose runs Checkpoint until ctx ends, which shortens the time for which the range is
+// closed. It returns how long the remaining whole steps would take at the rate that it observed.
+func (r *Range) PrepareClose(ctx context.Context) time.Duration {
+	s, startTime := &r.stream, time.Now()
+	firstStepCount := s.checkpointStepCount.Load()
+	_ = r.Checkpoint(ctx) // Close writes what is left, and reports the error.
+	stepDuration := time.Since(startTime) / time.Duration(max(1, s.checkpointStepCount.Load()-firstStepCount))
+	return stepDuration * time.Duration(s.backlogBytes.Load()/int64(min(r.engine.stepBytes, maxCheckpointStepBytes)))
 }
 
 // GetLoggedBytes returns the size of the rows that the tables may lack.

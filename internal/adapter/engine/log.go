@@ -70,6 +70,9 @@ type stream struct {
 	// is settled, so no checkpoint of a key can land over a newer one.
 	checkpointMutex *semaphore.Weighted
 	checkpoint      checkpointState
+	// backlogBytes estimates what checkpoints have yet to write.
+	backlogBytes        atomic.Int64
+	checkpointStepCount atomic.Int64
 }
 
 // route turns step into a request. Its table mutations become a log entry, unless there
@@ -103,6 +106,7 @@ func isLoggable(mutation kv.Mutation) bool {
 }
 
 func (s *stream) assignSequence(entry *commitlog.Entry, byteCount int) {
+	s.backlogBytes.Add(int64(byteCount))
 	log := &s.engine.log
 	log.mutex.Lock()
 	defer log.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,7 +70,11 @@ func (i *incarnation) lockTransitions(ctx context.Context) (unlock func(), err e
 // It takes no context: a region can resume only once the change is settled, so
 // it runs until then or until the incarnation ends.
 func (i *incarnation) runTransition(kind string, t *transition, commit func() error) error {
-	i.checkpointRegions(t)
+	if backlog := i.checkpointRegions(t); backlog > drainTimeout && !i.isStopping() {
+		drainTimeouts.Inc()
+		i.manager.config.Logger.Warn("region change was not started", "kind", kind, "region_count", len(t.regionIDs), "checkpoint_backlog", backlog)
+		return errDrainTimeout
+	}
 	startTime := time.Now()
 	closed := i.beginTransition(t)
 	err := i.drainRegions(closed)
@@ -88,16 +93,30 @@ func (i *incarnation) runTransition(kind string, t *transition, commit func() er
 }
 
 // checkpointRegions does most of the drain's writing while the regions still serve.
-func (i *incarnation) checkpointRegions(t *transition) {
+// It returns the longest estimate for the rest.
+func (i *incarnation) checkpointRegions(t *transition) (backlog time.Duration) {
 	ctx, cancel := context.WithTimeout(i.lease.lifetime, drainTimeout)
 	defer cancel()
-	var checkpoints errgroup.Group
+	var checkpoints sync.WaitGroup
+	var mutex sync.Mutex
 	for id := range t.regionIDs {
 		if opened := i.getOpenRegion(id); opened != nil {
-			checkpoints.Go(func() error { return opened.Range.Checkpoint(ctx) })
+			checkpoints.Go(func() {
+				estimate := opened.Range.PrepareClose(ctx)
+				mutex.Lock()
+				defer mutex.Unlock()
+				backlog = max(backlog, estimate)
+			})
 		}
 	}
-	_ = checkpoints.Wait() // The drain writes what is left.
+	checkpoints.Wait()
+	return backlog
+}
+
+// isStopping reports whether the incarnation has ended or begun its last hand-over.
+func (i *incarnation) isStopping() bool {
+	adapter := i.manager.Topology().GetAdapter(i.storeID)
+	return i.lease.lifetime.Err() != nil || adapter == nil || adapter.State != topology.AdapterRunning
 }
 
 func (i *incarnation) beginTransition(t *transition) []*Region {

@@ -1,0 +1,54 @@
+package ownership_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
+	"github.com/parvane/kvbridge/internal/format/topology"
+)
+
+// runWithCheckpointBacklog logs rowCount rows on a store with slow commits of few rows.
+func runWithCheckpointBacklog(t *testing.T, rowCount int, test func(*testing.T, *ownershiptest.Cluster)) {
+	options := ownershiptest.Options{AdapterCount: 1, StoreLatency: 500 * time.Millisecond, LeaseDuration: 10 * time.Second}
+	options.Limits.TransactionBytes = 512 << 10
+	ownershiptest.Run(t, options, func(t *testing.T, c *ownershiptest.Cluster) {
+		c.Put("a", "1")
+		var writes sync.WaitGroup
+		for index := range rowCount {
+			writes.Go(func() { c.Put(ownershiptest.FormatKey(index), strings.Repeat("v", 4000)) })
+		}
+		writes.Wait()
+		test(t, c)
+	})
+}
+
+func TestRegionWithShortCheckpointBacklogIsSplit(t *testing.T) {
+	runWithCheckpointBacklog(t, 1100, func(t *testing.T, c *ownershiptest.Cluster) { require.Len(t, c.Split("b"), 2) })
+}
+
+func TestRegionWithLongCheckpointBacklogIsNotClosed(t *testing.T) {
+	runWithCheckpointBacklog(t, 4000, func(t *testing.T, c *ownershiptest.Cluster) {
+		splitErr := make(chan error, 1)
+		go func() {
+			_, err := c.Router().SplitRegion(t.Context(), c.GetRoute("a").Region.Id, [][]byte{topology.EncodeKey([]byte("b"))})
+			splitErr <- err
+		}()
+		for range 40 {
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			err := c.RunInRegion(ctx, "a", 0, func(*ownership.Region) error { return nil })
+			cancel()
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		require.Error(t, <-splitErr)
+		time.Sleep(2 * time.Minute)
+		require.Len(t, c.Split("b"), 2)
+	})
+}
