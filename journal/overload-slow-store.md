@@ -40,3 +40,7 @@ Probing on adapters without a queue too failed `TestSlowStoreWithSpareCapacityIs
 ## With spare CPU
 
 The comparison was repeated on FoundationDB at a load average of about 40, with all six clusters side by side at a raised priority. Neither build failed a transaction, and the fix made no measurable difference: the p99 of the whole run was 10.0, 7.6 and 5.2 s on c28cc45, and 8.4, 8.1 and 6.0 s with it. So the lasting collapse showed only on a busier machine, and the first dip remains.
+
+## The dip is open
+
+Admitting less is the only way in which the control tells a slower store from overload. A descent without a bound on its step, and a restored limit scaled by the rise in latency, shortened the dip from 3 or 4 s to 2 s in virtual time, but deepened it from 10% to 3% of the rate. It was not kept, because one slow tick could then collapse the limit. `TestStoreThatSlowsDownDelaysNoNewWork` is the expected failure.

@@ -24,10 +24,6 @@ The hold times are from the overload test's model with 2,000 sessions, 80 KB pre
 | After a constant latency for twice its length | Passes | 0.17 to 2.0 |
 | The same for three times its length (chosen) | Passes | 0.16 to 0.40 |
 
-## Still open
-
-On a store that runs few commands at a time, locks are held as long as without overload control, on c28cc45 too. This showed only in the model. The likely cause is a probe that ends while the store still has a queue.
-
 ## Tests
 
-`TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput`, and the expected failure `TestOverloadOfSmallStoreKeepsLocksBrief`.
+`TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput`.

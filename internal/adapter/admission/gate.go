@@ -9,13 +9,16 @@ import (
 )
 
 // minNewCommandCount commands of new work may always run, so other work cannot starve them.
-const minNewCommandCount = 8
+// An extended probe admits only reducedNewCommandCount.
+const minNewCommandCount, reducedNewCommandCount = 8, 2
 
 // gate holds new work back while limit foreground commands are running. The
 // commands of transactions that hold locks pass at once and count toward the limit.
 // Unless isActive is set, commands do not touch the gate.
 type gate struct {
 	isActive atomic.Bool
+	// isMinimumReduced selects reducedNewCommandCount. A call of update must follow its reset.
+	isMinimumReduced atomic.Bool
 
 	mutex sync.Mutex
 	limit int
@@ -113,7 +116,11 @@ func (g *gate) getQueuedCount() int {
 // The remaining methods require g.mutex.
 
 func (g *gate) hasRoom() bool {
-	return g.running[0].all+g.running[1].all < g.limit || g.running[0].newWork+g.running[1].newWork < minNewCommandCount
+	minCount := minNewCommandCount
+	if g.isMinimumReduced.Load() {
+		minCount = reducedNewCommandCount
+	}
+	return g.running[0].all+g.running[1].all < g.limit || g.running[0].newWork+g.running[1].newWork < minCount
 }
 
 func (g *gate) takeSlot(isNewWork bool) slot {

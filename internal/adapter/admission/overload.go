@@ -49,6 +49,12 @@ const (
 	probeTickCount      = 2
 	drainedCommandCount = 8 * minNewCommandCount
 	maxProbeDuration    = 3 * time.Second
+	// A backlog lasts while its transactions lock, prewrite and commit, so a probe may last
+	// backlogLatencyFactor times its highest latency. New work is shed only after a longer wait.
+	backlogLatencyFactor    = 6
+	maxBacklogProbeDuration = 8 * time.Second
+	// Above maxExtensionLatency, the extension of a probe would stop new work for seconds.
+	maxExtensionLatency = 500 * time.Millisecond
 	// A latency that varies by at most 1/latencyToleranceDivisor in a probe counts as unchanged.
 	latencyToleranceDivisor = 8
 	// A probe of a remote store stops new work for most of a second, so its target is
@@ -144,8 +150,13 @@ type overloadControl struct {
 	probe *latencyProbe
 	// descent is nil unless the latency is above the target.
 	descent *limitDescent
-	// isTargetProvisional is set from detectSlowStore until the end of the next probe.
+	// isTargetProvisional makes the adapter join the next probe even without a queue.
+	// It follows detectSlowStore, and a probe that sets isStoreSmall.
 	isTargetProvisional bool
+	// isStoreSmall means that the extension of the last probe lowered the latency by over a fifth.
+	isStoreSmall bool
+	// extendedProbeLatency is the lowest result of a probe since the start of the last extension.
+	extendedProbeLatency time.Duration
 }
 
 // limitDescent describes the consecutive ticks that have lowered the limit.
@@ -160,8 +171,42 @@ type latencyProbe struct {
 	start            time.Time
 	maxLatency       time.Duration
 	minLatency       time.Duration
-	isDrained        bool
 	drainedTickCount int
+	// drainTime is the first of the consecutive ticks with loadSample.isDrained, or zero.
+	drainTime time.Time
+	// hasDrainedSample means that writes which began at about drainTime or later have ended.
+	hasDrainedSample bool
+	// At decreaseTime the latency last fell by more than its tolerance, to decreasedLatency.
+	decreaseTime     time.Time
+	decreasedLatency time.Duration
+	// extensionLatency is minLatency at the start of the extension, or 0 before it.
+	extensionLatency time.Duration
+}
+
+func (p *latencyProbe) addLatency(now time.Time, latency time.Duration) {
+	if p.minLatency == 0 {
+		p.minLatency, p.decreasedLatency = latency, latency
+	} else if isBelowTolerance(latency, p.decreasedLatency) {
+		p.decreaseTime, p.decreasedLatency = now, latency
+	}
+	p.minLatency, p.maxLatency = min(p.minLatency, latency), max(p.maxLatency, latency)
+	if !p.drainTime.IsZero() {
+		p.drainedTickCount++
+		p.hasDrainedSample = p.hasDrainedSample || latency <= now.Sub(p.drainTime)+tickInterval
+	}
+}
+
+// isDraining reports whether minLatency may still include a queue in the store.
+func (p *latencyProbe) isDraining(now time.Time) bool {
+	return now.Sub(p.decreaseTime) < probeTickCount*tickInterval+3*p.minLatency
+}
+
+func (p *latencyProbe) hasTimedOut(now time.Time) bool {
+	return now.Sub(p.start) >= min(max(maxProbeDuration, backlogLatencyFactor*p.maxLatency), maxBacklogProbeDuration)
+}
+
+func isBelowTolerance(latency, reference time.Duration) bool {
+	return reference-latency > reference/latencyToleranceDivisor
 }
 
 // RunOverloadControl holds new work back during lasting overload, until ctx ends.
@@ -283,26 +328,51 @@ func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
 	// Without load there is no intake delay.
 	probe, latency := o.probe, sample.latency-sample.intakeDelay
 	if latency > 0 {
-		probe.maxLatency = max(probe.maxLatency, latency)
-		if probe.minLatency == 0 || latency < probe.minLatency {
-			probe.minLatency = latency
-		}
-		if probe.isDrained {
-			probe.drainedTickCount++
-		}
+		probe.addLatency(now, latency)
 	}
-	probe.isDrained = sample.isDrained()
+	if !sample.isDrained() {
+		probe.drainTime = time.Time{}
+	} else if probe.drainTime.IsZero() {
+		probe.drainTime = now
+	}
 	// Wide writes never satisfy isDrained, and a few can saturate a store. They end a probe
 	// early only if the latency stays unchanged while earlier transactions lock, prewrite and commit.
 	isLoadIndependent := sample.hasFewWrites() && 2*sample.payloadBytes > sample.writeBytes &&
 		latency > 0 && now.Sub(probe.start) >= slowStoreDuration+3*latency &&
-		probe.maxLatency-probe.minLatency <= probe.maxLatency/latencyToleranceDivisor
-	if probe.drainedTickCount == probeTickCount || isLoadIndependent || now.Sub(probe.start) >= maxProbeDuration {
-		o.baseLatency, o.probe, o.descent = probe.minLatency, nil, nil
-		o.target, o.isTargetProvisional = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency)), false
-		if o.remoteTargetExpiry = now; o.target > max(overloadLatency, latencyFactor*o.baseLatency) {
-			o.remoteTarget, o.remoteTargetExpiry = o.target, now.Add(remoteTargetLifetime)
+		!isBelowTolerance(probe.minLatency, probe.maxLatency)
+	switch {
+	case probe.hasTimedOut(now):
+		o.endProbe(now)
+	case probe.extensionLatency > 0:
+		if !probe.isDraining(now) {
+			o.endProbe(now)
 		}
+	case (probe.drainedTickCount < probeTickCount || !probe.hasDrainedSample) && !isLoadIndependent:
+	case o.needsExtension(probe):
+		probe.extensionLatency, probe.decreaseTime = probe.minLatency, now
+		o.gate.isMinimumReduced.Store(true)
+	default:
+		o.endProbe(now)
+	}
+}
+
+// needsExtension reports whether the writes that isDrained allows may be a queue in a store that runs few at a time.
+func (o *overloadControl) needsExtension(probe *latencyProbe) bool {
+	isLoadDependent := 2*probe.minLatency < probe.maxLatency || probe.decreaseTime.After(probe.drainTime)
+	return probe.minLatency > overloadLatency && probe.minLatency <= maxExtensionLatency &&
+		(o.isStoreSmall || isLoadDependent && probe.minLatency > addMargin(o.extendedProbeLatency))
+}
+
+func (o *overloadControl) endProbe(now time.Time) {
+	o.gate.isMinimumReduced.Store(false)
+	o.isStoreSmall = 5*o.probe.minLatency < 4*o.probe.extensionLatency
+	if o.probe.extensionLatency > 0 || o.probe.minLatency < o.extendedProbeLatency {
+		o.extendedProbeLatency = o.probe.minLatency
+	}
+	o.baseLatency, o.probe, o.descent = o.probe.minLatency, nil, nil
+	o.target, o.isTargetProvisional = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency)), o.isStoreSmall
+	if o.remoteTargetExpiry = now; o.target > max(overloadLatency, latencyFactor*o.baseLatency) {
+		o.remoteTarget, o.remoteTargetExpiry = o.target, now.Add(remoteTargetLifetime)
 	}
 }
 
