@@ -10,11 +10,13 @@
 |---|---|
 | A read at a timestamp; a change feed's resolved timestamp | The lease also ends at a timestamp: the newest one known before the last committed heartbeat, plus the lease duration. The first timestamp causes an extra heartbeat. |
 | The same above that bound, or before there is one; raw, maximum-timestamp and `RCCheckTS` reads; lock scans and histories; a command that writes nothing; a failed lock wait | The fence, read at a fresh version. Concurrent requests share one read. |
-| A timestamp or routing answer | The leader's lease also ends 1,000,000 versions after its renewal's commit, and each request takes a read version. That needs no storage node. |
+| A timestamp or routing answer | All other members confirm that they follow this process; a member stops doing so before its own term. Without that, the request takes a read version, and the lease ends 1,000,000 versions after its renewal's commit. Concurrent requests share one confirmation. |
 
 A deposed adapter's safe timestamp report covers no region of the current topology. A witnessed pessimistic lock rests on the clock only if its witnesses were replaced during the pause; its transaction can then fail at commit.
 
-## Cost
+## Cost of the store checks
+
+This section applies to timestamps only while a member does not confirm. [The usual cost](cost-of-the-fixes.md) is lower.
 
 FoundationDB 7.4.11 with two copies, two alternating runs of each build. The 32-core machine had a load average of 115 to 180, so every round trip is several times slower than on a quiet one. Latencies are medians in ms, beside `freight` at 500 a second for 8 s.
 
