@@ -1,13 +1,20 @@
 package regex
 
 import (
+	"cmp"
 	"encoding/binary"
 	"unicode/utf8"
 	"unsafe"
 )
 
-// maxAutomatonBytes bounds the cached states. At the bound, the cache starts again empty.
-const maxAutomatonBytes = 512 << 10
+const (
+	// maxAutomatonBytes bounds the cached states, together with Regex.extraAutomatonBytes.
+	// At the bound, the cache starts again empty.
+	maxAutomatonBytes = 512 << 10
+	// A list of keywords needs a state for each instruction, so its cache may grow by these amounts.
+	extraBytesPerInstruction = 2 << 10
+	maxExtraAutomatonBytes   = 32 << 20
+)
 
 // automaton is a deterministic automaton that is built as the text needs it. It
 // decides whether there is a match with one table lookup for most characters.
@@ -29,6 +36,19 @@ type automatonState struct {
 // matchedState follows every position at which a match ends.
 var matchedState = &automatonState{}
 
+// growAutomaton reserves more memory for a full cache, if the program's size allows that.
+func (r *Regex) growAutomaton() error {
+	if r.byteCount <= maxAutomatonBytes+r.extraAutomatonBytes {
+		return nil
+	}
+	extraBytes := min(maxAutomatonBytes+2*r.extraAutomatonBytes, len(r.program.Inst)*extraBytesPerInstruction, maxExtraAutomatonBytes)
+	err := r.reserveMemory(r.compiledBytes + extraBytes)
+	if err == nil {
+		r.extraAutomatonBytes = extraBytes
+	}
+	return err
+}
+
 // internState returns the state of r.pending.
 func (r *Regex) internState(previous characterKind) *automatonState {
 	key := make([]byte, 1, 64)
@@ -36,7 +56,7 @@ func (r *Regex) internState(previous characterKind) *automatonState {
 	for index := range r.pending {
 		key = binary.LittleEndian.AppendUint32(key, r.pending[index].instruction)
 	}
-	if r.states == nil || r.byteCount > maxAutomatonBytes {
+	if r.states == nil || r.byteCount > maxAutomatonBytes+r.extraAutomatonBytes {
 		r.automaton = automaton{states: map[string]*automatonState{}}
 	}
 	state := r.states[string(key)]
@@ -108,7 +128,7 @@ func (r *Regex) scanForMatch(text []byte, position int) (earliestStart int, isFo
 		}
 		next := state.getTransition(character)
 		if next == nil {
-			if err = r.chargeWork(len(r.program.Inst)); err != nil {
+			if err = cmp.Or(r.chargeWork(len(r.program.Inst)), r.growAutomaton()); err != nil {
 				return 0, false, err
 			}
 			next = r.addTransition(state, character)

@@ -102,6 +102,10 @@ type Regex struct {
 	assertionSet assertion
 	chargeWork   func(stepCount int) error
 
+	// reserveMemory has accepted compiledBytes plus extraAutomatonBytes.
+	reserveMemory                      func(totalBytes int) error
+	compiledBytes, extraAutomatonBytes int
+
 	// runnable holds the threads at instructions that consume a character or
 	// match, in order of priority, and pending those after the character.
 	runnable, pending []thread
@@ -143,11 +147,15 @@ func Compile(pattern string, reserveMemory func(totalBytes int) error, chargeWor
 	if computeMinTiKVSize(tree, false) > tikvSizeLimit {
 		return nil, errTooBig
 	}
+	factorPrefixes(tree)
 	program, err := compileTree(tree)
 	if err != nil {
 		return nil, err
 	}
-	return &Regex{program: program, assertionSet: p.assertionSet, chargeWork: chargeWork, visits: make([]uint64, len(program.Inst))}, nil
+	return &Regex{
+		program: program, assertionSet: p.assertionSet, chargeWork: chargeWork, visits: make([]uint64, len(program.Inst)),
+		reserveMemory: reserveMemory, compiledBytes: p.estimateMemory(),
+	}, nil
 }
 
 // compileTree runs in a coroutine, whose stack is freed at once. A pooled worker

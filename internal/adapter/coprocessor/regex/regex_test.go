@@ -1,6 +1,8 @@
 package regex
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"strconv"
 	"strings"
@@ -54,6 +56,42 @@ func TestAutomatonStaysWithinItsMemoryBound(t *testing.T) {
 	}
 	require.Equal(t, [][]int{{len(text), len(text) + 22}}, listMatches(t, compiled, string(text)+"1"+strings.Repeat("0", 20)+"x"))
 	require.Less(t, len(compiled.states), maxAutomatonBytes/1000)
+}
+
+func TestAlternativesWithCommonPrefixesKeepTheirPriority(t *testing.T) {
+	tokens := rapid.SampledFrom(strings.Fields(`a a a b b c [ab] (?i:a) . a? (b) \b (?:ab|a|ac)`))
+	branch := rapid.Map(rapid.SliceOfN(tokens, 0, 4), func(parts []string) string { return strings.Join(parts, "") })
+	rapid.Check(t, func(t *rapid.T) {
+		pattern := strings.Join(rapid.SliceOfN(branch, 2, 8).Draw(t, "branches"), "|")
+		compiled, err := Compile(pattern, ignoreWork, ignoreWork)
+		require.NoError(t, err)
+		const text = "aaabaacabbabcacbaccbbbcbccc Aab Ac"
+		// The empty groups keep package regexp from factoring the branches itself.
+		expected := regexp.MustCompile(strings.ReplaceAll(pattern, "|", "|()")).FindAllStringIndex(text, -1)
+		require.Equal(t, expected, listMatches(t, compiled, text))
+	})
+}
+
+func generateNumbers(seed uint64, count int) (numbers []string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range count {
+		numbers = append(numbers, fmt.Sprintf("%012d", random.Int64N(1e12)))
+	}
+	return numbers
+}
+
+func TestKeywordListComputesEachTransitionOnce(t *testing.T) {
+	reservedBytes, transitionCount := 0, 0
+	compiled, err := Compile(strings.Join(generateNumbers(1, 500), "|"),
+		func(totalBytes int) error { reservedBytes = totalBytes; return nil }, func(int) error { transitionCount++; return nil })
+	require.NoError(t, err)
+	compiledBytes, text := reservedBytes, strings.Join(generateNumbers(2, 3000), " ")+" "
+	require.Empty(t, listMatches(t, compiled, text))
+	transitionCount = 0
+	require.Empty(t, listMatches(t, compiled, text))
+	require.Zero(t, transitionCount)
+	require.Len(t, compiled.runnable, 10, "threads at the start of the pattern")
+	require.LessOrEqual(t, compiled.byteCount, reservedBytes-compiledBytes+maxAutomatonBytes)
 }
 
 func TestCompileRefusesHugePatterns(t *testing.T) {
