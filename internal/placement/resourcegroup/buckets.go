@@ -60,7 +60,7 @@ func (b *Buckets) getBucket(group *rmpb.ResourceGroup, now time.Time) *bucket {
 }
 
 // Grant answers request. While the bucket has enough tokens the client gets
-// them at once; otherwise it gets its share of one period, to be spent evenly.
+// them at once; otherwise it gets up to its share of one period, to be spent evenly.
 // If the period is on loan, it gets its share of the time since its last request.
 func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Time) *rmpb.GrantedRUTokenBucket {
 	limits := group.GetRUSettings().GetRU().GetSettings()
@@ -89,6 +89,10 @@ func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Tim
 		available := min(max(state.tokens, 0)+share, state.tokens+periodTokens)
 		tokens = min(tokens, max(available, share*elapsed.Seconds()/request.Period.Seconds()))
 		granted.TrickleTimeMs = request.Period.Milliseconds()
+		if state.tokens > 0 && tokens < share {
+			// The client's rate is tokens divided by this time. Over a whole period, that would be only its past demand.
+			granted.TrickleTimeMs = int64(math.Ceil(float64(granted.TrickleTimeMs) * tokens / share))
+		}
 	}
 	state.tokens -= tokens
 	granted.GrantedTokens.Tokens = tokens

@@ -49,6 +49,16 @@ func TestLoweredRateAppliesAtOnce(t *testing.T) {
 	require.Zero(t, buckets.Grant(newLimitedGroup(50), Request{Tokens: 50}, time.Unix(60, 0)).TrickleTimeMs)
 }
 
+func TestClientBelowTheRateMaySpendAtTheFullRate(t *testing.T) {
+	const fillRate = 10000
+	var buckets Buckets
+	for second := int64(0); second < 50; second += 5 {
+		granted := buckets.Grant(newLimitedGroup(fillRate), Request{Tokens: 15000, Period: defaultPeriod}, time.Unix(second, 0))
+		require.InDelta(t, 15000, granted.GrantedTokens.Tokens, 0)
+		require.EqualValues(t, 1500, granted.TrickleTimeMs)
+	}
+}
+
 func TestClientsThatAskTogetherGetEqualShares(t *testing.T) {
 	const fillRate, clientCount, seconds = 1000, 40, 6000
 	var buckets Buckets
