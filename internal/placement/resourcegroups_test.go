@@ -1,9 +1,12 @@
 package placement_test
 
 import (
+	"fmt"
+	"strconv"
 	"testing"
 
 	rmpb "github.com/pingcap/kvproto/pkg/resource_manager"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/resource_group/controller"
@@ -66,4 +69,41 @@ func TestResourceGroupControllerWorksAcrossFailover(t *testing.T) {
 	require.ErrorContains(t, err, "does not exist")
 	_, err = h.pd.AddResourceGroup(h.ctx, nil)
 	require.ErrorContains(t, err, "invalid group settings")
+}
+
+// countEtcdReads returns the total of all members in the test process.
+func countEtcdReads(t *testing.T) (readCount float64) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == "etcd_mvcc_range_total" {
+			readCount = family.Metric[0].Counter.GetValue()
+		}
+	}
+	return readCount
+}
+
+func TestTokenRequestReadsItsGroupsTogether(t *testing.T) {
+	const groupCount = 50
+	h := startHarness(t, placementtest.Options{MemberCount: 1})
+	batch := &rmpb.TokenBucketsRequest{Requests: []*rmpb.TokenBucketRequest{{ResourceGroupName: "absent"}, {ResourceGroupName: "default"}}}
+	for index := range groupCount {
+		group := newResourceGroup(1000)
+		group.Name += strconv.Itoa(index)
+		retry(h, func() (string, error) { return h.pd.AddResourceGroup(h.ctx, group) })
+		batch.Requests = append(batch.Requests, &rmpb.TokenBucketRequest{ResourceGroupName: group.Name})
+	}
+	// Parallel tests can only add to the count, so one low count suffices.
+	responses := retry(h, func() ([]*rmpb.TokenBucketResponse, error) {
+		previousCount := countEtcdReads(t)
+		responses, err := h.pd.AcquireTokenBuckets(h.ctx, batch)
+		if readCount := countEtcdReads(t) - previousCount; err == nil && (readCount == 0 || readCount >= groupCount) {
+			err = fmt.Errorf("request for %d groups made %v etcd reads", groupCount, readCount)
+		}
+		return responses, err
+	})
+	require.Len(t, responses, groupCount+1)
+	for index, response := range responses {
+		require.Equal(t, batch.Requests[index+1].ResourceGroupName, response.ResourceGroupName)
+	}
 }

@@ -114,15 +114,20 @@ func (s *resourceManagerService) grantBatch(ctx context.Context, batch *rmpb.Tok
 	if err != nil {
 		return nil, err
 	}
+	names := make([]string, len(batch.Requests))
+	for index, request := range batch.Requests {
+		names[index] = request.ResourceGroupName
+	}
+	groups, err := resourcegroup.GetMany(ctx, etcd, names)
+	if err != nil {
+		return nil, err
+	}
 	response := &rmpb.TokenBucketsResponse{}
 	period := time.Duration(batch.TargetRequestPeriodMs) * time.Millisecond
 	for _, request := range batch.Requests {
-		group, err := resourcegroup.Get(ctx, etcd, request.ResourceGroupName)
-		if errors.Is(err, resourcegroup.ErrNotFound) {
+		group := groups[request.ResourceGroupName]
+		if group == nil {
 			continue
-		}
-		if err != nil {
-			return nil, err
 		}
 		buckets.RecordConsumption(group, request.ConsumptionSinceLastRequest, time.Now())
 		if request.IsBackground {

@@ -66,6 +66,30 @@ func Get(ctx context.Context, etcd *clientv3.Client, name string) (*rmpb.Resourc
 	return decodeGroup(name, response.Kvs[0].Value)
 }
 
+// GetMany returns the groups with the given names, in one etcd read. An unknown name has no entry.
+func GetMany(ctx context.Context, etcd clientv3.KV, names []string) (map[string]*rmpb.ResourceGroup, error) {
+	groups := make(map[string]*rmpb.ResourceGroup, len(names))
+	if len(names) == 0 {
+		return groups, nil
+	}
+	response, err := etcd.Get(ctx, settingsPrefix+slices.Min(names), clientv3.WithRange(settingsPrefix+slices.Max(names)+"\x00"))
+	if err != nil {
+		return nil, err
+	}
+	valuesByKey := make(map[string][]byte, len(response.Kvs))
+	for _, pair := range response.Kvs {
+		valuesByKey[string(pair.Key)] = pair.Value
+	}
+	for _, name := range names {
+		if group, err := decodeGroup(name, valuesByKey[settingsPrefix+name]); err == nil {
+			groups[name] = group
+		} else if !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
+	}
+	return groups, nil
+}
+
 // List returns all groups in name order.
 func List(ctx context.Context, etcd *clientv3.Client) ([]*rmpb.ResourceGroup, error) {
 	response, err := etcd.Get(ctx, settingsPrefix, clientv3.WithPrefix())
