@@ -79,16 +79,19 @@ func showIdentity(ctx context.Context, store *connect.LocatedStore, _ transport.
 }
 
 func newResetCommand() *cobra.Command {
-	var assumesStopped bool
+	var options restore.ResetOptions
 	command := newStoreCommand("reset", "Make restored or copied data a cluster of its own",
 		func(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {
-			if _, err := restore.ResetIdentity(ctx, store, restore.ResetOptions{Security: security, AssumesStopped: assumesStopped}); err != nil {
+			options.Security = security
+			if _, err := restore.ResetIdentity(ctx, store, options); err != nil {
 				return err
 			}
 			fmt.Println("Start the placement members with empty data directories, then the adapters, then the SQL layer.")
 			return showIdentity(ctx, store, security)
 		})
-	command.Flags().BoolVar(&assumesStopped, "assume-stopped", false,
+	command.Flags().BoolVar(&options.AssumesComplete, "assume-complete", false,
+		"ignore FoundationDB's record of an aborted fdbrestore or fdbdr, if that did not write the present data")
+	command.Flags().BoolVar(&options.AssumesStopped, "assume-stopped", false,
 		"accept recorded nodes whose addresses do not refuse connections, as after the loss of their machines")
 	return command
 }

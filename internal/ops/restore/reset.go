@@ -35,6 +35,10 @@ const (
 // ErrClusterRunning means that nodes write to the store.
 var ErrClusterRunning = errors.New("a cluster is running on this store; check --fdb-cluster-file, --log-addresses and --key-prefix, or stop its nodes")
 
+// ErrIncompleteCopy means that the store may hold only a part of a backup.
+var ErrIncompleteCopy = errors.New("rows may be missing; delete the data and restore it again, " +
+	"or pass --assume-complete if the data has another origin")
+
 var errReplaced = errors.New("another reset or a restore has replaced this one; check the result with `kvbridge identity show`")
 
 // ResetOptions configures ResetIdentity.
@@ -42,6 +46,8 @@ type ResetOptions struct {
 	Security transport.Security
 	// AssumesStopped accepts recorded addresses that neither answer as a node nor refuse a connection.
 	AssumesStopped bool
+	// AssumesComplete ignores the store's records of aborted restores.
+	AssumesComplete bool
 }
 
 // ResetIdentity gives the data in store a new cluster ID, which it returns, and
@@ -144,6 +150,14 @@ func blockIdleStore(
 	if admitsNodes {
 		if err := checkNodesStopped(ctx, store, catalog, options); err != nil {
 			return nil, nil, err
+		}
+	}
+	// This follows the checks for nodes, so that no error advises deleting a running cluster's data.
+	if !options.AssumesComplete {
+		if description, err := store.FindIncompleteCopy(ctx); err != nil {
+			return nil, nil, fmt.Errorf("read the store's records of restores: %w", err)
+		} else if description != "" {
+			return nil, nil, fmt.Errorf("%s: %w", description, ErrIncompleteCopy)
 		}
 	}
 	exclusive, err := store.BeginReset(ctx, checkIdle)

@@ -8,6 +8,8 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/fdb"
 )
 
+var _ incompleteCopyFinder = (*fdb.DB)(nil)
+
 func (c Config) getFoundationDBConfig() fdb.Config {
 	return fdb.Config{ClusterFile: c.FDBClusterFile, ThreadCount: c.FDBClientThreads}
 }

@@ -1,0 +1,60 @@
+package fdb
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func requireIncompleteCopy(t *testing.T, systemKeys map[string]string, key, expected string) {
+	t.Helper()
+	actual, err := findIncompleteCopy(func(prefix string) (map[string]string, error) {
+		values := map[string]string{}
+		for systemKey, value := range systemKeys {
+			if rest, hasPrefix := strings.CutPrefix(systemKey, prefix); hasPrefix {
+				values[rest] = value
+			}
+		}
+		return values, nil
+	}, key)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestAbortedRestoreIsFoundForTheKeysThatItCovers(t *testing.T) {
+	const expected = `the fdbrestore with tag "default" did not complete`
+	const config = "\xff\x02/restore-agent/uid->config/\xdf\xd8y8\x8a1\xff.\xb3\x9f\x8dHF\xbb\xa6\x00"
+	systemKeys := map[string]string{
+		"\xff\x02/restore-agent/tag->uid/\x01default\x00": "\x01\xdf\xd8y8\x8a1\xff.\xb3\x9f\x8dHF\xbb\xa6\x00\xff\x00\x14",
+
+		config + "\x01restoreRangeSet\x00\x01kb/\x00\x01kb0\x00": "",
+		config + "\x01stateEnum\x00":                             "\x15\x04",
+	}
+	requireIncompleteCopy(t, nil, "kb/F", "")
+	requireIncompleteCopy(t, systemKeys, "kb/F", "")
+	systemKeys[config+"\x01stateEnum\x00"] = "\x15\x05"
+	requireIncompleteCopy(t, systemKeys, "kb/F", expected)
+	requireIncompleteCopy(t, systemKeys, "copy/F", "")
+	systemKeys[config+"\x01removePrefix\x00"], systemKeys[config+"\x01addPrefix\x00"] = "\x01kb/\x00", "\x01copy/\x00"
+	requireIncompleteCopy(t, systemKeys, "kb/F", "")
+	requireIncompleteCopy(t, systemKeys, "copy/F", expected)
+}
+
+func TestReplicationIsIncompleteUntilItHasAStopVersion(t *testing.T) {
+	const state = "\xff\x02/db-backup-agent/\x01state\x00\x01\x9fZH[\xc1\xddc+v\x1f\xfc\xca\x02\xad\x85\x8c\x00"
+	systemKeys := map[string]string{state + "\x01state_status\x00": "has been aborted", state + "\x01config_backup_tag\x00": "default"}
+	requireIncompleteCopy(t, systemKeys, "kb/F", `the fdbdr with tag "default" did not complete its first copy`)
+	systemKeys[state+"\x01state_stop\x00"] = ",\xf9T\x01\x00\x00\x00\x00"
+	requireIncompleteCopy(t, systemKeys, "kb/F", "")
+}
+
+func FuzzCutTupleString(f *testing.F) {
+	f.Add("\x01a\x00\xff\x00\x14")
+	f.Fuzz(func(t *testing.T, input string) {
+		value, rest := cutTupleString(input)
+		require.LessOrEqual(t, len(value)+len(rest), len(input))
+		value, rest = cutTupleString("\x01" + strings.ReplaceAll(input, "\x00", "\x00\xff") + "\x00\x14")
+		require.Equal(t, []string{input, "\x14"}, []string{value, rest})
+	})
+}
