@@ -29,7 +29,9 @@ var (
 // classifyReadError wraps a failure to read a replica in errCorrupt, unless its
 // cause is the process's permissions or resources.
 func classifyReadError(err error) error {
-	environmentErrors := []error{fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, bbolterrors.ErrTimeout}
+	environmentErrors := []error{
+		fs.ErrPermission, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, bbolterrors.ErrTimeout,
+	}
 	if err == nil || slices.ContainsFunc(environmentErrors, func(target error) bool { return errors.Is(err, target) }) {
 		return err
 	}

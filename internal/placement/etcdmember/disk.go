@@ -223,10 +223,17 @@ func (d *disk) openLog() (*replicaLog, error) {
 		log, err = d.readLog()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("etcd log in %s is unreadable; empty the data directory to copy it from the other members: %w",
-			d.getReplicaDirectory(), classifyReadError(err))
+		return nil, wrapLogError(d.getReplicaDirectory(), err)
 	}
 	return log, nil
+}
+
+// wrapLogError adds the remedy to a failure to open the log in replicaDirectory.
+func wrapLogError(replicaDirectory string, err error) error {
+	if err = classifyReadError(err); errors.Is(err, errCorrupt) {
+		return fmt.Errorf("etcd log in %s is unreadable; empty the data directory to copy it from the other members: %w", replicaDirectory, err)
+	}
+	return fmt.Errorf("cannot open the etcd log in %s; keep the data directory, and start again once the cause is removed: %w", replicaDirectory, err)
 }
 
 func (d *disk) readLog() (*replicaLog, error) {
