@@ -30,6 +30,8 @@ const (
 	statusTransactionCount = 200
 	// orphanTimeout is how long past their TTL a transaction's locks are a problem.
 	orphanTimeout = time.Minute
+
+	etcdQuotaProblem = "etcd has exceeded its quota and refuses writes; with etcdctl, delete keys, then run 'compaction', 'defrag --cluster' and 'alarm disarm'"
 )
 
 // Status is the state of a cluster. A part that could not be read is empty, and
@@ -101,6 +103,7 @@ func (c *Client) GetStatus(ctx context.Context) Status {
 		s.status.RegionCount = body.Count
 	})
 	group.Go(func() { s.collectSafePoint(ctx) })
+	group.Go(func() { s.collectQuotaAlarm(ctx) })
 	group.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
@@ -153,6 +156,16 @@ func (s *statusCollector) collectSafePoint(ctx context.Context) {
 	s.status.GCSafePoint = &state.SafePoint
 	if problem := state.describeProblem(time.Now()); problem != "" {
 		s.addProblem("%s", problem)
+	}
+}
+
+func (s *statusCollector) collectQuotaAlarm(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	hasAlarm := false
+	// A member of an earlier release answers 404, and collectMembers reports one that does not answer.
+	if _ = s.client.callPlacement(ctx, http.MethodGet, "kvbridge/etcd-quota-alarm", nil, &hasAlarm); hasAlarm {
+		s.addProblem("%s", etcdQuotaProblem)
 	}
 }
 

@@ -31,6 +31,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
@@ -213,6 +214,14 @@ func (m *Member) release() error {
 // IsServing reports whether etcd has caught up and answers clients.
 func (m *Member) IsServing() bool {
 	return m.servingServer.Load() != nil
+}
+
+// HasQuotaAlarm reports whether etcd serves but refuses writes, because a database has exceeded quotaBytes.
+func (m *Member) HasQuotaAlarm() bool {
+	current := m.servingServer.Load()
+	return current != nil && slices.ContainsFunc(current.etcd.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool {
+		return alarm.Alarm == etcdserverpb.AlarmType_NOSPACE
+	})
 }
 
 // GetLeaderName returns the name of etcd's own leader, or "" if it is unknown.

@@ -24,6 +24,7 @@ func (h *handler) registerCluster() {
 	h.handleLocally("GET /ping", replyWith(nil))
 	h.handleLocally("GET /ready", replyWithReadiness(h.node.CheckReady))
 	h.handleLocally("GET /kvbridge/etcd-ready", replyWithReadiness(h.node.CheckEtcdReady))
+	h.handleLocally("GET /kvbridge/etcd-quota-alarm", func(context.Context, call) (any, error) { return h.node.Etcd.HasQuotaAlarm(), nil })
 	h.handleLocally("GET /version", replyWith(object{"version": version}))
 	h.handleLocally("GET /status", replyWith(object{
 		"version": version, "build_ts": "", "git_hash": "", "start_timestamp": h.node.StartTime.Unix(),
