@@ -47,7 +47,7 @@ func saveEtcd(ctx context.Context, _ *adminOptions, etcd *clientv3.Client, path 
 	if err != nil {
 		return err
 	}
-	if err := datadir.WriteFileAtomically(path, encoded); err != nil {
+	if err := datadir.WriteSharedFileAtomically(path, encoded); err != nil {
 		return err
 	}
 	fmt.Printf("saved %d keys\n", len(backup.Pairs))

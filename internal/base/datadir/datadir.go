@@ -11,10 +11,17 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // FormatFileName is the file that holds "kvbridge ROLE VERSION".
 const FormatFileName = "KVBRIDGE_FORMAT"
+
+const (
+	// lockTimeout bounds the wait for shared locks on a directory.
+	lockTimeout       = 5 * time.Second
+	lockRetryInterval = 10 * time.Millisecond
+)
 
 var (
 	// ErrInUse means that another process holds the directory's lock.
@@ -68,11 +75,25 @@ func (d *Directory) acquireLock() (err error) {
 	if d.lock, err = os.Open(d.Path); err != nil {
 		return err
 	}
-	err = syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return ErrInUse
+	// The shared lock of another process's IsInUse must not fail this call.
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		} else if IsInUse(d.Path) || time.Now().After(deadline) {
+			return ErrInUse
+		}
 	}
-	return err
+}
+
+// IsInUse reports whether a process has the directory at path open.
+func IsInUse(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	probe := Directory{lock: file}
+	defer probe.Close()
+	return errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 func (d *Directory) checkFormat(role string, version int) error {
@@ -112,13 +133,30 @@ func parseFormat(content string) (role string, version int, err error) {
 }
 
 // WriteFileAtomically durably replaces path, so that a reader or a crash sees
-// either the previous content or all of the new content.
+// either the previous content or all of the new content. path must have one writer.
 func WriteFileAtomically(path string, content []byte) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	return writeAndRename(file, path, content)
+}
+
+// WriteSharedFileAtomically is WriteFileAtomically for a path with concurrent writers.
+// Each crash can leave another temporary file.
+func WriteSharedFileAtomically(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	if err = writeAndRename(file, path, content); err != nil {
+		_ = os.Remove(file.Name()) // It may have been renamed.
+	}
+	return err
+}
+
+func writeAndRename(file *os.File, path string, content []byte) error {
+	_, err := file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/parvane/kvbridge/internal/base/datadir"
 )
 
 // Info is the content of InfoFileName.
@@ -24,6 +26,10 @@ func ReadInfo(directory string) (Info, error) {
 	}
 	if err != nil {
 		return info, fmt.Errorf("no running cluster in %s: %w", directory, err)
+	}
+	// Another cluster may now have the addresses in the file.
+	if !datadir.IsInUse(directory) {
+		return Info{}, fmt.Errorf("no running cluster in %s: the process that wrote %s has ended", directory, InfoFileName)
 	}
 	return info, nil
 }
