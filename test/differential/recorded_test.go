@@ -20,6 +20,7 @@ import (
 const (
 	recordedPath      = "../../internal/verify/trace/testdata/tikv-v8.5.8.jsonl.gz"
 	recordedSeedCount = 60
+	maxRecordAttempts = 5
 )
 
 var recordsAnswers = flag.Bool("record", false, "let TestRecordTiKVAnswers replace "+recordedPath)
@@ -57,10 +58,7 @@ func TestRecordTiKVAnswers(t *testing.T) {
 		}
 		// A stale read may or may not raise max_ts, and with it every later commit timestamp.
 		section = slices.DeleteFunc(section, func(step trace.Step) bool { return strings.Contains(step.String(), `"stale_read"`) })
-		for index := range section {
-			section[index].Expect = nil
-		}
-		require.NoError(t, replayer.Replay(t.Context(), section), section[0].Note)
+		recordSection(t, replayer, section)
 		recorded = append(recorded, section...)
 	}
 	var file bytes.Buffer
@@ -68,4 +66,21 @@ func TestRecordTiKVAnswers(t *testing.T) {
 	_, err := io.WriteString(writer, recorded.String())
 	require.NoError(t, errors.Join(err, writer.Close(), os.WriteFile(recordedPath, file.Bytes(), 0o600)))
 	t.Log(replayer.Stats)
+}
+
+// recordSection repeats an incomplete recording, and logs the commands that remain without an answer:
+// those that harm TiKV or whose answer varies, and all after a commit timestamp that the trace does not determine.
+func recordSection(t *testing.T, replayer *trace.Replayer, section trace.Trace) {
+	err := trace.ErrIncompleteRecording
+	for attempt := 0; attempt < maxRecordAttempts && errors.Is(err, trace.ErrIncompleteRecording); attempt++ {
+		for index := range section {
+			section[index].Expect, section[index].Answer = nil, nil
+		}
+		err = replayer.Replay(t.Context(), section)
+	}
+	require.NoError(t, err, section[0].Note)
+	unanswered := slices.DeleteFunc(slices.Clone(section), func(step trace.Step) bool { return step.Answer != nil })
+	if count := unanswered.CountCommands(); count > 0 {
+		t.Logf("%s: %d of %d commands have no answer", section[0].Note, count, section.CountCommands())
+	}
 }

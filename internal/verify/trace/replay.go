@@ -46,7 +46,8 @@ type Options struct {
 	SendsRepeatedWrites bool
 	// IsExact is for a healthy cluster with no other client. Timestamps then run
 	// ahead of PD's, so the trace alone determines max_ts, and no variation in
-	// commit timestamps, the status cache or lock storage is accepted.
+	// commit timestamps, the status cache or lock storage is accepted. A section
+	// that outlasts exactSectionTimeout continues as without IsExact.
 	IsExact bool
 	// MayMissDeadlocks accepts best-effort deadlock detection despite IsExact.
 	MayMissDeadlocks bool
@@ -120,6 +121,9 @@ func NewReplayer(cluster Cluster, options Options) *Replayer {
 
 var errAbandoned = errors.New("the section's outcome is no longer determined")
 
+// ErrIncompleteRecording means that Options.Record missed answers because of timing. Another replay can supply them.
+var ErrIncompleteRecording = errors.New("the section's answers were not all recorded")
+
 // newAbandonment excuses a difference by the timing of a lock wait.
 func newAbandonment(excused *Mismatch) error {
 	return fmt.Errorf("%w: %s: %s", errAbandoned, excused.Step.Op, excused.Difference)
@@ -136,6 +140,9 @@ func (r *Replayer) Replay(ctx context.Context, trace Trace) error {
 	}
 	for _, section := range trace.SplitSections() {
 		if err := r.replaySection(ctx, section); errors.Is(err, errAbandoned) {
+			if r.options.Record != nil {
+				return fmt.Errorf("%w: %w", ErrIncompleteRecording, err)
+			}
 			slog.Debug("section abandoned", "section", section[0].Note, "cause", err)
 			r.Stats.AbandonedCount++
 		} else if err != nil {
@@ -163,7 +170,12 @@ type run struct {
 	// hasRaisedCommitTS is set once the cluster has chosen a higher commit timestamp
 	// than the trace determines. Recorded answers do not apply afterwards.
 	hasRaisedCommitTS bool
+	// exactDeadline precedes the time at which PD's timestamps reach those of an exact section.
+	exactDeadline time.Time
 }
+
+// isExact reports whether the trace alone still determines the cluster's responses.
+func (r *run) isExact() bool { return r.options.IsExact && time.Now().Before(r.exactDeadline) }
 
 func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -187,7 +199,14 @@ func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error)
 			return err
 		}
 	}
-	return run.expireWaiters(ctx)
+	if err := run.expireWaiters(ctx); err != nil || run.isExact() || !r.options.IsExact {
+		return err
+	}
+	if r.options.Record != nil {
+		return fmt.Errorf("%w: it took over %v", ErrIncompleteRecording, exactSectionTimeout)
+	}
+	slog.Warn("an exact section exceeded its timeout, and then accepted variations", "section", section[0].Note, "timeout", exactSectionTimeout)
+	return nil
 }
 
 // cleanUp also runs after an interruption. It first lets the waiters end, since
@@ -207,7 +226,7 @@ func (r *run) cleanUp(ctx context.Context) error {
 func (r *run) runStep(ctx context.Context, index int) error {
 	r.recordWaits()
 	// After a variation the step that was to end a wait may no longer end it.
-	if !r.options.IsExact && r.isWaiterNearTimeout(time.Now().Add(maxLockWait/4)) {
+	if !r.isExact() && r.isWaiterNearTimeout(time.Now().Add(maxLockWait/4)) {
 		if err := r.expireWaiters(ctx); err != nil {
 			return err
 		}
@@ -234,6 +253,8 @@ func (r *run) runStep(ctx context.Context, index int) error {
 const (
 	// exactLeadMS keeps an exact replay ahead of the cluster's own max_ts updates.
 	exactLeadMS = 20_000
+	// exactSectionTimeout is exactLeadMS less a margin for the jump of timestamps at a change of PD's leader.
+	exactSectionTimeout = exactLeadMS*time.Millisecond - 5*time.Second
 	// maxLeadMS stays inside the 60 s that TiKV allows a timestamp to be ahead.
 	maxLeadMS = 55_000
 	// maxWaitMS bounds the wait for PD to pass a section's timestamps.
@@ -273,6 +294,7 @@ func (r *run) chooseOffset(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.exactDeadline = time.Now().Add(exactSectionTimeout)
 	now, err := r.getTimestamp(ctx)
 	if err != nil {
 		return err
@@ -290,7 +312,10 @@ func (r *run) chooseOffset(ctx context.Context) error {
 	r.sentTS, r.highestTS = startMS<<logicalBits, highest+r.offset+1<<logicalBits
 	for now>>logicalBits+leadMS <= r.highestTS>>logicalBits && err == nil {
 		if err = clock.Sleep(ctx, 5*time.Millisecond); err == nil {
-			now, err = r.getTimestamp(ctx)
+			requestTime := time.Now()
+			if now, err = r.getTimestamp(ctx); now>>logicalBits+exactLeadMS < startMS {
+				r.exactDeadline = requestTime.Add(exactSectionTimeout)
+			}
 		}
 	}
 	r.candidates[0].SetCurrentTS(r.highestTS)

@@ -81,7 +81,7 @@ func (r *run) mayHaveRaisedMaxTS(request, response proto.Message, isExplained bo
 // max_ts at any time, even between two keys, but never past PD's timestamp.
 func (r *run) listRaises(ctx context.Context, request *kvrpcpb.PrewriteRequest, response *kvrpcpb.PrewriteResponse, locks *kvrpcpb.ScanLockResponse) ([]func(string) uint64, error) {
 	limit := r.sentTS
-	if !r.options.IsExact {
+	if !r.isExact() {
 		now, err := r.getTimestamp(ctx)
 		if err != nil {
 			return nil, err
@@ -180,7 +180,7 @@ func (r *run) predictMatches(c *command, response proto.Message, raise func(stri
 }
 
 func (r *run) listVariations(request proto.Message) []model.Variation {
-	if r.options.IsExact {
+	if r.isExact() {
 		return []model.Variation{{}}
 	}
 	switch request.(type) {
