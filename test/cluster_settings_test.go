@@ -1,6 +1,8 @@
 package test
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +26,26 @@ func TestFailedStartKeepsTheStoredSettings(t *testing.T) {
 	argv := launchertest.Start(t, launcher.Config{DataDirectory: directory}).GetNodes(launcher.RoleLog)[0].Argv
 	require.Contains(t, argv, "--max-procs=2")
 	require.NotContains(t, argv, "--ca-path")
+}
+
+func TestFailedStartStoresNoStoreFlags(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	failStart := func(config launcher.Config, failingRole string) {
+		config.DataDirectory, config.Binary, config.BasePort = directory, launchertest.Binary, launcher.AnyBasePort
+		config.ExtraFlags = map[string][]string{failingRole: {"--unknown-flag"}}
+		_, err := launcher.Start(t.Context(), config)
+		require.ErrorContains(t, err, "unknown flag")
+	}
+	failStart(launcher.Config{FDBClusterFile: filepath.Join(directory, "mistyped.cluster"), KeyPrefix: "mistyped/", AdapterCount: 9}, launcher.RolePlacement)
+	require.False(t, launcher.HasCluster(directory))
+	failStart(launcher.Config{StorageCount: 5}, launcher.RoleStorage)
+	// The fourth storage node starts and can receive shards.
+	failStart(launcher.Config{StorageCount: 4}, launcher.RolePlacement)
+
+	cluster := launchertest.Start(t, launcher.Config{DataDirectory: directory})
+	require.True(t, launcher.HasCluster(directory))
+	require.Len(t, cluster.GetNodes(launcher.RoleStorage), 4)
+	require.Len(t, cluster.GetNodes(launcher.RoleAdapter), 3)
+	require.NotContains(t, strings.Join(cluster.GetNodes(launcher.RoleAdapter)[0].Argv, " "), "mistyped")
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -145,6 +146,11 @@ func (c *Cluster) StartNodes(ctx context.Context) error {
 		}
 		if err := waitUntilReady(ctx, nodes); err != nil {
 			return err
+		}
+		if slices.Contains(roles, RolePlacement) {
+			if err := c.layout.writeStoreSettings(c.directory.Path); err != nil {
+				return err
+			}
 		}
 	}
 	if err := c.layout.write(c.directory.Path); err != nil {

@@ -60,6 +60,8 @@ type layout struct {
 	StorageCount   int    `json:"storage_nodes"`
 	FDBClusterFile string `json:"fdb_cluster_file,omitempty"`
 	KeyPrefix      string `json:"key_prefix,omitempty"`
+	// IsProvisional means that placement has never been ready, and that only BasePort is stored.
+	IsProvisional bool `json:"provisional,omitempty"`
 
 	Security   transport.Security  `json:"security,omitzero"`
 	ExtraFlags map[string][]string `json:"extra_flags,omitempty"`
@@ -84,6 +86,7 @@ func resolveLayout(config Config) (layout, error) {
 	if err != nil {
 		return stored, err
 	}
+	stored.StorageCount = max(stored.StorageCount, countStartedStorageNodes(config.DataDirectory))
 	l := layout{
 		BasePort:       cmp.Or(config.BasePort, stored.BasePort, DefaultBasePort),
 		AdapterCount:   cmp.Or(config.AdapterCount, stored.AdapterCount, replicaCount),
@@ -113,20 +116,31 @@ func resolveLayout(config Config) (layout, error) {
 		return l, nil
 	case l.BasePort != stored.BasePort:
 		return l, fmt.Errorf("--base-port is %d, but the nodes in %s are registered with base port %d", l.BasePort, config.DataDirectory, stored.BasePort)
-	case l.KeyPrefix != storedKeyPrefix:
+	case !stored.IsProvisional && l.KeyPrefix != storedKeyPrefix:
 		return l, fmt.Errorf("--key-prefix is %q, but the cluster in %s has its data under %q", l.KeyPrefix, config.DataDirectory, storedKeyPrefix)
 	case l.StorageCount < stored.StorageCount:
 		return l, fmt.Errorf("--storage-nodes is %d, but %s holds the data of %d storage nodes", l.StorageCount, config.DataDirectory, stored.StorageCount)
-	case l.FDBClusterFile != "" && stored.FDBClusterFile == "":
+	case !stored.IsProvisional && l.FDBClusterFile != "" && stored.FDBClusterFile == "":
 		return l, fmt.Errorf("--fdb-cluster-file is set, but %s holds the data of a stand-in store", config.DataDirectory)
 	}
 	return l, nil
 }
 
+// countStartedStorageNodes returns the lowest valid StorageCount that includes every storage node with a
+// data directory, or 0. Such a node can have received shards, even during a start that failed.
+func countStartedStorageNodes(directory string) int {
+	for count := roleSettings[RoleStorage].maxCount; count > 0; count-- {
+		if _, err := os.Stat(filepath.Join(directory, getNodeName(RoleStorage, count-1))); err == nil {
+			return max(count, replicaCount)
+		}
+	}
+	return 0
+}
+
 // HasCluster reports whether a cluster has been created in directory.
 func HasCluster(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, layoutFileName))
-	return err == nil
+	stored, err := readLayout(directory)
+	return err == nil && stored.BasePort != 0 && !stored.IsProvisional
 }
 
 // mergeSecurity takes the TLS settings that configured lacks from stored.
@@ -140,14 +154,22 @@ func mergeSecurity(configured, stored transport.Security) transport.Security {
 	return configured
 }
 
-// writeBeforeStart is write with the stored TLS settings and extra flags, because the nodes may refuse those of l.
+// writeBeforeStart stores only the base port of a new directory, because the nodes may refuse the other settings.
 func (l layout) writeBeforeStart(directory string) error {
 	stored, err := readLayout(directory)
-	if err != nil {
+	if err != nil || stored.BasePort != 0 {
 		return err
 	}
-	l.Security, l.ExtraFlags = stored.Security, stored.ExtraFlags
-	return l.write(directory)
+	return layout{BasePort: l.BasePort, IsProvisional: true}.write(directory)
+}
+
+// writeStoreSettings binds a provisional directory to the store that placement has accepted.
+func (l layout) writeStoreSettings(directory string) error {
+	stored, err := readLayout(directory)
+	if err != nil || !stored.IsProvisional {
+		return err
+	}
+	return layout{BasePort: l.BasePort, StorageCount: l.StorageCount, FDBClusterFile: l.FDBClusterFile, KeyPrefix: l.KeyPrefix}.write(directory)
 }
 
 func (l layout) write(directory string) error {
