@@ -92,6 +92,9 @@ func runLoad(ctx context.Context, options loadOptions) error {
 	metrics.RegisterMetrics()
 	go measure.KeepLargeInitialStacks(ctx)
 	frontend.ConfigureClients(config.Security, getClientLogLevel(ctx))
+	if err := admin.CheckSingleCluster(ctx, "pd", trimSchemes(config.PDAddresses), config.Security); err != nil {
+		return err
+	}
 	if config.GCInterval > 0 && !options.allowsGC && len(config.PDAddresses) > 0 {
 		if err := checkOnlyWorkloadData(ctx, config.PDAddresses); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/tikv/client-go/v2/kv"
 
+	"github.com/parvane/kvbridge/internal/ops/admin"
 	"github.com/parvane/kvbridge/internal/ops/migrate"
 	"github.com/parvane/kvbridge/internal/ops/txnclient"
 )
@@ -61,6 +62,10 @@ func newMigrateCommand(name, summary string, run func(context.Context, *migrate.
 		}
 		if config.Retention < time.Minute {
 			return fmt.Errorf("--retention is %v, expected at least 1m", config.Retention)
+		}
+		if err := errors.Join(admin.CheckSingleCluster(command.Context(), "from-pd", config.SourceAddresses, config.Security),
+			admin.CheckSingleCluster(command.Context(), "to-pd", config.TargetAddresses, config.Security)); err != nil {
+			return err
 		}
 		config.BytesPerSecond, config.Progress = rateMiB*mebibyte, os.Stderr
 		txnclient.Configure(config.Security, getClientLogLevel(command.Context()))

@@ -13,6 +13,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/admin"
 	"github.com/parvane/kvbridge/internal/verify/trace"
 )
 
@@ -124,6 +125,9 @@ func openReplayTarget(command *cobra.Command, flags replayFlags) (run func(trace
 			}, func(err error) error {
 				return printReplaySummary(output, fmt.Sprintf("model only (no --pd): commands=%d", commandCount), err)
 			}, nil
+	}
+	if err := admin.CheckSingleCluster(ctx, "pd", trimSchemes(flags.pdAddresses), flags.security); err != nil {
+		return nil, nil, err
 	}
 	// The PD client logs every connection to standard output.
 	pingcaplog.SetLevel(zapcore.FatalLevel)

@@ -43,7 +43,7 @@ func Connect(ctx context.Context, addresses []string, security transport.Securit
 	}
 	c := &Client{security: security, httpClient: security.NewHTTPClient(operationTimeout)}
 	var err error
-	if c.memberAddresses, err = c.findMembers(ctx, addresses); err != nil {
+	if c.memberAddresses, err = c.findMembers(ctx, "pd", addresses); err != nil {
 		c.Close()
 		return nil, err
 	}

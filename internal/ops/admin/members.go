@@ -9,10 +9,14 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 // minorityTimeout bounds the wait for the other members once a majority has answered.
 const minorityTimeout = 500 * time.Millisecond
+
+var errDifferentClusters = errors.New("different clusters")
 
 type memberResponse[T any] struct {
 	address string
@@ -35,7 +39,7 @@ func fetchFromMembers[T any](ctx context.Context, c *Client, addresses []string,
 
 // findMembers returns the addresses that answer, fastest first. It fails if there
 // is none, or if their cluster IDs differ.
-func (c *Client) findMembers(ctx context.Context, addresses []string) (members []string, err error) {
+func (c *Client) findMembers(ctx context.Context, flagName string, addresses []string) (members []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var clusterID uint64
@@ -48,8 +52,8 @@ func (c *Client) findMembers(ctx context.Context, addresses []string) (members [
 			continue
 		}
 		if len(members) > 0 && response.body.Id != clusterID {
-			return nil, fmt.Errorf("--pd names different clusters: %s serves cluster %d, and %s cluster %d",
-				members[0], clusterID, response.address, response.body.Id)
+			return nil, fmt.Errorf("--%s names %w: %s serves cluster %d, and %s cluster %d",
+				flagName, errDifferentClusters, members[0], clusterID, response.address, response.body.Id)
 		}
 		if clusterID, members = response.body.Id, append(members, response.address); len(members) == len(addresses)/2+1 {
 			time.AfterFunc(minorityTimeout, cancel)
@@ -62,7 +66,21 @@ func (c *Client) findMembers(ctx context.Context, addresses []string) (members [
 	if c.security.TLSEnabled() {
 		hint = "the certificate's CA and common name must be allowed"
 	}
-	return nil, fmt.Errorf("no placement member answered at --pd %s (%s):\n%w", strings.Join(addresses, ","), hint, errors.Join(failures...))
+	return nil, fmt.Errorf("no placement member answered at --%s %s (%s):\n%w", flagName, strings.Join(addresses, ","), hint, errors.Join(failures...))
+}
+
+// CheckSingleCluster fails if two of the addresses in flagName answer with different cluster IDs.
+// It ignores those that do not answer, which the caller's own client waits for.
+func CheckSingleCluster(ctx context.Context, flagName string, addresses []string, security transport.Security) error {
+	if len(addresses) < 2 {
+		return nil
+	}
+	c := &Client{security: security, httpClient: security.NewHTTPClient(probeTimeout)}
+	defer c.Close()
+	if _, err := c.findMembers(ctx, flagName, addresses); errors.Is(err, errDifferentClusters) {
+		return err
+	}
+	return nil
 }
 
 // FindEtcdEndpoints returns one ready member, because one without etcd delays each request.
