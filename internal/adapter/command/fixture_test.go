@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -63,10 +64,18 @@ func newFixture(t testing.TB) *fixture {
 func newFixtureWithOwnership(t testing.TB, config ownership.Config) *fixture {
 	f := startFixture(t, config, func() {})
 	// Until a heartbeat has followed the first timestamp, every read also reads the fence.
-	for !f.config.Regions.IsCoveredByLease(f.lastTS.Load()) {
-		runtime.Gosched()
+	// The timeout uses the kernel's clock, because virtual time does not advance during this loop.
+	const timeout = time.Minute
+	for startTime := readKernelTime(t); !f.config.Regions.IsCoveredByLease(f.lastTS.Load()); runtime.Gosched() {
+		require.Less(t, readKernelTime(t)-startTime, timeout, "the lease does not cover the first timestamp")
 	}
 	return f
+}
+
+func readKernelTime(t testing.TB) time.Duration {
+	var now syscall.Timeval
+	require.NoError(t, syscall.Gettimeofday(&now))
+	return time.Duration(now.Nano())
 }
 
 // startFixture does not wait for the lease's timestamp bound. It calls beforeService before the lease learns any timestamp.
