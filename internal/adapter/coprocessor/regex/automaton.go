@@ -81,16 +81,55 @@ func (s *automatonState) getTransition(character rune) *automatonState {
 	return s.otherTransitions[character]
 }
 
-func (r *Regex) addTransition(state *automatonState, character rune) *automatonState {
-	const mapEntryBytes = 32
+// getInitialState returns the state without threads.
+func (r *Regex) getInitialState(previous characterKind) *automatonState {
+	state := r.initialStates[previous]
+	if state == nil {
+		r.pending = r.pending[:0]
+		state = r.internState(previous)
+		r.initialStates[previous] = state
+	}
+	return state
+}
+
+// computeNextState takes the threads that start at character from the initial state's
+// transition, because a list of keywords can have thousands of first characters.
+func (r *Regex) computeNextState(state *automatonState, character rune) *automatonState {
+	isInitial := len(state.instructions) == 0
+	var startedInstructions []uint32
+	if !isInitial {
+		initial := r.getInitialState(state.previous)
+		started := initial.getTransition(character)
+		if started == nil {
+			started = r.addTransition(initial, character)
+		}
+		if started == matchedState {
+			return matchedState
+		}
+		startedInstructions = started.instructions
+	}
 	r.pending = r.pending[:0]
 	for _, instruction := range state.instructions {
 		r.pending = append(r.pending, thread{instruction: instruction})
 	}
-	next := matchedState
-	if r.advanceThreads(0, state.previous, character, true) == nil {
-		next = r.internState(r.classifyCharacter(character))
+	if r.advanceThreads(0, state.previous, character, isInitial) != nil {
+		return matchedState
 	}
+	r.generation++
+	for index := range r.pending {
+		r.visits[r.pending[index].instruction] = r.generation
+	}
+	for _, instruction := range startedInstructions {
+		if r.visits[instruction] != r.generation {
+			r.pending = append(r.pending, thread{instruction: instruction})
+		}
+	}
+	return r.internState(r.classifyCharacter(character))
+}
+
+func (r *Regex) addTransition(state *automatonState, character rune) *automatonState {
+	const mapEntryBytes = 32
+	next := r.computeNextState(state, character)
 	switch {
 	case character == endOfText:
 		state.endTransition = next
@@ -108,13 +147,7 @@ func (r *Regex) addTransition(state *automatonState, character rune) *automatonS
 // scanForMatch reports whether a match starts at or after position, and returns
 // an offset before which none starts.
 func (r *Regex) scanForMatch(text []byte, position int) (earliestStart int, isFound bool, err error) {
-	previous := r.classifyPrevious(text[:position])
-	state := r.initialStates[previous]
-	if state == nil {
-		r.pending = r.pending[:0]
-		state = r.internState(previous)
-		r.initialStates[previous] = state
-	}
+	state := r.getInitialState(r.classifyPrevious(text[:position]))
 	for position <= len(text) && state != matchedState {
 		if len(state.instructions) == 0 {
 			earliestStart = position

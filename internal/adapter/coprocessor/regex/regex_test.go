@@ -85,13 +85,28 @@ func TestKeywordListComputesEachTransitionOnce(t *testing.T) {
 	compiled, err := Compile(strings.Join(generateNumbers(1, 500), "|"),
 		func(totalBytes int) error { reservedBytes = totalBytes; return nil }, func(int) error { transitionCount++; return nil })
 	require.NoError(t, err)
-	compiledBytes, text := reservedBytes, strings.Join(generateNumbers(2, 3000), " ")+" "
+	compiledBytes, text := reservedBytes, strings.Join(generateNumbers(2, 3000), " ")
 	require.Empty(t, listMatches(t, compiled, text))
 	transitionCount = 0
 	require.Empty(t, listMatches(t, compiled, text))
 	require.Zero(t, transitionCount)
+	compiled.pending = nil
+	compiled.advanceThreads(0, kindNone, ' ', true)
 	require.Len(t, compiled.runnable, 10, "threads at the start of the pattern")
 	require.LessOrEqual(t, compiled.byteCount, reservedBytes-compiledBytes+maxAutomatonBytes)
+}
+
+func TestTransitionDoesNotRunTheInitialThreadsAgain(t *testing.T) {
+	var words []string
+	for index := range rune(500) {
+		words = append(words, string('一'+index)+"x")
+	}
+	compiled, err := Compile(strings.Join(words, "|"), ignoreWork, ignoreWork)
+	require.NoError(t, err)
+	require.Empty(t, listMatches(t, compiled, " 一"))
+	require.Empty(t, listMatches(t, compiled, " 文"))
+	require.Empty(t, listMatches(t, compiled, " 一文"))
+	require.Len(t, compiled.runnable, 1, "threads of the only new transition")
 }
 
 func TestCompileRefusesHugePatterns(t *testing.T) {
