@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func ignoreWork(int) error { return nil }
@@ -107,6 +109,29 @@ func TestTransitionDoesNotRunTheInitialThreadsAgain(t *testing.T) {
 	require.Empty(t, listMatches(t, compiled, " 文"))
 	require.Empty(t, listMatches(t, compiled, " 一文"))
 	require.Len(t, compiled.runnable, 1, "threads of the only new transition")
+}
+
+func TestTransitionsOfChineseKeywordListFitTheCache(t *testing.T) {
+	var words []string
+	var text []rune
+	for first := range rune(100) {
+		words = append(words, string('一'+first)+"x")
+		for second := range rune(1000) {
+			text = append(text, '一'+first, '文'+second)
+		}
+	}
+	transitionCount := 0
+	compiled, err := Compile(strings.Join(words, "|"), ignoreWork, func(int) error { transitionCount++; return nil })
+	require.NoError(t, err)
+	for range 2 {
+		transitionCount = 0
+		require.Empty(t, listMatches(t, compiled, string(text)))
+	}
+	var violation error
+	if transitionCount > 0 {
+		violation = fmt.Errorf("second scan of the text computed %d transitions again", transitionCount)
+	}
+	knownbug.Expect(t, "REGEXP with thousands of Chinese words is slow", violation)
 }
 
 func TestCompileRefusesHugePatterns(t *testing.T) {
