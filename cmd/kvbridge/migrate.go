@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,10 @@ func newMigrateCommand(name, summary string, run func(context.Context, *migrate.
 			"how long after this command ends both clusters delay garbage collection, for resuming and for the way back")
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if flags.Changed("cluster-id") && (len(config.SourceAddresses) == 0 || len(config.TargetAddresses) == 0) {
+			addresses := slices.Concat(config.SourceAddresses, config.TargetAddresses)
+			config.SourceAddresses, config.TargetAddresses, config.HasOneCluster = addresses, addresses, true
+		}
 		var sourceErr, targetErr error
 		config.SourceAddresses, sourceErr = parseAddresses("from-pd", trimSchemes(config.SourceAddresses))
 		config.TargetAddresses, targetErr = parseAddresses("to-pd", trimSchemes(config.TargetAddresses))
@@ -127,7 +132,8 @@ func newReleaseCommand() *cobra.Command {
 			}
 			return migration.Release(ctx)
 		})
-	command.Flags().Uint64Var(&clusterID, "cluster-id", 0, "instead release the migration with the cluster of this ID, which is gone or has a new identity")
+	command.Flags().Uint64Var(&clusterID, "cluster-id", 0,
+		"instead release the migration with the cluster of this ID, which is gone or has a new identity; one of --from-pd and --to-pd is then enough")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("cluster-id") && clusterID == 0 {
 			return errors.New("--cluster-id is 0, which no cluster has; omit the flag to release the migration between --from-pd and --to-pd")

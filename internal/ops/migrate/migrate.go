@@ -34,6 +34,8 @@ const (
 type Config struct {
 	SourceAddresses, TargetAddresses []string
 	Security                         transport.Security
+	// HasOneCluster allows equal addresses. Only ReleaseCluster may then be called.
+	HasOneCluster bool
 	// Concurrency bounds the reads, and separately the writes, that are in flight.
 	Concurrency int
 	// BytesPerSecond limits the keys and values read from the source; 0 is unlimited.
@@ -75,7 +77,7 @@ func Open(ctx context.Context, config Config) (_ *Migration, err error) {
 		m.source.close()
 		return nil, err
 	}
-	if m.source.id == m.target.id {
+	if m.source.id == m.target.id && !config.HasOneCluster {
 		m.Close()
 		return nil, fmt.Errorf("--from-pd and --to-pd both serve cluster %d", m.source.id)
 	}
