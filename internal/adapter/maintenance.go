@@ -15,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/safets"
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
@@ -107,6 +108,8 @@ func (n *Node) collectAbandoned(ctx context.Context) error {
 type garbageCollector struct {
 	node      *Node
 	safePoint uint64
+	// collectionTS is the result of mvcc.ComputeCollectionTS for safePoint.
+	collectionTS uint64
 	// checkedTopology is the topology sequence at which no region was left.
 	checkedTopology uint64
 
@@ -132,6 +135,11 @@ func (c *garbageCollector) collect(ctx context.Context) error {
 		return nil
 	}
 	c.checkedTopology = 0
+	issuedTS, err := c.node.getTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	c.collectionTS = mvcc.ComputeCollectionTS(safePoint, issuedTS)
 	if err := runConcurrently(regions.ListOwnedRegions(nil, nil), garbageConcurrency, func(record *topology.Region) error {
 		return c.collectRegion(ctx, record)
 	}); err != nil {
@@ -158,7 +166,7 @@ func (c *garbageCollector) collectRegion(ctx context.Context, record *topology.R
 	if regionError != nil {
 		return engine.ErrNotOwner
 	}
-	if err := open.Range.CollectGarbage(ctx, c.safePoint); err != nil {
+	if err := open.Range.CollectGarbage(ctx, c.collectionTS); err != nil {
 		return err
 	}
 	c.mutex.Lock()

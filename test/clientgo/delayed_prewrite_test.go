@@ -1,14 +1,12 @@
 package clientgo_test
 
 import (
-	"errors"
+	"math"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestPrewriteDelayedPastGarbageCollectionRestoresNoRow(t *testing.T) {
@@ -34,10 +32,52 @@ func TestPrewriteDelayedPastGarbageCollectionRestoresNoRow(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return len(f.getMvccInfo(deletedKey).GetWrites()) == 0 }, timeout, pollInterval)
 	sendPrewrite(deletedKey, "deleted")
+	require.Equal(t, map[string]int{"kept": 1}, f.countLatestValues(), "a duplicate after garbage collection")
 
-	var violation error
-	if f.countLatestValues()["deleted"] > 0 {
-		violation = errors.New("a read after the deletion returns the row")
+	f.moveRegion("a", 1)
+	sendPrewrite(deletedKey, "deleted")
+	require.Equal(t, map[string]int{"kept": 1}, f.countLatestValues(), "a duplicate on a new owner")
+}
+
+// waitForCollection raises the safe point, and waits until the first region has removed a record at garbageTS.
+func (f *fixture) waitForCollection(safePoint, garbageTS uint64) {
+	key := []byte("a-garbage")
+	f.rollBackKey(key, garbageTS)
+	_, err := f.client.GetPDClient().UpdateGCSafePoint(f.ctx, safePoint)
+	require.NoError(f.t, err)
+	require.Eventually(f.t, func() bool { return len(f.getMvccInfo(key).GetWrites()) == 0 }, timeout, pollInterval)
+}
+
+func (f *fixture) rollBackKey(key []byte, startTS uint64) {
+	f.sendRequest(key, tikvrpc.CmdBatchRollback, &kvrpcpb.BatchRollbackRequest{Keys: [][]byte{key}, StartVersion: startTS})
+	require.Len(f.t, f.getMvccInfo(key).GetWrites(), 1)
+}
+
+func TestTransactionAtSafePointWritesAndKeepsItsRollbackRecord(t *testing.T) {
+	f := newFixture(t)
+	garbageTS, startTS := f.getTimestamp(), f.getTimestamp()
+	sendPrewrite := func(key []byte) []*kvrpcpb.KeyError {
+		return f.sendRequest(key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+			Mutations: []*kvrpcpb.Mutation{{Key: key, Value: []byte("value")}}, PrimaryLock: key, StartVersion: startTS,
+		}).(*kvrpcpb.PrewriteResponse).Errors
 	}
-	knownbug.Expect(t, "A prewrite that is delayed past garbage collection restores a deleted row", violation)
+	f.rollBackKey([]byte("a-aborted"), startTS)
+	f.waitForCollection(startTS, garbageTS)
+
+	require.Empty(t, sendPrewrite([]byte("a-new")))
+	keyErrors := sendPrewrite([]byte("a-aborted"))
+	require.Len(t, keyErrors, 1)
+	require.Equal(t, kvrpcpb.WriteConflict_SelfRolledBack, keyErrors[0].GetConflict().GetReason())
+}
+
+func TestFutureSafePointRefusesNoNewTransaction(t *testing.T) {
+	f := newFixture(t)
+	f.waitForCollection(math.MaxInt64, f.getTimestamp())
+	f.moveRegion("a", 1)
+	// A load or a collection refuses the transactions that have already started.
+	require.Eventually(t, func() bool {
+		txn := f.beginTransaction()
+		return txn.Set([]byte("a"), []byte("value")) == nil && txn.Commit(f.ctx) == nil
+	}, timeout, pollInterval)
+	require.Equal(t, map[string]int{"value": 1}, f.countLatestValues())
 }

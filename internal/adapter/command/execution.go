@@ -189,6 +189,7 @@ func (e *execution) start(rule writeRule) (err error) {
 			return regionerror.NewDeadlineExceeded()
 		}
 		e.writer = changefeed.Writer{Writer: writer, Registry: e.service.config.Changes, Range: e.owned.Range}
+		e.inputs.MaxCollectedTS = e.owned.Range.Engine().GetMaxCollectedTS()
 		e.batch.Reset(&e.writer, e.inputs, &e.region, keys)
 		wait, err := rule(&e.batch)
 		effects, err := e.applyBatch(&e.batch, err, command.context)

@@ -100,6 +100,8 @@ type Engine struct {
 	maxTS atomicmax.Value[uint64]
 	// maxCommitTS covers every Put and Delete that has begun to commit, also under an earlier owner.
 	maxCommitTS atomicmax.Value[uint64]
+	// maxCollectedTS is the result of GetMaxCollectedTS.
+	maxCollectedTS atomicmax.Value[uint64]
 	// publishedCount counts the writes of records that have reached the overlay or the tables.
 	publishedCount atomic.Uint64
 	// lastID numbers chunk identifiers, streams and cache epochs.

@@ -11,6 +11,13 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
+// GetMaxCollectedTS returns the greatest start timestamp whose commit or rollback records
+// garbage collection may have removed from a loaded range, also under an earlier owner.
+// A write that calls it under its latches sees no later removal.
+func (e *Engine) GetMaxCollectedTS() uint64 {
+	return e.maxCollectedTS.Load()
+}
+
 // CollectGarbage removes the records that no read at or above safePoint can see, with
 // their chunks. If the previous safe point was about a minute earlier or less, a busy
 // region's newest garbage is left to a later call. It can be interrupted and repeated at
@@ -19,6 +26,7 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 	if err := r.Load(ctx); err != nil {
 		return err
 	}
+	r.engine.maxCollectedTS.Raise(safePoint)
 	previous, current := r.firstGeneration.Load(), uint32(mvcc.GetGeneration(safePoint))
 	isFrequent := previous != 0 && current <= previous+2
 	r.firstGeneration.Store(max(previous, current))

@@ -102,12 +102,12 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 }
 
 // readFirstPages reports whether any command is incomplete, and returns the revoked logs
-// and the first page of each range's locks. Commands wait for this, so it usually takes
-// one round trip.
+// and the first page of each range's locks. It also raises maxCollectedTS for the earlier owners.
+// Commands wait for this, so it usually takes one round trip.
 func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*revokedLog, firstPages []kv.Result, err error) {
 	intents, headerKeys := mvcc.IntentRange(), commitlog.HeaderRange()
-	queries := append(make([]kv.Query, 0, 2+len(loads)),
-		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End})
+	queries := append(make([]kv.Query, 0, 3+len(loads)),
+		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End}, mvcc.BuildSafePointQuery())
 	for _, load := range loads {
 		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
 		queries = append(queries, kv.Query{Begin: locks.Begin, End: locks.End, ByteLimit: max(mvcc.ScanPageBytes/len(loads), 1)})
@@ -115,6 +115,13 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*rev
 	results, err := e.readStore(queries)
 	if err != nil {
 		return false, nil, nil, err
+	}
+	safePoint, err := mvcc.DecodeSafePoint(results[2])
+	if err != nil {
+		return false, nil, nil, err
+	}
+	for _, load := range loads {
+		e.maxCollectedTS.Raise(mvcc.ComputeCollectionTS(safePoint, load.region.ownedTS))
 	}
 	readHeaders := e.readStore
 	if !results[1].More {
@@ -124,7 +131,7 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*rev
 	if err == nil {
 		logs, err = e.getRevokedLogs(headers)
 	}
-	return len(results[0].Pairs) > 0, logs, results[2:], err
+	return len(results[0].Pairs) > 0, logs, results[3:], err
 }
 
 // installLocks ends the load with the lock table that fill produces.

@@ -8,6 +8,8 @@ type Inputs struct {
 	Commits interface{ IsKnownCommitted(startTS uint64) bool }
 	// UndecidedLocks may be nil.
 	UndecidedLocks *UndecidedLocks
+	// MaxCollectedTS is the greatest start timestamp whose records garbage collection may have removed, or 0.
+	MaxCollectedTS uint64
 	// IsSpanKnown means that IsSpanEmpty answers the SpanUnknownError of an earlier run.
 	IsSpanKnown, IsSpanEmpty bool
 }

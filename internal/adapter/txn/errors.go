@@ -67,6 +67,7 @@ func SplitError(err error) (*errorpb.Error, *kvrpcpb.KeyError, error) {
 
 // The kinds that rules tell apart and that have no wire field of their own.
 const (
+	kindBelowSafePoint          = "StartTsBelowSafePoint"
 	kindCommitted               = "Committed"
 	kindPessimisticLockNotFound = "PessimisticLockNotFound"
 )
@@ -138,6 +139,10 @@ func newKeyAbortError(kind string, key []byte, startTS uint64, otherFields strin
 
 func newPessimisticLockNotFoundError(key []byte, startTS uint64, reason string) *KeyError {
 	return newKeyAbortError(kindPessimisticLockNotFound, key, startTS, ", reason: "+reason)
+}
+
+func newBelowSafePointError(key []byte, startTS uint64) *KeyError {
+	return newKeyAbortError(kindBelowSafePoint, key, startTS, ", reason: GC life time is shorter than transaction duration")
 }
 
 func newLockTypeNotMatchError(key []byte, startTS uint64, isPessimistic bool) *KeyError {

@@ -178,6 +178,10 @@ func (a *lockAttempt) acquire(set *mvcc.Lock) (lockResult, error) {
 	if newest != nil && newest.CommitTS >= request.StartVersion && a.hasRollback(a.key, request.StartVersion) {
 		return result, newKeyAbortError("PessimisticLockRolledBack", a.key, request.StartVersion, "")
 	}
+	if a.isBelowSafePoint(request.StartVersion) {
+		// A prewrite takes its pessimistic lock as proof that the transaction has not ended.
+		return result, newBelowSafePointError(a.key, request.StartVersion)
+	}
 	version := a.readVersion(mvcc.MaxTimestamp, &result)
 	violatesAssertion := a.mustNotExist && version != nil
 	isSkipped := request.LockOnlyIfExists && version == nil && !a.isShared

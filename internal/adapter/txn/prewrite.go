@@ -164,6 +164,8 @@ func (p *prewriter) prewriteMutations() error {
 		case err.Wire.Locked != nil:
 			p.lockErrors = append(p.lockErrors, &err.Wire)
 			p.reserveReply(computeLockInfoBytes(err.Wire.Locked))
+		case err.kind == kindBelowSafePoint:
+			return p.resolveBelowSafePoint(err)
 		case err.Wire.AssertionFailed == nil:
 			return err
 		case assertionError == nil:

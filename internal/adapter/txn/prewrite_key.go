@@ -164,6 +164,9 @@ func (k *keyPrewrite) checkRecords(isPrewritten bool) (err *KeyError) {
 		// An assertion describes the state before the transaction's first write.
 		return nil
 	}
+	if err := k.checkSafePoint(); err != nil {
+		return err
+	}
 	if err := k.checkAssertion(newest, isLoaded); err != nil {
 		return err
 	}
