@@ -3,7 +3,11 @@
 - **Found by** an independent tester (a model), on FoundationDB and on TiKV v8.5 with its compaction filter off.
 - **Symptom.** A secondary key's prewrite was delayed, and its retry was committed. Another transaction deleted the row, and the safe point passed both. The first request then locked the key again, and a reader committed it from the primary key's record. The delay must exceed the garbage collection lifetime, 10 minutes in TiDB.
 - **Cause.** Only the key's records identify a duplicate, and garbage collection removes all those of a deleted row.
-- **Open.** The key then equals one that was never written, and TiKV commits a transaction on such a key even if it started below the safe point. No rule on that key alone can refuse the duplicate and keep TiKV's answer for that transaction.
-- **Rejected.** A refusal of all prewrites below the safe point fails those transactions. A discarded commit below the safe point loses a row whose lock the collection has missed.
-- **Not tried.** For a prewrite below the safe point, the adapter could ask the primary key's owner for the transaction's status. A new owner would need the safe point before it serves.
-- **Test.** `TestPrewriteDelayedPastGarbageCollectionRestoresNoRow`, an expected failure.
+- **Same cause.** Async and one-phase commits, flushes and pessimistic lock requests, and each of them after a collected rollback record.
+- **Fix.** A transaction that started below the safe point gets no new lock. The engine raises that bound before it collects, and a region's load reads placement's stored safe point in its existing round trip. That covers earlier owners of any release.
+  - A prewrite still succeeds if one of its keys has the commit record. Without one, a retried async or one-phase commit may have committed, so it fails the transport. `CheckNotExists` is never refused, because an async commit does not wait for it.
+  - A transaction that starts exactly at the safe point is valid, so collection now stops one timestamp below it. A rollback record that an earlier release collected at exactly the safe point is not covered until the safe point advances.
+  - The bound never exceeds an issued timestamp, so a safe point in the future does not stop all writes.
+- **Rejected.** A key's remaining records cannot narrow the refusal: a collected rollback leaves no trace. The primary key's status cannot either: its record can be collected too. A discarded commit below the safe point loses a row whose lock the collection has missed.
+- **Cost.** Such a transaction fails, where TiKV can commit it. client-go already refuses its reads.
+- **Tests.** `TestPrewriteDelayedPastGarbageCollectionRestoresNoRow`, `TestRequestDelayedPastGarbageCollectionWritesNothing`, `TestRetryBelowSafePointReportsNoFailureOfCommittedTransaction`, `TestNewOwnerReadsSafePointFromStore` and `TestTransactionAtSafePointWritesAndKeepsItsRollbackRecord`.
