@@ -104,7 +104,7 @@ type Connection struct {
 	cancel  context.CancelFunc
 
 	receivedBytes, sentBytes atomic.Int64
-	streams                  fairshare.Share
+	streams, reservedStreams fairshare.Share
 	stateOnce                sync.Once
 	state                    any
 

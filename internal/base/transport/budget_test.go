@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 )
 
 type eventRecorder struct{ events []string }
@@ -148,7 +149,7 @@ func TestStreamLimitLeavesRoomForAnotherConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limit := limitStreams(3)
 		admit := func(ctx context.Context, connection *Connection) codes.Code {
-			_, err := limit(peer.NewContext(ctx, &peer.Peer{AuthInfo: connectionInfo{connection}}), nil)
+			_, err := limit(peer.NewContext(ctx, &peer.Peer{AuthInfo: connectionInfo{connection}}), &tap.Info{})
 			return status.Code(err)
 		}
 		greedy := &Connection{}

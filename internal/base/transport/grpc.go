@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,6 +28,8 @@ const (
 
 	// MaxServerStreams bounds the RPCs of one server; a further one fails with ResourceExhausted.
 	MaxServerStreams = 32768
+	// maxReservedStreams is the separate bound for the RPCs of a server's reservedMethods.
+	maxReservedStreams = MaxServerStreams / 2
 
 	streamWindowSize     = 8 << 20
 	connectionWindowSize = 32 << 20
@@ -37,13 +40,14 @@ const (
 )
 
 // GRPCServerOptions returns the options of a server on a listener from Listen.
-// Options appended to the result override these.
-func GRPCServerOptions() []grpc.ServerOption {
+// Options appended to the result override these. The RPCs of reservedMethods, given
+// by their full names, are never refused because of those of other methods.
+func GRPCServerOptions(reservedMethods ...string) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ConnectionTimeout(connectTimeout),
 		grpc.Creds(newReceiveBudget(MaxReceivingBytes)),
 		grpc.ForceServerCodecV2(admittingCodec{encoding.GetCodecV2(proto.Name)}),
-		grpc.InTapHandle(limitStreams(MaxServerStreams)),
+		grpc.InTapHandle(limitStreams(MaxServerStreams, reservedMethods...)),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(MaxConcurrentStreams),
 		grpc.InitialWindowSize(streamWindowSize),
@@ -55,14 +59,18 @@ func GRPCServerOptions() []grpc.ServerOption {
 }
 
 // limitStreams refuses an RPC, before its request is read, while its connection
-// holds its share of maxStreams.
-func limitStreams(maxStreams int64) tap.ServerInHandle {
-	streams := fairshare.Budget{Capacity: maxStreams}
-	return func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-		share := &GetConnection(ctx).streams
+// holds its share of maxStreams, or for one of reservedMethods, of maxReservedStreams.
+func limitStreams(maxStreams int64, reservedMethods ...string) tap.ServerInHandle {
+	general, reserved := fairshare.Budget{Capacity: maxStreams}, fairshare.Budget{Capacity: maxReservedStreams}
+	return func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		connection := GetConnection(ctx)
+		streams, share := &general, &connection.streams
+		if slices.Contains(reservedMethods, info.FullMethodName) {
+			streams, share = &reserved, &connection.reservedStreams
+		}
 		if !streams.TryAcquire(share, 1) {
 			limitHits.WithLabelValues("streams").Inc()
-			return nil, status.Errorf(codes.ResourceExhausted, "connection has %d RPCs in flight, its share of the server's limit of %d", share.GetUsed(), maxStreams)
+			return nil, status.Errorf(codes.ResourceExhausted, "connection has %d RPCs in flight, its share of the server's limit of %d", share.GetUsed(), streams.Capacity)
 		}
 		context.AfterFunc(ctx, func() { streams.Release(share, 1) })
 		return ctx, nil
