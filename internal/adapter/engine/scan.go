@@ -419,7 +419,15 @@ func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
 	}
 	store := &it.snapshot.store
 	if !it.options.KeyOnly {
+		store.charge.IsLastPage = p.isLast && len(it.snapshot.batch.announced) == 0
 		count, err := mvcc.LoadVersionValues(store, states, ts, it.snapshot.usesLockValue, maxPageValueBytes)
+		if store.charge.IsLastPage = false; err != nil {
+			return err
+		}
+		shortenPage(count)
+	}
+	if it.options.LoadsAttachedKeys {
+		count, err := mvcc.LoadAttachedKeys(store, states, maxPageValueBytes)
 		if err != nil {
 			return err
 		}

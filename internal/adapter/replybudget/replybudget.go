@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
@@ -30,6 +31,11 @@ const (
 	// maxReadAheadBytes is the most that a read loads ahead of its reply, except
 	// for one larger value. A long query discards its values as it proceeds.
 	maxReadAheadBytes = 8 << 20
+	// Up to maxExtensionCount reads may load extensionBytes beyond their reservation for their last page.
+	// Otherwise a query of one page would wait among long scans, which keep the large pool full.
+	// An extension never covers a reply, which outlasts its Charge.
+	maxExtensionCount = 8
+	extensionBytes    = 4 << 20
 )
 
 const (
@@ -62,6 +68,7 @@ var (
 	// it, growing replies could refuse each other forever, and none could be
 	// larger than the pool.
 	isOverflowTaken atomic.Bool
+	extensions      = semaphore.NewWeighted(maxExtensionCount)
 )
 
 // SetMaxReplyBytes sets the limit of one reply. Call it before any command runs.
@@ -100,8 +107,11 @@ func selectPool(byteCount int) int {
 // Charge is the reservation of one running command. The zero value is ready for
 // use. It is not safe for concurrent use, and must be released.
 type Charge struct {
+	// IsLastPage is set while the command loads the last values that it needs.
+	IsLastPage bool
+
 	replyBytes, loadedBytes, reservedBytes int
-	hasOverflow                            bool
+	hasOverflow, hasExtension              bool
 }
 
 // AddReply accounts for byteCount more bytes of the reply.
@@ -127,13 +137,17 @@ func (c *Charge) reserve(limitedBytes, totalBytes int) error {
 		tooLargeRefusals.Inc()
 		return fmt.Errorf("%w: it needs more than %d MiB (--max-reply-mib); request fewer rows at a time", ErrTooLarge, maxReplyBytes>>20)
 	}
-	if totalBytes <= c.reservedBytes {
+	if totalBytes <= c.reservedBytes || c.IsLastPage && c.hasExtension && totalBytes <= c.reservedBytes+extensionBytes {
 		return nil
 	}
 	// Rounding up spares the shared counter an update for each row.
 	totalBytes = (totalBytes + MinChargedBytes - 1) / MinChargedBytes * MinChargedBytes
 	if !c.isAdmitted(totalBytes, adjust(c.reservedBytes, totalBytes)) {
 		adjust(totalBytes, c.reservedBytes)
+		if c.IsLastPage && !c.hasExtension && totalBytes <= c.reservedBytes+extensionBytes && extensions.TryAcquire(1) {
+			c.hasExtension = true
+			return nil
+		}
 		exhaustedRefusals.Inc()
 		collectAbandonedBuffers()
 		return ErrExhausted
@@ -162,6 +176,9 @@ func (c *Charge) Release() {
 	}
 	if c.hasOverflow {
 		isOverflowTaken.Store(false)
+	}
+	if c.hasExtension {
+		extensions.Release(1)
 	}
 	*c = Charge{}
 }
