@@ -223,10 +223,11 @@ func deleteRange(ctx context.Context, region *ownership.Region, span mvcc.Span) 
 // deleteLongKeys removes the rollback records of an edge of txn.DivideDeletion, key by key.
 func deleteLongKeys(ctx context.Context, region *ownership.Region, span mvcc.Span) error {
 	const stepKeyCount = 64
+	var minStoredKey []byte
 	for {
 		var keys [][]byte
 		err := region.Range.Read(ctx, historyReadOptions, func(snapshot mvcc.Snapshot) (err error) {
-			keys, err = txn.ListKeys(snapshot, span, stepKeyCount)
+			keys, err = txn.ListKeys(snapshot, span, minStoredKey, stepKeyCount)
 			return err
 		})
 		if err != nil || len(keys) == 0 {
@@ -238,6 +239,7 @@ func deleteLongKeys(ctx context.Context, region *ownership.Region, span mvcc.Spa
 		if err != nil {
 			return err
 		}
+		minStoredKey = keys[0] // It may have further records.
 	}
 }
 

@@ -158,7 +158,7 @@ func TestRollbackOfALongKeyIsRemovedUnderAnotherPrefix(t *testing.T) {
 		"range deletion": func(o *owner) error {
 			var keys [][]byte
 			require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: mvcc.MaxTimestamp}, func(snapshot mvcc.Snapshot) (err error) {
-				keys, err = txn.ListKeys(snapshot, mvcc.Span{}, 1)
+				keys, err = txn.ListKeys(snapshot, mvcc.Span{}, nil, 1)
 				return err
 			}))
 			return o.Write(t.Context(), WriteOptions{Keys: keys, HasStoredKeys: true}, func(writer mvcc.Writer) error {

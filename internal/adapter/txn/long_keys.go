@@ -32,12 +32,18 @@ func scanWholeKeys(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) *long
 	if isEmptyRange(options.Start, options.End) {
 		return &longKeyIterator{isAtEnd: true}
 	}
+	return &longKeyIterator{snapshot: snapshot, rows: scanRows(snapshot, convertToStoredScan(options), ts), options: options}
+}
+
+// convertToStoredScan widens the bounds of options to all stored keys whose whole key can lie between them.
+func convertToStoredScan(options ScanOptions) ScanOptions {
 	stored := options
+	stored.loadsAttachedKeys = true
 	stored.Start = mvcc.GetOrderedSpan(options.Start).Start
 	if mvcc.IsLongKey(options.End) {
 		stored.End = mvcc.GetOrderedSpan(options.End).End
 	}
-	return &longKeyIterator{snapshot: snapshot, rows: scanRows(snapshot, stored, ts), options: options}
+	return stored
 }
 
 func (i *longKeyIterator) Next() (*mvcc.Row, error) {
@@ -76,7 +82,7 @@ func (i *longKeyIterator) readGroup() (err error) {
 		storedKey := row.Key
 		if isComplete = !mvcc.IsLongKey(row.Key); !isComplete {
 			prefix = row.Key[:mvcc.OrderedKeyBytes]
-			if row, err = i.restoreKey(row); err != nil {
+			if row, err = restoreKey(i.snapshot, row); err != nil {
 				return err
 			}
 		}
@@ -104,14 +110,14 @@ func (i *longKeyIterator) compareRows(a, b restoredRow) int {
 	return findIndex(a) - findIndex(b)
 }
 
-func (i *longKeyIterator) restoreKey(row *mvcc.Row) (*mvcc.Row, error) {
-	if err := i.snapshot.ReserveReply(len(row.Key)); err != nil || row.Newest == nil || !row.Newest.HasKey {
+func restoreKey(snapshot mvcc.Snapshot, row *mvcc.Row) (*mvcc.Row, error) {
+	if err := snapshot.ReserveReply(len(row.Key)); err != nil || row.Newest == nil || !row.Newest.HasKey {
 		return row, err
 	}
-	if err := i.snapshot.ReserveReply(row.Newest.Value.Len()); err != nil {
+	if err := snapshot.ReserveReply(row.Newest.Value.Len()); err != nil {
 		return nil, err
 	}
-	key, record, err := mvcc.DetachKey(i.snapshot, row.Key, row.Newest)
+	key, record, err := mvcc.DetachKey(snapshot, row.Key, row.Newest)
 	restored := &mvcc.Row{Key: key, Newest: record}
 	if row.Version != nil {
 		// Only a raw key has a version, which is its only record.
@@ -139,15 +145,24 @@ func DivideDeletion(span mvcc.Span) (interior mvcc.Span, hasInterior bool, edges
 }
 
 // ListKeys returns the stored keys of up to limit keys of span that have a record.
-func ListKeys(snapshot mvcc.Snapshot, span mvcc.Span, limit int) (keys [][]byte, err error) {
-	rows := scanWholeKeys(snapshot, ScanOptions{Start: span.Start, End: span.End, KeyOnly: true}, mvcc.MaxTimestamp)
+// They are in the store's order, and at least minStoredKey.
+func ListKeys(snapshot mvcc.Snapshot, span mvcc.Span, minStoredKey []byte, limit int) (keys [][]byte, err error) {
+	options := convertToStoredScan(ScanOptions{Start: span.Start, End: span.End, KeyOnly: true, ExpectedRowCount: limit})
+	if bytes.Compare(minStoredKey, options.Start) > 0 {
+		options.Start = minStoredKey
+	}
+	rows := scanRows(snapshot, options, mvcc.MaxTimestamp)
 	for len(keys) < limit {
-		row, err := rows.readRow()
-		if row.Row == nil || err != nil {
+		stored, err := rows.Next()
+		if stored == nil || err != nil {
 			return keys, err
 		}
-		if row.Newest != nil {
-			keys = append(keys, row.storedKey)
+		row, err := restoreKey(snapshot, stored)
+		if err != nil {
+			return nil, err
+		}
+		if row.Newest != nil && span.Contains(row.Key) {
+			keys = append(keys, stored.Key)
 		}
 	}
 	return keys, nil
@@ -156,6 +171,9 @@ func ListKeys(snapshot mvcc.Snapshot, span mvcc.Span, limit int) (keys [][]byte,
 // DeleteOldestRecords removes one record of each key. The writes of one key must fit
 // in a store transaction, and each record of a long key repeats that key.
 func DeleteOldestRecords(writer mvcc.Writer, keys [][]byte) error {
+	if err := writer.Prefetch(keys, mvcc.PrefetchRecords); err != nil {
+		return err
+	}
 	for _, key := range keys {
 		var oldest *mvcc.Record
 		if err := visitRecords(writer, key, 0, func(record *mvcc.Record) bool { oldest = record; return true }); err != nil {

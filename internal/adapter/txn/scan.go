@@ -19,6 +19,8 @@ type ScanOptions struct {
 	ExpectedRowCount int
 	// reusesRows is set by a Scanner, which keeps no row.
 	reusesRows bool
+	// loadsAttachedKeys is mvcc.ScanOptions.LoadsAttachedKeys.
+	loadsAttachedKeys bool
 	// hasNoLowerBound is set if Start is the region's start because the request has none.
 	hasNoLowerBound bool
 }
@@ -66,6 +68,7 @@ func scanRows(snapshot mvcc.Snapshot, options ScanOptions, ts uint64) mvcc.Itera
 	return snapshot.Scan(mvcc.ScanOptions{
 		Start: options.Start, End: options.End, Reverse: options.Reverse, Timestamp: ts,
 		ExpectedRowCount: options.ExpectedRowCount, KeyOnly: options.KeyOnly, ReusesRows: options.reusesRows,
+		LoadsAttachedKeys: options.loadsAttachedKeys,
 	})
 }
 

@@ -107,6 +107,24 @@ func DetachKey(reader KeyReader, key []byte, record *Record) (wholeKey []byte, _
 	return slices.Concat(GetOrderedSpan(key).Start, tail), detached, err
 }
 
+// LoadAttachedKeys loads the values of the newest stored records that have HasKey set, in order, until it
+// has loaded maxBytes. It returns how many of states it has covered, which is at least one.
+func LoadAttachedKeys(store StoreReader, states []*KeyState, maxBytes int) (int, error) {
+	loader := chunkLoader{store: store}
+	for index, state := range states {
+		if maxBytes <= 0 {
+			return index, loader.flush()
+		}
+		if newest := state.head.Newest; newest != nil && newest.HasKey && len(newest.Value.data) != newest.Value.length {
+			maxBytes -= newest.Value.length
+			if err := loader.add(state.Keyspace, state.Key, &newest.Value); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(states), loader.flush()
+}
+
 func splitKeyTail(record *Record, data []byte) (tail []byte, _ *Record, err error) {
 	d, detached := newDecoder(data), *record
 	tail = d.ReadPrefixed()

@@ -86,6 +86,8 @@ type ScanOptions struct {
 	ExpectedRowCount int
 	// KeyOnly skips the batched loading of large values.
 	KeyOnly bool
+	// LoadsAttachedKeys batches the loads of DetachKey for Row.Newest, even with KeyOnly.
+	LoadsAttachedKeys bool
 	// ReusesRows lets Next overwrite the previous Row and its records, which
 	// saves about 300 bytes of allocation per row. Key and value bytes stay valid.
 	ReusesRows bool
