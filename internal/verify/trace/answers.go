@@ -81,7 +81,7 @@ func (r *run) isRecordable(step Step, expected, response proto.Message) bool {
 // and passes it to Options.Record.
 func (r *run) checkAnswer(index int, expected, response proto.Message) error {
 	step := r.section[index]
-	if (step.Answer == nil && r.options.Record == nil) || !r.isExact() || expected == nil || !r.isRecordable(step, expected, response) {
+	if (step.Answer == nil && r.options.Record == nil) || !r.options.IsExact || expected == nil || !r.isRecordable(step, expected, response) {
 		return nil
 	}
 	answer := r.toAnswer(expected, response)

@@ -46,8 +46,8 @@ type Options struct {
 	SendsRepeatedWrites bool
 	// IsExact is for a healthy cluster with no other client. Timestamps then run
 	// ahead of PD's, so the trace alone determines max_ts, and no variation in
-	// commit timestamps, the status cache or lock storage is accepted. A section
-	// that outlasts exactSectionTimeout continues as without IsExact.
+	// commit timestamps, the status cache or lock storage is accepted. A section is
+	// repeated if PD's timestamps pass its own and raise a commit timestamp.
 	IsExact bool
 	// MayMissDeadlocks accepts best-effort deadlock detection despite IsExact.
 	MayMissDeadlocks bool
@@ -121,6 +121,9 @@ func NewReplayer(cluster Cluster, options Options) *Replayer {
 
 var errAbandoned = errors.New("the section's outcome is no longer determined")
 
+// errSectionTooSlow is no Mismatch, because a correct cluster can give the response.
+var errSectionTooSlow = errors.New("the section is too slow for an exact replay: PD's timestamps have passed its own and raised max_ts")
+
 // ErrIncompleteRecording means that Options.Record missed answers because of timing. Another replay can supply them.
 var ErrIncompleteRecording = errors.New("the section's answers were not all recorded")
 
@@ -139,7 +142,7 @@ func (r *Replayer) Replay(ctx context.Context, trace Trace) error {
 		return fmt.Errorf("the model does not meet an expectation: %w", err)
 	}
 	for _, section := range trace.SplitSections() {
-		if err := r.replaySection(ctx, section); errors.Is(err, errAbandoned) {
+		if err := r.replaySectionWithRetries(ctx, section); errors.Is(err, errAbandoned) {
 			if r.options.Record != nil {
 				return fmt.Errorf("%w: %w", ErrIncompleteRecording, err)
 			}
@@ -170,19 +173,31 @@ type run struct {
 	// hasRaisedCommitTS is set once the cluster has chosen a higher commit timestamp
 	// than the trace determines. Recorded answers do not apply afterwards.
 	hasRaisedCommitTS bool
-	// exactDeadline precedes the time at which PD's timestamps reach those of an exact section.
-	exactDeadline time.Time
+	// usesMaxLead starts an exact section as far ahead of PD as its span allows.
+	usesMaxLead bool
+	startTime   time.Time
 }
 
-// isExact reports whether the trace alone still determines the cluster's responses.
-func (r *run) isExact() bool { return r.options.IsExact && time.Now().Before(r.exactDeadline) }
+// replaySectionWithRetries repeats only after errSectionTooSlow. Stats counts the last attempt.
+func (r *Replayer) replaySectionWithRetries(ctx context.Context, section Trace) error {
+	initialStats := r.Stats
+	for attemptCount := 1; ; attemptCount++ {
+		err := r.replaySection(ctx, section, attemptCount > 1)
+		if !errors.Is(err, errSectionTooSlow) || attemptCount == maxExactAttemptCount {
+			return err
+		}
+		slog.Warn("repeating a section with the maximum timestamp lead", "section", section[0].Note, "cause", err)
+		r.Stats = initialStats
+	}
+}
 
-func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error) {
+func (r *Replayer) replaySection(ctx context.Context, section Trace, usesMaxLead bool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	run := &run{
 		Replayer: r, section: section, candidates: []*model.Model{model.New()}, waiters: map[int]*backgroundRequest{},
 		seenWaits: map[[2]uint64]bool{}, mapping: mapping{prefix: newPrefix(), claimsTiDBOrigin: r.options.IsExact},
+		usesMaxLead: usesMaxLead, startTime: time.Now(),
 	}
 	if err := run.refreshRegions(ctx); err != nil {
 		return fmt.Errorf("split off a key range: %w", err)
@@ -199,14 +214,7 @@ func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error)
 			return err
 		}
 	}
-	if err := run.expireWaiters(ctx); err != nil || run.isExact() || !r.options.IsExact {
-		return err
-	}
-	if r.options.Record != nil {
-		return fmt.Errorf("%w: it took over %v", ErrIncompleteRecording, exactSectionTimeout)
-	}
-	slog.Warn("an exact section exceeded its timeout, and then accepted variations", "section", section[0].Note, "timeout", exactSectionTimeout)
-	return nil
+	return run.expireWaiters(ctx)
 }
 
 // cleanUp also runs after an interruption. It first lets the waiters end, since
@@ -226,7 +234,7 @@ func (r *run) cleanUp(ctx context.Context) error {
 func (r *run) runStep(ctx context.Context, index int) error {
 	r.recordWaits()
 	// After a variation the step that was to end a wait may no longer end it.
-	if !r.isExact() && r.isWaiterNearTimeout(time.Now().Add(maxLockWait/4)) {
+	if !r.options.IsExact && r.isWaiterNearTimeout(time.Now().Add(maxLockWait/4)) {
 		if err := r.expireWaiters(ctx); err != nil {
 			return err
 		}
@@ -255,6 +263,8 @@ const (
 	exactLeadMS = 20_000
 	// exactSectionTimeout is exactLeadMS less a margin for the jump of timestamps at a change of PD's leader.
 	exactSectionTimeout = exactLeadMS*time.Millisecond - 5*time.Second
+	// maxExactAttemptCount bounds the replays of a section that ends with errSectionTooSlow.
+	maxExactAttemptCount = 3
 	// maxLeadMS stays inside the 60 s that TiKV allows a timestamp to be ahead.
 	maxLeadMS = 55_000
 	// maxWaitMS bounds the wait for PD to pass a section's timestamps.
@@ -294,7 +304,6 @@ func (r *run) chooseOffset(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.exactDeadline = time.Now().Add(exactSectionTimeout)
 	now, err := r.getTimestamp(ctx)
 	if err != nil {
 		return err
@@ -304,6 +313,9 @@ func (r *run) chooseOffset(ctx context.Context) error {
 		if spanMS > maxLeadMS-exactLeadMS {
 			return fmt.Errorf("the section spans %d ms; an exact replay allows %d ms", spanMS, maxLeadMS-exactLeadMS)
 		}
+		if r.usesMaxLead {
+			startMS += maxLeadMS - exactLeadMS - spanMS
+		}
 		startMS, leadMS = max(startMS+exactLeadMS, r.highestTS>>logicalBits+1), maxLeadMS
 	} else if spanMS > maxWaitMS {
 		startMS -= min(spanMS, startMS-1)
@@ -312,10 +324,7 @@ func (r *run) chooseOffset(ctx context.Context) error {
 	r.sentTS, r.highestTS = startMS<<logicalBits, highest+r.offset+1<<logicalBits
 	for now>>logicalBits+leadMS <= r.highestTS>>logicalBits && err == nil {
 		if err = clock.Sleep(ctx, 5*time.Millisecond); err == nil {
-			requestTime := time.Now()
-			if now, err = r.getTimestamp(ctx); now>>logicalBits+exactLeadMS < startMS {
-				r.exactDeadline = requestTime.Add(exactSectionTimeout)
-			}
+			now, err = r.getTimestamp(ctx)
 		}
 	}
 	r.candidates[0].SetCurrentTS(r.highestTS)

@@ -81,7 +81,7 @@ func (r *run) findSkipReason(step Step, c *command) string {
 	}
 	variations := r.listVariations(c.request)[1:]
 	if prewrite, isPrewrite := c.request.(*kvrpcpb.PrewriteRequest); isPrewrite && prewrite.MaxCommitTs != 0 &&
-		(!r.isExact() || r.sentTS >= prewrite.MaxCommitTs) && !r.options.SendsInvalid {
+		(!r.options.IsExact || r.sentTS >= prewrite.MaxCommitTs) && !r.options.SendsInvalid {
 		// A fallback to two-phase commit can carry a request past the error that would have stopped it.
 		variations = append(variations, model.Variation{RaiseMinCommitTS: func(string) uint64 { return prewrite.MaxCommitTs + 1 }})
 	}
@@ -116,7 +116,7 @@ func (r *run) sendAttempt(ctx context.Context, c *command) (isFinal bool, err er
 	// The model does not raise max_ts for these requests, but a cluster may.
 	mayRaiseMaxTS := err != nil || getRegionError(response) != nil || c.expected.PanicReason != "" ||
 		getRegionError(c.expected.Response) != nil || step.Routing == RoutingFollower || getContext(c.request).GetStaleRead()
-	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.isExact()) {
+	if _, highest := findTimestampRange(step); highest != 0 && (mayRaiseMaxTS || !r.options.IsExact) {
 		r.sentTS = max(r.sentTS, highest+r.offset)
 	}
 	if c.expected.PanicReason != "" && (err != nil || hasError(response)) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -41,12 +42,9 @@ func (r *run) findMatches(ctx context.Context, c *command, response proto.Messag
 		if locks = r.probeLocks(ctx, c); locks == nil {
 			return nil, fmt.Errorf("%w: the locks of a prewrite cannot be read", errAbandoned)
 		}
-		raises, err := r.listRaises(ctx, c.request.(*kvrpcpb.PrewriteRequest), response.(*kvrpcpb.PrewriteResponse), locks)
-		if err != nil {
+		var err error
+		if matches, err = r.addRaisedMatches(ctx, c, matches, response, locks); err != nil {
 			return nil, err
-		}
-		for _, raise := range raises {
-			matches = appendDistinct(matches, r.predictMatches(c, response, raise)...)
 		}
 	} else if len(matches) > 1 && r.section[c.index].Op != "prepare_flashback" {
 		// TiKV drops the in-memory locks of a flashback only after its reply, so no probe can tell then.
@@ -76,18 +74,41 @@ func (r *run) mayHaveRaisedMaxTS(request, response proto.Message, isExplained bo
 	return (prewrite.UseAsyncCommit || prewrite.TryOnePc) && (isFallback || isFromOwnLock || prewrite.MaxCommitTs != 0 || !isExplained)
 }
 
-// listRaises returns the per-key values of min_commit_ts that could explain a
-// prewrite's response and locks. Other clients and the store itself raise
-// max_ts at any time, even between two keys, but never past PD's timestamp.
-func (r *run) listRaises(ctx context.Context, request *kvrpcpb.PrewriteRequest, response *kvrpcpb.PrewriteResponse, locks *kvrpcpb.ScanLockResponse) ([]func(string) uint64, error) {
-	limit := r.sentTS
-	if !r.isExact() {
-		now, err := r.getTimestamp(ctx)
-		if err != nil {
-			return nil, err
+// addRaisedMatches adds the states in which a higher max_ts explains a prewrite. Other
+// clients and the store itself raise max_ts at any time, but never past PD's timestamp.
+// An exact replay accepts no raise above sentTS; PD's timestamp only selects its error.
+func (r *run) addRaisedMatches(ctx context.Context, c *command, matches []prediction, response proto.Message, locks *kvrpcpb.ScanLockResponse) ([]prediction, error) {
+	addMatchesUpTo := func(limit uint64) []prediction {
+		extended := slices.Clone(matches)
+		for _, raise := range listRaises(c.request.(*kvrpcpb.PrewriteRequest), response.(*kvrpcpb.PrewriteResponse), locks, limit) {
+			extended = appendDistinct(extended, r.predictMatches(c, response, raise)...)
 		}
-		limit = max(limit, now)
+		return extended
 	}
+	if r.options.IsExact {
+		if matches = addMatchesUpTo(r.sentTS); time.Since(r.startTime) < exactSectionTimeout {
+			return matches, nil
+		}
+	}
+	now, err := r.getTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	raised := addMatchesUpTo(max(r.sentTS, now))
+	if !r.options.IsExact {
+		return raised, nil
+	}
+	// The filter keeps the order, so a remaining element of matches comes first.
+	if raised = r.filterByLocks(raised, c, locks); len(raised) > 0 &&
+		!slices.ContainsFunc(matches, func(match prediction) bool { return match.state == raised[0].state }) {
+		return nil, fmt.Errorf("after %v, %w", time.Since(r.startTime).Round(time.Second), errSectionTooSlow)
+	}
+	return matches, nil
+}
+
+// listRaises returns the per-key values of min_commit_ts that could explain a prewrite's
+// response and locks, for a max_ts of at most limit. It can rise even between two keys.
+func listRaises(request *kvrpcpb.PrewriteRequest, response *kvrpcpb.PrewriteResponse, locks *kvrpcpb.ScanLockResponse, limit uint64) []func(string) uint64 {
 	// A lock at or below the request's own bounds shows no computed timestamp.
 	shown, floor := map[string]uint64{}, max(request.MinCommitTs, request.StartVersion)
 	for _, info := range locks.Locks {
@@ -106,7 +127,7 @@ func (r *run) listRaises(ctx context.Context, request *kvrpcpb.PrewriteRequest, 
 			})
 		}
 	}
-	return raises, nil
+	return raises
 }
 
 // newLockProbe returns a request for all locks of the command's region. It
@@ -180,7 +201,7 @@ func (r *run) predictMatches(c *command, response proto.Message, raise func(stri
 }
 
 func (r *run) listVariations(request proto.Message) []model.Variation {
-	if r.isExact() {
+	if r.options.IsExact {
 		return []model.Variation{{}}
 	}
 	switch request.(type) {

@@ -103,7 +103,7 @@ func (r *run) hasRoutingChangedSince(ctx context.Context, waiters ...*background
 // detection allows, since the detector can move or lose an edge at any time: a
 // deadlock is missed, or another victim is chosen on a cycle that exists.
 func (r *run) isDetectionVariation(expected, actual proto.Message) bool {
-	reported, isAllowed := getDeadlock(actual), !r.isExact() || r.options.MayMissDeadlocks
+	reported, isAllowed := getDeadlock(actual), !r.options.IsExact || r.options.MayMissDeadlocks
 	if !isAllowed || reported == nil {
 		return isAllowed && getDeadlock(expected) != nil
 	}

@@ -27,25 +27,48 @@ func newDelayedCluster(delay, timestampAdvance time.Duration) *fakeCluster {
 }
 
 func TestExactReplayOfASlowSection(t *testing.T) {
-	const delay = (exactLeadMS + 1000) * time.Millisecond
-	steps, err := Parse(strings.NewReader(boundedAsyncCommitTrace))
-	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
-		options := Options{IsExact: true}
-		replayer := NewReplayer(newDelayedCluster(delay, delay), options)
-		require.NoError(t, replayer.Replay(t.Context(), steps))
-		require.Equal(t, Stats{CommandCount: 3, VariationCount: 1}, replayer.Stats)
-
-		err := NewReplayer(newDelayedCluster(0, delay), options).Replay(t.Context(), steps)
-		require.ErrorContains(t, err, "min_commit_ts: expected 11, got 0", "a fallback within exactSectionTimeout is a mismatch")
-
-		faulty := newDelayedCluster(delay, delay)
-		faulty.changeResponse = changeMessage(func(response *kvrpcpb.BatchGetResponse) { response.Pairs = nil })
-		require.ErrorContains(t, NewReplayer(faulty, options).Replay(t.Context(), steps), "line 3 (batch_get)")
-
-		options.Record = func(int, proto.Message) {}
-		require.ErrorIs(t, NewReplayer(newDelayedCluster(delay, delay), options).Replay(t.Context(), steps), ErrIncompleteRecording)
-	})
+	const delay, excessiveDelay = (exactLeadMS + 1000) * time.Millisecond, (maxLeadMS + 1000) * time.Millisecond
+	for name, test := range map[string]struct {
+		delay, timestampAdvance time.Duration
+		suffix, expectedError   string
+		changeResponse          func(proto.Message)
+	}{
+		"repeated with a longer lead": {delay: delay, timestampAdvance: delay},
+		"too slow for every lead":     {delay: excessiveDelay, timestampAdvance: excessiveDelay, expectedError: "too slow for an exact replay"},
+		"early fallback":              {timestampAdvance: delay, expectedError: "min_commit_ts: expected 11, got 0"},
+		"late fallback without a raise": {
+			delay: delay, expectedError: "min_commit_ts: expected 11, got 0",
+			changeResponse: changeMessage(func(response *kvrpcpb.PrewriteResponse) { response.MinCommitTs = 0 }),
+		},
+		"wrong min_commit_ts": {
+			delay: delay, timestampAdvance: delay, expectedError: "min_commit_ts: expected 11, got 0",
+			changeResponse: changeMessage(func(response *kvrpcpb.PrewriteResponse) { response.MinCommitTs = 0 }),
+		},
+		"wrong read": {
+			delay: delay, timestampAdvance: delay, expectedError: "line 3 (batch_get)",
+			changeResponse: changeMessage(func(response *kvrpcpb.BatchGetResponse) { response.Pairs = nil }),
+		},
+		"different recorded answer": {
+			delay: delay, expectedError: "differ from the recorded answer",
+			suffix: `{"op":"batch_get","request":{"keys":["b"],"version":30},"answer":{"pairs":[{"key":"b"}]}}`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			steps, err := Parse(strings.NewReader(boundedAsyncCommitTrace + "\n" + test.suffix))
+			require.NoError(t, err)
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newDelayedCluster(test.delay, test.timestampAdvance)
+				cluster.changeResponse = test.changeResponse
+				replayer := NewReplayer(cluster, Options{IsExact: true})
+				if err := replayer.Replay(t.Context(), steps); test.expectedError != "" {
+					require.ErrorContains(t, err, test.expectedError)
+				} else {
+					require.NoError(t, err)
+					require.Equal(t, Stats{CommandCount: 3, AnswerCount: 1}, replayer.Stats)
+				}
+			})
+		})
+	}
 }
 
 func TestRecordingOfAnAbandonedSectionFails(t *testing.T) {
