@@ -12,8 +12,11 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -87,5 +90,41 @@ func TestWriteHoldsTheHistoryOfABoundedCountOfKeys(t *testing.T) {
 		startTS, commitTS := s.writeHistory(s.keys, s.buildRowPrewrite)
 		measureCommand(s, "Commit", s.KvCommit, &kvrpcpb.CommitRequest{Context: s.context, Keys: s.keys, StartVersion: startTS, CommitVersion: commitTS})
 		measureCommand(s, "BatchRollback", s.KvBatchRollback, &kvrpcpb.BatchRollbackRequest{Context: s.context, Keys: s.keys, StartVersion: startTS - 1})
+	})
+}
+
+func TestResolveLockReadsTheHistoryOnceForAllHoldersOfASharedLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holderCount, maxRoundTripCount = 4, 50
+		store := &meteredStore{DB: memkv.New()}
+		store.peakQueryCount.Store(new(atomicmax.Value[int64]))
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		s := &commandScript{fixture: f, dataShape: dataShape{valueBytes: 2000, versionCount: 3}, table: table.Table{ID: 1, ColumnCount: 1}}
+		s.measure = func(name string, send func()) {
+			startTime := time.Now()
+			store.isMetering.Store(true)
+			send()
+			store.isMetering.Store(false)
+			assert.LessOrEqual(t, int(time.Since(startTime)/roundTripTime), maxRoundTripCount, "round trips of %s", name)
+			time.Sleep(roundTripTime) // Background calls that are still delayed must end before the test does.
+		}
+		for id := range int64(txn.StepKeyCount) {
+			s.keys = append(s.keys, s.table.EncodeKey(id))
+		}
+		var holders []*kvrpcpb.TxnInfo
+		for range holderCount {
+			holders = append(holders, &kvrpcpb.TxnInfo{Txn: s.allocateTS()})
+		}
+		s.writeHistory(s.keys, s.buildRowPrewrite)
+		for _, holder := range holders {
+			request := s.buildRowLocks(holder.Txn, s.keys)
+			request.PrimaryLock, request.ReturnValues = []byte("primary"), false
+			for _, mutation := range request.Mutations {
+				mutation.Op = kvrpcpb.Op_SharedPessimisticLock
+			}
+			requireSuccess(s, s.KvPessimisticLock, request)
+		}
+		measureCommand(s, "ResolveLock", s.KvResolveLock, &kvrpcpb.ResolveLockRequest{Context: s.context, TxnInfos: holders})
+		require.Empty(t, s.scanAllLocks())
 	})
 }

@@ -73,6 +73,7 @@ func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
 		{name: "wide", keyCount: 512, valueBytes: 5000, versionCount: 3, maxRoundTripCount: 50},
 		{name: "old", keyCount: 256, valueBytes: 64, versionCount: 30, maxRoundTripCount: 100},
 		{name: "old inline values", keyCount: 256, valueBytes: 2000, versionCount: 12, lockRecordCount: 2, maxRoundTripCount: 100},
+		{name: "trimmed history", keyCount: 257, valueBytes: 2000, versionCount: 12, lockRecordCount: 2, maxRoundTripCount: 100},
 		{name: "lock records", keyCount: 256, valueBytes: 64, versionCount: 2, lockRecordCount: 20, maxRoundTripCount: 50},
 		{name: "few lock records", keyCount: 256, valueBytes: 64, versionCount: 2, lockRecordCount: 7, maxRoundTripCount: 50},
 		{name: "spilled locks", keyCount: 512, valueBytes: 5000, versionCount: 3, spillsLocks: true, maxRoundTripCount: 100},

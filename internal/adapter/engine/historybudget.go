@@ -10,6 +10,9 @@ import (
 const (
 	minHistoryBytes    = 64 << 10
 	historyBytesPerKey = 1 << 10
+	// maxUntrimmedKeyCount covers a batch of ResolveLock, which searches a key once for each holder of
+	// a shared lock. Trimming would not lower its peak, because so many keys are searched together.
+	maxUntrimmedKeyCount = 256
 )
 
 // countHistoryBytes adds the older records among results to s.historyBytes.
@@ -24,7 +27,7 @@ func (s *storeAccess) countHistoryBytes(results []kv.Result) {
 }
 
 func (k *keyReader) isOverHistoryLimit() bool {
-	return k.store.historyBytes > minHistoryBytes+historyBytesPerKey*len(k.states)
+	return len(k.states) > maxUntrimmedKeyCount && k.store.historyBytes > minHistoryBytes+historyBytesPerKey*len(k.states)
 }
 
 // TrimHistory implements mvcc.KeyReader.
