@@ -23,9 +23,13 @@ const (
 	// ConfirmationPreface starts a connection for ServeConfirmations. Earlier releases refuse it as malformed HTTP.
 	ConfirmationPreface = "KVBRIDGE-LEASE/1\r\n\r\n"
 
-	// confirmationTimeout is the delay that a silent member adds, once in each confirmationBackoff.
+	// confirmationHedgeDelay is the most that a distant or silent member adds to the time of a read version.
+	confirmationHedgeDelay = 2 * time.Millisecond
+	// confirmationTimeout bounds the replies of a round. After a failed round, none starts for confirmationBackoff.
 	confirmationTimeout = 20 * time.Millisecond
 	confirmationBackoff = time.Second
+	// confirmationDialTimeout bounds the TLS handshakes with all members together.
+	confirmationDialTimeout = 200 * time.Millisecond
 	// confirmationIdleTimeout ends the connection of a former leader.
 	confirmationIdleTimeout = time.Minute
 )
@@ -81,7 +85,7 @@ func (c *leaseConfirmer) runRound(holderID uint64) error {
 	if c.lastErr != nil && c.Clock.GetMonotonicTime() < c.retryTime {
 		return c.lastErr
 	}
-	if c.lastErr = c.queryMembers(holderID, time.Now().Add(confirmationTimeout)); c.lastErr != nil {
+	if c.lastErr = c.queryMembers(holderID); c.lastErr != nil {
 		// A late reply must not answer the next round.
 		c.closeConnections()
 		c.retryTime = c.Clock.GetMonotonicTime() + confirmationBackoff
@@ -89,14 +93,15 @@ func (c *leaseConfirmer) runRound(holderID uint64) error {
 	return c.lastErr
 }
 
-func (c *leaseConfirmer) queryMembers(holderID uint64, deadline time.Time) error {
+func (c *leaseConfirmer) queryMembers(holderID uint64) error {
 	request := "?"
 	if len(c.connections) == 0 {
-		if err := c.dialMembers(deadline); err != nil {
+		if err := c.dialMembers(); err != nil {
 			return err
 		}
 		request = ConfirmationPreface + request
 	}
+	deadline := time.Now().Add(confirmationTimeout)
 	for _, connection := range c.connections {
 		_ = connection.SetDeadline(deadline)
 		if _, err := io.WriteString(connection, request); err != nil {
@@ -116,8 +121,8 @@ func (c *leaseConfirmer) queryMembers(holderID uint64, deadline time.Time) error
 	return nil
 }
 
-func (c *leaseConfirmer) dialMembers(deadline time.Time) error {
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+func (c *leaseConfirmer) dialMembers() error {
+	ctx, cancel := context.WithTimeout(context.Background(), confirmationDialTimeout)
 	defer cancel()
 	peers := c.listPeers(ctx)
 	if len(peers) < max(c.MemberCount, 2) {

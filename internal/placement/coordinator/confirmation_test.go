@@ -100,3 +100,17 @@ func TestLateConfirmationAnswersNoLaterRound(t *testing.T) {
 		require.NoError(t, f.confirmHolder(t.Context(), f.holderID))
 	})
 }
+
+func TestLeaseIsConfirmedAfterHandshakesThatOutlastARound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startConfirmationFixture(t)
+		dialMember := f.DialMember
+		f.DialMember = func(ctx context.Context, address string) (net.Conn, error) {
+			if time.Sleep(confirmationTimeout); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			return dialMember(ctx, address)
+		}
+		require.NoError(t, f.confirmHolder(t.Context(), f.holderID))
+	})
+}

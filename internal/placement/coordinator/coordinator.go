@@ -104,7 +104,7 @@ func New(config Config) *Coordinator {
 	c.confirmer = leaseConfirmer{Config: &c.Config, listPeers: config.Etcd.ListPeers}
 	c.Elector = election.NewElector(election.Config{
 		DB: config.DB, Name: config.Name, Clock: config.Clock, Logger: config.Logger, OnElected: c.startLeadership,
-		IsDegraded: c.hasLostQuorum, ConfirmHolder: c.confirmer.confirmHolder,
+		IsDegraded: c.hasLostQuorum, ConfirmHolder: c.confirmer.confirmHolder, HedgeDelay: confirmationHedgeDelay,
 	})
 	return c
 }

@@ -87,6 +87,8 @@ type Config struct {
 	IsDegraded func() bool
 	// ConfirmHolder returns nil if other members exist and each had holderID as GetLeaderHolderID during the call.
 	ConfirmHolder func(ctx context.Context, holderID uint64) error
+	// HedgeDelay, unless 0, is the duration of ConfirmHolder after which a request also asks for a read version.
+	HedgeDelay time.Duration
 }
 
 // leaderView is the leader as of this member's last store access.
@@ -294,12 +296,23 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 }
 
 // getTakeoverBound returns a version at or above that of any takeover whose term started before the call.
-// It is 0 if all other members confirm that they have no term, which takes less time than a read version.
+// It is 0 if all other members confirm that they have no term, which usually takes less time than a read version.
 func (e *Elector) getTakeoverBound(ctx context.Context) (kv.Version, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	getReadVersion := sync.OnceValues(func() (kv.Version, error) { return e.config.DB.GetReadVersion(ctx, kv.PriorityImmediate) })
+	if e.config.HedgeDelay > 0 {
+		timer := time.AfterFunc(e.config.HedgeDelay, func() {
+			if _, err := getReadVersion(); err == nil {
+				cancel()
+			}
+		})
+		defer timer.Stop()
+	}
 	if e.config.ConfirmHolder(ctx, e.holderID) == nil {
 		return 0, nil
 	}
-	return e.config.DB.GetReadVersion(ctx, kv.PriorityImmediate)
+	return getReadVersion()
 }
 
 func (e *Elector) renewLease(ctx context.Context, term *Term) error {
