@@ -144,11 +144,18 @@ func (c *Change) Register(template Adapter) *Adapter {
 	return adapter
 }
 
-// removeDuplicateAddresses keeps the addresses that c28cc45 reads unique when an IP address is reused.
+// removeDuplicateAddresses keeps the addresses that c28cc45 reads unique when an IP address is reused,
+// and leaves only its IP address to an entry whose host name c28cc45 has registered again.
 func (c *Change) removeDuplicateAddresses(registered *Adapter) {
 	for _, other := range c.base.ListAdapters() {
+		if other.StoreID == registered.StoreID || other.State == AdapterRemoved {
+			continue
+		}
+		if other.Address == registered.Address && other.LegacyAddress != "" {
+			c.UpdateAdapter(other.StoreID, func(adapter *Adapter) { adapter.Address, adapter.LegacyAddress = adapter.LegacyAddress, "" })
+			other = c.GetAdapter(other.StoreID)
+		}
 		switch {
-		case other.StoreID == registered.StoreID || other.State == AdapterRemoved:
 		case other.Address == registered.LegacyAddress:
 			registered.LegacyAddress = ""
 		case other.LegacyAddress != "" && registered.HasAddress(other.LegacyAddress):

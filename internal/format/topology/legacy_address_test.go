@@ -63,3 +63,28 @@ func TestReusedIPAddressStaysUniqueForThePreviousRelease(t *testing.T) {
 		require.Equal(t, step.expected, addresses)
 	}
 }
+
+func TestHostNameThatThePreviousReleaseRegisteredAgainHasOneStoreID(t *testing.T) {
+	const address, legacyAddress = "node:7", "127.0.0.1:7"
+	for _, nextLegacyAddress := range []string{"", legacyAddress} {
+		catalog := NewCatalog(memkv.New(), nil)
+		registerAddresses(t, catalog, address, legacyAddress)
+		storeID := registerAddresses(t, catalog, "other:7", "")[1].StoreID
+		// c28cc45 with --advertise does not find the first entry.
+		view, err := catalog.Update(t.Context(), func(change *Change) error {
+			change.UpdateAdapter(storeID, func(adapter *Adapter) { adapter.Address = address })
+			return nil
+		})
+		require.NoError(t, err)
+		for range 200 {
+			require.Equal(t, storeID, view.FindAdapter(address).StoreID)
+			require.Equal(t, storeID, view.ResolveAddress(address).StoreID)
+		}
+		adapters := registerAddresses(t, catalog, address, nextLegacyAddress)
+		require.Len(t, adapters, 2)
+		for index, expected := range []string{legacyAddress, address} {
+			require.Equal(t, expected, adapters[index].Address)
+			require.Equal(t, expected, decodeAsPreviousRelease(t, adapters[index]).Address)
+		}
+	}
+}

@@ -180,12 +180,17 @@ func (t *Topology) GetAdapter(storeID uint64) *Adapter { return t.adapters[store
 
 // FindAdapter returns the adapter at address that is not removed, or nil.
 func (t *Topology) FindAdapter(address string) *Adapter {
+	return t.findNewestAdapter(func(adapter *Adapter) bool { return adapter.Address == address })
+}
+
+// findNewestAdapter selects the highest store ID, because c28cc45 can add a second entry for a host name.
+func (t *Topology) findNewestAdapter(matches func(*Adapter) bool) (newest *Adapter) {
 	for _, adapter := range t.adapters {
-		if adapter.Address == address && adapter.State != AdapterRemoved {
-			return adapter
+		if matches(adapter) && adapter.State != AdapterRemoved && (newest == nil || adapter.StoreID > newest.StoreID) {
+			newest = adapter
 		}
 	}
-	return nil
+	return newest
 }
 
 // FindRegistration returns the entry of an adapter process, or nil. An entry that
@@ -199,12 +204,7 @@ func (t *Topology) FindRegistration(address, legacyAddress string) *Adapter {
 
 // ResolveAddress is FindAdapter for an address that may come from a node of c28cc45.
 func (t *Topology) ResolveAddress(address string) *Adapter {
-	for _, adapter := range t.adapters {
-		if adapter.HasAddress(address) && adapter.State != AdapterRemoved {
-			return adapter
-		}
-	}
-	return nil
+	return t.findNewestAdapter(func(adapter *Adapter) bool { return adapter.HasAddress(address) })
 }
 
 // ListAdapters returns all adapters, removed ones too, ordered by store id.
