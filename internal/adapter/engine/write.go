@@ -223,7 +223,7 @@ func (w *writer) encodeChanges() error {
 		return err
 	}
 	w.batch = mvcc.Batch{Format: w.region.engine.format.Load(), FirstGeneration: mvcc.Generation(w.region.firstGeneration.Load()),
-		Updates: make([]mvcc.KeyUpdate, 0, len(w.states))}
+		RegionStart: w.region.bounds.GetSpan(w.keyspace).Start, Updates: make([]mvcc.KeyUpdate, 0, len(w.states))}
 	for _, state := range w.states {
 		if err := w.batch.AddKey(&w.store, state); err != nil {
 			return err

@@ -39,6 +39,8 @@ type Batch struct {
 	Format *Format
 	// FirstGeneration is the oldest generation that garbage collection has not begun to clear.
 	FirstGeneration Generation
+	// RegionStart is the first key of the region in the batch's keyspace.
+	RegionStart []byte
 	// Updates describes the new state of each changed key.
 	Updates []KeyUpdate
 

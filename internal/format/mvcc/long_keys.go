@@ -43,7 +43,11 @@ const MinDigestOffset = 8791
 // getMaxKeyBytes returns the length of the longest key that is written whole. A restore changes
 // it only if the key prefix grows by more than maxPrefixGrowthBytes, or the original one is unknown.
 func (f *Format) getMaxKeyBytes() int {
-	return (f.Limits.KeyBytes+min(f.Limits.PrefixGrowthBytes, maxPrefixGrowthBytes)-maxKeyOverheadBytes)/9*8 - 1
+	return computeMaxKeyBytes(f.Limits.KeyBytes + min(f.Limits.PrefixGrowthBytes, maxPrefixGrowthBytes))
+}
+
+func computeMaxKeyBytes(maxStoreKeyBytes int) int {
+	return (maxStoreKeyBytes-maxKeyOverheadBytes)/9*8 - 1
 }
 
 // ShortenKey returns the key under which the records of key are written. A digest
@@ -79,6 +83,11 @@ func (f *Format) ListStoredKeys(key []byte, region Span) [][]byte {
 	}
 	if canBeWhole && len(keys[0]) != len(key) {
 		keys = append(keys, key)
+	}
+	// Of the rows that c28cc45 has left, the newest has the form of the recorded original prefix.
+	originalBytes := min(len(key), computeMaxKeyBytes(f.Limits.KeyBytes+f.Limits.PrefixGrowthBytes))
+	if index := slices.IndexFunc(keys, func(stored []byte) bool { return len(stored) == originalBytes }); index > 1 {
+		keys = slices.Concat(keys[:1], keys[index:index+1], keys[1:index], keys[index+1:])
 	}
 	return keys
 }

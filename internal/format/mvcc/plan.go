@@ -55,7 +55,7 @@ func (b *Batch) MakePlan(keyspace Keyspace, stepBytes int) Plan {
 	var rollForward []Step
 	if plan.HasIntent {
 		rollForward = b.splitByKey(stepBytes)
-		intent := intent{keyspace: keyspace, key: b.Updates[0].Key}
+		intent := intent{keyspace: keyspace, key: b.selectIntentKey()}
 		intent.steps = b.addChunks(keyspace, intent.key, encodeSteps(rollForward))
 		publication = Step{{Type: kv.Set, Key: intent.makeKey(), Value: appendValue(nil, intent.steps)}}
 		rollForward = append(rollForward, intent.makeFinalStep())
@@ -65,6 +65,16 @@ func (b *Batch) MakePlan(keyspace Keyspace, stepBytes int) Plan {
 	plan.Steps = append(plan.Steps, append(publication, clearRange(kv.PrefixRange(stagingPrefix))))
 	plan.Steps = append(plan.Steps, rollForward...)
 	return plan
+}
+
+// selectIntentKey returns the batch's first key. A key that was written under a shorter
+// key prefix can be too long for a chunk key, and is truncated if it stays in the region.
+func (b *Batch) selectIntentKey() []byte {
+	key := b.Updates[0].Key
+	if truncated := key[:min(len(key), b.Format.getMaxKeyBytes())]; bytes.Compare(truncated, b.RegionStart) >= 0 {
+		return truncated
+	}
+	return key
 }
 
 // stepPacker groups mutations into steps of at most limit bytes. A group that
@@ -137,7 +147,7 @@ func getStagedChunkPrefix(record kv.Pair) []byte {
 // intent records a command whose remaining steps must be applied.
 type intent struct {
 	keyspace Keyspace
-	// key is one of the command's keys. All of them lie in one region, and a
+	// key lies in the region of all of the command's keys, and a
 	// region does not split while it has an intent.
 	key   []byte
 	steps Value
