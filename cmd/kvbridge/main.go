@@ -156,7 +156,8 @@ func configureLogging(levelName, format string) error {
 	}
 	// PD's client and client-go would write their own format to standard output.
 	// An adapter's PD client does not know that its dialer adds TLS, and so warns of https URLs.
-	clientLogger := zapslog.NewLogger(slog.Default().With("component", "client"), zap.WarnLevel, "[pd] no matched url found")
+	clientLogger := zapslog.NewLogger(slog.Default().With("component", "client"),
+		zapslog.Options{MinLevel: zap.WarnLevel, RoutineMessages: []string{"[pd] no matched url found"}})
 	pingcaplog.ReplaceGlobals(clientLogger, &pingcaplog.ZapProperties{Core: clientLogger.Core(), Syncer: os.Stderr, Level: zap.NewAtomicLevel()})
 	return nil
 }

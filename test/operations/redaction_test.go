@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 )
@@ -58,6 +59,8 @@ func TestKeysAndValuesStayOutOfLogsAndMetrics(t *testing.T) {
 	f.requireCommand("key-history", secret+"1")
 
 	// Requests that fail are the ones that tend to be logged.
+	_, err = f.newEtcdClient().Put(f.ctx, secret, secret, clientv3.WithLease(1))
+	require.ErrorContains(t, err, "lease not found")
 	key := secret + "1"
 	require.NotEmpty(t, f.prewrite(client, key, secret, oldTS), "write conflict")
 	require.Empty(t, f.prewrite(client, key, secret, f.getTimestamp(client)))

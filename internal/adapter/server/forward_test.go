@@ -183,7 +183,7 @@ func TestForwardedHostReachesOnlyRegisteredAdapters(t *testing.T) {
 	}
 	response, err := proxy.KvGet(forwardTo(f.Adapter(f.owner).Address()), request)
 	require.NoError(t, err)
-	require.Equal(t, rowValue, response.Value)
+	require.Equal(t, rowValue, response.Value, "response: %v", response)
 
 	stream, err := proxy.BatchCommands(forwardTo(f.Adapter(f.owner).Address()))
 	require.NoError(t, err)

@@ -10,22 +10,30 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
-// NewLogger returns a logger that passes a library's messages to logger. Those
-// below minLevel become debug messages, and routineMessages are dropped.
-func NewLogger(logger *slog.Logger, minLevel zapcore.Level, routineMessages ...string) *zap.Logger {
-	return zap.New(slogCore{logger, minLevel, routineMessages})
+// Options selects what a logger writes.
+type Options struct {
+	// Messages below MinLevel become debug messages.
+	MinLevel zapcore.Level
+	// RoutineMessages are dropped.
+	RoutineMessages []string
+	// RedactedFields are dropped from every message.
+	RedactedFields []string
+}
+
+// NewLogger returns a logger that passes a library's messages to logger.
+func NewLogger(logger *slog.Logger, options Options) *zap.Logger {
+	return zap.New(slogCore{logger, options})
 }
 
 // slogCore is a zapcore.Core that writes to a slog.Logger.
 type slogCore struct {
-	logger          *slog.Logger
-	minLevel        zapcore.Level
-	routineMessages []string
+	logger *slog.Logger
+	Options
 }
 
 func (c slogCore) mapLevel(level zapcore.Level) slog.Level {
 	switch {
-	case level < c.minLevel:
+	case level < c.MinLevel:
 		return slog.LevelDebug
 	case level < zapcore.ErrorLevel:
 		return slog.LevelWarn
@@ -33,14 +41,16 @@ func (c slogCore) mapLevel(level zapcore.Level) slog.Level {
 	return slog.LevelError
 }
 
-func convertFields(fields []zapcore.Field) []any {
+func (c slogCore) convertFields(fields []zapcore.Field) []any {
 	encoder := zapcore.NewMapObjectEncoder()
 	for _, field := range fields {
 		field.AddTo(encoder)
 	}
 	attributes := make([]any, 0, len(encoder.Fields))
 	for key, value := range encoder.Fields {
-		attributes = append(attributes, slog.Any(key, value))
+		if !slices.Contains(c.RedactedFields, key) {
+			attributes = append(attributes, slog.Any(key, value))
+		}
 	}
 	return attributes
 }
@@ -52,12 +62,12 @@ func (c slogCore) Enabled(level zapcore.Level) bool {
 
 // With implements zapcore.Core.
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
-	return slogCore{c.logger.With(convertFields(fields)...), c.minLevel, c.routineMessages}
+	return slogCore{c.logger.With(c.convertFields(fields)...), c.Options}
 }
 
 // Check implements zapcore.Core.
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if c.Enabled(entry.Level) && !slices.Contains(c.routineMessages, entry.Message) {
+	if c.Enabled(entry.Level) && !slices.Contains(c.RoutineMessages, entry.Message) {
 		return checked.AddCore(entry, c)
 	}
 	return checked
@@ -65,7 +75,7 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 
 // Write implements zapcore.Core.
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
-	c.logger.Log(context.Background(), c.mapLevel(entry.Level), entry.Message, convertFields(fields)...)
+	c.logger.Log(context.Background(), c.mapLevel(entry.Level), entry.Message, c.convertFields(fields)...)
 	return nil
 }
 

@@ -66,6 +66,12 @@ var routineErrors = []string{
 	"rejecting promote learner: learner is not ready",
 }
 
+// etcdLogOptions redacts the fields in which etcd logs the keys of slow and failed requests.
+var etcdLogOptions = zapslog.Options{
+	MinLevel: zap.ErrorLevel, RoutineMessages: routineErrors,
+	RedactedFields: []string{"key", "request", "request content", "raft-request", "response", "detail", "steps"},
+}
+
 // Config configures a Member.
 type Config struct {
 	DB        kv.DB
@@ -117,7 +123,7 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 		config:             config,
 		incarnation:        rand.Uint64() | 1,
 		snapshotEntryCount: cmp.Or(config.SnapshotEntryCount, etcdserver.DefaultSnapshotCount),
-		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), zap.ErrorLevel, routineErrors...),
+		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), etcdLogOptions),
 		peerClient:         config.Security.NewHTTPClient(requestTimeout),
 		databaseLock:       semaphore.NewWeighted(exclusiveLockWeight),
 		keyPair:            keyPairCopy{security: config.Security},
