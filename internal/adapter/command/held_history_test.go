@@ -93,38 +93,67 @@ func TestWriteHoldsTheHistoryOfABoundedCountOfKeys(t *testing.T) {
 	})
 }
 
+// newMeteredScript returns a script whose measured commands must take few serial store calls.
+func newMeteredScript(t *testing.T, shape dataShape) *commandScript {
+	store := &meteredStore{DB: memkv.New()}
+	store.peakQueryCount.Store(new(atomicmax.Value[int64]))
+	f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+	s := &commandScript{fixture: f, dataShape: shape, table: table.Table{ID: 1, ColumnCount: 1}}
+	s.measure = func(name string, send func()) {
+		startTime := time.Now()
+		store.isMetering.Store(true)
+		send()
+		store.isMetering.Store(false)
+		roundTripCount := int(time.Since(startTime) / roundTripTime)
+		t.Logf("%s of %s took %d round trips", name, shape.name, roundTripCount)
+		assert.LessOrEqual(t, roundTripCount, shape.maxRoundTripCount, "round trips of %s", name)
+		time.Sleep(roundTripTime) // Background calls that are still delayed must end before the test does.
+	}
+	for id := range int64(shape.keyCount) {
+		s.keys = append(s.keys, s.table.EncodeKey(id))
+	}
+	return s
+}
+
 func TestResolveLockReadsTheHistoryOnceForAllHoldersOfASharedLock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const holderCount, maxRoundTripCount = 4, 50
-		store := &meteredStore{DB: memkv.New()}
-		store.peakQueryCount.Store(new(atomicmax.Value[int64]))
-		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
-		s := &commandScript{fixture: f, dataShape: dataShape{valueBytes: 2000, versionCount: 3}, table: table.Table{ID: 1, ColumnCount: 1}}
-		s.measure = func(name string, send func()) {
-			startTime := time.Now()
-			store.isMetering.Store(true)
-			send()
-			store.isMetering.Store(false)
-			assert.LessOrEqual(t, int(time.Since(startTime)/roundTripTime), maxRoundTripCount, "round trips of %s", name)
-			time.Sleep(roundTripTime) // Background calls that are still delayed must end before the test does.
-		}
-		for id := range int64(txn.StepKeyCount) {
-			s.keys = append(s.keys, s.table.EncodeKey(id))
-		}
-		var holders []*kvrpcpb.TxnInfo
-		for range holderCount {
-			holders = append(holders, &kvrpcpb.TxnInfo{Txn: s.allocateTS()})
-		}
-		s.writeHistory(s.keys, s.buildRowPrewrite)
-		for _, holder := range holders {
-			request := s.buildRowLocks(holder.Txn, s.keys)
-			request.PrimaryLock, request.ReturnValues = []byte("primary"), false
-			for _, mutation := range request.Mutations {
-				mutation.Op = kvrpcpb.Op_SharedPessimisticLock
+	const holderCount = 4
+	for _, shape := range []dataShape{
+		{name: "wide versions", keyCount: txn.StepKeyCount, valueBytes: 2000, versionCount: 3, maxRoundTripCount: 50},
+		{name: "lock records", keyCount: txn.StepKeyCount, valueBytes: 64, versionCount: 1, lockRecordCount: 40, maxRoundTripCount: 100},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newMeteredScript(t, shape)
+			var holders []*kvrpcpb.TxnInfo
+			for range holderCount {
+				holders = append(holders, &kvrpcpb.TxnInfo{Txn: s.allocateTS()})
 			}
-			requireSuccess(s, s.KvPessimisticLock, request)
-		}
-		measureCommand(s, "ResolveLock", s.KvResolveLock, &kvrpcpb.ResolveLockRequest{Context: s.context, TxnInfos: holders})
-		require.Empty(t, s.scanAllLocks())
+			s.writeHistory(s.keys, s.buildRowPrewrite)
+			for _, holder := range holders {
+				request := s.buildRowLocks(holder.Txn, s.keys)
+				request.PrimaryLock, request.ReturnValues = []byte("primary"), false
+				for _, mutation := range request.Mutations {
+					mutation.Op = kvrpcpb.Op_SharedPessimisticLock
+				}
+				requireSuccess(s, s.KvPessimisticLock, request)
+			}
+			measureCommand(s, "ResolveLock", s.KvResolveLock, &kvrpcpb.ResolveLockRequest{Context: s.context, TxnInfos: holders})
+			require.Empty(t, s.scanAllLocks())
+		})
+	}
+}
+
+func TestBlockedPrewriteSearchesTheHistoryOfAllKeysTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newMeteredScript(t, dataShape{name: "locked keys", keyCount: 256, valueBytes: 64, versionCount: 6, maxRoundTripCount: 100})
+		s.writeHistory(s.keys, s.buildRowPrewrite)
+		request := s.buildRowPrewrite(kvrpcpb.Op_Put, 0)
+		request.ForUpdateTs, request.PessimisticActions = request.StartVersion, make([]kvrpcpb.PrewriteRequest_PessimisticAction, s.keyCount)
+		s.writeHistory(s.keys, s.buildRowPrewrite)
+		requireSuccess(s, s.KvPrewrite, s.buildRowPrewrite(kvrpcpb.Op_Put, 0))
+		s.measure("Prewrite", func() {
+			response, err := s.KvPrewrite(s.ctx, request)
+			require.NoError(t, err)
+			require.Len(t, response.Errors, s.keyCount)
+		})
 	})
 }

@@ -76,6 +76,8 @@ type Batch struct {
 	editedSets map[*mvcc.Lock]*mvcc.Lock
 	// serialSearchCounts counts the calls of searchKey that have read the store.
 	serialSearchCounts [searchKindCount]int
+	// boundedSearchCount replaces it for searches with a minTS, whose results answer no other search.
+	boundedSearchCount int
 	// sweepsLocks means that the command ends whichever transaction holds each key's lock.
 	sweepsLocks bool
 	// hasPrefetchedVersions is set by prefetchVersions.

@@ -100,7 +100,11 @@ func (b *Batch) searchKeyFromTS(key []byte, kind searchKind, ts, minTS uint64) s
 		setLazily(&b.searches, recordSearch{string(key), kind, ts, minTS}, result)
 	}
 	if hasRead {
-		if b.serialSearchCounts[kind]++; b.serialSearchCounts[kind] == maxSerialSearchCount && len(b.keys) > maxSerialSearchCount {
+		serialCount := &b.serialSearchCounts[kind]
+		if minTS > 0 {
+			serialCount = &b.boundedSearchCount
+		}
+		if *serialCount++; *serialCount == maxSerialSearchCount && len(b.keys) > maxSerialSearchCount {
 			b.searchAllKeys(kind, ts, minTS)
 		}
 	}
@@ -109,7 +113,10 @@ func (b *Batch) searchKeyFromTS(key []byte, kind searchKind, ts, minTS uint64) s
 
 // searchAllKeys adds a search of each key of the command to b.searches.
 func (b *Batch) searchAllKeys(kind searchKind, ts, minTS uint64) {
+	// Each search enlarges the key's history page, so those of later holders seldom read the store.
+	const maxSearchedHolderCount = 4
 	var searches []recordSearch
+	var holderTimestamps map[string][]uint64
 	isListed := make(map[string]bool, len(b.keys))
 	for _, key := range b.keys {
 		search := recordSearch{string(key), kind, ts, minTS}
@@ -119,6 +126,9 @@ func (b *Batch) searchAllKeys(kind searchKind, ts, minTS uint64) {
 				continue
 			} else if !isShared(lock) {
 				search.ts = lock.StartTS
+			}
+			for _, member := range lock.Members[:min(len(lock.Members), maxSearchedHolderCount)] {
+				setLazily(&holderTimestamps, search.key, append(holderTimestamps[search.key], member.StartTS))
 			}
 		}
 		if _, found := b.searches[search]; !found && !isListed[search.key] {
@@ -130,11 +140,14 @@ func (b *Batch) searchAllKeys(kind searchKind, ts, minTS uint64) {
 	}
 	b.err = b.reader.InterleaveTasks(len(searches), func(index int) error {
 		search := searches[index]
-		result, _, err := b.runTrimmedSearch([]byte(search.key), kind, search.ts, minTS)
-		if err == nil {
+		for _, search.ts = range append([]uint64{search.ts}, holderTimestamps[search.key]...) {
+			result, _, err := b.runTrimmedSearch([]byte(search.key), kind, search.ts, minTS)
+			if err != nil {
+				return err
+			}
 			setLazily(&b.searches, search, result)
 		}
-		return err
+		return nil
 	})
 }
 
