@@ -14,11 +14,27 @@ import (
 )
 
 func TestFailoverIsCoveredAfterAnEarlierReleaseDropsTakeoverCount(t *testing.T) {
+	checkFailoverAfterDroppedCount(t, 1)
+}
+
+func TestFailoverIsCoveredAfterTheCountOfALargeFailoverIsDropped(t *testing.T) {
+	checkFailoverAfterDroppedCount(t, 500)
+}
+
+// checkFailoverAfterDroppedCount fails regionCount regions over before TakeoverCount is dropped, and one afterwards.
+func checkFailoverAfterDroppedCount(t *testing.T, regionCount int) {
 	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 2}, func(t *testing.T, c *ownershiptest.Cluster) {
 		successorID := c.ListAdapters()[1].StoreID()
 		failOver := func() {
 			c.GetOwner("a").Kill()
 			c.WaitUntil(5*time.Second, "the region fails over", func() bool { return c.GetRoute("a").Leader.StoreId == successorID })
+		}
+		var splitKeys []string
+		for index := 1; index < regionCount; index++ {
+			splitKeys = append(splitKeys, "z"+ownershiptest.FormatKey(index))
+		}
+		if len(splitKeys) > 0 {
+			c.Split(splitKeys...)
 		}
 		failOver()
 		commitKeys(t, c, c.NextTimestamp(), firstKeys)
