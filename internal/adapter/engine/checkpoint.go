@@ -43,7 +43,8 @@ func (s *stream) takeCheckpointStep(maxBytes int) (request groupcommit.Request, 
 		// An entry is published before it is settled, so the snapshot has all below the floor.
 		state.nextFloor, state.startTime, state.remaining = settled, time.Now(), s.overlay.ListFrom(state.floor)
 		s.waitForHandOvers()
-		s.backlogBytes.Store(int64(mvcc.Step(state.remaining).Size()))
+		s.remainingBytes.Store(int64(mvcc.Step(state.remaining).Size()))
+		s.snapshotFloor.Store(settled)
 	}
 	count := 0
 	for request.Bytes = floorEntryBytes; count < len(state.remaining); count++ {
@@ -65,7 +66,7 @@ func (s *stream) completeCheckpointStep(request *groupcommit.Request, version kv
 		return
 	}
 	checkpointedKeys.Add(float64(len(request.Step)))
-	s.backlogBytes.Add(-int64(request.Bytes))
+	s.remainingBytes.Add(-int64(request.Step.Size()))
 	s.checkpointStepCount.Add(1)
 	state, log := &s.checkpoint, &s.engine.log
 	if state.remaining = state.remaining[len(request.Step):]; request.Entry.Sequence == 0 {
@@ -125,7 +126,9 @@ func (r *Range) PrepareClose(ctx context.Context) time.Duration {
 	firstStepCount := s.checkpointStepCount.Load()
 	_ = r.Checkpoint(ctx) // Close writes what is left, and reports the error.
 	stepDuration := time.Since(startTime) / time.Duration(max(1, s.checkpointStepCount.Load()-firstStepCount))
-	return stepDuration * time.Duration(s.backlogBytes.Load()/int64(min(r.engine.stepBytes, maxCheckpointStepBytes)))
+	// The overlay has only the last write of each key, so it can be far smaller than the log.
+	backlogBytes := s.remainingBytes.Load() + int64(s.overlay.CountBytesFrom(s.snapshotFloor.Load()))
+	return stepDuration * time.Duration(backlogBytes/int64(min(r.engine.stepBytes, maxCheckpointStepBytes)))
 }
 
 // GetLoggedBytes returns the size of the rows that the tables may lack.

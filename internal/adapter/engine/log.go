@@ -70,8 +70,10 @@ type stream struct {
 	// is settled, so no checkpoint of a key can land over a newer one.
 	checkpointMutex *semaphore.Weighted
 	checkpoint      checkpointState
-	// backlogBytes estimates what checkpoints have yet to write.
-	backlogBytes        atomic.Int64
+	// remainingBytes is the size of checkpoint.remaining, and snapshotFloor the latest
+	// checkpoint.nextFloor. They can be read without checkpointMutex.
+	remainingBytes      atomic.Int64
+	snapshotFloor       atomic.Uint64
 	checkpointStepCount atomic.Int64
 }
 
@@ -106,7 +108,6 @@ func isLoggable(mutation kv.Mutation) bool {
 }
 
 func (s *stream) assignSequence(entry *commitlog.Entry, byteCount int) {
-	s.backlogBytes.Add(int64(byteCount))
 	log := &s.engine.log
 	log.mutex.Lock()
 	defer log.mutex.Unlock()

@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
@@ -31,6 +34,34 @@ func runWithCheckpointBacklog(t *testing.T, rowCount int, test func(*testing.T, 
 
 func TestRegionWithShortCheckpointBacklogIsSplit(t *testing.T) {
 	runWithCheckpointBacklog(t, 1100, func(t *testing.T, c *ownershiptest.Cluster) { require.Len(t, c.Split("b"), 2) })
+}
+
+func putRawRow(t *testing.T, c *ownershiptest.Cluster, key string) {
+	assert.NoError(t, c.RunInRegion(t.Context(), key, 0, func(found *ownership.Region) error {
+		return found.Range.Write(t.Context(), engine.WriteOptions{Keyspace: mvcc.Raw, Keys: [][]byte{[]byte(key)}}, func(writer mvcc.Writer) error {
+			writer.PutRecord([]byte(key), &mvcc.Record{
+				Type: mvcc.RecordPut, StartTS: mvcc.RawTimestamp, CommitTS: mvcc.RawTimestamp, Value: mvcc.NewValue(make([]byte, 4000))})
+			return nil
+		})
+	}))
+}
+
+func TestRegionWhoseRowsAreOverwrittenIsSplit(t *testing.T) {
+	const rowCount = 400
+	runWithCheckpointBacklog(t, 0, func(t *testing.T, c *ownershiptest.Cluster) {
+		// During the checkpoint, the log grows by several times the size of the rows.
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		for index := range rowCount {
+			writes.Go(func() {
+				for range 30 {
+					putRawRow(t, c, ownershiptest.FormatKey(index))
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		require.Len(t, c.Split("b"), 2)
+	})
 }
 
 func TestRegionWithLongCheckpointBacklogIsNotClosed(t *testing.T) {

@@ -203,6 +203,22 @@ func (o *Overlay) ListFrom(floor uint64) (mutations []kv.Mutation) {
 	return mutations
 }
 
+// CountBytesFrom returns the size of the mutations that ListFrom would return.
+func (o *Overlay) CountBytesFrom(floor uint64) (byteCount int) {
+	o.mutex.Lock()
+	clones := o.cloneTrees()
+	o.mutex.Unlock()
+	for _, items := range clones {
+		items.Ascend(func(found item) bool {
+			if found.sequence >= floor {
+				byteCount += found.Size()
+			}
+			return true
+		})
+	}
+	return byteCount
+}
+
 // RemoveBelow drops the mutations below the sequence number floor, which the tables hold at version.
 func (o *Overlay) RemoveBelow(floor uint64, version kv.Version) {
 	o.mutex.Lock()
