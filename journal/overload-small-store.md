@@ -14,7 +14,7 @@ A probe ended while the store still had a queue:
 
 A probe waits for writes that began after the drain, for up to six times its highest latency, between 3 and 8 s. If the latency fell with the load and is still between 25 and 500 ms, the probe goes on with two commands of new work until it stops falling. An adapter for which that helped joins the next probe even without a queue.
 
-Locks are now held for about 170 ms. In 4 of 1,221 runs the mean was 310 to 620 ms; in the traced ones an adapter had probed while another did not. Go's scheduling varies between runs, so the test takes the majority of five.
+Locks are now held for about 170 ms. In 4 of 1,221 runs the mean was 310 to 620 ms, for [two further reasons](overload-probe-of-one-adapter.md).
 
 ## Still open
 

@@ -159,8 +159,9 @@ type Permit struct {
 	// weight is a bulk command's part of its window, and slot a foreground command's part of the gate.
 	weight int64
 	slot   slot
-	// startTime is set for the class Write.
+	// startTime and tickIndex are set for the class Write.
 	startTime   time.Time
+	tickIndex   int64
 	suspendTime time.Time
 }
 
@@ -182,7 +183,7 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	if p.slot = held; command.Class == Write {
 		p.startTime = time.Now()
 	}
-	p.addRunningCount(1)
+	p.startRunning()
 	return p, nil
 }
 
@@ -249,7 +250,7 @@ func (c *Controller) passGate(ctx context.Context, command Command, size int64) 
 func (p *Permit) Suspend() {
 	p.suspendTime = time.Now()
 	p.controller.suspendedBytes.Add(p.size)
-	p.addRunningCount(-1)
+	p.stopRunning()
 	p.controller.gate.leave(p.slot)
 }
 
@@ -257,16 +258,26 @@ func (p *Permit) Suspend() {
 func (p *Permit) Resume() {
 	p.startTime = p.startTime.Add(time.Since(p.suspendTime))
 	p.controller.suspendedBytes.Add(-p.size)
-	p.addRunningCount(1)
+	p.startRunning()
 	p.slot, _ = p.controller.gate.tryEnter(false)
 }
 
-func (p *Permit) addRunningCount(delta int64) {
+func (p *Permit) startRunning() {
 	switch p.class {
 	case Write:
-		p.controller.writeLatency.runningCount.Add(delta)
+		p.tickIndex = p.controller.writeLatency.startWrite()
 	case Finish:
-		p.controller.runningFinishCount.Add(delta)
+		p.controller.runningFinishCount.Add(1)
+	}
+}
+
+// stopRunning records no latency sample.
+func (p *Permit) stopRunning() {
+	switch p.class {
+	case Write:
+		p.controller.writeLatency.runningCount.Add(-1)
+	case Finish:
+		p.controller.runningFinishCount.Add(-1)
 	}
 }
 
@@ -276,9 +287,10 @@ func (p Permit) Release() {
 	if p.weight != 0 {
 		c.queues[p.class].capacity.Release(p.weight)
 	} else if p.class == Write {
-		c.writeLatency.addWrite(p.startTime)
+		c.writeLatency.endWrite(p.tickIndex, time.Since(p.startTime))
+	} else {
+		p.stopRunning()
 	}
-	p.addRunningCount(-1)
 	c.budgets[p.class].Release(p.share, p.size)
 	c.gate.leave(p.slot)
 }

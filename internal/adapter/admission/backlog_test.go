@@ -14,19 +14,31 @@ func TestOverloadOfSmallStoreKeepsLocksBrief(t *testing.T) {
 	// In order of arrival, a lock would be held for 1 to 2.7 s.
 	for sessionCount, storeConcurrency := range map[int]int{500: 16, 1000: 40, 4000: 60} {
 		t.Run(fmt.Sprint(sessionCount), func(t *testing.T) {
-			// The order of goroutines varies, and one probe can measure another adapter's load.
-			const runCount = 5
-			model := loadModel{sessionCount: sessionCount, storeConcurrency: storeConcurrency, storeLatency: 20 * time.Millisecond}
-			for passedCount, failedCount := 0, 0; passedCount <= runCount/2; {
-				if efficiency, holdTime := model.measure(t); efficiency > 0.9 && holdTime < 300*time.Millisecond {
-					passedCount++
-				} else {
-					failedCount++
-				}
-				require.LessOrEqual(t, failedCount, runCount/2, "most of %d runs lose throughput or hold locks for 300 ms", runCount)
-			}
+			requireBriefLocks(t, loadModel{sessionCount: sessionCount, storeConcurrency: storeConcurrency, storeLatency: 20 * time.Millisecond})
 		})
 	}
+}
+
+func requireBriefLocks(t *testing.T, model loadModel) {
+	efficiency, holdTime := model.measure(t)
+	require.Greater(t, efficiency, 0.9)
+	require.Less(t, holdTime, 300*time.Millisecond)
+}
+
+func TestProbeThatNoOtherAdapterJoinsKeepsLocksBrief(t *testing.T) {
+	for _, seed := range []uint64{6, 22} {
+		requireBriefLocks(t, loadModel{
+			sessionCount: 2000, storeConcurrency: 30, storeLatency: 20 * time.Millisecond, seed: seed, hasRandomTickPhases: true})
+	}
+}
+
+func TestStoreThatMinNewCommandCountSaturatesKeepsLocksBrief(t *testing.T) {
+	model := loadModel{sessionCount: 300, storeConcurrency: 12, storeLatency: 20 * time.Millisecond, seed: 20, hasRandomTickPhases: true}
+	var violation error
+	if _, holdTime := model.measure(t); holdTime >= 300*time.Millisecond {
+		violation = fmt.Errorf("locks are held for %v", holdTime)
+	}
+	knownbug.Expect(t, "overload control takes the queue of its minimum load for a slow store", violation)
 }
 
 func TestOverloadWithLatencyOfSecondsKeepsLocksBrief(t *testing.T) {

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -97,27 +98,39 @@ func (s *latencySamples) takeMean() time.Duration {
 // writeSamples measures the Write commands. Some end without the store, as when they meet a lock.
 // If the store takes longer than a tick, they can be all that ends in one.
 type writeSamples struct {
+	// mutex makes a tick atomic with the start and the end of a write.
+	mutex sync.Mutex
 	// spanning has those of all that were running at the previous tick.
 	all, spanning latencySamples
 	runningCount  atomic.Int64
-	tickTime      atomic.Pointer[time.Time]
-	// tickRunningCount is runningCount at tickTime. Only takeMean uses it.
-	tickRunningCount int64
+	// tickIndex counts the calls of takeMean, and tickRunningCount is runningCount at the last.
+	tickIndex, tickRunningCount int64
 }
 
-func (s *writeSamples) addWrite(startTime time.Time) {
-	duration := time.Since(startTime)
-	s.all.add(duration)
-	if tickTime := s.tickTime.Load(); tickTime != nil && startTime.Before(*tickTime) {
+// startWrite returns the tickIndex for endWrite.
+func (s *writeSamples) startWrite() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runningCount.Add(1)
+	return s.tickIndex
+}
+
+func (s *writeSamples) endWrite(tickIndex int64, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runningCount.Add(-1)
+	if s.all.add(duration); tickIndex < s.tickIndex {
 		s.spanning.add(duration)
 	}
 }
 
 // takeMean ignores the writes that began after the previous tick if most earlier ones still run.
 func (s *writeSamples) takeMean() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	isSlowerThanTick := 2*s.spanning.count.Load() < s.tickRunningCount
 	mean, spanningMean := s.all.takeMean(), s.spanning.takeMean()
-	s.tickTime.Store(new(time.Now()))
+	s.tickIndex++
 	if s.tickRunningCount = s.runningCount.Load(); isSlowerThanTick {
 		return spanningMean
 	}
@@ -150,10 +163,10 @@ type overloadControl struct {
 	probe *latencyProbe
 	// descent is nil unless the latency is above the target.
 	descent *limitDescent
-	// isTargetProvisional makes the adapter join the next probe even without a queue.
-	// It follows detectSlowStore, and a probe that sets isStoreSmall.
+	// isTargetProvisional is set from detectSlowStore until the end of the next probe.
 	isTargetProvisional bool
 	// isStoreSmall means that the extension of the last probe lowered the latency by over a fifth.
+	// The adapter then joins the next probe even if it needs none.
 	isStoreSmall bool
 	// extendedProbeLatency is the lowest result of a probe since the start of the last extension.
 	extendedProbeLatency time.Duration
@@ -181,6 +194,9 @@ type latencyProbe struct {
 	decreasedLatency time.Duration
 	// extensionLatency is minLatency at the start of the extension, or 0 before it.
 	extensionLatency time.Duration
+	// isAuxiliary means that the probe only removes load for the other adapters' probes.
+	// They may run none, so minLatency may include their load and must not raise the target.
+	isAuxiliary bool
 }
 
 func (p *latencyProbe) addLatency(now time.Time, latency time.Duration) {
@@ -272,11 +288,13 @@ func (o *overloadControl) tick(now time.Time, sample loadSample) {
 		o.gate.isActive.Store(true)
 	case o.probe != nil:
 		o.continueProbe(now, sample)
-	case now.Sub(o.lastQueued) >= idleDuration && !o.isTargetProvisional:
+	case now.Sub(o.lastQueued) >= idleDuration && !o.isTargetProvisional && !o.isStoreSmall:
 		o.deactivate()
 		return
 	case hasCrossed(probeInterval) && (queuedCount > 0 || o.isTargetProvisional) && o.needsProbe(now):
 		o.probe = &latencyProbe{start: now}
+	case hasCrossed(probeInterval) && o.isStoreSmall:
+		o.probe = &latencyProbe{start: now, isAuxiliary: true}
 	default:
 		// Slow writes end in waves. A tick between two of them does not show spare capacity.
 		if sample.latency == 0 && now.Sub(o.lastSampleTime) <= 2*o.lastSample.latency {
@@ -366,11 +384,15 @@ func (o *overloadControl) needsExtension(probe *latencyProbe) bool {
 func (o *overloadControl) endProbe(now time.Time) {
 	o.gate.isMinimumReduced.Store(false)
 	o.isStoreSmall = 5*o.probe.minLatency < 4*o.probe.extensionLatency
+	if o.probe.isAuxiliary && (o.probe.minLatency == 0 || o.probe.minLatency > o.baseLatency) {
+		o.probe, o.descent = nil, nil
+		return
+	}
 	if o.probe.extensionLatency > 0 || o.probe.minLatency < o.extendedProbeLatency {
 		o.extendedProbeLatency = o.probe.minLatency
 	}
 	o.baseLatency, o.probe, o.descent = o.probe.minLatency, nil, nil
-	o.target, o.isTargetProvisional = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency)), o.isStoreSmall
+	o.target, o.isTargetProvisional = max(minTargetLatency, latencyFactor*o.baseLatency, computePeakLatency(o.baseLatency)), false
 	if o.remoteTargetExpiry = now; o.target > max(overloadLatency, latencyFactor*o.baseLatency) {
 		o.remoteTarget, o.remoteTargetExpiry = o.target, now.Add(remoteTargetLifetime)
 	}

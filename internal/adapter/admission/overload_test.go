@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,19 @@ import (
 type loadModel struct {
 	sessionCount, storeConcurrency int
 	storeLatency                   time.Duration
+	// seed selects the order of simultaneous events. Equal models give equal results.
+	seed uint64
+	// hasRandomTickPhases makes seed also delay each adapter's ticks by less than tickInterval.
+	hasRandomTickPhases bool
+}
+
+// offsetCount exceeds the number of goroutines in a loadModel, and divides each of its durations in nanoseconds.
+const offsetCount = 10_000
+
+// sleepUntilOffset sleeps for duration, and then until the nanoseconds modulo offsetCount equal offset.
+// Goroutines with different offsets never wake together, so Go's scheduler does not decide their order.
+func sleepUntilOffset(duration time.Duration, offset int) {
+	time.Sleep(duration + time.Duration((int64(offset)-time.Now().UnixNano()%offsetCount+offsetCount)%offsetCount))
 }
 
 // measure returns the share of the best possible throughput, and the mean time for
@@ -26,18 +40,28 @@ type loadModel struct {
 func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Duration) {
 	const adapterCount, commandCount, warmUp, duration = 3, 3, 40 * time.Second, 20 * time.Second
 	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(m.seed, 0))
+		offsets := random.Perm(offsetCount)
 		var controllers [adapterCount]*Controller
 		for index := range controllers {
 			controllers[index] = NewController()
-			go controllers[index].RunOverloadControl(t.Context())
+			var tickPhase time.Duration
+			if m.hasRandomTickPhases {
+				tickPhase = time.Duration(random.Int64N(tickInterval.Milliseconds())) * time.Millisecond
+			}
+			go func() {
+				sleepUntilOffset(tickPhase, offsets[index])
+				controllers[index].RunOverloadControl(t.Context())
+			}()
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		store := make(chan struct{}, m.storeConcurrency)
-		runCommand := func(controller *Controller, command Command) {
+		runCommand := func(controller *Controller, offset int, command Command) {
 			for ctx.Err() == nil {
 				if permit, err := controller.Admit(ctx, command); err == nil {
+					sleepUntilOffset(0, offset)
 					store <- struct{}{}
-					time.Sleep(m.storeLatency)
+					sleepUntilOffset(m.storeLatency, offset)
 					<-store
 					permit.Release()
 					return
@@ -48,15 +72,16 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 		var lastTS atomic.Uint64
 		var commitCount, totalHoldTime atomic.Int64
 		var sessions sync.WaitGroup
-		for range m.sessionCount {
+		for _, offset := range offsets[adapterCount:][:m.sessionCount] {
 			sessions.Go(func() {
+				sleepUntilOffset(0, offset)
 				for ctx.Err() == nil {
 					startTS := lastTS.Add(1)
 					controller := controllers[startTS%adapterCount]
-					runCommand(controller, Command{Class: Write, NewWorkTS: startTS})
+					runCommand(controller, offset, Command{Class: Write, NewWorkTS: startTS})
 					lockTime := time.Now()
-					runCommand(controller, Command{Class: Write})
-					runCommand(controller, Command{Class: Finish})
+					runCommand(controller, offset, Command{Class: Write})
+					runCommand(controller, offset, Command{Class: Finish})
 					commitCount.Add(1)
 					totalHoldTime.Add(int64(time.Since(lockTime)))
 				}

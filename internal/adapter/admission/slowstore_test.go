@@ -92,6 +92,18 @@ func TestWriteThatEndsWithoutSlowStoreIsNoLatencySample(t *testing.T) {
 	})
 }
 
+func TestWriteThatStartsAtTheTimeOfATickIsALatencySample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		permit, err := controller.Admit(t.Context(), Command{Class: Write})
+		require.NoError(t, err)
+		require.Zero(t, controller.writeLatency.takeMean())
+		time.Sleep(time.Millisecond)
+		permit.Release()
+		require.Equal(t, time.Millisecond, controller.writeLatency.takeMean())
+	})
+}
+
 func TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput(t *testing.T) {
 	const commandsPerSecond = 2000
 	for startDelay := time.Second; startDelay <= probeInterval; startDelay += 2 * time.Second {
