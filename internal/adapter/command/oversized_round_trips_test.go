@@ -6,38 +6,10 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/adapter/ownership"
-	"github.com/parvane/kvbridge/internal/base/atomicmax"
-	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
-
-// checkRoundTrips bounds the round trips and the queries in flight of each command that run passes to measure.
-func checkRoundTrips(t *testing.T, maxRoundTripCount int, run func(f *fixture, measure func(name string, send func()))) {
-	// This is one part of a command's read, and the adapter's background reads.
-	const maxQueriesInFlight = 512 + 16
-	synctest.Test(t, func(t *testing.T) {
-		store := &meteredStore{DB: memkv.New()}
-		run(newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour}), func(name string, send func()) {
-			startTime := time.Now()
-			store.peakQueryCount.Store(new(atomicmax.Value[int64]))
-			store.isMetering.Store(true)
-			send()
-			store.isMetering.Store(false)
-			roundTripCount, queryCount := int(time.Since(startTime)/roundTripTime), int(store.peakQueryCount.Load().Load())
-			t.Logf("%-45s %5d round trips, %4d queries in flight", name, roundTripCount, queryCount)
-			assert.LessOrEqual(t, roundTripCount, maxRoundTripCount, "round trips of %s", name)
-			assert.LessOrEqual(t, queryCount, maxQueriesInFlight, "queries in flight of %s", name)
-		})
-		time.Sleep(roundTripTime) // Delayed background calls must return before the test does.
-	})
-}
 
 func checkScriptRoundTrips(t *testing.T, shape dataShape, run func(*commandScript)) {
 	checkRoundTrips(t, shape.maxRoundTripCount, func(f *fixture, measure func(string, func())) {
@@ -47,6 +19,16 @@ func checkScriptRoundTrips(t *testing.T, shape dataShape, run func(*commandScrip
 
 func TestRoundTripsAndQueriesOfLongKeysAreBounded(t *testing.T) {
 	checkScriptRoundTrips(t, dataShape{keyCount: 256, maxRoundTripCount: 100}, (*commandScript).measureLongKeys)
+}
+
+func TestRoundTripsAndQueriesOfSharedLocksAreLinear(t *testing.T) {
+	const totalMemberCount = 1024
+	for _, keyCount := range []int{1, 8, 256} {
+		t.Run(fmt.Sprint(keyCount, " keys"), func(t *testing.T) {
+			shape := dataShape{keyCount: keyCount, lockRecordCount: 40, maxRoundTripCount: totalMemberCount * 3 / 5}
+			checkScriptRoundTrips(t, shape, func(s *commandScript) { s.measureSharedLocks(totalMemberCount / keyCount) })
+		})
+	}
 }
 
 // A lock above the store's value limit takes one round trip, which then transfers at least 100 KB. ResolveLock reads it twice.
@@ -82,6 +64,32 @@ func (s *commandScript) measureLongKeys() {
 	require.Empty(s.t, measureCommand(s, "MvccGetByStartTs", s.MvccGetByStartTs, &kvrpcpb.MvccGetByStartTsRequest{Context: s.context, StartTs: startTS + 1}).Key)
 	measureCommand(s, "DeleteRange", s.KvDeleteRange, &kvrpcpb.DeleteRangeRequest{Context: s.context, StartKey: prefix, EndKey: []byte("l")})
 	require.Empty(s.t, requireSuccess(s, s.MvccGetByStartTs, &kvrpcpb.MvccGetByStartTsRequest{Context: s.context, StartTs: startTS}).Key)
+}
+
+// measureSharedLocks gives each key a shared lock of memberCount transactions, below lockRecordCount newer records.
+func (s *commandScript) measureSharedLocks(memberCount int) {
+	var transactions []*kvrpcpb.TxnInfo
+	for range memberCount {
+		request := s.buildRowLocks(s.allocateTS(), s.keys)
+		request.PrimaryLock, request.ReturnValues = []byte("primary"), false
+		for _, mutation := range request.Mutations {
+			mutation.Op = kvrpcpb.Op_SharedPessimisticLock
+		}
+		requireSuccess(s, s.KvPessimisticLock, request)
+		transactions = append(transactions, &kvrpcpb.TxnInfo{Txn: request.StartVersion})
+	}
+	var newerTimestamps []uint64
+	for range s.lockRecordCount {
+		newerTimestamps = append(newerTimestamps, s.allocateTS())
+	}
+	// In descending order, no Rollback record collapses another.
+	for _, startTS := range slices.Backward(newerTimestamps) {
+		requireSuccess(s, s.KvBatchRollback, &kvrpcpb.BatchRollbackRequest{Context: s.context, Keys: s.keys, StartVersion: startTS})
+	}
+	measureCommand(s, "ScanLock", s.KvScanLock, &kvrpcpb.ScanLockRequest{Context: s.context, MaxVersion: s.allocateTS()})
+	measureCommand(s, "ResolveLock of one member", s.KvResolveLock, &kvrpcpb.ResolveLockRequest{Context: s.context, StartVersion: transactions[0].Txn})
+	measureCommand(s, "ResolveLock of all members", s.KvResolveLock, &kvrpcpb.ResolveLockRequest{Context: s.context, TxnInfos: transactions})
+	require.Empty(s.t, s.scanAllLocks())
 }
 
 // measureLargeLocks makes each key the primary of an async commit with 105 KB of secondary keys.

@@ -15,6 +15,7 @@ import (
 
 	wire "github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/pingcap/tipb/go-tipb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -66,8 +67,6 @@ type dataShape struct {
 }
 
 func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
-	// This is one part of a command's read, and the adapter's background reads.
-	const maxQueriesInFlight = 512 + 16
 	for _, shape := range []dataShape{
 		{name: "large", keyCount: 2048, valueBytes: 64, versionCount: 3, maxRoundTripCount: 100},
 		{name: "wide", keyCount: 512, valueBytes: 5000, versionCount: 3, maxRoundTripCount: 50},
@@ -80,23 +79,30 @@ func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
 		{name: "long history", keyCount: 2, valueBytes: 5000, versionCount: 400, maxRoundTripCount: 50},
 	} {
 		t.Run(shape.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				store := &meteredStore{DB: memkv.New()}
-				f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
-				runEveryCommand(f, shape, func(name string, send func()) {
-					startTime := time.Now()
-					store.peakQueryCount.Store(new(atomicmax.Value[int64]))
-					store.isMetering.Store(true)
-					send()
-					store.isMetering.Store(false)
-					roundTripCount, queryCount := int(time.Since(startTime)/roundTripTime), int(store.peakQueryCount.Load().Load())
-					t.Logf("%-45s %5d round trips, %4d queries in flight", name, roundTripCount, queryCount)
-					assert.LessOrEqual(t, roundTripCount, shape.maxRoundTripCount, "round trips of %s", name)
-					assert.LessOrEqual(t, queryCount, maxQueriesInFlight, "queries in flight of %s", name)
-				})
-			})
+			checkRoundTrips(t, shape.maxRoundTripCount, func(f *fixture, measure func(string, func())) { runEveryCommand(f, shape, measure) })
 		})
 	}
+}
+
+// checkRoundTrips bounds the round trips and the queries in flight of each command that run passes to measure.
+func checkRoundTrips(t *testing.T, maxRoundTripCount int, run func(f *fixture, measure func(name string, send func()))) {
+	// This is one part of a command's read, and the adapter's background reads.
+	const maxQueriesInFlight = 512 + 16
+	synctest.Test(t, func(t *testing.T) {
+		store := &meteredStore{DB: memkv.New()}
+		run(newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour}), func(name string, send func()) {
+			startTime := time.Now()
+			store.peakQueryCount.Store(new(atomicmax.Value[int64]))
+			store.isMetering.Store(true)
+			send()
+			store.isMetering.Store(false)
+			roundTripCount, queryCount := int(time.Since(startTime)/roundTripTime), int(store.peakQueryCount.Load().Load())
+			t.Logf("%-45s %5d round trips, %4d queries in flight", name, roundTripCount, queryCount)
+			assert.LessOrEqual(t, roundTripCount, maxRoundTripCount, "round trips of %s", name)
+			assert.LessOrEqual(t, queryCount, maxQueriesInFlight, "queries in flight of %s", name)
+		})
+		time.Sleep(roundTripTime) // Delayed background calls must return before the test does.
+	})
 }
 
 // commandScript sends commands that each cover all keys of a dataShape.
@@ -207,20 +213,45 @@ func (s *commandScript) measureReads(suffix string, region *kvrpcpb.Context, ts 
 	analyze, err := (&tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeFullSampling, ColReq: &tipb.AnalyzeColumnsReq{
 		SampleSize: 10, SketchSize: 10, ColumnsInfo: []*tipb.ColumnInfo{{ColumnId: 2, Tp: 8}}}}).Marshal()
 	require.NoError(s.t, err)
-	whole := []*wire.KeyRange{{Start: span.Start, End: span.End}}
+	// The coprocessor would take span itself for a point, because it ends at the successor of its prefix.
+	whole := []*wire.KeyRange{{Start: s.keys[0], End: span.End}}
 	var points, ranges []*wire.KeyRange
 	for _, key := range s.keys {
 		points, ranges = append(points, &wire.KeyRange{Start: key, End: kv.PrefixEnd(key)}), append(ranges, &wire.KeyRange{Start: key, End: append(slices.Clip(key), 1)})
 	}
 	service := coprocessor.NewService(coprocessor.Config{Reader: s.Service})
+	handle := service.Coprocessor
 	measureQuery := func(name string, requestType int64, data []byte, ranges []*wire.KeyRange) {
-		measureCommand(s, name+suffix, service.Coprocessor, &wire.Request{Context: region, Tp: requestType, Data: data, StartTs: ts, Ranges: ranges})
+		response := measureCommand(s, name+suffix, handle, &wire.Request{Context: region, Tp: requestType, Data: data, StartTs: ts, Ranges: ranges})
+		require.EqualValues(s.t, s.keyCount, response.ExecDetailsV2.ScanDetailV2.ProcessedVersions, "rows of %s", name+suffix)
 	}
 	measureQuery("table scan", queryType, query, whole)
 	measureQuery("point lookups", queryType, query, points)
 	measureQuery("range lookups", queryType, query, ranges)
 	measureQuery("analyze", analyzeType, analyze, whole)
 	measureQuery("checksum", checksumType, nil, whole)
+	handle = func(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+		stream := &recordingStream{ctx: ctx}
+		err := service.CoprocessorStream(request, stream)
+		return stream.lastResponse, err
+	}
+	for _, ranges := range [][]*wire.KeyRange{whole, points, ranges} {
+		measureQuery(fmt.Sprintf("CoprocessorStream of %d ranges", len(ranges)), queryType, query, ranges)
+	}
+}
+
+// recordingStream keeps the last response, which carries any error.
+type recordingStream struct {
+	tikvpb.Tikv_CoprocessorStreamServer
+	ctx          context.Context
+	lastResponse *wire.Response
+}
+
+func (s *recordingStream) Context() context.Context { return s.ctx }
+
+func (s *recordingStream) Send(response *wire.Response) error {
+	s.lastResponse = response
+	return nil
 }
 
 // measureIndexScans writes an index of the dataShape, and then deletes its entries.
