@@ -62,12 +62,17 @@ type peerFixture struct {
 	owner, follower int
 }
 
+// startPeerFixture uses a lease that outlasts a stall of the test process, so that the owner stays.
 func startPeerFixture(t *testing.T) *peerFixture {
+	return startPeerFixtureWithLease(t, 20*time.Second)
+}
+
+func startPeerFixtureWithLease(t *testing.T, leaseDuration time.Duration) *peerFixture {
 	t.Parallel()
 	f := &peerFixture{t: t}
 	f.Cluster = testcluster.Start(t, testcluster.Options{ConfigureAdapter: func(index int, config *adapter.Config) {
 		f.stores[index], f.listeners[index] = faultkv.Wrap(config.DB), &freezableListener{Listener: config.Listener}
-		config.DB, config.Listener = f.stores[index], f.listeners[index]
+		config.DB, config.Listener, config.LeaseDuration = f.stores[index], f.listeners[index], leaseDuration
 	}})
 	for index := range peerCount {
 		require.Eventually(t, func() bool {
@@ -147,7 +152,7 @@ func TestFollowerReportsFlashback(t *testing.T) {
 }
 
 func TestForwardedReadFollowsFailover(t *testing.T) {
-	f := startPeerFixture(t)
+	f := startPeerFixtureWithLease(t, 0)
 	f.prewriteRow(true)
 	// One of the followers becomes the owner, and the other forwards again.
 	readFromFollowers := func() {
