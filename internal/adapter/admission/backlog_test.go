@@ -34,11 +34,19 @@ func TestProbeThatNoOtherAdapterJoinsKeepsLocksBrief(t *testing.T) {
 
 func TestStoreThatMinNewCommandCountSaturatesKeepsLocksBrief(t *testing.T) {
 	model := loadModel{sessionCount: 300, storeConcurrency: 12, storeLatency: 20 * time.Millisecond, seed: 20, hasRandomTickPhases: true}
-	var violation error
+	knownbug.Expect(t, "overload control takes the queue of its minimum load for a slow store", checkHoldTime(t, model))
+}
+
+func TestModerateOverloadOfSmallStoreKeepsLocksBrief(t *testing.T) {
+	model := loadModel{sessionCount: 250, storeConcurrency: 16, storeLatency: 20 * time.Millisecond, hasRandomTickPhases: true}
+	knownbug.Expect(t, "overload control takes a short backlog for a varying latency", checkHoldTime(t, model))
+}
+
+func checkHoldTime(t *testing.T, model loadModel) error {
 	if _, holdTime := model.measure(t); holdTime >= 300*time.Millisecond {
-		violation = fmt.Errorf("locks are held for %v", holdTime)
+		return fmt.Errorf("locks are held for %v", holdTime)
 	}
-	knownbug.Expect(t, "overload control takes the queue of its minimum load for a slow store", violation)
+	return nil
 }
 
 func TestOverloadWithLatencyOfSecondsKeepsLocksBrief(t *testing.T) {

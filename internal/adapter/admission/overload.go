@@ -376,7 +376,7 @@ func (o *overloadControl) continueProbe(now time.Time, sample loadSample) {
 
 // needsExtension reports whether the writes that isDrained allows may be a queue in a store that runs few at a time.
 func (o *overloadControl) needsExtension(probe *latencyProbe) bool {
-	isLoadDependent := 2*probe.minLatency < probe.maxLatency || probe.decreaseTime.After(probe.drainTime)
+	isLoadDependent := 2*probe.minLatency < probe.maxLatency
 	return probe.minLatency > overloadLatency && probe.minLatency <= maxExtensionLatency &&
 		(o.isStoreSmall || isLoadDependent && probe.minLatency > addMargin(o.extendedProbeLatency))
 }

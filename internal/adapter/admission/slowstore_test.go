@@ -116,3 +116,14 @@ func TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput(t *testing.T) {
 		})
 	}
 }
+
+func TestVaryingLatencyDoesNotExtendProbe(t *testing.T) {
+	now := time.Unix(0, 0)
+	control := overloadControl{gate: newGate(), probe: &latencyProbe{start: now}}
+	control.gate.isActive.Store(true)
+	for _, latency := range []time.Duration{300 * time.Millisecond, 350 * time.Millisecond, 240 * time.Millisecond} {
+		now = now.Add(tickInterval)
+		control.tick(now, loadSample{latency: latency})
+	}
+	require.Nil(t, control.probe)
+}
