@@ -10,4 +10,6 @@
 
 **Failed attempts.** Ending an extension when the latency rises lost control of the store of 16 commands in 12 of 60 seeds. Accepting a small decrease only without a rise removed no low seconds.
 
-**Tests.** `TestVaryingLatencyDoesNotExtendProbe`, and the expected failure `TestModerateOverloadOfSmallStoreKeepsLocksBrief`.
+**Still open.** A latency that halves by itself still extends a probe.
+
+**Tests.** `TestVaryingLatencyDoesNotExtendProbe`, and the expected failures `TestLatencyThatHalvesWithoutLoadDoesNotExtendProbe` and `TestModerateOverloadOfSmallStoreKeepsLocksBrief`.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -68,4 +69,12 @@ func TestStoreThatSlowsDownDelaysNoNewWork(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, "overload control delays new work when the store slows down", violation)
+}
+
+func TestLatencyThatHalvesWithoutLoadDoesNotExtendProbe(t *testing.T) {
+	var violation error
+	if isProbeExtended(300*time.Millisecond, 450*time.Millisecond, 200*time.Millisecond) {
+		violation = errors.New("the probe continues with reducedNewCommandCount")
+	}
+	knownbug.Expect(t, "overload control takes a widely varying latency for a queue", violation)
 }

@@ -117,13 +117,18 @@ func TestStoreThatSlowsDownUnderWideRowsKeepsItsThroughput(t *testing.T) {
 	}
 }
 
-func TestVaryingLatencyDoesNotExtendProbe(t *testing.T) {
+// isProbeExtended gives a probe one tick without load for each of latencies.
+func isProbeExtended(latencies ...time.Duration) bool {
 	now := time.Unix(0, 0)
 	control := overloadControl{gate: newGate(), probe: &latencyProbe{start: now}}
 	control.gate.isActive.Store(true)
-	for _, latency := range []time.Duration{300 * time.Millisecond, 350 * time.Millisecond, 240 * time.Millisecond} {
+	for _, latency := range latencies {
 		now = now.Add(tickInterval)
 		control.tick(now, loadSample{latency: latency})
 	}
-	require.Nil(t, control.probe)
+	return control.probe != nil
+}
+
+func TestVaryingLatencyDoesNotExtendProbe(t *testing.T) {
+	require.False(t, isProbeExtended(300*time.Millisecond, 350*time.Millisecond, 240*time.Millisecond))
 }
