@@ -100,6 +100,7 @@ func (p *Pipeline) buildLimit(message *tipb.Limit, out *output) (operator, error
 	var err error
 	if expressions := message.GetTruncateKeyExpr(); len(expressions) > 0 {
 		l.ties, err = p.compileKey(expressions)
+		p.isEmpty = p.isEmpty || l.isReached
 	}
 	return l, err
 }

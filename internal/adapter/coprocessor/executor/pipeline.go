@@ -92,7 +92,7 @@ type Pipeline struct {
 	// readsAllRows is set once a stage needs its whole input.
 	readsAllRows bool
 	limits       []*limit
-	// isEmpty is set if a TopN has the limit 0.
+	// isEmpty is set if a TopN, or a Limit with ties, has the limit 0.
 	isEmpty    bool
 	batchCount uint64
 	failure    failure

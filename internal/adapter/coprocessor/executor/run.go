@@ -56,9 +56,6 @@ func (p *Pipeline) Run() (*coprocessor.Response, error) {
 func (p *Pipeline) runPage() (isDrained bool, err error) {
 	batchSize := initialBatchSize
 	for !isDrained && !p.isPageFull() {
-		if p.readsAllRows {
-			batchSize = maxBatchSize
-		}
 		if isDrained, err = p.scanBatch(batchSize); err != nil {
 			return false, err
 		}
@@ -86,10 +83,24 @@ func (p *Pipeline) isLimitReached() bool {
 	return slices.ContainsFunc(p.limits, func(l *limit) bool { return l.isReached })
 }
 
-// scanBatch processes rowCount rows. As in TiKV, only a Limit directly after the
-// scan ends a batch early: otherwise the rest of the batch still raises its
+// computeBatchSize returns how many rows TiKV scans when requestedCount rows are requested from the last executor.
+func (p *Pipeline) computeBatchSize(requestedCount int) int {
+	if p.readsAllRows {
+		requestedCount = maxBatchSize
+	}
+	switch scanLimit, hasScanLimit := p.outputs[0].next.(*limit); {
+	case !hasScanLimit:
+		return requestedCount
+	case scanLimit.remainingCount == 0 && !scanLimit.isReached: // Only ties can follow.
+		return maxBatchSize
+	default:
+		return int(min(uint64(requestedCount), scanLimit.remainingCount))
+	}
+}
+
+// scanBatch processes one batch. As in TiKV, its rows after a Limit still raise their
 // errors and warnings, although a lock after the last needed row does not count.
-func (p *Pipeline) scanBatch(rowCount int) (isDrained bool, err error) {
+func (p *Pipeline) scanBatch(requestedCount int) (isDrained bool, err error) {
 	if p.batchCount++; p.batchCount > 1 {
 		p.context.EndBatch()
 		p.encoder.closeChunk()
@@ -97,8 +108,7 @@ func (p *Pipeline) scanBatch(rowCount int) (isDrained bool, err error) {
 	if p.isEmpty {
 		return true, nil
 	}
-	scanLimit, hasScanLimit := p.outputs[0].next.(*limit)
-	for ; rowCount > 0 && !p.isPageOversized() && (!hasScanLimit || !scanLimit.isReached); rowCount-- {
+	for rowCount := p.computeBatchSize(requestedCount); rowCount > 0 && !p.isPageOversized(); rowCount-- {
 		pair, err := p.scanner.Next()
 		if pair != nil {
 			err = p.decoder.Decode(p.row, pair.Key, pair.Value, pair.CommitTS)
