@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	wire "github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/tipb/go-tipb"
@@ -54,7 +55,7 @@ func listFixedCases() []fixedCase {
 			expectedPart: "row \"2\"\nrow \"0\"\nrow \"3\"\nrow \"4\"\nrow \"1\"",
 		},
 		{
-			name: "Unicode 17 in a JSON path", knownIssue: "a JSON path error escapes the characters of Unicode 17",
+			name:         "Unicode 17 in a JSON path",
 			executor:     plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_JsonSetSig, jsonType, document, newText("$.\"\u20c1 \".*"), document)),
 			expectedPart: strings.Trim(strconv.Quote("\u20c1 "), `"`),
 		},
@@ -67,15 +68,16 @@ func listFixedCases() []fixedCase {
 			executor: matchPattern(newText(`(\w|-){300}`)), expectedPart: "CompiledTooBig",
 		},
 		{
-			name: "many groups", knownIssue: "the instruction limit refuses a pattern below 10 MiB",
-			executor: matchPattern(newText(`(?:a){200000}`)), expectedPart: `row "0"`,
+			name: "many alternations", knownIssue: "the instruction limit refuses a pattern below 10 MiB",
+			executor: matchPattern(newText(`(?:b|c){100000}`)), expectedPart: `row "0"`,
 		},
+		{name: "many groups", executor: matchPattern(newText(`(?:a){200000}`)), expectedPart: `row "0"`},
 	}
 	// Each pair has the highest count that TiKV accepts, and the lowest that kvbridge refuses.
 	for format, counts := range map[string][2]int{
 		`\w{%d}`: {209, 211}, `^b\w{1,%d}$`: {209, 211}, `\pL{%d,}`: {244, 246}, `\d{%d}`: {2046, 2050}, `\W{%d}`: {225, 226},
 		`.{%d}`: {10485, 10486}, `[a-z0-9]{%d}`: {131069, 131073}, `é{%d}`: {163836, 163841}, `(?i)k{%d}`: {44430, 44432},
-		`(\w+\s){%d}`: {206, 208}, `x|\w{%d}`: {209, 211}, `(?:\w|\W){%d}`: {10877, 87500},
+		`(\w+\s){%d}`: {206, 208}, `x|\w{%d}`: {209, 211}, `(?:\w|\W){%d}`: {10877, 87500}, `(?:a){%d}`: {327673, 327681},
 	} {
 		for index, expectedPart := range []string{`row "0"`, "CompiledTooBig"} {
 			pattern := fmt.Sprintf(format, counts[index])
@@ -126,5 +128,24 @@ func TestFixedCasesEqualRunningTiKV(t *testing.T) {
 		response, err := server.sendRequest(t.Context(), c.request)
 		require.NoError(t, err, fixed.name)
 		assert.NoError(t, fixed.checkAnswer(c.describeAnswer(response)))
+	}
+}
+
+func TestEscapesOfNonASCIICodePointsEqualRunningTiKV(t *testing.T) {
+	// A JSON path cannot contain a control character.
+	const blockSize, lastControlCharacter = 4096, 0x9f
+	server, jsonType := startReferenceServer(t), plantest.ParseType("json")
+	document := plan.NewCall(tipb.ScalarFuncSig_JsonArraySig, jsonType)
+	for first := rune(lastControlCharacter + 1); first <= utf8.MaxRune; first += blockSize {
+		var key []byte
+		for offset := range rune(blockSize) {
+			key = utf8.AppendRune(key, first+offset)
+		}
+		path := newStringConstant(`$."` + string(key) + ` suffix".*`)
+		c := fixedCase{executor: plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_JsonSetSig, jsonType, document, path, document))}.buildRequest()
+		response, err := server.sendRequest(t.Context(), c.request)
+		require.NoError(t, err)
+		require.Contains(t, c.describeAnswer(response), " suffix")
+		require.Equal(t, c.describeAnswer(response), c.describeAnswer(c.evaluateLocally()), "block at %U", first)
 	}
 }

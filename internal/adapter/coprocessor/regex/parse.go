@@ -32,7 +32,16 @@ type parser struct {
 	assertionSet assertion
 	// optionalCount bounds the depth to which syntax.Simplify nests the optional copies of counted repetitions.
 	optionalCount int
-	reserveMemory func(totalBytes int) error
+	// soleBranchCount counts the alternations of one branch, which need memory for parsing but no instruction.
+	soleBranchCount int
+	reserveMemory   func(totalBytes int) error
+}
+
+func newParser(pattern string, reserveMemory func(totalBytes int) error) *parser {
+	return &parser{
+		cursor:     cursor{pattern: pattern, rest: pattern, flags: 1 << strings.IndexByte(flagLetters, 'u')},
+		groupNames: map[string]span{}, reserveMemory: reserveMemory,
+	}
 }
 
 // parsePattern returns the tree of the whole pattern, as group 0.
@@ -58,8 +67,9 @@ func (p *parser) addToSize(instructionCount, rangeCount int) {
 // estimateMemory bounds the peak of parsing, compiling and matching the pattern so far.
 func (p *parser) estimateMemory() int {
 	// An optional copy takes two frames of syntax.Compile, in a stack that is copied when it doubles.
-	const bytesPerInstruction, bytesPerRange, stackBytesPerOptional = 512, 16, 3 << 10
-	return p.programSize*bytesPerInstruction + p.rangeCount*bytesPerRange + p.optionalCount*stackBytesPerOptional + maxAutomatonBytes
+	const bytesPerInstruction, bytesPerBranch, bytesPerRange, stackBytesPerOptional = 512, 512, 16, 3 << 10
+	return p.programSize*bytesPerInstruction + p.soleBranchCount*bytesPerBranch + p.rangeCount*bytesPerRange +
+		p.optionalCount*stackBytesPerOptional + maxAutomatonBytes
 }
 
 // enterLevel accounts for the recursion into the group or class at start.
@@ -73,7 +83,16 @@ func (p *parser) enterLevel(start int) (leaveLevel func()) {
 func (p *parser) parseAlternation() *syntax.Regexp {
 	alternation, start, firstChild := &syntax.Regexp{Op: syntax.OpAlternate}, p.getOffset(), len(p.constructs)
 	for hasBranch := true; hasBranch; hasBranch = p.consume("|") {
-		alternation.Sub = append(alternation.Sub, p.parseBranch())
+		branch, instructionCount := p.parseBranch(), 1
+		if len(alternation.Sub) == 0 && !p.isAtAnyOf("|") {
+			p.soleBranchCount++
+			instructionCount = 0
+		}
+		if len(branch.Sub) == 0 {
+			instructionCount++ // An empty branch compiles to a no-op.
+		}
+		p.addToSize(instructionCount, 0)
+		alternation.Sub = append(alternation.Sub, branch)
 	}
 	if len(alternation.Sub) > 1 {
 		p.encloseConstructs(firstChild, start)
@@ -89,7 +108,7 @@ func (p *parser) parseBranch() *syntax.Regexp {
 		}
 		itemCount++
 	}
-	if p.addToSize(1, 0); itemCount > 1 {
+	if itemCount > 1 {
 		p.encloseConstructs(firstChild, start)
 	}
 	return branch
@@ -250,7 +269,20 @@ func (p *parser) parseGroup(opening span) *syntax.Regexp {
 	}
 	p.encloseConstructs(firstChild, opening.start)
 	p.flags = outerFlags
-	return group
+	return flattenGroup(group)
+}
+
+// flattenGroup removes the nodes without an instruction from a non-capturing group of
+// one branch. syntax.Compile would visit them in each copy of a repetition.
+func flattenGroup(group *syntax.Regexp) *syntax.Regexp {
+	branches := group.Sub[0].Sub
+	if group.Op == syntax.OpCapture || len(branches) > 1 {
+		return group
+	}
+	if items := branches[0].Sub; len(items) == 1 && items[0].Op == syntax.OpConcat {
+		return items[0]
+	}
+	return branches[0]
 }
 
 func isGroupNameCharacter(character rune, isFirst bool) bool {

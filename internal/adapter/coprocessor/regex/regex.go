@@ -10,7 +10,6 @@ package regex
 import (
 	"iter"
 	"regexp/syntax"
-	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -136,10 +135,7 @@ type thread struct {
 // reserveMemory a rising bound on the memory of compiling and matching. Matching
 // reports its steps to chargeWork. Each stops with the error of its callback.
 func Compile(pattern string, reserveMemory func(totalBytes int) error, chargeWork func(stepCount int) error) (*Regex, error) {
-	p := &parser{
-		cursor:     cursor{pattern: pattern, rest: pattern, flags: 1 << strings.IndexByte(flagLetters, 'u')},
-		groupNames: map[string]span{}, reserveMemory: reserveMemory,
-	}
+	p := newParser(pattern, reserveMemory)
 	tree, err := p.parsePattern()
 	if err != nil {
 		return nil, err

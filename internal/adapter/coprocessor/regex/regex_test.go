@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"regexp/syntax"
 	"strconv"
 	"strings"
 	"testing"
@@ -139,6 +140,36 @@ func TestCompileRefusesHugePatterns(t *testing.T) {
 		_, err := Compile(pattern, ignoreWork, ignoreWork)
 		require.Error(t, err, "%.20s", pattern)
 	}
+}
+
+func TestNestedGroupsAddNoNodesToARepetition(t *testing.T) {
+	parseNested := func(depth int) (*syntax.Regexp, int) {
+		p := newParser(strings.Repeat("(?:", depth)+"a"+strings.Repeat(")", depth)+"{300000}", ignoreWork)
+		tree, err := p.parsePattern()
+		require.NoError(t, err)
+		return tree, p.estimateMemory()
+	}
+	flatTree, flatBytes := parseNested(1)
+	nestedTree, nestedBytes := parseNested(200)
+	require.True(t, flatTree.Equal(nestedTree))
+	require.Greater(t, nestedBytes, flatBytes, "memory reserved for parsing the groups")
+}
+
+func TestProgramSizeBoundsTheInstructions(t *testing.T) {
+	tokens := rapid.SampledFrom(strings.Fields(`%s (?:%s) (%s) %sa %s| a|%s %s(?:) %s(?i) ^%s (?:%s){3} (?:%s){0} (?:%s){1,3} (?:%s)* (?:%s)+ (?:%s)?`))
+	rapid.Check(t, func(t *rapid.T) {
+		pattern := ""
+		for _, format := range rapid.SliceOfN(tokens, 0, 6).Draw(t, "formats") {
+			pattern = fmt.Sprintf(format, pattern)
+		}
+		p := newParser("(?:"+pattern+"){20}", ignoreWork)
+		tree, err := p.parsePattern()
+		require.NoError(t, err)
+		program, err := compileTree(tree)
+		require.NoError(t, err)
+		const fixedInstructionCount = 4 // Fail, match and the bounds of group 0.
+		require.LessOrEqual(t, len(program.Inst), p.programSize+fixedInstructionCount)
+	})
 }
 
 func FuzzCompile(f *testing.F) {
