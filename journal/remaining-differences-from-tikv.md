@@ -1,6 +1,6 @@
 # The differences from TiKV that had no reason
 
-**Found by** the comparisons with a running TiKV. The documents listed them as limits. Each row was decided.
+**Found by** the comparisons with a running TiKV. The documents listed them as limits.
 
 ## Now TiKV's answer
 
@@ -8,7 +8,9 @@
 |---|---|---|---|
 | Chunks of a query's reply | They ended at 1,024 rows or 1 MiB, and now end with each batch. | All groups of a hash aggregation are one chunk. | `TestAnswersEqualRecordedTiKV`, recorded again with each chunk's row count |
 | An error text that lists bytes | It was cut at 64 KiB. It is now whole, and its memory is reserved first. | 32 bytes of the request's budget for each byte | `TestFixedCasesEqualRecordedTiKV` |
-| Escapes in a quoted JSON path | Go's were used. The characters that are new in Unicode 17 are still escaped, because the tables are those of 16. | | The same |
+| Escapes in a quoted JSON path | Go's were used. They are now Rust's, [with Unicode 17](unicode-17-in-error-texts.md). | | The same |
+| `(?:a){200000}` | [Groups counted as instructions](regexp-groups-counted-as-instructions.md) | | The same |
+| Messages of a stream; pages with `truncate_key_expr` | [TiKV's batch sizes](batch-sizes-of-streams-and-ties.md) | Up to 1,023 more scanned rows | `TestBatchesEqualRecordedTiKV` |
 | The order of hash groups | [TiKV's hash and buckets](order-of-hash-groups.md) | About 80 bytes for each group | `TestAnswersEqualRecordedTiKV` |
 | Texts for malformed plans and corrupt rows | They had their own wording. About 80 answers were recorded from TiKV. It also ignores a scan's parent index, and reads an empty vector constant as `[]`. | | `TestErrorsEqualRecordedTiKV` |
 | The refusal of `\w{300}` | A lower bound of the automaton's size is computed from the UTF-8 trie of each class. Bisecting the count of 19 patterns on both engines gave limits at most 0.5% above TiKV's. | Patterns that TiKV refuses no longer run. | `TestFixedCasesEqualRecordedTiKV` |
@@ -28,13 +30,18 @@
 
 ## Open
 
+None of these is shown to be impossible or to break another promise. Each was left because of the work that it needs.
+
+TiKV's `total_versions` is the count of its cursor's operations on the write column family (`tikv_kv/src/stats.rs`). Only its dependence on compactions below the safe point was shown. One way to count was tried for gets, and none for scans. Storing or caching each key's record history was not tried.
+
 | Difference | What TiKV's answer needs | Expected failure |
 |---|---|---|
 | A get's `total_versions` in an old snapshot or beside Rollback records | A walk over each key's records. It was built, and [stalled batch gets](counting-steps-stalled-gets.md). | `TestTotalVersionsCountsLockRecordsOfAnOldSnapshot`, `TestTotalVersionsCountsRollbackRecords` |
 | The coprocessor's `total_versions` | Each scan would read the history of every row. TiKV gave 3 for a Put and a Lock record, and kvbridge 1. | `TestTotalVersionsOfACoprocessorScanCountsSteps` |
 | `\w{210}` runs | The collisions in the state caches of Rust's library | `TestFixedCasesEqualRecordedTiKV/pattern_just_above_the_size_limit` |
 | `(\w\|-){300}` runs | That library's rewrites of alternatives. TiKV refuses `(?:a\w\|b\w)` from 105 copies, `(?:\wa\|\wb)` from 210 and `(?:\w\|\W)` from 10,878, so a sum would refuse patterns that it accepts. | `…/large_alternation` |
-| `(?:a){200000}` is refused | An instruction count that omits groups without losing the bound on memory | `…/many_groups` |
-| Unicode 17 in a JSON path's error | Newer tables for this text alone | `…/Unicode_17_in_a_JSON_path` |
-| The function's name in a signature error | The names of about 500 functions in TiKV's source | `TestErrorsEqualRecordedTiKV/argument_count` |
+| `(?:b\|c){100000}` is refused | The same rewrites, before instructions are counted | `…/many_alternations` |
+| The function's name in a signature error | The names of about 500 functions in TiKV's source, and the wording of each one's count check | `TestErrorsEqualRecordedTiKV/argument_count`, `…/argument_type`, `…/minimum_argument_count` |
 | Errors inside a corrupt value | The order and wording of each type decoder's checks | `…/row_with_a_short_JSON_value` |
+| Which of several faults is reported | TiKV's order of checks: it validates a call before its arguments | `…/argument_count_and_column_offset` |
+| Errors of a malformed analyze request | The wording of each check | `…/analyze_of_an_index_entry_without_a_column` |

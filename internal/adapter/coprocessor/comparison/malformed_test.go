@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan/plantest"
@@ -23,8 +24,12 @@ const errorRecordPath = "testdata/tikv_errors.txt"
 
 // knownErrorDifferences maps each case whose answer is not TiKV's to its known issue.
 var knownErrorDifferences = map[string]string{
-	"argument count":              "a signature error omits the function's name in TiKV",
-	"row with a short JSON value": "errors inside a corrupt value have another wording",
+	"argument count":                             "a signature error omits the function's name in TiKV",
+	"row with a short JSON value":                "errors inside a corrupt value have another wording",
+	"argument type":                              "a signature error omits the function's name in TiKV",
+	"minimum argument count":                     "a signature error omits the function's name in TiKV",
+	"argument count and column offset":           "another of several faults is reported",
+	"analyze of an index entry without a column": "errors of a malformed analyze request have another wording",
 }
 
 // shortStringCase shows a defect: TiKV returns NULL for the columns after a truncated string.
@@ -87,6 +92,15 @@ func listMalformedPlans() (cases []*testCase) {
 	addExecutors("column offset", plan.NewProjection(plan.NewColumnReference(7, intType)))
 	addExecutors("negative column offset", plan.NewProjection(plan.NewColumnReference(-1, intType)))
 	addExecutors("argument count", plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_AbsInt, intType, handle, handle)))
+	addExecutors("argument type", plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_AbsReal, realType, handle)))
+	addExecutors("minimum argument count", plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_GreatestInt, intType)))
+	addCase("time zone name and unknown function", func(c *testCase) {
+		c.dag.TimeZoneName, c.dag.Executors[1] = "Mars/Base", plan.NewSelection(unknownCall)
+	})
+	addCase("time zone name and join", func(c *testCase) {
+		c.dag.TimeZoneName, c.dag.Executors[1] = "Mars/Base", &tipb.Executor{Tp: tipb.ExecType_TypeJoin}
+	})
+	addExecutors("argument count and column offset", plan.NewProjection(plan.NewCall(tipb.ScalarFuncSig_AbsInt, intType, handle, plan.NewColumnReference(7, intType))))
 	for _, leaf := range []struct {
 		kind     tipb.ExprType
 		typeCode int32
@@ -157,8 +171,21 @@ func listCorruptRows() (cases []*testCase) {
 				c.dag.Executors[0].TblScan.Columns[0].Flag, c.dag.Executors = 0, c.dag.Executors[:1]
 			}
 		}))
+		if row.name == "index entry without a column" {
+			cases = append(cases, newIndexAnalysisCase("analyze of an index entry without a column", cases[len(cases)-1]))
+		}
 	}
 	return cases
+}
+
+// newIndexAnalysisCase returns an analyze request for one column of the index entries of scanCase.
+func newIndexAnalysisCase(name string, scanCase *testCase) *testCase {
+	c := &testCase{
+		family: name, pairs: scanCase.pairs, request: &wire.Request{Tp: coprocessor.RequestTypeAnalyze, Ranges: scanCase.request.Ranges},
+		analysis: &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeIndex, IdxReq: &tipb.AnalyzeIndexReq{BucketSize: 4, NumColumns: 1}},
+	}
+	c.request.Data, _ = c.analysis.Marshal()
+	return c
 }
 
 func (c *testCase) describeAnswerLine(response *wire.Response) string {
