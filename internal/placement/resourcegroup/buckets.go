@@ -67,7 +67,11 @@ func (b *Buckets) Grant(group *rmpb.ResourceGroup, request Request, now time.Tim
 	granted := &rmpb.GrantedRUTokenBucket{
 		GrantedTokens: &rmpb.TokenBucket{Settings: &rmpb.TokenLimitSettings{BurstLimit: limits.GetBurstLimit()}},
 	}
-	if request.Tokens <= 0 || math.IsNaN(request.Tokens) {
+	if math.IsNaN(request.Tokens) {
+		// PD's client can compute its average demand as 0/0, and then requests NaN for as long as it uses the group.
+		request.Tokens = float64(limits.GetFillRate())
+	}
+	if request.Tokens <= 0 {
 		return granted
 	}
 	if limits.GetBurstLimit() < 0 {

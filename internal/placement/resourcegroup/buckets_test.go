@@ -1,6 +1,7 @@
 package resourcegroup
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -71,5 +72,14 @@ func TestClientsThatAskTogetherGetEqualShares(t *testing.T) {
 	}
 	for _, tokens := range granted {
 		require.InEpsilon(t, fillRate*seconds/clientCount, tokens, 0.05)
+	}
+}
+
+func TestDemandOfNaNGetsTheFillRate(t *testing.T) {
+	const fillRate = 1000
+	var buckets Buckets
+	for second := range int64(10) {
+		granted := buckets.Grant(newLimitedGroup(fillRate), Request{Tokens: math.NaN()}, time.Unix(second, 0))
+		require.InDelta(t, fillRate, granted.GrantedTokens.Tokens, 0)
 	}
 }
