@@ -122,7 +122,7 @@ func NewReplayer(cluster Cluster, options Options) *Replayer {
 var errAbandoned = errors.New("the section's outcome is no longer determined")
 
 // errSectionTooSlow is no Mismatch, because a correct cluster can give the response.
-var errSectionTooSlow = errors.New("the section is too slow for an exact replay: PD's timestamps have passed its own and raised max_ts")
+var errSectionTooSlow = errors.New("the section is too slow")
 
 // ErrIncompleteRecording means that Options.Record missed answers because of timing. Another replay can supply them.
 var ErrIncompleteRecording = errors.New("the section's answers were not all recorded")
@@ -176,6 +176,8 @@ type run struct {
 	// usesMaxLead starts an exact section as far ahead of PD as its span allows.
 	usesMaxLead bool
 	startTime   time.Time
+	// firstBlockTimes maps a start timestamp to the time of the first request that its lock failed.
+	firstBlockTimes map[uint64]time.Time
 }
 
 // replaySectionWithRetries repeats only after errSectionTooSlow. Stats counts the last attempt.
@@ -183,10 +185,10 @@ func (r *Replayer) replaySectionWithRetries(ctx context.Context, section Trace) 
 	initialStats := r.Stats
 	for attemptCount := 1; ; attemptCount++ {
 		err := r.replaySection(ctx, section, attemptCount > 1)
-		if !errors.Is(err, errSectionTooSlow) || attemptCount == maxExactAttemptCount {
+		if !errors.Is(err, errSectionTooSlow) || attemptCount == maxSectionAttemptCount {
 			return err
 		}
-		slog.Warn("repeating a section with the maximum timestamp lead", "section", section[0].Note, "cause", err)
+		slog.Warn("repeating a section", "section", section[0].Note, "cause", err)
 		r.Stats = initialStats
 	}
 }
@@ -197,7 +199,7 @@ func (r *Replayer) replaySection(ctx context.Context, section Trace, usesMaxLead
 	run := &run{
 		Replayer: r, section: section, candidates: []*model.Model{model.New()}, waiters: map[int]*backgroundRequest{},
 		seenWaits: map[[2]uint64]bool{}, mapping: mapping{prefix: newPrefix(), claimsTiDBOrigin: r.options.IsExact},
-		usesMaxLead: usesMaxLead, startTime: time.Now(),
+		usesMaxLead: usesMaxLead, startTime: time.Now(), firstBlockTimes: map[uint64]time.Time{},
 	}
 	if err := run.refreshRegions(ctx); err != nil {
 		return fmt.Errorf("split off a key range: %w", err)
@@ -263,8 +265,8 @@ const (
 	exactLeadMS = 20_000
 	// exactSectionTimeout is exactLeadMS less a margin for the jump of timestamps at a change of PD's leader.
 	exactSectionTimeout = exactLeadMS*time.Millisecond - 5*time.Second
-	// maxExactAttemptCount bounds the replays of a section that ends with errSectionTooSlow.
-	maxExactAttemptCount = 3
+	// maxSectionAttemptCount bounds the replays of a section that ends with errSectionTooSlow.
+	maxSectionAttemptCount = 3
 	// maxLeadMS stays inside the 60 s that TiKV allows a timestamp to be ahead.
 	maxLeadMS = 55_000
 	// maxWaitMS bounds the wait for PD to pass a section's timestamps.

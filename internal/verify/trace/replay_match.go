@@ -101,7 +101,7 @@ func (r *run) addRaisedMatches(ctx context.Context, c *command, matches []predic
 	// The filter keeps the order, so a remaining element of matches comes first.
 	if raised = r.filterByLocks(raised, c, locks); len(raised) > 0 &&
 		!slices.ContainsFunc(matches, func(match prediction) bool { return match.state == raised[0].state }) {
-		return nil, fmt.Errorf("after %v, %w", time.Since(r.startTime).Round(time.Second), errSectionTooSlow)
+		return nil, fmt.Errorf("%w: within %v, PD's timestamps passed its own and raised max_ts", errSectionTooSlow, time.Since(r.startTime).Round(time.Second))
 	}
 	return matches, nil
 }
