@@ -8,6 +8,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 const (
@@ -126,6 +127,16 @@ func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 	if (isSeriesRecovering || s.config.Regions.GetRemainingStartRecovery(d.startTS) > 0) && time.Now().Before(d.failoverRecoveryEnd) {
 		return true
 	}
+	if d.isAffectedByPeerStall(expiryTS) {
+		return true
+	}
 	d.needsProbe = !d.hasProbed && !s.stalls.hasRecentProbe() && s.stalls.probeTS.Load() <= expiryTS
 	return d.needsProbe || s.stalls.isRecoveringFromStall(d.expiryTime, expiryTS)
+}
+
+// isAffectedByPeerStall counts the delay from expiryTS, because a stall can last indefinitely and
+// client-go checks transactions one at a time. A missing lock is unaffected: this adapter would write it.
+func (d *rollbackDeferral) isAffectedByPeerStall(expiryTS uint64) bool {
+	return expiryTS != mvcc.MaxTimestamp && d.service.timestamps.latest.Load() < addDuration(expiryTS, maxTimestampRecovery) &&
+		time.Since(d.expiryTime) < maxTimestampRecovery && d.service.config.Regions.HasPeerStall()
 }

@@ -123,3 +123,42 @@ func TestLiveTransactionSurvivesHandOverDuringASeriesOfChecks(t *testing.T) {
 		f.requireLateCommit(liveKey, liveTS, 10*time.Second)
 	})
 }
+
+// startPeerStall starts an adapter that announces a write stall. Timestamps advance until stop is called.
+func (f *fixture) startPeerStall() (stop func()) {
+	f.startSecondAdapter().SetStallSource(func() bool { return true })
+	return f.repeatFault(func(f *fixture) { f.advanceTime(gracePollInterval) })
+}
+
+func TestLiveTransactionSurvivesLastingPeerStall(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		defer f.startPeerStall()()
+		time.Sleep(time.Minute)
+		key := []byte("key")
+		startTS := f.prewriteKeys("value", key)
+		time.Sleep(4 * time.Second)
+		f.requireLateCommit(key, startTS, 18*time.Second)
+	})
+}
+
+func TestPeerStallDelaysNoRollbackOfOldOrMissingLock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		oldTS := f.prewriteKeys("value", key)
+		defer f.startPeerStall()()
+		recentTS := f.allocateTS()
+		time.Sleep(4 * time.Second)
+
+		startTime := time.Now()
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, oldTS).Action)
+		status, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
+			Context: f.context, PrimaryKey: key, LockTs: recentTS, CurrentTs: f.allocateTS(), RollbackIfNotExist: true})
+		require.NoError(t, err)
+		require.Equal(t, kvrpcpb.Action_LockNotExistRollback, status.Action)
+		secondaries, err := f.KvCheckSecondaryLocks(f.ctx, &kvrpcpb.CheckSecondaryLocksRequest{
+			Context: f.context, Keys: [][]byte{[]byte("secondary")}, StartVersion: recentTS})
+		require.NoError(t, err)
+		require.Equal(t, &kvrpcpb.CheckSecondaryLocksResponse{}, secondaries)
+		require.Less(t, time.Since(startTime), gracePollInterval)
+	})
+}

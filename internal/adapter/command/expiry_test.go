@@ -132,15 +132,15 @@ func TestWriteStallDefersRollbacksOnOtherAdapters(t *testing.T) {
 	const stall, shortestLockTTL, sampleInterval = 45 * time.Second, 3 * time.Second, 100 * time.Millisecond
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		other := f.startSecondAdapter()
-		require.Zero(t, other.GetRemainingFailoverRecovery(f.allocateTS()))
+		require.False(t, other.HasPeerStall())
 		startTime := time.Now()
 		f.stallCommits(stall)
 		go func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), nil, []byte("secondary"))) }()
 		for time.Sleep(shortestLockTTL - sampleInterval); time.Since(startTime) < stall+10*time.Second; time.Sleep(sampleInterval) {
-			require.Positive(t, other.GetRemainingFailoverRecovery(f.allocateTS()), "after %v", time.Since(startTime))
+			require.True(t, other.HasPeerStall(), "after %v", time.Since(startTime))
 		}
 		time.Sleep(11 * time.Second)
-		require.Zero(t, other.GetRemainingFailoverRecovery(f.allocateTS()))
+		require.False(t, other.HasPeerStall())
 	})
 }
 

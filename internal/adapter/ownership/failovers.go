@@ -133,8 +133,11 @@ func (m *Manager) GetRemainingStartRecovery(startTS uint64) time.Duration {
 
 // getRemainingRecovery returns the period that the incarnation's next heartbeat announces.
 func (i *incarnation) getRemainingRecovery() time.Duration {
-	if hasStall := i.manager.failovers.hasStall.Load(); i.manager.failovers.peers.hasReadOutage() || hasStall != nil && (*hasStall)() {
+	if i.manager.failovers.peers.hasReadOutage() {
 		return outageAnnouncement
+	}
+	if hasStall := i.manager.failovers.hasStall.Load(); hasStall != nil && (*hasStall)() {
+		return stallAnnouncement
 	}
 	afterFailover, afterStart, _ := i.manager.failovers.getRemainingTimes()
 	now := i.lease.readClock()

@@ -18,8 +18,10 @@ const (
 	// adapter's outage. The others notice it within client-go's shortest lock TTL, 3 s.
 	minPeerOutage = 1500 * time.Millisecond
 	// outageAnnouncement replaces the recovery period in the heartbeats of an adapter
-	// that cannot read or has a stalled write. It exceeds maxOutageRecovery.
+	// that cannot read. It exceeds stallAnnouncement, which it implies.
 	outageAnnouncement = time.Minute
+	// stallAnnouncement replaces that period while a write is stalled. It exceeds maxOutageRecovery.
+	stallAnnouncement = 50 * time.Second
 )
 
 // peerTracker finds the outages of other adapters that still hold their fence.
@@ -29,6 +31,8 @@ type peerTracker struct {
 	peers map[uint64]*peerState
 	// readTime is the end of the last successful read of the heartbeats.
 	readTime time.Time
+	// stallRecoveryEnd is when clients have had time to resume after the last announced write stall.
+	stallRecoveryEnd time.Time
 }
 
 type peerState struct {
@@ -67,8 +71,10 @@ func (t *peerTracker) observeHeartbeats(heartbeats map[uint64][]byte, startTime 
 			peer = &peerState{}
 			t.peers[storeID] = peer
 		}
-		isChanged := !bytes.Equal(peer.heartbeat, heartbeat)
-		if isChanged {
+		if !bytes.Equal(peer.heartbeat, heartbeat) {
+			if remaining >= stallAnnouncement {
+				t.stallRecoveryEnd = t.readTime.Add(maxHeartbeatInterval + maxClientBackoff)
+			}
 			if isAnnounced && peer.heartbeat != nil {
 				announced = append(announced, remaining)
 			}
@@ -81,7 +87,7 @@ func (t *peerTracker) observeHeartbeats(heartbeats map[uint64][]byte, startTime 
 		}
 		if remaining != outageAnnouncement && startTime.Sub(peer.changeTime) < minOutage {
 			peer.endOutage()
-		} else if adapter != nil && (isChanged || !peer.hasOutage) {
+		} else if adapter != nil && !peer.hasOutage {
 			peer.hasOutage, peer.recoveryEnd = true, t.readTime.Add(adapter.RevocationDelay()+maxOutageRecovery)
 		}
 	}
@@ -115,4 +121,12 @@ func (t *peerTracker) hasReadOutage() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return !t.readTime.IsZero() && time.Since(t.readTime) >= minPeerOutage
+}
+
+// HasPeerStall reports whether a client may be waiting for a stalled write on another adapter.
+func (m *Manager) HasPeerStall() bool {
+	t := &m.failovers.peers
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Now().Before(t.stallRecoveryEnd)
 }
