@@ -27,21 +27,57 @@ func (f *fixture) retryLockRequest(request *kvrpcpb.PessimisticLockRequest) (blo
 	return blocking
 }
 
+// lockAfterCommit repeats a fair lock request for key after its transaction has committed.
+func (f *fixture) lockAfterCommit(key []byte) {
+	request := f.buildLockRequest(key, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock)
+	_, err := f.lockKey(request)
+	require.NoError(f.t, err)
+	committed, err := f.KvPrewrite(f.ctx, f.buildOnePhaseCommit(request, []byte("value")))
+	require.NoError(f.t, err)
+	require.NotZero(f.t, committed.OnePcCommitTs)
+	_, err = f.KvPessimisticLock(f.ctx, request)
+	require.NoError(f.t, err)
+}
+
+func TestDelayedFairLockOfCommittedTransactionBlocksNoOptimisticWrite(t *testing.T) {
+	for name, write := range map[string]func(*fixture, *kvrpcpb.PrewriteRequest) []*kvrpcpb.KeyError{
+		"prewrite": func(f *fixture, request *kvrpcpb.PrewriteRequest) []*kvrpcpb.KeyError {
+			response, err := f.KvPrewrite(f.ctx, request)
+			require.NoError(f.t, err)
+			require.Nil(f.t, response.RegionError)
+			return response.Errors
+		},
+		"flush": func(f *fixture, request *kvrpcpb.PrewriteRequest) []*kvrpcpb.KeyError {
+			response, err := f.KvFlush(f.ctx, &kvrpcpb.FlushRequest{
+				Context: f.context, Mutations: request.Mutations, PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion, Generation: 1})
+			require.NoError(f.t, err)
+			require.Nil(f.t, response.RegionError)
+			return response.Errors
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				keys := buildKeys(2)
+				for _, key := range keys {
+					f.lockAfterCommit(key)
+				}
+				request := f.buildPrewrite(f.allocateTS(), []byte("next"), keys...)
+				require.Len(t, write(f, request), len(keys))
+				time.Sleep(staleLockCheckInterval)
+				require.Len(t, write(f, request), len(keys))
+				require.Empty(t, write(f, request))
+			})
+		})
+	}
+}
+
 // client-go sends no status check for a transaction whose outcome it has cached, and no rollback for a primary key.
 func TestDelayedFairLockOfCommittedTransactionBlocksNoWaiter(t *testing.T) {
 	const mode, noWait = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock, -1
 	for _, waitTimeout := range []int64{0, noWait} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			key := []byte("key")
-			request := f.buildLockRequest(key, mode)
-			_, err := f.lockKey(request)
-			require.NoError(t, err)
-			committed, err := f.KvPrewrite(f.ctx, f.buildOnePhaseCommit(request, []byte("value")))
-			require.NoError(t, err)
-			require.NotZero(t, committed.OnePcCommitTs)
-			_, err = f.KvPessimisticLock(f.ctx, request)
-			require.NoError(t, err)
-
+			f.lockAfterCommit(key)
 			waiter := f.buildLockRequest(key, mode)
 			waiter.WaitTimeout = waitTimeout
 			require.Nil(t, f.retryLockRequest(waiter))

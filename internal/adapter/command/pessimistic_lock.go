@@ -60,9 +60,7 @@ func (s *Service) StartPessimisticLock(
 		response.Results = []*kvrpcpb.PessimisticLockKeyResult{{Type: kvrpcpb.PessimisticLockKeyResultType_LockResultFailed}}
 	}
 	response.RegionError, response.Errors, err = splitErrorList(err)
-	if len(response.Errors) > 0 && !options.NoWait {
-		s.removeStaleLock(ctx, request.Context, response.Errors[0].Locked)
-	}
+	s.removeStaleLocks(ctx, options, request.Context, response.Errors)
 	return response, nil, err
 }
 

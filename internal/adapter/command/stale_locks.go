@@ -15,7 +15,7 @@ const (
 	maxReportedLockCount   = 1 << 16
 )
 
-// reportedLocks tracks the pessimistic primary locks that lock requests have failed on.
+// reportedLocks tracks the pessimistic primary locks that writes have failed on.
 type reportedLocks struct {
 	mutex sync.Mutex
 	// checkTimes maps a lock's start timestamp to the earliest time of its next status check.
@@ -35,6 +35,16 @@ func (r *reportedLocks) recordReport(startTS uint64) bool {
 	}
 	r.checkTimes[startTS] = time.Now().Add(staleLockCheckInterval)
 	return isKnown
+}
+
+// removeStaleLocks is removeStaleLock for each of a write's keyErrors.
+func (s *Service) removeStaleLocks(ctx context.Context, options Options, request *kvrpcpb.Context, keyErrors []*kvrpcpb.KeyError) {
+	if options.NoWait {
+		return
+	}
+	for _, keyError := range keyErrors {
+		s.removeStaleLock(ctx, request, keyError.Locked)
+	}
 }
 
 // removeStaleLock removes lock, which may be nil, if it keeps blocking requests although its transaction

@@ -75,6 +75,7 @@ func (s *Service) StartPrewrite(
 		response = &kvrpcpb.PrewriteResponse{}
 		response.RegionError, response.Errors, err = splitErrorList(err)
 	}
+	s.removeStaleLocks(ctx, options, request.Context, response.GetErrors())
 	return response, completion, err
 }
 
@@ -123,6 +124,7 @@ func (s *Service) KvFlush(ctx context.Context, request *kvrpcpb.FlushRequest) (*
 	if err != nil {
 		response.RegionError, response.Errors, err = splitErrorList(err)
 	}
+	s.removeStaleLocks(ctx, Options{}, request.Context, response.Errors)
 	return response, err
 }
 
