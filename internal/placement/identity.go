@@ -87,7 +87,7 @@ func checkStore(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := saved.checkStore(ctx, config.DB, clusterID, config.Name); err != nil {
+	if err := saved.checkStore(ctx, config.DB, clusterID); err != nil {
 		return fmt.Errorf("--data-dir %s: %w", config.DataDirectory, err)
 	}
 	peers, err := etcdmember.ReadPeers(ctx, config.DB)

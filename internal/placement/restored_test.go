@@ -85,11 +85,7 @@ func TestMemberDetectsARollbackAfterAPeerHasRenewedTheLease(t *testing.T) {
 	members.Stop(0)
 	rollBack := takeSnapshot(t, store, members.GetDataDirectory(0))
 	snapshotSequence := readSequence()
-	require.Eventually(t, func() bool {
-		var saved map[string]uint64
-		encoded, err := os.ReadFile(filepath.Join(members.GetDataDirectory(1), "watermark.json"))
-		return err == nil && json.Unmarshal(encoded, &saved) == nil && saved["stored_sequence"] > snapshotSequence
-	}, time.Minute, 10*time.Millisecond)
+	waitForStoredSequence(t, members.GetDataDirectory(1), snapshotSequence+1)
 	members.Stop(1)
 	members.Stop(2)
 	lostSequence := readSequence()
@@ -97,8 +93,21 @@ func TestMemberDetectsARollbackAfterAPeerHasRenewedTheLease(t *testing.T) {
 	rollBack()
 	members.Restart(0)
 	require.Eventually(t, func() bool { return readSequence() > lostSequence }, time.Minute, 10*time.Millisecond)
-	var err error
-	config := configs[1]
+	require.ErrorIs(t, tryStartMember(t, configs[1]), election.ErrLeaseRolledBack)
+}
+
+func waitForStoredSequence(t *testing.T, directory string, minSequence uint64) {
+	require.Eventually(t, func() bool {
+		var saved struct {
+			StoredSequence uint64 `json:"stored_sequence"`
+		}
+		encoded, err := os.ReadFile(filepath.Join(directory, "watermark.json"))
+		return err == nil && json.Unmarshal(encoded, &saved) == nil && saved.StoredSequence >= minSequence
+	}, time.Minute, 10*time.Millisecond)
+}
+
+// tryStartMember returns the error of placement.Start, and leaves no member running.
+func tryStartMember(t *testing.T, config placement.Config) (err error) {
 	config.Listener, err = config.Security.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	config.PeerListener, err = config.Security.Listen("127.0.0.1:0")
@@ -107,5 +116,19 @@ func TestMemberDetectsARollbackAfterAPeerHasRenewedTheLease(t *testing.T) {
 	if err == nil {
 		require.NoError(t, node.Kill())
 	}
-	require.ErrorIs(t, err, election.ErrLeaseRolledBack)
+	return err
+}
+
+func TestDirectoryOfAnotherMemberIsNotReportedAsARollback(t *testing.T) {
+	t.Parallel()
+	store := memkv.New()
+	var configs [3]placement.Config
+	members := placementtest.Start(t, store, placementtest.Options{MemberCount: 3, Configure: func(index int, config *placement.Config) { configs[index] = *config }})
+	members.Stop(0)
+	progress, err := election.ReadProgress(t.Context(), store)
+	require.NoError(t, err)
+	waitForStoredSequence(t, members.GetDataDirectory(1), progress.Sequence+1)
+	members.Stop(1)
+	configs[0].DataDirectory = members.GetDataDirectory(1)
+	require.ErrorContains(t, tryStartMember(t, configs[0]), "belongs to member")
 }

@@ -31,17 +31,19 @@ type watermark struct {
 	// StoredSequence is the last LeaseSequence that the member has committed to its cell. Other
 	// members raise the lease's sequence number in a restored store, but never write that cell.
 	StoredSequence uint64 `json:"stored_sequence,omitempty"`
+	// MemberName selects that cell. It differs from Config.Name if the directory is another member's.
+	MemberName string `json:"member_name,omitempty"`
 }
 
-func (w watermark) getCell(memberName string) record.Cell[uint64] {
-	return record.Cell[uint64](fmt.Sprintf("watermark/%d/%s", w.ClusterID, memberName))
+func (w watermark) getCell() record.Cell[uint64] {
+	return record.Cell[uint64](fmt.Sprintf("watermark/%d/%s", w.ClusterID, w.MemberName))
 }
 
 // storeSequence keeps w.StoredSequence if the commit fails.
-func (w *watermark) storeSequence(ctx context.Context, db kv.DB, memberName string) {
+func (w *watermark) storeSequence(ctx context.Context, db kv.DB) {
 	ctx, cancel := context.WithTimeout(ctx, watermarkInterval)
 	defer cancel()
-	if _, err := w.getCell(memberName).Update(ctx, db, func(sequence *uint64) error {
+	if _, err := w.getCell().Update(ctx, db, func(sequence *uint64) error {
 		*sequence = max(*sequence, w.LeaseSequence)
 		return nil
 	}); err == nil {
@@ -72,14 +74,16 @@ func (w watermark) save(directory string) error {
 	return datadir.WriteFileAtomically(filepath.Join(directory, watermarkFileName), encoded)
 }
 
-func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64, memberName string) error {
+func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64) error {
 	progress, err := election.ReadProgress(ctx, db)
 	if err != nil || w.ClusterID != clusterID {
 		return err
 	} else if progress.Sequence < w.LeaseSequence {
 		return election.NewRollbackError(progress.Sequence, w.LeaseSequence)
+	} else if w.MemberName == "" {
+		return nil
 	}
-	storedSequence, err := w.getCell(memberName).Load(ctx, db)
+	storedSequence, err := w.getCell().Load(ctx, db)
 	if err == nil && storedSequence < w.StoredSequence {
 		err = election.NewRollbackError(storedSequence, w.StoredSequence)
 	}
@@ -89,8 +93,8 @@ func (w watermark) checkStore(ctx context.Context, db kv.DB, clusterID uint64, m
 // runWatermarkUpdates saves the watermark every watermarkInterval, and when ctx ends.
 func runWatermarkUpdates(ctx context.Context, directory string, member *coordinator.Coordinator) {
 	var savedSequence uint64
-	next := watermark{ClusterID: member.ClusterID}
-	if saved, err := loadWatermark(directory); err == nil && saved.ClusterID == member.ClusterID {
+	next := watermark{ClusterID: member.ClusterID, MemberName: member.Name}
+	if saved, err := loadWatermark(directory); err == nil && saved.ClusterID == member.ClusterID && saved.MemberName == member.Name {
 		next = saved
 	}
 	wasFailing := false
@@ -104,7 +108,7 @@ func runWatermarkUpdates(ctx context.Context, directory string, member *coordina
 			continue
 		}
 		next.LeaseSequence = sequence
-		next.storeSequence(ctx, member.DB, member.Name)
+		next.storeSequence(ctx, member.DB)
 		err := next.save(directory)
 		if err != nil && !wasFailing {
 			member.Logger.Warn("cannot save the store's watermark", "error", err)
