@@ -170,6 +170,10 @@ func (m *Migration) checkClustersEqual(ctx context.Context, point SyncPoint, qui
 		return err
 	}
 	versions, err := m.readRegionVersions(ctx, quietClusters)
+	if len(versions) > 0 {
+		// The snapshots must contain every write that versions counts.
+		point, err = m.advanceSnapshots(ctx, point, quietClusters)
+	}
 	if err != nil {
 		return err
 	}

@@ -147,3 +147,12 @@ func (m *Migration) checkSpansStillEqual(ctx context.Context, spans []mvcc.Span,
 		})
 	})
 }
+
+// advanceSnapshots returns point with snapshots of quietClusters that follow this call.
+func (m *Migration) advanceSnapshots(ctx context.Context, point SyncPoint, quietClusters []*cluster) (_ SyncPoint, err error) {
+	if point.SourceTS, err = m.source.getTimestamp(ctx); err != nil || !slices.Contains(quietClusters, m.target) {
+		return point, err
+	}
+	current, err := m.waitForSyncPoint(ctx, point.SourceTS)
+	return current.SyncPoint, err
+}

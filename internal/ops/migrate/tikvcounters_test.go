@@ -14,6 +14,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
@@ -110,11 +111,16 @@ func TestCutOverFindsAnUncountedChangeDuringItsComparison(t *testing.T) {
 type appliedIndexClient struct {
 	tikv.Client
 	appliedIndex atomic.Uint64
+	// onRead, unless nil, precedes each read of appliedIndex.
+	onRead func()
 }
 
 func (c *appliedIndexClient) SendRequest(ctx context.Context, address string, request *tikvrpc.Request, timeout time.Duration) (*tikvrpc.Response, error) {
 	reply, err := c.Client.SendRequest(ctx, address, request, timeout)
 	if err == nil && request.Type == tikvrpc.CmdCop {
+		if c.onRead != nil {
+			c.onRead()
+		}
 		reply.Resp.(*coprocessor.Response).CacheLastVersion = c.appliedIndex.Load()
 	}
 	return reply, err
@@ -133,6 +139,27 @@ func TestCutOverPassesIfOnlyTheAppliedIndexChanges(t *testing.T) {
 	appliedIndex := addAppliedIndex(m.source)
 	runAfterComparison(t, m, func() { appliedIndex.Add(1) })
 	requireCutOverError(t, m, false, nil)
+}
+
+// A write between the compared snapshot and the first applied indexes would be in neither.
+func TestCutOverComparesASnapshotThatFollowsTheAppliedIndexes(t *testing.T) {
+	t.Parallel()
+	m, _, _ := startFollowedCopy(t)
+	addTiKVStore(t, m.source)
+	var firstReadTS atomic.Uint64
+	m.source.store.SetTiKVClient(&appliedIndexClient{Client: m.source.store.GetTiKVClient(), onRead: func() {
+		timestamp, err := m.source.getTimestamp(t.Context())
+		assert.NoError(t, err)
+		firstReadTS.CompareAndSwap(0, timestamp)
+	}})
+	for _, name := range []string{"first cut-over", "repeated cut-over"} {
+		firstReadTS.Store(0)
+		requireCutOverError(t, m, false, nil)
+		current, err := m.target.readState(t.Context())
+		require.NoError(t, err)
+		require.NotZero(t, firstReadTS.Load(), name)
+		require.Greater(t, current.Compared.OldestSourceTS, firstReadTS.Load(), name)
+	}
 }
 
 func TestCutOverNeedsOneStatusPortOfTiKV(t *testing.T) {
