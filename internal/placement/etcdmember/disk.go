@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -158,12 +159,24 @@ func (d *disk) getReplicaDirectory() string {
 	return filepath.Join(d.directory, d.manifest.Replica)
 }
 
-// createReplicaDirectory returns an empty directory beside the manifest's replica.
+// createReplicaDirectory returns a directory with an empty database beside the manifest's replica.
 func (d *disk) createReplicaDirectory() (string, error) {
 	if err := d.removeOtherReplicas(); err != nil {
 		return "", err
 	}
-	return os.MkdirTemp(d.directory, replicaPattern)
+	directory, err := os.MkdirTemp(d.directory, replicaPattern)
+	if err == nil {
+		err = os.MkdirAll(etcddatadir.ToSnapDir(directory), fileutil.PrivateDirMode)
+	}
+	if err != nil {
+		return "", err
+	}
+	// etcd would create the database in a goroutine that panics on a full disk.
+	database, err := bbolt.Open(etcddatadir.ToBackendFileName(directory), fileutil.PrivateFileMode, nil)
+	if err != nil {
+		return "", fmt.Errorf("create the etcd database: %w", err)
+	}
+	return directory, database.Close()
 }
 
 // adoptReplica makes a replica that has caught up the manifest's, and only then
@@ -196,12 +209,9 @@ func (d *disk) removeOtherReplicas() error {
 // etcd's own join procedure does the same, but first waits for every member.
 func (d *disk) createLearnerLog(replicaDirectory string, etcdClusterID, memberID uint64) error {
 	metadata := pbutil.MustMarshal(&etcdserverpb.Metadata{NodeID: memberID, ClusterID: etcdClusterID})
-	if err := os.Mkdir(etcddatadir.ToMemberDir(replicaDirectory), fileutil.PrivateDirMode); err != nil {
-		return err
-	}
 	log, err := wal.Create(d.logger, etcddatadir.ToWALDir(replicaDirectory), metadata)
 	if err != nil {
-		return err
+		return fmt.Errorf("create the etcd log in %s: %w", replicaDirectory, err)
 	}
 	return log.Close()
 }
@@ -218,8 +228,13 @@ type replicaLog struct {
 
 func (d *disk) openLog() (*replicaLog, error) {
 	log, err := d.readLog()
-	// A crash can leave the last record torn; it was never acknowledged.
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(d.logger, etcddatadir.ToWALDir(d.getReplicaDirectory())) {
+	// A crash or a full disk can leave the last record torn; it was never acknowledged.
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		// Repair first copies the last segment, and does not return why that failed.
+		if !wal.Repair(d.logger, etcddatadir.ToWALDir(d.getReplicaDirectory())) {
+			return nil, fmt.Errorf("cannot remove the torn last record of the etcd log in %s; keep the data directory, "+
+				"and start again once it is writable and has over %d bytes free: %w", d.getReplicaDirectory(), wal.SegmentSizeBytes, err)
+		}
 		log, err = d.readLog()
 	}
 	if err != nil {
