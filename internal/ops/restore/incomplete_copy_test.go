@@ -9,12 +9,13 @@ import (
 
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 type abortedRestoreBackEnd struct{ backEnd }
 
-func (abortedRestoreBackEnd) FindIncompleteCopy(_ context.Context, key []byte) (string, error) {
-	return "aborted restore of " + string(key), nil
+func (abortedRestoreBackEnd) FindIncompleteCopy(_ context.Context, keyPrefix []byte) (string, error) {
+	return "aborted restore of [" + string(keyPrefix) + "]", nil
 }
 
 func TestResetRefusesAnAbortedRestore(t *testing.T) {
@@ -24,11 +25,29 @@ func TestResetRefusesAnAbortedRestore(t *testing.T) {
 		require.NoError(t, err)
 		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesStopped: true})
 		require.ErrorIs(t, err, restore.ErrIncompleteCopy)
-		require.ErrorContains(t, err, "aborted restore of F")
+		require.ErrorContains(t, err, "aborted restore of []")
 		require.ErrorIs(t, openAsNode(t.Context(), store), connect.ErrRestored)
 
 		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 		require.NoError(t, err)
+		require.NoError(t, openAsNode(t.Context(), store))
+	})
+}
+
+func TestRefusalOfAnAbortedRestoreInPlaceBlocksNodesAndOutlastsTheRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := backEnd{memkv.New(), "original"}
+		require.NoError(t, openAsNode(t.Context(), store))
+		resetIdentity := func(store connect.BackEnd, options restore.ResetOptions) error {
+			located, err := connect.AttachLocated(t.Context(), store, "")
+			require.NoError(t, err)
+			_, err = restore.ResetIdentity(t.Context(), located, options)
+			return err
+		}
+		require.ErrorIs(t, resetIdentity(abortedRestoreBackEnd{store}, restore.ResetOptions{}), restore.ErrIncompleteCopy)
+		require.ErrorContains(t, openAsNode(t.Context(), store), "aborted restore")
+		require.ErrorIs(t, resetIdentity(store, restore.ResetOptions{}), restore.ErrIncompleteCopy)
+		require.NoError(t, resetIdentity(store, restore.ResetOptions{AssumesComplete: true}))
 		require.NoError(t, openAsNode(t.Context(), store))
 	})
 }

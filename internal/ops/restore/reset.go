@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -30,6 +31,8 @@ const (
 	probeInterval     = 100 * time.Millisecond
 	// maxSilentDuration is the longest wait that is not logged.
 	maxSilentDuration = 10 * time.Second
+	// incompleteCopyReasonPrefix starts the stored Binding.BlockReason of partial data.
+	incompleteCopyReasonPrefix = "incomplete copy: "
 )
 
 // ErrClusterRunning means that nodes write to the store.
@@ -37,7 +40,7 @@ var ErrClusterRunning = errors.New("a cluster is running on this store; check --
 
 // ErrIncompleteCopy means that the store may hold only a part of a backup.
 var ErrIncompleteCopy = errors.New("rows may be missing; delete the data and restore it again, " +
-	"or pass --assume-complete if the data has another origin")
+	"or pass --assume-complete if another tool or tag has since written all of it")
 
 var errReplaced = errors.New("another reset or a restore has replaced this one; check the result with `kvbridge identity show`")
 
@@ -154,14 +157,27 @@ func blockIdleStore(
 	}
 	// This follows the checks for nodes, so that no error advises deleting a running cluster's data.
 	if !options.AssumesComplete {
-		if description, err := store.FindIncompleteCopy(ctx); err != nil {
-			return nil, nil, fmt.Errorf("read the store's records of restores: %w", err)
-		} else if description != "" {
-			return nil, nil, fmt.Errorf("%s: %w", description, ErrIncompleteCopy)
+		if err := blockIncompleteCopy(ctx, store, binding); err != nil {
+			return nil, nil, err
 		}
 	}
 	exclusive, err := store.BeginReset(ctx, checkIdle)
 	return exclusive, first.heartbeats, err
+}
+
+// blockIncompleteCopy returns ErrIncompleteCopy for partial data. It saves the reason in the
+// binding, which refuses nodes and, unlike the store's record, lasts as long as the data.
+func blockIncompleteCopy(ctx context.Context, store *connect.LocatedStore, binding connect.Binding) (err error) {
+	description, isBlocked := strings.CutPrefix(binding.BlockReason, incompleteCopyReasonPrefix)
+	if !isBlocked {
+		if description, err = store.FindIncompleteCopy(ctx); err != nil {
+			return fmt.Errorf("read the store's records of restores: %w", err)
+		} else if description == "" {
+			return nil
+		}
+		err = store.BlockNodes(ctx, incompleteCopyReasonPrefix+description)
+	}
+	return errors.Join(fmt.Errorf("%s: %w", description, ErrIncompleteCopy), err)
 }
 
 // getLongestLease returns a duration after which every lease without a renewal has ended.

@@ -8,7 +8,7 @@ import (
 
 // incompleteCopyFinder is a BackEnd that records the restores into it.
 type incompleteCopyFinder interface {
-	FindIncompleteCopy(ctx context.Context, key []byte) (string, error)
+	FindIncompleteCopy(ctx context.Context, keyPrefix []byte) (string, error)
 }
 
 // FindIncompleteCopy describes a restore or replication that may have written the
@@ -17,7 +17,7 @@ func (s *LocatedStore) FindIncompleteCopy(ctx context.Context) (description stri
 	if finder, recordsRestores := s.backEnd.(incompleteCopyFinder); recordsRestores {
 		// transact supplies the retries.
 		err = transact(ctx, s, func(*kv.Transaction) (err error) {
-			description, err = finder.FindIncompleteCopy(ctx, getFormatKey(s.keyPrefix))
+			description, err = finder.FindIncompleteCopy(ctx, s.keyPrefix)
 			return err
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // The records that fdbrestore and fdbdr keep in their destination. Each lasts until its tag is used again.
@@ -14,22 +16,26 @@ const (
 	// restoreStateCompleted is the tuple of ERestoreState::COMPLETED.
 	restoreStateCompleted  = "\x15\x04"
 	replicationStatePrefix = "\xff\x02/db-backup-agent/\x01state\x00"
+	// replicationVersionsPrefix, with a replication's ID, maps each range's start to the version of its copy.
+	replicationVersionsPrefix = "\xff/applyMutationsKeyVersionMap/"
+	encodedInvalidVersion     = "\xff\xff\xff\xff\xff\xff\xff\xff"
+	encodedTrue               = "\x15\x01"
 )
 
 // prefixReader returns the values of the system keys that start with prefix, by the rest of their keys.
 type prefixReader func(prefix string) (map[string]string, error)
 
-// findIncompleteCopy describes an fdbrestore or fdbdr that may have written key and
+// findIncompleteCopy describes an fdbrestore or fdbdr that may have written under keyPrefix and
 // did not reach a consistent state. It returns "" if there is none.
-func findIncompleteCopy(readPrefix prefixReader, key string) (string, error) {
-	description, err := findIncompleteRestore(readPrefix, key)
+func findIncompleteCopy(readPrefix prefixReader, keyPrefix string) (string, error) {
+	description, err := findIncompleteRestore(readPrefix, keyPrefix)
 	if description != "" || err != nil {
 		return description, err
 	}
 	return findIncompleteReplication(readPrefix)
 }
 
-func findIncompleteRestore(readPrefix prefixReader, key string) (string, error) {
+func findIncompleteRestore(readPrefix prefixReader, keyPrefix string) (string, error) {
 	tags, err := readPrefix(restoreTagPrefix)
 	if err != nil {
 		return "", err
@@ -38,32 +44,40 @@ func findIncompleteRestore(readPrefix prefixReader, key string) (string, error) 
 		restoreID, _ := cutTupleString(tags[encodedTag])
 		// The whole record also lists every file of the backup.
 		fields := map[string]map[string]string{}
-		for _, name := range []string{"stateEnum", "addPrefix", "removePrefix", "restoreRangeSet"} {
+		for _, name := range []string{"stateEnum", "addPrefix", "removePrefix", "restoreRangeSet", "inconsistentSnapshotOnly"} {
 			if fields[name], err = readPrefix(restoreConfigPrefix + restoreID + "\x01" + name + "\x00"); err != nil {
 				return "", err
 			}
 		}
 		addedPrefix, _ := cutTupleString(fields["addPrefix"][""])
 		removedPrefix, _ := cutTupleString(fields["removePrefix"][""])
-		suffix, hasPrefix := strings.CutPrefix(key, addedPrefix)
-		state, hasState := fields["stateEnum"][""]
-		if hasState && state != restoreStateCompleted && hasPrefix && isKeyInRanges(removedPrefix+suffix, fields["restoreRangeSet"]) {
-			tag, _ := cutTupleString(encodedTag)
+		if !overlapsRestoredRanges(keyPrefix, fields["restoreRangeSet"], removedPrefix, addedPrefix) {
+			continue
+		}
+		tag, _ := cutTupleString(encodedTag)
+		if state, hasState := fields["stateEnum"][""]; hasState && state != restoreStateCompleted {
 			return fmt.Sprintf("the fdbrestore with tag %q did not complete", tag), nil
+		}
+		if fields["inconsistentSnapshotOnly"][""] == encodedTrue {
+			return fmt.Sprintf("the fdbrestore with tag %q had --inconsistent-snapshot-only", tag), nil
 		}
 	}
 	return "", nil
 }
 
-// isKeyInRanges reports whether a key of encodedRanges, a tuple of two bounds, contains key. No ranges means all keys.
-func isKeyInRanges(key string, encodedRanges map[string]string) bool {
+// overlapsRestoredRanges reports whether a restore writes under keyPrefix. Each key of
+// encodedRanges is a tuple of two bounds that start with removedPrefix. No ranges means all keys.
+func overlapsRestoredRanges(keyPrefix string, encodedRanges map[string]string, removedPrefix, addedPrefix string) bool {
+	overlapsRange := func(begin, end string) bool {
+		return addedPrefix+begin < string(kv.PrefixEnd([]byte(keyPrefix))) && keyPrefix < addedPrefix+end
+	}
 	for encoded := range encodedRanges {
 		begin, rest := cutTupleString(encoded)
-		if end, _ := cutTupleString(rest); begin <= key && key < end {
+		if end, _ := cutTupleString(rest); overlapsRange(strings.TrimPrefix(begin, removedPrefix), strings.TrimPrefix(end, removedPrefix)) {
 			return true
 		}
 	}
-	return len(encodedRanges) == 0
+	return len(encodedRanges) == 0 && overlapsRange("", "\xff")
 }
 
 // findIncompleteReplication cannot select by key, because fdbdr abort deletes the record of the ranges.
@@ -75,7 +89,16 @@ func findIncompleteReplication(readPrefix prefixReader) (string, error) {
 	for _, key := range slices.Sorted(maps.Keys(states)) {
 		encodedID, isStatus := strings.CutSuffix(key, "\x01state_status\x00")
 		// state_stop is the version from which the destination is consistent.
-		if _, isConsistent := states[encodedID+"\x01state_stop\x00"]; isStatus && !isConsistent {
+		if _, isConsistent := states[encodedID+"\x01state_stop\x00"]; !isStatus || isConsistent {
+			continue
+		}
+		replicationID, _ := cutTupleString(encodedID)
+		versions, err := readPrefix(replicationVersionsPrefix + replicationID)
+		if err != nil {
+			return "", err
+		}
+		// The reverse replication of a switch copies nothing, and starts with one valid version for all keys.
+		if version, hasVersion := versions[""]; !hasVersion || len(versions) > 1 || version == encodedInvalidVersion {
 			return fmt.Sprintf("the fdbdr with tag %q did not complete its first copy", states[encodedID+"\x01config_backup_tag\x00"]), nil
 		}
 	}

@@ -1,13 +1,21 @@
 package fdb
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func requireIncompleteCopy(t *testing.T, systemKeys map[string]string, key, expected string) {
+	t.Helper()
+	require.Equal(t, expected, describeIncompleteCopy(t, systemKeys, key))
+}
+
+func describeIncompleteCopy(t *testing.T, systemKeys map[string]string, key string) string {
 	t.Helper()
 	actual, err := findIncompleteCopy(func(prefix string) (map[string]string, error) {
 		values := map[string]string{}
@@ -19,7 +27,7 @@ func requireIncompleteCopy(t *testing.T, systemKeys map[string]string, key, expe
 		return values, nil
 	}, key)
 	require.NoError(t, err)
-	require.Equal(t, expected, actual)
+	return actual
 }
 
 func TestAbortedRestoreIsFoundForTheKeysThatItCovers(t *testing.T) {
@@ -47,6 +55,63 @@ func TestReplicationIsIncompleteUntilItHasAStopVersion(t *testing.T) {
 	requireIncompleteCopy(t, systemKeys, "kb/F", `the fdbdr with tag "default" did not complete its first copy`)
 	systemKeys[state+"\x01state_stop\x00"] = ",\xf9T\x01\x00\x00\x00\x00"
 	requireIncompleteCopy(t, systemKeys, "kb/F", "")
+}
+
+// newRestoreRecord returns the system keys of a restore of [begin, end) with the default tag.
+func newRestoreRecord(state, begin, end string) map[string]string {
+	return map[string]string{
+		restoreTagPrefix + "\x01default\x00":        "\x01id\x00\x14",
+		restoreConfigPrefix + "id\x01stateEnum\x00": state,
+
+		restoreConfigPrefix + "id\x01restoreRangeSet\x00\x01" + begin + "\x00\x01" + end + "\x00": "",
+	}
+}
+
+func TestAbortedRestoreOfAPartOfThePrefixIsFound(t *testing.T) {
+	systemKeys := newRestoreRecord("\x15\x05", "kb/a", "kb0")
+	for _, keyPrefix := range []string{"kb/", ""} {
+		requireIncompleteCopy(t, systemKeys, keyPrefix, `the fdbrestore with tag "default" did not complete`)
+	}
+	for _, keyPrefix := range []string{"kb/`", "kb0"} {
+		requireIncompleteCopy(t, systemKeys, keyPrefix, "")
+	}
+}
+
+func TestRestoreOfAnInconsistentSnapshotIsIncomplete(t *testing.T) {
+	const optionKey = restoreConfigPrefix + "id\x01inconsistentSnapshotOnly\x00"
+	systemKeys := newRestoreRecord(restoreStateCompleted, "", "\xff")
+	systemKeys[optionKey] = "\x14"
+	requireIncompleteCopy(t, systemKeys, "kb/", "")
+	systemKeys[optionKey] = "\x15\x01"
+	requireIncompleteCopy(t, systemKeys, "kb/", `the fdbrestore with tag "default" had --inconsistent-snapshot-only`)
+}
+
+func TestReverseReplicationOfASwitchNeedsNoFirstCopy(t *testing.T) {
+	const state, versionMap = replicationStatePrefix + "\x01id\x00\xff\x00", "\xff/applyMutationsKeyVersionMap/id\x00"
+	systemKeys := map[string]string{state + "\x01state_status\x00": "has been aborted", versionMap: "\x94}\x03\x07\x00\x00\x00\x00"}
+	requireIncompleteCopy(t, systemKeys, "kb/", "")
+	systemKeys[versionMap+"\xff"] = strings.Repeat("\xff", 8)
+	require.Contains(t, describeIncompleteCopy(t, systemKeys, "kb/"), "first copy")
+}
+
+func TestAbortedRestoreIsFoundAfterItsTagIsReused(t *testing.T) {
+	require.NotEmpty(t, describeIncompleteCopy(t, newRestoreRecord("\x15\x05", "kb/", "kb0"), "kb/"))
+	// fdbrestore replaces the whole record of its tag.
+	var violation error
+	if describeIncompleteCopy(t, newRestoreRecord(restoreStateCompleted, "other/", "other0"), "kb/") == "" {
+		violation = errors.New("the partial data under kb/ is accepted")
+	}
+	knownbug.Expect(t, "a reused tag hides an aborted restore", violation)
+}
+
+func TestCompleteRestoreSupersedesAnAbortedReplication(t *testing.T) {
+	systemKeys := newRestoreRecord(restoreStateCompleted, "", "\xff")
+	systemKeys[replicationStatePrefix+"\x01id\x00\x01state_status\x00"] = "has been aborted"
+	var violation error
+	if description := describeIncompleteCopy(t, systemKeys, "kb/"); description != "" {
+		violation = errors.New(description)
+	}
+	knownbug.Expect(t, "the record of an abort outlives its data", violation)
 }
 
 func FuzzCutTupleString(f *testing.F) {

@@ -11,10 +11,10 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// FindIncompleteCopy describes an fdbrestore or fdbdr that may have written key and
+// FindIncompleteCopy describes an fdbrestore or fdbdr that may have written under keyPrefix and
 // did not reach a consistent state. It returns "" if there is none.
-func (db *DB) FindIncompleteCopy(ctx context.Context, key []byte) (string, error) {
-	return findIncompleteCopy(func(prefix string) (map[string]string, error) { return db.readSystemPrefix(ctx, prefix) }, string(key))
+func (db *DB) FindIncompleteCopy(ctx context.Context, keyPrefix []byte) (string, error) {
+	return findIncompleteCopy(func(prefix string) (map[string]string, error) { return db.readSystemPrefix(ctx, prefix) }, string(keyPrefix))
 }
 
 // readSystemPrefix is a prefixReader.
