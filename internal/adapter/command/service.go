@@ -62,6 +62,8 @@ type Config struct {
 	// MaxEntryBytes limits the writes of one command, measured as TiKV's Raft
 	// entry. 0 selects DefaultMaxEntryBytes.
 	MaxEntryBytes int
+	// StaleLockCheckInterval, unless 0, replaces staleLockCheckInterval.
+	StaleLockCheckInterval time.Duration
 }
 
 // Service implements the storage RPCs of one adapter.

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ type reportedLocks struct {
 }
 
 // recordReport reports whether the caller must check the status of the transaction startTS.
-func (r *reportedLocks) recordReport(startTS uint64) bool {
+func (r *reportedLocks) recordReport(startTS uint64, interval time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	checkTime, isKnown := r.checkTimes[startTS]
@@ -33,7 +34,7 @@ func (r *reportedLocks) recordReport(startTS uint64) bool {
 	if r.checkTimes == nil || len(r.checkTimes) >= maxReportedLockCount {
 		r.checkTimes = map[uint64]time.Time{}
 	}
-	r.checkTimes[startTS] = time.Now().Add(staleLockCheckInterval)
+	r.checkTimes[startTS] = time.Now().Add(interval)
 	return isKnown
 }
 
@@ -51,7 +52,8 @@ func (s *Service) removeStaleLocks(ctx context.Context, options Options, request
 // has ended. A delayed fair request can leave such a lock. client-go sends no status check for
 // a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
 func (s *Service) removeStaleLock(ctx context.Context, request *kvrpcpb.Context, lock *kvrpcpb.LockInfo) {
-	if lock.GetLockType() != kvrpcpb.Op_PessimisticLock || !bytes.Equal(lock.Key, lock.PrimaryLock) || !s.reportedLocks.recordReport(lock.LockVersion) {
+	if lock.GetLockType() != kvrpcpb.Op_PessimisticLock || !bytes.Equal(lock.Key, lock.PrimaryLock) ||
+		!s.reportedLocks.recordReport(lock.LockVersion, cmp.Or(s.config.StaleLockCheckInterval, staleLockCheckInterval)) {
 		return
 	}
 	// Without current_ts and caller_start_ts, the check changes no undecided transaction. A later report repeats a failed check.
