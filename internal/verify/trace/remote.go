@@ -142,6 +142,11 @@ func (c *RemoteCluster) SetSafePoint(ctx context.Context, ts uint64) error {
 	return err
 }
 
+// getSafePoint implements safePointReader. An update to 0 changes nothing.
+func (c *RemoteCluster) getSafePoint(ctx context.Context) (uint64, error) {
+	return c.pd.UpdateGCSafePoint(ctx, 0)
+}
+
 // TransferLeader implements Cluster with an operator of PD's HTTP API.
 func (c *RemoteCluster) TransferLeader(ctx context.Context, regionID, storeID uint64) error {
 	return c.addOperator(ctx, fmt.Appendf(nil, `{"name":"transfer-leader","region_id":%d,"to_store_id":%d}`, regionID, storeID))

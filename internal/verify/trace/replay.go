@@ -271,6 +271,8 @@ const (
 	maxLeadMS = 55_000
 	// maxWaitMS bounds the wait for PD to pass a section's timestamps.
 	maxWaitMS = 5_000
+	// maxSafePointWaitMS replaces maxWaitMS for a section that would otherwise start below the safe point.
+	maxSafePointWaitMS = 60_000
 	// Concurrent sections get different logical offsets, because a store's
 	// status cache is keyed by start_ts alone.
 	logicalSlotSize, logicalSlotCount = 2048, 64
@@ -320,7 +322,9 @@ func (r *run) chooseOffset(ctx context.Context) error {
 		}
 		startMS, leadMS = max(startMS+exactLeadMS, r.highestTS>>logicalBits+1), maxLeadMS
 	} else if spanMS > maxWaitMS {
-		startMS -= min(spanMS, startMS-1)
+		if startMS, err = r.choosePastStart(ctx, startMS-min(spanMS, startMS-1)); err != nil {
+			return err
+		}
 	}
 	r.offset = (startMS-lowest>>logicalBits)<<logicalBits + logicalOffset
 	r.sentTS, r.highestTS = startMS<<logicalBits, highest+r.offset+1<<logicalBits
@@ -331,6 +335,30 @@ func (r *run) chooseOffset(ctx context.Context) error {
 	}
 	r.candidates[0].SetCurrentTS(r.highestTS)
 	return err
+}
+
+// safePointReader is a Cluster that can have a safe point from before the section.
+type safePointReader interface {
+	getSafePoint(ctx context.Context) (uint64, error)
+}
+
+// choosePastStart raises startMS above the cluster's safe point. If that takes more
+// than maxSafePointWaitMS, the commands at or below the safe point are skipped instead.
+func (r *run) choosePastStart(ctx context.Context, startMS uint64) (uint64, error) {
+	reader, hasSafePoint := r.cluster.(safePointReader)
+	if !hasSafePoint {
+		return startMS, nil
+	}
+	var safePoint uint64
+	err := r.retry(ctx, func() (err error) {
+		safePoint, err = reader.getSafePoint(ctx)
+		return err
+	})
+	if minStartMS := safePoint>>logicalBits + 1; minStartMS <= startMS+maxSafePointWaitMS {
+		return max(startMS, minStartMS), err
+	}
+	r.safePoint = safePoint
+	return startMS, err
 }
 
 func (r *run) getTimestamp(ctx context.Context) (ts uint64, err error) {
