@@ -1,7 +1,10 @@
 package command
 
 import (
+	"errors"
+	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -11,6 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func (f *fixture) collectGarbage(collectionTS uint64) {
@@ -153,4 +157,84 @@ func TestNewOwnerReadsSafePointFromStore(t *testing.T) {
 
 	f.requireSafePointRefusal(f.KvPrewrite(f.ctx, f.buildPrewrite(safePoint-1, nil, []byte("row"))))
 	f.requirePrewrite(f.buildPrewrite(safePoint, nil, []byte("row")))
+}
+
+func TestRetryOfCollectedCommitGetsNoKeyError(t *testing.T) {
+	for retryName, changeRetry := range map[string]func(*kvrpcpb.PrewriteRequest){
+		"one phase":    func(*kvrpcpb.PrewriteRequest) {},
+		"async commit": func(retry *kvrpcpb.PrewriteRequest) { retry.TryOnePc, retry.UseAsyncCommit = false, true },
+		"divided batch": func(retry *kvrpcpb.PrewriteRequest) {
+			retry.TryOnePc, retry.UseAsyncCommit, retry.Context.IsRetryRequest, retry.TxnSize = false, true, false, math.MaxUint64
+		},
+		"pessimistic": func(retry *kvrpcpb.PrewriteRequest) {
+			retry.ForUpdateTs = retry.StartVersion
+			retry.PessimisticActions = []kvrpcpb.PrewriteRequest_PessimisticAction{kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK}
+		},
+	} {
+		for rowName, changeRow := range map[string]func(*fixture, []byte){
+			"deleted":     (*fixture).deleteInOnePhase,
+			"overwritten": func(f *fixture, key []byte) { f.putKeys("newer", key) },
+			"locked":      func(f *fixture, key []byte) { f.putKeys("newer", key); f.prewriteKeys("newest", key) },
+		} {
+			t.Run(retryName+"/"+rowName, func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					key := []byte("row")
+					f.putKeys("older", key)
+					request := f.buildPrewrite(f.allocateTS(), []byte("value"), key)
+					request.Context, request.TryOnePc = f.buildContext(key), true
+					f.requirePrewrite(request)
+					changeRow(f, key)
+					f.collectGarbage(f.allocateTS())
+
+					request.Context.IsRetryRequest = true
+					changeRetry(request)
+					_, err := f.KvPrewrite(f.ctx, request)
+					require.ErrorIs(t, err, txn.ErrOutcomeCollected)
+				})
+			})
+		}
+	}
+}
+
+func TestRetryBelowSafePointIsRefusedIfOlderVersionIsLatest(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := buildKeys(2)
+		f.putKeys("older", keys[1])
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), keys...)
+		request.Context, request.TryOnePc = f.buildContext(keys[0]), true
+		request.Context.IsRetryRequest = true
+		f.collectGarbage(f.allocateTS())
+		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, request))
+
+		request.Mutations[1].Op = kvrpcpb.Op_Lock
+		_, err := f.KvPrewrite(f.ctx, request)
+		require.ErrorIs(t, err, txn.ErrOutcomeCollected, "a committed Lock mutation also leaves the older version")
+	})
+}
+
+func TestRollbackAtSafePointHoldsAfterCollectionByPreviousRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, startTime := []byte("row"), time.Now()
+		config := ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }}
+		previous := newFixtureWithOwnership(t, config)
+		const safePoint = 1000
+		rollback, err := previous.KvBatchRollback(t.Context(), &kvrpcpb.BatchRollbackRequest{Context: previous.context, StartVersion: safePoint, Keys: [][]byte{key}})
+		require.NoError(t, err)
+		require.Equal(t, &kvrpcpb.BatchRollbackResponse{}, rollback)
+		_, err = safepoint.UpdateGC(t.Context(), config.DB, safePoint)
+		require.NoError(t, err)
+		// c28cc45 collects at the safe point itself.
+		previous.collectGarbage(safePoint)
+		require.NoError(t, previous.config.Regions.Shutdown(t.Context()))
+
+		f := newFixtureWithOwnership(t, config)
+		response, err := f.KvPrewrite(f.ctx, f.buildPrewrite(safePoint, []byte("delayed"), key))
+		require.NoError(t, err)
+		require.Nil(t, response.RegionError)
+		var violation error
+		if len(response.Errors) == 0 {
+			violation = errors.New("the prewrite of a rolled-back transaction has locked its key")
+		}
+		knownbug.Expect(t, "A rollback that c28cc45 collected at exactly the safe point stops no delayed prewrite", violation)
+	})
 }

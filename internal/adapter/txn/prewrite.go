@@ -79,7 +79,12 @@ func Prewrite(b *Batch, request *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResp
 	if err := p.prepare(); err != nil {
 		return nil, err
 	}
-	if err := p.prewriteMutations(); err != nil {
+	err := p.prewriteMutations()
+	if p.isBelowSafePoint(request.StartVersion) && p.canRepeatCommit() && (err != nil || len(p.lockErrors) > 0) {
+		// A conflict or a foreign lock can be newer than the transaction's own collected commit.
+		err = p.resolveBelowSafePoint(err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	response := &kvrpcpb.PrewriteResponse{Errors: p.lockErrors}

@@ -2,8 +2,12 @@ package txn
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // ErrOutcomeCollected has no wire form, so it fails the transport, and client-go reports an undetermined result.
@@ -25,16 +29,32 @@ func (k *keyPrewrite) checkSafePoint() *KeyError {
 	return newBelowSafePointError(k.key, k.request.StartVersion)
 }
 
-// resolveBelowSafePoint returns the result of a command after checkSafePoint's refusal of one key.
-// That is refusal only if no earlier attempt can have committed the transaction.
-func (p *prewriter) resolveBelowSafePoint(refusal *KeyError) error {
-	for _, key := range p.keys {
-		if p.adoptOwnCommit(key) {
-			return nil
-		}
+// resolveBelowSafePoint returns the result of a command below the safe point that has
+// keyError or lockErrors. They remain only if no earlier attempt can have committed the transaction.
+func (p *prewriter) resolveBelowSafePoint(keyError error) error {
+	if slices.ContainsFunc(p.keys, p.adoptOwnCommit) {
+		return nil
 	}
-	if p.request.Context.GetIsRetryRequest() && (p.request.UseAsyncCommit || p.request.TryOnePc) {
+	if p.canRepeatCommit() && !slices.ContainsFunc(p.mutations, p.isProvenUncommitted) {
 		return ErrOutcomeCollected
 	}
-	return refusal
+	return keyError
+}
+
+// canRepeatCommit reports whether the request can be the retry of an async or one-phase commit.
+// When client-go divides a batch after a split, it sets the maximum txn_size and can omit is_retry_request.
+func (p *prewriter) canRepeatCommit() bool {
+	request := p.request
+	isDivided := request.TxnSize == math.MaxUint64
+	return (isDivided || request.Context.GetIsRetryRequest()) && (request.UseAsyncCommit || request.TryOnePc)
+}
+
+// isProvenUncommitted reports whether the key's latest version is one that a commit of mutation would have replaced.
+func (p *prewriter) isProvenUncommitted(mutation *kvrpcpb.Mutation) bool {
+	writesVersion := mutation.Op == kvrpcpb.Op_Put || mutation.Op == kvrpcpb.Op_Del || mutation.Op == kvrpcpb.Op_Insert
+	if !writesVersion || !p.region.Contains(mutation.Key) {
+		return false
+	}
+	version := p.getLiveVersion(mutation.Key, mvcc.MaxTimestamp)
+	return version != nil && version.CommitTS <= max(p.request.StartVersion, p.request.ForUpdateTs)
 }
