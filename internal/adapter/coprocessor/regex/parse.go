@@ -34,7 +34,9 @@ type parser struct {
 	optionalCount int
 	// soleBranchCount counts the alternations of one branch, which need memory for parsing but no instruction.
 	soleBranchCount int
-	reserveMemory   func(totalBytes int) error
+	// emptyAlternativeCount is the part of programSize that maxProgramSize does not bound.
+	emptyAlternativeCount int
+	reserveMemory         func(totalBytes int) error
 }
 
 func newParser(pattern string, reserveMemory func(totalBytes int) error) *parser {
@@ -55,7 +57,8 @@ func (p *parser) parsePattern() (*syntax.Regexp, error) {
 }
 
 func (p *parser) addToSize(instructionCount, rangeCount int) {
-	if p.programSize, p.rangeCount = p.programSize+instructionCount, p.rangeCount+rangeCount; p.programSize > maxProgramSize || p.rangeCount > maxRangeCount {
+	p.programSize, p.rangeCount = p.programSize+instructionCount, p.rangeCount+rangeCount
+	if p.programSize-p.emptyAlternativeCount > maxProgramSize || p.rangeCount > maxRangeCount {
 		p.stop(errTooBig)
 	} else if p.err == nil {
 		if err := p.reserveMemory(p.estimateMemory()); err != nil {
@@ -87,6 +90,8 @@ func (p *parser) parseAlternation() *syntax.Regexp {
 		if len(alternation.Sub) == 0 && !p.isAtAnyOf("|") {
 			p.soleBranchCount++
 			instructionCount = 0
+		} else if len(branch.Sub) == 0 {
+			p.emptyAlternativeCount++
 		}
 		if len(branch.Sub) == 0 {
 			instructionCount++ // An empty branch compiles to a no-op.
@@ -116,7 +121,7 @@ func (p *parser) parseBranch() *syntax.Regexp {
 
 // parseRepeatedAtom returns nil for a group that only sets flags.
 func (p *parser) parseRepeatedAtom() *syntax.Regexp {
-	start, firstChild, previousSize := p.getOffset(), len(p.constructs), p.programSize
+	start, firstChild, previousSize, previousEmptyCount := p.getOffset(), len(p.constructs), p.programSize, p.emptyAlternativeCount
 	atom := p.parseAtom()
 	for atom != nil {
 		repetition := &syntax.Regexp{Op: syntax.OpRepeat, Max: -1, Sub: []*syntax.Regexp{atom}}
@@ -141,6 +146,7 @@ func (p *parser) parseRepeatedAtom() *syntax.Regexp {
 		}
 		p.optionalCount += max(repetition.Max-repetition.Min, 0)
 		copyCount := max(repetition.Min, repetition.Max, 1)
+		p.emptyAlternativeCount += (p.emptyAlternativeCount - previousEmptyCount) * (copyCount - 1)
 		p.addToSize((p.programSize-previousSize)*(copyCount-1)+copyCount-repetition.Min+1, 0)
 		p.encloseConstructs(firstChild, start)
 		atom = repetition

@@ -140,7 +140,7 @@ func Compile(pattern string, reserveMemory func(totalBytes int) error, chargeWor
 	if err != nil {
 		return nil, err
 	}
-	if computeMinTiKVSize(tree, false) > tikvSizeLimit {
+	if forwardBytes, reverseBytes := computeMinTiKVSize(tree, false); max(forwardBytes, reverseBytes) > tikvSizeLimit {
 		return nil, errTooBig
 	}
 	factorPrefixes(tree)

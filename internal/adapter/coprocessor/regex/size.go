@@ -16,39 +16,52 @@ const (
 	bytesPerAlternative = 4
 )
 
-// computeMinTiKVSize returns a lower bound on the bytes of TiKV's reverse automaton for node.
+// computeMinTiKVSize returns lower bounds on the bytes of TiKV's two automata for node. Only the forward one has captures.
 // canMerge means that node is part of an alternative, whose classes TiKV may merge with those of another.
-func computeMinTiKVSize(node *syntax.Regexp, canMerge bool) (byteCount int) {
+func computeMinTiKVSize(node *syntax.Regexp, canMerge bool) (forwardBytes, reverseBytes int) {
 	switch {
 	case node.Op == syntax.OpCharClass && !canMerge:
 		return computeMinClassSize(node.Rune)
 	case node.Op == syntax.OpRepeat && (node.Min != 1 || node.Max != 1):
-		copyBytes := computeMinTiKVSize(node.Sub[0], false)
-		if copyBytes == 0 || node.Max < 0 {
-			return max(node.Min, 1) * copyBytes
+		forwardBytes, reverseBytes = computeMinTiKVSize(node.Sub[0], false)
+		if reverseBytes == 0 { // TiKV does not copy an operand that matches only the empty string.
+			return 0, 0
 		}
-		return node.Max*copyBytes + (node.Max-node.Min)*(bytesPerState+2*bytesPerAlternative)
+		const bytesPerSplit = bytesPerState + 2*bytesPerAlternative
+		copyCount, optionalBytes := node.Max, 0
+		if node.Max < 0 {
+			copyCount, optionalBytes = max(node.Min, 1), bytesPerSplit
+		} else if node.Max > node.Min {
+			optionalBytes = (node.Max-node.Min)*bytesPerSplit + bytesPerState
+		}
+		return copyCount*forwardBytes + optionalBytes, copyCount*reverseBytes + optionalBytes
 	case node.Op == syntax.OpAlternate && len(node.Sub) > 1:
 		for _, branch := range node.Sub {
-			byteCount = max(byteCount, computeMinTiKVSize(branch, true))
+			branchForwardBytes, branchReverseBytes := computeMinTiKVSize(branch, true)
+			forwardBytes, reverseBytes = max(forwardBytes, branchForwardBytes), max(reverseBytes, branchReverseBytes)
 		}
-		return byteCount
+		return forwardBytes, reverseBytes
+	case node.Op == syntax.OpCapture && node.Cap < firstAssertionGroup:
+		forwardBytes = 2 * bytesPerState
 	}
 	for _, child := range node.Sub {
-		byteCount += computeMinTiKVSize(child, canMerge)
+		childForwardBytes, childReverseBytes := computeMinTiKVSize(child, canMerge)
+		forwardBytes, reverseBytes = forwardBytes+childForwardBytes, reverseBytes+childReverseBytes
 	}
-	return byteCount
+	return forwardBytes, reverseBytes
 }
 
 // computeMinClassSize takes the first and last code point of each range, in ascending order.
-func computeMinClassSize(bounds []rune) int {
+func computeMinClassSize(bounds []rune) (forwardBytes, reverseBytes int) {
 	switch {
 	case len(bounds) == 0:
-		return 0
+		return 0, 0
 	case len(bounds) == 2 && bounds[0] == bounds[1]:
-		return bytesPerState * max(utf8.RuneLen(bounds[0]), 0)
+		byteCount := bytesPerState * max(utf8.RuneLen(bounds[0]), 0)
+		return byteCount, byteCount
 	case bounds[len(bounds)-1] <= unicode.MaxASCII:
-		return 2*bytesPerState + len(bounds)/2*bytesPerTransition
+		byteCount := 2*bytesPerState + len(bounds)/2*bytesPerTransition
+		return byteCount, byteCount
 	}
 	var trie sequenceTrie
 	for pair := range slices.Chunk(bounds, 2) {
@@ -56,7 +69,7 @@ func computeMinClassSize(bounds []rune) int {
 			trie.addRange(max(pair[0], block[0]), min(pair[1], block[1]))
 		}
 	}
-	return (2+trie.nodeCount)*bytesPerState + trie.leafCount*bytesPerAlternative
+	return bytesPerState, (2+trie.nodeCount)*bytesPerState + trie.leafCount*bytesPerAlternative
 }
 
 // sequenceTrie counts the nodes of a trie of ascending sequences of UTF-8 byte ranges.
