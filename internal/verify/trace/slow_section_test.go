@@ -34,7 +34,7 @@ func TestExactReplayOfASlowSection(t *testing.T) {
 		changeResponse          func(proto.Message)
 	}{
 		"repeated with a longer lead": {delay: delay, timestampAdvance: delay},
-		"too slow for every lead":     {delay: excessiveDelay, timestampAdvance: excessiveDelay, expectedError: "too slow"},
+		"too slow for every lead":     {delay: excessiveDelay, timestampAdvance: excessiveDelay, expectedError: "too slow: within 56s, PD's timestamps passed"},
 		"early fallback":              {timestampAdvance: delay, expectedError: "min_commit_ts: expected 11, got 0"},
 		"late fallback without a raise": {
 			delay: delay, expectedError: "min_commit_ts: expected 11, got 0",
