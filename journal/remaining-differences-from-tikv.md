@@ -41,6 +41,7 @@ TiKV's `total_versions` is the count of its cursor's operations on the write col
 | `\w{210}` runs | The collisions in the state caches of Rust's library | `TestFixedCasesEqualRecordedTiKV/pattern_just_above_the_size_limit` |
 | `(\w\|-){300}` runs | That library's rewrites of alternatives. TiKV refuses `(?:a\w\|b\w)` from 105 copies, `(?:\wa\|\wb)` from 210 and `(?:\w\|\W)` from 10,878, so a sum would refuse patterns that it accepts. | `…/large_alternation` |
 | `(?:b\|c){100000}` is refused | The same rewrites, before instructions are counted | `…/many_alternations` |
+| Locks and ranges after a reached Limit, found by an independent tester (a model) | TiKV's handling of a batch that ends early. No fix was tried. | `TestLockAfterLimitedAggregationIsReported`, `TestStreamRangeOmitsBatchWithLock`, `TestFullPageAfterLimitHasRange` |
 | The function's name in a signature error | The names of about 500 functions in TiKV's source, and the wording of each one's count check | `TestErrorsEqualRecordedTiKV/argument_count`, `…/argument_type`, `…/minimum_argument_count` |
 | Errors inside a corrupt value | The order and wording of each type decoder's checks | `…/row_with_a_short_JSON_value` |
 | Which of several faults is reported | TiKV's order of checks: it validates a call before its arguments | `…/argument_count_and_column_offset` |
