@@ -115,6 +115,29 @@ func newMeteredScript(t *testing.T, shape dataShape) *commandScript {
 	return s
 }
 
+func (s *commandScript) acquireSharedLocks(startTS uint64) {
+	request := s.buildRowLocks(startTS, s.keys)
+	request.PrimaryLock, request.ReturnValues = []byte("primary"), false
+	for _, mutation := range request.Mutations {
+		mutation.Op = kvrpcpb.Op_SharedPessimisticLock
+	}
+	requireSuccess(s, s.KvPessimisticLock, request)
+}
+
+func TestResolveLockReadsNoHistoryForOtherHoldersOfASharedLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newMeteredScript(t, dataShape{name: "old holder", keyCount: 8, valueBytes: 2000, versionCount: 400, maxRoundTripCount: 25})
+		oldStartTS := s.allocateTS()
+		s.writeHistory(s.keys, s.buildRowPrewrite)
+		startTS := s.allocateTS()
+		s.versionCount, s.lockRecordCount = 1, 10
+		s.writeHistory(s.keys, s.buildRowPrewrite)
+		s.acquireSharedLocks(oldStartTS)
+		s.acquireSharedLocks(startTS)
+		measureCommand(s, "ResolveLock", s.KvResolveLock, &kvrpcpb.ResolveLockRequest{Context: s.context, StartVersion: startTS})
+	})
+}
+
 func TestResolveLockReadsTheHistoryOnceForAllHoldersOfASharedLock(t *testing.T) {
 	const holderCount = 4
 	for _, shape := range []dataShape{
@@ -129,12 +152,7 @@ func TestResolveLockReadsTheHistoryOnceForAllHoldersOfASharedLock(t *testing.T) 
 			}
 			s.writeHistory(s.keys, s.buildRowPrewrite)
 			for _, holder := range holders {
-				request := s.buildRowLocks(holder.Txn, s.keys)
-				request.PrimaryLock, request.ReturnValues = []byte("primary"), false
-				for _, mutation := range request.Mutations {
-					mutation.Op = kvrpcpb.Op_SharedPessimisticLock
-				}
-				requireSuccess(s, s.KvPessimisticLock, request)
+				s.acquireSharedLocks(holder.Txn)
 			}
 			measureCommand(s, "ResolveLock", s.KvResolveLock, &kvrpcpb.ResolveLockRequest{Context: s.context, TxnInfos: holders})
 			require.Empty(t, s.scanAllLocks())

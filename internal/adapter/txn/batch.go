@@ -78,8 +78,8 @@ type Batch struct {
 	serialSearchCounts [searchKindCount]int
 	// boundedSearchCount replaces it for searches with a minTS, whose results answer no other search.
 	boundedSearchCount int
-	// sweepsLocks means that the command ends whichever transaction holds each key's lock.
-	sweepsLocks bool
+	// isSwept is set in a region-wide command, and reports whether it ends the locks of startTS.
+	isSwept func(startTS uint64) bool
 	// hasPrefetchedVersions is set by prefetchVersions.
 	hasPrefetchedVersions bool
 }

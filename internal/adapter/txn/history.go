@@ -120,15 +120,17 @@ func (b *Batch) searchAllKeys(kind searchKind, ts, minTS uint64) {
 	isListed := make(map[string]bool, len(b.keys))
 	for _, key := range b.keys {
 		search := recordSearch{string(key), kind, ts, minTS}
-		if b.sweepsLocks {
+		if b.isSwept != nil {
 			lock := b.getLock(key)
 			if lock == nil {
 				continue
 			} else if !isShared(lock) {
 				search.ts = lock.StartTS
 			}
-			for _, member := range lock.Members[:min(len(lock.Members), maxSearchedHolderCount)] {
-				setLazily(&holderTimestamps, search.key, append(holderTimestamps[search.key], member.StartTS))
+			for _, member := range lock.Members {
+				if b.isSwept(member.StartTS) && len(holderTimestamps[search.key]) < maxSearchedHolderCount {
+					setLazily(&holderTimestamps, search.key, append(holderTimestamps[search.key], member.StartTS))
+				}
 			}
 		}
 		if _, found := b.searches[search]; !found && !isListed[search.key] {

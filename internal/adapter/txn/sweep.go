@@ -63,7 +63,7 @@ func (u stepUsage) isFull() bool {
 // releaseInSteps runs rule and returns the length of the prefix of keys that it has
 // finished. The keys are distinct, and fewer than StepKeyCount only at the end of the command.
 func (b *Batch) releaseInSteps(keys [][]byte, rule lockRelease) (keyCount int, err error) {
-	b.spansEntries, b.sweepsLocks = true, true
+	b.spansEntries, b.isSwept = true, rule.isSelected
 	var step stepUsage
 	stepStart, batchBytes := b.getPosition(), 0
 	for index, key := range keys {
