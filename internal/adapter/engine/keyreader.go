@@ -51,7 +51,7 @@ type keyReader struct {
 }
 
 // ListStoredKeys implements mvcc.KeyReader.
-func (k *keyReader) ListStoredKeys(key []byte) [][]byte {
+func (k *keyReader) ListStoredKeys(key []byte) (keys [][]byte, writeIndex int) {
 	return k.region.engine.format.Load().ListStoredKeys(key, k.region.bounds.GetSpan(k.keyspace))
 }
 
@@ -61,7 +61,7 @@ func (k *keyReader) expandRawKeys(keys [][]byte) (expanded [][]byte, _ error) {
 		return keys, nil
 	}
 	for _, key := range keys {
-		storedKeys := k.ListStoredKeys(key)
+		storedKeys, _ := k.ListStoredKeys(key)
 		for _, added := range storedKeys[1:] {
 			if err := k.store.ReserveValue(len(added)); err != nil {
 				return nil, err

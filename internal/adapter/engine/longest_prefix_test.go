@@ -31,8 +31,12 @@ func TestLongRawKeyThatWasStoredTwiceKeepsItsValueUnderTheLongestPrefix(t *testi
 			o.stop()
 			o.revoke()
 		}
-		store.prefixBytes = longestPrefixBytes
-		startOwnerOfFormat(t, store, mvcc.LoggedFormatVersion).requireRawRows(keys, expected)
+		for store.prefixBytes = range longestPrefixBytes + 1 {
+			o := startOwnerOfFormat(t, store, mvcc.LoggedFormatVersion)
+			o.requireRawRows(keys, expected)
+			o.stop()
+			o.revoke()
+		}
 	}
 }
 

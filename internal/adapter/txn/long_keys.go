@@ -103,7 +103,7 @@ func (i *longKeyIterator) compareRows(a, b restoredRow) int {
 	if order := bytes.Compare(a.Key, b.Key); order != 0 {
 		return order
 	}
-	storedKeys := i.snapshot.ListStoredKeys(a.Key)
+	storedKeys, _ := i.snapshot.ListStoredKeys(a.Key)
 	findIndex := func(row restoredRow) int {
 		return slices.IndexFunc(storedKeys, func(key []byte) bool { return bytes.Equal(key, row.storedKey) })
 	}

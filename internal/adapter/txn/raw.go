@@ -15,7 +15,8 @@ import (
 
 // getRawVersion returns a record whose value is either loaded or stored under key itself.
 func getRawVersion(reader mvcc.KeyReader, key []byte) (*mvcc.Record, error) {
-	for _, storedKey := range reader.ListStoredKeys(key) {
+	storedKeys, _ := reader.ListStoredKeys(key)
+	for _, storedKey := range storedKeys {
 		version, err := reader.GetVersion(storedKey, mvcc.RawTimestamp)
 		if err == nil {
 			_, version, err = mvcc.DetachKey(reader, storedKey, version)
@@ -185,8 +186,9 @@ func (w *RawWrite) Apply(writer mvcc.Writer, region *Region) error {
 		if !region.Contains(key) {
 			return region.NewKeyNotInRegionError(key)
 		}
-		for position, storedKey := range writer.ListStoredKeys(key) {
-			if w.Values == nil || position > 0 {
+		storedKeys, writeIndex := writer.ListStoredKeys(key)
+		for position, storedKey := range storedKeys {
+			if w.Values == nil || position != writeIndex {
 				writer.DeleteRecord(storedKey, mvcc.RawTimestamp)
 				continue
 			}

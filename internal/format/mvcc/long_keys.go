@@ -64,13 +64,13 @@ func replaceTail(key []byte, resultBytes int, digest [sha256.Size]byte) []byte {
 }
 
 // ListStoredKeys returns the keys in region that can hold the raw row of key, whatever the key prefix
-// was when it was written. A write uses the first. If several have a row, the earliest in the list is valid.
-func (f *Format) ListStoredKeys(key []byte, region Span) [][]byte {
+// was when it was written. A write uses keys[writeIndex]. If several have a row, the earliest in the list is valid.
+func (f *Format) ListStoredKeys(key []byte, region Span) (keys [][]byte, writeIndex int) {
 	if len(key) <= slices.Min(shortenedKeyLengths[:]) {
-		return [][]byte{key}
+		return [][]byte{key}, 0
 	}
 	canBeWhole, digest := len(key) <= shortenedKeyLengths[0], sha256.Sum256(key)
-	keys := [][]byte{f.ShortenKey(key)}
+	keys = [][]byte{f.ShortenKey(key)}
 	if !region.Contains(keys[0]) || f.Version < LoggedFormatVersion {
 		keys[0] = key
 	}
@@ -86,10 +86,10 @@ func (f *Format) ListStoredKeys(key []byte, region Span) [][]byte {
 	}
 	// Of the rows that c28cc45 has left, the newest has the form of the recorded original prefix.
 	originalBytes := min(len(key), computeMaxKeyBytes(f.Limits.KeyBytes+f.Limits.PrefixGrowthBytes))
-	if index := slices.IndexFunc(keys, func(stored []byte) bool { return len(stored) == originalBytes }); index > 1 {
-		keys = slices.Concat(keys[:1], keys[index:index+1], keys[1:index], keys[index+1:])
+	if index := slices.IndexFunc(keys, func(stored []byte) bool { return len(stored) == originalBytes }); index > 0 {
+		return slices.Concat(keys[index:index+1], keys[:index], keys[index+1:]), 1
 	}
-	return keys
+	return keys, 0
 }
 
 // AttachKey returns record in the form to write under key. The content of its value must be in memory.

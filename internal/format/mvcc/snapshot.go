@@ -35,7 +35,7 @@ type KeyReader interface {
 	HasRollback(key []byte, startTS uint64) (bool, error)
 	// ListStoredKeys is Format.ListStoredKeys for the region. In a raw keyspace, Prefetch
 	// and the latches cover all of these keys, and every other method takes one of them.
-	ListStoredKeys(key []byte) [][]byte
+	ListStoredKeys(key []byte) (keys [][]byte, writeIndex int)
 	// LoadValue returns the content of a value of key. The caller must not modify it.
 	LoadValue(key []byte, value Value) ([]byte, error)
 	// ReserveReply accounts for byteCount more bytes of the command's reply. An

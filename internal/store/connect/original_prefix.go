@@ -29,7 +29,13 @@ func readOriginalPrefix(ctx context.Context, transaction *kv.Transaction, boundP
 	if len(prefix) > maxKeyPrefixBytes {
 		return nil, fmt.Errorf("key %q is corrupt: it has %d bytes, limit %d", originalPrefixKey, len(prefix), maxKeyPrefixBytes)
 	}
-	return prefix, nil
+	encoded, _, err := transaction.Get(ctx, []byte(bindingKey))
+	if err != nil || len(encoded) == 0 || encoded[0] != bindingFormat {
+		return prefix, err
+	}
+	// c28cc45 accepts this binding. Its reset changes the bound prefix, and not originalPrefixKey.
+	binding, err := decodeBinding(encoded)
+	return binding.KeyPrefix, err
 }
 
 func keepOriginalPrefix(ctx context.Context, transaction *kv.Transaction, boundPrefix []byte) error {

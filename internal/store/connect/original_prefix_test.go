@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -122,7 +123,8 @@ func TestCopyOfFormat1ThatAnEarlierReleaseBoundKeepsItsLongRawKeys(t *testing.T)
 			require.NoError(t, err)
 			defer node.Close()
 			format := mvcc.Format{Version: uint64(testCase.format), Limits: node.Limits()}
-			require.Contains(t, format.ListStoredKeys(key, mvcc.Span{}), key)
+			storedKeys, _ := format.ListStoredKeys(key, mvcc.Span{})
+			require.Contains(t, storedKeys, key)
 		})
 	}
 }
@@ -142,4 +144,34 @@ func TestUpgradeOfFormat1LeavesPrefixGrowthForARestore(t *testing.T) {
 	require.NoError(t, err)
 	defer node.Close()
 	require.Zero(t, node.Limits().PrefixGrowthBytes)
+}
+
+func TestResetByAnEarlierReleaseReplacesTheOriginalPrefix(t *testing.T) {
+	const boundPrefix = "copy/"
+	for _, actualPrefix := range []string{boundPrefix, "second-copy/"} {
+		ctx, backEnd := t.Context(), &movableBackEnd{DB: memkv.New()}
+		backEnd.setAddresses("a:1")
+		located, err := attachLocated(ctx, backEnd, actualPrefix, false)
+		require.NoError(t, err)
+		// c28cc45 binds the data to its new prefix, and leaves originalPrefixKey unchanged.
+		require.NoError(t, transact(ctx, located, func(transaction *kv.Transaction) error {
+			binding, _, err := located.readBinding(ctx, transaction)
+			require.NoError(t, err)
+			binding.KeyPrefix = []byte(boundPrefix)
+			document, err := json.Marshal(binding)
+			transaction.Set([]byte(bindingKey), append([]byte{bindingFormat}, document...))
+			transaction.Set([]byte(originalPrefixKey), []byte(DefaultKeyPrefix))
+			return err
+		}))
+		isCopy := actualPrefix != boundPrefix
+		if isCopy {
+			require.NoError(t, located.BlockNodes(ctx, "reset"))
+			require.NoError(t, located.ResetBinding(ctx))
+		}
+		node, err := AttachForNode(ctx, backEnd, actualPrefix, nil)
+		require.NoError(t, err)
+		require.Equal(t, len(actualPrefix)-len(boundPrefix), node.Limits().PrefixGrowthBytes)
+		require.Equal(t, isCopy, excludesEarlierReleases(t, node))
+		require.NoError(t, node.Close())
+	}
 }
