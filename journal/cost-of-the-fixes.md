@@ -13,7 +13,7 @@ The median adapter CPU is 2% higher, within the range of the earlier commit. The
 
 ## With the store checks for hidden pauses
 
-Each timestamp now [takes a store version](hidden-pause-stale-read.md), and a pessimistic prewrite [reads its unlocked keys](late-prewrite-after-deciding-rollback.md). The same method gave:
+Each timestamp at first [took a store version](hidden-pause-stale-read.md), and a pessimistic prewrite [reads its unlocked keys](late-prewrite-after-deciding-rollback.md). The same method gave:
 
 | Commit | Adapter CPU, ms a transaction | p50, ms | p99, ms |
 |---|---|---|---|
@@ -27,12 +27,28 @@ Each timestamp now [takes a store version](hidden-pause-stale-read.md), and a pe
 | 5f64fe5, without the checks | 70, 79, 82 | 28.2, 25.8, 25.0 |
 | 5f8bf9a | 52, 62, 56 | 35.5, 30.8, 33.2 |
 
-On FoundationDB, sharing the machine at load averages of 14 to 43, **the checks use up the margin to the 50 s lock wait timeout**, and one run failed on it. At load averages of 45 to 110 they failed both runs, and c28cc45 one of two. They stay, because the bug that they prevent is a wrong answer.
+On FoundationDB, sharing the machine at load averages of 14 to 43, the checks used up the margin to the 50 s lock wait timeout, and one run failed on it. At load averages of 45 to 110 they failed both runs, and c28cc45 one of two. These figures still apply while a placement member is down, or there is only one.
 
 | Commit | Commits a second | Longest transaction, s |
 |---|---|---|
 | c28cc45 | 36, 56, 58 | 44.0, 34.1, 31.9 |
 | 3592b85 | 32, 26, 41 | 50.1, 49.5, 49.1 |
+
+## With confirmation by the other members
+
+Timestamps now [take no store version](read-version-for-each-timestamp.md) while all members run. The same methods gave, on the stand-in:
+
+| Commit | `freight` p50, ms | p99, ms | Hot account, commits a second | Longest transaction, s |
+|---|---|---|---|---|
+| c28cc45 | 6.08, 5.16, 4.95 | 27.9, 22.9, 22.3 | 74, 73, 80 | 27.0, 27.1, 25.4 |
+| 34e939c | 8.17, 7.19, 7.75 | 34.5, 28.5, 30.9 | 55, 67, 64 | 33.1, 29.0, 29.7 |
+
+On FoundationDB, while the load average fell from 20 to 9, the hot account passed all six runs:
+
+| Commit | Commits a second | Longest transaction, s |
+|---|---|---|
+| c28cc45 | 26, 41, 75 | 45.1, 36.3, 26.7 |
+| e3d8652 | 42, 51, 65 | 47.1, 35.5, 30.3 |
 
 ## Expired locks beside failovers
 

@@ -8,3 +8,5 @@
 - **Not built.** A member that joins a running c28cc45 copies the leader's history unchecked. A vote through etcd's `HashKV` could notice damage, but cannot make that leader replace its replica.
 - **Cost.** One more hash of each record in each scan of a database.
 - **Tests.** `TestCorruptSeedWithoutAChecksumStopsOnlyItself`, `TestCorruptSupersededValueOfAnEarlierReleaseIsDetected`, `TestCorruptLeaseTTLOfAnEarlierReleaseIsDetected`; expected to fail: `TestCorruptValueOfAnEarlierReleaseIsDetectedWithOneOtherReplica`.
+
+A record that the other members have only in their logs gets no vote either: `TestCorruptValueOfAnEarlierReleaseIsDetectedByThePeersLogs` is an expected failure.

@@ -238,3 +238,21 @@ func TestRollbackAtSafePointHoldsAfterCollectionByPreviousRelease(t *testing.T) 
 		knownbug.Expect(t, "A rollback that c28cc45 collected at exactly the safe point stops no delayed prewrite", violation)
 	})
 }
+
+func TestRetryBelowSafePointIsRefusedIfOlderVersionWasReplacedAboveIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("row")
+		f.putKeys("older", key)
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), key)
+		request.Context, request.TryOnePc = f.buildContext(key), true
+		request.Context.IsRetryRequest = true
+		f.collectGarbage(f.allocateTS())
+		f.putKeys("newer", key)
+
+		_, err := f.KvPrewrite(f.ctx, request)
+		if err != nil {
+			require.ErrorIs(t, err, txn.ErrOutcomeCollected)
+		}
+		knownbug.Expect(t, "An old commit with a conflict can end undetermined", err)
+	})
+}
