@@ -9,7 +9,9 @@ import (
 
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 type abortedRestoreBackEnd struct{ backEnd }
@@ -49,5 +51,41 @@ func TestRefusalOfAnAbortedRestoreInPlaceBlocksNodesAndOutlastsTheRecord(t *test
 		require.ErrorIs(t, resetIdentity(store, restore.ResetOptions{}), restore.ErrIncompleteCopy)
 		require.NoError(t, resetIdentity(store, restore.ResetOptions{AssumesComplete: true}))
 		require.NoError(t, openAsNode(t.Context(), store))
+	})
+}
+
+func TestAbortRecordDoesNotBlockNodesThatRenewAfterTheLastProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := backEnd{memkv.New(), "original"}
+		require.NoError(t, openAsNode(t.Context(), store))
+		connection := faultkv.Wrap(store)
+		hold := connection.HoldCommit(faultkv.MatchWrittenData([]byte("block_reason")), faultkv.BeforeStore)
+		go func() {
+			<-hold.Reached()
+			writeLease(t, store)
+			hold.Release()
+		}()
+		located, err := connect.AttachLocated(t.Context(), abortedRestoreBackEnd{backEnd{connection, "original"}}, "")
+		require.NoError(t, err)
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+		require.ErrorIs(t, err, restore.ErrClusterRunning)
+		require.NotErrorIs(t, err, restore.ErrIncompleteCopy)
+		require.NoError(t, openAsNode(t.Context(), store))
+	})
+}
+
+func TestAcceptedAbortRecordDoesNotBlockAStoppedCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := abortedRestoreBackEnd{backEnd{memkv.New(), "original"}}
+		require.NoError(t, openAsNode(t.Context(), store.backEnd))
+		located, err := connect.AttachLocated(t.Context(), store, "")
+		require.NoError(t, err)
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
+		require.NoError(t, err)
+		require.NoError(t, openAsNode(t.Context(), store.backEnd))
+		if _, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{}); err != nil {
+			require.ErrorIs(t, err, restore.ErrIncompleteCopy)
+		}
+		knownbug.Expect(t, "an accepted record of an abort blocks nodes at the next reset", openAsNode(t.Context(), store.backEnd))
 	})
 }

@@ -157,7 +157,7 @@ func blockIdleStore(
 	}
 	// This follows the checks for nodes, so that no error advises deleting a running cluster's data.
 	if !options.AssumesComplete {
-		if err := blockIncompleteCopy(ctx, store, binding); err != nil {
+		if err := blockIncompleteCopy(ctx, store, binding, checkIdle); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -167,7 +167,10 @@ func blockIdleStore(
 
 // blockIncompleteCopy returns ErrIncompleteCopy for partial data. It saves the reason in the
 // binding, which refuses nodes and, unlike the store's record, lasts as long as the data.
-func blockIncompleteCopy(ctx context.Context, store *connect.LocatedStore, binding connect.Binding) (err error) {
+// If checkIdle returns ErrClusterRunning, it writes nothing and returns only that error.
+func blockIncompleteCopy(
+	ctx context.Context, store *connect.LocatedStore, binding connect.Binding, checkIdle func(*kv.Transaction) error,
+) (err error) {
 	description, isBlocked := strings.CutPrefix(binding.BlockReason, incompleteCopyReasonPrefix)
 	if !isBlocked {
 		if description, err = store.FindIncompleteCopy(ctx); err != nil {
@@ -175,7 +178,10 @@ func blockIncompleteCopy(ctx context.Context, store *connect.LocatedStore, bindi
 		} else if description == "" {
 			return nil
 		}
-		err = store.BlockNodes(ctx, incompleteCopyReasonPrefix+description)
+		err = store.BlockNodesWithCheck(ctx, incompleteCopyReasonPrefix+description, checkIdle)
+		if errors.Is(err, ErrClusterRunning) {
+			return err
+		}
 	}
 	return errors.Join(fmt.Errorf("%s: %w", description, ErrIncompleteCopy), err)
 }
