@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -42,7 +43,7 @@ type overlayExpiry struct {
 // runCheckpoints returns when the engine is closed or fenced.
 func (e *Engine) runCheckpoints() {
 	c := checkpointer{engine: e}
-	ticker := time.NewTicker(min(checkpointInterval, e.config.CheckpointDelay))
+	ticker := clock.NewTicker(min(checkpointInterval, e.config.CheckpointDelay))
 	defer ticker.Stop()
 	for lastRound, lastTruncation := time.Now(), time.Now(); ; {
 		if c.creditBytes < float64(e.stepBytes) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/retry"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -77,7 +78,7 @@ const versionLagInterval = 250 * time.Millisecond
 // inside the store's window.
 func (e *Engine) keepVersionFresh() {
 	const ticksPerRefresh = int(time.Second / versionLagInterval)
-	ticker := time.NewTicker(versionLagInterval)
+	ticker := clock.NewTicker(versionLagInterval)
 	defer ticker.Stop()
 	var previousLatest, previousVerified kv.Version
 	for tickCount := 1; ; tickCount++ {

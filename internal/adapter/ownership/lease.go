@@ -11,6 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -154,7 +155,7 @@ func (l *lease) startActivePeriod() {
 func (l *lease) runHeartbeats(getRemainingRecovery func() time.Duration) {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
-	ticker := time.NewTicker(min(l.adapter.LeaseDuration/heartbeatsPerLease, maxHeartbeatInterval))
+	ticker := clock.NewTicker(min(l.adapter.LeaseDuration/heartbeatsPerLease, maxHeartbeatInterval))
 	defer ticker.Stop()
 	for number := uint64(1); ; number++ {
 		heartbeats.Go(func() {
