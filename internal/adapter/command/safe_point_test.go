@@ -247,12 +247,27 @@ func TestRetryBelowSafePointIsRefusedIfOlderVersionWasReplacedAboveIt(t *testing
 		request.Context, request.TryOnePc = f.buildContext(key), true
 		request.Context.IsRetryRequest = true
 		f.collectGarbage(f.allocateTS())
-		f.putKeys("newer", key)
+		newerTS := f.putKeys("newer", key)
 
-		_, err := f.KvPrewrite(f.ctx, request)
-		if err != nil {
-			require.ErrorIs(t, err, txn.ErrOutcomeCollected)
-		}
-		knownbug.Expect(t, "An old commit with a conflict can end undetermined", err)
+		response, err := f.KvPrewrite(f.ctx, request)
+		require.NoError(t, err)
+		require.Len(t, response.Errors, 1)
+		require.Equal(t, newerTS, response.Errors[0].GetConflict().GetConflictCommitTs())
+	})
+}
+
+func TestRetryBelowSafePointFindsOwnCommitAboveIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("row")
+		f.putKeys("older", key)
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), key)
+		collectionTS := f.allocateTS()
+		request.Context, request.TryOnePc, request.MinCommitTs = f.buildContext(key), true, f.allocateTS()
+		commitTS := f.requirePrewrite(request).OnePcCommitTs
+		f.putKeys("newer", key)
+		f.collectGarbage(collectionTS)
+
+		request.Context.IsRetryRequest = true
+		require.Equal(t, commitTS, f.requirePrewrite(request).OnePcCommitTs)
 	})
 }

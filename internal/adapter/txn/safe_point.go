@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
-	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // ErrOutcomeCollected has no wire form, so it fails the transport, and client-go reports an undetermined result.
@@ -49,12 +47,14 @@ func (p *prewriter) canRepeatCommit() bool {
 	return (isDivided || request.Context.GetIsRetryRequest()) && (request.UseAsyncCommit || request.TryOnePc)
 }
 
-// isProvenUncommitted reports whether the key's latest version is one that a commit of mutation would have replaced.
+// isProvenUncommitted reports whether the key's version at the safe point is one that a collected
+// commit of mutation would have replaced. The key must have no commit record of the transaction.
 func (p *prewriter) isProvenUncommitted(mutation *kvrpcpb.Mutation) bool {
 	writesVersion := mutation.Op == kvrpcpb.Op_Put || mutation.Op == kvrpcpb.Op_Del || mutation.Op == kvrpcpb.Op_Insert
 	if !writesVersion || !p.region.Contains(mutation.Key) {
 		return false
 	}
-	version := p.getLiveVersion(mutation.Key, mvcc.MaxTimestamp)
+	// c28cc45 collects at MaxCollectedTS+1, so a read below that can find a replaced version.
+	version := p.getLiveVersion(mutation.Key, max(p.inputs.MaxCollectedTS+1, p.request.ForUpdateTs))
 	return version != nil && version.CommitTS <= max(p.request.StartVersion, p.request.ForUpdateTs)
 }
