@@ -6,7 +6,7 @@
 - **Same cause.** Async and one-phase commits, flushes and pessimistic lock requests, and each of them after a collected rollback record.
 - **Fix.** A transaction that started below the safe point gets no new lock. The engine raises that bound before it collects, and a region's load reads placement's stored safe point in its existing round trip. That covers earlier owners of any release.
   - A prewrite still succeeds if one of its keys has the commit record. Without one, a retried async or one-phase commit may have committed, so it fails the transport. `CheckNotExists` is never refused, because an async commit does not wait for it.
-  - A transaction that starts exactly at the safe point is valid, so collection now stops one timestamp below it. A rollback record that an earlier release collected at exactly the safe point is not covered until the safe point advances (`TestRollbackAtSafePointHoldsAfterCollectionByPreviousRelease`, an expected failure). The store does not show which release collected, and a refusal at the safe point would fail a valid transaction after every move.
+  - A transaction that starts exactly at the safe point is valid, so collection now stops one timestamp below it. [What c28cc45 collected at the safe point](rollback-at-safe-point-collected-by-previous-release.md) is covered separately.
   - The bound never exceeds an issued timestamp, so a safe point in the future does not stop all writes.
 - **Rejected.** A key's remaining records cannot narrow the refusal: a collected rollback leaves no trace. The primary key's status cannot either: its record can be collected too. A discarded commit below the safe point loses a row whose lock the collection has missed.
 - **Cost.** Such a transaction fails, where TiKV can commit it. client-go already refuses its reads.

@@ -1,7 +1,6 @@
 package command
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -12,9 +11,9 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func (f *fixture) collectGarbage(collectionTS uint64) {
@@ -212,30 +211,57 @@ func TestRetryBelowSafePointIsRefusedIfOlderVersionIsLatest(t *testing.T) {
 	})
 }
 
+// writeLegacyRecord removes the field that c28cc45 lacks from the record of the adapter storeID.
+func (f *fixture) writeLegacyRecord(storeID uint64) {
+	_, err := topology.NewCatalog(f.store.DB, nil).Update(f.ctx, func(change *topology.Change) error {
+		change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.MinUncollectedSafePoint = 0 })
+		return nil
+	})
+	require.NoError(f.t, err)
+}
+
 func TestRollbackAtSafePointHoldsAfterCollectionByPreviousRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key, startTime := []byte("row"), time.Now()
 		config := ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }}
-		previous := newFixtureWithOwnership(t, config)
+		f := newFixtureWithOwnership(t, config)
+		restartAdapter := func() {
+			require.NoError(t, f.config.Regions.Shutdown(t.Context()))
+			f = newFixtureWithOwnership(t, config)
+		}
 		const safePoint = 1000
-		rollback, err := previous.KvBatchRollback(t.Context(), &kvrpcpb.BatchRollbackRequest{Context: previous.context, StartVersion: safePoint, Keys: [][]byte{key}})
+		rollback, err := f.KvBatchRollback(t.Context(), &kvrpcpb.BatchRollbackRequest{Context: f.context, StartVersion: safePoint, Keys: [][]byte{key}})
 		require.NoError(t, err)
 		require.Equal(t, &kvrpcpb.BatchRollbackResponse{}, rollback)
 		_, err = safepoint.UpdateGC(t.Context(), config.DB, safePoint)
 		require.NoError(t, err)
 		// c28cc45 collects at the safe point itself.
-		previous.collectGarbage(safePoint)
-		require.NoError(t, previous.config.Regions.Shutdown(t.Context()))
+		f.writeLegacyRecord(f.config.Regions.StoreID())
+		f.collectGarbage(safePoint)
 
-		f := newFixtureWithOwnership(t, config)
-		response, err := f.KvPrewrite(f.ctx, f.buildPrewrite(safePoint, []byte("delayed"), key))
-		require.NoError(t, err)
-		require.Nil(t, response.RegionError)
-		var violation error
-		if len(response.Errors) == 0 {
-			violation = errors.New("the prewrite of a rolled-back transaction has locked its key")
+		for range 2 {
+			restartAdapter()
+			f.requireSafePointRefusal(f.KvPrewrite(f.ctx, f.buildPrewrite(safePoint, []byte("delayed"), key)))
 		}
-		knownbug.Expect(t, "A rollback that c28cc45 collected at exactly the safe point stops no delayed prewrite", violation)
+
+		_, err = safepoint.UpdateGC(t.Context(), config.DB, safePoint+1)
+		require.NoError(t, err)
+		restartAdapter()
+		f.requirePrewrite(f.buildPrewrite(safePoint+1, []byte("valid"), key))
+	})
+}
+
+func TestTransactionAtSafePointIsRefusedBesidePreviousRelease(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const safePoint = 1000
+		f.writeLegacyRecord(f.config.Regions.StoreID())
+		successor := f.startSecondAdapter()
+		_, err := safepoint.UpdateGC(t.Context(), f.store.DB, safePoint)
+		require.NoError(t, err)
+
+		f.handOverRegion(successor)
+		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, f.buildPrewrite(safePoint, nil, []byte("row"))))
+		f.requirePrewrite(f.buildPrewrite(safePoint+1, nil, []byte("row")))
 	})
 }
 

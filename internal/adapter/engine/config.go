@@ -44,6 +44,8 @@ type Config struct {
 	Witnesses Witnesses
 	// GetSafePoint returns the current safe point of garbage collection. With nil, ReadOptions.CanOutliveRange has no effect.
 	GetSafePoint func(ctx context.Context) (uint64, error)
+	// IsSafePointCollected, unless nil, reports whether an earlier owner may have collected the records at safePoint itself.
+	IsSafePointCollected func(safePoint uint64) bool
 	// GetIssuedTimestamp returns the greatest timestamp that the adapter has fetched from placement. With nil, max_ts counts as issued.
 	GetIssuedTimestamp func() uint64
 	// ReadFutureCommitTS, unless nil, returns an upper bound of the earlier owners' commit timestamps that Engine.RaiseMaxCommitTS omits.

@@ -120,8 +120,12 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*rev
 	if err != nil {
 		return false, nil, nil, err
 	}
+	isSafePointCollected := e.config.IsSafePointCollected != nil && e.config.IsSafePointCollected(safePoint)
 	for _, load := range loads {
 		e.maxCollectedTS.Raise(mvcc.ComputeCollectionTS(safePoint, load.region.ownedTS))
+		if isSafePointCollected {
+			e.maxCollectedTS.Raise(min(safePoint, load.region.ownedTS))
+		}
 	}
 	readHeaders := e.readStore
 	if !results[1].More {

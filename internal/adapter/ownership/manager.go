@@ -155,6 +155,9 @@ func (m *Manager) register(ctx context.Context) (*topology.Adapter, kv.Version, 
 				}
 				change.Revoke(holder.StoreID, heartbeat)
 			}
+			if err := change.RecordLegacySafePoint(ctx, m.config.DB); err != nil {
+				return err
+			}
 			change.SetInitialFormat(m.config.InitialFormat)
 			adapter = change.Register(topology.Adapter{
 				Address: m.config.Address, LegacyAddress: m.config.LegacyAddress, StatusAddress: m.config.StatusAddress, Labels: m.config.Labels,

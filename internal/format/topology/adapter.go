@@ -48,6 +48,9 @@ type Adapter struct {
 	InheritedCommitTS uint64 `json:"inherited_commit_ts,omitempty"`
 	// TakeoverCount grows whenever the incarnation receives a region that InheritedCommitTS does not cover.
 	TakeoverCount uint64 `json:"takeover_count,omitempty"`
+	// MinUncollectedSafePoint exceeds each safe point at which c28cc45 may have collected under the store id.
+	// It is 0, for unknown, if c28cc45 has written the record since the last Change.RecordLegacySafePoint.
+	MinUncollectedSafePoint uint64 `json:"min_uncollected_safe_point,omitempty"`
 	// SupportedFormat is the newest cluster format of the incarnation's release; 0 means 1.
 	SupportedFormat uint64 `json:"supported_format,omitempty"`
 }

@@ -116,8 +116,9 @@ func (c *Change) Register(template Adapter) *Adapter {
 	if previous := c.base.FindRegistration(adapter.Address, adapter.LegacyAddress); previous != nil {
 		adapter.StoreID, adapter.IsDraining, adapter.IsRestart = previous.StoreID, previous.IsDraining, true
 		adapter.FailureCount = c.GetAdapter(previous.StoreID).FailureCount
+		adapter.MinUncollectedSafePoint = c.GetAdapter(previous.StoreID).MinUncollectedSafePoint
 	} else {
-		adapter.StoreID = c.AllocateID()
+		adapter.StoreID, adapter.MinUncollectedSafePoint = c.AllocateID(), 1
 	}
 	c.removeDuplicateAddresses(adapter)
 	adapter.SupportedFormat = SupportedFormat
