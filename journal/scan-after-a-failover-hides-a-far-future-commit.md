@@ -6,4 +6,4 @@
 - **First fix.** Such a scan ends with a region error at a version that is over 5 s ahead of the adapter's newest timestamp. That left the last 5 s. It stays for the commits of c28cc45, which stores no bound.
 - **Fix.** Before a commit that is over 60 s ahead, the adapter raises a bound in the store. A scan that has outlived its region reads that bound, and ends with a region error if it is above the region's last `max_ts`.
 - **Cost.** One store read for each scan that outlives its region. After such a commit, all those scans are repeated, as in c28cc45, until placement is 5 s past it.
-- **Tests.** `TestScanAcrossAMoveHidesNoCommitFarAheadOfPlacement`, `TestScanAcrossAMoveHidesNoFutureCommitThatPlacementAlmostReaches`, `TestOnlyCommitsFarAheadOfPlacementStoreABound`.
+- **Tests.** `TestScanAcrossAMoveHidesNoCommitFarAheadOfPlacement`, `TestScanAcrossAMoveHidesNoFutureCommitThatPlacementAlmostReaches`, `TestOnlyCommitsFarAheadOfPlacementStoreABound`, `TestScanAcrossASplitIsRepeatedAfterAFutureCommit`.

@@ -12,6 +12,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -19,8 +20,22 @@ import (
 )
 
 func TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit(t *testing.T) {
+	rows, pairs := scanAcrossSplit(t, 0)
+	require.Equal(t, len(rows), len(pairs))
+	require.Equal(t, rows[len(rows)-1].Value, pairs[len(pairs)-1].Value)
+}
+
+func TestScanAcrossASplitIsRepeatedAfterAFutureCommit(t *testing.T) {
+	rows, pairs := scanAcrossSplit(t, mvcc.MaxTimestamp-1)
+	require.Equal(t, len(rows)/2, len(pairs), "the repeated scan ends at the split key")
+}
+
+// scanAcrossSplit stores futureCommitTS as the bound on future commits, and splits rows in the middle while a scan reads them.
+func scanAcrossSplit(t *testing.T, futureCommitTS uint64) (rows []*kvrpcpb.Mutation, pairs []*kvrpcpb.KvPair) {
 	db, ctx := faultkv.Wrap(memkv.New()), t.Context()
 	client := testcluster.Start(t, testcluster.Options{DB: db, AdapterCount: 1}).NewClient()
+	_, err := topology.RaiseFutureCommitTS(ctx, db, futureCommitTS)
+	require.NoError(t, err)
 	getTimestamp := func() uint64 {
 		ts, err := client.GetTimestamp(ctx)
 		require.NoError(t, err)
@@ -36,7 +51,7 @@ func TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit(t *testing.T) {
 		require.Nil(t, testcluster.SendRequest(ctx, t, client, prewrite.PrimaryLock, tikvrpc.CmdCommit, commit).(*kvrpcpb.CommitResponse).Error)
 	}
 	// The rows fill more than one page.
-	rows := make([]*kvrpcpb.Mutation, 600)
+	rows = make([]*kvrpcpb.Mutation, 600)
 	for index := range rows {
 		rows[index] = &kvrpcpb.Mutation{Key: fmt.Appendf(nil, "row%03d", index), Value: make([]byte, 3000)}
 	}
@@ -49,14 +64,13 @@ func TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit(t *testing.T) {
 
 	firstStoreKey := mvcc.HeadKey(mvcc.Transactional, firstKey)
 	hold := db.HoldRead(func(queries []kv.Query) bool { return bytes.Equal(queries[0].Begin, firstStoreKey) }, faultkv.AfterStore)
-	var pairs []*kvrpcpb.KvPair
 	var scan sync.WaitGroup
 	scan.Go(func() {
 		request := &kvrpcpb.ScanRequest{StartKey: firstKey, Limit: uint32(len(rows)), Version: mvcc.MaxTimestamp}
 		pairs = testcluster.SendRequest(ctx, t, client, firstKey, tikvrpc.CmdScan, request).(*kvrpcpb.ScanResponse).Pairs
 	})
 	<-hold.Reached()
-	_, err := client.SplitRegions(ctx, [][]byte{rows[len(rows)/2].Key}, false, nil)
+	_, err = client.SplitRegions(ctx, [][]byte{rows[len(rows)/2].Key}, false, nil)
 	require.NoError(t, err)
 	commitMutations(&kvrpcpb.Mutation{Key: lastRow.Key, Value: []byte("new")})
 	// The checkpoint of a second split writes that commit to the tables, which the scan reads.
@@ -68,6 +82,5 @@ func TestScanAtMaxTimestampKeepsItsSnapshotAcrossASplit(t *testing.T) {
 	}, kv.ErrTooOld)
 	hold.Release()
 	scan.Wait()
-	require.Equal(t, len(rows), len(pairs))
-	require.Equal(t, lastRow.Value, pairs[len(pairs)-1].Value)
+	return rows, pairs
 }
