@@ -6,5 +6,22 @@
 - **Fix.** Below the safe point every key error of such a retry becomes an unknown outcome, and the maximum `txn_size`, which marks a divided batch, counts as a retry. The key error stays if a written key's version at the safe point is older than the transaction, which proves that it has not committed. Without that exception, one `NotLeader` made an old update retry for 80 s and end as undetermined; it now fails in 7 ms.
 - **Rejected.** A plain refusal of every retry is quick, but is the wrong answer above.
 - **Cost.** Without such a key, as in an insert, client-go retries for 80 s and reports an undetermined result, even if it only met a region error: the request is the same.
-- **Open.** With one-phase commit on and async commit off, client-go reports every error after a split as a failure. A transport failure was tried and changed only the message. Success would be wrong for a transaction that never committed.
-- **Tests.** `TestRetryOfCollectedCommitGetsNoKeyError`, `TestRetryBelowSafePointIsRefusedIfOlderVersionIsLatest`, and the expected failure `TestCollectedOnePhaseCommitWithoutAsyncCommitIsNotReportedAsFailed`.
+- **Tests.** `TestRetryOfCollectedCommitGetsNoKeyError` and `TestRetryBelowSafePointIsRefusedIfOlderVersionIsLatest`.
+
+## One-phase commit without async commit
+
+- **Cause.** After a split client-go continues in two phases, and reports every prewrite error as a failure. Only a transport failure of the primary key's commit makes the result undetermined.
+- **Failed attempt.** A transport failure of the prewrite changed only the message.
+- **Fix.** The adapter checks the primary key on its owner, which rolls back a missing lock. It then stores `start_ts` under `Ro` and acknowledges the prewrite without locks, which is the state after a reader has resolved them. The commit finds no lock, finds `start_ts` there, and fails the transport on any adapter. If the primary key is locked, the transaction has not committed and the prewrite is refused.
+- **Rejected.** Without the check, a transaction whose primary key is locked would commit without the other keys. Without the stored timestamp, every transaction that garbage collection rolled back before its commit would end undetermined.
+- **Cost.** With async or one-phase commit enabled, a two-phase transaction below the safe point that meets a split can end undetermined after 80 s instead of failing at once. The requests are the same.
+- **Limits.** client-go still reports a failure if it gives up before the commit, as it does with TiKV and without garbage collection. It also does if a part with only `CheckNotExists` mutations gets a key error, or if every part finds a commit record and the primary key's region loses its last one before the commit.
+- **Tests.** `TestCollectedOnePhaseCommitWithoutAsyncCommitIsNotReportedAsFailed`, `TestDividedRetryOfCollectedOnePhaseCommitHasUnknownOutcome` and `TestDividedPrewriteBelowSafePointIsRefusedIfPrimaryKeyIsLocked`.
+
+## Two-phase commit
+
+- **Found** in a search for the same mistake, with client-go on real processes.
+- **Symptom.** The reply to the primary key's commit was lost, and its record was collected. The retry got `TxnLockNotFound`, which client-go reports as a failure.
+- **Fix.** A commit below the safe point whose keys have no lock succeeds if one of them has the commit record. Otherwise it fails the transport if `commit_version` is below the safe point too. `is_retry_request` is not required, because a divided commit lacks it.
+- **Cost.** client-go retries such a commit until its backoff ends, also one of secondary keys in the background.
+- **Tests.** `TestRetryOfCollectedTwoPhaseCommitGetsNoKeyError` and `TestCommitAboveSafePointFailsAfterCollectedRollback`.

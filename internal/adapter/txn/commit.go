@@ -11,7 +11,11 @@ func Commit(b *Batch, request *kvrpcpb.CommitRequest) error {
 	if request.CommitVersion <= request.StartVersion {
 		return newInvalidTxnTSOError(request.StartVersion, request.CommitVersion)
 	}
-	return b.commitKeys(request.Keys, request.StartVersion, request.CommitVersion)
+	err := b.commitKeys(request.Keys, request.StartVersion, request.CommitVersion)
+	if err != nil && b.isBelowSafePoint(request.StartVersion) {
+		return b.resolveCommitBelowSafePoint(request, err)
+	}
+	return err
 }
 
 func (b *Batch) commitKeys(keys [][]byte, startTS, commitTS uint64) error {

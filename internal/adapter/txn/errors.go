@@ -141,7 +141,8 @@ func newPessimisticLockNotFoundError(key []byte, startTS uint64, reason string) 
 	return newKeyAbortError(kindPessimisticLockNotFound, key, startTS, ", reason: "+reason)
 }
 
-func newBelowSafePointError(key []byte, startTS uint64) *KeyError {
+// NewBelowSafePointError refuses a lock on key for a startTS below the GC safe point.
+func NewBelowSafePointError(key []byte, startTS uint64) *KeyError {
 	return newKeyAbortError(kindBelowSafePoint, key, startTS, ", reason: GC life time is shorter than transaction duration")
 }
 

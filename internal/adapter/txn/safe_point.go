@@ -9,7 +9,10 @@ import (
 )
 
 // ErrOutcomeCollected has no wire form, so it fails the transport, and client-go reports an undetermined result.
-var ErrOutcomeCollected = errors.New("outcome of a retried async or one-phase commit is unknown: start_ts is below the GC safe point")
+var ErrOutcomeCollected = errors.New("outcome of a retried commit is unknown: start_ts is below the GC safe point")
+
+// ErrLocksMissingBelowSafePoint is joined to the key error of a commit whose transaction may have committed earlier in one phase.
+var ErrLocksMissingBelowSafePoint = errors.New("start_ts is below the GC safe point, and no key has its lock or commit record")
 
 // isBelowSafePoint reports whether the transaction's commit or rollback record may have been
 // collected. A delayed duplicate then cannot be told from a first request.
@@ -24,7 +27,7 @@ func (k *keyPrewrite) checkSafePoint() *KeyError {
 	if !k.isBelowSafePoint(k.request.StartVersion) || hasExpectedLock || k.mutation.Op == kvrpcpb.Op_CheckNotExists {
 		return nil
 	}
-	return newBelowSafePointError(k.key, k.request.StartVersion)
+	return NewBelowSafePointError(k.key, k.request.StartVersion)
 }
 
 // resolveBelowSafePoint returns the result of a command below the safe point that has
@@ -40,11 +43,23 @@ func (p *prewriter) resolveBelowSafePoint(keyError error) error {
 }
 
 // canRepeatCommit reports whether the request can be the retry of an async or one-phase commit.
-// When client-go divides a batch after a split, it sets the maximum txn_size and can omit is_retry_request.
 func (p *prewriter) canRepeatCommit() bool {
 	request := p.request
-	isDivided := request.TxnSize == math.MaxUint64
-	return (isDivided || request.Context.GetIsRetryRequest()) && (request.UseAsyncCommit || request.TryOnePc)
+	return (isDivided(request) || request.Context.GetIsRetryRequest()) && (request.UseAsyncCommit || request.TryOnePc) ||
+		IsDividedOnePhaseCommit(request)
+}
+
+// isDivided reports whether client-go has divided the batch after a split. It can then omit is_retry_request.
+func isDivided(request *kvrpcpb.PrewriteRequest) bool {
+	return request.TxnSize == math.MaxUint64
+}
+
+// IsDividedOnePhaseCommit reports whether a two-phase prewrite can be a part of an earlier one-phase
+// commit. client-go sets max_commit_ts only if async or one-phase commit is enabled. A request
+// with only CheckNotExists mutations is excluded, because its transaction may send no commit.
+func IsDividedOnePhaseCommit(request *kvrpcpb.PrewriteRequest) bool {
+	return isDivided(request) && request.MaxCommitTs != 0 && !request.UseAsyncCommit && !request.TryOnePc &&
+		slices.ContainsFunc(request.Mutations, func(mutation *kvrpcpb.Mutation) bool { return mutation.GetOp() != kvrpcpb.Op_CheckNotExists })
 }
 
 // isProvenUncommitted reports whether the key's version at the safe point is one that a collected
@@ -57,4 +72,20 @@ func (p *prewriter) isProvenUncommitted(mutation *kvrpcpb.Mutation) bool {
 	// c28cc45 collects at MaxCollectedTS+1, so a read below that can find a replaced version.
 	version := p.getLiveVersion(mutation.Key, max(p.inputs.MaxCollectedTS+1, p.request.ForUpdateTs))
 	return version != nil && version.CommitTS <= max(p.request.StartVersion, p.request.ForUpdateTs)
+}
+
+// resolveCommitBelowSafePoint returns the result of a commit below the safe point that has keyError.
+// A rollback record proves nothing, because a status check can write one after the commit record's collection.
+func (b *Batch) resolveCommitBelowSafePoint(request *kvrpcpb.CommitRequest, keyError error) error {
+	hasLock := func(key []byte) bool { return findOwnLock(b.getLock(key), request.StartVersion) != nil }
+	isCommitted := func(key []byte) bool { return b.findTxnState(key, request.StartVersion).isCommitted }
+	switch {
+	case slices.ContainsFunc(b.keys, hasLock):
+		return keyError
+	case slices.ContainsFunc(b.keys, isCommitted):
+		return nil
+	case b.isBelowSafePoint(request.CommitVersion):
+		return ErrOutcomeCollected
+	}
+	return errors.Join(keyError, ErrLocksMissingBelowSafePoint)
 }

@@ -1,0 +1,112 @@
+package command
+
+import (
+	"math"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/txn"
+)
+
+// buildDividedPrewrite returns the request for key that client-go sends after a split of a one-phase commit.
+func (f *fixture) buildDividedPrewrite(startTS uint64, primaryKey, key []byte) *kvrpcpb.PrewriteRequest {
+	request := f.buildPrewrite(startTS, []byte("value"), key)
+	request.PrimaryLock, request.TxnSize, request.MaxCommitTs = primaryKey, math.MaxUint64, f.allocateTS()
+	return request
+}
+
+func (f *fixture) sendCommit(startTS, commitTS uint64, keys ...[]byte) (*kvrpcpb.CommitResponse, error) {
+	return f.KvCommit(f.ctx, &kvrpcpb.CommitRequest{Context: f.context, StartVersion: startTS, CommitVersion: commitTS, Keys: keys})
+}
+
+func TestDividedRetryOfCollectedOnePhaseCommitHasUnknownOutcome(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := buildKeys(2)
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), keys...)
+		request.TryOnePc = true
+		f.requirePrewrite(request)
+		f.putKeys("newer", keys[0])
+		f.deleteInOnePhase(keys[1])
+		f.collectGarbage(f.allocateTS())
+
+		for _, key := range keys {
+			f.requirePrewrite(f.buildDividedPrewrite(request.StartVersion, keys[0], key))
+		}
+		_, err := f.sendCommit(request.StartVersion, f.allocateTS(), keys[0])
+		require.ErrorIs(t, err, txn.ErrOutcomeCollected)
+		require.Equal(t, map[string]int{"newer": 1}, f.countValues(f.allocateTS()))
+	})
+}
+
+func TestDividedPrewriteBelowSafePointIsRefusedIfPrimaryKeyIsLocked(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := buildKeys(2)
+		startTS := f.prewriteKeys("value", keys[0])
+		f.collectGarbage(f.allocateTS())
+
+		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, f.buildDividedPrewrite(startTS, keys[0], keys[1])))
+		require.Len(t, f.scanAllLocks(), 1)
+	})
+}
+
+func TestDividedTwoPhasePrewriteBelowSafePointIsRefused(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		key := []byte("row")
+		request := f.buildDividedPrewrite(f.allocateTS(), key, key)
+		request.MaxCommitTs = 0
+		f.collectGarbage(f.allocateTS())
+		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, request))
+	})
+}
+
+func TestDividedExistenceCheckBelowSafePointFindsExistingKey(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("row")
+		f.putKeys("older", key)
+		request := f.buildDividedPrewrite(f.allocateTS(), key, key)
+		request.Mutations[0].Op = kvrpcpb.Op_CheckNotExists
+		f.collectGarbage(f.allocateTS())
+
+		response, err := f.KvPrewrite(f.ctx, request)
+		require.NoError(t, err)
+		require.Len(t, response.Errors, 1)
+		require.NotNil(t, response.Errors[0].AlreadyExist)
+	})
+}
+
+func TestRetryOfCollectedTwoPhaseCommitGetsNoKeyError(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := buildKeys(2)
+		startTS := f.prewriteKeys("value", keys...)
+		commitTS := f.commitKeys(startTS, keys...)
+
+		f.putKeys("newer", keys[0])
+		f.collectGarbage(f.allocateTS())
+		response, err := f.sendCommit(startTS, commitTS, keys...)
+		require.NoError(t, err)
+		require.Equal(t, &kvrpcpb.CommitResponse{CommitVersion: commitTS}, response, "the second key has the commit record")
+
+		f.putKeys("newer", keys[1])
+		f.collectGarbage(f.allocateTS())
+		_, err = f.sendCommit(startTS, commitTS, keys...)
+		require.ErrorIs(t, err, txn.ErrOutcomeCollected)
+		require.Equal(t, map[string]int{"newer": 2}, f.countValues(f.allocateTS()))
+	})
+}
+
+func TestCommitAboveSafePointFailsAfterCollectedRollback(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := buildKeys(1)
+		startTS := f.prewriteKeys("value", keys...)
+		_, err := f.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{Context: f.context, StartVersion: startTS, Keys: keys})
+		require.NoError(t, err)
+		f.collectGarbage(f.allocateTS())
+		require.NoError(t, f.config.Regions.RecordUnknownOutcome(f.ctx, startTS+1))
+
+		response, err := f.sendCommit(startTS, f.allocateTS(), keys...)
+		require.NoError(t, err)
+		require.Contains(t, response.Error.GetRetryable(), "TxnLockNotFound")
+	})
+}
