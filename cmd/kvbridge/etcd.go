@@ -39,15 +39,14 @@ func saveEtcd(ctx context.Context, _ *adminOptions, etcd *clientv3.Client, path 
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
 	}
-	backup, err := restore.SaveEtcd(ctx, etcd)
+	var backup restore.EtcdBackup
+	err := datadir.WriteSharedFileAtomically(path, func() (encoded []byte, err error) {
+		if backup, err = restore.SaveEtcd(ctx, etcd); err != nil {
+			return nil, fmt.Errorf("read etcd: %w", err)
+		}
+		return json.Marshal(backup)
+	})
 	if err != nil {
-		return fmt.Errorf("read etcd: %w", err)
-	}
-	encoded, err := json.Marshal(backup)
-	if err != nil {
-		return err
-	}
-	if err := datadir.WriteSharedFileAtomically(path, encoded); err != nil {
 		return err
 	}
 	fmt.Printf("saved %d keys\n", len(backup.Pairs))

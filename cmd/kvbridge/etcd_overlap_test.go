@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,25 +11,27 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/parvane/kvbridge/internal/ops/restore"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
-// singleKeyEtcd answers Get with one key, after it has called beforeResponse.
+// singleKeyEtcd answers Get with one key. It calls beforeResponse after it has read value.
 type singleKeyEtcd struct {
 	clientv3.KV
 	value          string
 	beforeResponse func()
 }
 
-func (e singleKeyEtcd) Get(context.Context, string, ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+func (e *singleKeyEtcd) Get(context.Context, string, ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	response := &clientv3.GetResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte("key"), Value: []byte(e.value)}}}
 	e.beforeResponse()
-	return &clientv3.GetResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte("key"), Value: []byte(e.value)}}}, nil
+	return response, nil
 }
 
 func TestDelayedSaveEtcdKeepsANewerFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "etcd.json")
+	etcd := &singleKeyEtcd{}
 	saveValue := func(value string, beforeResponse func()) {
-		require.NoError(t, saveEtcd(t.Context(), nil, &clientv3.Client{KV: singleKeyEtcd{value: value, beforeResponse: beforeResponse}}, path))
+		etcd.value, etcd.beforeResponse = value, beforeResponse
+		require.NoError(t, saveEtcd(t.Context(), nil, &clientv3.Client{KV: etcd}, path))
 	}
 	saveValue("old", func() { saveValue("new", func() {}) })
 	encoded, err := os.ReadFile(path)
@@ -38,9 +39,5 @@ func TestDelayedSaveEtcdKeepsANewerFile(t *testing.T) {
 	backup, err := restore.DecodeEtcdBackup(encoded)
 	require.NoError(t, err)
 	require.Len(t, backup.Pairs, 1)
-	var violation error
-	if actual := string(backup.Pairs[0].Value); actual != "new" {
-		violation = fmt.Errorf("the file has value %q, expected %q", actual, "new")
-	}
-	knownbug.Expect(t, "a delayed save-etcd replaces a newer file", violation)
+	require.Equal(t, "new", string(backup.Pairs[0].Value))
 }

@@ -35,7 +35,9 @@ func TestConcurrentWritersOfASharedFileEachLeaveWholeContent(t *testing.T) {
 	for blockCount := 1; blockCount <= 8; blockCount++ {
 		writers.Go(func() {
 			for range 5 {
-				assert.NoError(t, WriteSharedFileAtomically(path, bytes.Repeat([]byte{byte(blockCount)}, blockCount*blockBytes)))
+				assert.NoError(t, WriteSharedFileAtomically(path, func() ([]byte, error) {
+					return bytes.Repeat([]byte{byte(blockCount)}, blockCount*blockBytes), nil
+				}))
 				if content, _ := os.ReadFile(path); assert.NotEmpty(t, content) {
 					assert.Len(t, content, int(content[0])*blockBytes)
 					assert.Equal(t, len(content), bytes.Count(content, content[:1]))
@@ -44,6 +46,20 @@ func TestConcurrentWritersOfASharedFileEachLeaveWholeContent(t *testing.T) {
 		})
 	}
 	writers.Wait()
+	entries, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
+
+func TestFailedWriterOfASharedFileDoesNotSupersedeAnEarlierOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	readCount := 0
+	require.NoError(t, WriteSharedFileAtomically(path, func() ([]byte, error) {
+		readCount++
+		require.Equal(t, 1, readCount)
+		require.ErrorIs(t, WriteSharedFileAtomically(path, func() ([]byte, error) { return nil, os.ErrNotExist }), os.ErrNotExist)
+		return nil, nil
+	}))
 	entries, err := os.ReadDir(filepath.Dir(path))
 	require.NoError(t, err)
 	require.Len(t, entries, 1)

@@ -142,19 +142,6 @@ func WriteFileAtomically(path string, content []byte) error {
 	return writeAndRename(file, path, content)
 }
 
-// WriteSharedFileAtomically is WriteFileAtomically for a path with concurrent writers.
-// Each crash can leave another temporary file.
-func WriteSharedFileAtomically(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
-	if err != nil {
-		return err
-	}
-	if err = writeAndRename(file, path, content); err != nil {
-		_ = os.Remove(file.Name()) // It may have been renamed.
-	}
-	return err
-}
-
 func writeAndRename(file *os.File, path string, content []byte) error {
 	_, err := file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
