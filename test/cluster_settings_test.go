@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,4 +49,29 @@ func TestFailedStartStoresNoStoreFlags(t *testing.T) {
 	require.Len(t, cluster.GetNodes(launcher.RoleStorage), 4)
 	require.Len(t, cluster.GetNodes(launcher.RoleAdapter), 3)
 	require.NotContains(t, strings.Join(cluster.GetNodes(launcher.RoleAdapter)[0].Argv, " "), "mistyped")
+}
+
+func TestInterruptedFirstStartKeepsItsStoreFlags(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	interrupted, cancel := context.WithCancel(t.Context())
+	cancel()
+	// The nodes exit before they open a store.
+	getPlacementArgv := func(ctx context.Context, config launcher.Config) (argv string) {
+		config.DataDirectory, config.Binary, config.BasePort = directory, launchertest.Binary, launcher.AnyBasePort
+		config.EditNode = func(node *launcher.NodeInfo) {
+			if node.Argv = append(node.Argv, "--unknown-flag"); node.Role == launcher.RolePlacement {
+				argv = strings.Join(node.Argv, " ")
+			}
+		}
+		_, err := launcher.Start(ctx, config)
+		require.Error(t, err)
+		require.NotEmpty(t, argv, "%v", err)
+		return argv
+	}
+	getPlacementArgv(interrupted, launcher.Config{FDBClusterFile: filepath.Join(directory, "first.cluster"), KeyPrefix: "first/"})
+	require.Contains(t, getPlacementArgv(t.Context(), launcher.Config{KeyPrefix: "refused/"}), "refused/")
+	argv := getPlacementArgv(t.Context(), launcher.Config{})
+	require.Contains(t, argv, "first.cluster")
+	require.Contains(t, argv, "first/")
 }

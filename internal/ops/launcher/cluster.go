@@ -3,6 +3,7 @@ package launcher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -114,7 +115,11 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := c.layout.writeBeforeStart(config.DataDirectory); err != nil {
+	previous, err := readLayout(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if err := c.layout.writeProvisional(config.DataDirectory); err != nil {
 		return err
 	}
 	for _, roles := range startOrder {
@@ -127,7 +132,12 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 			}
 		}
 	}
-	return c.StartNodes(ctx)
+	if err = c.StartNodes(ctx); err != nil && ctx.Err() == nil {
+		// The nodes may have refused this start's store flags. An interrupted start keeps them.
+		previous.BasePort = c.layout.BasePort
+		err = errors.Join(err, previous.writeProvisional(config.DataDirectory))
+	}
+	return err
 }
 
 // StartNodes starts every node that is not running, waits until all are ready, and writes the layout and InfoFileName.

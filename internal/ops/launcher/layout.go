@@ -60,7 +60,7 @@ type layout struct {
 	StorageCount   int    `json:"storage_nodes"`
 	FDBClusterFile string `json:"fdb_cluster_file,omitempty"`
 	KeyPrefix      string `json:"key_prefix,omitempty"`
-	// IsProvisional means that placement has never been ready, and that only BasePort is stored.
+	// IsProvisional means that placement has never been ready, and that FDBClusterFile and KeyPrefix can still change.
 	IsProvisional bool `json:"provisional,omitempty"`
 
 	Security   transport.Security  `json:"security,omitzero"`
@@ -154,13 +154,13 @@ func mergeSecurity(configured, stored transport.Security) transport.Security {
 	return configured
 }
 
-// writeBeforeStart stores only the base port of a new directory, because the nodes may refuse the other settings.
-func (l layout) writeBeforeStart(directory string) error {
+// writeProvisional stores the base port, FDBClusterFile and KeyPrefix, unless placement has been ready in directory.
+func (l layout) writeProvisional(directory string) error {
 	stored, err := readLayout(directory)
-	if err != nil || stored.BasePort != 0 {
+	if err != nil || stored.BasePort != 0 && !stored.IsProvisional {
 		return err
 	}
-	return layout{BasePort: l.BasePort, IsProvisional: true}.write(directory)
+	return layout{BasePort: l.BasePort, FDBClusterFile: l.FDBClusterFile, KeyPrefix: l.KeyPrefix, IsProvisional: true}.write(directory)
 }
 
 // writeStoreSettings binds a provisional directory to the store that placement has accepted.
