@@ -6,4 +6,4 @@
 - **Fix.** Prefixes of 0 to 32 bytes give at most five forms of a key. A raw read looks up all of them in one snapshot. A write latches all, stores one and deletes the others. It stores the form that c28cc45 reads, unless that release is excluded. A scan returns one row for each key. An unknown prefix is only marked, in `Qu`. Garbage collection and range deletions use the stored keys of rollback records, which they could not remove under another prefix.
 - **Cost.** Up to five point reads in place of one for a raw key above 8,823 bytes. Where a restore changes the form, `MvccGetByKey` omits the earlier rollback records of such a key, which no transaction can lock.
 - **Remains.** `fdbrestore` fails on a chunk key that exceeds 10,000 bytes under the new prefix, which takes a growth of over 13 bytes. No kvbridge code runs in that restore, and c28cc45 reads no shorter chunk key.
-- **Tests.** `TestLongRawKeysSurviveAnySequenceOfReleasesAndPrefixes`, `TestLongRawKeyThatWasStoredTwiceHasOneRow`, `TestRollbackOfALongKeyIsRemovedUnderAnotherPrefix`, `TestCopyOfFormat1ThatAnEarlierReleaseBoundKeepsItsLongRawKeys`, `TestUpgradeOfFormat1LeavesPrefixGrowthForARestore`, `TestChunksOfALongKeyFitUnderTheLongestKeyPrefix`.
+- **Tests.** `TestLongRawKeysSurviveAnySequenceOfReleasesAndPrefixes`, `TestLongRawKeyThatWasStoredTwiceHasOneRow`, `TestRollbackOfALongKeyIsRemovedUnderAnotherPrefix`, `TestCopyOfFormat1ThatAnEarlierReleaseBoundKeepsItsLongRawKeys`, `TestUpgradeOfFormat1LeavesPrefixGrowthForARestore`, `TestChunksOfALongKeyFitUnderTheLongestKeyPrefix`. Expected failure: `TestStoredChunksOfALongKeyCanBeRestoredUnderAnyKeyPrefix`.

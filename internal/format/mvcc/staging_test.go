@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestStagingRecordFitsUnderALongerKeyPrefix(t *testing.T) {
@@ -26,4 +27,15 @@ func TestChunksOfALongKeyFitUnderTheLongestKeyPrefix(t *testing.T) {
 	batch.Format.Limits.PrefixGrowthBytes = 32 - len("kb/")
 	batch.addChunks(Raw, batch.Format.ShortenKey(make([]byte, 20_000)), []byte("value"))
 	require.NoError(t, batch.Format.Limits.ValidateCommit(&kv.Commit{Mutations: batch.chunks}))
+}
+
+// fdbrestore writes each stored key unchanged under the new prefix.
+func TestStoredChunksOfALongKeyCanBeRestoredUnderAnyKeyPrefix(t *testing.T) {
+	batch := Batch{Format: &Format{Limits: kv.DefaultLimits().WithKeyPrefix(len("kb/")), NewChunkID: func() ChunkID { return ChunkID{1, 1} }}}
+	batch.addChunks(Raw, batch.Format.ShortenKey(make([]byte, 20_000)), []byte("value"))
+	validateRestore := func(prefixBytes int) error {
+		return kv.DefaultLimits().WithKeyPrefix(prefixBytes).ValidateCommit(&kv.Commit{Mutations: batch.chunks})
+	}
+	require.NoError(t, validateRestore(len("kb/")+13))
+	knownbug.Expect(t, "fdbrestore fails on long keys under a longer prefix", validateRestore(32))
 }
