@@ -11,13 +11,21 @@ import (
 	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 type abortedRestoreBackEnd struct{ backEnd }
 
-func (abortedRestoreBackEnd) FindIncompleteCopy(_ context.Context, keyPrefix []byte) (string, error) {
-	return "aborted restore of [" + string(keyPrefix) + "]", nil
+func (abortedRestoreBackEnd) FindIncompleteCopies(_ context.Context, keyPrefix []byte) (map[string]string, error) {
+	return map[string]string{"id": "aborted restore of [" + string(keyPrefix) + "]"}, nil
+}
+
+type copyRecordsBackEnd struct {
+	backEnd
+	descriptions map[string]string
+}
+
+func (b copyRecordsBackEnd) FindIncompleteCopies(context.Context, []byte) (map[string]string, error) {
+	return b.descriptions, nil
 }
 
 func TestResetRefusesAnAbortedRestore(t *testing.T) {
@@ -83,9 +91,30 @@ func TestAcceptedAbortRecordDoesNotBlockAStoppedCluster(t *testing.T) {
 		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 		require.NoError(t, err)
 		require.NoError(t, openAsNode(t.Context(), store.backEnd))
-		if _, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{}); err != nil {
-			require.ErrorIs(t, err, restore.ErrIncompleteCopy)
+		for range 2 {
+			_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+			require.NoError(t, err)
+			require.NoError(t, openAsNode(t.Context(), store.backEnd))
 		}
-		knownbug.Expect(t, "an accepted record of an abort blocks nodes at the next reset", openAsNode(t.Context(), store.backEnd))
+	})
+}
+
+func TestResetAcceptsOnlyTheAbortRecordsThatExist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := copyRecordsBackEnd{backEnd{memkv.New(), "original"}, map[string]string{"1": ""}}
+		require.NoError(t, openAsNode(t.Context(), store.backEnd))
+		located, err := connect.AttachLocated(t.Context(), store, "")
+		require.NoError(t, err)
+		resetAfterAbort := func(copyID string, options restore.ResetOptions) error {
+			store.descriptions[copyID] = "aborted restore"
+			_, err := restore.ResetIdentity(t.Context(), located, options)
+			return err
+		}
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+		require.NoError(t, err)
+		require.NoError(t, resetAfterAbort("1", restore.ResetOptions{}), "copy 1 was superseded at the first reset")
+		require.NoError(t, resetAfterAbort("2", restore.ResetOptions{AssumesComplete: true}))
+		require.ErrorIs(t, resetAfterAbort("3", restore.ResetOptions{}), restore.ErrIncompleteCopy)
+		require.ErrorIs(t, openAsNode(t.Context(), store.backEnd), connect.ErrRestored)
 	})
 }

@@ -39,8 +39,8 @@ const (
 var ErrClusterRunning = errors.New("a cluster is running on this store; check --fdb-cluster-file, --log-addresses and --key-prefix, or stop its nodes")
 
 // ErrIncompleteCopy means that the store may hold only a part of a backup.
-var ErrIncompleteCopy = errors.New("rows may be missing; delete the data and restore it again, " +
-	"or pass --assume-complete if another tool or tag has since written all of it")
+var ErrIncompleteCopy = errors.New("rows may be missing; if that copy wrote the present data, delete the data and restore it again; " +
+	"if it did not, pass --assume-complete")
 
 var errReplaced = errors.New("another reset or a restore has replaced this one; check the result with `kvbridge identity show`")
 
@@ -49,7 +49,7 @@ type ResetOptions struct {
 	Security transport.Security
 	// AssumesStopped accepts recorded addresses that neither answer as a node nor refuse a connection.
 	AssumesStopped bool
-	// AssumesComplete ignores the store's records of aborted restores.
+	// AssumesComplete accepts the store's present records of incomplete copies, also for later resets.
 	AssumesComplete bool
 }
 
@@ -155,27 +155,33 @@ func blockIdleStore(
 			return nil, nil, err
 		}
 	}
+	description, copyIDs, err := store.FindIncompleteCopy(ctx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the store's records of restores: %w", err)
+	}
 	// This follows the checks for nodes, so that no error advises deleting a running cluster's data.
 	if !options.AssumesComplete {
-		if err := blockIncompleteCopy(ctx, store, binding, checkIdle); err != nil {
+		if err := blockIncompleteCopy(ctx, store, binding, description, checkIdle); err != nil {
 			return nil, nil, err
 		}
 	}
-	exclusive, err := store.BeginReset(ctx, checkIdle)
+	exclusive, err := store.BeginReset(ctx, func(transaction *kv.Transaction) error {
+		connect.AcceptCopies(transaction, copyIDs)
+		return checkIdle(transaction)
+	})
 	return exclusive, first.heartbeats, err
 }
 
-// blockIncompleteCopy returns ErrIncompleteCopy for partial data. It saves the reason in the
+// blockIncompleteCopy returns ErrIncompleteCopy if binding or description names one. It saves the reason in the
 // binding, which refuses nodes and, unlike the store's record, lasts as long as the data.
 // If checkIdle returns ErrClusterRunning, it writes nothing and returns only that error.
 func blockIncompleteCopy(
-	ctx context.Context, store *connect.LocatedStore, binding connect.Binding, checkIdle func(*kv.Transaction) error,
+	ctx context.Context, store *connect.LocatedStore, binding connect.Binding, description string, checkIdle func(*kv.Transaction) error,
 ) (err error) {
-	description, isBlocked := strings.CutPrefix(binding.BlockReason, incompleteCopyReasonPrefix)
-	if !isBlocked {
-		if description, err = store.FindIncompleteCopy(ctx); err != nil {
-			return fmt.Errorf("read the store's records of restores: %w", err)
-		} else if description == "" {
+	if storedDescription, isBlocked := strings.CutPrefix(binding.BlockReason, incompleteCopyReasonPrefix); isBlocked {
+		description = storedDescription
+	} else {
+		if description == "" {
 			return nil
 		}
 		err = store.BlockNodesWithCheck(ctx, incompleteCopyReasonPrefix+description, checkIdle)

@@ -2,6 +2,8 @@ package fdb
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,7 +19,12 @@ func requireIncompleteCopy(t *testing.T, systemKeys map[string]string, key, expe
 
 func describeIncompleteCopy(t *testing.T, systemKeys map[string]string, key string) string {
 	t.Helper()
-	actual, err := findIncompleteCopy(func(prefix string) (map[string]string, error) {
+	return strings.Join(slices.Sorted(maps.Values(listIncompleteCopies(t, systemKeys, key))), "")
+}
+
+func listIncompleteCopies(t *testing.T, systemKeys map[string]string, key string) map[string]string {
+	t.Helper()
+	actual, err := findIncompleteCopies(func(prefix string) (map[string]string, error) {
 		values := map[string]string{}
 		for systemKey, value := range systemKeys {
 			if rest, hasPrefix := strings.CutPrefix(systemKey, prefix); hasPrefix {
@@ -94,9 +101,57 @@ func TestReverseReplicationOfASwitchNeedsNoFirstCopy(t *testing.T) {
 	require.Contains(t, describeIncompleteCopy(t, systemKeys, "kb/"), "first copy")
 }
 
+// addWaitingTask adds the task that a run with the default tag under tagPrefix leaves when it is aborted in a batch.
+func addWaitingTask(systemKeys map[string]string, tagPrefix, runID string) map[string]string {
+	taskKey := waitingTaskPrefix + "\x01" + runID + "\x00\x01cb\x00\x01task\x00"
+	systemKeys[taskKey+"\x01_validkey\x00"] = tagPrefix + "\x01default\x00"
+	systemKeys[taskKey+"\x01_validvalue\x00"] = "\x01" + runID + "\x00\x14"
+	return systemKeys
+}
+
+func TestWaitingTaskRevealsAnAbortedRestoreAfterItsTagIsReused(t *testing.T) {
+	const description = `an earlier fdbrestore with tag "default", of unknown keys, did not complete`
+	for name, testCase := range map[string]struct {
+		begin, end, expected string
+		otherKeys            map[string]string
+	}{
+		"other prefix":       {begin: "other/", end: "other0", expected: description},
+		"part of the prefix": {begin: "kb/a", end: "kb0", expected: description},
+		"whole prefix":       {begin: "kb/", end: "kb/\xff"},
+		"only mutation logs": {
+			begin: "kb/", end: "kb0", expected: description,
+			otherKeys: map[string]string{restoreConfigPrefix + "id\x01onlyApplyMutationLogs\x00": encodedTrue},
+		},
+		"complete replication": {begin: "other/", end: "other0", otherKeys: map[string]string{
+			replicationStatePrefix + "\x01id\x00\x01state_status\x00": "has been aborted",
+			replicationStatePrefix + "\x01id\x00\x01state_stop\x00":   "version",
+		}},
+	} {
+		systemKeys := addWaitingTask(newRestoreRecord(restoreStateCompleted, testCase.begin, testCase.end), restoreTagPrefix, "aborted")
+		maps.Copy(systemKeys, testCase.otherKeys)
+		require.Equal(t, map[string]string{"aborted": testCase.expected}, listIncompleteCopies(t, systemKeys, "kb/"), name)
+	}
+}
+
+func TestWaitingTaskOfABackupOrOfAnotherPrefixIsIgnored(t *testing.T) {
+	systemKeys := addWaitingTask(newRestoreRecord("\x15\x05", "other/", "other0"), restoreTagPrefix, "id")
+	require.Empty(t, listIncompleteCopies(t, addWaitingTask(systemKeys, "\xff\x02/backup-agent/tag->uid/", "backup"), "kb/"))
+}
+
+func TestEachRunOfAReplicationTagHasItsOwnID(t *testing.T) {
+	const state = replicationStatePrefix + "\x01id\x00"
+	systemKeys := map[string]string{state + "\x01state_status\x00": "has been aborted"}
+	descriptions := map[string]string{}
+	for _, run := range [][2]string{{"0", "100"}, {"0", "100"}, {"1", "100"}, {"1", "200"}} {
+		systemKeys[state+"\x01config_folderid\x00"], systemKeys[replicationVersionsPrefix+"idkb/"] = run[0], run[1]
+		maps.Copy(descriptions, listIncompleteCopies(t, systemKeys, "kb/"))
+	}
+	require.Len(t, descriptions, 3)
+}
+
 func TestAbortedRestoreIsFoundAfterItsTagIsReused(t *testing.T) {
 	require.NotEmpty(t, describeIncompleteCopy(t, newRestoreRecord("\x15\x05", "kb/", "kb0"), "kb/"))
-	// fdbrestore replaces the whole record of its tag.
+	// fdbrestore replaces the whole record of its tag, and an abort outside a batch leaves no waiting task.
 	var violation error
 	if describeIncompleteCopy(t, newRestoreRecord(restoreStateCompleted, "other/", "other0"), "kb/") == "" {
 		violation = errors.New("the partial data under kb/ is accepted")
