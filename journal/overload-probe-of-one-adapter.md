@@ -9,7 +9,7 @@
 
 **Fix.** Such a probe can only lower the target. A mutex and a tick index assign each write to its ticks.
 
-**Result.** With the test's earlier model, which leaves the order of simultaneous events to Go, none of 3,000 runs with 500 sessions and 695 with 4,000 exceeded 171 ms; before, 2 of 246 and 1 of 58 exceeded 300 ms. Now a seed selects that order, and the test is one run.
+**Result.** With the test's earlier model, which leaves the order of simultaneous events to Go, none of 3,000 runs with 500 sessions and 695 with 4,000 exceeded 171 ms; before, 2 of 246 and 1 of 58 exceeded 300 ms. Now a seed selects that order, and [a simulation covers many seeds](overload-event-orders.md).
 
 **Cost.** Two mutex acquisitions for each write.
 

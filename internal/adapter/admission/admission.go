@@ -175,12 +175,17 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	if err != nil {
 		return Permit{}, err
 	}
-	p, err := c.reserveBudget(ctx, command.Class, size+int64(keyOverheadBytes*len(command.Keys)))
+	return c.admitForeground(ctx, command.Class, size+int64(keyOverheadBytes*len(command.Keys)), held)
+}
+
+// admitForeground admits a command that has passed the gate. On an error it releases held.
+func (c *Controller) admitForeground(ctx context.Context, class Class, size int64, held slot) (Permit, error) {
+	p, err := c.reserveBudget(ctx, class, size)
 	if err != nil {
 		c.gate.leave(held)
 		return Permit{}, err
 	}
-	if p.slot = held; command.Class == Write {
+	if p.slot = held; class == Write {
 		p.startTime = time.Now()
 	}
 	p.startRunning()

@@ -230,17 +230,21 @@ func (c *Controller) RunOverloadControl(ctx context.Context) {
 	control := overloadControl{gate: c.gate}
 	defer control.deactivate()
 	for clock.Sleep(ctx, tickInterval) == nil {
-		sample := loadSample{
-			latency: c.writeLatency.takeMean(), intakeDelay: c.intakeDelay.takeMean(),
-			writeBytes: c.GetUsedBytes(Write) + c.GetUsedBytes(Finish) - c.suspendedBytes.Load(),
-		}
-		commandCount := c.writeLatency.runningCount.Load() + c.runningFinishCount.Load()
-		sample.payloadBytes = sample.writeBytes - commandCount*commandOverheadBytes
-		if sample.latency > 0 {
-			sample.latency += sample.intakeDelay
-		}
-		control.tick(time.Now(), sample)
+		control.tick(time.Now(), c.takeLoadSample())
 	}
+}
+
+func (c *Controller) takeLoadSample() loadSample {
+	sample := loadSample{
+		latency: c.writeLatency.takeMean(), intakeDelay: c.intakeDelay.takeMean(),
+		writeBytes: c.GetUsedBytes(Write) + c.GetUsedBytes(Finish) - c.suspendedBytes.Load(),
+	}
+	commandCount := c.writeLatency.runningCount.Load() + c.runningFinishCount.Load()
+	sample.payloadBytes = sample.writeBytes - commandCount*commandOverheadBytes
+	if sample.latency > 0 {
+		sample.latency += sample.intakeDelay
+	}
+	return sample
 }
 
 // RecordIntakeDelay reports how long a message has waited before its commands could start.

@@ -24,6 +24,28 @@ type loadModel struct {
 	seed uint64
 	// hasRandomTickPhases makes seed also delay each adapter's ticks by less than tickInterval.
 	hasRandomTickPhases bool
+	// isControlDisabled makes simulate run no ticks.
+	isControlDisabled bool
+}
+
+const (
+	adapterCount, commandsPerTransaction = 3, 3
+	warmUpDuration, measuredDuration     = 40 * time.Second, 20 * time.Second
+	// busyBackoff is a session's delay after ServerIsBusy.
+	busyBackoff = time.Second
+)
+
+func (m loadModel) drawTickPhase(random *rand.Rand) time.Duration {
+	if !m.hasRandomTickPhases {
+		return 0
+	}
+	return time.Duration(random.Int64N(tickInterval.Milliseconds())) * time.Millisecond
+}
+
+// computeEfficiency returns commitCount as a share of the most commits that are possible in measuredDuration.
+func (m loadModel) computeEfficiency(commitCount int64) float64 {
+	bestCount := float64(min(m.sessionCount, m.storeConcurrency)) * float64(measuredDuration/m.storeLatency) / commandsPerTransaction
+	return float64(commitCount) / bestCount
 }
 
 // offsetCount exceeds the number of goroutines in a loadModel, and divides each of its durations in nanoseconds.
@@ -38,17 +60,13 @@ func sleepUntilOffset(duration time.Duration, offset int) {
 // measure returns the share of the best possible throughput, and the mean time for
 // which a lock is held, in the last third of a minute.
 func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Duration) {
-	const adapterCount, commandCount, warmUp, duration = 3, 3, 40 * time.Second, 20 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(m.seed, 0))
 		offsets := random.Perm(offsetCount)
 		var controllers [adapterCount]*Controller
 		for index := range controllers {
 			controllers[index] = NewController()
-			var tickPhase time.Duration
-			if m.hasRandomTickPhases {
-				tickPhase = time.Duration(random.Int64N(tickInterval.Milliseconds())) * time.Millisecond
-			}
+			tickPhase := m.drawTickPhase(random)
 			go func() {
 				sleepUntilOffset(tickPhase, offsets[index])
 				controllers[index].RunOverloadControl(t.Context())
@@ -66,7 +84,7 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 					permit.Release()
 					return
 				}
-				time.Sleep(time.Second)
+				time.Sleep(busyBackoff)
 			}
 		}
 		var lastTS atomic.Uint64
@@ -87,12 +105,11 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 				}
 			})
 		}
-		time.Sleep(warmUp)
+		time.Sleep(warmUpDuration)
 		commitCount.Store(0)
 		totalHoldTime.Store(0)
-		time.Sleep(duration)
-		bestCount := float64(min(m.sessionCount, m.storeConcurrency)) * float64(duration/m.storeLatency) / commandCount
-		efficiency, holdTime = float64(commitCount.Load())/bestCount, time.Duration(totalHoldTime.Load()/commitCount.Load())
+		time.Sleep(measuredDuration)
+		efficiency, holdTime = m.computeEfficiency(commitCount.Load()), time.Duration(totalHoldTime.Load()/commitCount.Load())
 		cancel()
 		sessions.Wait()
 		time.Sleep(2 * idleDuration)
