@@ -5,8 +5,8 @@
 - **Fix.** [Checksums in the database](etcd-checksum-omitted-records.md) are always current. For a directory of an earlier release, the seed applies its log and compares its keys at each other member's last revision before it admits anyone. It counts as corrupt if most members contradict it.
 - **Second fix.** That comparison omitted superseded values and leases. Each member now also publishes a checksum of its records since its last compaction, and of its leases' TTLs.
 - **Open.** A vote needs two other replicas with the record. With one, as in the expected failure, the vote fails: both databases are well-formed, and nothing says which is damaged. Preferring the other member's would lose the writes that only the seed has. The log's CRCs cover a record only until the log is cut. The vote also omits history that the others have compacted, and lease sets that differ.
-- **Not built.** A member that joins a running c28cc45 copies the leader's history unchecked. A vote through etcd's `HashKV` could notice damage, but cannot make that leader replace its replica.
+- **Not built.** A repair from the seed's log, for that case of two bad disks. Without another member's applied index, a record that the log lacks may be damaged or merely older than the log. An entry has no revision, so it does not say which record it wrote.
 - **Cost.** One more hash of each record in each scan of a database.
 - **Tests.** `TestCorruptSeedWithoutAChecksumStopsOnlyItself`, `TestCorruptSupersededValueOfAnEarlierReleaseIsDetected`, `TestCorruptLeaseTTLOfAnEarlierReleaseIsDetected`; expected to fail: `TestCorruptValueOfAnEarlierReleaseIsDetectedWithOneOtherReplica`.
 
-A record that the other members have only in their logs gets no vote either: `TestCorruptValueOfAnEarlierReleaseIsDetectedByThePeersLogs` is an expected failure.
+Later fixes cover [a rolling upgrade](etcd-rolling-upgrade-copied-damage.md) and [the newest records](etcd-damage-to-records-in-peer-logs.md).

@@ -74,6 +74,8 @@ type disk struct {
 	retainedReplicas []string
 	// scan describes the replica's database as of the last verifyReplica.
 	scan *databaseScan
+	// logComparison belongs to scan, and is zero if the database has checksums.
+	logComparison logComparison
 }
 
 func openDisk(directory string, clusterID uint64, name string, logger *zap.Logger) (*disk, error) {
@@ -191,7 +193,7 @@ func (d *disk) adoptReplica(replicaDirectory string, generation uint64, keys key
 	if err := d.saveManifest(next); err != nil {
 		return err
 	}
-	d.corruption, d.retainedReplicas, d.scan = nil, nil, nil
+	d.corruption, d.retainedReplicas, d.scan, d.logComparison = nil, nil, nil, logComparison{}
 	return d.removeOtherReplicas()
 }
 
@@ -224,6 +226,7 @@ type replicaLog struct {
 	position  logPosition
 	// snapshotIndex is the index after which etcd replays the log.
 	snapshotIndex uint64
+	entries       []raftpb.Entry
 }
 
 func (d *disk) openLog() (*replicaLog, error) {
@@ -280,7 +283,7 @@ func (d *disk) readLog() (*replicaLog, error) {
 	if len(entries) > 0 {
 		position.Term, position.Index = entries[len(entries)-1].Term, entries[len(entries)-1].Index
 	}
-	return &replicaLog{WAL: log, memberID: metadata.NodeID, hardState: hardState, position: position, snapshotIndex: start.Index}, nil
+	return &replicaLog{WAL: log, memberID: metadata.NodeID, hardState: hardState, position: position, snapshotIndex: start.Index, entries: entries}, nil
 }
 
 // readPosition returns the end of the manifest's replica. etcd must be stopped.
@@ -339,8 +342,11 @@ func (d *disk) verifyDatabase(log *replicaLog) error {
 		// An earlier release wrote the replica. Its replacement must contain these keys.
 		d.manifest.Keys = scan.hashes.checksum
 	}
-	d.scan = scan
-	return nil
+	d.scan, d.logComparison = scan, logComparison{}
+	if !scan.hasChecksums {
+		d.logComparison, err = compareWithLog(path, scan.appliedIndex, log)
+	}
+	return err
 }
 
 // getRequiredChecksum describes the keys that every later generation must contain.

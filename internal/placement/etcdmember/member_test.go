@@ -24,6 +24,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
@@ -37,9 +38,10 @@ var memberNames = []string{"a", "b", "c"}
 
 type testNode struct {
 	*Member
-	peerServer *http.Server
-	cancel     context.CancelFunc
-	result     chan error
+	peerServer   *http.Server
+	clientServer *grpc.Server
+	cancel       context.CancelFunc
+	result       chan error
 }
 
 // testCluster gives each start of a member a new peer address.
@@ -127,7 +129,9 @@ func (c *testCluster) start(indexes ...int) {
 		listener, err := config.Security.Listen("127.0.0.1:0")
 		require.NoError(c.t, err)
 		config.PeerURL = config.Security.URLScheme() + "://" + listener.Addr().String()
-		config.ClientURL = config.PeerURL
+		clientListener, err := config.Security.Listen("127.0.0.1:0")
+		require.NoError(c.t, err)
+		config.ClientURL = config.Security.URLScheme() + "://" + clientListener.Addr().String()
 		if c.beforeOpen != nil {
 			c.beforeOpen(config)
 		}
@@ -137,6 +141,8 @@ func (c *testCluster) start(indexes ...int) {
 		node.peerServer = &http.Server{Handler: c.newPeerHandler(node.Member), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
 		node.peerServer.ConnState = func(connection net.Conn, _ http.ConnState) { c.connections.Store(connection, nil) }
 		go func() { _ = node.peerServer.Serve(listener) }()
+		node.clientServer = grpc.NewServer(grpc.UnknownServiceHandler(node.ForwardStream))
+		go func() { _ = node.clientServer.Serve(clientListener) }()
 		ctx, cancel := context.WithCancel(context.Background())
 		node.cancel = cancel
 		go func() { node.result <- node.Run(ctx) }()
@@ -151,6 +157,7 @@ func (c *testCluster) shutDown(index int, stop func(*Member) error) {
 		require.NoError(c.t, <-node.result)
 		require.NoError(c.t, stop(node.Member))
 		require.NoError(c.t, node.peerServer.Close())
+		node.clientServer.Stop()
 	}
 }
 

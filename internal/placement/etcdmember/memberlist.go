@@ -61,6 +61,8 @@ type memberEntry struct {
 	Keys keyChecksum `json:"keys,omitzero"`
 	// History is disk.getHistoryChecksum as of Position. Earlier releases drop it.
 	History historyChecksum `json:"history,omitzero"`
+	// AppliedIndex is disk.getAppliedIndex as of Position. Earlier releases drop it.
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
 }
 
 func (r *memberList) listNames() []string {
@@ -153,7 +155,7 @@ func (m *Member) register(ctx context.Context, position logPosition) error {
 		r.Entries[m.config.Name] = memberEntry{
 			ClientURL: m.config.ClientURL, PeerURL: m.config.PeerURL, OutdatedPeerAddress: m.config.OutdatedPeerAddress,
 			Incarnation: m.incarnation, Position: position, IsCorrupt: m.disk.corruption != nil, Keys: m.disk.getRequiredChecksum(),
-			History: m.disk.getHistoryChecksum(),
+			History: m.disk.getHistoryChecksum(), AppliedIndex: m.disk.getAppliedIndex(),
 		}
 		return nil
 	})
@@ -183,6 +185,7 @@ func (m *Member) markStopped(ctx context.Context, position logPosition) error {
 	_, err := m.updateEntry(ctx, func(_ *memberList, entry *memberEntry) error {
 		entry.IsRunning, entry.Position, entry.IsCorrupt = false, position, m.disk.corruption != nil
 		entry.Keys, entry.History, entry.IsSoleSeed = m.disk.getRequiredChecksum(), m.disk.getHistoryChecksum(), false
+		entry.AppliedIndex = m.disk.getAppliedIndex()
 		return nil
 	})
 	return err

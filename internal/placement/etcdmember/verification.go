@@ -63,7 +63,7 @@ func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
 		if current.directory == m.disk.getReplicaDirectory() {
 			return m.verifySeed(current)
 		}
-		keys, err = m.verifyCopy(current)
+		keys, err = m.verifyCopy(ctx, current)
 		return err
 	})
 	if err == nil {
@@ -82,13 +82,14 @@ func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
 
 // verifySeed sets seed.corruption if most members had other records at their last revisions,
 // all of which the seed has now applied. It detects damage to a database without checksums.
+// For the records after a member's last revision, the seed's log votes in place of that member.
 func (m *Member) verifySeed(seed *server) error {
 	var entries []memberEntry
 	var revisions []int64
 	for name, entry := range m.memberList.Load().Entries {
 		if name != m.config.Name && entry.Position.Generation == m.disk.manifest.Generation &&
 			(entry.Keys != m.disk.manifest.Keys || m.disk.scan != nil && entry.History != m.disk.scan.getHistoryChecksum()) {
-			entries, revisions = append(entries, entry), append(revisions, entry.Keys.Revision, entry.History.CompactedRevision, entry.History.Revision)
+			entries, revisions = append(entries, entry), append(revisions, listRevisions(entry.Keys, entry.History)...)
 		}
 	}
 	if 2*len(entries) <= len(m.config.MemberNames) {
@@ -99,23 +100,28 @@ func (m *Member) verifySeed(seed *server) error {
 		return err
 	}
 	entries = slices.DeleteFunc(entries, func(entry memberEntry) bool {
-		return scan.compareChecksum(entry.Keys) == nil && !scan.contradictsHistory(entry.History)
+		return scan.matchesChecksums(entry.Keys, entry.History) && !m.disk.logComparison.contradictsEntry(entry)
 	})
 	if 2*len(entries) > len(m.config.MemberNames) {
-		seed.corruption.setCause(errors.New("most members have other keys or leases at their last revisions"))
+		seed.corruption.setCause(errors.New("most members have other keys or leases at their last revisions, or the log has other later keys"))
 		return seed.corruption.getError()
 	}
 	return nil
 }
 
 // verifyCopy returns the checksum of a new replica that is intact and has the keys of the previous one.
-func (m *Member) verifyCopy(learner *server) (keyChecksum, error) {
+func (m *Member) verifyCopy(ctx context.Context, learner *server) (keyChecksum, error) {
 	previousChecksum := m.disk.getRequiredChecksum()
 	if m.disk.corruption == nil && m.disk.scan != nil && !m.disk.scan.hasChecksums && learner.generation == m.disk.manifest.Generation {
 		// The previous replica's later revisions are unverified, and no seed has read them from a disk.
 		previousChecksum = m.disk.manifest.Keys
 	}
-	scan, err := learner.scanSnapshot(previousChecksum.Revision)
+	history := m.disk.getHistoryChecksum()
+	scan, err := learner.scanSnapshot(listRevisions(previousChecksum, history)...)
+	// In a later generation, all other databases are copies of the seed's.
+	if err == nil && learner.generation == m.disk.manifest.Generation && !scan.matchesChecksums(previousChecksum, history) {
+		err = m.voteOnCopy(ctx, learner, previousChecksum, history)
+	}
 	if err != nil {
 		return keyChecksum{}, err
 	}
