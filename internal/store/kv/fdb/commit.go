@@ -86,7 +86,7 @@ func (db *DB) sendCommit(ctx context.Context, commit *kv.Commit) (kv.Version, er
 	go func() {
 		defer budget.Release(budgetBytes)
 		defer db.threadLoads.releaseThread(threadIndex, threadWeight)
-		defer current.releaseTransaction(transaction, true)
+		defer current.releaseTransaction(transaction)
 		result := commitResult{err: fillErr}
 		if result.err == nil {
 			result.err = transaction.Commit().Get()

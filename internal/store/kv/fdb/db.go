@@ -107,7 +107,7 @@ func probeHandle(current *handle, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
-	defer current.releaseTransaction(transaction, true)
+	defer current.releaseTransaction(transaction)
 	options := transaction.Options()
 	if err := options.SetTimeout(max(timeout.Milliseconds(), 1)); err != nil {
 		return err

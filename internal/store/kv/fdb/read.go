@@ -31,9 +31,9 @@ func (db *DB) runReadOnly(ctx context.Context, queryCount int64, run func(bindin
 	if err != nil {
 		return err
 	}
-	stopCancellation := context.AfterFunc(ctx, transaction.Cancel)
+	release := current.bindContext(ctx, transaction)
 	err = run(transaction)
-	current.releaseTransaction(transaction, stopCancellation())
+	release()
 	return db.translateReadError(ctx, err)
 }
 

@@ -20,10 +20,10 @@ const (
 // sharedSnapshot is one transaction for all reads with the same version and context. Setting
 // up and resetting a transaction each wake the network thread. See journal/commit-log.md.
 type sharedSnapshot struct {
-	version          kv.Version
-	done             <-chan struct{}
-	transaction      binding.Transaction
-	stopCancellation func() bool
+	version            kv.Version
+	done               <-chan struct{}
+	transaction        binding.Transaction
+	releaseTransaction func()
 
 	// handle.snapshotMutex guards these. handle.snapshots holds one reference.
 	readCount, referenceCount int
@@ -59,13 +59,13 @@ func (h *handle) newSnapshot(ctx context.Context, version kv.Version) (*sharedSn
 		return nil, err
 	}
 	if err := transaction.Options().SetReadYourWritesDisable(); err != nil {
-		h.releaseTransaction(transaction, true)
+		h.releaseTransaction(transaction)
 		return nil, err
 	}
 	transaction.SetReadVersion(int64(version))
 	return &sharedSnapshot{
 		version: version, done: ctx.Done(), transaction: transaction, referenceCount: 1,
-		stopCancellation: context.AfterFunc(ctx, transaction.Cancel),
+		releaseTransaction: h.bindContext(ctx, transaction),
 	}, nil
 }
 
@@ -88,6 +88,6 @@ func (h *handle) removeSnapshot(s *sharedSnapshot) {
 
 func (h *handle) dropReference(s *sharedSnapshot) {
 	if s.referenceCount--; s.referenceCount == 0 {
-		h.releaseTransaction(s.transaction, s.stopCancellation())
+		s.releaseTransaction()
 	}
 }
