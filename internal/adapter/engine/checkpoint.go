@@ -84,6 +84,19 @@ func (s *stream) completeCheckpointStep(request *groupcommit.Request, version kv
 	*state = checkpointState{floor: state.nextFloor, version: version}
 }
 
+// ExpediteCheckpoints lifts maxCheckpointStepBytes from all later steps of Range.Checkpoint.
+// Each step takes a round trip to the store, and a shutdown has a deadline.
+func (e *Engine) ExpediteCheckpoints() {
+	e.expeditesCheckpoints.Store(true)
+}
+
+func (e *Engine) getFlushStepBytes() int {
+	if e.expeditesCheckpoints.Load() {
+		return e.stepBytes
+	}
+	return min(e.stepBytes, maxCheckpointStepBytes)
+}
+
 // flush checkpoints every write that was settled before the call, and removes it from the overlay.
 func (s *stream) flush() error {
 	e := s.engine
@@ -94,7 +107,7 @@ func (s *stream) flush() error {
 	// A checkpoint in progress has an older snapshot, so another follows it.
 	for isCurrent := false; !isCurrent || s.checkpoint.nextFloor != 0; {
 		isCurrent = isCurrent || s.checkpoint.nextFloor == 0
-		request, hasStep := s.takeCheckpointStep(min(e.stepBytes, maxCheckpointStepBytes))
+		request, hasStep := s.takeCheckpointStep(e.getFlushStepBytes())
 		if !hasStep {
 			break
 		}
@@ -128,7 +141,7 @@ func (r *Range) PrepareClose(ctx context.Context) time.Duration {
 	stepDuration := time.Since(startTime) / time.Duration(max(1, s.checkpointStepCount.Load()-firstStepCount))
 	// The overlay has only the last write of each key, so it can be far smaller than the log.
 	backlogBytes := s.remainingBytes.Load() + int64(s.overlay.CountBytesFrom(s.snapshotFloor.Load()))
-	return stepDuration * time.Duration(backlogBytes/int64(min(r.engine.stepBytes, maxCheckpointStepBytes)))
+	return stepDuration * time.Duration(backlogBytes/int64(r.engine.getFlushStepBytes()))
 }
 
 // GetLoggedBytes returns the size of the rows that the tables may lack.

@@ -96,6 +96,8 @@ type Engine struct {
 
 	log     logState
 	revoked revokedLogs
+	// expeditesCheckpoints is set by ExpediteCheckpoints.
+	expeditesCheckpoints atomic.Bool
 
 	maxTS atomicmax.Value[uint64]
 	// maxCommitTS covers every Put and Delete that has begun to commit, also under an earlier owner.

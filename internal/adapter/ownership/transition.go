@@ -286,6 +286,7 @@ func (i *incarnation) transferInBatches(ids []uint64, destinations map[uint64]ui
 // handOverAll stops accepting regions and transfers all that it can. It needs
 // no placement leader.
 func (i *incarnation) handOverAll() error {
+	i.engine.ExpediteCheckpoints()
 	err := i.commitChange(func(change *topology.Change) error {
 		change.UpdateAdapter(i.storeID, func(adapter *topology.Adapter) { adapter.State = topology.AdapterStopping })
 		return nil
