@@ -3,6 +3,8 @@ package command
 import (
 	"sync"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 )
 
 // maxCheckInterval is the longest time between two status checks of a checkSeries.
@@ -19,6 +21,8 @@ type checkSeries struct {
 	// The delay ends at pendingEnd for the locks before pending, and has ended for those before ended.
 	pending, ended seriesPosition
 	pendingEnd     time.Time
+	// A check of a missing lock has waited for its whole delay, which covered the locks that expired before coveredExpiryTS.
+	coveredExpiryTS atomicmax.Value[uint64]
 }
 
 // isRecovering reports whether the recovery period that ends after remaining applies to a lock. lock holds

@@ -9,6 +9,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 const (
@@ -49,7 +50,13 @@ type expiryRule func(*txn.Batch) (isExpiry bool, err error)
 // would roll back is discarded and run again. The answer is TiKV's for a request
 // that arrived later.
 func (s *Service) checkStatus(ctx context.Context, command writeCommand, startTS uint64, rule expiryRule) error {
-	deferral := rollbackDeferral{service: s, startTS: startTS, regionID: command.context.GetRegionId()}
+	return s.checkStatusWithQuery(ctx, command, topology.LockQuery{StartTS: startTS}, rule)
+}
+
+// checkStatusWithQuery is checkStatus in which the locks that match query give a missing lock its expiry.
+func (s *Service) checkStatusWithQuery(ctx context.Context, command writeCommand, query topology.LockQuery, rule expiryRule) error {
+	startTS := query.StartTS
+	deferral := rollbackDeferral{service: s, startTS: startTS, regionID: command.context.GetRegionId(), query: query}
 	for {
 		err := s.write(ctx, command, func(batch *txn.Batch) error {
 			isExpiry, err := rule(batch)
@@ -78,10 +85,22 @@ type rollbackDeferral struct {
 	needsProbe, hasProbed bool
 	// maxExpiryTS is the first timestamp that the adapter fetched after expiryTime, or 0.
 	maxExpiryTS uint64
+	// foundExpiryTS is the expiry of a lock that matches query, or 0.
+	foundExpiryTS                     uint64
+	query                             topology.LockQuery
+	needsQuery, hasQueried, hasWaited bool
 }
 
 func (d *rollbackDeferral) waitForNextAttempt(ctx context.Context) error {
+	if d.needsQuery {
+		if ttl := d.service.config.Regions.FindLockTTL(ctx, &d.query); ttl != 0 {
+			d.foundExpiryTS = addDuration(d.startTS, time.Duration(ttl)*time.Millisecond)
+		}
+		d.needsQuery, d.hasQueried = false, true
+		return ctx.Err()
+	}
 	if !d.needsProbe {
+		d.hasWaited = true
 		return clock.Sleep(ctx, gracePollInterval)
 	}
 	// The transaction's stalled write can be on another adapter, while this one has none.
@@ -101,7 +120,24 @@ func (d *rollbackDeferral) waitForNextAttempt(ctx context.Context) error {
 
 // isRequired reports whether the transaction may have expired only because of an outage.
 // expiryTS is the result of txn.Batch.GetExpiryTS.
+// A missing lock counts as just expired, unless its transaction had expired before an earlier check's delay.
 func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
+	if expiryTS != mvcc.MaxTimestamp {
+		return d.isAffectedByOutage(expiryTS, false)
+	}
+	coveredExpiryTS := &d.service.checks.coveredExpiryTS
+	if d.foundExpiryTS != 0 && d.foundExpiryTS < coveredExpiryTS.Load() {
+		return d.isAffectedByOutage(d.foundExpiryTS, true)
+	}
+	isAffected := d.isAffectedByOutage(expiryTS, true)
+	if d.hasWaited && !isAffected {
+		coveredExpiryTS.Raise(d.maxExpiryTS)
+	}
+	d.needsQuery = !d.hasQueried && d.startTS < coveredExpiryTS.Load()
+	return isAffected
+}
+
+func (d *rollbackDeferral) isAffectedByOutage(expiryTS uint64, isLockMissing bool) bool {
 	s := d.service
 	// view is read first, so failoverRecovery includes its earlier hand-overs.
 	view := s.config.Regions.Topology()
@@ -127,7 +163,8 @@ func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 	if (isSeriesRecovering || s.config.Regions.GetRemainingStartRecovery(d.startTS) > 0) && time.Now().Before(d.failoverRecoveryEnd) {
 		return true
 	}
-	if d.isAffectedByPeerStall(expiryTS) {
+	// This adapter would write a missing lock.
+	if !isLockMissing && d.isAffectedByPeerStall(expiryTS) {
 		return true
 	}
 	d.needsProbe = !d.hasProbed && !s.stalls.hasRecentProbe() && s.stalls.probeTS.Load() <= expiryTS
@@ -135,8 +172,8 @@ func (d *rollbackDeferral) isRequired(expiryTS uint64) bool {
 }
 
 // isAffectedByPeerStall counts the delay from expiryTS, because a stall can last indefinitely and
-// client-go checks transactions one at a time. A missing lock is unaffected: this adapter would write it.
+// client-go checks transactions one at a time.
 func (d *rollbackDeferral) isAffectedByPeerStall(expiryTS uint64) bool {
-	return expiryTS != mvcc.MaxTimestamp && d.service.timestamps.latest.Load() < addDuration(expiryTS, maxTimestampRecovery) &&
+	return d.service.timestamps.latest.Load() < addDuration(expiryTS, maxTimestampRecovery) &&
 		time.Since(d.expiryTime) < maxTimestampRecovery && d.service.config.Regions.HasPeerStall()
 }

@@ -30,12 +30,7 @@ func TestLiveTransactionSurvivesPeerStallOfHalfAMinute(t *testing.T) {
 func TestTimestampGapsDelaySerialChecksOfMissingLocksOnlyOnce(t *testing.T) {
 	var violation error
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		defer f.repeatFault(func(f *fixture) {
-			f.isPlacementFrozen.Store(true)
-			f.advanceTime(3 * time.Second)
-			f.isPlacementFrozen.Store(false)
-			f.advanceTime(2 * time.Second)
-		})()
+		defer f.repeatFault((*fixture).runLongTimestampGap)()
 		startTimestamps := make([]uint64, 20)
 		for index := range startTimestamps {
 			startTimestamps[index] = f.allocateTS()

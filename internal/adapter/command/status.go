@@ -10,6 +10,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 // KvCheckTxnStatus reports, pushes or rolls back a transaction. Only a check that
@@ -79,7 +80,9 @@ func (s *Service) KvCheckSecondaryLocks(
 ) (response *kvrpcpb.CheckSecondaryLocksResponse, err error) {
 	command := newFinishCommand(request.Context, request.Keys...)
 	command.lockTS = request.StartVersion
-	err = s.checkStatus(ctx, command, request.StartVersion, func(batch *txn.Batch) (_ bool, err error) {
+	// Heartbeats extend only the primary lock.
+	query := topology.LockQuery{StartTS: request.StartVersion, IsPrimary: true}
+	err = s.checkStatusWithQuery(ctx, command, query, func(batch *txn.Batch) (_ bool, err error) {
 		response, err = txn.CheckSecondaryLocks(batch, request)
 		return true, err
 	})

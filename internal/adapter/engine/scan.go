@@ -99,10 +99,22 @@ func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byt
 }
 
 func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []locktable.KeyLock, isIndexed bool) {
-	r := s.region
+	if len(transactions) == 0 || s.bypassesMemory {
+		return nil, false
+	}
+	return s.region.listIndexedLocks(span, transactions)
+}
+
+// ListLocksInMemory returns the locks of the transaction startTS, or none if the range is spilled, closed or not loaded.
+func (r *Range) ListLocksInMemory(startTS uint64) []locktable.KeyLock {
+	locks, _ := r.listIndexedLocks(r.bounds.GetSpan(mvcc.Transactional), []uint64{startTS})
+	return locks
+}
+
+func (r *Range) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []locktable.KeyLock, isIndexed bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(transactions) == 0 || s.bypassesMemory || r.locks.IsSpilled || r.checkOpen() != nil {
+	if r.locks.IsSpilled || r.checkOpen() != nil {
 		return nil, false
 	}
 	return r.locks.ListTransactionLocks(span, transactions), true

@@ -80,6 +80,9 @@ type Config struct {
 
 // Manager holds the regions of one adapter process.
 type Manager struct {
+	// callAdapter is nil until SetAdapterCaller.
+	callAdapter AdapterCaller
+
 	config    Config
 	catalog   *topology.Catalog
 	monitor   *monitor

@@ -79,3 +79,7 @@ func (s controlService) ProbeQuery(ctx context.Context, query *kv.Query) (*struc
 	}
 	return &struct{}{}, nil
 }
+
+func (s controlService) GetLockTTL(_ context.Context, query *topology.LockQuery) (*uint64, error) {
+	return new(s.manager.findLocalLockTTL(query)), nil
+}

@@ -77,6 +77,7 @@ func New(config Config) *Server {
 	tikvpb.RegisterTikvServer(server, s)
 	grpc_health_v1.RegisterHealthServer(server, &healthService{regions: config.Regions})
 	config.Regions.RegisterService(server)
+	config.Regions.SetAdapterCaller(s.callAdapter)
 	config.Commands.RegisterDeadlockService(server)
 	return &Server{Server: server, service: s}
 }

@@ -26,6 +26,14 @@ type ControlServer interface {
 	Execute(context.Context, *Operation) (*OperationResult, error)
 	// ProbeQuery succeeds if the adapter is healthy and can run the query promptly. It returns no data.
 	ProbeQuery(context.Context, *kv.Query) (*struct{}, error)
+	// GetLockTTL returns the TTL of a matching lock in the adapter's memory, or 0.
+	GetLockTTL(context.Context, *LockQuery) (*uint64, error)
+}
+
+// LockQuery matches the prewrite locks of the transaction StartTS, or with IsPrimary only its primary lock.
+type LockQuery struct {
+	StartTS   uint64
+	IsPrimary bool
 }
 
 // PollRequest carries what the placement leader already knows.
@@ -146,7 +154,7 @@ func RegisterControlServer(registrar grpc.ServiceRegistrar, server ControlServer
 		HandlerType: (*ControlServer)(nil),
 		Methods: []grpc.MethodDesc{
 			describeMethod("Poll", server.Poll), describeMethod("Notify", server.Notify), describeMethod("Execute", server.Execute),
-			describeMethod("ProbeQuery", server.ProbeQuery),
+			describeMethod("ProbeQuery", server.ProbeQuery), describeMethod("GetLockTTL", server.GetLockTTL),
 		},
 	}, server)
 }
@@ -204,6 +212,11 @@ func (c ControlClient) Execute(ctx context.Context, request *Operation) (*Operat
 // ProbeQuery calls ControlServer.ProbeQuery.
 func (c ControlClient) ProbeQuery(ctx context.Context, query *kv.Query) (*struct{}, error) {
 	return invokeMethod[struct{}](ctx, c.Connection, "ProbeQuery", query)
+}
+
+// GetLockTTL calls ControlServer.GetLockTTL.
+func (c ControlClient) GetLockTTL(ctx context.Context, query *LockQuery) (*uint64, error) {
+	return invokeMethod[uint64](ctx, c.Connection, "GetLockTTL", query)
 }
 
 func invokeMethod[Response any](ctx context.Context, connection grpc.ClientConnInterface, name string, request any) (*Response, error) {
