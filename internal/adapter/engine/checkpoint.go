@@ -90,8 +90,12 @@ func (e *Engine) ExpediteCheckpoints() {
 	e.expeditesCheckpoints.Store(true)
 }
 
+// getFlushStepBytes returns the checkpointer's largest step once the log exceeds Config.LogBytes.
+// A flush excludes the checkpointer from its stream, so with smaller steps the log could fill.
 func (e *Engine) getFlushStepBytes() int {
-	if e.expeditesCheckpoints.Load() {
+	e.log.mutex.Lock()
+	defer e.log.mutex.Unlock()
+	if e.expeditesCheckpoints.Load() || e.log.nextSequence-e.log.floor > uint64(e.config.LogBytes) {
 		return e.stepBytes
 	}
 	return min(e.stepBytes, maxCheckpointStepBytes)
@@ -141,7 +145,8 @@ func (r *Range) PrepareClose(ctx context.Context) time.Duration {
 	stepDuration := time.Since(startTime) / time.Duration(max(1, s.checkpointStepCount.Load()-firstStepCount))
 	// The overlay has only the last write of each key, so it can be far smaller than the log.
 	backlogBytes := s.remainingBytes.Load() + int64(s.overlay.CountBytesFrom(s.snapshotFloor.Load()))
-	return stepDuration * time.Duration(backlogBytes/int64(r.engine.getFlushStepBytes()))
+	// A truncation of the log can end the larger steps of getFlushStepBytes at any time.
+	return stepDuration * time.Duration(backlogBytes/int64(min(r.engine.stepBytes, maxCheckpointStepBytes)))
 }
 
 // GetLoggedBytes returns the size of the rows that the tables may lack.

@@ -271,6 +271,26 @@ func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
 	})
 }
 
+// Checkpoint excludes the checkpointer, so with smaller steps it would let the log fill.
+func TestCheckpointTakesFullStepsWhileLogExceedsItsTarget(t *testing.T) {
+	const rowCount, valueBytes = 2000, 4000
+	for logBytes, stepBytes := range map[int]int{6 << 20: maxStepBytes, 12 << 20: maxCheckpointStepBytes} {
+		// No virtual time passes, so the checkpointer takes no step.
+		synctest.Test(t, func(t *testing.T) {
+			config := newTestConfig()
+			config.LogBytes = logBytes
+			o := startOwner(t, memkv.New(), config)
+			for _, key := range makeKeys(rowCount) {
+				require.NoError(t, o.put(string(key), 10, strings.Repeat("v", valueBytes)))
+			}
+			writeCount := o.countCommits()
+			require.NoError(t, o.Checkpoint(t.Context()))
+			require.InDelta(t, rowCount*valueBytes/stepBytes+1, o.countCommits()-writeCount, 1)
+			require.Len(t, o.listStoredKeys('h'), rowCount)
+		})
+	}
+}
+
 func TestCheckpointerContinuesAfterRefusedCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newTestConfig()
