@@ -30,7 +30,7 @@ func (a *Account) IsOverShortShare() bool {
 	return true
 }
 
-// IsOverShortHardLimit is IsOverShortShare for commits and heartbeats, whose replies may fill the pool a second time.
+// IsOverShortHardLimit is IsOverShortShare for commits, rollbacks and heartbeats, whose replies may fill the pool a second time.
 func (a *Account) IsOverShortHardLimit() bool {
 	return shortPool.GetUsed() > 2*shortPoolBytes && a.IsOverShortShare()
 }

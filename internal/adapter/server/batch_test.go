@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
@@ -57,6 +58,10 @@ func TestEncodedRepliesUpTo1KiBAreCharged(t *testing.T) {
 		require.Less(t, len(unsent)*len(message), 64<<20)
 	}
 	require.False(t, replybudget.NewAccount(nil).IsOverShortShare())
+	sender := &client{replies: account}
+	require.Error(t, sender.admitUnaryRequest(t.Context(), &kvrpcpb.GetRequest{}))
+	require.NoError(t, sender.admitUnaryRequest(t.Context(), &kvrpcpb.BatchRollbackRequest{}))
+	require.NoError(t, sender.admitUnaryRequest(t.Context(), &kvrpcpb.PessimisticRollbackRequest{}))
 	unsent.Free()
 	require.False(t, account.IsOverShortShare())
 }

@@ -37,10 +37,10 @@ func waitUntilBelowLimit(ctx context.Context, isOverLimit func() bool) error {
 	return nil
 }
 
-// admitUnaryRequest applies the limit on short unread replies. It never refuses a commit or a heartbeat.
+// admitUnaryRequest applies the limit on short unread replies. It never refuses a commit, a rollback or a heartbeat.
 func (c *client) admitUnaryRequest(ctx context.Context, request any) error {
 	switch request.(type) {
-	case *kvrpcpb.CommitRequest, *kvrpcpb.TxnHeartBeatRequest:
+	case *kvrpcpb.CommitRequest, *kvrpcpb.TxnHeartBeatRequest, *kvrpcpb.BatchRollbackRequest, *kvrpcpb.PessimisticRollbackRequest:
 		return waitUntilBelowLimit(ctx, c.replies.IsOverShortHardLimit)
 	}
 	if c.replies.IsOverShortShare() {

@@ -69,7 +69,8 @@ func New(config Config) *Server {
 	s := &service{Service: config.Commands, config: config, peers: peerConnections{dial: config.Dial}, throttle: newIntakeThrottle()}
 	// Clients ignore feedback with a lower number, so it must rise across restarts.
 	s.feedbackSequence.Store(uint64(time.Now().UnixMicro()))
-	options := transport.GRPCServerOptions("/tikvpb.Tikv/KvCommit", "/tikvpb.Tikv/KvTxnHeartBeat")
+	options := transport.GRPCServerOptions("/tikvpb.Tikv/KvCommit", "/tikvpb.Tikv/KvTxnHeartBeat",
+		"/tikvpb.Tikv/KvBatchRollback", "/tikvpb.Tikv/KVPessimisticRollback")
 	server := grpc.NewServer(append(append(options, clusterid.NewServerOptions(config.ClusterID)...),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ChainUnaryInterceptor(s.interceptUnary),

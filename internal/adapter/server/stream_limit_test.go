@@ -35,4 +35,8 @@ func TestRPCsInFlightCauseNoRefusalOfCommitOrHeartbeat(t *testing.T) {
 	require.NoError(t, err)
 	_, err = client.KvTxnHeartBeat(t.Context(), &kvrpcpb.TxnHeartBeatRequest{Context: get.Context, PrimaryLock: get.Key, StartVersion: 1})
 	require.NoError(t, err)
+	_, err = client.KvBatchRollback(t.Context(), &kvrpcpb.BatchRollbackRequest{Context: get.Context, Keys: [][]byte{get.Key}, StartVersion: 1})
+	require.NoError(t, err)
+	_, err = client.KVPessimisticRollback(t.Context(), &kvrpcpb.PessimisticRollbackRequest{Context: get.Context, Keys: [][]byte{get.Key}, StartVersion: 1})
+	require.NoError(t, err)
 }
