@@ -42,15 +42,17 @@ const (
 type readBudget struct {
 	// smallReads has no waiters: a read that finds it full uses overflowReads.
 	smallReads, overflowReads, mediumReads, largeReads, largeWrites *semaphore.Weighted
-	// stalledReads replaces all but smallReads for a region whose reads time out.
-	stalledReads *semaphore.Weighted
-	heldBytes    atomic.Int64
+	// In a region whose reads time out, stalledWrites replaces largeWrites, and stalledReads all others but
+	// smallReads. They are separate because new reads are refused while stalledReads has a waiter.
+	stalledReads, stalledWrites *semaphore.Weighted
+	heldBytes                   atomic.Int64
 }
 
 func newReadBudget() *readBudget {
 	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight), overflowReads: semaphore.NewWeighted(smallPoolWeight),
 		mediumReads: semaphore.NewWeighted(largePoolWeight), largeReads: semaphore.NewWeighted(largePoolWeight),
-		largeWrites: semaphore.NewWeighted(largePoolWeight), stalledReads: semaphore.NewWeighted(largePoolWeight)}
+		largeWrites: semaphore.NewWeighted(largePoolWeight), stalledReads: semaphore.NewWeighted(largePoolWeight),
+		stalledWrites: semaphore.NewWeighted(largePoolWeight)}
 }
 
 func (e *Engine) computeQueryWeight(query *kv.Query) int {

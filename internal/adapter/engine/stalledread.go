@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -12,15 +14,19 @@ import (
 // Reads in readBudget.smallReads have none, because a context of their own costs CPU.
 const sharedPoolTimeout = 2 * time.Second
 
-// errReadStalled makes readPart repeat its read in readBudget.stalledReads.
+// errReadStalled makes readPart repeat its read in readBudget.stalledReads or stalledWrites.
 var errReadStalled = errors.New("store read exceeded sharedPoolTimeout")
+
+func (b *readBudget) isStalledPool(pool *semaphore.Weighted) bool {
+	return pool == b.stalledReads || pool == b.stalledWrites
+}
 
 func (s *storeAccess) isInSharedPool(permit *readPermit) bool {
 	budget := s.engine.readBudget
-	return permit.pool != nil && permit.pool != budget.smallReads && permit.pool != budget.stalledReads && s.stream != nil
+	return permit.pool != nil && permit.pool != budget.smallReads && !budget.isStalledPool(permit.pool) && s.stream != nil
 }
 
-// tryAcquirePermit first moves permit to readBudget.stalledReads if a read of the region has recently stalled.
+// tryAcquirePermit first moves permit to readBudget.stalledReads or stalledWrites if a read of the region has recently stalled.
 func (s *storeAccess) tryAcquirePermit(permit *readPermit) bool {
 	if permit.pool == s.engine.readBudget.smallReads && !permit.tryAcquire() {
 		permit.pool = s.engine.readBudget.overflowReads
@@ -29,6 +35,9 @@ func (s *storeAccess) tryAcquirePermit(permit *readPermit) bool {
 		if stallTime := s.stream.lastStallTime.Load(); stallTime != nil && time.Since(*stallTime) < s.engine.config.StoreTimeout+sharedPoolTimeout {
 			permit.release()
 			permit.pool, permit.isHeld = s.engine.readBudget.stalledReads, false
+			if s.isWrite {
+				permit.pool = s.engine.readBudget.stalledWrites
+			}
 		}
 	}
 	return permit.tryAcquire()
@@ -41,7 +50,7 @@ func (s *storeAccess) readWithPermit(ctx context.Context, permit *readPermit, ve
 		var cancel context.CancelFunc
 		readContext, cancel = context.WithTimeout(ctx, sharedPoolTimeout)
 		defer cancel()
-	} else if permit.pool != s.engine.readBudget.stalledReads {
+	} else if !s.engine.readBudget.isStalledPool(permit.pool) {
 		return s.engine.db.Read(ctx, version, queries)
 	}
 	results, err := s.engine.db.Read(readContext, version, queries)
