@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
@@ -131,29 +133,74 @@ func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
 func TestWriteStallDefersRollbacksOnOtherAdapters(t *testing.T) {
 	const stall, shortestLockTTL, sampleInterval = 45 * time.Second, 3 * time.Second, 100 * time.Millisecond
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stalled, stalledKey, key := f.Service, []byte("a"), []byte("key")
+		f.splitAt(key)
 		other := f.startSecondAdapter()
-		require.False(t, other.HasPeerStall())
+		stalledContext := f.buildContext(stalledKey)
+		f.transferRegion(key, other)
+		stalledPrewrite := f.buildPrewrite(f.allocateTS(), nil, stalledKey)
+		stalledPrewrite.Context = stalledContext
+
+		prewriteExpiredLock := func() (startTS uint64) {
+			key = append(key, 'y')
+			startTS = f.allocateTS() - addDuration(0, shortestLockTTL+sampleInterval)
+			response, err := f.KvPrewrite(f.ctx, f.buildPrewrite(startTS, nil, key))
+			require.NoError(t, err)
+			require.Zero(t, response.Size(), response)
+			return startTS
+		}
+		requireImmediateRollback := func() {
+			require.False(t, other.HasPeerStall())
+			startTS, startTime := prewriteExpiredLock(), time.Now()
+			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
+			require.Less(t, time.Since(startTime), gracePollInterval)
+		}
+
+		requireImmediateRollback()
 		startTime := time.Now()
 		f.stallCommits(stall)
-		go func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), nil, []byte("secondary"))) }()
-		for time.Sleep(shortestLockTTL - sampleInterval); time.Since(startTime) < stall+10*time.Second; time.Sleep(sampleInterval) {
+		go func() { _, _ = stalled.KvPrewrite(f.ctx, stalledPrewrite) }()
+		f.advanceTime(shortestLockTTL - sampleInterval)
+		for time.Since(startTime) < stall+10*time.Second {
 			require.True(t, other.HasPeerStall(), "after %v", time.Since(startTime))
+			startTS := prewriteExpiredLock()
+			f.requireLateCommit(key, startTS, sampleInterval/2)
+			f.lastTS.Add(addDuration(0, sampleInterval))
 		}
-		time.Sleep(11 * time.Second)
-		require.False(t, other.HasPeerStall())
+		f.advanceTime(11 * time.Second)
+		requireImmediateRollback()
 	})
+}
+
+// transferRegion moves the region of key to target, and directs further commands there.
+func (f *fixture) transferRegion(key []byte, target *ownership.Manager) {
+	regionID := f.buildContext(key).RegionId
+	_, err := topology.NewCatalog(f.store.DB, nil).Update(f.ctx, func(change *topology.Change) error {
+		change.AddPeer(regionID, target.StoreID())
+		require.True(f.t, change.Transfer(regionID, target.StoreID()))
+		return nil
+	})
+	require.NoError(f.t, err)
+	f.advanceTime(time.Minute)
+	f.switchAdapter(target, regionID)
 }
 
 // handOverRegion shuts the adapter down, and directs further commands to successor.
 func (f *fixture) handOverRegion(successor *ownership.Manager) {
 	f.Close()
 	require.NoError(f.t, f.config.Regions.Shutdown(f.ctx))
+	f.switchAdapter(successor, f.context.RegionId)
+}
+
+// switchAdapter directs further commands to successor, which owns the region regionID.
+func (f *fixture) switchAdapter(successor *ownership.Manager, regionID uint64) {
 	view, err := successor.RefreshTopology(f.ctx, f.config.Regions.Topology().Sequence())
 	require.NoError(f.t, err)
-	f.Service, err = NewService(Config{Regions: successor, GetTimestamp: f.config.GetTimestamp})
+	f.Service, err = NewService(Config{Regions: successor, GetTimestamp: f.config.GetTimestamp,
+		Dial: func(string) (*grpc.ClientConn, error) { return nil, errors.ErrUnsupported }})
 	require.NoError(f.t, err)
 	f.t.Cleanup(f.Close)
-	record := view.FindRegion(nil)
+	record := view.GetRegion(regionID)
 	f.context = &kvrpcpb.Context{RegionId: record.ID, RegionEpoch: record.Epoch(), Peer: record.Leader()}
 }
 
