@@ -72,8 +72,6 @@ type Config struct {
 	// MaintenanceInterval is the period of the safe timestamp's advance and of
 	// the poll for a new garbage collection safe point.
 	MaintenanceInterval time.Duration
-	// StaleLockCheckInterval is command.Config.StaleLockCheckInterval.
-	StaleLockCheckInterval time.Duration
 
 	// The fields below are set by the simulation, and are nil in production.
 
@@ -161,7 +159,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	changes := &changefeed.Registry{DB: config.DB, GetTimestamp: n.getTimestamp}
 	n.commands, err = command.NewService(command.Config{
 		Regions: n.regions, Changes: changes, GetTimestamp: n.getTimestamp, Dial: dial, MaxEntryBytes: config.MaxEntryBytes,
-		GetPlacementAddress: getPlacementAddress, StaleLockCheckInterval: config.StaleLockCheckInterval,
+		GetPlacementAddress: getPlacementAddress,
 	})
 	if err != nil {
 		return nil, err

@@ -102,8 +102,6 @@ func (v variant) startCluster(t *testing.T, seed uint64) (*testcluster.Cluster, 
 	}
 	var faultyStores []*faultkv.DB
 	options.ConfigureAdapter = func(_ int, config *adapter.Config) {
-		// The model has no clock, so a slow machine must not trigger this timer.
-		config.StaleLockCheckInterval = time.Hour
 		if v.configureEngine != nil {
 			v.configureEngine(&config.Engine)
 		}

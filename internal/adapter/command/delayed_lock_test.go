@@ -6,37 +6,30 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 )
 
-// retryLockRequest is a client that sends no status check. It returns the lock that still blocks its last attempt, or nil.
-func (f *fixture) retryLockRequest(request *kvrpcpb.PessimisticLockRequest) (blocking *kvrpcpb.LockInfo) {
-	for range staleLockCheckInterval/lockwait.MaxWaitDuration + 2 {
-		startTime := time.Now()
-		response, err := f.KvPessimisticLock(f.ctx, request)
-		require.NoError(f.t, err)
-		require.Nil(f.t, response.RegionError)
-		if len(response.Errors) == 0 {
-			return nil
-		}
-		blocking = response.Errors[0].Locked
-		require.NotNil(f.t, blocking)
-		time.Sleep(lockwait.MaxWaitDuration - time.Since(startTime))
+// sendLockRequest returns the start timestamp of the lock that fails request, or 0 after success.
+func (f *fixture) sendLockRequest(request *kvrpcpb.PessimisticLockRequest) (lockTS uint64) {
+	response, err := f.KvPessimisticLock(f.ctx, request)
+	require.NoError(f.t, err)
+	require.Nil(f.t, response.RegionError)
+	if len(response.Errors) == 0 {
+		return 0
 	}
-	return blocking
+	require.NotNil(f.t, response.Errors[0].Locked)
+	return response.Errors[0].Locked.LockVersion
 }
 
 // lockAfterCommit repeats a fair lock request for key after its transaction has committed.
-func (f *fixture) lockAfterCommit(key []byte) {
+func (f *fixture) lockAfterCommit(key []byte) (startTS uint64) {
 	request := f.buildLockRequest(key, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock)
 	_, err := f.lockKey(request)
 	require.NoError(f.t, err)
 	committed, err := f.KvPrewrite(f.ctx, f.buildOnePhaseCommit(request, []byte("value")))
 	require.NoError(f.t, err)
 	require.NotZero(f.t, committed.OnePcCommitTs)
-	_, err = f.KvPessimisticLock(f.ctx, request)
-	require.NoError(f.t, err)
+	require.Zero(f.t, f.sendLockRequest(request))
+	return request.StartVersion
 }
 
 func TestDelayedFairLockOfCommittedTransactionBlocksNoOptimisticWrite(t *testing.T) {
@@ -62,9 +55,10 @@ func TestDelayedFairLockOfCommittedTransactionBlocksNoOptimisticWrite(t *testing
 					f.lockAfterCommit(key)
 				}
 				request := f.buildPrewrite(f.allocateTS(), []byte("next"), keys...)
-				require.Len(t, write(f, request), len(keys))
-				time.Sleep(staleLockCheckInterval)
-				require.Len(t, write(f, request), len(keys))
+				// client-go repeats the request without a backoff, because the cached status has no TTL.
+				for range staleLockCheckWait / minCountedWait {
+					require.Len(t, write(f, request), len(keys))
+				}
 				require.Empty(t, write(f, request))
 			})
 		})
@@ -78,11 +72,33 @@ func TestDelayedFairLockOfCommittedTransactionBlocksNoWaiter(t *testing.T) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			key := []byte("key")
 			f.lockAfterCommit(key)
+			f.advanceTime(time.Minute)
 			waiter := f.buildLockRequest(key, mode)
 			waiter.WaitTimeout = waitTimeout
-			require.Nil(t, f.retryLockRequest(waiter))
+			require.Zero(t, f.sendLockRequest(waiter))
+			require.Equal(t, waiter.StartVersion, f.sendLockRequest(f.buildLockRequest(key, mode)))
 			require.Equal(t, map[string]int{"value": 1}, f.countValues(f.allocateTS()))
 		})
+	}
+}
+
+func TestRemovalOfRecentStaleLockDependsOnlyOnRequests(t *testing.T) {
+	const mode, noWait = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock, -1
+	for waitTimeout, expectedFailureCount := range map[int64]int{0: 3, 500: 7, noWait: 31} {
+		for _, delay := range []time.Duration{0, 4 * time.Second} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				key := []byte("key")
+				lockTS := f.lockAfterCommit(key)
+				waiter, other := f.buildLockRequest(key, mode), f.buildLockRequest(key, mode)
+				waiter.WaitTimeout, other.WaitTimeout = waitTimeout, waitTimeout
+				for range expectedFailureCount {
+					require.Equal(t, lockTS, f.sendLockRequest(waiter))
+					require.Equal(t, lockTS, f.sendLockRequest(other))
+					f.advanceTime(delay)
+				}
+				require.Zero(t, f.sendLockRequest(waiter))
+			})
+		}
 	}
 }
 
@@ -92,8 +108,24 @@ func TestRepeatedLockRequestsRemoveNoUndecidedLock(t *testing.T) {
 		key := []byte("key")
 		holder := f.buildLockRequest(key, mode)
 		f.putKeys("conflict", key)
-		require.Nil(t, f.retryLockRequest(holder))
+		require.Zero(t, f.sendLockRequest(holder))
+		earlyWaiter := f.buildLockRequest(key, mode)
 		f.advanceTime(time.Minute)
-		require.Equal(t, holder.StartVersion, f.retryLockRequest(f.buildLockRequest(key, mode)).GetLockVersion())
+		lateWaiter := f.buildLockRequest(key, mode)
+		for range 10 {
+			require.Equal(t, holder.StartVersion, f.sendLockRequest(earlyWaiter))
+			require.Equal(t, holder.StartVersion, f.sendLockRequest(lateWaiter))
+		}
 	})
+}
+
+func TestBlockedRequestIsCountedAmongManyOthers(t *testing.T) {
+	var requests blockedRequests
+	for round := range uint64(4) {
+		require.Equal(t, round == 3, requests.addWait(blockedRequest{}, time.Second))
+		for index := range uint64(maxBlockedRequestCount - 1) {
+			requests.addWait(blockedRequest{lockTS: round + 1, startTS: index}, 0)
+		}
+		require.LessOrEqual(t, len(requests.waits)+len(requests.previousWaits), 2*maxBlockedRequestCount)
+	}
 }

@@ -51,16 +51,25 @@ func (s *Service) StartPessimisticLock(
 	ctx context.Context, request *kvrpcpb.PessimisticLockRequest, options Options,
 ) (*kvrpcpb.PessimisticLockResponse, *Completion, error) {
 	l := lockRequest{service: s, request: request}
-	err := l.run(ctx, options)
+	response, completion, err := l.buildResponse(l.run(ctx, options))
+	blocked := blockedRequest{startTS: request.StartVersion, forUpdateTS: request.ForUpdateTs}
+	if !options.NoWait && s.removeStaleLocks(ctx, request.Context, blocked, l.getWaitTimeout(), response.GetErrors()) {
+		l = lockRequest{service: s, request: request, deadline: l.deadline}
+		return l.buildResponse(l.run(ctx, options))
+	}
+	return response, completion, err
+}
+
+// buildResponse converts the result of run.
+func (l *lockRequest) buildResponse(err error) (*kvrpcpb.PessimisticLockResponse, *Completion, error) {
 	if err == nil {
 		return l.response, l.completion, nil
 	}
 	response := &kvrpcpb.PessimisticLockResponse{}
-	if l.isBlocked && txn.IsFair(request) {
+	if l.isBlocked && txn.IsFair(l.request) {
 		response.Results = []*kvrpcpb.PessimisticLockKeyResult{{Type: kvrpcpb.PessimisticLockKeyResultType_LockResultFailed}}
 	}
 	response.RegionError, response.Errors, err = splitErrorList(err)
-	s.removeStaleLocks(ctx, options, request.Context, response.Errors)
 	return response, nil, err
 }
 
@@ -121,8 +130,7 @@ func (l *lockRequest) attempt(ctx context.Context) (err error) {
 
 // buildWait sets l.waiter, unless the request may not wait.
 func (l *lockRequest) buildWait(ctx context.Context, blocker *txn.Blocker) (*lockWait, error) {
-	timeoutMillis := l.request.WaitTimeout
-	if timeoutMillis < 0 {
+	if l.request.WaitTimeout < 0 {
 		return nil, txn.NewLockedError(blocker.Lock)
 	} else if l.command.NoWait {
 		return nil, engine.ErrWouldBlock
@@ -130,14 +138,18 @@ func (l *lockRequest) buildWait(ctx context.Context, blocker *txn.Blocker) (*loc
 		return nil, err
 	}
 	if l.deadline.IsZero() {
-		timeout := lockwait.MaxWaitDuration
-		if timeoutMillis > 0 && timeoutMillis < timeout.Milliseconds() {
-			timeout = time.Duration(timeoutMillis) * time.Millisecond
-		}
-		l.deadline = time.Now().Add(timeout)
+		l.deadline = time.Now().Add(l.getWaitTimeout())
 	}
 	l.waiter = &lockwait.Waiter{Request: l.request, Mutation: blocker.Mutation, Deadline: l.deadline, Share: admission.GetWaiterShare(ctx)}
 	return &lockWait{waiter: l.waiter, holder: blocker.Lock}, nil
+}
+
+// getWaitTimeout returns 0 for a request that may not wait.
+func (l *lockRequest) getWaitTimeout() time.Duration {
+	if timeoutMillis := l.request.WaitTimeout; timeoutMillis != 0 && timeoutMillis < lockwait.MaxWaitDuration.Milliseconds() {
+		return time.Duration(max(timeoutMillis, 0)) * time.Millisecond
+	}
+	return lockwait.MaxWaitDuration
 }
 
 func (l *lockRequest) setKeyResult(result *kvrpcpb.PessimisticLockKeyResult) {

@@ -62,8 +62,6 @@ type Config struct {
 	// MaxEntryBytes limits the writes of one command, measured as TiKV's Raft
 	// entry. 0 selects DefaultMaxEntryBytes.
 	MaxEntryBytes int
-	// StaleLockCheckInterval, unless 0, replaces staleLockCheckInterval.
-	StaleLockCheckInterval time.Duration
 }
 
 // Service implements the storage RPCs of one adapter.
@@ -75,15 +73,15 @@ type Service struct {
 	checks      checkSeries
 	statusCache statusCache
 	// statusReads is keyed by start timestamp.
-	statusReads    singleflight.Group
-	undecidedLocks txn.UndecidedLocks
-	reportedLocks  reportedLocks
-	pipelined      pipelinedTable
-	waits          *lockwait.Manager
-	resolvers      resolverTable
-	claims         *claimTable
-	rawWrites      *rawWriteTable
-	safeTS         safets.Reader
+	statusReads     singleflight.Group
+	undecidedLocks  txn.UndecidedLocks
+	blockedRequests blockedRequests
+	pipelined       pipelinedTable
+	waits           *lockwait.Manager
+	resolvers       resolverTable
+	claims          *claimTable
+	rawWrites       *rawWriteTable
+	safeTS          safets.Reader
 	// futureCommitTS is the last bound that coverFutureCommit has stored or read.
 	futureCommitTS atomicmax.Value[uint64]
 

@@ -2,61 +2,77 @@ package command
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/oracle"
 )
 
+// These thresholds leave the first status checks to the clients, as on TiKV. They apply
+// to the fields of requests and not to a clock, so the requests alone determine each answer.
 const (
-	// staleLockCheckInterval leaves the first status checks to the clients, as on TiKV.
-	staleLockCheckInterval = 3 * time.Second
-	maxReportedLockCount   = 1 << 16
+	// staleLockCheckWait is the sum of the wait timeouts of one request's attempts that causes a check.
+	staleLockCheckWait = 4 * time.Second
+	// minCountedWait is what an attempt with a shorter wait timeout, or none, adds to that sum.
+	minCountedWait = staleLockCheckWait / 32
+	// staleLockCheckAge is the age of an expired lock, at a request's start_ts, that causes a check at once.
+	staleLockCheckAge = time.Minute
 )
 
-// reportedLocks tracks the pessimistic primary locks that writes have failed on.
-type reportedLocks struct {
+const maxBlockedRequestCount = 1 << 16
+
+// blockedRequest identifies the attempts of one write that the transaction lockTS blocks.
+type blockedRequest struct{ startTS, forUpdateTS, lockTS uint64 }
+
+// blockedRequests sums the wait timeouts of each request since its last status check.
+type blockedRequests struct {
 	mutex sync.Mutex
-	// checkTimes maps a lock's start timestamp to the earliest time of its next status check.
-	checkTimes map[uint64]time.Time
+	// waits replaces previousWaits when it has maxBlockedRequestCount entries.
+	waits, previousWaits map[blockedRequest]time.Duration
 }
 
-// recordReport reports whether the caller must check the status of the transaction startTS.
-func (r *reportedLocks) recordReport(startTS uint64, interval time.Duration) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	checkTime, isKnown := r.checkTimes[startTS]
-	if isKnown && time.Now().Before(checkTime) {
-		return false
+// addWait reports whether the caller must check the status of the transaction request.lockTS.
+func (b *blockedRequests) addWait(request blockedRequest, waitTimeout time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	total, isKnown := b.waits[request]
+	if !isKnown {
+		total = b.previousWaits[request]
+		if b.waits == nil || len(b.waits) >= maxBlockedRequestCount {
+			b.waits, b.previousWaits = map[blockedRequest]time.Duration{}, b.waits
+		}
 	}
-	if r.checkTimes == nil || len(r.checkTimes) >= maxReportedLockCount {
-		r.checkTimes = map[uint64]time.Time{}
-	}
-	r.checkTimes[startTS] = time.Now().Add(interval)
-	return isKnown
+	total += max(waitTimeout, minCountedWait)
+	b.waits[request] = total % staleLockCheckWait
+	return total >= staleLockCheckWait
 }
 
-// removeStaleLocks is removeStaleLock for each of a write's keyErrors.
-func (s *Service) removeStaleLocks(ctx context.Context, options Options, request *kvrpcpb.Context, keyErrors []*kvrpcpb.KeyError) {
-	if options.NoWait {
-		return
-	}
+// hasReachedCheckAge reports whether lock is at least as old as its TTL and staleLockCheckAge at ts.
+func hasReachedCheckAge(lock *kvrpcpb.LockInfo, ts uint64) bool {
+	ageMillis := oracle.ExtractPhysical(ts) - oracle.ExtractPhysical(lock.LockVersion)
+	return ageMillis >= staleLockCheckAge.Milliseconds() && uint64(ageMillis) >= lock.LockTtl
+}
+
+// removeStaleLocks removes each pessimistic primary lock in keyErrors that keeps blocking request although
+// its transaction has ended. A delayed fair request can leave such a lock. client-go sends no status check
+// for a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
+func (s *Service) removeStaleLocks(
+	ctx context.Context, routing *kvrpcpb.Context, request blockedRequest, waitTimeout time.Duration, keyErrors []*kvrpcpb.KeyError,
+) (hasRemovedLock bool) {
 	for _, keyError := range keyErrors {
-		s.removeStaleLock(ctx, request, keyError.Locked)
+		lock := keyError.Locked
+		if lock.GetLockType() != kvrpcpb.Op_PessimisticLock || !bytes.Equal(lock.Key, lock.PrimaryLock) {
+			continue
+		}
+		request.lockTS = lock.LockVersion
+		if hasReachedCheckAge(lock, request.startTS) || s.blockedRequests.addWait(request, waitTimeout) {
+			// Without current_ts and caller_start_ts, the check changes no undecided transaction. Later attempts repeat a failed check.
+			status, err := s.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
+				Context: routing, PrimaryKey: lock.Key, LockTs: lock.LockVersion, ResolvingPessimisticLock: true, VerifyIsPrimary: true})
+			hasRemovedLock = hasRemovedLock || err == nil && status.RegionError == nil && status.Error == nil && status.LockInfo == nil
+		}
 	}
-}
-
-// removeStaleLock removes lock, which may be nil, if it keeps blocking requests although its transaction
-// has ended. A delayed fair request can leave such a lock. client-go sends no status check for
-// a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
-func (s *Service) removeStaleLock(ctx context.Context, request *kvrpcpb.Context, lock *kvrpcpb.LockInfo) {
-	if lock.GetLockType() != kvrpcpb.Op_PessimisticLock || !bytes.Equal(lock.Key, lock.PrimaryLock) ||
-		!s.reportedLocks.recordReport(lock.LockVersion, cmp.Or(s.config.StaleLockCheckInterval, staleLockCheckInterval)) {
-		return
-	}
-	// Without current_ts and caller_start_ts, the check changes no undecided transaction. A later report repeats a failed check.
-	_, _ = s.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
-		Context: request, PrimaryKey: lock.Key, LockTs: lock.LockVersion, ResolvingPessimisticLock: true, VerifyIsPrimary: true})
+	return hasRemovedLock
 }

@@ -79,7 +79,9 @@ func (s *Service) StartPrewrite(
 		response = &kvrpcpb.PrewriteResponse{}
 		response.RegionError, response.Errors, err = splitErrorList(err)
 	}
-	s.removeStaleLocks(ctx, options, request.Context, response.GetErrors())
+	if !options.NoWait {
+		s.removeStaleLocks(ctx, request.Context, blockedRequest{startTS: request.StartVersion, forUpdateTS: request.ForUpdateTs}, 0, response.GetErrors())
+	}
 	return response, completion, err
 }
 
@@ -128,7 +130,7 @@ func (s *Service) KvFlush(ctx context.Context, request *kvrpcpb.FlushRequest) (*
 	if err != nil {
 		response.RegionError, response.Errors, err = splitErrorList(err)
 	}
-	s.removeStaleLocks(ctx, Options{}, request.Context, response.Errors)
+	s.removeStaleLocks(ctx, request.Context, blockedRequest{startTS: request.StartTs}, 0, response.Errors)
 	return response, err
 }
 
