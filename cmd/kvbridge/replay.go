@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -150,8 +151,16 @@ func openReplayTarget(command *cobra.Command, flags replayFlags) (run func(trace
 			return err
 		}, func(err error) error {
 			cluster.Close()
-			return printReplaySummary(output, replayer.Stats.String(), err)
+			return cmp.Or(printReplaySummary(output, replayer.Stats.String(), err), checkAbandonedSections(flags.options, replayer.Stats))
 		}, nil
+}
+
+// checkAbandonedSections fails an exact replay that has not compared every section to its end.
+func checkAbandonedSections(options trace.Options, stats trace.Stats) error {
+	if options.IsExact && stats.AbandonedCount > 0 {
+		return fmt.Errorf("the comparison is incomplete: --exact requires abandoned_sections=0, got %d", stats.AbandonedCount)
+	}
+	return nil
 }
 
 func printReplaySummary(output io.Writer, counts string, err error) error {

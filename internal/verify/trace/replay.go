@@ -46,8 +46,8 @@ type Options struct {
 	SendsRepeatedWrites bool
 	// IsExact is for a healthy cluster with no other client. Timestamps then run
 	// ahead of PD's, so the trace alone determines max_ts, and no variation in
-	// commit timestamps, the status cache or lock storage is accepted. A section is
-	// repeated if PD's timestamps pass its own and raise a commit timestamp.
+	// commit timestamps, the status cache or lock storage is accepted. A section
+	// fails if PD's timestamps pass its own and raise a commit timestamp.
 	IsExact bool
 	// MayMissDeadlocks accepts best-effort deadlock detection despite IsExact.
 	MayMissDeadlocks bool
@@ -121,7 +121,7 @@ func NewReplayer(cluster Cluster, options Options) *Replayer {
 
 var errAbandoned = errors.New("the section's outcome is no longer determined")
 
-// errSectionTooSlow is no Mismatch, because a correct cluster can give the response.
+// errSectionTooSlow fails a replay but is no Mismatch, because a correct cluster can give the response.
 var errSectionTooSlow = errors.New("the section is too slow")
 
 // ErrIncompleteRecording means that Options.Record missed answers because of timing. Another replay can supply them.
@@ -142,7 +142,7 @@ func (r *Replayer) Replay(ctx context.Context, trace Trace) error {
 		return fmt.Errorf("the model does not meet an expectation: %w", err)
 	}
 	for _, section := range trace.SplitSections() {
-		if err := r.replaySectionWithRetries(ctx, section); errors.Is(err, errAbandoned) {
+		if err := r.replaySection(ctx, section); errors.Is(err, errAbandoned) {
 			if r.options.Record != nil {
 				return fmt.Errorf("%w: %w", ErrIncompleteRecording, err)
 			}
@@ -173,33 +173,18 @@ type run struct {
 	// hasRaisedCommitTS is set once the cluster has chosen a higher commit timestamp
 	// than the trace determines. Recorded answers do not apply afterwards.
 	hasRaisedCommitTS bool
-	// usesMaxLead starts an exact section as far ahead of PD as its span allows.
-	usesMaxLead bool
-	startTime   time.Time
-	// firstBlockTimes maps a start timestamp to the time of the first request that its lock failed.
-	firstBlockTimes map[uint64]time.Time
+	startTime         time.Time
+	// sectionNumber is consecutive across all replayers of the cluster.
+	sectionNumber uint64
 }
 
-// replaySectionWithRetries repeats only after errSectionTooSlow. Stats counts the last attempt.
-func (r *Replayer) replaySectionWithRetries(ctx context.Context, section Trace) error {
-	initialStats := r.Stats
-	for attemptCount := 1; ; attemptCount++ {
-		err := r.replaySection(ctx, section, attemptCount > 1)
-		if !errors.Is(err, errSectionTooSlow) || attemptCount == maxSectionAttemptCount {
-			return err
-		}
-		slog.Warn("repeating a section", "section", section[0].Note, "cause", err)
-		r.Stats = initialStats
-	}
-}
-
-func (r *Replayer) replaySection(ctx context.Context, section Trace, usesMaxLead bool) (err error) {
+func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	run := &run{
 		Replayer: r, section: section, candidates: []*model.Model{model.New()}, waiters: map[int]*backgroundRequest{},
 		seenWaits: map[[2]uint64]bool{}, mapping: mapping{prefix: newPrefix(), claimsTiDBOrigin: r.options.IsExact},
-		usesMaxLead: usesMaxLead, startTime: time.Now(), firstBlockTimes: map[uint64]time.Time{},
+		startTime: time.Now(),
 	}
 	if err := run.refreshRegions(ctx); err != nil {
 		return fmt.Errorf("split off a key range: %w", err)
@@ -261,12 +246,10 @@ func (r *run) runStep(ctx context.Context, index int) error {
 }
 
 const (
-	// exactLeadMS keeps an exact replay ahead of the cluster's own max_ts updates.
+	// exactLeadMS is the minimum lead that keeps an exact replay ahead of the cluster's own max_ts updates.
 	exactLeadMS = 20_000
 	// exactSectionTimeout is exactLeadMS less a margin for the jump of timestamps at a change of PD's leader.
 	exactSectionTimeout = exactLeadMS*time.Millisecond - 5*time.Second
-	// maxSectionAttemptCount bounds the replays of a section that ends with errSectionTooSlow.
-	maxSectionAttemptCount = 3
 	// maxLeadMS stays inside the 60 s that TiKV allows a timestamp to be ahead.
 	maxLeadMS = 55_000
 	// maxWaitMS bounds the wait for PD to pass a section's timestamps.
@@ -276,6 +259,9 @@ const (
 	// Concurrent sections get different logical offsets, because a store's
 	// status cache is keyed by start_ts alone.
 	logicalSlotSize, logicalSlotCount = 2048, 64
+	// Sections with equal logical offsets get different distances from the safe point.
+	// physicalSlotMS is prime, because the timestamps of a trace often differ by round numbers.
+	physicalSlotMS, physicalSlotCount = 61, 64
 )
 
 // sectionCounter is a Cluster that replayers of several processes can share.
@@ -288,14 +274,14 @@ type sectionCounter interface {
 var localSectionCount atomic.Uint64
 
 func (r *run) allocateLogicalOffset(ctx context.Context) (offset uint64, err error) {
-	sectionNumber := localSectionCount.Add(1)
+	r.sectionNumber = localSectionCount.Add(1)
 	if counter, isShared := r.cluster.(sectionCounter); isShared {
 		err = r.retry(ctx, func() (err error) {
-			sectionNumber, err = counter.countSection(ctx)
+			r.sectionNumber, err = counter.countSection(ctx)
 			return err
 		})
 	}
-	return sectionNumber % logicalSlotCount * logicalSlotSize, err
+	return r.sectionNumber % logicalSlotCount * logicalSlotSize, err
 }
 
 // chooseOffset moves the section to just after the present and waits until PD
@@ -317,10 +303,8 @@ func (r *run) chooseOffset(ctx context.Context) error {
 		if spanMS > maxLeadMS-exactLeadMS {
 			return fmt.Errorf("the section spans %d ms; an exact replay allows %d ms", spanMS, maxLeadMS-exactLeadMS)
 		}
-		if r.usesMaxLead {
-			startMS += maxLeadMS - exactLeadMS - spanMS
-		}
-		startMS, leadMS = max(startMS+exactLeadMS, r.highestTS>>logicalBits+1), maxLeadMS
+		// The longest lead gives the section the most time before PD's timestamps pass it.
+		startMS, leadMS = max(startMS+maxLeadMS-spanMS, r.highestTS>>logicalBits+1), maxLeadMS
 	} else if spanMS > maxWaitMS {
 		if startMS, err = r.choosePastStart(ctx, startMS-min(spanMS, startMS-1)); err != nil {
 			return err
@@ -355,7 +339,7 @@ func (r *run) choosePastStart(ctx context.Context, startMS uint64) (uint64, erro
 		return err
 	})
 	if minStartMS := safePoint>>logicalBits + 1; minStartMS <= startMS+maxSafePointWaitMS {
-		return max(startMS, minStartMS), err
+		return max(startMS, minStartMS+r.sectionNumber/logicalSlotCount%physicalSlotCount*physicalSlotMS), err
 	}
 	r.safePoint = safePoint
 	return startMS, err

@@ -167,7 +167,6 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 	case err != nil:
 		return true, err
 	case len(matches) > 0:
-		r.recordBlockingLocks(response, startTime)
 		return true, cmp.Or(r.checkAnswer(c.index, c.expected.Response, response), r.acceptMatches(ctx, c, matches, response))
 	case r.isStaleReadRefusal(c, regionError) || r.isFollowerInFlashback(c, regionError):
 		r.Stats.VariationCount++
@@ -183,9 +182,6 @@ func (r *run) checkResponse(ctx context.Context, c *command, response proto.Mess
 	if r.isWaiterNearTimeout(endTime) || r.isDetectionVariation(c.expected.Response, response) || r.hasOtherVictim() ||
 		r.hasRoutingChangedSince(ctx, slices.Collect(maps.Values(r.waiters))...) {
 		return true, newAbandonment(r.newMismatch(c.index, c.expected.Response, response))
-	}
-	if r.isStaleLockRemoval(c, response) {
-		return true, fmt.Errorf("%w: the cluster removed the primary lock of an ended transaction after it had blocked requests for %v", errSectionTooSlow, staleLockTimeout)
 	}
 	return true, r.newMismatch(c.index, c.expected.Response, response)
 }

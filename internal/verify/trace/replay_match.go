@@ -141,16 +141,30 @@ func (r *run) newLockProbe(c *command) model.Call {
 	return model.Call{Request: request, StoreID: c.current.call.StoreID}
 }
 
-// probeLocks returns nil if the cluster does not answer.
+// probeLocks returns nil if the cluster does not answer. Only an exact replay waits
+// for the region, because it must not abandon a section after a leader move.
 func (r *run) probeLocks(ctx context.Context, c *command) *kvrpcpb.ScanLockResponse {
-	for range 4 {
-		call := r.newLockProbe(c)
+	const immediateAttemptCount = 4
+	key, backoff := r.mapRouteKey(r.section[c.index]), newBackoff(r.options.RetryTimeout)
+	call, version := r.newLockProbe(c), findRegion(c.current.regions, key).Meta.RegionEpoch.Version
+	for attemptCount := 1; ; attemptCount++ {
 		response, err := r.cluster.Send(ctx, call.StoreID, call.Request, r.options.Transport)
+		locks, _ := response.(*kvrpcpb.ScanLockResponse)
 		if err == nil && !hasError(response) {
-			return response.(*kvrpcpb.ScanLockResponse)
+			return locks
+		}
+		isTransient := err != nil || isRetryable(locks.GetRegionError()) || locks.GetError().GetLocked() != nil
+		if attemptCount >= immediateAttemptCount && (!r.options.IsExact || !isTransient || !backoff.wait(ctx)) {
+			return nil
+		}
+		if regions, err := r.cluster.ScanRegions(ctx, key, append(slices.Clone(key), 0)); err == nil && len(regions) > 0 && regions[0].Leader.GetId() != 0 {
+			if regions[0].Meta.RegionEpoch.Version > version {
+				// A region with other bounds has other locks.
+				return nil
+			}
+			call = newCall(call.Request, regions[0], "")
 		}
 	}
-	return nil
 }
 
 // filterByLocks keeps the states that hold the probed locks. If none does, it

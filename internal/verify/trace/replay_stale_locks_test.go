@@ -22,34 +22,21 @@ func TestReplayAcceptsNoRemovedLock(t *testing.T) {
 			blockedStep + "\n" + `{"op":"get","request":{"key":"a","version":10}}` + blockedStep
 		mismatchText = "(pessimistic_lock): errors: expected"
 	)
-	for name, test := range map[string]struct {
-		steps, expectedError string
-		delay                time.Duration
-		removalCount         int
-	}{
-		"removal in one attempt":   {commitSteps + lockSteps, "", staleLockTimeout, 1},
-		"removal in every attempt": {commitSteps + lockSteps, "too slow", staleLockTimeout, maxSectionAttemptCount},
-		"early removal":            {commitSteps + lockSteps, mismatchText, staleLockTimeout - time.Second, 1},
-		"undecided transaction":    {lockSteps, mismatchText, staleLockTimeout, 1},
-	} {
+	for name, text := range map[string]string{"committed transaction": commitSteps + lockSteps, "undecided transaction": lockSteps} {
 		t.Run(name, func(t *testing.T) {
-			steps, err := Parse(strings.NewReader(test.steps))
+			steps, err := Parse(strings.NewReader(text))
 			require.NoError(t, err)
-			cluster := newFakeCluster()
+			cluster, getCount := newFakeCluster(), 0
 			cluster.changeRequest = changeMessage(func(request *kvrpcpb.GetRequest) {
-				if test.removalCount--; test.removalCount >= 0 {
-					time.Sleep(test.delay)
+				if getCount++; getCount == 1 {
+					time.Sleep(time.Minute)
 					cluster.state.Apply(model.Call{StoreID: request.Context.Peer.StoreId, Request: &kvrpcpb.PessimisticRollbackRequest{
 						Context: request.Context, StartVersion: request.Version, ForUpdateTs: model.MaxTimestamp, Keys: [][]byte{request.Key},
 					}})
 				}
 			})
 			synctest.Test(t, func(t *testing.T) { err = NewReplayer(cluster, Options{}).Replay(t.Context(), steps) })
-			if test.expectedError == "" {
-				require.NoError(t, err)
-			} else {
-				require.ErrorContains(t, err, test.expectedError)
-			}
+			require.ErrorContains(t, err, mismatchText)
 		})
 	}
 }

@@ -163,7 +163,6 @@ func (r *run) collectReplies(ctx context.Context, replies []model.Reply, mayRace
 		}
 		switch {
 		case w.err == nil && Compare(reply.Response, w.response) == nil:
-			r.recordBlockingLocks(w.response, w.startTime)
 			r.Stats.WaitCount++
 			r.Stats.countDeadlock(w.response)
 			if err := r.checkAnswer(index, reply.Response, w.response); err != nil {

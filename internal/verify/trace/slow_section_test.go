@@ -15,10 +15,11 @@ const boundedAsyncCommitTrace = `{"op":"get","request":{"key":"a","version":5}}
 {"op":"prewrite","request":{"mutations":[{"key":"a"}],"primary_lock":"a","start_version":10,"use_async_commit":true,"max_commit_ts":20},"answer":{"min_commit_ts":11}}
 {"op":"batch_get","request":{"keys":["a"],"version":30}}`
 
-// newDelayedCluster delays each get and then raises max_ts to PD's timestamp, as a leader move does.
+// newDelayedCluster delays the first get and then raises max_ts to PD's timestamp, as a leader move does.
 func newDelayedCluster(delay, timestampAdvance time.Duration) *fakeCluster {
 	cluster := newFakeCluster()
 	cluster.changeRequest = changeMessage(func(request *kvrpcpb.GetRequest) {
+		cluster.changeRequest = nil
 		time.Sleep(delay)
 		cluster.now += uint64(timestampAdvance.Milliseconds()) << logicalBits
 		cluster.state.RaiseMaxTS(request.Context.Peer.StoreId, cluster.now)
@@ -33,9 +34,9 @@ func TestExactReplayOfASlowSection(t *testing.T) {
 		suffix, expectedError   string
 		changeResponse          func(proto.Message)
 	}{
-		"repeated with a longer lead": {delay: delay, timestampAdvance: delay},
-		"too slow for every lead":     {delay: excessiveDelay, timestampAdvance: excessiveDelay, expectedError: "too slow: within 56s, PD's timestamps passed"},
-		"early fallback":              {timestampAdvance: delay, expectedError: "min_commit_ts: expected 11, got 0"},
+		"within the longest lead": {delay: delay, timestampAdvance: delay},
+		"too slow for every lead": {delay: excessiveDelay, timestampAdvance: excessiveDelay, expectedError: "too slow: within 56s, PD's timestamps passed"},
+		"early fallback":          {timestampAdvance: excessiveDelay, expectedError: "min_commit_ts: expected 11, got 0"},
 		"late fallback without a raise": {
 			delay: delay, expectedError: "min_commit_ts: expected 11, got 0",
 			changeResponse: changeMessage(func(response *kvrpcpb.PrewriteResponse) { response.MinCommitTs = 0 }),
