@@ -5,5 +5,5 @@
 - **Failed attempt.** After 15 s a section continued as a default replay, without recorded answers. An independent tester (a model) showed that a get with another value than the recorded one then passed.
 - **Second failed attempt.** A section got three attempts if only PD's timestamp explained a prewrite. A wrong fallback that occurred once could pass that way.
 - **Fix.** Every exact section starts as far ahead as TiKV allows, 55 s less its span, and runs once. If only PD's timestamp explains a prewrite of a slow section, the replay fails as `too slow`. Every other difference is a mismatch.
-- **Cost.** A section waits until PD has advanced by its span since the previous one started.
-- **Test.** `TestExactReplayOfASlowSection`.
+- **Cost.** A section waits until PD has advanced by its span since the previous one, or the replay, started.
+- **Tests.** `TestExactReplayOfASlowSection`, `TestExactReplayStartsAboveAnEarlierReplay`.

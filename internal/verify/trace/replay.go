@@ -303,6 +303,10 @@ func (r *run) chooseOffset(ctx context.Context) error {
 		if spanMS > maxLeadMS-exactLeadMS {
 			return fmt.Errorf("the section spans %d ms; an exact replay allows %d ms", spanMS, maxLeadMS-exactLeadMS)
 		}
+		if r.highestTS == 0 {
+			// An earlier exact replay can have raised max_ts this far.
+			r.highestTS = now + maxLeadMS<<logicalBits
+		}
 		// The longest lead gives the section the most time before PD's timestamps pass it.
 		startMS, leadMS = max(startMS+maxLeadMS-spanMS, r.highestTS>>logicalBits+1), maxLeadMS
 	} else if spanMS > maxWaitMS {

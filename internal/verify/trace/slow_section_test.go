@@ -72,6 +72,17 @@ func TestExactReplayOfASlowSection(t *testing.T) {
 	}
 }
 
+func TestExactReplayStartsAboveAnEarlierReplay(t *testing.T) {
+	steps, err := Parse(strings.NewReader(boundedAsyncCommitTrace + "\n" + `{"op":"get","request":{"key":"b","version":"10000:0"}}`))
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster()
+		for range 2 {
+			require.NoError(t, NewReplayer(cluster, Options{IsExact: true}).Replay(t.Context(), steps))
+		}
+	})
+}
+
 func TestRecordingOfAnAbandonedSectionFails(t *testing.T) {
 	steps, err := Parse(strings.NewReader(boundedAsyncCommitTrace))
 	require.NoError(t, err)
