@@ -28,7 +28,8 @@ var (
 // directCluster implements trace.Cluster on one Service, without a network.
 type directCluster struct {
 	*fixture
-	methods map[reflect.Type]reflect.Value
+	methods            map[reflect.Type]reflect.Value
+	hasIssuedTimestamp bool
 }
 
 func newDirectCluster(t testing.TB) *directCluster {
@@ -41,9 +42,14 @@ func newDirectCluster(t testing.TB) *directCluster {
 	return cluster
 }
 
-// GetTimestamp advances the clock, so that the replayer never waits for it.
+// GetTimestamp advances the clock, so that the replayer hardly waits for it.
+// The steps after the first are too short to pass the section's timestamps.
 func (c *directCluster) GetTimestamp(context.Context) (uint64, error) {
-	return c.lastTS.Add(oracle.ComposeTS(time.Minute.Milliseconds(), 0)), nil
+	step := time.Second
+	if !c.hasIssuedTimestamp {
+		step, c.hasIssuedTimestamp = time.Minute, true
+	}
+	return c.lastTS.Add(oracle.ComposeTS(step.Milliseconds(), 0)), nil
 }
 
 func (c *directCluster) ScanRegions(_ context.Context, start, end []byte) (regions []model.Region, err error) {
