@@ -194,7 +194,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 			isLoadRefused = errors.Is(err, replybudget.ErrExhausted)
 			processTime = max(time.Since(attemptStart)-(limiter.waitTime+getWaitTime(snapshot)-earlierWaitTime), 0)
 			if err != nil && t.isStreamed {
-				responses, err = endStreamAtLock(responses, err)
+				responses, err = endStreamAtKeyError(responses, err)
 			}
 			if region, isRegion := snapshot.(regionSnapshot); isRegion && err == nil {
 				return region.reserveResponses(responses)
@@ -267,11 +267,12 @@ func (s *Service) waitForRetry(ctx context.Context, attempt int, waitDeadline ti
 	return refusal
 }
 
-// endStreamAtLock turns a lock error into the last response, because TiKV sends the parts before a lock.
+// endStreamAtKeyError turns a key error, such as a lock, into the last response, because TiKV sends the parts before it.
 // The read must then succeed: the read path checks only a successful read for a concurrent range deletion.
-func endStreamAtLock(parts []*coprocessor.Response, cause error) ([]*coprocessor.Response, error) {
-	if response, _ := buildErrorResponse(cause); response.GetLocked() != nil {
-		return append(parts, response), nil
+func endStreamAtKeyError(parts []*coprocessor.Response, cause error) ([]*coprocessor.Response, error) {
+	if _, keyError, _ := txn.SplitError(cause); keyError != nil {
+		response, err := buildErrorResponse(cause)
+		return append(parts, response), err
 	}
 	return nil, cause
 }

@@ -284,6 +284,16 @@ func TestStreamHasThePartsBeforeALockButNotBeforeARegionError(t *testing.T) {
 	require.Equal(t, notLeader, responses[0].RegionError)
 }
 
+func TestStreamHasThePartsBeforeAWriteConflict(t *testing.T) {
+	snapshot, stream := newNumberTable(300), &recordingStream{}
+	conflict := &kvrpcpb.WriteConflict{Reason: kvrpcpb.WriteConflict_RcCheckTs}
+	snapshot.FailingKey, snapshot.Failure = codec.EncodeRowKey(plantest.TableID, 280), txn.NewConflictError(conflict)
+	require.NoError(t, newService(0, snapshot).CoprocessorStream(newDAGRequest(t, plan.NewDAG(1, numberScan)), stream))
+	require.Len(t, stream.responses, 3)
+	require.Equal(t, append(codec.EncodeRowKey(plantest.TableID, 256), 0), stream.responses[1].Range.End)
+	require.Regexp(t, `^write conflict, .* reason: RcCheckTs$`, stream.responses[2].OtherError)
+}
+
 func TestPartsBeforeALockPassTheChecksOfASuccessfulRead(t *testing.T) {
 	locked, stream := newNumberTable(300), &recordingStream{}
 	locked.FailingKey, locked.Failure = codec.EncodeRowKey(plantest.TableID, 280), txn.NewLockedError(&kvrpcpb.LockInfo{LockVersion: 5})
