@@ -171,6 +171,21 @@ func TestReadsFollowTheLockRulesOfScan(t *testing.T) {
 	require.NotNil(t, client.sendWithContext(request, kvrpcpb.Context{CommittedLocks: []uint64{lockTS}}).Locked, "a lock has no commit timestamp")
 }
 
+func TestAnalysisOfCommitTimestampsReportsACommittedLock(t *testing.T) {
+	client, request := startNumberCluster(t)
+	lockTS := client.getTimestamp()
+	client.prewriteRow(3, -3, lockTS)
+	request.Tp, request.StartTs = coprocessor.RequestTypeAnalyze, client.getTimestamp()
+	for columnID, expectedLockTS := range map[int64]uint64{1: 0, codec.ColumnIDCommitTS: lockTS} {
+		request.Data = marshal(t, &tipb.AnalyzeReq{Tp: tipb.AnalyzeType_TypeFullSampling, ColReq: &tipb.AnalyzeColumnsReq{
+			ColumnsInfo: plan.NewColumnInfos(plan.Column{ID: columnID, Type: intType}), SampleSize: 10, SketchSize: 10,
+		}})
+		response := client.sendWithContext(request, kvrpcpb.Context{CommittedLocks: []uint64{lockTS}})
+		require.Empty(t, response.OtherError)
+		require.Equal(t, expectedLockTS, response.Locked.GetLockVersion(), "column %d", columnID)
+	}
+}
+
 func TestStoreBatchedTasksThroughClientGo(t *testing.T) {
 	client, request := startNumberCluster(t)
 	second, err := client.GetRegionCache().GetTiKVRPCContext(client.newBackoffer(), client.locate(getRowKey(11)), 0, 0)

@@ -73,9 +73,16 @@ func parseQuery(request *coprocessor.Request, budget *memoryBudget) *query {
 }
 
 func (q *query) readsCommitTS() bool {
-	dag, isDAG := q.payload.(*tipb.DAGRequest)
-	return isDAG && len(dag.Executors) > 0 && slices.ContainsFunc(dag.Executors[0].TblScan.GetColumns(),
-		func(column *tipb.ColumnInfo) bool { return column.ColumnId == codec.ColumnIDCommitTS })
+	var columns []*tipb.ColumnInfo
+	switch request := q.payload.(type) {
+	case *tipb.DAGRequest:
+		if len(request.Executors) > 0 {
+			columns = request.Executors[0].TblScan.GetColumns()
+		}
+	case *tipb.AnalyzeReq:
+		columns = request.ColReq.GetColumnsInfo()
+	}
+	return slices.ContainsFunc(columns, func(column *tipb.ColumnInfo) bool { return column.ColumnId == codec.ColumnIDCommitTS })
 }
 
 // task is a query on one region.
