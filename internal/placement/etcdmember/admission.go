@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -50,6 +51,8 @@ func (m *Member) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		m.serveAdmission(current, writer, request)
 	case request.URL.Path == rafthttp.RaftSnapshotPrefix:
 		m.serveSnapshot(current, writer, request)
+	case strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix):
+		current.peerHandler.ServeHTTP(raftStreamWriter{writer}, request)
 	default:
 		current.peerHandler.ServeHTTP(writer, request)
 	}
