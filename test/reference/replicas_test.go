@@ -34,6 +34,11 @@ func (s *session) buildReads(key []byte, ts uint64) []proto.Message {
 
 // sendToPeer sends a stale read, or else a replica read.
 func (s *session) sendToPeer(peer *metapb.Peer, isStale bool, request proto.Message) string {
+	if isStale && peer == s.leader {
+		// A TiKV leader whose lease has expired refuses a stale read as a follower does. An ordinary read renews
+		// the lease, and at version 1 it leaves max_ts unchanged.
+		s.requireSuccess(&kvrpcpb.GetRequest{Key: s.start, Version: 1})
+	}
 	requestContext := s.newContext()
 	requestContext.Peer, requestContext.StaleRead, requestContext.ReplicaRead = peer, isStale, !isStale
 	return formatAnswer(s.sendOnce(s.t.Context(), peer.StoreId, setContext(request, requestContext)))
@@ -116,7 +121,7 @@ func compareSafeTimestamps(s *session) {
 	// The lock does not hold back the region before the session's.
 	s.waitForRangeSafeTS(&kvrpcpb.KeyRange{StartKey: codec.EncodeBytes(nil, s.start[:len(s.start)-1]), EndKey: s.region.StartKey}, now, math.MaxUint64)
 	require.Contains(s.t, s.sendToPeer(s.leader, true, &kvrpcpb.GetRequest{Key: locked, Version: now}), "error:<locked:")
-	future := &kvrpcpb.GetRequest{Key: key, Version: now + 30*secondTS}
+	future := &kvrpcpb.GetRequest{Key: key, Version: s.getTimestamp(s.t) + 30*secondTS}
 	require.Contains(s.t, s.sendToPeer(s.follower, true, future), "data_is_not_ready")
 	s.checkDeviation("stale read in the future on the leader", s.sendToPeer(s.leader, true, future), `value:"v"`, "data_is_not_ready")
 	s.requireSuccess(&kvrpcpb.ResolveLockRequest{StartVersion: lockTS})
