@@ -129,3 +129,24 @@ func TestBlockedRequestIsCountedAmongManyOthers(t *testing.T) {
 		require.LessOrEqual(t, len(requests.waits)+len(requests.previousWaits), 2*maxBlockedRequestCount)
 	}
 }
+
+func TestDelayedFairLockExpiresAfterItsCommitRecordIsCollected(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const mode = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock
+		key := []byte("key")
+		delayed := f.buildLockRequest(key, mode)
+		require.Zero(t, f.sendLockRequest(delayed))
+		deletion := f.buildOnePhaseCommit(delayed, nil)
+		deletion.Mutations[0].Op = kvrpcpb.Op_Del
+		f.requirePrewrite(deletion)
+		require.Zero(t, f.sendLockRequest(delayed))
+		f.collectGarbage(f.allocateTS())
+
+		waiter := f.buildLockRequest(key, mode)
+		for range 2 * staleLockCheckWait / time.Second {
+			require.Equal(t, delayed.StartVersion, f.sendLockRequest(waiter), "the lock's TTL has not passed")
+		}
+		f.advanceTime(staleLockCheckAge)
+		require.Zero(t, f.sendLockRequest(f.buildLockRequest(key, mode)))
+	})
+}

@@ -55,6 +55,15 @@ func hasReachedCheckAge(lock *kvrpcpb.LockInfo, ts uint64) bool {
 	return ageMillis >= staleLockCheckAge.Milliseconds() && uint64(ageMillis) >= lock.LockTtl
 }
 
+// getStaleLockCurrentTS returns the current_ts of the check of lock. It is 0 unless the record of
+// the transaction's end may have been collected, after which only the TTL can remove the lock.
+func (s *Service) getStaleLockCurrentTS(lock *kvrpcpb.LockInfo) uint64 {
+	if incarnation := s.config.Regions.Engine(); incarnation == nil || lock.LockVersion > incarnation.GetMaxCollectedTS() {
+		return 0
+	}
+	return s.timestamps.latest.Load()
+}
+
 // removeStaleLocks removes each pessimistic primary lock in keyErrors that keeps blocking request although
 // its transaction has ended. A delayed fair request can leave such a lock. client-go sends no status check
 // for a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
@@ -70,7 +79,8 @@ func (s *Service) removeStaleLocks(
 		if hasReachedCheckAge(lock, request.startTS) || s.blockedRequests.addWait(request, waitTimeout) {
 			// Without current_ts and caller_start_ts, the check changes no undecided transaction. Later attempts repeat a failed check.
 			status, err := s.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
-				Context: routing, PrimaryKey: lock.Key, LockTs: lock.LockVersion, ResolvingPessimisticLock: true, VerifyIsPrimary: true})
+				Context: routing, PrimaryKey: lock.Key, LockTs: lock.LockVersion, CurrentTs: s.getStaleLockCurrentTS(lock),
+				ResolvingPessimisticLock: true, VerifyIsPrimary: true})
 			hasRemovedLock = hasRemovedLock || err == nil && status.RegionError == nil && status.Error == nil && status.LockInfo == nil
 		}
 	}
