@@ -2,6 +2,7 @@ package ownership_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,8 @@ func TestOutageOfAnotherAdapterDefersRollbacksBeforeItsFailover(t *testing.T) {
 						require.Equal(t, isExpected, healthy.GetRemainingFailoverRecovery(c.NextTimestamp()) > 0, "after %v of %v", time.Since(startTime), duration)
 					}
 				}
+				// A start_ts below the adapter's first timestamp is deferred, so wait until it has fetched that.
+				synctest.Wait()
 				requireDeferral(false, 15*time.Second)
 				test.injectFault(failed.DB)
 				time.Sleep(shortestLockTTL - sampleInterval)
