@@ -8,15 +8,12 @@
 - **Cost.** Without such a key, as in an insert, client-go retries for 80 s and reports an undetermined result, even if it only met a region error: the request is the same.
 - **Tests.** `TestRetryOfCollectedCommitGetsNoKeyError` and `TestRetryBelowSafePointIsRefusedIfOlderVersionIsLatest`.
 
-## One-phase commit without async commit
+## One-phase commit without async commit (open)
 
 - **Cause.** After a split client-go continues in two phases, and reports every prewrite error as a failure. Only a transport failure of the primary key's commit makes the result undetermined.
-- **Failed attempt.** A transport failure of the prewrite changed only the message.
-- **Fix.** The adapter checks the primary key on its owner, which rolls back a missing lock. It then stores `start_ts` under `Ro` and acknowledges the prewrite without locks, which is the state after a reader has resolved them. The commit finds no lock, finds `start_ts` there, and fails the transport on any adapter. If the primary key is locked, the transaction has not committed and the prewrite is refused.
-- **Rejected.** Without the check, a transaction whose primary key is locked would commit without the other keys. Without the stored timestamp, every transaction that garbage collection rolled back before its commit would end undetermined.
-- **Cost.** With async or one-phase commit enabled, a two-phase transaction below the safe point that meets a split can end undetermined after 80 s instead of failing at once. The requests are the same.
-- **Limits.** client-go still reports a failure if it gives up before the commit, as it does with TiKV and without garbage collection. It also does if a part with only `CheckNotExists` mutations gets a key error, or if every part finds a commit record and the primary key's region loses its last one before the commit.
-- **Tests.** `TestCollectedOnePhaseCommitWithoutAsyncCommitIsNotReportedAsFailed`, `TestDividedRetryOfCollectedOnePhaseCommitHasUnknownOutcome` and `TestDividedPrewriteBelowSafePointIsRefusedIfPrimaryKeyIsLocked`.
+- **Failed attempts.** A transport failure of the prewrite changed only the message. A success without locks, followed by a transport failure of the commit, [let a transaction commit partly](prewrite-without-locks-committed-partly.md).
+- **Variants.** A part with only `CheckNotExists` mutations gets a key error if another transaction has since written its key. That needs no garbage collection, because such a key never has a commit record. The commit gets `TxnLockNotFound` if the primary key's record is collected between the prewrites and the new commit timestamp. client-go also reports a failure if it gives up during the divided prewrites, which no answer can prevent.
+- **Tests.** The expected failures `TestCollectedOnePhaseCommitWithoutAsyncCommitIsNotReportedAsFailed`, `TestDividedExistenceCheckOfCollectedOnePhaseCommitGetsNoKeyError` and `TestOnePhaseCommitCollectedAfterDividedPrewritesGetsNoKeyError`.
 
 ## Two-phase commit
 

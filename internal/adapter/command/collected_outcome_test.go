@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // buildDividedPrewrite returns the request for key that client-go sends after a split of a one-phase commit.
@@ -21,22 +23,67 @@ func (f *fixture) sendCommit(startTS, commitTS uint64, keys ...[]byte) (*kvrpcpb
 	return f.KvCommit(f.ctx, &kvrpcpb.CommitRequest{Context: f.context, StartVersion: startTS, CommitVersion: commitTS, Keys: keys})
 }
 
-func TestDividedRetryOfCollectedOnePhaseCommitHasUnknownOutcome(t *testing.T) {
+const collectedOnePhaseCommitBug = "A collected one-phase commit can be reported as failed"
+
+// buildFailureViolation returns an error if a request of a committed transaction got keyError.
+func buildFailureViolation(keyError *kvrpcpb.KeyError) error {
+	if keyError == nil {
+		return nil
+	}
+	return fmt.Errorf("a committed transaction got the key error %v", keyError)
+}
+
+func TestDividedExistenceCheckOfCollectedOnePhaseCommitGetsNoKeyError(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := buildKeys(2)
+		request := f.buildPrewrite(f.allocateTS(), []byte("value"), keys...)
+		request.TryOnePc, request.Mutations[1].Op = true, kvrpcpb.Op_CheckNotExists
+		require.NotZero(t, f.requirePrewrite(request).OnePcCommitTs)
+		f.putKeys("newer", keys[1])
+		f.collectGarbage(f.allocateTS())
+
+		f.requirePrewrite(f.buildDividedPrewrite(request.StartVersion, keys[0], keys[0]))
+		existenceCheck := f.buildDividedPrewrite(request.StartVersion, keys[0], keys[1])
+		existenceCheck.Mutations[0].Op = kvrpcpb.Op_CheckNotExists
+		response, err := f.KvPrewrite(f.ctx, existenceCheck)
+		require.NoError(t, err)
+		require.Nil(t, response.RegionError)
+		var violation error
+		for _, keyError := range response.Errors {
+			violation = buildFailureViolation(keyError)
+		}
+		knownbug.Expect(t, collectedOnePhaseCommitBug, violation)
+	})
+}
+
+func TestOnePhaseCommitCollectedAfterDividedPrewritesGetsNoKeyError(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := buildKeys(2)
 		request := f.buildPrewrite(f.allocateTS(), []byte("value"), keys...)
 		request.TryOnePc = true
-		f.requirePrewrite(request)
-		f.putKeys("newer", keys[0])
-		f.deleteInOnePhase(keys[1])
-		f.collectGarbage(f.allocateTS())
-
+		require.NotZero(t, f.requirePrewrite(request).OnePcCommitTs)
 		for _, key := range keys {
 			f.requirePrewrite(f.buildDividedPrewrite(request.StartVersion, keys[0], key))
 		}
-		_, err := f.sendCommit(request.StartVersion, f.allocateTS(), keys[0])
-		require.ErrorIs(t, err, txn.ErrOutcomeCollected)
-		require.Equal(t, map[string]int{"newer": 1}, f.countValues(f.allocateTS()))
+		f.putKeys("newer", keys[0])
+		f.collectGarbage(f.allocateTS())
+
+		response, err := f.sendCommit(request.StartVersion, f.allocateTS(), keys[0])
+		if err != nil {
+			require.ErrorIs(t, err, txn.ErrOutcomeCollected)
+		}
+		require.Nil(t, response.GetRegionError())
+		knownbug.Expect(t, collectedOnePhaseCommitBug, buildFailureViolation(response.GetError()))
+	})
+}
+
+// c28cc45 can still lock and commit the primary key, so a success without a lock would lose the secondary key.
+func TestDividedPrewriteBelowSafePointIsRefusedBeforePrimaryKeyIsLocked(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		keys := buildKeys(2)
+		request := f.buildDividedPrewrite(f.allocateTS(), keys[0], keys[1])
+		f.collectGarbage(f.allocateTS())
+		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, request))
 	})
 }
 
@@ -48,16 +95,6 @@ func TestDividedPrewriteBelowSafePointIsRefusedIfPrimaryKeyIsLocked(t *testing.T
 
 		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, f.buildDividedPrewrite(startTS, keys[0], keys[1])))
 		require.Len(t, f.scanAllLocks(), 1)
-	})
-}
-
-func TestDividedTwoPhasePrewriteBelowSafePointIsRefused(t *testing.T) {
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
-		key := []byte("row")
-		request := f.buildDividedPrewrite(f.allocateTS(), key, key)
-		request.MaxCommitTs = 0
-		f.collectGarbage(f.allocateTS())
-		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, request))
 	})
 }
 
@@ -103,7 +140,6 @@ func TestCommitAboveSafePointFailsAfterCollectedRollback(t *testing.T) {
 		_, err := f.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{Context: f.context, StartVersion: startTS, Keys: keys})
 		require.NoError(t, err)
 		f.collectGarbage(f.allocateTS())
-		require.NoError(t, f.config.Regions.RecordUnknownOutcome(f.ctx, startTS+1))
 
 		response, err := f.sendCommit(startTS, f.allocateTS(), keys...)
 		require.NoError(t, err)

@@ -2,7 +2,6 @@ package command
 
 import (
 	"context"
-	"errors"
 	"math"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -71,9 +70,6 @@ func (s *Service) StartPrewrite(
 			response, err = txn.Prewrite(batch, request)
 			return nil, err
 		})
-	}
-	if errors.Is(err, txn.ErrOutcomeCollected) && txn.IsDividedOnePhaseCommit(request) {
-		response, err = &kvrpcpb.PrewriteResponse{}, s.deferOutcomeToCommit(ctx, options, request)
 	}
 	if err != nil {
 		response = &kvrpcpb.PrewriteResponse{}
@@ -153,7 +149,7 @@ func (s *Service) StartCommit(
 	if err == nil {
 		return &kvrpcpb.CommitResponse{CommitVersion: request.CommitVersion}, completion, nil
 	}
-	regionError, keyError, err := txn.SplitError(s.resolveCommitError(ctx, options, request, err))
+	regionError, keyError, err := txn.SplitError(err)
 	return &kvrpcpb.CommitResponse{RegionError: regionError, Error: keyError}, nil, err
 }
 

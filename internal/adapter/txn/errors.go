@@ -141,8 +141,7 @@ func newPessimisticLockNotFoundError(key []byte, startTS uint64, reason string) 
 	return newKeyAbortError(kindPessimisticLockNotFound, key, startTS, ", reason: "+reason)
 }
 
-// NewBelowSafePointError refuses a lock on key for a startTS below the GC safe point.
-func NewBelowSafePointError(key []byte, startTS uint64) *KeyError {
+func newBelowSafePointError(key []byte, startTS uint64) *KeyError {
 	return newKeyAbortError(kindBelowSafePoint, key, startTS, ", reason: GC life time is shorter than transaction duration")
 }
 

@@ -180,7 +180,7 @@ func (a *lockAttempt) acquire(set *mvcc.Lock) (lockResult, error) {
 	}
 	if a.isBelowSafePoint(request.StartVersion) {
 		// A prewrite takes its pessimistic lock as proof that the transaction has not ended.
-		return result, NewBelowSafePointError(a.key, request.StartVersion)
+		return result, newBelowSafePointError(a.key, request.StartVersion)
 	}
 	version := a.readVersion(mvcc.MaxTimestamp, &result)
 	violatesAssertion := a.mustNotExist && version != nil

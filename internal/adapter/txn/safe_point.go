@@ -11,9 +11,6 @@ import (
 // ErrOutcomeCollected has no wire form, so it fails the transport, and client-go reports an undetermined result.
 var ErrOutcomeCollected = errors.New("outcome of a retried commit is unknown: start_ts is below the GC safe point")
 
-// ErrLocksMissingBelowSafePoint is joined to the key error of a commit whose transaction may have committed earlier in one phase.
-var ErrLocksMissingBelowSafePoint = errors.New("start_ts is below the GC safe point, and no key has its lock or commit record")
-
 // isBelowSafePoint reports whether the transaction's commit or rollback record may have been
 // collected. A delayed duplicate then cannot be told from a first request.
 func (b *Batch) isBelowSafePoint(startTS uint64) bool {
@@ -27,7 +24,7 @@ func (k *keyPrewrite) checkSafePoint() *KeyError {
 	if !k.isBelowSafePoint(k.request.StartVersion) || hasExpectedLock || k.mutation.Op == kvrpcpb.Op_CheckNotExists {
 		return nil
 	}
-	return NewBelowSafePointError(k.key, k.request.StartVersion)
+	return newBelowSafePointError(k.key, k.request.StartVersion)
 }
 
 // resolveBelowSafePoint returns the result of a command below the safe point that has
@@ -43,23 +40,11 @@ func (p *prewriter) resolveBelowSafePoint(keyError error) error {
 }
 
 // canRepeatCommit reports whether the request can be the retry of an async or one-phase commit.
+// When client-go divides a batch after a split, it sets the maximum txn_size and can omit is_retry_request.
 func (p *prewriter) canRepeatCommit() bool {
 	request := p.request
-	return (isDivided(request) || request.Context.GetIsRetryRequest()) && (request.UseAsyncCommit || request.TryOnePc) ||
-		IsDividedOnePhaseCommit(request)
-}
-
-// isDivided reports whether client-go has divided the batch after a split. It can then omit is_retry_request.
-func isDivided(request *kvrpcpb.PrewriteRequest) bool {
-	return request.TxnSize == math.MaxUint64
-}
-
-// IsDividedOnePhaseCommit reports whether a two-phase prewrite can be a part of an earlier one-phase
-// commit. client-go sets max_commit_ts only if async or one-phase commit is enabled. A request
-// with only CheckNotExists mutations is excluded, because its transaction may send no commit.
-func IsDividedOnePhaseCommit(request *kvrpcpb.PrewriteRequest) bool {
-	return isDivided(request) && request.MaxCommitTs != 0 && !request.UseAsyncCommit && !request.TryOnePc &&
-		slices.ContainsFunc(request.Mutations, func(mutation *kvrpcpb.Mutation) bool { return mutation.GetOp() != kvrpcpb.Op_CheckNotExists })
+	isDivided := request.TxnSize == math.MaxUint64
+	return (isDivided || request.Context.GetIsRetryRequest()) && (request.UseAsyncCommit || request.TryOnePc)
 }
 
 // isProvenUncommitted reports whether the key's version at the safe point is one that a collected
@@ -87,5 +72,5 @@ func (b *Batch) resolveCommitBelowSafePoint(request *kvrpcpb.CommitRequest, keyE
 	case b.isBelowSafePoint(request.CommitVersion):
 		return ErrOutcomeCollected
 	}
-	return errors.Join(keyError, ErrLocksMissingBelowSafePoint)
+	return keyError
 }
