@@ -234,6 +234,9 @@ func (r *run) runStep(ctx context.Context, index int) error {
 	case OpMergeRegion:
 		return r.mergeRegion(ctx, step)
 	case OpSafePoint:
+		if err := r.expireWaitersBeforeSafePoint(ctx, step.TS+r.offset); err != nil {
+			return err
+		}
 		r.safePoint = max(r.safePoint, step.TS+r.offset)
 		for _, candidate := range r.candidates {
 			candidate.CollectGarbage(r.safePoint)

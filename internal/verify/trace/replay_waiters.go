@@ -188,3 +188,12 @@ func (r *run) expireWaiters(ctx context.Context) error {
 	}
 	return r.collectReplies(ctx, replies, mayRace)
 }
+
+// expireWaitersBeforeSafePoint ends the waits if one has a start_ts at or below safePoint.
+// Like that of a new command, its later response would depend on the progress of garbage collection.
+func (r *run) expireWaitersBeforeSafePoint(ctx context.Context, safePoint uint64) error {
+	if !slices.ContainsFunc(r.candidates[0].ListWaiters(), func(entry *deadlock.WaitForEntry) bool { return entry.Txn <= safePoint }) {
+		return nil
+	}
+	return r.expireWaiters(ctx)
+}
