@@ -61,7 +61,7 @@ TopN now moves its heap as TiKV's does, which decides among equal rows. The naiv
 
 Continuing a batch after an error also let each row repeat a failed pattern compilation, with a deadline check only every 256 rows. A failure now checks the deadline.
 
-The order of groups was [copied later](order-of-hash-groups.md). It needs TiKV's hash of each type and the bucket layout of Rust's hash table. That table gave another order with 8-byte probe groups, as on ARM, than with x86-64's 16: for 0 of 1,000 random key sets at up to 14 keys, 44 at 25 keys, 607 at 100 and 810 at 1,000.
+The order of groups was [copied later](bugs/order-of-hash-groups.md). It needs TiKV's hash of each type and the bucket layout of Rust's hash table. That table gave another order with 8-byte probe groups, as on ARM, than with x86-64's 16: for 0 of 1,000 random key sets at up to 14 keys, 44 at 25 keys, 607 at 100 and 810 at 1,000.
 
 ## Where a scan's CPU goes
 

@@ -9,11 +9,11 @@ The bounded reads, the undo records of atomic reads, the check of each message's
 | c28cc45 | 0.769, 0.745, 0.746 | 5.58, 5.30, 5.20 | 25.6, 23.6, 23.2 |
 | b6067df | 0.763, 0.768, 0.761 | 5.21, 5.31, 5.13 | 23.3, 23.4, 22.0 |
 
-The median adapter CPU is 2% higher, within the range of the earlier commit. The only runs on FoundationDB were [on a busy machine](old-snapshot-scans-and-the-lease.md).
+The median adapter CPU is 2% higher, within the range of the earlier commit. The only runs on FoundationDB were [on a busy machine](bugs/old-snapshot-scans-and-the-lease.md).
 
 ## With the store checks for hidden pauses
 
-Each timestamp at first [took a store version](hidden-pause-stale-read.md), and a pessimistic prewrite [reads its unlocked keys](late-prewrite-after-deciding-rollback.md). The same method gave:
+Each timestamp at first [took a store version](hidden-pause-stale-read.md), and a pessimistic prewrite [reads its unlocked keys](bugs/late-prewrite-after-deciding-rollback.md). The same method gave:
 
 | Commit | Adapter CPU, ms a transaction | p50, ms | p99, ms |
 |---|---|---|---|

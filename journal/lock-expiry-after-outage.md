@@ -21,7 +21,7 @@ owner sends a heartbeat or finishes. The cost is that a crashed client's locks l
 The wrong guess was that one heartbeat interval, 10 s, is enough. A lock request that waited through the outage carries a TTL from
 before it, and client-go starts the heartbeat timer only when the lock is granted. The three failures came about 11 s after the recovery.
 
-[Failovers, restarts and write stalls](live-locks-expire-after-failover.md) were added later.
+[Failovers, restarts and write stalls](bugs/live-locks-expire-after-failover.md) were added later.
 
 ## Still open
 

@@ -40,7 +40,7 @@ The first plan was the coprocessor's checksum, which moves no rows. It is an XOR
 
 ## Where the state is
 
-A key in the target's data would make the clusters differ, and a local file ties the job to one machine. It is in the target's etcd. A lease would make a restart wait, so a new process takes over at once. Each write [checks that it is still the writer](migration-replaced-writer.md) between its two phases.
+A key in the target's data would make the clusters differ, and a local file ties the job to one machine. It is in the target's etcd. A lease would make a restart wait, so a new process takes over at once. Each write [checks that it is still the writer](bugs/migration-replaced-writer.md) between its two phases.
 
 ## Copy rate
 

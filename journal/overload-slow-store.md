@@ -31,7 +31,7 @@ Probing on adapters without a queue too failed `TestSlowStoreWithSpareCapacityIs
 |---|---|---|---|
 | c28cc45 | 138, 103, 110 | 19.3, 24.4, 25.8 | 0, 11, 2 |
 | The fix above | 157, 128, 244 | 16.0, 24.0, 13.1 | 0, 2, 0 |
-| With [representative samples](overload-fast-samples.md) | 243, 262, 277 | 13.1, 12.2, 12.5 | 0, 0, 0 |
+| With [representative samples](bugs/overload-fast-samples.md) | 243, 262, 277 | 13.1, 12.2, 12.5 | 0, 0, 0 |
 
 ## Tests
 

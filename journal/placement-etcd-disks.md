@@ -36,4 +36,4 @@ Three members in one process on the in-memory store, with up to 100 keys, on a s
 
 etcd's client retries reads and watches after that error, which leaves the campaign's write. The test waited until another client saw the candidate's key, and then killed a member that had not yet sent the reply. That is an unknown result on any etcd. The test now waits until the candidate watches, and reports a failure and a win separately. It then passed all of 989 runs under the same conditions.
 
-The first guess was wrong: that a member which restarts etcd behind its open port ends watches with `Canceled`, which the client takes as final. In 35 such restarts all 632 watches ended with `Unavailable`, so the proxy was left unchanged. That race [does exist](etcd-restart-canceled-watches.md), but is rarer.
+The first guess was wrong: that a member which restarts etcd behind its open port ends watches with `Canceled`, which the client takes as final. In 35 such restarts all 632 watches ended with `Unavailable`, so the proxy was left unchanged. That race [does exist](bugs/etcd-restart-canceled-watches.md), but is rarer.

@@ -8,10 +8,10 @@
 |---|---|---|---|
 | Chunks of a query's reply | They ended at 1,024 rows or 1 MiB, and now end with each batch. | All groups of a hash aggregation are one chunk. | `TestAnswersEqualRecordedTiKV`, recorded again with each chunk's row count |
 | An error text that lists bytes | It was cut at 64 KiB. It is now whole, and its memory is reserved first. | 32 bytes of the request's budget for each byte | `TestFixedCasesEqualRecordedTiKV` |
-| Escapes in a quoted JSON path | Go's were used. They are now Rust's, [with Unicode 17](unicode-17-in-error-texts.md). | | The same |
-| `(?:a){200000}` | [Groups counted as instructions](regexp-groups-counted-as-instructions.md) | | The same |
-| Messages of a stream; pages with `truncate_key_expr` | [TiKV's batch sizes](batch-sizes-of-streams-and-ties.md) | Up to 1,023 more scanned rows | `TestBatchesEqualRecordedTiKV` |
-| The order of hash groups | [TiKV's hash and buckets](order-of-hash-groups.md) | About 80 bytes for each group | `TestAnswersEqualRecordedTiKV` |
+| Escapes in a quoted JSON path | Go's were used. They are now Rust's, [with Unicode 17](bugs/unicode-17-in-error-texts.md). | | The same |
+| `(?:a){200000}` | [Groups counted as instructions](bugs/regexp-groups-counted-as-instructions.md) | | The same |
+| Messages of a stream; pages with `truncate_key_expr` | [TiKV's batch sizes](bugs/batch-sizes-of-streams-and-ties.md) | Up to 1,023 more scanned rows | `TestBatchesEqualRecordedTiKV` |
+| The order of hash groups | [TiKV's hash and buckets](bugs/order-of-hash-groups.md) | About 80 bytes for each group | `TestAnswersEqualRecordedTiKV` |
 | Texts for malformed plans and corrupt rows | They had their own wording. About 80 answers were recorded from TiKV. It also ignores a scan's parent index, and reads an empty vector constant as `[]`. | | `TestErrorsEqualRecordedTiKV` |
 | The refusal of `\w{300}` | A lower bound of the automaton's size is computed from the UTF-8 trie of each class. Bisecting the count of 19 patterns on both engines gave limits at most 0.5% above TiKV's. | Patterns that TiKV refuses no longer run. | `TestFixedCasesEqualRecordedTiKV` |
 
@@ -20,7 +20,7 @@
 | Difference | Evidence |
 |---|---|
 | The reply limit, and a query's memory limit | A unary reply is one message in memory, so no bound on an adapter's memory holds without them. |
-| A write of 32,768 keys or more that exceed the entry limit | TiKV's answer needs every key's state. Reading it [exhausted each adapter in turn](oversized-write-before-its-reads.md). |
+| A write of 32,768 keys or more that exceed the entry limit | TiKV's answer needs every key's state. Reading it [exhausted each adapter in turn](bugs/oversized-write-before-its-reads.md). |
 | Forwarding outside the cluster | Any client could connect to any host with an adapter's certificate. |
 | Leaked long values in `MvccGetByKey` | Listing them means storing them without an owner. Garbage collection finds a value through its record, and `kvbridge check` reports chunks without an owner as damage. |
 | `KvScanLock`'s limit | `checkInMemoryLocks` in `test/reference` gets both answers from TiKV, before and after a leader move. kvbridge gives the one for durable locks, which it promises. |
@@ -36,7 +36,7 @@ TiKV's `total_versions` is the count of its cursor's operations on the write col
 
 | Difference | What TiKV's answer needs | Expected failure |
 |---|---|---|
-| A get's `total_versions` in an old snapshot or beside Rollback records | A walk over each key's records. It was built, and [stalled batch gets](counting-steps-stalled-gets.md). | `TestTotalVersionsCountsLockRecordsOfAnOldSnapshot`, `TestTotalVersionsCountsRollbackRecords` |
+| A get's `total_versions` in an old snapshot or beside Rollback records | A walk over each key's records. It was built, and [stalled batch gets](bugs/counting-steps-stalled-gets.md). | `TestTotalVersionsCountsLockRecordsOfAnOldSnapshot`, `TestTotalVersionsCountsRollbackRecords` |
 | The coprocessor's `total_versions` | Each scan would read the history of every row. TiKV gave 3 for a Put and a Lock record, and kvbridge 1. | `TestTotalVersionsOfACoprocessorScanCountsSteps` |
 | `\w{210}` runs | The collisions in the state caches of Rust's library | `TestFixedCasesEqualRecordedTiKV/pattern_just_above_the_size_limit` |
 | `(\w\|-){300}` runs | That library's rewrites of alternatives. TiKV refuses `(?:a\w\|b\w)` from 105 copies, `(?:\wa\|\wb)` from 210 and `(?:\w\|\W)` from 10,878, so a sum would refuse patterns that it accepts. | `…/large_alternation` |

@@ -5,7 +5,7 @@
 | Case | Result |
 |---|---|
 | The first member to start has an empty directory | Fixed. It led at once, and its renewals raised the lease sequence past the other members' watermarks, which erased their evidence. Now it leads only after another member has renewed the lease or etcd serves. The others refuse the store, so neither happens. |
-| Its directory was rolled back with the store | Undetectable by that member: its disk and the store are byte for byte those of a crash at that instant. Only a peer has evidence, and to wait for one would break the promise that one member serves timestamps. A peer that starts later [refuses the store](renewals-hid-a-rollback.md). |
+| Its directory was rolled back with the store | Undetectable by that member: its disk and the store are byte for byte those of a crash at that instant. Only a peer has evidence, and to wait for one would break the promise that one member serves timestamps. A peer that starts later [refuses the store](bugs/renewals-hid-a-rollback.md). |
 | All directories are empty, or from a release without a watermark | Nothing outside the store records its age. The state is that of lost placement disks, or of an upgrade. |
 | Only the last second before a crash is lost | The state is that of a crash a second earlier. Evidence needs a local sync before each acknowledged commit. |
 | A clone at the same addresses, whose original does not answer | Each byte that it reads and each answer that it gets are those of the original after a restart. |

@@ -103,7 +103,7 @@ A difference may stay only where TiKV panics, is wrong or breaks a promise. Many
 
 | Difference | Choice, and what was rejected |
 |---|---|
-| Execution details | The same parts for each response and transport; TiKV's unary `KvBatchGet` has no total time, and its batched rollbacks none. Five equal gets gave different scan details on TiKV. Exact `total_versions` [needs the history](total-versions-of-lock-records.md). |
+| Execution details | The same parts for each response and transport; TiKV's unary `KvBatchGet` has no total time, and its batched rollbacks none. Five equal gets gave different scan details on TiKV. Exact `total_versions` [needs the history](bugs/total-versions-of-lock-records.md). |
 | Unknown enum values | Written out for each request, 63 ns for a prewrite; a test walks all fields by reflection. |
 | The bound of 64 on `versions_to_last_change` | Removed. A lock behind 2,000 rollbacks takes 12 store reads and 4 ms in memory. Counting at read time is not exact, since rollbacks can be inserted later. |
 | Keys beyond the store's limit | Their records carry the key, and scans sort the keys that share 8,192 bytes. A trie of key parts would keep the order in the store, but changes every table. A split among such keys remains different. |

@@ -28,6 +28,9 @@ mkdir "$staging_directory/$name"
 CGO_ENABLED=$([ -n "${TAGS:-}" ] && echo 1 || echo 0) go build -trimpath -tags "${TAGS:-}" \
   -ldflags "-X main.version=$version" -o "$staging_directory/$name/kvbridge" ./cmd/kvbridge
 xargs cp -R -t "$staging_directory/$name" <scripts/archive-contents.txt
+# The archive has no journal, so a link to an entry becomes its path in the source tree.
+find "$staging_directory/$name" -name '*.md' -exec \
+  sed -Ei 's,\[([^]]*)\]\((\.\./)*(journal/[^)]*)\),\1 (`\3` in the source tree),g' {} +
 tar -C "$staging_directory" --owner=0 --group=0 -czf "$output_directory/$name.tar.gz" "$name"
 (cd "$output_directory" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
 echo "$output_directory/$name.tar.gz"

@@ -1,4 +1,4 @@
-// Package docs tests the pages that the release archive holds.
+// Package docs tests the links of the manual and the journal.
 package docs
 
 import (
@@ -23,14 +23,12 @@ var (
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-// readArchiveContents returns every path that scripts/release.sh copies, with the
-// text outside code blocks for a Markdown page.
-func readArchiveContents(t *testing.T) map[string]string {
-	repository := os.DirFS("../..")
-	roots, err := fs.ReadFile(repository, "scripts/archive-contents.txt")
-	require.NoError(t, err)
+var repository = os.DirFS("../..")
+
+// readContents returns every path under roots, with the text outside code blocks for a Markdown page.
+func readContents(t *testing.T, roots ...string) map[string]string {
 	contents := map[string]string{}
-	for root := range strings.FieldsSeq(string(roots)) {
+	for _, root := range roots {
 		require.NoError(t, fs.WalkDir(repository, root, func(name string, _ fs.DirEntry, err error) error {
 			var text []byte
 			if err == nil && path.Ext(name) == ".md" {
@@ -41,6 +39,13 @@ func readArchiveContents(t *testing.T) map[string]string {
 		}))
 	}
 	return contents
+}
+
+// listArchiveRoots returns the paths that scripts/release.sh copies.
+func listArchiveRoots(t *testing.T) []string {
+	roots, err := fs.ReadFile(repository, "scripts/archive-contents.txt")
+	require.NoError(t, err)
+	return strings.Fields(string(roots))
 }
 
 func listAnchors(text string) (anchors []string) {
@@ -55,26 +60,58 @@ func listAnchors(text string) (anchors []string) {
 	return anchors
 }
 
-func TestEveryLinkWorksInTheReleaseArchive(t *testing.T) {
-	contents := readArchiveContents(t)
-	linkedPaths := map[string]bool{}
-	for name, text := range contents {
-		for _, match := range linkPattern.FindAllStringSubmatch(codeSpanPattern.ReplaceAllString(text, ""), -1) {
-			if strings.Contains(match[1], "://") {
-				continue
-			}
-			target, anchor, hasAnchor := strings.Cut(match[1], "#")
-			if target = path.Join(path.Dir(name), target); strings.HasPrefix(match[1], "#") {
-				target = name
-			}
-			targetText, exists := contents[target]
-			if assert.True(t, exists, "%s links to %s, which is not in the archive", name, target) && hasAnchor {
-				assert.Contains(t, listAnchors(targetText), anchor, "%s links to %s", name, match[1])
-			}
-			linkedPaths[target] = linkedPaths[target] || name == "README.md"
+// listLinks returns the relative links of the page name, as paths from the repository's root
+// with an optional anchor.
+func listLinks(name, text string) (links []string) {
+	for _, match := range linkPattern.FindAllStringSubmatch(codeSpanPattern.ReplaceAllString(text, ""), -1) {
+		if strings.HasPrefix(match[1], "#") {
+			links = append(links, name+match[1])
+		} else if !strings.Contains(match[1], "://") {
+			links = append(links, path.Join(path.Dir(name), match[1]))
 		}
 	}
-	for name := range contents {
-		assert.True(t, path.Dir(name) != "docs" || linkedPaths[name], "README.md has no link to %s", name)
+	return links
+}
+
+func assertLinksResolve(t *testing.T, pages, targets map[string]string) {
+	for name, text := range pages {
+		for _, link := range listLinks(name, text) {
+			target, anchor, hasAnchor := strings.Cut(link, "#")
+			targetText, exists := targets[target]
+			if assert.True(t, exists, "%s links to %s, which is missing or not in the release archive", name, target) && hasAnchor {
+				assert.Contains(t, listAnchors(targetText), anchor, "%s links to %s", name, link)
+			}
+		}
+	}
+}
+
+// scripts/release.sh turns the links to the journal into text.
+func TestEveryLinkWorksInTheReleaseArchive(t *testing.T) {
+	roots := listArchiveRoots(t)
+	assertLinksResolve(t, readContents(t, roots...), readContents(t, append(roots, "journal")...))
+}
+
+func TestEveryLinkOfTheJournalAndTheExperimentsWorks(t *testing.T) {
+	roots := []string{"journal", "experiments"}
+	assertLinksResolve(t, readContents(t, roots...), readContents(t, append(roots, listArchiveRoots(t)...)...))
+}
+
+func TestEveryPageIsInItsIndex(t *testing.T) {
+	for pattern, index := range map[string]string{
+		"docs/*":              "README.md",
+		"journal/*.md":        "journal/README.md",
+		"experiments/*.patch": "experiments/README.md",
+	} {
+		isLinked := map[string]bool{index: true}
+		for _, link := range listLinks(index, readContents(t, index)[index]) {
+			target, _, _ := strings.Cut(link, "#")
+			isLinked[target] = true
+		}
+		names, err := fs.Glob(repository, pattern)
+		require.NoError(t, err)
+		require.NotEmpty(t, names, pattern)
+		for _, name := range names {
+			assert.True(t, isLinked[name], "%s has no link to %s", index, name)
+		}
 	}
 }

@@ -8,7 +8,7 @@ package threadstack
 #include <pthread.h>
 
 // Calls into the client library make the Go runtime start threads, and glibc
-// would map 8 MiB of stack for each; see journal/memory-cap-on-foundationdb.md.
+// would map 8 MiB of stack for each; see journal/bugs/memory-cap-on-foundationdb.md.
 // The size must be set before the runtime starts its threads.
 __attribute__((constructor)) static void limitThreadStacks(void) {
 	pthread_attr_t attributes;

@@ -5,4 +5,4 @@
 - **Cause:** Estimates and split keys covered only the transactional tables.
 - **Fix:** They cover the raw tables too. A raw key is compared with the memcomparable bound as it is, so `ComputeRawSplitKey` picks a key whose memcomparable form is just below it.
 - **Cost:** Ten size requests for each estimate instead of four. Raw keys with a common prefix of 8 bytes are counted but still not divided: no memcomparable bound lies between them, and client-go's transactions fail on any other bound.
-- **Tests:** `TestRawDataIsCountedAndDivided`, `TestRawKeysWithALongCommonPrefixStayInOneRegion`. A running TiKV [shows the failure](remaining-differences-from-tikv.md).
+- **Tests:** `TestRawDataIsCountedAndDivided`, `TestRawKeysWithALongCommonPrefixStayInOneRegion`. A running TiKV [shows the failure](../remaining-differences-from-tikv.md).

@@ -8,7 +8,7 @@
 | A fair waiter is not overtaken | By no younger transaction, while it is queued | `LockWaitEntry` in `lock_waiting_queue.rs` is ordered by `start_ts`. The fault suite counts overtakes over a whole transaction, failovers included. |
 | Only saturation fails a transaction | client-go also fails in two cases without a fault. | `compareReverseScanDuringMerge` and `compareExpiryOfBlockedPrewrite`, on both engines |
 | The store's limits never reach a client | The promise stays. | Snapshots for each page [are fixed](one-snapshot-for-each-request.md). [Splits among long keys](split-among-long-keys.md) are an open bug, which the table of differences no longer calls harmless to stored rows. |
-| The model's answers | Apart from the listed differences | `checkUndecodableRawSplit` shows TiKV's raw split failing transactions. Leaked values are [decided with the other differences](remaining-differences-from-tikv.md). |
+| The model's answers | Apart from the listed differences | `checkUndecodableRawSplit` shows TiKV's raw split failing transactions. Leaked values are [decided with the other differences](../remaining-differences-from-tikv.md). |
 | Every difference is listed | The empty split key is now listed. | `TestEmptySplitKeyGivesOverlappingRegionsOnTiKV` |
 | New work never causes the refusal of a commit | Of a `KvCommit`. An optimistic one-phase commit holds no lock and is itself new work; no bound on memory holds if it cannot be refused. | `need_flow_control` in `txn/commands/mod.rs` lets a busy scheduler refuse any write of normal priority. |
 | A follower forwards every stale read | Up to the safe timestamp | `test/reference` compares stale reads on followers below and above it. |

@@ -1,6 +1,6 @@
 # Review of the changes to two flaky tests
 
-A model that wrote neither [change](fault-testing.md#two-flaky-tests) reviewed them. Neither test became weaker.
+A model that wrote neither [change](../fault-testing.md#two-flaky-tests) reviewed them. Neither test became weaker.
 
 **`TestRestoreByADisasterRecoverySwitch`** (4691a86, 7db20d4) only waits for one more precondition; its timeout and assertions are unchanged. FoundationDB's `checkAtomicSwitchOverConfig` refuses a switch until the source's status has the tag, and docs/backup.md tells operators so. It passed 3 of 3 runs on FoundationDB.
 

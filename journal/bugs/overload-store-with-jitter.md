@@ -10,7 +10,7 @@
 | 20 to 600 ms, no queue | At most 90% in 78 of 400 seeds, and 24% in the worst |
 | 5 to 60 ms, 40 commands at a time, 2,000 sessions | Locks are held at least half as long as without control in 7 of 100 seeds |
 
-**Cause**, from the code. A probe takes the lowest of a few ticks for the latency without load. After a fast interval the target is below the store's mean latency, and the limit falls until the next probe. [The detection of a slower store](overload-slow-store.md) restarts whenever the latency falls, because a draining queue looks the same. Conversely, a slow interval raises the target of a store that does have a queue.
+**Cause**, from the code. A probe takes the lowest of a few ticks for the latency without load. After a fast interval the target is below the store's mean latency, and the limit falls until the next probe. [The detection of a slower store](../overload-slow-store.md) restarts whenever the latency falls, because a draining queue looks the same. Conversely, a slow interval raises the target of a store that does have a queue.
 
 **Failed attempts**, with 50 seeds each. None restores the throughput, and each lengthens the locks on a saturated store.
 

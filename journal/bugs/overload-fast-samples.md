@@ -1,6 +1,6 @@
 # Overload control took the fastest writes for a slow store's latency
 
-An independent tester (a model) found it. With the store delayed by 300 ms, an adapter's target stayed at 8 ms and its limit at 8 through every probe. [The figures](overload-slow-store.md#on-real-processes) are with the earlier fix.
+An independent tester (a model) found it. With the store delayed by 300 ms, an adapter's target stayed at 8 ms and its limit at 8 through every probe. [The figures](../overload-slow-store.md#on-real-processes) are with the earlier fix.
 
 ## Cause
 

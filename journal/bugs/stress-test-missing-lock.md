@@ -21,9 +21,9 @@ Two more runs of the first kind reached the script's timeout of 200 s and left n
 
 **Cause.** client-go computes a lock's TTL before its retries, and sends the first heartbeat 10 s after the grant. In one trace the TTL ended at 23.0 s,
 a waiter's status check left at 31.0 s, and the first heartbeat that reached the owner at 32.4 s. TiKV's rules give the same answers.
-An adapter [defers rollbacks](lock-expiry-after-outage.md) after its own delays, but cannot see those of a client.
+An adapter [defers rollbacks](../lock-expiry-after-outage.md) after its own delays, but cannot see those of a client.
 
 **Rolling downgrade.** A recorded run that restarted nodes with either release had one `TxnLockNotFound`. Another transaction's lock had blocked its
-prewrite for 4.3 s, past its TTL of 3 s, which [fails on TiKV too](../docs/tikv-comparison.md#workloads-and-faults).
+prewrite for 4.3 s, past its TTL of 3 s, which [fails on TiKV too](../../docs/tikv-comparison.md#workloads-and-faults).
 
 The same runs found [a commit that lost rows](late-prewrite-after-deciding-rollback.md) and [an expiry before a failover](live-locks-expire-before-failover.md).

@@ -1,6 +1,6 @@
 # `TestShortFaultSuite` on one core
 
-The test fails with lock wait timeouts on one core ([earlier runs](fault-testing.md#the-failure-of-testshortfaultsuite)).
+The test fails with lock wait timeouts on one core ([earlier runs](../fault-testing.md#the-failure-of-testshortfaultsuite)).
 A developer (a model) looked for a cause in the code and found none. The test is unchanged.
 
 Its command ran twice under `taskset` on one core of a shared 32-core machine. Latencies are of the first segment.
@@ -20,7 +20,7 @@ The machine's disk was briefly full during the first run, and the store changed 
 
 The core is saturated in both runs, and over 40% of its time is in the kernel. The history checker's twelve sessions and about three splits
 or moves a second come on top of the offered rate. A `bill` holds its first account for several round trips, so at these latencies
-the queues of the busiest accounts can grow until a wait reaches 50 s, as in [lasting overload](lock-waits.md#lasting-overload).
+the queues of the busiest accounts can grow until a wait reaches 50 s, as in [lasting overload](../lock-waits.md#lasting-overload).
 
 Longer polling and heartbeat intervals would lower the idle cost but lengthen failovers. That was not tried.
 

@@ -1,0 +1,115 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code at the time of writing; [the manual](../README.md) describes the present. [bugs/](bugs/) has notes on single defects.
+
+A new entry needs one line here, under its subject.
+
+## Stored data
+
+- [Record layout](record-layout.md): a head and a history, not one version space. A scan of 20 rows with 1,000 versions takes 1 round trip instead of 20.
+- [Inline values](inline-value-threshold.md): inline up to 4,096 bytes. TiKV's 255 writes 29% fewer bytes but adds a third to the store reads.
+- [History archive](history-archive.md): old versions are appended by generation and cleared by range. They were 115 of 295 random writes.
+- [Format upgrade](format-upgrade.md): an explicit command raises the format, so a rolling upgrade can be undone until then.
+- [Store identity](store-identity.md): evidence from outside the data detects a copy or a rollback of the store.
+- [Undetectable restores](restores-that-look-like-a-restart.md): why a rollback of all disks equals a restart.
+
+## Write path
+
+- [Group commit](group-commit.md): commands share a store commit, and a marker for each slot settles an unknown result. A transaction took 5.4 commits before.
+- [Commit log](commit-log.md): one log record for each group, an overlay and sorted checkpoints, in place of over 100 KB of page writes a transaction.
+- [Rule structure](rule-structure.md): rules read a fixed snapshot and write at the end. They take 3% of an adapter's CPU.
+- [Key filter](key-filter.md): Bloom filters spare inserts their read. Store reads fell from 2.1 to 0.7 a transaction.
+
+## Locks
+
+- [Pessimistic lock durability](pessimistic-lock-durability.md): durable by default. Locks in memory save 12% of the mutations.
+- [Lock witnesses](lock-witnesses.md): two of three placement members can make a lock durable. A hot account went from 58 to 105 hand-overs a second.
+- [Lock waits](lock-waits.md): the releasing commit grants the lock to the next waiter, for 1 store commit instead of 2.
+- [Hot account](hot-account-on-foundationdb.md): without witnesses, FoundationDB gave 30 hand-overs a second where 2,000 waiters need 40.
+- [Lock expiry after an outage](lock-expiry-after-outage.md): rollbacks wait up to 20 s after an outage, so that live transactions keep their locks.
+
+## Reads and queries
+
+- [Leased reads](leased-reads.md): a lease proves ownership. Reading the fence instead multiplied p50 by 2.4 to 3.2 on FoundationDB.
+- [Hidden pauses](hidden-pause-stale-read.md): a lease also ends at a timestamp, so a pause that the clock misses causes no stale read.
+- [Safe timestamp](safe-timestamp.md): stored reports, with a bound for each moved range. The value lags by 1 to 2 s.
+- [Coprocessor execution](coprocessor-execution.md): a row at a time, at about 300 ns a row. Vectors could gain a fifth at best.
+- [Coprocessor functions](coprocessor-functions.md): own regular expression, JSON and math packages, because the libraries' answers differ from TiKV's. 331 of 500 signatures were missing.
+- [Decimals](coprocessor-decimal.md): a 128-bit coefficient, with `math/big` above 38 digits.
+- [Collations](collations.md): 136 KB of generated tables, compared with TiKV's for all 1,112,064 code points.
+
+## Adapter CPU
+
+- [Adapter CPU](adapter-cpu.md): heap headroom, a yield before each send and spaced commits were kept; huge pages and profile-guided optimization were not.
+- [Inline execution](inline-execution.md): commands run on the stream's goroutine until they must wait. It saved 6%; the guess was 25%.
+- [Command latency](command-latency.md): batched history reads. A rollback of 256 keys went from 256 store reads to 1.
+
+## Overload and memory
+
+- [Overload](overload.md): new transactions wait for admission. Failures at twice the capacity fell from hundreds to 0.
+- [Overload on a slower store](overload-slow-store.md): the latency target rises when less load does not help. The dip fell from up to 11 s to 4 s.
+- [Bulk work](bulk-work.md): a window on the cost of running bulk commands replaced a limit of 32 MiB/s.
+- [Memory limits](memory-limits.md): a request's announced length is reserved below gRPC, and a reply is charged until it is sent.
+- [Shared budgets](shared-budgets.md): a client may hold twice what is free, so n greedy connections leave 1/(2n+1).
+
+## Placement and failover
+
+- [Timestamps](placement-timestamps.md): the lease and the bound are one record. Clients wait 1.52 s after the leader is killed.
+- [Timestamp confirmation](read-version-for-each-timestamp.md): the other members confirm the leader, in place of a store read version for each timestamp.
+- [Topology log](topology-log.md): one ordered log, mirrored by every node, at 30 MB for 100,000 regions.
+- [Failure detection](failure-detection.md): a lease of 1.2 s. Silence does not count while all adapters are silent.
+- [Cuts from clients](roles-that-only-clients-cannot-reach.md): leaders that no node reaches resign; a cut from SQL clients alone is undecidable.
+- [Region balancing](region-balancing.md): split only to divide load. One region spreads over 3 adapters in about 3 s.
+- [100,000 regions](many-regions.md): moves are paced by redirects, since the 12.4 s dip came from an adapter's return.
+- [etcd disks](placement-etcd-disks.md): a member never resumes its Raft identity, so an old disk cannot vote.
+
+## FoundationDB
+
+- [Back end](foundationdb-back-end.md): back-pressure from queue sizes and a 4 MiB window of unreadable bytes.
+- [Client](foundationdb-client.md): one network thread until it saturates saved 24% of the client's CPU; direct C calls only 5% more.
+- [Configuration](foundationdb-configuration.md): Redwood with 4 KiB pages, which wrote 133 MB/s instead of 230.
+- [Degraded states](foundationdb-degraded-states.md): log queue thresholds lie above the spill threshold of 1.5 GB, so a lost storage server does not stop bulk work.
+
+## The stand-in store
+
+- [Commit path](log-commit-path.md): overwriting prepared segments nearly halves a sync, from about 810 to 450 µs.
+- [Log bandwidth](log-bandwidth.md): large blocks are staged on storage nodes, for 113 MB/s instead of 48.
+- [Log recovery](log-recovery.md): a restarted node asks both peers before it votes.
+- [A returning log node](log-node-return.md): storage nodes keep a working stream, which ended stalls of 150 to 470 ms.
+- [Storage engine](storage-engine.md): a pointer-free version window over Pebble, with blob files from 512 B.
+- [Cache misses](storage-cache-misses.md): overlapping the misses of expiry took it from 2.2 to 1.2 s of a profile.
+- [Read batching](read-batching.md): frequent reads wait 0.4 ms to share a write, which saves 0.06 ms a transaction.
+- [Shard balancing](shard-balancing.md): a move must lower the imbalance of bytes and load, and never targets a lagging node.
+- [Disk space](disk-space.md): a reserve of at most 8 GiB, and a commit rate that falls with the free space.
+
+## Operations
+
+- [Migration](migration.md): follow changed keys, not transactions, and compare in full at the cut-over.
+- [Stored data check](stored-data-check.md): one merged pass over all tables, for 2.4 s instead of 14.9 s.
+- [Certificate rotation](certificate-rotation.md): PD's client does its handshake in the dialer, and the embedded etcd restarts.
+
+## Verification
+
+- [TiKV as the reference](tikv-reference.md): real TiKV runs behind a PD double. Small thread pools cut its CPU from 3.2 to about 2.3 ms a transaction.
+- [Replay on TiKV](tikv-replay.md): replaying the model on TiKV found the misreadings that model and adapter shared.
+- [Remaining differences](remaining-differences-from-tikv.md): which differences from TiKV were removed, and the reason for each other one.
+- [Trace replay](trace-replay.md): traces are shifted to the present, and the generator is judged by 1,091 mutants of the model.
+- [Simulation](simulation.md): whole adapters and client-go in virtual time. 7 of 200 seeds met a deadlock that 1.1 million real transactions had missed.
+- [Fault testing](fault-testing.md): rounds of five fresh keys are checked every second; with the results of all runs.
+- [Hot account test](hot-account-review.md): a limit scaled to the store's speed was rejected as weaker than 50 s.
+- [Fuzzing](fuzzing.md): a target for each decoder, and three against a running node.
+- [Load generator](load-generator.md): a row's payload is a function of the row, so checking it takes under 1% of the generator's CPU.
+
+## Measurements
+
+- [Baseline](baseline.md): one store transaction for each command held about 4,200 transactions a second, against 14,300.
+- [Speed steps](speed-steps.md): without any one of four steps the rate is 29 to 38% lower, and without all 58%.
+- [Core pinning](core-pinning.md): pinning took p99 from 168 to 37 ms at 18,000 a second.
+- [The stand-in's rate](stand-in-rate.md): the commit log lowered its closed-loop rate from 24,300 to 21,000 a second.
+- [Cost of the fixes](cost-of-the-fixes.md): the checks for hidden pauses raised `freight`'s median from 5.2 to 7.8 ms.
+- [Throughput on FoundationDB](foundationdb-throughput.md): 3,000 a second for ten minutes, before the commit log.
+- [Peak on FoundationDB](peak-on-foundationdb.md): the steps towards 15,000 a second on 300 million rows.
+- [Separate machines](separate-machines.md): how to divide up to 128 cores on the stand-in.
+- [Figures from separate machines](separate-machines-stand-in.md): 30,000 a second on 64 cores, on the stand-in.
+- [Performance of 4bdd5e7](earlier-performance.md): 20,000 a second on one machine, on the stand-in.
+- [Earlier measurements](earlier-measurements.md): regions, faults and timestamps before the commit log.
