@@ -16,6 +16,9 @@ const maxChunkBytes = 16 << 10
 // LoggedFormatVersion is the first format with the commit log, the archive, LastChange and HasKey.
 const LoggedFormatVersion = 2
 
+// FormatVersion3 is the first format that excludes all nodes of release 955d00c.
+const FormatVersion3 = 3
+
 // Format holds the choices that a writer makes. Readers need none of them.
 type Format struct {
 	// Version is the format that every node of the cluster can read.

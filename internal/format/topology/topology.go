@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -109,6 +110,10 @@ func (t *Topology) IsSchedulingPaused() bool { return t.header.isSchedulingPause
 
 // ClusterFormat returns the format in which adapters write.
 func (t *Topology) ClusterFormat() uint64 { return uint64(t.header.clusterFormat) }
+
+// HasFormat3 reports whether format 3 is active: no node of an older release can write any more.
+// Once true, it stays true.
+func (t *Topology) HasFormat3() bool { return t.ClusterFormat() >= mvcc.FormatVersion3 }
 
 // Superseded returns a channel that is closed once the Catalog has a topology
 // with a higher sequence number.

@@ -22,9 +22,29 @@ import (
 // ErrOutdatedNode means that a node last started with a release that lacks the format.
 var ErrOutdatedNode = errors.New("restart that node with this release, then repeat the command")
 
-// RaiseFormat raises the cluster in db to topology.SupportedFormat. The cluster can be
-// running. It commits one transaction, so a refusal leaves a downgrade possible.
+// step is one part of the migration. It is idempotent and leaves a state that this release
+// serves, also if it is interrupted, so an interrupted migration starts again at the first step.
+type step struct {
+	name string
+	run  func(context.Context, kv.DB) error
+}
+
+var steps = []step{
+	{"exclude older releases", excludeOlderReleases},
+}
+
+// RaiseFormat raises the cluster in db to topology.SupportedFormat. The cluster can be running.
 func RaiseFormat(ctx context.Context, db kv.DB) error {
+	for _, step := range steps {
+		if err := step.run(ctx, db); err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	return nil
+}
+
+// excludeOlderReleases commits one transaction, so a refusal leaves a downgrade possible.
+func excludeOlderReleases(ctx context.Context, db kv.DB) error {
 	catalog := topology.NewCatalog(db, nil)
 	// A large topology takes longer to load than a transaction may last.
 	if _, err := catalog.Refresh(ctx); err != nil {

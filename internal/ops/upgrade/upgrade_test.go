@@ -16,7 +16,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
-// storedFormats holds the versions that a release of format 1 compares with 1.
+// storedFormats holds the versions that a release of format 2 compares with 2.
 type storedFormats struct {
 	marker, lease, header byte
 }
@@ -53,35 +53,35 @@ func updateAdapter(t *testing.T, db kv.DB, update func(change *topology.Change, 
 	require.NoError(t, err)
 }
 
-// newFormat1Store returns a cluster of format 1 with one stopped adapter.
-func newFormat1Store(t *testing.T) kv.DB {
+// newFormat2Store returns a cluster of format 2 with one stopped adapter.
+func newFormat2Store(t *testing.T) kv.DB {
 	db := memkv.New()
 	updateAdapter(t, db, (*topology.Change).ReleaseFence)
 	transact(t, db, func(transaction *kv.Transaction, getValue func(string) []byte) {
-		transaction.Set([]byte("F"), []byte("kvbridge format 1"))
-		transaction.Set([]byte("Please"), []byte("\x01"+`{"sequence":1}`))
-		transaction.Set([]byte("Rh"), append([]byte{1}, getValue("Rh")[1:]...))
+		transaction.Set([]byte("F"), []byte("kvbridge format 2"))
+		transaction.Set([]byte("Please"), []byte("\x02"+`{"sequence":1,"format_version":2}`))
+		transaction.Set([]byte("Rh"), append([]byte{2}, getValue("Rh")[1:]...))
 	})
 	return db
 }
 
 func registerOutdatedAdapter(change *topology.Change, storeID uint64) {
 	change.Register(topology.Adapter{Address: "adapter"})
-	change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.SupportedFormat = 0 })
+	change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.SupportedFormat = 2 })
 }
 
 func TestOutdatedAdapterBlocksTheUpgradeUntilItHasNoFence(t *testing.T) {
-	db := newFormat1Store(t)
+	db := newFormat2Store(t)
 	updateAdapter(t, db, registerOutdatedAdapter)
 	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db), upgrade.ErrOutdatedNode)
-	require.Equal(t, storedFormats{1, 1, 1}, readFormats(t, db))
+	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 	updateAdapter(t, db, (*topology.Change).ReleaseFence)
 	require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
-	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
 }
 
 func TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat(t *testing.T) {
-	db := newFormat1Store(t)
+	db := newFormat2Store(t)
 	members := placementtest.Start(t, db, placementtest.Options{})
 	members.Stop(0)
 	// A downgraded member registers a new incarnation and publishes no format.
@@ -91,18 +91,18 @@ func TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat(t *testing.T
 	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db), upgrade.ErrOutdatedNode)
 	members.Restart(0)
 	members.WaitUntilReady()
-	require.Equal(t, storedFormats{1, 1, 1}, readFormats(t, db))
+	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 
 	require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
 	members.Stop(0)
 	members.Restart(0)
 	members.WaitForLeader()
-	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
 }
 
-func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat1(t *testing.T) {
+func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat2(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		db := newFormat1Store(t)
+		db := newFormat2Store(t)
 		connection := faultkv.Wrap(db)
 		hold := connection.HoldCommit(nil, faultkv.BeforeStore)
 		result := make(chan error, 1)
@@ -111,14 +111,14 @@ func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat1(t *testing.T) 
 		updateAdapter(t, db, registerOutdatedAdapter)
 		hold.Release()
 		require.ErrorIs(t, <-result, upgrade.ErrOutdatedNode)
-		require.Equal(t, storedFormats{1, 1, 1}, readFormats(t, db))
+		require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 	})
 }
 
 func TestInterruptedUpgradeIsAtomicAndCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for commitCount, expected := range []storedFormats{{1, 1, 1}, {2, 2, 2}} {
-			db := newFormat1Store(t)
+		for commitCount, expected := range []storedFormats{{2, 2, 2}, {3, 3, 3}} {
+			db := newFormat2Store(t)
 			connection := faultkv.Wrap(db)
 			connection.CutOffAfterCommits(commitCount)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -126,7 +126,7 @@ func TestInterruptedUpgradeIsAtomicAndCanBeRepeated(t *testing.T) {
 			cancel()
 			require.Equal(t, expected, readFormats(t, db))
 			require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
-			require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+			require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
 		}
 	})
 }

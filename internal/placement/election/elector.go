@@ -64,8 +64,8 @@ type lease struct {
 // GetFormatVersion implements record.Versioned.
 func (l lease) GetFormatVersion() byte { return l.FormatVersion }
 
-// RaiseLeaseFormat makes the lease undecodable for the releases of cluster format
-// 1. Such a member can then neither lead nor follow, and exits.
+// RaiseLeaseFormat makes the lease undecodable for the releases of older cluster
+// formats. Such a member can then neither lead nor follow, and exits.
 func RaiseLeaseFormat(ctx context.Context, transaction *kv.Transaction) error {
 	current, err := leaseCell.Get(ctx, transaction)
 	if err != nil {
