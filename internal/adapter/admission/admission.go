@@ -178,6 +178,12 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	return c.admitForeground(ctx, command.Class, size+int64(keyOverheadBytes*len(command.Keys)), held)
 }
 
+// AdmitRangeWrite reserves the budget of taskCount commands of the class BulkFinish. It does not
+// wait for their turn, because the store work of a range deletion does not grow with its data.
+func (c *Controller) AdmitRangeWrite(ctx context.Context, taskCount int) (Permit, error) {
+	return c.reserveBudget(ctx, BulkFinish, int64(taskCount)*commandOverheadBytes)
+}
+
 // admitForeground admits a command that has passed the gate. On an error it releases held.
 func (c *Controller) admitForeground(ctx context.Context, class Class, size int64, held slot) (Permit, error) {
 	p, err := c.reserveBudget(ctx, class, size)

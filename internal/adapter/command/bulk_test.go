@@ -90,7 +90,7 @@ func TestOnlyLargeBatchGetsWaitForTheReadWindow(t *testing.T) {
 
 func TestRetriedSmallPrewriteIsNotBulkWork(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.holdPermit(admission.Bulk, windowFillingBytes)
+		defer f.holdPermit(admission.Bulk, windowFillingBytes).Release()
 		for index, test := range []struct {
 			txnSize    uint64
 			valueBytes int

@@ -76,9 +76,7 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	if command.context.GetMaxExecutionDurationMs() != 0 {
 		startTime = time.Now()
 	}
-	permit, err := s.admission.Admit(ctx, admission.Command{
-		Class: command.class, Keys: command.keys, ValueBytes: command.valueBytes,
-		NewWorkTS: command.newWorkTS, StartTS: command.startTS, NoWait: command.NoWait})
+	permit, err := s.admitWrite(ctx, &command)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +86,9 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	}
 	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, ctx, command, startTime, &s.statusCache
 	e.inputs.UndecidedLocks = &s.undecidedLocks
+	if !command.NoWait { // With NoWait, the engine never observes a cancellation.
+		e.ctx = context.WithoutCancel(ctx)
+	}
 	defer func() {
 		if pending == nil {
 			e.permit.Release()

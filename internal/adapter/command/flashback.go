@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -17,21 +18,23 @@ import (
 func (s *Service) KvPrepareFlashbackToVersion(
 	ctx context.Context, request *kvrpcpb.PrepareFlashbackToVersionRequest,
 ) (*kvrpcpb.PrepareFlashbackToVersionResponse, error) {
-	regionError, err := s.config.Regions.SetFlashback(ctx, request.Context, request.StartTs)
-	if regionError.GetStoreNotMatch() != nil {
-		// TiKV sets the mark without a snapshot, so a missing region takes precedence.
-		_, regionError = s.config.Regions.Lookup(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true})
-		return &kvrpcpb.PrepareFlashbackToVersionResponse{RegionError: regionError}, nil
-	}
-	response := &kvrpcpb.PrepareFlashbackToVersionResponse{RegionError: regionError}
-	if regionError == nil && err == nil {
-		response.RegionError, response.Error, err = splitErrorText(s.prepareFlashback(ctx, request))
-	}
-	return response, err
+	regionError, text, err := splitErrorText(s.runDetached(ctx, 1, func(ctx context.Context) error { return s.prepareFlashback(ctx, request) }))
+	return &kvrpcpb.PrepareFlashbackToVersionResponse{RegionError: regionError, Error: text}, err
 }
 
 func (s *Service) prepareFlashback(ctx context.Context, request *kvrpcpb.PrepareFlashbackToVersionRequest) error {
-	err := s.runFlashbackSteps(ctx, request.Context, request.StartKey,
+	regionError, err := s.config.Regions.SetFlashback(ctx, request.Context, request.StartTs)
+	if regionError.GetStoreNotMatch() != nil {
+		// TiKV sets the mark without a snapshot, so a missing region takes precedence.
+		_, missingError := s.config.Regions.Lookup(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true})
+		regionError = cmp.Or(missingError, regionError)
+	}
+	if regionError != nil {
+		return &txn.RegionError{Wire: regionError}
+	} else if err != nil {
+		return err
+	}
+	err = s.runFlashbackSteps(ctx, request.Context, request.StartKey,
 		func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
 			return txn.FindFlashbackLocks(reader, request, start)
 		},
@@ -58,14 +61,17 @@ func (s *Service) prepareFlashback(ctx context.Context, request *kvrpcpb.Prepare
 
 // KvFlashbackToVersion restores the range and reopens the region.
 func (s *Service) KvFlashbackToVersion(ctx context.Context, request *kvrpcpb.FlashbackToVersionRequest) (*kvrpcpb.FlashbackToVersionResponse, error) {
-	response := &kvrpcpb.FlashbackToVersionResponse{}
-	err := s.restoreRange(ctx, request)
-	if err != nil {
-		response.RegionError, response.Error, err = splitErrorText(err)
-	} else {
-		response.RegionError, err = s.config.Regions.ClearFlashback(ctx, request.Context)
-	}
-	return response, err
+	regionError, text, err := splitErrorText(s.runDetached(ctx, 1, func(ctx context.Context) error {
+		if err := s.restoreRange(ctx, request); err != nil {
+			return err
+		}
+		regionError, err := s.config.Regions.ClearFlashback(ctx, request.Context)
+		if regionError != nil {
+			return &txn.RegionError{Wire: regionError}
+		}
+		return err
+	}))
+	return &kvrpcpb.FlashbackToVersionResponse{RegionError: regionError, Error: text}, err
 }
 
 func (s *Service) restoreRange(ctx context.Context, request *kvrpcpb.FlashbackToVersionRequest) error {

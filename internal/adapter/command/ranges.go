@@ -27,6 +27,9 @@ import (
 // Each takes several serial store calls, and client-go's timeout for the whole range is 5 minutes.
 const destroyConcurrency = 64
 
+// destroyTimeout bounds one UnsafeDestroyRange, which calls other adapters and outlives its client.
+const destroyTimeout = time.Hour
+
 // routingBackoff paces the retries while this adapter's routing is stale.
 var routingBackoff = retry.Backoff{InitialDelay: 10 * time.Millisecond, MaxDelay: 2 * time.Second}
 
@@ -34,17 +37,21 @@ var routingBackoff = retry.Backoff{InitialDelay: 10 * time.Millisecond, MaxDelay
 func (s *Service) KvDeleteRange(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) (*kvrpcpb.DeleteRangeResponse, error) {
 	err := txn.CheckAPIVersion(request.Context, "delete_range")
 	if err == nil {
-		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true}, func(region *ownership.Region) error {
-			// The encoded form of an empty end is the smallest key, not infinity.
-			err := checkDeletedRange(region, txn.EncodeKey(request.StartKey), txn.EncodeKey(request.EndKey))
-			if err != nil || request.NotifyOnly {
-				return err
-			}
-			return s.deleteAndReportRange(ctx, region, mvcc.Span{Start: request.StartKey, End: request.EndKey})
-		})
+		err = s.runDetached(ctx, 1, func(ctx context.Context) error { return s.deleteRequestedRange(ctx, request) })
 	}
 	regionError, text, err := splitErrorText(err)
 	return &kvrpcpb.DeleteRangeResponse{RegionError: regionError, Error: text}, err
+}
+
+func (s *Service) deleteRequestedRange(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) error {
+	return s.runInRegion(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true}, func(region *ownership.Region) error {
+		// The encoded form of an empty end is the smallest key, not infinity.
+		err := checkDeletedRange(region, txn.EncodeKey(request.StartKey), txn.EncodeKey(request.EndKey))
+		if err != nil || request.NotifyOnly {
+			return err
+		}
+		return s.deleteAndReportRange(ctx, region, mvcc.Span{Start: request.StartKey, End: request.EndKey})
+	})
 }
 
 // checkDeletedRange takes keys in the form of the region's wire bounds.
@@ -63,7 +70,12 @@ func (s *Service) UnsafeDestroyRange(ctx context.Context, request *kvrpcpb.Unsaf
 	destroyer := rangeDestroyer{service: s, connections: make(map[string]*grpc.ClientConn)}
 	defer destroyer.close()
 	// Clients treat any error as an unfinished deletion and repeat it.
-	if err := destroyer.destroyRegions(ctx, request.StartKey, request.EndKey); err != nil {
+	err := s.runDetached(ctx, destroyConcurrency, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, destroyTimeout)
+		defer cancel()
+		return destroyer.destroyRegions(ctx, request.StartKey, request.EndKey)
+	})
+	if err != nil {
 		return &kvrpcpb.UnsafeDestroyRangeResponse{Error: err.Error()}, nil
 	}
 	return &kvrpcpb.UnsafeDestroyRangeResponse{}, nil

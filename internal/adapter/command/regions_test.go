@@ -124,10 +124,9 @@ func TestRepeatedUnsafeDestroyRangeGetsPastItsFinishedRegions(t *testing.T) {
 		for isFinished := false; !isFinished; attemptCount++ {
 			require.Less(t, attemptCount, maxAttemptCount)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			response, err := service.UnsafeDestroyRange(ctx, &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte{0}, EndKey: []byte{0xff}})
+			// The RPC itself ignores its client's timeout.
+			isFinished = (&rangeDestroyer{service: service}).destroyRegions(ctx, []byte{0}, []byte{0xff}) == nil
 			cancel()
-			require.NoError(t, err)
-			isFinished = response.Error == ""
 		}
 		require.Greater(t, attemptCount, 1)
 		for index := range regionCount {

@@ -23,8 +23,10 @@ type steppedCommand struct {
 
 // runSteps alternates between finding keys and applying the rule to them. Each
 // step is atomic and repeats the region check. A failure leaves the earlier steps
-// applied, and a repeat continues from there.
+// applied, and a repeat continues from there. Each step is admitted separately,
+// and the client's departure stops none.
 func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
+	ctx = context.WithoutCancel(ctx)
 	for hasMore := true; hasMore; {
 		var keys [][]byte
 		err := s.read(ctx, command.read, func(reader *txn.Reader) (err error) {
