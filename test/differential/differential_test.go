@@ -78,9 +78,13 @@ func useTinyCaches(config *engine.Config) {
 	config.CacheBytes, config.LockTableBytes, config.InlineValueBytes = 0, 2000, 8
 }
 
+func useNoCaches(config *engine.Config) {
+	config.CacheBytes, config.LockTableBytes, config.OwnershipCheck = 0, 0, engine.CheckShared
+}
+
 var variants = []variant{
 	{name: "default", percent: 30},
-	{name: "direct_mapping", percent: 10, configureEngine: func(config *engine.Config) { *config = engine.DirectMappingConfig() }},
+	{name: "no_caches", percent: 10, configureEngine: useNoCaches},
 	{name: "tiny_caches", percent: 15, configureEngine: useTinyCaches},
 	{name: "small_limits", percent: 15, openStore: openSmallStore},
 	{name: "store_faults", percent: 10, hasStoreFaults: true},

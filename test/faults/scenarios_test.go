@@ -103,15 +103,15 @@ func (s *scenario) waitForProgress() bool {
 	}, waitTimeout, pollInterval) && s.checker.GetReport().ViolationCount == 0
 }
 
-// deposeDuringCommit stops a commit of user data at point, cuts its adapter off
+// deposeDuringCommit stops the commits of user data that match selects at point, cuts its adapter off
 // from the store until the others have served its regions, and then lets the commit go on.
-func (s *scenario) deposeDuringCommit(point faultkv.HoldPoint) {
+func (s *scenario) deposeDuringCommit(match func([]byte) faultkv.CommitMatcher, point faultkv.HoldPoint) {
 	const successorTime = 1500 * time.Millisecond
 	index := s.FindOwner([]byte("history0"))
 	store, storeID := s.stores[index], s.Adapter(index).Regions().StoreID()
 	var holds []*faultkv.Hold
 	for range 4 {
-		holds = append(holds, store.HoldCommit(faultkv.MatchWrittenData([]byte("history/")), point))
+		holds = append(holds, store.HoldCommit(match([]byte("history/")), point))
 	}
 	select {
 	case <-holds[len(holds)-1].Reached():
@@ -133,22 +133,22 @@ func (s *scenario) deposeDuringCommit(point faultkv.HoldPoint) {
 func TestCommitArrivesAfterDeposition(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, testcluster.Options{}, 4, 0)
-	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.BeforeStore) })
+	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.MatchWrittenData, faultkv.BeforeStore) })
 }
 
 // A late commit to the commit log changes no table, since nobody reads that log again.
-// Without the log, as in format 1, it would overwrite the successor's writes.
+// A late checkpoint would overwrite the successor's writes.
 func TestTableWriteArrivesAfterDeposition(t *testing.T) {
 	t.Parallel()
-	options := testcluster.Options{ConfigureAdapter: func(_ int, config *adapter.Config) { config.Engine.LogBytes = 0 }}
+	options := testcluster.Options{ConfigureAdapter: func(_ int, config *adapter.Config) { config.Engine.CheckpointDelay = 20 * time.Millisecond }}
 	s := startScenario(t, options, 4, 0)
-	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.BeforeStore) })
+	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.MatchWrittenKey, faultkv.BeforeStore) })
 }
 
 func TestCommitReplyIsLostUntilDeposition(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, testcluster.Options{}, 4, 0)
-	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.AfterStore) })
+	s.repeatFault(func(int) { s.deposeDuringCommit(faultkv.MatchWrittenData, faultkv.AfterStore) })
 }
 
 // With one worker, a region's new owner has seen no recent read, so its own max_ts is low.

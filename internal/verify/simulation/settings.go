@@ -69,17 +69,13 @@ func drawSettings(random *rand.Rand) settings {
 	s.engine.CommitsInFlight = choose(random, 1, 2, 8, 8)
 	s.engine.BulkCommitsInFlight = choose(random, 1, 2)
 	s.engine.CommitInterval = choose(random, 0, s.engine.CommitInterval, 10*ms)
-	s.engine.MaxCommandsPerCommit = choose(random, 1, 3, 4096, 4096)
 	s.engine.CacheBytes = choose(random, 0, 4<<10, 64<<10, 1<<20, 1<<20)
 	s.engine.LockTableBytes = choose(random, 0, 1<<10, 8<<10, 1<<20, 1<<20)
 	s.engine.InlineValueBytes = choose(random, 0, 64, 4<<10, 4<<10)
 	s.engine.OwnershipCheck = choose(random, engine.CheckLease, engine.CheckLease, engine.CheckLease, engine.CheckShared)
 	s.engine.StoreTimeout = choose(random, time.Second, s.engine.StoreTimeout)
-	s.engine.LogBytes = choose(random, 0, 8<<10, 8<<10, 256<<10, 256<<10, s.engine.LogBytes, s.engine.LogBytes)
+	s.engine.LogBytes = choose(random, 8<<10, 8<<10, 256<<10, 256<<10, s.engine.LogBytes, s.engine.LogBytes)
 	s.engine.CheckpointDelay = choose(random, 20*ms, 500*ms, 3*time.Second, s.engine.CheckpointDelay)
-	if random.IntN(16) == 0 {
-		s.engine = engine.DirectMappingConfig()
-	}
 
 	s.storeLimits = choose(random, kv.Limits{}, kv.Limits{ValueBytes: 2000, TransactionBytes: 60_000}, kv.Limits{ValueBytes: 1000, TransactionBytes: 12_000})
 	s.storeLimits.VersionWindow = choose[kv.Version](random, 0, 0, kv.VersionsPerSecond)
@@ -109,7 +105,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.witnessDiskBytes = choose(random, 16<<10, 256<<10, 256<<10)
 	s.maxWitnessSyncLatency = choose(random, ms/10, ms, 5*ms)
 	// With quicker checkpoints the log is often empty, and the adapter then turns its witnesses off.
-	if s.witnessMode != witnessclient.ModeNever && s.engine.LogBytes > 0 && s.engine.CheckpointDelay > time.Second {
+	if s.witnessMode != witnessclient.ModeNever && s.engine.CheckpointDelay > time.Second {
 		s.schedules = append(s.schedules, faultSchedule{witnessFaults, 2 * time.Second})
 	}
 	s.preemption = choose(random,
