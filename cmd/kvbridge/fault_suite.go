@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/parvane/kvbridge/internal/base/datadir"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/store/connect"
@@ -22,6 +24,9 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/workload"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
+
+// suiteMarkerFileName is the file in --data-dir that holds the absolute --fdb-cluster-file, or nothing for the stand-in store.
+const suiteMarkerFileName = "FAULT_SUITE_STORE"
 
 func init() {
 	config := faults.Config{Load: workload.NewConfig(), Progress: os.Stderr}
@@ -46,7 +51,7 @@ Faults:
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the cluster and the results (required)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the cluster and the results: new, empty or from an earlier run (required)")
 	flags.StringVar(&config.FDBClusterFile, "fdb-cluster-file", "", "use this FoundationDB cluster in place of the stand-in store")
 	flags.IntVar(&config.StorageCount, "storage-nodes", 0, "number of storage nodes (default 3); five or more read the log from its followers")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "faults by name, action or target, such as kill,log-leader,freeze/adapter; or none (default: all)")
@@ -90,6 +95,9 @@ func runFaultSuite(ctx context.Context, config faults.Config, openPrefix prefixO
 			return err
 		}
 	}
+	if err := claimSuiteDirectory(config.DataDirectory, config.FDBClusterFile); err != nil {
+		return err
+	}
 	frontend.ConfigureClients(transport.Security{}, zapcore.DPanicLevel)
 	report, err := faults.Run(ctx, config)
 	if report == nil {
@@ -99,6 +107,34 @@ func runFaultSuite(ctx context.Context, config faults.Config, openPrefix prefixO
 	encoded, encodeErr := json.MarshalIndent(report, "", "  ")
 	if err = errors.Join(err, encodeErr, os.WriteFile(filepath.Join(config.DataDirectory, "report.json"), encoded, 0o600)); err == nil && !report.HasPassed() {
 		return errReported
+	}
+	return err
+}
+
+// claimSuiteDirectory marks a new or empty directory as the suite's, for the store that clusterFile selects.
+// It refuses any other directory, whose cluster would get the suite's workloads and garbage collection.
+func claimSuiteDirectory(directory, clusterFile string) (err error) {
+	if clusterFile != "" {
+		if clusterFile, err = filepath.Abs(clusterFile); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	markerPath := filepath.Join(directory, suiteMarkerFileName)
+	if len(entries) == 0 {
+		return datadir.WriteFileAtomically(markerPath, []byte(clusterFile))
+	}
+	storedClusterFile, err := os.ReadFile(markerPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("--data-dir %s is not empty, and fault-suite did not create it: use a new directory", directory)
+	} else if err == nil && string(storedClusterFile) != clusterFile {
+		return fmt.Errorf("--data-dir %s was created with --fdb-cluster-file %q, not %q: use a new directory", directory, storedClusterFile, clusterFile)
 	}
 	return err
 }
