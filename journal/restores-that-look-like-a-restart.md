@@ -29,4 +29,5 @@ After a restart of the front ends, which a rollback of all machines includes, no
 | A new identity at each start of all nodes | Running clients refuse another cluster ID, so none would survive such a restart. |
 
 - **Cost.** A member with an empty directory serves no timestamps while all its peers are down.
-- **Tests.** `TestMemberWithAnEmptyDirectoryDoesNotLeadBeforeItsPeersCheckTheStore`; `TestRollbackOfTheStoreWithAllPlacementDirectoriesIsDetected` is an expected failure.
+- **Tests.** `TestMemberWithAnEmptyDirectoryDoesNotLeadBeforeItsPeersCheckTheStore`.
+- **Decision.** The rollback of all disks was an expected failure at first. No change can make that test pass and keep unattended recovery from a power loss, on TiKV and PD either. It is now [an assumption](../docs/guarantees.md#assumptions), and the test is deleted.

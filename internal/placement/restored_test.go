@@ -17,7 +17,6 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestMemberWithAnEmptyDirectoryDoesNotLeadBeforeItsPeersCheckTheStore(t *testing.T) {
@@ -31,25 +30,6 @@ func TestMemberWithAnEmptyDirectoryDoesNotLeadBeforeItsPeersCheckTheStore(t *tes
 	require.Never(t, members.Node(0).IsLeader, 3*time.Second, 10*time.Millisecond)
 	members.Restart(1)
 	members.WaitForLeader()
-}
-
-func TestRollbackOfTheStoreWithAllPlacementDirectoriesIsDetected(t *testing.T) {
-	t.Parallel()
-	store := memkv.New()
-	members := placementtest.Start(t, store, placementtest.Options{})
-	members.Stop(0)
-	rollBack := takeSnapshot(t, store, members.GetDataDirectory(0))
-	members.Restart(0)
-	members.WaitUntilReady()
-	members.Stop(0)
-
-	rollBack()
-	members.Restart(0)
-	var violation error
-	if members.Node(0).WaitUntilReady(t.Context()) == nil {
-		violation = errors.New("the member serves the rolled-back store without an identity reset")
-	}
-	knownbug.Expect(t, "A rollback of all disks looks like a restart", violation)
 }
 
 // takeSnapshot returns a function that restores the present content of store and directory.
