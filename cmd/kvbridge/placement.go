@@ -28,6 +28,7 @@ type placementOptions struct {
 	listen, advertise               string
 	peerListen, statusListenAddress string
 	initialCluster                  []string
+	acceptsUnverifiedReplica        bool
 	security                        transport.Security
 	store                           connect.Config
 }
@@ -48,6 +49,8 @@ func init() {
 	flags.StringVar(&options.peerListen, "peer-listen", "127.0.0.1:2380", "HOST:PORT for the other members")
 	flags.StringSliceVar(&options.initialCluster, "initial-cluster", nil,
 		"NAME=HOST:PORT of every member's peer port (default: this member alone)")
+	flags.BoolVar(&options.acceptsUnverifiedReplica, "accept-unverified-replica", false,
+		"seed etcd from a replica without checksums that no other member's replica confirms; it may be damaged")
 	addStatusListenFlag(command, &options.statusListenAddress)
 	options.security.AddFlags(flags)
 	options.store.AddFlags(flags)
@@ -86,6 +89,8 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 		AdvertiseAddress:     options.advertise,
 		PeerAdvertiseAddress: peerAddresses[options.name],
 		Security:             options.security,
+
+		AcceptsUnverifiedReplica: options.acceptsUnverifiedReplica,
 	}
 	status, err := statusserver.Start(options.statusListenAddress, options.security)
 	if err != nil {

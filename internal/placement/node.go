@@ -62,6 +62,8 @@ type Config struct {
 	GetWallTime func() time.Time
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// AcceptsUnverifiedReplica is etcdmember.Config.AcceptsUnverifiedReplica.
+	AcceptsUnverifiedReplica bool
 }
 
 // Node is a running placement member.
@@ -196,6 +198,8 @@ func newCoordinator(ctx context.Context, config Config, peer *peerPort) (*coordi
 		OutdatedPeerAddress: outdatedPeerAddress,
 		Security:            security,
 		Logger:              config.Logger,
+
+		AcceptsUnverifiedReplica: config.AcceptsUnverifiedReplica,
 	})
 	if err != nil {
 		return nil, err

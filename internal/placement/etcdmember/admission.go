@@ -26,13 +26,12 @@ const (
 // names IDs, never members, so that a delayed request cannot remove the ID under
 // which its sender has joined since.
 type admissionRequest struct {
-	// ClusterID is 0 in the requests of releases of format 1.
-	ClusterID  uint64             `json:"cluster_id,omitempty"`
+	ClusterID  uint64             `json:"cluster_id"`
 	Generation uint64             `json:"generation"`
 	RemoveID   uint64             `json:"remove_id,omitempty"`
 	Learner    *membership.Member `json:"learner,omitempty"`
 	PromoteID  uint64             `json:"promote_id,omitempty"`
-	// ShouldScrub makes the leader verify its database. Earlier releases ignore it.
+	// ShouldScrub makes the leader verify its database.
 	ShouldScrub bool `json:"should_scrub,omitempty"`
 }
 
@@ -64,7 +63,7 @@ func (m *Member) serveAdmission(current *server, writer http.ResponseWriter, htt
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if request.ClusterID != 0 && request.ClusterID != m.config.ClusterID {
+	if request.ClusterID != m.config.ClusterID {
 		http.Error(writer, fmt.Sprintf("member belongs to cluster %d, not %d", m.config.ClusterID, request.ClusterID), http.StatusPreconditionFailed)
 		return
 	}

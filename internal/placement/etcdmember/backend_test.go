@@ -239,6 +239,7 @@ func TestWritesOfAnEarlierReleaseAreNotCorruption(t *testing.T) {
 	c.eraseDisk(1)
 	updateDatabase(t, c.getDatabasePath(2), func(store mvcc.KV) { store.Put([]byte("key"), nil, lease.NoLease) })
 	c.keyCount++
+	c.acceptsUnverifiedReplica = true
 	c.start(0, 1, 2)
 	c.checkKeys()
 }
@@ -258,6 +259,7 @@ func TestSeedResumesACompactionWithoutCorruption(t *testing.T) {
 	editDatabase(t, c.getDatabasePath(2), func(tx *bbolt.Tx) error {
 		return tx.Bucket(schema.Meta.Name()).Put(schema.ScheduledCompactKeyName, mvcc.RevToBytes(mvcc.Revision{Main: result.Rev}, mvcc.NewRevBytes()))
 	})
+	c.acceptsUnverifiedReplica = true
 	c.start(0, 1, 2)
 	c.checkKeys()
 }

@@ -369,19 +369,6 @@ func TestCorruptJoiningMemberWithoutAChecksumIsRepaired(t *testing.T) {
 	c.checkKeys()
 }
 
-func TestCorruptKeyAfterTheLastChecksumDoesNotPreventARejoin(t *testing.T) {
-	c := startCluster(t)
-	c.writeKeys(0, snapshotKeyCount)
-	c.syncDatabase(2)
-	c.stop(2)
-	c.editManifest(2, removeChecksums)
-	c.setSavedChecksum(2, newKeyHashes().checksum)
-	c.commitAsEarlierRelease(2)
-	c.corruptKey(2)
-	c.start(2)
-	c.checkKeys()
-}
-
 func TestReplicaThatDivergedOnACorruptValueIsReplaced(t *testing.T) {
 	c := startCluster(t)
 	c.writePadding()

@@ -37,14 +37,15 @@ const (
 
 // manifest identifies a data directory and its usable etcd replica.
 type manifest struct {
-	// Checksum covers the other fields. Earlier releases drop all three checksums.
+	// Checksum covers the other fields. It and Keys are absent in the directories of c28cc45 and 4bdd5e7.
 	Checksum uint32 `json:"checksum,omitempty"`
 	// Keys is at a revision that Replica's database has synced.
 	Keys keyChecksum `json:"keys,omitzero"`
-	// DatabaseChecksum is written only by earlier builds, whose Checksum covers it.
-	DatabaseChecksum uint32 `json:"database_checksum,omitempty"`
 	// IsSeeding is set from a seed's start until it serves. Revisions after Keys may then be on no other disk.
 	IsSeeding bool `json:"is_seeding,omitempty"`
+	// IsUnverified is set from the start of a seed without checksums, at which etcd's database gets
+	// checksums of whatever it holds, until verifySeed accepts that content.
+	IsUnverified bool `json:"is_unverified,omitempty"`
 
 	ClusterID uint64 `json:"cluster_id"`
 	Name      string `json:"name"`
@@ -54,9 +55,12 @@ type manifest struct {
 }
 
 func (m manifest) computeChecksum() uint32 {
-	fields := fmt.Appendf(nil, "%d %d %d %d %q %q %d", m.Keys.Revision, m.Keys.Sum, m.DatabaseChecksum, m.ClusterID, m.Name, m.Replica, m.Generation)
+	fields := fmt.Appendf(nil, "%d %d 0 %d %q %q %d", m.Keys.Revision, m.Keys.Sum, m.ClusterID, m.Name, m.Replica, m.Generation)
 	if m.IsSeeding {
 		fields = append(fields, " seeding"...)
+	}
+	if m.IsUnverified {
+		fields = append(fields, " unverified"...)
 	}
 	return crc32.Checksum(fields, castagnoliTable)
 }
@@ -74,7 +78,7 @@ type disk struct {
 	retainedReplicas []string
 	// scan describes the replica's database as of the last verifyReplica.
 	scan *databaseScan
-	// logComparison belongs to scan, and is zero if the database has checksums.
+	// logComparison belongs to scan, and is zero unless isUnverified.
 	logComparison logComparison
 }
 
@@ -189,7 +193,7 @@ func (d *disk) adoptReplica(replicaDirectory string, generation uint64, keys key
 	if replicaDirectory != d.getReplicaDirectory() {
 		next.Keys, next.IsSeeding = keys, false
 	}
-	next.Replica, next.Generation, next.DatabaseChecksum = filepath.Base(replicaDirectory), generation, 0
+	next.Replica, next.Generation, next.IsUnverified = filepath.Base(replicaDirectory), generation, false
 	if err := d.saveManifest(next); err != nil {
 		return err
 	}
@@ -343,10 +347,15 @@ func (d *disk) verifyDatabase(log *replicaLog) error {
 		d.manifest.Keys = scan.hashes.checksum
 	}
 	d.scan, d.logComparison = scan, logComparison{}
-	if !scan.hasChecksums {
+	if d.isUnverified() {
 		d.logComparison, err = compareWithLog(path, scan.appliedIndex, log)
 	}
 	return err
+}
+
+// isUnverified reports whether no checksum shows that the scanned replica is intact.
+func (d *disk) isUnverified() bool {
+	return d.manifest.IsUnverified || !d.scan.hasChecksums
 }
 
 // getRequiredChecksum describes the keys that every later generation must contain.
@@ -364,7 +373,7 @@ func (d *disk) getRequiredChecksum() keyChecksum {
 // prepareSeedManifest must precede a seed's start on the manifest's replica.
 func (d *disk) prepareSeedManifest() error {
 	next := d.manifest
-	next.Keys, next.DatabaseChecksum, next.IsSeeding = d.getRequiredChecksum(), 0, true
+	next.Keys, next.IsSeeding, next.IsUnverified = d.getRequiredChecksum(), true, d.isUnverified()
 	return d.saveManifest(next)
 }
 

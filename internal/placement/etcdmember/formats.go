@@ -8,8 +8,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// formatsCell holds a supportedFormat by member name. It is not part of the
-// member list, because an earlier release drops unknown fields when it rewrites that.
+// formatsCell holds a supportedFormat by member name.
 const formatsCell = record.Cell[map[string]supportedFormat]("member-formats")
 
 // supportedFormat is the newest cluster format that one process of a member reads.

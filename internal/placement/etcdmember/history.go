@@ -52,15 +52,6 @@ func (s *databaseScan) contradictsHistory(other historyChecksum) bool {
 	return other.CompactedRevision >= s.compactedRevision && other.Sum != s.computeHistorySum(other.CompactedRevision, other.Revision)
 }
 
-// listRevisions returns the revisions that scanDatabase needs for matchesChecksums.
-func listRevisions(keys keyChecksum, history historyChecksum) []int64 {
-	return []int64{keys.Revision, history.CompactedRevision, history.Revision}
-}
-
-func (s *databaseScan) matchesChecksums(keys keyChecksum, history historyChecksum) bool {
-	return s.compareChecksum(keys) == nil && !s.contradictsHistory(history)
-}
-
 // getAppliedIndex returns the log index of getHistoryChecksum, or 0 if that is zero.
 func (d *disk) getAppliedIndex() uint64 {
 	if d.getHistoryChecksum() == (historyChecksum{}) {

@@ -1,6 +1,7 @@
 package etcdmember
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -17,15 +18,17 @@ import (
 // newest records, which other members may have only in their logs. The zero value contradicts nothing.
 type logComparison struct {
 	// snapshotIndex is the index after which the log has every entry that the database has applied.
+	// It is valid if isContinuous is set.
 	snapshotIndex uint64
-	// unloggedRevision is that of the newest record whose key and value no put in those entries has, or 0.
+	isContinuous  bool
+	// unloggedRevision is that of the newest record whose key and value no put in the log has, or 0.
 	unloggedRevision int64
 }
 
 // contradictsEntry reports whether the unlogged record must be in the log. Another member's
 // database shows that: its later revisions come from the entries after its applied index.
 func (c logComparison) contradictsEntry(other memberEntry) bool {
-	return other.AppliedIndex != 0 && other.AppliedIndex >= c.snapshotIndex && other.History.Revision < c.unloggedRevision
+	return c.isContinuous && other.AppliedIndex != 0 && other.AppliedIndex >= c.snapshotIndex && other.History.Revision < c.unloggedRevision
 }
 
 // loggedPuts is a set of the results of computeRecordHash.
@@ -50,7 +53,6 @@ func (p loggedPuts) containsPair(pair *mvccpb.KeyValue) bool {
 }
 
 // compareWithLog reads the database at path, which scanDatabase has accepted with appliedIndex.
-// It returns the zero value if log lacks an applied entry after its snapshot.
 func compareWithLog(path string, appliedIndex uint64, log *replicaLog) (comparison logComparison, err error) {
 	puts, appliedTerm := loggedPuts{}, []byte(nil)
 	for _, entry := range log.entries {
@@ -68,10 +70,8 @@ func compareWithLog(path string, appliedIndex uint64, log *replicaLog) (comparis
 		return comparison, err
 	}
 	err = database.View(func(tx *bbolt.Tx) error {
-		if appliedTerm == nil || !slices.Equal(appliedTerm, readTermRecord(tx)) {
-			return nil
-		}
 		comparison.snapshotIndex = log.snapshotIndex
+		comparison.isContinuous = appliedTerm != nil && bytes.HasPrefix(readTermRecord(tx), appliedTerm)
 		return tx.Bucket(schema.Key.Name()).ForEach(func(key, value []byte) error {
 			var pair mvccpb.KeyValue
 			err := pair.Unmarshal(value)

@@ -56,9 +56,9 @@ func TestLogDoesNotContradictAnIntactDatabase(t *testing.T) {
 }
 
 func TestLogVotesOnlyOnRecordsAfterItsSnapshot(t *testing.T) {
-	comparison := logComparison{snapshotIndex: 100, unloggedRevision: 50}
+	comparison := logComparison{snapshotIndex: 100, isContinuous: true, unloggedRevision: 50}
 	require.True(t, comparison.contradictsEntry(memberEntry{AppliedIndex: 100, History: historyChecksum{Revision: 49}}))
 	require.False(t, comparison.contradictsEntry(memberEntry{AppliedIndex: 99, History: historyChecksum{Revision: 49}}))
 	require.False(t, comparison.contradictsEntry(memberEntry{AppliedIndex: 100, History: historyChecksum{Revision: 50}}))
-	require.False(t, logComparison{unloggedRevision: 50}.contradictsEntry(memberEntry{}), "entry of an earlier release")
+	require.False(t, logComparison{isContinuous: true, unloggedRevision: 50}.contradictsEntry(memberEntry{}), "entry without a replica")
 }

@@ -36,6 +36,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
@@ -91,6 +92,10 @@ type Config struct {
 	// SnapshotEntryCount is the number of log entries between snapshots; 0
 	// selects etcd's default.
 	SnapshotEntryCount uint64
+	// AcceptsUnverifiedReplica lets a replica without checksums seed etcd although no other member's confirms it.
+	// It is off because such a replica may be damaged. Set it for one start, if no other replica is left or is
+	// better. See journal/bugs/etcd-corrupt-seed-stopped-its-peers.md.
+	AcceptsUnverifiedReplica bool
 }
 
 // Member supervises the embedded etcd server, which it replaces at each rejoin.
@@ -109,6 +114,8 @@ type Member struct {
 	// canResume makes Run's next start of etcd keep the Raft identity of the last.
 	canResume   bool
 	seedContact seedContact
+	// confirmationLog limits the log lines of a seed that waits for another member's checksums.
+	confirmationLog rate.Sometimes
 	// server is the running etcd; servingServer is the same once it may answer.
 	server, servingServer atomic.Pointer[server]
 }
@@ -126,6 +133,7 @@ func Open(ctx context.Context, config Config) (*Member, error) {
 		etcdLogger:         zapslog.NewLogger(config.Logger.With("component", "etcd"), etcdLogOptions),
 		peerClient:         config.Security.NewHTTPClient(requestTimeout),
 		databaseLock:       semaphore.NewWeighted(exclusiveLockWeight),
+		confirmationLog:    rate.Sometimes{Interval: waitLogInterval},
 		keyPair:            keyPairCopy{security: config.Security},
 	}
 	if member.disk, err = openDisk(config.DataDirectory, config.ClusterID, config.Name, member.etcdLogger); err != nil {

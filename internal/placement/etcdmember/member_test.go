@@ -57,8 +57,10 @@ type testCluster struct {
 	blocksPromotions atomic.Bool
 	// snapshotDelay is the time.Duration that the transfer of a database takes.
 	snapshotDelay atomic.Int64
-	securities    [3]transport.Security
-	beforeOpen    func(Config)
+	// acceptsUnverifiedReplica is Config.AcceptsUnverifiedReplica.
+	acceptsUnverifiedReplica bool
+	securities               [3]transport.Security
+	beforeOpen               func(Config)
 	// isolatedName is the member whose peer port and Raft connections fail.
 	isolatedName atomic.Value
 	isolatedID   atomic.Value
@@ -119,7 +121,8 @@ func (c *testCluster) newConfig(index int) Config {
 	return Config{
 		DB: c.db, ClusterID: 1, Name: memberNames[index], MemberNames: memberNames, Security: c.securities[index],
 		DataDirectory: filepath.Join(c.directory, memberNames[index]), SnapshotEntryCount: c.snapshotEntryCount,
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", memberNames[index]),
+		AcceptsUnverifiedReplica: c.acceptsUnverifiedReplica,
+		Logger:                   slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", memberNames[index]),
 	}
 }
 

@@ -51,17 +51,17 @@ type memberEntry struct {
 	// stopped, so a crashed member counts as running until it returns.
 	IsRunning bool `json:"is_running"`
 	// IsSoleSeed is set while the member is the seed of a generation that no other has joined. Such
-	// a generation has acknowledged no write, so Position stays valid. Earlier releases drop it.
+	// a generation has acknowledged no write, so Position stays valid.
 	IsSoleSeed bool `json:"is_sole_seed,omitempty"`
 	// Position is that of the member's disk while IsRunning is false.
 	Position logPosition `json:"position"`
 	// IsCorrupt means that Position is zero because the member's replica is unusable.
 	IsCorrupt bool `json:"is_corrupt,omitempty"`
-	// Keys is disk.getRequiredChecksum as of Position. Earlier releases drop it.
+	// Keys is disk.getRequiredChecksum as of Position.
 	Keys keyChecksum `json:"keys,omitzero"`
-	// History is disk.getHistoryChecksum as of Position. Earlier releases drop it.
+	// History is disk.getHistoryChecksum as of Position.
 	History historyChecksum `json:"history,omitzero"`
-	// AppliedIndex is disk.getAppliedIndex as of Position. Earlier releases drop it.
+	// AppliedIndex is disk.getAppliedIndex as of Position.
 	AppliedIndex uint64 `json:"applied_index,omitempty"`
 }
 

@@ -98,26 +98,18 @@ func (s *scrubber) waitForScrub(ctx context.Context) error {
 }
 
 // scanSnapshot is scanDatabase for a running etcd, which keeps its file locked.
-// It must be called within runAttached.
+// It must be called within runAttached, and calls must not overlap.
 func (s *server) scanSnapshot(revisions ...int64) (*databaseScan, error) {
-	return s.scanTemporaryCopy(func(file io.Writer) error {
-		snapshot := s.etcd.Backend().Snapshot()
-		_, err := snapshot.WriteTo(file)
-		if errors.Is(err, io.EOF) {
-			err = classifyReadError(fmt.Errorf("database is truncated: %w", err))
-		}
-		return errors.Join(err, snapshot.Close())
-	}, revisions...)
-}
-
-// scanTemporaryCopy is scanDatabase for the output of writeDatabase. Calls must not overlap.
-func (s *server) scanTemporaryCopy(writeDatabase func(io.Writer) error, revisions ...int64) (*databaseScan, error) {
 	file, err := os.Create(filepath.Join(s.directory, snapshotFileName))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // The next call overwrites a remaining file.
-	if err := errors.Join(writeDatabase(file), file.Close()); err != nil {
+	snapshot := s.etcd.Backend().Snapshot()
+	if _, err = snapshot.WriteTo(file); errors.Is(err, io.EOF) {
+		err = classifyReadError(fmt.Errorf("database is truncated: %w", err))
+	}
+	if err := errors.Join(err, snapshot.Close(), file.Close()); err != nil {
 		return nil, err
 	}
 	return scanDatabase(file.Name(), revisions...)

@@ -5,7 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+)
+
+var (
+	errUnverified           = errors.New("the newest etcd replica has no checksums, and no other replica confirms it")
+	errChecksumsUnpublished = errors.New("members have not yet published the checksums of their replicas")
 )
 
 // verifyDisk returns the position that the stopped member may publish. A corrupt
@@ -63,10 +71,13 @@ func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
 		if current.directory == m.disk.getReplicaDirectory() {
 			return m.verifySeed(current)
 		}
-		keys, err = m.verifyCopy(ctx, current)
+		keys, err = m.verifyCopy(current)
 		return err
 	})
-	if err == nil {
+	if errors.Is(err, errChecksumsUnpublished) {
+		m.confirmationLog.Do(func() { m.config.Logger.Warn("etcd waits for the other members to start", "reason", err) })
+		return clock.Sleep(ctx, monitorInterval)
+	} else if err == nil {
 		err = current.syncDatabase()
 	}
 	if err := cmp.Or(current.corruption.getError(), err); err != nil {
@@ -80,48 +91,87 @@ func (m *Member) adoptIfVerified(ctx context.Context, current *server) error {
 	return nil
 }
 
-// verifySeed sets seed.corruption if most members had other records at their last revisions,
-// all of which the seed has now applied. It detects damage to a database without checksums.
-// For the records after a member's last revision, the seed's log votes in place of that member.
+// verifySeed compares the seed, which has applied its whole log, with the checksums that the other members
+// published for their last revisions. It sets seed.corruption if most members contradict it. A seed without
+// checksums also needs one member to confirm it, because two replicas that differ prove damage to one of them.
 func (m *Member) verifySeed(seed *server) error {
-	var entries []memberEntry
+	others := maps.Clone(m.memberList.Load().Entries)
+	delete(others, m.config.Name)
+	// A cluster of one member never had a second replica.
+	needsConfirmation := m.disk.manifest.IsUnverified && len(others) > 0
 	var revisions []int64
-	for name, entry := range m.memberList.Load().Entries {
-		if name != m.config.Name && entry.Position.Generation == m.disk.manifest.Generation &&
-			(entry.Keys != m.disk.manifest.Keys || m.disk.scan != nil && entry.History != m.disk.scan.getHistoryChecksum()) {
-			entries, revisions = append(entries, entry), append(revisions, listRevisions(entry.Keys, entry.History)...)
+	differingCount := 0
+	for _, entry := range others {
+		revisions = append(revisions, entry.Keys.Revision, entry.History.CompactedRevision, entry.History.Revision)
+		if entry.Keys != m.disk.manifest.Keys || m.disk.scan != nil && entry.History != m.disk.scan.getHistoryChecksum() {
+			differingCount++
 		}
 	}
-	if 2*len(entries) <= len(m.config.MemberNames) {
+	if !needsConfirmation && 2*differingCount <= len(m.config.MemberNames) {
 		return nil
 	}
 	scan, err := seed.scanSnapshot(revisions...)
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry memberEntry) bool {
-		return scan.matchesChecksums(entry.Keys, entry.History) && !m.disk.logComparison.contradictsEntry(entry)
-	})
-	if 2*len(entries) > len(m.config.MemberNames) {
+	namesByVerdict := map[verdict][]string{}
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		result := m.disk.compareReplica(scan, others[name])
+		namesByVerdict[result] = append(namesByVerdict[result], name)
+	}
+	if 2*len(namesByVerdict[verdictContradicts]) > len(m.config.MemberNames) {
 		seed.corruption.setCause(errors.New("most members have other keys or leases at their last revisions, or the log has other later keys"))
 		return seed.corruption.getError()
 	}
-	return nil
+	if !needsConfirmation || len(namesByVerdict[verdictConfirms]) > 0 {
+		return nil
+	}
+	err = fmt.Errorf("%w: member %q has it in --data-dir %s; members with a different replica: %q; with none or too old a replica: %q",
+		errUnverified, m.config.Name, m.config.DataDirectory, namesByVerdict[verdictContradicts], namesByVerdict[verdictInconclusive])
+	if m.config.AcceptsUnverifiedReplica {
+		m.config.Logger.Warn("--accept-unverified-replica is set", "reason", err)
+		return nil
+	}
+	if names := namesByVerdict[verdictUnpublished]; len(names) > 0 {
+		return fmt.Errorf("%w; %w: %q", err, errChecksumsUnpublished, names)
+	}
+	return fmt.Errorf("%w; to use this replica, start the member once with --accept-unverified-replica; "+
+		"to use another member's, move this directory away", err)
+}
+
+// verdict is what another member's replica shows about the seed's.
+type verdict int
+
+const (
+	verdictInconclusive verdict = iota
+	verdictConfirms
+	verdictContradicts
+	// verdictUnpublished means that the member has a replica, and last ran a release without checksums.
+	verdictUnpublished
+)
+
+// compareReplica compares seed, the scan of this disk's running replica, with another member's checksums.
+// The seed's log, which has CRCs, takes that member's place for the records after its last revision.
+func (d *disk) compareReplica(seed *databaseScan, other memberEntry) verdict {
+	if other.Position != (logPosition{}) && other.Keys == (keyChecksum{}) {
+		return verdictUnpublished
+	}
+	if seed.compareChecksum(other.Keys) != nil || seed.contradictsHistory(other.History) || d.logComparison.contradictsEntry(other) {
+		if other.Position.Generation == d.manifest.Generation {
+			return verdictContradicts
+		}
+		return verdictInconclusive
+	}
+	if other.History.Revision >= max(1, d.logComparison.unloggedRevision) && other.History.CompactedRevision >= seed.compactedRevision {
+		return verdictConfirms
+	}
+	return verdictInconclusive
 }
 
 // verifyCopy returns the checksum of a new replica that is intact and has the keys of the previous one.
-func (m *Member) verifyCopy(ctx context.Context, learner *server) (keyChecksum, error) {
+func (m *Member) verifyCopy(learner *server) (keyChecksum, error) {
 	previousChecksum := m.disk.getRequiredChecksum()
-	if m.disk.corruption == nil && m.disk.scan != nil && !m.disk.scan.hasChecksums && learner.generation == m.disk.manifest.Generation {
-		// The previous replica's later revisions are unverified, and no seed has read them from a disk.
-		previousChecksum = m.disk.manifest.Keys
-	}
-	history := m.disk.getHistoryChecksum()
-	scan, err := learner.scanSnapshot(listRevisions(previousChecksum, history)...)
-	// In a later generation, all other databases are copies of the seed's.
-	if err == nil && learner.generation == m.disk.manifest.Generation && !scan.matchesChecksums(previousChecksum, history) {
-		err = m.voteOnCopy(ctx, learner, previousChecksum, history)
-	}
+	scan, err := learner.scanSnapshot(previousChecksum.Revision)
 	if err != nil {
 		return keyChecksum{}, err
 	}
