@@ -9,14 +9,14 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sst"
 )
 
 // TiKV limits a command by the size of its Raft entry. This file computes that
 // size, so that the same commands are refused, whatever the store's limits are.
 
 const (
-	// maxShortValueBytes is the largest value that TiKV keeps inside a lock or record.
-	maxShortValueBytes = 255
+	maxShortValueBytes = sst.MaxShortValueBytes
 	timestampBytes     = 8
 	// fixedFieldBytes is a one-byte tag and a 64-bit number.
 	fixedFieldBytes = 9
@@ -210,7 +210,7 @@ func computeRecordBytes(record *mvcc.Record) int {
 	if record.Type == mvcc.RecordPut {
 		size += computeShortValueBytes(record.Value)
 	} else if record.IsProtected {
-		size += 2 + len(protectedRollbackValue)
+		size += 2 + len(sst.ProtectedRollbackValue)
 	}
 	if record.HasOverlappedRollback {
 		// The flag and the gc_fence.

@@ -8,11 +8,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sst"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
-
-// protectedRollbackValue is the short value that marks a protected Rollback in TiKV.
-const protectedRollbackValue = "p"
 
 var recordOperations = [...]kvrpcpb.Op{
 	mvcc.RecordPut:      kvrpcpb.Op_Put,
@@ -54,7 +52,7 @@ func GetMvccInfo(r *Reader, key []byte, maxTS uint64) (*kvrpcpb.MvccInfo, error)
 		write := &kvrpcpb.MvccWrite{
 			Type: recordOperations[record.Type], StartTs: record.StartTS, CommitTs: record.CommitTS, ShortValue: describeValue(info, record.StartTS, values[index])}
 		if record.IsProtected {
-			write.ShortValue = []byte(protectedRollbackValue)
+			write.ShortValue = []byte(sst.ProtectedRollbackValue)
 		}
 		if record.CommitTS <= maxTS {
 			info.Writes = append(info.Writes, write)
