@@ -162,6 +162,8 @@ func (c *rawWriteCommand) validate() (mvcc.Keyspace, error) {
 		contentErr = txn.NewTTLNotEnabledError()
 	} else if len(c.Keys) == 0 {
 		contentErr = txn.NewInvalidRequestError("an empty request")
+	} else {
+		contentErr = c.RefuseTransactionalRecords()
 	}
 	if name == "raw_put" || name == "raw_delete" {
 		return keyspace, cmp.Or(sizeErr, contentErr, familyErr)

@@ -47,6 +47,6 @@ func TestDifferentialRunCatchesRuleBugs(t *testing.T) {
 		bugs = append(bugs, mutation.Bug{Name: bug.name, File: bug.file, Original: bug.original, Replacement: bug.replacement})
 	}
 	mutation.Suite{
-		TestDirectory: "../command", Test: "TestRulesMatchModel", Arguments: []string{"-shrink-time", "0s"}, Expected: "mismatch at.*", IsSlow: true,
+		TestDirectory: "../command", Test: "TestRulesMatchModel", Arguments: []string{"-shrink-time", "0s"}, Expected: "mismatch at.*",
 	}.Run(t, bugs)
 }
