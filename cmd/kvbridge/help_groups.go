@@ -13,7 +13,7 @@ var helpGroups = []struct {
 }{
 	{"Run nodes:", []string{"adapter", "placement", "cluster", "demo", "log", "storage"}},
 	{"Inspect and operate a cluster:", []string{"status", "locks", "regions", "key-history", "check", "split", "move", "pause-scheduling", "drain", "tidb-init-sql"}},
-	{"Migrate, restore and upgrade:", []string{"migrate", "save-etcd", "load-etcd", "identity", "upgrade-format"}},
+	{"Migrate, restore and upgrade:", []string{"migrate", "restore", "promote-standby", "save-etcd", "load-etcd", "identity", "upgrade-format"}},
 	{"Test and measure:", []string{"load", "merge-reports", "replay", "check-history", "fault-suite", "bench-aggregate"}},
 }
 

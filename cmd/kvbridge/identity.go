@@ -78,19 +78,23 @@ func showIdentity(ctx context.Context, store *connect.LocatedStore, _ transport.
 	return binding.CheckLocation(actual)
 }
 
+func showNewIdentity(ctx context.Context, store *connect.LocatedStore) error {
+	fmt.Println("Start the placement members with empty data directories, then the adapters, then the SQL layer.")
+	return showIdentity(ctx, store, transport.Security{})
+}
+
 func newResetCommand() *cobra.Command {
 	var options restore.ResetOptions
-	command := newStoreCommand("reset", "Make restored or copied data a cluster of its own",
+	command := newStoreCommand("reset", "Make data that was copied without restore or promote-standby a cluster of its own",
 		func(ctx context.Context, store *connect.LocatedStore, security transport.Security) error {
 			options.Security = security
 			if _, err := restore.ResetIdentity(ctx, store, options); err != nil {
 				return err
 			}
-			fmt.Println("Start the placement members with empty data directories, then the adapters, then the SQL layer.")
-			return showIdentity(ctx, store, security)
+			return showNewIdentity(ctx, store)
 		})
 	command.Flags().BoolVar(&options.AssumesComplete, "assume-complete", false,
-		"ignore FoundationDB's record of an aborted fdbrestore or fdbdr, if that did not write the present data")
+		"state that the copy which wrote the data has completed, which this command cannot verify (required)")
 	command.Flags().BoolVar(&options.AssumesStopped, "assume-stopped", false,
 		"accept recorded nodes whose addresses do not refuse connections, as after the loss of their machines")
 	return command

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -65,7 +64,7 @@ func (f *backupFixture) runSection(heading string) {
 	_, section, _ = strings.Cut(section, "```sh\n")
 	script, _, found := strings.Cut(section, "```")
 	require.True(f.t, found, "no shell block below %q", heading)
-	const prelude = `kvbridge() { case $1 in identity | check) set -- "$@" --key-prefix "$KEY_PREFIX" ;; esac; "$KVBRIDGE" "$@"; }` + "\n"
+	const prelude = `kvbridge() { case $1 in check) set -- "$@" --key-prefix "$KEY_PREFIX" ;; esac; "$KVBRIDGE" "$@"; }` + "\n"
 	ctx, cancel := context.WithTimeout(f.t.Context(), backupTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-euc", prelude+script)
@@ -110,9 +109,9 @@ func (f *backupFixture) selectTarget(target *privateServer, keyPrefix string) la
 	}
 }
 
-// startRestoredCluster requires the refusal of the restored data, then follows the page and verifies the result.
-func (f *backupFixture) startRestoredCluster(config launcher.Config, expectedRefusal string) *launcher.Cluster {
-	t := f.t
+// requireNodeRefusal requires that no cluster starts on the data of config.
+func requireNodeRefusal(t *testing.T, config launcher.Config, expectedRefusal string) {
+	t.Helper()
 	config.DataDirectory = t.TempDir()
 	if unexpected, err := launcher.Start(t.Context(), config); err == nil {
 		unexpected.Kill()
@@ -120,6 +119,11 @@ func (f *backupFixture) startRestoredCluster(config launcher.Config, expectedRef
 	} else {
 		require.ErrorContains(t, err, expectedRefusal)
 	}
+}
+
+// startRestoredCluster follows the page for data with a new identity, and verifies the result.
+func (f *backupFixture) startRestoredCluster(config launcher.Config) *launcher.Cluster {
+	t := f.t
 	f.runSection("Start the restored cluster")
 	config.DataDirectory = t.TempDir()
 	restored := launchertest.Start(t, config)
@@ -190,11 +194,11 @@ func TestRestoreOfABackupTakenUnderLoad(t *testing.T) {
 
 	config := f.selectTarget(startPrivateServer(t), connect.DefaultKeyPrefix)
 	f.runSection("Restore")
-	f.requireIndependence(f.startRestoredCluster(config, "the data belongs to store"))
+	f.requireIndependence(f.startRestoredCluster(config))
 
 	config = f.selectTarget(f.source, "copy/")
 	f.runSection("Under another prefix")
-	f.requireIndependence(f.startRestoredCluster(config, "the data belongs under --key-prefix "+strconv.Quote(connect.DefaultKeyPrefix)))
+	f.requireIndependence(f.startRestoredCluster(config))
 }
 
 func TestRestoreInPlaceUnderFrozenNodes(t *testing.T) {
@@ -214,7 +218,7 @@ func TestRestoreInPlaceUnderFrozenNodes(t *testing.T) {
 	for _, node := range f.original.Nodes {
 		require.Eventually(t, func() bool { return !node.IsRunning() }, backupTimeout, backupPollInterval, "%s keeps running", node.Name)
 	}
-	requireProbe(t, f.startRestoredCluster(config, "the store has gone back in time"), "old")
+	requireProbe(t, f.startRestoredCluster(config), "old")
 }
 
 func TestRestoreFromADiskSnapshot(t *testing.T) {
@@ -225,7 +229,10 @@ func TestRestoreFromADiskSnapshot(t *testing.T) {
 	require.NoError(t, os.CopyFS(clone.directory, os.DirFS(f.source.directory)))
 	f.source.start(t, f.source.address)
 	clone.start(t, findFreeAddress(t))
-	f.requireIndependence(f.startRestoredCluster(f.selectTarget(clone, connect.DefaultKeyPrefix), "and is now at"))
+	config := f.selectTarget(clone, connect.DefaultKeyPrefix)
+	requireNodeRefusal(t, config, "and is now at")
+	f.runSection("Other copies")
+	f.requireIndependence(f.startRestoredCluster(config))
 }
 
 func TestRestoreByADisasterRecoverySwitch(t *testing.T) {
@@ -236,14 +243,12 @@ func TestRestoreByADisasterRecoverySwitch(t *testing.T) {
 	runProgram(t, "fdbdr", "start", "-s", f.source.clusterFile, "-d", standby.clusterFile)
 	f.takeBackup()
 	require.Eventually(t, func() bool {
-		output, _ := exec.Command("fdbdr", "status", "-s", f.source.clusterFile, "-d", standby.clusterFile).Output()
-		return strings.Contains(string(output), "is a complete copy") &&
-			f.source.listsRecoveryAgents() && f.source.listsRecoveryTag() && standby.listsRecoveryAgents()
+		return isCompleteCopy(f.source, standby) && f.source.listsRecoveryAgents() && f.source.listsRecoveryTag() && standby.listsRecoveryAgents()
 	}, backupTimeout, time.Second)
 	putProbe(t, f.original, "new")
 	config := f.selectTarget(standby, connect.DefaultKeyPrefix)
-	f.runSection("Disaster recovery")
-	requireProbe(t, f.startRestoredCluster(config, "the data belongs to store"), "new")
+	f.runSection("Planned switch")
+	requireProbe(t, f.startRestoredCluster(config), "new")
 	for _, node := range f.original.GetNodes(launcher.RoleAdapter) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		require.Error(t, node.WaitUntilReady(ctx), "%s serves from the locked source", node.Name)

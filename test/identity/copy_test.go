@@ -19,7 +19,10 @@ func TestCopyIsAnotherCluster(t *testing.T) {
 	original.putValue("row", "original")
 	backup := original.takeBackup()
 	// Releases of format 1 wrote no key under Q.
-	unboundBackup := slices.DeleteFunc(slices.Clone(backup), func(pair kv.Pair) bool { return bytes.HasPrefix(pair.Key, []byte("Q")) })
+	partialBackup := slices.DeleteFunc(slices.Clone(backup), func(pair kv.Pair) bool { return bytes.HasPrefix(pair.Key, []byte("Q")) })
+	unboundBackup := slices.Clone(partialBackup)
+	markerIndex := slices.IndexFunc(unboundBackup, func(pair kv.Pair) bool { return string(pair.Key) == "F" })
+	unboundBackup[markerIndex].Value = []byte("kvbridge format 1")
 	useOriginalStore := func(node *launcher.NodeInfo) {
 		if node.Role == launcher.RolePlacement || node.Role == launcher.RoleAdapter {
 			setFlag(node.Argv, "--log-addresses", original.getStoreFlag("--log-addresses"))
@@ -32,6 +35,7 @@ func TestCopyIsAnotherCluster(t *testing.T) {
 	}{
 		"another store":     {launcher.Config{}, backup, "the data belongs to store"},
 		"another prefix":    {launcher.Config{KeyPrefix: "copy/", EditNode: useOriginalStore}, backup, `the data belongs under --key-prefix "kb/"`},
+		"partial":           {launcher.Config{}, partialBackup, `lacks the key "Qb"`},
 		"without a binding": {launcher.Config{}, unboundBackup, "the cluster of this data runs on another store"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -66,7 +70,7 @@ func TestCopyIsAnotherCluster(t *testing.T) {
 func TestResetRefusesARunningCluster(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, launcher.Config{})
-	require.ErrorContains(t, f.runOnStore("identity", "reset"), "a cluster is running on this store")
+	require.ErrorContains(t, f.runOnStore("identity", "reset", "--assume-complete"), "a cluster is running on this store")
 	require.NoError(t, f.runOnStore("identity", "show"))
 	f.putValue("row", "value")
 }

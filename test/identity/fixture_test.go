@@ -131,7 +131,7 @@ func (f *fixture) requireRefusal(node *launcher.Node, expected string) {
 // resetAndStart follows the steps after a restore in docs/backup.md.
 func (f *fixture) resetAndStart() {
 	f.t.Helper()
-	require.NoError(f.t, f.runOnStore("identity", "reset"))
+	require.NoError(f.t, f.runOnStore("identity", "reset", "--assume-complete"))
 	require.NoError(f.t, f.runOnStore("check"))
 	f.emptyPlacementDirectories()
 	require.NoError(f.t, f.StartNodes(f.ctx))

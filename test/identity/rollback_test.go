@@ -41,8 +41,8 @@ func TestNodeThatResumesAfterAResetLeavesTheNewClusterRunning(t *testing.T) {
 			node.Kill()
 		}
 	})
-	require.ErrorContains(t, f.runOnStore("identity", "reset"), "may be frozen")
-	require.NoError(t, f.runOnStore("identity", "reset", "--assume-stopped"))
+	require.ErrorContains(t, f.runOnStore("identity", "reset", "--assume-complete"), "may be frozen")
+	require.NoError(t, f.runOnStore("identity", "reset", "--assume-complete", "--assume-stopped"))
 	f.requireRefusal(f.GetNodes(launcher.RolePlacement)[0], "start every member with an empty --data-dir")
 	frozen.Resume()
 	f.requireExit(frozen, rollbackMessage)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"strings"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -31,26 +30,24 @@ const (
 	probeInterval     = 100 * time.Millisecond
 	// maxSilentDuration is the longest wait that is not logged.
 	maxSilentDuration = 10 * time.Second
-	// incompleteCopyReasonPrefix starts the stored Binding.BlockReason of partial data.
-	incompleteCopyReasonPrefix = "incomplete copy: "
 )
 
 // ErrClusterRunning means that nodes write to the store.
 var ErrClusterRunning = errors.New("a cluster is running on this store; check --fdb-cluster-file, --log-addresses and --key-prefix, or stop its nodes")
 
-// ErrIncompleteCopy means that the store may hold only a part of a backup.
-var ErrIncompleteCopy = errors.New("rows may be missing; if that copy wrote the present data, delete the data and restore it again; " +
-	"if it did not, pass --assume-complete")
-
-var errReplaced = errors.New("another reset or a restore has replaced this one; check the result with `kvbridge identity show`")
+// ErrUnprovenCopy means that the store may hold only a part of a cluster's data.
+var ErrUnprovenCopy = errors.New("nothing proves that the data is complete, and `kvbridge check` cannot see missing rows; " +
+	"use `kvbridge restore` or `kvbridge promote-standby`, or, if you know that the copy has completed, `kvbridge identity reset --assume-complete`")
 
 // ResetOptions configures ResetIdentity.
 type ResetOptions struct {
 	Security transport.Security
 	// AssumesStopped accepts recorded addresses that neither answer as a node nor refuse a connection.
 	AssumesStopped bool
-	// AssumesComplete accepts the store's present records of incomplete copies, also for later resets.
+	// AssumesComplete is the operator's statement that the data is complete.
 	AssumesComplete bool
+	// completedCopy, which replaces that statement, must be the store's pending copy.
+	completedCopy connect.PendingCopy
 }
 
 // ResetIdentity gives the data in store a new cluster ID, which it returns, and
@@ -66,7 +63,7 @@ func ResetIdentity(ctx context.Context, store *connect.LocatedStore, options Res
 	if hasExpired := !stallTimer.Stop(); hasExpired && err != nil {
 		return 0, fmt.Errorf("the store completed no request for %v: %w", RequestTimeout, err)
 	} else if errors.Is(err, continuity.ErrRolledBack) {
-		return 0, errReplaced
+		return 0, connect.ErrCopyReplaced
 	}
 	return clusterID, err
 }
@@ -76,12 +73,15 @@ func resetIdentity(ctx context.Context, store *connect.LocatedStore, options Res
 	if err != nil {
 		return 0, err
 	}
+	if err := checkComplete(initial, options); err != nil {
+		return 0, err
+	}
 	exclusive, heartbeats, err := blockIdleStore(ctx, store, options, topology.NewCatalog(store, nil), reportProgress)
 	if errors.Is(err, ErrClusterRunning) {
 		// A concurrent reset also changes the renewals, after it has changed the binding.
 		current, _, loadErr := store.LoadBinding(ctx)
 		if loadErr == nil && (current.BlockReason != initial.BlockReason || !current.ResetTime.Equal(initial.ResetTime)) {
-			return 0, errReplaced
+			return 0, connect.ErrCopyReplaced
 		}
 	}
 	if err != nil {
@@ -97,6 +97,25 @@ func resetIdentity(ctx context.Context, store *connect.LocatedStore, options Res
 		return 0, fmt.Errorf("reset placement: %w", err)
 	}
 	return clusterID, store.ResetBinding(ctx)
+}
+
+// checkComplete requires a proof or the operator's statement. A complete copy of partial data is partial too.
+func checkComplete(binding connect.Binding, options ResetOptions) error {
+	var evidence string
+	if binding.IsIncomplete() {
+		evidence = binding.BlockReason
+	} else if binding.PendingCopy != options.completedCopy && binding.PendingCopy != (connect.PendingCopy{}) {
+		evidence = binding.PendingCopy.Describe()
+	}
+	switch {
+	case evidence != "" && options.AssumesComplete:
+		slog.Warn("--assume-complete overrides the store's own record", "record", evidence)
+	case evidence != "":
+		return fmt.Errorf("%s: %w", evidence, ErrUnprovenCopy)
+	case !options.AssumesComplete && options.completedCopy == connect.PendingCopy{}:
+		return ErrUnprovenCopy
+	}
+	return nil
 }
 
 // renewals holds the records that running nodes keep changing.
@@ -155,41 +174,15 @@ func blockIdleStore(
 			return nil, nil, err
 		}
 	}
-	description, copyIDs, err := store.FindIncompleteCopy(ctx)
-	if err != nil {
-		return nil, nil, fmt.Errorf("read the store's records of restores: %w", err)
-	}
-	// This follows the checks for nodes, so that no error advises deleting a running cluster's data.
-	if !options.AssumesComplete {
-		if err := blockIncompleteCopy(ctx, store, binding, description, checkIdle); err != nil {
-			return nil, nil, err
-		}
-	}
 	exclusive, err := store.BeginReset(ctx, func(transaction *kv.Transaction) error {
-		connect.AcceptCopies(transaction, copyIDs)
+		if pending, err := connect.GetPendingCopy(ctx, transaction); err != nil {
+			return err
+		} else if !options.AssumesComplete && pending != options.completedCopy {
+			return connect.ErrCopyReplaced
+		}
 		return checkIdle(transaction)
 	})
 	return exclusive, first.heartbeats, err
-}
-
-// blockIncompleteCopy returns ErrIncompleteCopy if binding or description names one. It saves the reason in the
-// binding, which refuses nodes and, unlike the store's record, lasts as long as the data.
-// If checkIdle returns ErrClusterRunning, it writes nothing and returns only that error.
-func blockIncompleteCopy(
-	ctx context.Context, store *connect.LocatedStore, binding connect.Binding, description string, checkIdle func(*kv.Transaction) error,
-) (err error) {
-	if storedDescription, isBlocked := strings.CutPrefix(binding.BlockReason, incompleteCopyReasonPrefix); isBlocked {
-		description = storedDescription
-	} else {
-		if description == "" {
-			return nil
-		}
-		err = store.BlockNodesWithCheck(ctx, incompleteCopyReasonPrefix+description, checkIdle)
-		if errors.Is(err, ErrClusterRunning) {
-			return err
-		}
-	}
-	return errors.Join(fmt.Errorf("%s: %w", description, ErrIncompleteCopy), err)
 }
 
 // getLongestLease returns a duration after which every lease without a renewal has ended.

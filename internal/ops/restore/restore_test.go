@@ -64,7 +64,7 @@ func TestInterruptedResetKeepsNodesOutUntilItIsRepeated(t *testing.T) {
 			require.NoError(t, err)
 			connection.CutOffAfterCommits(commitCount)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			_, err = restore.ResetIdentity(ctx, located, restore.ResetOptions{})
+			_, err = restore.ResetIdentity(ctx, located, restore.ResetOptions{AssumesComplete: true})
 			cancel()
 			if err == nil {
 				require.Greater(t, commitCount, 3)
@@ -73,7 +73,7 @@ func TestInterruptedResetKeepsNodesOutUntilItIsRepeated(t *testing.T) {
 			if err := openAsNode(t.Context(), backEnd{store, "copy"}); err != nil {
 				require.ErrorIs(t, err, connect.ErrRestored)
 				connection.Reconnect()
-				_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+				_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 				require.NoError(t, err)
 				require.NoError(t, openAsNode(t.Context(), backEnd{store, "copy"}))
 			}

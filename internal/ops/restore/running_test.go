@@ -32,7 +32,7 @@ func requireResetRefusal(t *testing.T, connection kv.DB) {
 func requireResetError(t *testing.T, connection kv.DB, expected error) {
 	located, err := connect.AttachLocated(t.Context(), backEnd{connection, "original"}, "")
 	require.NoError(t, err)
-	_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+	_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 	require.ErrorIs(t, err, expected)
 	require.NoError(t, openAsNode(t.Context(), backEnd{connection, "original"}))
 }
@@ -99,7 +99,7 @@ func TestResetWithOtherTLSSettingsRefusesAPartitionedCluster(t *testing.T) {
 			located, err := connect.AttachLocated(t.Context(), store, "")
 			require.NoError(t, err)
 			// A renewal that was in flight at the partition is a valid reason too.
-			if _, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{Security: test.commandSecurity}); !errors.Is(err, restore.ErrClusterRunning) {
+			if _, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true, Security: test.commandSecurity}); !errors.Is(err, restore.ErrClusterRunning) {
 				require.ErrorContains(t, err, test.expectedError)
 			}
 			require.NoError(t, openAsNode(t.Context(), store))
@@ -120,10 +120,10 @@ func TestResetOutlastsALongLeaseButNotAStalledStore(t *testing.T) {
 		located, err := connect.AttachLocated(t.Context(), backEnd{connection, "copy"}, "")
 		require.NoError(t, err)
 		time.AfterFunc(time.Minute, connection.CutOff)
-		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 		require.ErrorContains(t, err, "completed no request")
 		connection.Reconnect()
-		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 		require.NoError(t, err)
 	})
 }
@@ -177,7 +177,7 @@ func TestDelayedResetDoesNotChangeTheIdentityOfALaterOne(t *testing.T) {
 			if err != nil {
 				return 0, err
 			}
-			return restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+			return restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 		}
 		connection, delayedErr := faultkv.Wrap(store), make(chan error)
 		hold := connection.HoldCommit(faultkv.MatchWrittenData([]byte("cluster_id")), faultkv.BeforeStore)
@@ -210,11 +210,11 @@ func TestWaitingResetReportsAConcurrentResetAndNoRunningCluster(t *testing.T) {
 		located, err := connect.AttachLocated(t.Context(), backEnd{store, "copy"}, "")
 		require.NoError(t, err)
 		go func() {
-			_, err := restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+			_, err := restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 			assert.NoError(t, err)
 		}()
 		time.Sleep(510 * time.Millisecond)
-		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{})
+		_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
 		require.ErrorContains(t, err, "another reset")
 	})
 }

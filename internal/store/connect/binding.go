@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -19,11 +20,15 @@ const (
 	// resizedPrefixBindingFormat marks data whose original prefix is unknown or had another length.
 	// It excludes the releases that ignore originalPrefixKey, which would miss long keys.
 	resizedPrefixBindingFormat = 2
+	// firstBoundFormatVersion is the format from which a node writes bindingKey before any other data.
+	firstBoundFormatVersion = 3
+	// incompleteReasonPrefix starts the Binding.BlockReason of data that is known to be partial. 955d00c stored such reasons.
+	incompleteReasonPrefix = "incomplete copy: "
 )
 
 var (
 	// ErrRestored means that nodes must not use the data under its present identity.
-	ErrRestored = errors.New("the data was restored or copied; give it a new identity with `kvbridge identity reset` (see docs/backup.md)")
+	ErrRestored = errors.New("the data was restored or copied; it needs a new identity from `kvbridge restore`, `kvbridge promote-standby` or `kvbridge identity reset` (see docs/backup.md)")
 	// ErrMoved accompanies ErrRestored if only the store's addresses differ.
 	ErrMoved = errors.New("if the store was moved and no other copy of it exists, run `kvbridge identity confirm-move` instead")
 )
@@ -45,12 +50,21 @@ type Binding struct {
 	ResetTime time.Time `json:"reset_time,omitzero"`
 	// BlockReason, unless it is empty, is why no node may start before a reset.
 	BlockReason string `json:"block_reason,omitempty"`
+	// PendingCopy has a key of its own, and also refuses nodes.
+	PendingCopy PendingCopy `json:"-"`
+}
+
+// IsIncomplete reports whether the data is known to be a part of a cluster's.
+func (b Binding) IsIncomplete() bool {
+	return strings.HasPrefix(b.BlockReason, incompleteReasonPrefix)
 }
 
 // CheckLocation returns nil if nodes may use the data at actual, and otherwise
 // an error that matches ErrRestored.
 func (b Binding) CheckLocation(actual Location) error {
 	switch {
+	case b.PendingCopy != PendingCopy{}:
+		return fmt.Errorf("%s: %w", b.PendingCopy.Describe(), ErrRestored)
 	case b.BlockReason != "":
 		return fmt.Errorf("%s: %w", b.BlockReason, ErrRestored)
 	case b.InstanceID != actual.InstanceID:
@@ -63,14 +77,33 @@ func (b Binding) CheckLocation(actual Location) error {
 	return nil
 }
 
-// readBinding returns the stored binding. Data without one, which is new or from
-// releases of format 1, belongs to actual.
+// readBinding returns the stored binding. Data without one belongs to actual.
 func readBinding(ctx context.Context, transaction *kv.Transaction, actual Location) (Binding, error) {
+	binding := Binding{Location: actual}
 	encoded, found, err := transaction.Get(ctx, []byte(bindingKey))
-	if err != nil || !found {
-		return Binding{Location: actual}, err
+	if found {
+		binding, err = decodeBinding(encoded)
+	} else if err == nil {
+		binding.BlockReason, err = describeMissingBinding(ctx, transaction)
 	}
-	return decodeBinding(encoded)
+	if err == nil {
+		binding.PendingCopy, err = GetPendingCopy(ctx, transaction)
+	}
+	return binding, err
+}
+
+// describeMissingBinding returns a Binding.BlockReason, unless the data has format 1 or is only a format marker.
+func describeMissingBinding(ctx context.Context, transaction *kv.Transaction) (string, error) {
+	marker, _, err := transaction.Get(ctx, []byte(formatKey))
+	version, _ := decodeMarker(marker)
+	if err != nil || version < firstBoundFormatVersion {
+		return "", err
+	}
+	pairs, err := transaction.GetRange(ctx, kv.Range{End: []byte(DataEndKey)}, 2)
+	if err != nil || len(pairs) < 2 {
+		return "", err
+	}
+	return fmt.Sprintf("%sdata of format %d lacks the key %q", incompleteReasonPrefix, version, bindingKey), nil
 }
 
 func decodeBinding(encoded []byte) (binding Binding, err error) {

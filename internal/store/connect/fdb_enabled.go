@@ -8,10 +8,10 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/fdb"
 )
 
-var _ incompleteCopyFinder = (*fdb.DB)(nil)
+var _ CopyBackEnd = (*fdb.DB)(nil)
 
 func (c Config) getFoundationDBConfig() fdb.Config {
-	return fdb.Config{ClusterFile: c.FDBClusterFile, ThreadCount: c.FDBClientThreads}
+	return fdb.Config{ClusterFile: c.FDBClusterFile, ThreadCount: c.FDBClientThreads, AcceptsLockedDatabase: c.acceptsLockedStore}
 }
 
 func (c Config) validateFoundationDB() error {

@@ -80,17 +80,7 @@ func (s *LocatedStore) updateBinding(ctx context.Context, modify func(*kv.Transa
 
 // BlockNodes stops every node that uses the data, and refuses new ones until ResetBinding.
 func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
-	return s.BlockNodesWithCheck(ctx, reason, func(*kv.Transaction) error { return nil })
-}
-
-// BlockNodesWithCheck is BlockNodes in a transaction that writes nothing if check returns an error.
-func (s *LocatedStore) BlockNodesWithCheck(ctx context.Context, reason string, check func(*kv.Transaction) error) error {
-	return transact(ctx, s, func(transaction *kv.Transaction) error {
-		if err := check(transaction); err != nil {
-			return err
-		}
-		return s.writeBlockedBinding(ctx, transaction, reason)
-	})
+	return transact(ctx, s, func(transaction *kv.Transaction) error { return s.writeBlockedBinding(ctx, transaction, reason) })
 }
 
 func (s *LocatedStore) writeBlockedBinding(ctx context.Context, transaction *kv.Transaction, reason string) error {
@@ -140,6 +130,7 @@ func (s *LocatedStore) ResetBinding(ctx context.Context) error {
 			return err
 		}
 		*binding = Binding{Location: actual, ResetTime: time.Now().UTC()}
+		transaction.Clear([]byte(pendingCopyKey))
 		return nil
 	})
 }

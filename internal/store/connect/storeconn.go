@@ -40,6 +40,8 @@ type Config struct {
 	KeyPrefix string
 	// MustExist makes Open refuse an unused prefix instead of writing the format marker.
 	MustExist bool
+
+	acceptsLockedStore bool
 }
 
 // AddFlags registers the flags that fill c.

@@ -30,6 +30,8 @@ type Config struct {
 	ThreadCount int
 	// ConnectTimeout bounds Open. 0 selects 15 seconds.
 	ConnectTimeout time.Duration
+	// AcceptsLockedDatabase makes Open succeed on a locked database, which only DB.RunLockAware can then access.
+	AcceptsLockedDatabase bool
 }
 
 // Validate reports the errors that need no connection to detect.

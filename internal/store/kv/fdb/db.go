@@ -87,7 +87,7 @@ func connectHandles(ctx context.Context, config Config, connectionString string)
 func (db *DB) waitUntilConnected(ctx context.Context, config Config) error {
 	results := make(chan error, len(db.handles))
 	for _, current := range db.handles {
-		go func() { results <- probeHandle(current, config.ConnectTimeout) }()
+		go func() { results <- probeHandle(current, config) }()
 	}
 	for range db.handles {
 		select {
@@ -102,18 +102,21 @@ func (db *DB) waitUntilConnected(ctx context.Context, config Config) error {
 	return nil
 }
 
-func probeHandle(current *handle, timeout time.Duration) error {
+func probeHandle(current *handle, config Config) error {
 	transaction, err := current.acquireTransaction()
 	if err != nil {
 		return err
 	}
 	defer current.releaseTransaction(transaction)
 	options := transaction.Options()
-	if err := options.SetTimeout(max(timeout.Milliseconds(), 1)); err != nil {
+	if err := options.SetTimeout(max(config.ConnectTimeout.Milliseconds(), 1)); err != nil {
 		return err
 	}
 	return retryProbe(func() error {
 		err := options.SetPrioritySystemImmediate()
+		if err == nil && config.AcceptsLockedDatabase {
+			err = options.SetReadLockAware()
+		}
 		if err == nil {
 			_, err = transaction.GetReadVersion().Get()
 		}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parvane/kvbridge/internal/ops/restore"
+	"github.com/parvane/kvbridge/internal/store/connect"
+)
+
+func init() {
+	rootCommand.AddCommand(newRestoreCommand(), newPromoteStandbyCommand())
+}
+
+func newRestoreCommand() *cobra.Command {
+	var store connect.Config
+	var request restore.BackupRequest
+	command := &cobra.Command{
+		Use:   "restore --fdb-cluster-file FILE BACKUP_URL",
+		Short: "Restore a FoundationDB backup as a cluster of its own",
+		Long: `Restore a FoundationDB backup as a cluster of its own.
+
+The command runs fdbrestore into --key-prefix, which must be empty, and gives the
+data a new identity once that restore has completed. FoundationDB needs a running
+backup_agent, and is locked meanwhile. After an interruption, run the command again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.URL = arguments[0]
+			if !command.Flags().Changed("source-key-prefix") {
+				request.KeyPrefix = store.KeyPrefix
+			}
+			return runCopyCommand(command.Context(), store, "fdbrestore", func(target connect.CopyTarget, fdbrestore restore.Tool) error {
+				return restore.RestoreBackup(command.Context(), target, store.FDBClusterFile, fdbrestore, request)
+			})
+		},
+	}
+	addCopyTargetFlags(command, &store)
+	command.Flags().StringVar(&request.KeyPrefix, "source-key-prefix", "", "key prefix of the cluster in the backup (default: --key-prefix)")
+	command.Flags().StringVar(&request.EncryptionKeyFile, "encryption-key-file", "", "key file of an encrypted backup, at a path that the backup agents can read too")
+	return command
+}
+
+func newPromoteStandbyCommand() *cobra.Command {
+	var store connect.Config
+	command := &cobra.Command{
+		Use:   "promote-standby --fdb-cluster-file FILE",
+		Short: "End an fdbdr replication and make its destination a cluster of its own",
+		Long: `End an fdbdr replication and make its destination a cluster of its own.
+
+The command changes nothing unless the replication has a complete copy of
+--key-prefix. It does not contact the source, so the source's commits that have not
+been replicated are lost. After an interruption, run the command again.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runCopyCommand(command.Context(), store, "fdbdr", func(target connect.CopyTarget, fdbdr restore.Tool) error {
+				return restore.PromoteStandby(command.Context(), target, store.FDBClusterFile, fdbdr)
+			})
+		},
+	}
+	addCopyTargetFlags(command, &store)
+	return command
+}
+
+func addCopyTargetFlags(command *cobra.Command, store *connect.Config) {
+	store.AddFlags(command.Flags())
+	command.Flag("fdb-cluster-file").Usage = "cluster file of the FoundationDB that receives the data (required)"
+	command.Flag("log-addresses").Hidden = true // The stand-in store has no backups.
+}
+
+// runCopyCommand calls run, which resets the identity of the data, and prints the result.
+func runCopyCommand(ctx context.Context, store connect.Config, toolName string, run func(connect.CopyTarget, restore.Tool) error) error {
+	tool, err := restore.FindTool(toolName)
+	if err != nil {
+		return err
+	}
+	target, err := store.OpenCopyTarget(ctx)
+	if err != nil {
+		return err
+	}
+	defer target.BackEnd.Close()
+	if err := run(target, tool); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeCommandTimeout)
+	defer cancel()
+	located, err := connect.AttachLocated(ctx, target.BackEnd, target.KeyPrefix)
+	if err != nil {
+		return err
+	}
+	return showNewIdentity(ctx, located)
+}

@@ -1,0 +1,213 @@
+package restore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv/fdb"
+)
+
+const (
+	statusPollInterval = 500 * time.Millisecond
+
+	stateCompleted = "completed"
+	stateAborted   = "aborted"
+	// stateUnsubmitted is the state of a tag that no fdbrestore has used.
+	stateUnsubmitted = "uninitialized"
+)
+
+var (
+	// statusPattern matches the progress in the output of `fdbrestore status`, up to the backup's URL.
+	statusPattern = regexp.MustCompile(`(?ms)^Tag: (\S*)  UID: \w+  (State: (\w+)  .*?)\s+URL: `)
+	schemePattern = regexp.MustCompile(`^[a-z0-9]+://`)
+)
+
+// BackupRequest selects the data that RestoreBackup copies.
+type BackupRequest struct {
+	// URL names one backup of fdbbackup, and may contain credentials.
+	URL string
+	// KeyPrefix is the cluster's prefix in the backup.
+	KeyPrefix         string
+	EncryptionKeyFile string
+}
+
+// backupRestore is one call of RestoreBackup.
+type backupRestore struct {
+	target      connect.CopyTarget
+	clusterFile string
+	fdbrestore  Tool
+	request     BackupRequest
+	redactor    *strings.Replacer
+	// source describes request without credentials. It covers every field that changes the restored data.
+	source string
+}
+
+// RestoreBackup restores a cluster into the unused prefix of target, which clusterFile selects,
+// and gives it a new identity once FoundationDB reports that this restore has completed.
+//
+// From before the first restored key until the new identity, a connect.PendingCopy refuses nodes. After an
+// interruption the backup agents continue, and a repeated call waits for them or starts the restore again.
+func RestoreBackup(ctx context.Context, target connect.CopyTarget, clusterFile string, fdbrestore Tool, request BackupRequest) error {
+	if !schemePattern.MatchString(request.URL) {
+		return errors.New("BACKUP_URL has no scheme such as file:// or blobstore://; `fdbbackup list` prints the URLs of backups")
+	}
+	publicURL, redactor := splitCredentials(request.URL)
+	r := backupRestore{target, clusterFile, fdbrestore, request, redactor, fmt.Sprintf("%q under the prefix %q", publicURL, request.KeyPrefix)}
+	pending, err := r.startOrResume(ctx)
+	if err == nil {
+		err = r.waitUntilCompleted(ctx, pending)
+	}
+	if err == nil {
+		if err = resetCopy(ctx, target, pending); errors.Is(err, connect.ErrNoCluster) {
+			return r.discard(ctx, pending, fmt.Errorf("the backup has no cluster under --source-key-prefix %q", request.KeyPrefix))
+		}
+	}
+	if err != nil && ctx.Err() != nil && pending.RestoreTag != "" {
+		return fmt.Errorf("%w; the backup agents continue, and keep FoundationDB locked until they finish: "+
+			"run this command again, or `fdbrestore abort --tagname %s`", err, pending.RestoreTag)
+	}
+	return err
+}
+
+// startOrResume returns the record of a submitted restore of r.source.
+func (r backupRestore) startOrResume(ctx context.Context) (connect.PendingCopy, error) {
+	var previous connect.PendingCopy
+	err := runWithTimeout(ctx, func(ctx context.Context) error {
+		return r.target.RunLockAware(ctx, func(_ fdb.LockAwareTransaction, stored connect.PendingCopy) error {
+			previous = stored
+			return nil
+		})
+	})
+	switch {
+	case err != nil:
+		return previous, err
+	case previous.ReplicationID != "":
+		return previous, fmt.Errorf("--key-prefix %q is in use: %s", r.target.KeyPrefix, previous.Describe())
+	case previous.RestoreTag != "":
+		state, _, err := r.readStatus(ctx, previous.RestoreTag)
+		if err != nil {
+			return previous, err
+		} else if state != stateUnsubmitted && state != stateAborted {
+			if previous.RestoreSource != r.source {
+				return previous, fmt.Errorf("%s: repeat that command, or abort its tag and delete its data", previous.Describe())
+			}
+			slog.Info("resuming an interrupted restore", "tag", previous.RestoreTag)
+			return previous, nil
+		}
+	}
+	pending := r.target.AddKeyPrefix(connect.PendingCopy{RestoreTag: "kvbridge-" + rand.Text(), RestoreSource: r.source})
+	if err := r.replaceCopy(ctx, previous, pending); errors.Is(err, connect.ErrForeignData) {
+		return previous, fmt.Errorf("--key-prefix %q is not empty: choose an unused one, or delete its data (see docs/backup.md)", r.target.KeyPrefix)
+	} else if err != nil {
+		return previous, err
+	}
+	slog.Info("starting the restore; FoundationDB needs a running backup_agent", "source", r.source, "tag", pending.RestoreTag)
+	if _, err := r.runAction(ctx, "start", pending.RestoreTag, r.listStartArguments()...); err != nil {
+		return pending, r.discard(ctx, pending, err)
+	}
+	return pending, nil
+}
+
+func (r backupRestore) listStartArguments() []string {
+	sourcePrefix := r.request.KeyPrefix
+	arguments := []string{"-r", r.request.URL, "-k", fmt.Sprintf(`"%s" %s`, escapeKey(sourcePrefix), escapeKey(sourcePrefix+connect.DataEndKey))}
+	for _, option := range [][2]string{
+		{"--remove-prefix", escapeKey(sourcePrefix)}, {"--add-prefix", escapeKey(r.target.KeyPrefix)}, {"--encryption-key-file", r.request.EncryptionKeyFile},
+	} {
+		if option[1] != "" {
+			arguments = append(arguments, option[:]...)
+		}
+	}
+	return arguments
+}
+
+func (r backupRestore) waitUntilCompleted(ctx context.Context, pending connect.PendingCopy) error {
+	progressLog := rate.Sometimes{Interval: maxSilentDuration}
+	for {
+		state, progress, err := r.readStatus(ctx, pending.RestoreTag)
+		if err != nil || state == stateCompleted {
+			return err
+		} else if state == stateAborted || state == stateUnsubmitted {
+			return r.discard(ctx, pending, fmt.Errorf("the fdbrestore with tag %s is %s", pending.RestoreTag, state))
+		}
+		progressLog.Do(func() { slog.Info("restoring", "progress", progress) })
+		if err := clock.Sleep(ctx, statusPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// discard leaves the prefix unused after a restore that failed with cause, which it returns.
+func (r backupRestore) discard(ctx context.Context, pending connect.PendingCopy, cause error) error {
+	if ctx.Err() != nil {
+		return cause
+	}
+	if err := r.replaceCopy(ctx, pending, connect.PendingCopy{}); err != nil {
+		return fmt.Errorf("%w; cannot delete its data: %w", cause, err)
+	}
+	return fmt.Errorf("%w; nothing was restored", cause)
+}
+
+// replaceCopy is CopyTarget.ReplaceCopy after the last write of previous.
+func (r backupRestore) replaceCopy(ctx context.Context, previous, next connect.PendingCopy) error {
+	return runWithTimeout(ctx, func(ctx context.Context) error {
+		// The state changes before an aborted restore's last mutations are applied. An abort waits for those.
+		if previous.RestoreTag != "" {
+			if _, err := r.runAction(ctx, "abort", previous.RestoreTag); err != nil {
+				return err
+			}
+		}
+		return r.target.ReplaceCopy(ctx, previous, next)
+	})
+}
+
+func (r backupRestore) readStatus(ctx context.Context, tag string) (state, progress string, err error) {
+	output, err := r.runAction(ctx, "status", tag)
+	if err != nil {
+		return "", "", err
+	}
+	match := statusPattern.FindStringSubmatch(output)
+	if match == nil || match[1] != tag && match[3] != stateUnsubmitted {
+		// The output can have the credentials of an earlier call, which redactor does not know.
+		return "", "", fmt.Errorf("`fdbrestore status --tagname %s` printed no state for that tag", tag)
+	}
+	return match[3], r.redactor.Replace(match[2]), nil
+}
+
+// runAction returns the output of fdbrestore, which can contain credentials. Its error contains none.
+func (r backupRestore) runAction(ctx context.Context, action, tag string, arguments ...string) (string, error) {
+	output, err := r.fdbrestore(ctx, append([]string{action, "--dest-cluster-file", r.clusterFile, "--tagname", tag}, arguments...)...)
+	if err != nil {
+		return "", fmt.Errorf("fdbrestore %s: %w: %s", action, err, r.redactor.Replace(strings.TrimSpace(output)))
+	}
+	return output, nil
+}
+
+func runWithTimeout(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	return run(ctx)
+}
+
+// resetCopy gives a new identity to the data of pending, which is known to have completed.
+func resetCopy(ctx context.Context, target connect.CopyTarget, pending connect.PendingCopy) error {
+	var store *connect.LocatedStore
+	err := runWithTimeout(ctx, func(ctx context.Context) (err error) {
+		store, err = connect.AttachLocated(ctx, target.BackEnd, target.KeyPrefix)
+		return err
+	})
+	if err == nil {
+		_, err = ResetIdentity(ctx, store, ResetOptions{completedCopy: pending})
+	}
+	return err
+}
