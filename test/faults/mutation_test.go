@@ -65,7 +65,7 @@ var bugs = []mutation.Bug{
 	},
 	{
 		Name: "new owner reads below the hand-over's version", File: "adapter/engine/range.go",
-		Original:    "e.versions.raiseVerified(ownedVersion)",
+		Original:    "e.store.Versions.RaiseVerified(ownedVersion)",
 		Replacement: "_ = ownedVersion",
 		Test:        "TestFrequentMoves",
 	},

@@ -46,7 +46,7 @@ func TestAtomicReadIsOneSnapshotOverAllPagesRangesAndKeys(t *testing.T) {
 	for seed := range uint64(12) {
 		random, store, config, keys := rand.New(rand.NewPCG(seed, 0)), memkv.New(), newTestConfig(), makeKeys(24)
 		if seed%3 == 0 {
-			config.LogBytes, config.LockTableBytes = 0, 0
+			config.LockTableBytes = 0
 		}
 		o, commitTS := startOwner(t, store, config), uint64(10)
 		writeRandomKeys := func() {
@@ -121,7 +121,7 @@ func TestAtomicScanThatOutlivesItsRangeKeepsItsSnapshot(t *testing.T) {
 				}))
 				o = o.moveToNewOwner()
 				o.engine.RaiseMaxTS(2)
-				o.Range = o.engine.OpenRange(o.Bounds(), nil, o.engine.versions.latest.Load())
+				o.Range = o.engine.OpenRange(o.Bounds(), nil, o.engine.store.Versions.Latest.Load())
 			}
 			require.NoError(t, errors.Join(o.put("a", 10, "old"), o.put("b", 10, "old"), o.put("c", 10, "old"),
 				o.write("c", func(w mvcc.Writer, key []byte) {
@@ -132,8 +132,8 @@ func TestAtomicScanThatOutlivesItsRangeKeepsItsSnapshot(t *testing.T) {
 				successor := o.moveToNewOwner()
 				require.NoError(t, errors.Join(successor.put("b", 40, "new"), successor.put("d", 40, "new"), successor.put("c", 20, "new"),
 					successor.write("c", mvcc.Writer.DeleteLock), successor.put("c", 40, "newer"), successor.Checkpoint(t.Context()),
-					o.engine.refreshVersion(t.Context())))
-				o.engine.versions.applied.Raise(o.engine.versions.latest.Load())
+					o.engine.store.RefreshVersion(t.Context())))
+				o.engine.store.Versions.Applied.Raise(o.engine.store.Versions.Latest.Load())
 			})
 			options := ReadOptions{Timestamp: mvcc.MaxTimestamp, Atomic: true, CanOutliveRange: true}
 			var descriptions []string

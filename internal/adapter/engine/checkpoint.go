@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -104,7 +105,7 @@ func (e *Engine) getFlushStepBytes() int {
 // flush checkpoints every write that was settled before the call, and removes it from the overlay.
 func (s *stream) flush() error {
 	e := s.engine
-	if s.checkpointMutex.Acquire(e.lifetime, 1) != nil {
+	if s.checkpointMutex.Acquire(e.store.Lifetime, 1) != nil {
 		return ErrNotOwner
 	}
 	defer s.checkpointMutex.Release(1)
@@ -128,12 +129,9 @@ func (s *stream) flush() error {
 // Checkpoint writes the range's logged writes to the tables.
 func (r *Range) Checkpoint(ctx context.Context) error {
 	// The commits must be settled even if the caller leaves.
-	call := sharedCall{done: make(chan struct{})}
-	go func() {
-		call.err = r.stream.flush()
-		close(call.done)
-	}()
-	return r.engine.waitForCall(ctx, &call)
+	var outcome future.Future
+	go func() { outcome.Resolve(r.stream.flush()) }()
+	return r.engine.store.WaitForResult(ctx, &outcome)
 }
 
 // PrepareClose runs Checkpoint until ctx ends, which shortens the time for which the range is

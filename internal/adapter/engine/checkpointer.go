@@ -49,7 +49,7 @@ func (e *Engine) runCheckpoints() {
 		if c.creditBytes < float64(e.stepBytes) {
 			select {
 			case <-ticker.C:
-			case <-e.lifetime.Done():
+			case <-e.store.Lifetime.Done():
 				return
 			}
 		}
@@ -69,7 +69,7 @@ func (e *Engine) runCheckpoints() {
 			select {
 			case <-e.log.hasWork:
 				lastRound = time.Now()
-			case <-e.lifetime.Done():
+			case <-e.store.Lifetime.Done():
 			}
 		}
 	}
@@ -162,7 +162,7 @@ func (c *checkpointer) runRound() error {
 
 // expireOverlays frees the mutations that table reads now find in the store.
 func (c *checkpointer) expireOverlays() {
-	applied := c.engine.versions.applied.Load()
+	applied := c.engine.store.Versions.Applied.Load()
 	for len(c.expiries) > 0 && c.expiries[0].version <= applied {
 		expiry := c.expiries[0]
 		expiry.stream.overlay.RemoveBelow(expiry.floor, expiry.version)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -26,10 +27,10 @@ type slot struct {
 
 // newCommitQueue returns a queue with the next slotCount marker keys.
 func (e *Engine) newCommitQueue(priority kv.Priority, slotCount int) *groupcommit.Queue {
-	fence := kv.KeyRange(e.lease.Fence().Key)
+	fence := kv.KeyRange(e.store.Lease.Fence().Key)
 	slots := make([]groupcommit.CommitFunc, slotCount)
 	for index := range slots {
-		marker := kv.KeyRange(mvcc.MarkerKey(e.lease.Incarnation(), e.slotCount))
+		marker := kv.KeyRange(mvcc.MarkerKey(e.store.Lease.Incarnation(), e.slotCount))
 		e.slotCount++
 		slots[index] = (&slot{engine: e, priority: priority, marker: marker, commit: kv.Commit{
 			ReadConflicts:  []kv.Range{fence, marker},
@@ -52,7 +53,7 @@ func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
 			s.record.Add(&entry)
 		}
 	}
-	mutations = s.record.Finish(mutations, s.engine.lease.Incarnation(), s.engine.format.Load().Limits.ValueBytes)
+	mutations = s.record.Finish(mutations, s.engine.store.Lease.Incarnation(), s.engine.format.Load().Limits.ValueBytes)
 	s.commit.Mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: s.marker.Begin, Value: sequence})
 	defer clear(s.commit.Mutations)
 
@@ -72,15 +73,15 @@ func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
 // lands, and the other conflicts.
 func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 	e := s.engine
-	if e.lifetime.Err() != nil {
+	if e.store.Lifetime.Err() != nil {
 		return 0, ErrNotOwner
 	}
-	s.commit.ReadVersion, s.commit.Priority = e.versions.verified.Load(), s.priority
+	s.commit.ReadVersion, s.commit.Priority = e.store.Versions.Verified.Load(), s.priority
 	mayBeApplied := false
 	for attempt := 0; ; attempt++ {
-		version, err := e.db.Commit(e.lifetime, &s.commit)
+		version, err := e.store.DB.Commit(e.store.Lifetime, &s.commit)
 		if err == nil {
-			e.versions.raiseVerified(version)
+			e.store.Versions.RaiseVerified(version)
 			return version, nil
 		}
 		if !kv.IsNotCommitted(err) {
@@ -117,17 +118,17 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 func (s *slot) prepareRetry(attempt int, sequence []byte) (isApplied bool, err error) {
 	e := s.engine
 	for ; ; attempt++ {
-		if err := storeBackoff.Sleep(e.lifetime, attempt); err != nil {
+		if err := fencedstore.Backoff.Sleep(e.store.Lifetime, attempt); err != nil {
 			return false, err
 		}
-		version, results, err := e.readFresh(e.lifetime, e.makeFenceQuery(), kv.Query{Begin: s.marker.Begin})
+		version, results, err := e.store.ReadFresh(e.store.Lifetime, e.store.MakeFenceQuery(), kv.Query{Begin: s.marker.Begin})
 		if errors.Is(err, kv.ErrClosed) {
 			return false, err
 		}
 		if err == nil {
 			s.commit.ReadVersion = version
 			marker := results[1].Pairs
-			return len(marker) > 0 && bytes.Equal(marker[0].Value, sequence), e.verifyFence(version, results[0])
+			return len(marker) > 0 && bytes.Equal(marker[0].Value, sequence), e.store.VerifyFence(version, results[0])
 		}
 	}
 }

@@ -19,8 +19,7 @@ type Config struct {
 	// MaxCommandsPerCommit bounds a group commit; 1 turns grouping off.
 	MaxCommandsPerCommit int
 	// LogBytes is the length that checkpoints let the commit log reach, before compression.
-	// Writes wait at twice that. It bounds the overlays and the replay after a crash. With
-	// 0, every command writes the tables.
+	// Writes wait at twice that. It bounds the overlays and the replay after a crash.
 	LogBytes int
 	// CheckpointDelay is about the longest that a write stays only in the log.
 	CheckpointDelay time.Duration
@@ -37,7 +36,7 @@ type Config struct {
 	// KeepPessimisticLocksInMemory answers a pessimistic lock before it is durable,
 	// as TiKV does by default, which saves the lock's wait for a commit. It is off
 	// because a crash then loses the newest locks, which can fail their transactions.
-	// Turn it on only if clients retry those. It needs the commit log.
+	// Turn it on only if clients retry those.
 	// See journal/pessimistic-lock-durability.md.
 	KeepPessimisticLocksInMemory bool
 	// Witnesses belongs to the engine's incarnation. With nil, every lock waits for its store commit.
@@ -65,10 +64,6 @@ const (
 	// for two more round trips each. Use it where monotonic clocks are not
 	// trustworthy. See journal/leased-reads.md.
 	CheckShared OwnershipCheck = "shared"
-	// CheckEachCommand gives each command its own fresh read version and reads
-	// the fence in that store transaction. It gains nothing over CheckShared, and
-	// exists to measure the direct mapping. See journal/speed-steps.md.
-	CheckEachCommand OwnershipCheck = "each-command"
 )
 
 // DefaultConfig returns the production settings.
@@ -88,19 +83,6 @@ func DefaultConfig() Config {
 	}
 }
 
-// DirectMappingConfig returns the settings with which each command is one store
-// transaction with a fresh read version and the owner's fence inside it.
-func DirectMappingConfig() Config {
-	return Config{
-		CommitsInFlight:      1024,
-		BulkCommitsInFlight:  8,
-		MaxCommandsPerCommit: 1,
-		InlineValueBytes:     4 << 10,
-		OwnershipCheck:       CheckEachCommand,
-		StoreTimeout:         10 * time.Second,
-	}
-}
-
 // maxSlotCount is the number of commit slots that a marker key can name.
 const maxSlotCount = 1<<16 - backgroundSlotCount - recoverySlotCount
 
@@ -115,10 +97,10 @@ func (c Config) Validate() error {
 	case c.CacheBytes < 0 || c.LockTableBytes < 0 || c.InlineValueBytes < 0:
 		return fmt.Errorf("sizes of the cache (%d), the lock table (%d) and inline values (%d) must not be negative",
 			c.CacheBytes, c.LockTableBytes, c.InlineValueBytes)
-	case c.OwnershipCheck != CheckLease && c.OwnershipCheck != CheckShared && c.OwnershipCheck != CheckEachCommand:
-		return fmt.Errorf("ownership check %q is not %q, %q or %q", c.OwnershipCheck, CheckLease, CheckShared, CheckEachCommand)
-	case c.LogBytes < 0 || c.LogBytes > 0 && c.CheckpointDelay <= 0:
-		return fmt.Errorf("commit log size (%d) must not be negative, and the checkpoint delay (%v) must be positive", c.LogBytes, c.CheckpointDelay)
+	case c.OwnershipCheck != CheckLease && c.OwnershipCheck != CheckShared:
+		return fmt.Errorf("ownership check %q is not %q or %q", c.OwnershipCheck, CheckLease, CheckShared)
+	case c.LogBytes <= 0 || c.CheckpointDelay <= 0:
+		return fmt.Errorf("commit log size (%d) and checkpoint delay (%v) must be positive", c.LogBytes, c.CheckpointDelay)
 	case c.StoreTimeout <= 0:
 		return fmt.Errorf("store timeout %v must be positive", c.StoreTimeout)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -15,7 +16,7 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return err
 	}
 	e := r.engine
-	if err := e.checkLease(); err != nil {
+	if err := e.store.CheckLease(); err != nil {
 		return err
 	}
 	span := r.bounds.GetSpan(keyspace).Intersect(mvcc.Span{Start: start, End: end})
@@ -26,36 +27,39 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return err
 	}
 	r.mutex.Lock()
-	w, err := r.admitExclusive()
+	request, err := r.requestAllLatches()
 	r.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	if err := r.acquire(ctx, w); err != nil {
+	if err := r.waitForLatches(ctx, request); err != nil {
+		r.abandonLatches(request)
 		return err
 	}
-	w.isCommitting.Store(true)
-	go func() {
-		finished := r.lastDeletion.Load()
-		// Afterwards neither a checkpoint nor a replay can bring a deleted key back.
-		if w.err = cmp.Or(r.stream.waitUntilSettled(e.lifetime), r.stream.flush()); w.err == nil {
-			finished = r.announceDeletion(keyspace, span)
-			w.err = r.stream.commitStep(e.foreground, mvcc.ClearSpan(keyspace, span), true)
-		}
-		if w.err != nil {
-			r.lastDeletion.Store(finished)
-			r.releaseFailed(w)
-			return
-		}
-		r.release(w, func() {
+	request.MarkCommitting()
+	go r.commitDeletion(request, keyspace, span)
+	return e.store.WaitForCommit(&request.Outcome)
+}
+
+// commitDeletion runs under the latches of all keys, and releases them. It is the only change
+// of a span that bypasses the log, and so updates every copy of the span in memory.
+func (r *Range) commitDeletion(request *latch.Request, keyspace mvcc.Keyspace, span mvcc.Span) {
+	e, finished := r.engine, r.lastDeletion.Load()
+	// Afterwards neither a checkpoint nor a replay can bring a deleted key back.
+	err := cmp.Or(r.stream.waitUntilSettled(e.store.Lifetime), r.stream.flush())
+	if err == nil {
+		finished = r.announceDeletion(keyspace, span)
+		err = r.stream.commitStep(e.foreground, mvcc.ClearSpan(keyspace, span), true)
+	}
+	r.releaseLatches(request, err, func() {
+		if err == nil {
 			r.cacheEpoch = e.lastID.Add(1)
-			r.lastDeletion.Store(finished)
-			if keyspace == mvcc.Transactional {
-				r.locks.RemoveLocks(span)
-			}
-		})
-	}()
-	return r.waitForOutcome(w)
+		}
+		if err == nil && keyspace == mvcc.Transactional {
+			r.locks.RemoveLocks(span)
+		}
+		r.lastDeletion.Store(finished)
+	})
 }
 
 // IsSpanEmpty reports whether no transactional key of span has a lock or a record. Like
@@ -67,7 +71,7 @@ func (r *Range) IsSpanEmpty(ctx context.Context, span mvcc.Span) (isEmpty bool, 
 		return err
 	})
 	if err == nil && isEmpty {
-		err = r.engine.refreshVersion(ctx)
+		err = r.engine.store.RefreshVersion(ctx)
 	}
 	return isEmpty && err == nil, err
 }

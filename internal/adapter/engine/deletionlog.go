@@ -25,7 +25,7 @@ func (r *Range) announceDeletion(keyspace mvcc.Keyspace, span mvcc.Span) *deleti
 		queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1})
 	}
 	last := r.lastDeletion.Load()
-	results, err := r.newStoreAccess(r.engine.lifetime).ReadStore(queries)
+	results, err := r.newStoreAccess(r.engine.store.Lifetime).ReadStore(queries)
 	if err == nil && !slices.ContainsFunc(results, func(result kv.Result) bool { return len(result.Pairs) > 0 }) {
 		return last
 	}

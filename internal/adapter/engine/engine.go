@@ -19,11 +19,11 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"sync/atomic"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
@@ -32,57 +32,18 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// Every error but ErrUnknownOutcome means that the command was not applied.
-var (
-	// ErrRangeClosed means that the region has split, merged or moved.
-	ErrRangeClosed = errors.New("region range is closed")
-	// ErrNotOwner means that the lease has lapsed or the fence was revoked.
-	ErrNotOwner = errors.New("adapter does not hold its lease")
-	// ErrUnavailable means that the store did not answer a read in time.
-	ErrUnavailable = errors.New("store is unavailable")
-	// ErrKeyOutOfRange means that a key lies outside the region.
-	ErrKeyOutOfRange = errors.New("key is outside the region")
-	// ErrWouldBlock means that a command with the NoWait option had to wait.
-	ErrWouldBlock = errors.New("command would block")
-	// ErrUnknownOutcome means that the command may be applied, now or later.
-	ErrUnknownOutcome = errors.New("outcome of the write is unknown")
-)
-
 // Lease is the right of one adapter incarnation to serve its regions.
-type Lease interface {
-	// Incarnation is unique in the cluster and never reused.
-	Incarnation() uint64
-	// Fence returns the fence key and the value that it holds until it is
-	// revoked. Revocation must write-conflict on the key.
-	Fence() kv.Pair
-	// IsValid reports whether the fence is certain not to be revoked yet. It can
-	// turn true again after a store outage.
-	IsValid() bool
-	// Context is cancelled once the lease has lapsed for so long that callers
-	// should stop waiting. A renewal replaces it.
-	Context() context.Context
-	// OnFenced reports that the fence was found revoked. It must not block.
-	OnFenced()
-	// IsRevoked reports whether another incarnation can never write again. It is true
-	// for every revoked one that owned a region of an opened range.
-	IsRevoked(incarnation uint64) bool
-}
+type Lease = fencedstore.Lease
 
 // Engine holds what the regions of one incarnation share.
 type Engine struct {
-	db     kv.DB
-	lease  Lease
+	store  *fencedstore.Store
 	config Config
 	format atomic.Pointer[mvcc.Format]
 	// stepBytes bounds the mutations of one store commit.
 	stepBytes int
 	hashSeed  maphash.Seed
 
-	// lifetime ends at Close.
-	lifetime context.Context
-	cancel   context.CancelFunc
-
-	versions versionTracker
 	// background carries checkpoints. recovery carries what a region must commit before it
 	// serves reads, at a priority that a store with a nearly full disk still accepts.
 	foreground, bulk, background, recovery *groupcommit.Queue
@@ -122,15 +83,13 @@ const pageCacheDivisor = 8
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	limits := db.Limits()
 	e := &Engine{
-		db:        db,
-		lease:     lease,
+		store:     fencedstore.Open(db, lease, config.StoreTimeout),
 		config:    config,
 		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
 		hashSeed:  maphash.MakeSeed(),
 		cache:     cache.New(config.CacheBytes),
 		pages:     cache.NewPages((config.CacheBytes + pageCacheDivisor - 1) / pageCacheDivisor),
 	}
-	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.format.Store(&mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
 		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastID.Add(1)}
 	}})
@@ -142,13 +101,12 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
 	e.background = e.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
 	e.recovery = e.newCommitQueue(kv.PriorityImmediate, recoverySlotCount)
-	go e.keepVersionFresh()
 	return e
 }
 
 // Close stops the engine. Writes in flight end with ErrUnknownOutcome.
 func (e *Engine) Close() {
-	e.cancel()
+	e.store.Close()
 	e.cache.Close()
 	e.pages.Close()
 }
@@ -166,37 +124,15 @@ func (e *Engine) GetMaxTS() uint64 {
 	return e.maxTS.Load()
 }
 
-func (e *Engine) checkLease() error {
-	if !e.lease.IsValid() || e.lifetime.Err() != nil {
-		return ErrNotOwner
-	}
-	return nil
-}
-
 func (e *Engine) hashKey(key []byte) uint64 {
 	return maphash.Bytes(e.hashSeed, key)
 }
 
-// wait blocks until done is closed, the request ends or the lease is lost.
-func (e *Engine) wait(ctx context.Context, done <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	default:
+// ConfirmFence returns nil if the store had not revoked the fence when the call began.
+// Unlike the lease, it does not depend on the clock. Concurrent calls share one store read.
+func (e *Engine) ConfirmFence(ctx context.Context) error {
+	if e.config.OwnershipCheck != CheckLease {
+		return nil // Each read and write has checked the fence.
 	}
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-e.lease.Context().Done():
-		return ErrNotOwner
-	}
-}
-
-func (e *Engine) waitForCall(ctx context.Context, call *sharedCall) error {
-	if err := e.wait(ctx, call.done); err != nil {
-		return err
-	}
-	return call.err
+	return e.store.RefreshVersion(ctx)
 }

@@ -87,15 +87,25 @@ func startOwner(t testing.TB, store kv.DB, config Config) *owner {
 	return o
 }
 
-func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {
+// newOwner returns an incarnation that holds its fence and has no engine.
+func newOwner(t testing.TB, store kv.DB) *owner {
 	lease := &testLease{incarnation: lastIncarnation.Add(1)}
 	lease.ctx, lease.cancel = context.WithCancel(context.Background())
 	o := &owner{t: t, store: store, faults: faultkv.Wrap(store), lease: lease}
 	o.changeFence(func(tx *kv.Transaction) { tx.Set(lease.Fence().Key, lease.Fence().Value) })
-	o.Range = NewEngine(o.faults, lease, config).OpenRange(mvcc.Bounds{}, nil, o.getReadVersion())
-	t.Cleanup(o.stop)
+	return o
+}
+
+func (o *owner) startEngine(db kv.DB, config Config) {
+	o.Range = NewEngine(db, o.lease, config).OpenRange(mvcc.Bounds{}, nil, o.getReadVersion())
+	o.t.Cleanup(o.stop)
 	o.engine.SetClusterFormat(mvcc.LoggedFormatVersion)
-	for config.LogBytes > 0 && !o.engine.log.isStarted.Load() {
+}
+
+func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {
+	o := newOwner(t, store)
+	o.startEngine(o.faults, config)
+	for !o.engine.log.isStarted.Load() {
 		runtime.Gosched()
 	}
 	o.initialCommitCount = o.faults.GetStats().CommitCount

@@ -29,7 +29,7 @@ func checkScanOfUncoveredCommit(t *testing.T, commitTS, storedBoundTS uint64) er
 	o = o.moveToNewOwner()
 	o.engine.RaiseMaxTS(issuedTS)
 	o.engine.RaiseMaxCommitTS(issuedTS)
-	o.Range = o.engine.OpenRange(o.Bounds(), nil, o.engine.versions.latest.Load())
+	o.Range = o.engine.OpenRange(o.Bounds(), nil, o.engine.store.Versions.Latest.Load())
 
 	moveRange := sync.OnceFunc(func() { o.moveToNewOwner() })
 	var descriptions []string

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -30,7 +31,7 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 	previous, current := r.firstGeneration.Load(), uint32(mvcc.GetGeneration(safePoint))
 	isFrequent := previous != 0 && current <= previous+2
 	r.firstGeneration.Store(max(previous, current))
-	if err := r.waitForWrites(ctx, false); err != nil {
+	if err := r.WaitForAdmittedWrites(ctx); err != nil {
 		return err
 	}
 	span := r.bounds.GetSpan(mvcc.Transactional)
@@ -98,22 +99,23 @@ func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
 		mutations[index] = kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End}
 	}
 	for r.stream.overlay.Capture(queries, 0).Patches != nil {
-		if err := errors.Join(r.waitForWrites(ctx, false), r.Checkpoint(ctx)); err != nil {
+		if err := errors.Join(r.WaitForAdmittedWrites(ctx), r.Checkpoint(ctx)); err != nil {
 			return err
 		}
 	}
-	// The write has no keys. It makes a hand-over wait.
-	w := &write{}
-	if err := r.admit(w, false); err != nil {
+	// The request has no keys. It makes a region transfer wait.
+	request := &latch.Request{}
+	if err := r.requestLatches(request, false); err != nil {
 		return err
 	}
 	go func() {
-		defer r.release(w, nil)
+		var err error
 		for _, step := range mvcc.PackSteps(mutations, r.engine.stepBytes) {
-			if w.err = r.stream.commitStep(r.engine.bulk, step, true); w.err != nil {
-				return
+			if err = r.stream.commitStep(r.engine.bulk, step, true); err != nil {
+				break
 			}
 		}
+		r.releaseLatches(request, err, nil)
 	}()
-	return r.waitForOutcome(w)
+	return r.engine.store.WaitForCommit(&request.Outcome)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -18,7 +19,7 @@ import (
 // copy of its entry in its own log record. Replay ignores the duplicate.
 type handOver struct {
 	// outcome ends with the store commit.
-	outcome write
+	outcome future.Future
 	updates []mvcc.KeyUpdate
 	request *groupcommit.Request
 }
@@ -45,9 +46,7 @@ func (s *stream) endHandOver(h *handOver, err error) {
 	s.engine.log.mutex.Lock()
 	s.handOvers.Store(new(slices.DeleteFunc(slices.Clone(s.listHandOvers()), func(other *handOver) bool { return other == h })))
 	s.engine.log.mutex.Unlock()
-	h.outcome.err = err
-	h.outcome.isReleased.Store(true)
-	close(h.outcome.done)
+	h.outcome.Resolve(err)
 }
 
 // selectSeen returns the hand-overs that change one of reader's keys.
@@ -63,7 +62,7 @@ func (l handOverList) selectSeen(reader *keyReader) (seen handOverList) {
 // waitForStore must be followed by a check of the lease or by a commit, which fail if a hand-over did.
 func (l handOverList) waitForStore(store *storeAccess) error {
 	for _, h := range l {
-		if err := store.waitForWrite(&h.outcome); err != nil {
+		if err := store.waitFor(&h.outcome); err != nil {
 			return err
 		}
 	}
@@ -73,7 +72,7 @@ func (l handOverList) waitForStore(store *storeAccess) error {
 // waitForHandOvers follows a checkpoint's snapshot of the overlay.
 func (s *stream) waitForHandOvers() {
 	for _, h := range s.listHandOvers() {
-		<-h.outcome.done
+		<-h.outcome.Done()
 	}
 }
 
@@ -146,11 +145,11 @@ func (w *writer) carryEntries() {
 func (w *writer) getPendingWrite() PendingWrite {
 	switch {
 	case w.handOver != nil:
-		return PendingWrite{region: w.region, write: &w.handOver.outcome}
+		return PendingWrite{region: w.region, outcome: &w.handOver.outcome}
 	case len(w.batch.Updates) > 0:
-		return PendingWrite{region: w.region, write: &w.write}
+		return PendingWrite{region: w.region, outcome: &w.latches.Outcome}
 	case len(w.carried) > 0:
-		return PendingWrite{region: w.region, write: &w.carried[len(w.carried)-1].outcome}
+		return PendingWrite{region: w.region, outcome: &w.carried[len(w.carried)-1].outcome}
 	default:
 		return PendingWrite{}
 	}

@@ -204,7 +204,7 @@ func (r *Range) recordAbsentRead(key []byte) {
 func (r *Range) readSegment(gap mvcc.Span, key []byte, shift int) *filterSegment {
 	e := r.engine
 	heads, middle := mvcc.HeadRange(mvcc.Transactional, gap), mvcc.HeadKey(mvcc.Transactional, key)
-	results, err := r.newStoreAccess(e.lifetime).ReadStore([]kv.Query{
+	results, err := r.newStoreAccess(e.store.Lifetime).ReadStore([]kv.Query{
 		{Begin: heads.Begin, End: middle, Reverse: true, ByteLimit: filterPageBytes >> shift},
 		{Begin: middle, End: heads.End, ByteLimit: filterPageBytes >> shift},
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -164,13 +165,13 @@ func (k *keyReader) viewLocks(states []*mvcc.KeyState) error {
 			return nil
 		}
 		r.mutex.Unlock()
-		if err := k.store.waitForWrite(blocker); err != nil {
+		if err := k.store.waitFor(&blocker.Outcome); err != nil {
 			return err
 		}
 	}
 }
 
-func (k *keyReader) findBlocker(states []*mvcc.KeyState) *write {
+func (k *keyReader) findBlocker(states []*mvcc.KeyState) *latch.Request {
 	if k.isLatched {
 		return nil
 	}
@@ -279,7 +280,7 @@ func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
 func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) error {
 	e := k.region.engine
 	k.cacheMissCount += len(states)
-	position, version := e.publishedCount.Load(), e.versions.latest.Load()
+	position, version := e.publishedCount.Load(), e.store.Versions.Latest.Load()
 	results, err := k.readRecords(queries, len(queries) == len(states))
 	if err != nil {
 		return err

@@ -89,7 +89,7 @@ func TestLargeCommandIsInvisibleUntilComplete(t *testing.T) {
 		return keys
 	})
 	value := startAsync(func() string { return o.getAt("key000000", 10) })
-	drained := startAsync(func() error { return o.waitForWrites(t.Context(), false) })
+	drained := startAsync(func() error { return o.WaitForAdmittedWrites(t.Context()) })
 	requireBlocked(t, scanned)
 	requireBlocked(t, value)
 	requireBlocked(t, drained)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -14,10 +15,10 @@ import (
 // commands of the region wait for it. Beyond it, the table starts spilled.
 const maxLoadedTransactionBytes = 8 << 20
 
-// rangeLoad is the load of one range. Its write holds the latches of all keys.
+// rangeLoad is the load of one range. Its request holds the latches of all keys.
 type rangeLoad struct {
-	region *Range
-	write  *write
+	region  *Range
+	request *latch.Request
 }
 
 // Load adopts the log and finishes the commands that an earlier owner left, and reads
@@ -25,6 +26,11 @@ type rangeLoad struct {
 // such a command could span the split key.
 func (r *Range) Load(ctx context.Context) error {
 	return r.ensureLoaded(ctx, false)
+}
+
+// IsLoaded reports whether Load would return at once.
+func (r *Range) IsLoaded() bool {
+	return r.isLoaded.Load()
 }
 
 func (r *Range) ensureLoaded(ctx context.Context, noWait bool) error {
@@ -39,17 +45,14 @@ func (r *Range) ensureLoaded(ctx context.Context, noWait bool) error {
 // reload joins or starts the load. It runs apart from the request, because the
 // commits of a replay must be settled.
 func (r *Range) reload(ctx context.Context, isForced bool) error {
-	w, isNew, err := r.admitLoad(isForced)
-	if w == nil {
+	request, isNew, err := r.admitLoad(isForced)
+	if request == nil {
 		return err
 	}
 	if isNew {
-		go r.engine.runLoads([]rangeLoad{{region: r, write: w}})
+		go r.engine.runLoads([]rangeLoad{{region: r, request: request}})
 	}
-	if err := r.engine.wait(ctx, w.done); err != nil {
-		return err
-	}
-	return w.err
+	return r.engine.store.WaitForResult(ctx, &request.Outcome)
 }
 
 // StartLoads loads ranges of this engine in the background, with one store read
@@ -58,8 +61,8 @@ func (r *Range) reload(ctx context.Context, isForced bool) error {
 func (e *Engine) StartLoads(ranges []*Range) {
 	var loads []rangeLoad
 	for _, r := range ranges {
-		if w, isNew, _ := r.admitLoad(false); isNew {
-			loads = append(loads, rangeLoad{region: r, write: w})
+		if request, isNew, _ := r.admitLoad(false); isNew {
+			loads = append(loads, rangeLoad{region: r, request: request})
 		}
 	}
 	if len(loads) > 0 {
@@ -67,26 +70,24 @@ func (e *Engine) StartLoads(ranges []*Range) {
 	}
 }
 
-// admitLoad returns the write of the range's load, or nil if none is needed. If
+// admitLoad returns the latch request of the range's load, or nil if none is needed. If
 // isNew is set, the caller must run it.
-func (r *Range) admitLoad(isForced bool) (w *write, isNew bool, err error) {
+func (r *Range) admitLoad(isForced bool) (request *latch.Request, isNew bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.loading != nil || !isForced && r.isLoaded.Load() {
 		return r.loading, false, nil
 	}
-	r.loading, err = r.admitExclusive()
+	r.loading, err = r.requestAllLatches()
 	return r.loading, err == nil, err
 }
 
 func (e *Engine) runLoads(loads []rangeLoad) {
 	for _, load := range loads {
-		for _, predecessor := range load.write.predecessors {
-			<-predecessor.done
-		}
+		waitForBlockers(load.request)
 	}
 	// The shared read sees no overlay.
-	version := e.versions.latest.Load()
+	version := e.store.Versions.Latest.Load()
 	hasIntents, logs, firstPages, err := e.readFirstPages(loads)
 	for index, load := range loads {
 		switch {
@@ -140,14 +141,15 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*rev
 
 // installLocks ends the load with the lock table that fill produces.
 func (l rangeLoad) installLocks(fill func(*lockTable) error) {
-	r, w := l.region, l.write
+	r := l.region
 	table := lockTable{Budget: &r.engine.lockBudget, IsSpilled: r.engine.config.LockTableBytes == 0}
-	if w.err = fill(&table); w.err != nil {
+	err := fill(&table)
+	if err != nil {
 		table.Spill()
 	}
-	r.release(w, func() {
+	r.releaseLatches(l.request, err, func() {
 		r.loading = nil
-		if w.err == nil {
+		if err == nil {
 			r.locks.Spill()
 			r.locks = table
 			r.isLoaded.Store(true)
@@ -171,7 +173,7 @@ func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
 func (e *Engine) addStoredLock(table *lockTable, pair kv.Pair) (*mvcc.Lock, error) {
 	// The table outlives the store's reply, which may be one large buffer.
 	key := bytes.Clone(mvcc.UserKey(pair.Key))
-	lock, err := mvcc.DecodeLock(&storeAccess{engine: e, request: e.lifetime}, key, bytes.Clone(pair.Value))
+	lock, err := mvcc.DecodeLock(&storeAccess{engine: e, request: e.store.Lifetime}, key, bytes.Clone(pair.Value))
 	if err == nil {
 		table.SetLock(key, lock)
 	}
@@ -187,7 +189,7 @@ func (r *Range) replayAndScanLocks(logs []*revokedLog, table *lockTable) error {
 		}
 	}
 	e := r.engine
-	store := r.newStoreAccess(e.lifetime)
+	store := r.newStoreAccess(e.store.Lifetime)
 	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
 		if r.stream.commitStep(e.recovery, step, true) != nil {
 			// The waiting commands have not run, whatever became of the step.

@@ -80,7 +80,7 @@ func TestRangesOfFailedSharedLoadAreLoadedAgain(t *testing.T) {
 	require.NoError(t, parts[2].Close(t.Context()))
 	parts[0].faults.FailRead(faultkv.MatchReadKey(mvcc.IntentRange().Begin), errors.New("injected read error"))
 	parts[0].engine.StartLoads(ranges)
-	require.NoError(t, parts[1].waitForWrites(t.Context(), false))
+	require.NoError(t, parts[1].WaitForAdmittedWrites(t.Context()))
 	require.False(t, parts[1].isLoaded.Load())
 	require.Equal(t, 1, parts[1].countLocks())
 	require.ErrorIs(t, parts[2].Load(t.Context()), ErrRangeClosed)

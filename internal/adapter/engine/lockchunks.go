@@ -33,11 +33,11 @@ func (r versionedChunkReader) ReadStore(queries []kv.Query) ([]kv.Result, error)
 			return nil, err
 		}
 	}
-	results, err := e.db.Read(e.getStoreContext(), r.version, queries)
+	results, err := e.store.DB.Read(e.store.GetReadContext(), r.version, queries)
 	if kv.IsRetryable(err) {
 		return nil, mvcc.ErrValueMissing
 	} else if err != nil {
-		return nil, e.translateReadError(err)
+		return nil, e.store.TranslateReadError(err)
 	}
 	return results, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
@@ -27,8 +28,8 @@ const maxLogOverrun = 2
 type logState struct {
 	// isStarted means that the store has the log's header.
 	isStarted atomic.Bool
-	// truncated is set while the log is full, and closed when it no longer is.
-	truncated atomic.Pointer[chan struct{}]
+	// truncated is set while the log is full, and resolved when it no longer is.
+	truncated atomic.Pointer[future.Future]
 	// hasWork wakes the idle checkpointer.
 	hasWork chan struct{}
 
@@ -125,7 +126,7 @@ func (s *stream) assignSequence(entry *commitlog.Entry, byteCount int) {
 // publish makes a durable request visible to reads of the tables.
 func (s *stream) publish(request *groupcommit.Request, version kv.Version, wasUnlocked func(storeKey []byte) bool) {
 	// The marker can prove a commit at a version that has not passed the fence check.
-	s.engine.versions.latest.Raise(version)
+	s.engine.store.Versions.Latest.Raise(version)
 	s.recordRegistration(request)
 	if !slices.ContainsFunc(request.Step, func(m kv.Mutation) bool { return mvcc.GetTableClass(m.Key) != mvcc.DirectClass }) {
 		version = 0
@@ -189,10 +190,10 @@ func (s *stream) commitStep(queue *groupcommit.Queue, step mvcc.Step, prefersTab
 func (e *Engine) updateBackPressure() {
 	isFull := e.log.nextSequence-e.log.floor > maxLogOverrun*uint64(e.config.LogBytes)
 	if truncated := e.log.truncated.Load(); isFull && truncated == nil {
-		e.log.truncated.Store(new(make(chan struct{})))
+		e.log.truncated.Store(&future.Future{})
 	} else if !isFull && truncated != nil {
 		e.log.truncated.Store(nil)
-		close(*truncated)
+		truncated.Resolve(nil)
 	}
 }
 
@@ -207,7 +208,7 @@ func (e *Engine) waitForLogSpace(ctx context.Context, noWait bool) error {
 	logFullWaits.Inc()
 	limited, cancel := context.WithTimeout(ctx, e.config.StoreTimeout)
 	defer cancel()
-	err := e.wait(limited, *truncated)
+	err := e.store.Wait(limited, truncated)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return fmt.Errorf("%w: the commit log stayed full for %v", ErrUnavailable, e.config.StoreTimeout)
 	}
@@ -218,7 +219,7 @@ func (e *Engine) waitForLogSpace(ctx context.Context, noWait bool) error {
 func (e *Engine) computeHeader() commitlog.Header {
 	e.log.mutex.Lock()
 	defer e.log.mutex.Unlock()
-	header := commitlog.Header{Incarnation: e.lease.Incarnation(), Floor: e.log.nextSequence, Settled: e.log.nextSequence}
+	header := commitlog.Header{Incarnation: e.store.Lease.Incarnation(), Floor: e.log.nextSequence, Settled: e.log.nextSequence}
 	for element := e.log.dirtyStreams.Front(); element != nil; element = element.Next() {
 		s := element.Value.(*stream)
 		header.Floor, header.Settled = min(header.Floor, s.dirtySequence), min(header.Settled, s.getSettledSequence())
@@ -257,7 +258,7 @@ func (e *Engine) SetClusterFormat(version uint64) {
 	}
 	format.Version = version
 	e.format.Store(&format)
-	if version >= mvcc.LoggedFormatVersion && e.config.LogBytes > 0 {
+	if version >= mvcc.LoggedFormatVersion {
 		go func() {
 			if e.truncateLog() == nil {
 				e.log.isStarted.Store(true)

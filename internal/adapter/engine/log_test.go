@@ -236,7 +236,7 @@ func TestTablesAreReadAtAppliedVersionUntilOverlayShrinks(t *testing.T) {
 		require.NoError(t, o.put("key", 10, "value"))
 		query := []kv.Query{{Begin: []byte("hother")}}
 		minVersion := o.stream.overlay.Capture(query, 0).Version
-		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.versions.latest.Load())
+		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.store.Versions.Latest.Load())
 		require.NoError(t, o.Checkpoint(t.Context()))
 		require.Equal(t, "value", o.getAt("key", 10))
 	})
@@ -373,12 +373,25 @@ func TestFormat1HasOnlyItsOwnTables(t *testing.T) {
 }
 
 func TestReadThatSawUnpublishedHeadFindsItsHistory(t *testing.T) {
-	o := startOwner(t, memkv.New(), DirectMappingConfig())
-	require.NoError(t, o.put("key", 10, "old"))
-	hold := o.faults.HoldCommit(nil, faultkv.AfterStore)
-	written := startAsync(func() error { return o.put("key", 20, "new") })
-	receive(t, hold.Reached())
-	require.Equal(t, "old", o.getAt("key", 15))
-	hold.Release()
-	require.NoError(t, receive(t, written))
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		require.NoError(t, o.putInBulk("key", 10, "old"))
+		hold := o.faults.HoldCommit(nil, faultkv.AfterStore)
+		defer hold.Release()
+		written := startAsync(func() error { return o.putInBulk("key", 20, "new") })
+		receive(t, hold.Reached())
+		require.NoError(t, o.engine.ConfirmFence(t.Context()))
+
+		// The query of a table that is never logged selects the latest version.
+		reader, state := o.newStoreAccess(t.Context()), mvcc.KeyState{Key: []byte("key")}
+		results, err := reader.ReadStore([]kv.Query{{Begin: mvcc.HeadKey(mvcc.Transactional, state.Key)}, {Begin: commitlog.HeaderKey(0)}})
+		require.NoError(t, err)
+		require.NoError(t, state.SetHead(results[0].Pairs[0].Value))
+		require.EqualValues(t, 20, state.GetStoredNewest().CommitTS)
+		version, err := state.GetVersion(reader, 15)
+		require.NoError(t, err)
+		require.NotNil(t, version)
+		require.EqualValues(t, 10, version.CommitTS)
+		hold.Release()
+		require.NoError(t, receive(t, written))
+	})
 }

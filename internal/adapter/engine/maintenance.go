@@ -16,7 +16,7 @@ const (
 // incarnations left behind.
 func (e *Engine) CollectAbandoned(ctx context.Context, isRevoked func(incarnation uint64) bool) error {
 	store := &storeAccess{engine: e, request: ctx}
-	if err := e.refreshVersion(ctx); err != nil {
+	if err := e.store.RefreshVersion(ctx); err != nil {
 		return err
 	}
 	// The first pass only learns which incarnations are revoked. The second reads
@@ -35,7 +35,7 @@ func (e *Engine) CollectAbandoned(ctx context.Context, isRevoked func(incarnatio
 	if err := mvcc.CollectAbandoned(store, noteRevoked, e.stepBytes, commit); err != nil || len(revoked) == 0 {
 		return err
 	}
-	if err := e.refreshVersion(ctx); err != nil {
+	if err := e.store.RefreshVersion(ctx); err != nil {
 		return err
 	}
 	return mvcc.CollectAbandoned(store, func(incarnation uint64) bool { return revoked[incarnation] }, e.stepBytes, commit)

@@ -105,7 +105,7 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "key filter load without the overlay", File: "keyfilter.go", Test: "TestKeyFilterLoadSeesOverlay",
-			Original:    "r.newStoreAccess(e.lifetime).ReadStore",
+			Original:    "r.newStoreAccess(e.store.Lifetime).ReadStore",
 			Replacement: "e.readStore",
 		},
 		{
@@ -115,12 +115,12 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "log starts in format 1", File: "log.go", Test: "TestFormat1HasOnlyItsOwnTables",
-			Original:    "version >= mvcc.LoggedFormatVersion && ",
-			Replacement: "",
+			Original:    "version >= mvcc.LoggedFormatVersion {",
+			Replacement: "true {",
 		},
 		{
 			Name: "adoption ignores the log's bound", File: "recovery.go", Test: "TestAdoptionWaitsForLogSpace",
-			Original:    "r.engine.waitForLogSpace(r.engine.lifetime, false)",
+			Original:    "r.engine.waitForLogSpace(r.engine.store.Lifetime, false)",
 			Replacement: "error(nil)",
 		},
 		{

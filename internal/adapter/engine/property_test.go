@@ -232,7 +232,9 @@ func (s *simulation) runStep() {
 }
 
 func TestEngineMatchesPlainMaps(t *testing.T) {
-	configs := map[string]Config{"default": newTestConfig(), "direct mapping": DirectMappingConfig()}
+	uncached := newTestConfig()
+	uncached.CacheBytes, uncached.LockTableBytes, uncached.OwnershipCheck = 0, 0, CheckShared
+	configs := map[string]Config{"default": newTestConfig(), "no cache or lock table": uncached}
 	small := newTestConfig()
 	small.LockTableBytes = 4000
 	configs["small lock table"] = small

@@ -10,8 +10,8 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "no lease check after a read", File: "read.go", Test: "TestAnswerWithoutCommitRechecksLease",
-			Original:    "s.store.verifyOwnership(); err != nil",
-			Replacement: "s.store.verifyOwnership(); false",
+			Original:    "CheckLease(); err != nil",
+			Replacement: "CheckLease(); false",
 		},
 		{
 			Name: "no lease check after a write without changes", File: "write.go", Test: "TestAnswerWithoutCommitRechecksLease",
@@ -65,7 +65,7 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "new owner reads below the hand-over's version", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
-			Original:    "e.versions.raiseVerified(ownedVersion)",
+			Original:    "e.store.Versions.RaiseVerified(ownedVersion)",
 			Replacement: "",
 		},
 		{

@@ -151,14 +151,12 @@ func TestReadPausedAcrossHandOverIsRefused(t *testing.T) {
 }
 
 func TestVerifiedReadDetectsRevocationWithoutLease(t *testing.T) {
-	for _, check := range []OwnershipCheck{CheckShared, CheckEachCommand} {
-		config := newTestConfig()
-		config.OwnershipCheck = check
-		o := startOwner(t, memkv.New(), config)
-		require.Equal(t, "absent", o.getAt("key", 5))
-		o.revoke()
-		require.Equal(t, ErrNotOwner.Error(), o.getAt("key", 5), check)
-	}
+	config := newTestConfig()
+	config.OwnershipCheck = CheckShared
+	o := startOwner(t, memkv.New(), config)
+	require.Equal(t, "absent", o.getAt("key", 5))
+	o.revoke()
+	require.Equal(t, ErrNotOwner.Error(), o.getAt("key", 5))
 }
 
 func TestReturningRegionSeesOtherOwnersWrites(t *testing.T) {

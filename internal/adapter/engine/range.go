@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
@@ -15,8 +16,8 @@ import (
 )
 
 type (
-	lockTable = locktable.Table[write]
-	lockEntry = locktable.Entry[write]
+	lockTable = locktable.Table[latch.Request]
+	lockEntry = locktable.Entry[latch.Request]
 )
 
 // Range runs the commands of one region during one period in which its owner
@@ -45,12 +46,9 @@ type Range struct {
 	hasUnknownOutcome bool
 	cacheEpoch        uint64
 	locks             lockTable
-	// writes holds every admitted write, latches the latest one for each key
-	// hash, and exclusive the latest one that covers all keys.
-	writes    map[*write]struct{}
-	latches   map[uint64]*write
-	exclusive *write
-	loading   *write
+	latches           latch.Table
+	// loading is the request of the load in progress, or nil.
+	loading *latch.Request
 }
 
 // OpenRange starts to serve bounds. It does no I/O; the first command loads the
@@ -60,11 +58,11 @@ type Range struct {
 // predecessor is nil, or a closed range of this engine that contains bounds and
 // whose keys had no other owner since. Its locks, cache and key filter are then kept.
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
-	e.versions.raiseVerified(ownedVersion)
+	e.store.Versions.RaiseVerified(ownedVersion)
 	r := &Range{engine: e, bounds: bounds, ownedTS: e.getIssuedMaxTS(), cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
 	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, r.cacheEpoch, semaphore.NewWeighted(1)
 	r.stream.startKey = bounds.GetSpan(mvcc.Raw).Start
-	r.stream.overlay.Publish(&commitlog.Entry{}, e.versions.latest.Load(), nil)
+	r.stream.overlay.Publish(&commitlog.Entry{}, e.store.Versions.Latest.Load(), nil)
 	r.filter.budget, r.undoLog.Budget = &e.filterBudget, &e.undoBudget
 	r.lastDeletion.Store(&deletion{})
 	if predecessor == nil || predecessor.engine != e {
@@ -72,7 +70,7 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	}
 	predecessor.mutex.Lock()
 	defer predecessor.mutex.Unlock()
-	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || len(predecessor.writes) > 0 {
+	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || !predecessor.latches.IsEmpty() {
 		return r
 	}
 	predecessor.hasSuccessor.Store(true)
@@ -103,7 +101,7 @@ func (r *Range) Close(ctx context.Context) error {
 	r.mutex.Lock()
 	r.isClosed = true
 	r.mutex.Unlock()
-	if err := r.waitForWrites(ctx, false); err != nil {
+	if err := r.WaitForAdmittedWrites(ctx); err != nil {
 		return err
 	}
 	if err := r.stream.waitUntilSettled(ctx); err != nil {
@@ -129,7 +127,7 @@ func (r *Range) Release() {
 	r.isLoaded.Store(false)
 	r.filter.close()
 	r.locks.Spill()
-	isDrained := len(r.writes) == 0
+	isDrained := r.latches.IsEmpty()
 	if r.mutex.Unlock(); isDrained {
 		r.stream.removeRegistration()
 	}

@@ -133,7 +133,7 @@ func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 	if err := s.waitForHandOvers(); err != nil {
 		return err
 	}
-	if err := s.store.verifyOwnership(); err != nil {
+	if err := s.region.engine.store.CheckLease(); err != nil {
 		return err
 	}
 	return readErr
@@ -142,7 +142,7 @@ func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 func (s *snapshot) waitForCommits() error {
 	r := s.region
 	for _, w := range r.listWrites(true) {
-		if err := s.store.waitForWrite(w); err != nil {
+		if err := s.store.waitFor(&w.Outcome); err != nil {
 			return err
 		}
 	}

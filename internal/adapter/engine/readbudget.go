@@ -119,11 +119,11 @@ func (s *storeAccess) waitForPermit(permit *readPermit) error {
 	timeout := s.engine.config.StoreTimeout
 	ctx, cancel := context.WithTimeout(s.request, timeout)
 	defer cancel()
-	defer context.AfterFunc(s.engine.lease.Context(), cancel)()
+	defer context.AfterFunc(s.engine.store.Lease.Context(), cancel)()
 	if permit.isHeld = permit.pool.Acquire(ctx, permit.weight) == nil; permit.isHeld {
 		return nil
 	}
-	return cmp.Or(s.request.Err(), s.engine.checkLease(), fmt.Errorf("%w: the budget for store reads stayed in use for %v", ErrUnavailable, timeout))
+	return cmp.Or(s.request.Err(), s.engine.store.CheckLease(), fmt.Errorf("%w: the budget for store reads stayed in use for %v", ErrUnavailable, timeout))
 }
 
 // resultCharge is one read's part of readBudget.heldBytes.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -27,11 +28,12 @@ type revokedLogs struct {
 	mutex sync.Mutex
 	logs  map[uint64]*revokedLog
 	// blockedTruncation is the value of logState.truncated at which the store last refused a write.
-	blockedTruncation atomic.Pointer[chan struct{}]
+	blockedTruncation atomic.Pointer[future.Future]
 }
 
 type revokedLog struct {
-	sharedCall
+	// outcome is resolved when the other fields are set.
+	outcome     future.Future
 	incarnation uint64
 	// streams and regionKeys are parallel, and ordered by the latter.
 	streams    []commitlog.Stream
@@ -46,23 +48,23 @@ type revokedLog struct {
 }
 
 func newRevokedLog(incarnation uint64) *revokedLog {
-	return &revokedLog{sharedCall: sharedCall{done: make(chan struct{})}, incarnation: incarnation}
+	return &revokedLog{incarnation: incarnation}
 }
 
 // readStore reads at the engine's latest version, for no request. It is safe for concurrent use.
 func (e *Engine) readStore(queries []kv.Query) ([]kv.Result, error) {
-	return (&storeAccess{engine: e, request: e.lifetime}).ReadStore(queries)
+	return (&storeAccess{engine: e, request: e.store.Lifetime}).ReadStore(queries)
 }
 
 // getRevokedLogs returns the logs among headers whose incarnation is revoked. It needs no witness.
 func (e *Engine) getRevokedLogs(headers []commitlog.Header) (logs []*revokedLog, err error) {
 	for _, header := range headers {
-		if header.Incarnation != e.lease.Incarnation() && e.lease.IsRevoked(header.Incarnation) {
+		if header.Incarnation != e.store.Lease.Incarnation() && e.store.Lease.IsRevoked(header.Incarnation) {
 			logs = append(logs, e.startLogRead(header.Incarnation))
 		}
 	}
 	for _, log := range logs {
-		if err := e.waitForCall(e.lifetime, &log.sharedCall); err != nil {
+		if err := e.store.WaitForResult(e.store.Lifetime, &log.outcome); err != nil {
 			return nil, err
 		}
 	}
@@ -77,10 +79,11 @@ func (e *Engine) startLogRead(incarnation uint64) *revokedLog {
 		log = newRevokedLog(incarnation)
 		e.revoked.logs[incarnation] = log
 		go func() {
-			if log.err = e.readRevokedLog(log); log.err != nil {
+			err := e.readRevokedLog(log)
+			if err != nil {
 				e.forgetLogs(func(other uint64) bool { return other == incarnation })
 			}
-			close(log.done)
+			log.outcome.Resolve(err)
 		}()
 	}
 	return log
@@ -97,7 +100,7 @@ func (e *Engine) forgetLogs(matches func(incarnation uint64) bool) {
 func (e *Engine) readRevokedLog(log *revokedLog) error {
 	defer prometheus.NewTimer(logReadSeconds).ObserveDuration()
 	// The log is final at any version after the revocation.
-	if err := e.refreshVersion(e.lifetime); err != nil {
+	if err := e.store.RefreshVersion(e.store.Lifetime); err != nil {
 		return err
 	}
 	header, isFound, err := e.readHeader(log.incarnation)
@@ -149,16 +152,17 @@ func (e *Engine) completeLog(log *revokedLog) (*revokedLog, error) {
 		recovered = newRevokedLog(log.incarnation)
 		log.recovered = recovered
 		go func() {
-			if recovered.err = e.readRecoveredLog(recovered, log.unrecovered); recovered.err != nil {
+			err := e.readRecoveredLog(recovered, log.unrecovered)
+			if err != nil {
 				e.revoked.mutex.Lock()
 				log.recovered = nil
 				e.revoked.mutex.Unlock()
 			}
-			close(recovered.done)
+			recovered.outcome.Resolve(err)
 		}()
 	}
 	e.revoked.mutex.Unlock()
-	return recovered, e.waitForCall(e.lifetime, &recovered.sharedCall)
+	return recovered, e.store.WaitForResult(e.store.Lifetime, &recovered.outcome)
 }
 
 func (e *Engine) readRecoveredLog(log *revokedLog, stored *commitlog.Log) error {
@@ -227,7 +231,7 @@ func (r *Range) adoptStreams(log *revokedLog) error {
 	for _, s := range log.selectStreams(r.bounds) {
 		adoptionKey := commitlog.AdoptionKey(log.incarnation, s.ID)
 		locks := mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional))
-		results, err := r.newStoreAccess(r.engine.lifetime).ReadStore([]kv.Query{
+		results, err := r.newStoreAccess(r.engine.store.Lifetime).ReadStore([]kv.Query{
 			{Begin: commitlog.HeaderKey(log.incarnation)}, {Begin: adoptionKey}, {Begin: locks.Begin, End: locks.End}})
 		if err != nil {
 			return err
@@ -262,16 +266,16 @@ func (r *Range) waitForAdoptionSpace() error {
 	if truncated == nil || truncated == e.revoked.blockedTruncation.Load() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(e.lifetime, writeProbeTimeout)
+	ctx, cancel := context.WithTimeout(e.store.Lifetime, writeProbeTimeout)
 	defer cancel()
-	if _, err := kv.Transact(ctx, e.db, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
+	if _, err := kv.Transact(ctx, e.store.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
 		transaction.Clear(commitlog.HeaderKey(0)) // No incarnation is 0.
 		return nil
 	}); err != nil {
 		e.revoked.blockedTruncation.Store(truncated)
 		return nil
 	}
-	return r.engine.waitForLogSpace(r.engine.lifetime, false)
+	return r.engine.waitForLogSpace(r.engine.store.Lifetime, false)
 }
 
 // dropAbsentLocks removes the clears of locks that storedLocks proves absent.

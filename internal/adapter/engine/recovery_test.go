@@ -153,7 +153,7 @@ func TestPartialRecordIsCorruptOnlyIfItsLogStillExists(t *testing.T) {
 						tx.Clear(commitlog.HeaderKey(o.lease.incarnation))
 					}
 				})
-				reader.engine.versions.latest.Raise(o.getReadVersion())
+				reader.engine.store.Versions.Latest.Raise(o.getReadVersion())
 			}
 			_, err := reader.engine.CollectRevokedLogs()
 			require.ErrorIs(t, err, expected)
@@ -178,10 +178,8 @@ func TestSuccessorServesLoggedRowsWhileStoreRefusesWrites(t *testing.T) {
 		require.NoError(t, first.put("a", 10, "value"))
 		first.stop()
 		first.revoke()
-		successor := startUnloadedOwner(t, first.store, Config{CommitsInFlight: 1, BulkCommitsInFlight: 1})
-		successor.engine.Close()
-		successor.Range = NewEngine(fullStore{first.store}, successor.lease, newTestConfig()).OpenRange(mvcc.Bounds{}, nil, successor.getReadVersion())
-		successor.engine.SetClusterFormat(mvcc.LoggedFormatVersion)
+		successor := newOwner(t, first.store)
+		successor.startEngine(fullStore{first.store}, newTestConfig())
 
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		defer cancel()

@@ -11,7 +11,7 @@ import (
 // crash, only the regions so named wait for the witnesses. See journal/lock-witnesses.md.
 
 func (s *stream) makeRegistrationKey() []byte {
-	return commitlog.RegistrationKey(s.engine.lease.Incarnation(), s.id)
+	return commitlog.RegistrationKey(s.engine.store.Lease.Incarnation(), s.id)
 }
 
 // addRegistration extends each logged request until one is durable. A request with a Step is never witnessed.

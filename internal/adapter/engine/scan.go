@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -183,7 +184,7 @@ func (it *iterator) limitPage(p *page, key []byte, isIncluded bool) {
 
 // viewPage takes the next page's locks from the table. The page ends before the
 // first pending write, so a scan waits only for the writes that it reaches.
-func (it *iterator) viewPage() (p page, blocker *write, err error) {
+func (it *iterator) viewPage() (p page, blocker *latch.Request, err error) {
 	s := it.snapshot
 	r, isTransactional := s.region, s.keyspace == mvcc.Transactional
 	if s.undo != nil {
@@ -222,10 +223,10 @@ func (it *iterator) viewPage() (p page, blocker *write, err error) {
 func (it *iterator) viewDetachedPage() (page, error) {
 	s := it.snapshot
 	e := s.region.engine
-	if err := s.region.waitForWrites(s.store.request, false); err != nil {
+	if err := s.region.WaitForAdmittedWrites(s.store.request); err != nil {
 		return page{}, err
 	}
-	if err := e.refreshVersion(s.store.request); err != nil {
+	if err := e.store.RefreshVersion(s.store.request); err != nil {
 		return page{}, err
 	}
 	s.store.readsLatest = true
@@ -237,7 +238,7 @@ func (it *iterator) makeDetachedPage() page {
 }
 
 // planPage returns the next page without its stored data. isDetached means that viewDetachedPage has just succeeded.
-func (it *iterator) planPage(isDetached bool) (page, *write, error) {
+func (it *iterator) planPage(isDetached bool) (page, *latch.Request, error) {
 	s := it.snapshot
 	if isDetached {
 		return it.makeDetachedPage(), nil, nil
@@ -265,7 +266,7 @@ func (it *iterator) loadPage() error {
 		return err
 	}
 	if p.span.IsEmpty() {
-		return s.store.waitForWrite(blocker)
+		return s.store.waitFor(&blocker.Outcome)
 	}
 	heads, err := it.readPage(&p)
 	if err != nil {
@@ -326,7 +327,7 @@ func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
 	if s.bypassesMemory || s.store.readsLatest || it.locksOnly {
 		pages = nil
 	}
-	p.version = s.region.engine.versions.latest.Load()
+	p.version = s.region.engine.store.Versions.Latest.Load()
 	results, err := s.store.readThrough(pages, queries)
 	if err != nil {
 		return nil, err

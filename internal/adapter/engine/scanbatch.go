@@ -79,7 +79,7 @@ func (it *iterator) loadBatch() error {
 	if len(queries) == 0 {
 		return nil
 	}
-	version := s.region.engine.versions.latest.Load()
+	version := s.region.engine.store.Versions.Latest.Load()
 	results, err := s.store.ReadStore(queries)
 	if err != nil {
 		return err

@@ -51,9 +51,9 @@ func (s *storeAccess) readWithPermit(ctx context.Context, permit *readPermit, ve
 		readContext, cancel = context.WithTimeout(ctx, sharedPoolTimeout)
 		defer cancel()
 	} else if !s.engine.readBudget.isStalledPool(permit.pool) {
-		return s.engine.db.Read(ctx, version, queries)
+		return s.engine.store.DB.Read(ctx, version, queries)
 	}
-	results, err := s.engine.db.Read(readContext, version, queries)
+	results, err := s.engine.store.DB.Read(readContext, version, queries)
 	if err != nil && errors.Is(readContext.Err(), context.DeadlineExceeded) {
 		if s.stream.lastStallTime.Store(new(time.Now())); ctx.Err() == nil {
 			return nil, errReadStalled

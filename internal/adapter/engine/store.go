@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -31,9 +33,7 @@ type storeAccess struct {
 	noWait       bool
 	// readsLatest selects the latest version for the logged tables too.
 	readsLatest bool
-	// needsFenceRead means that the next read must also verify the fence.
-	needsFenceRead bool
-	hasRead        bool
+	hasRead     bool
 	// readCount counts the calls of ReadStore.
 	readCount int
 	// interleaver takes those calls during keyReader.InterleaveTasks.
@@ -53,51 +53,22 @@ func (r *Range) newStoreAccess(ctx context.Context) *storeAccess {
 
 // begin starts the ownership check that Config.OwnershipCheck selects.
 func (s *storeAccess) begin() error {
-	e := s.engine
-	if s.noWait && e.config.OwnershipCheck != CheckLease {
+	switch {
+	case s.engine.config.OwnershipCheck == CheckLease:
+		return nil
+	case s.noWait:
 		return ErrWouldBlock
 	}
-	switch e.config.OwnershipCheck {
-	case CheckShared:
-		return e.refreshVersion(s.request)
-	case CheckEachCommand:
-		if err := s.request.Err(); err != nil {
-			return err
-		}
-		for attempt := 0; ; attempt++ {
-			ctx := e.getStoreContext()
-			version, err := e.db.GetReadVersion(ctx, kv.PriorityDefault)
-			if err == nil {
-				e.versions.latest.Raise(version)
-				s.needsFenceRead = true
-				return nil
-			}
-			if !kv.IsRetryable(err) || storeBackoff.Sleep(ctx, attempt) != nil {
-				return e.translateReadError(err)
-			}
-		}
-	default:
-		return nil
-	}
+	return s.engine.store.RefreshVersion(s.request)
 }
 
-// verifyOwnership returns nil if the engine owned its regions during all earlier reads.
-func (s *storeAccess) verifyOwnership() error {
-	if s.needsFenceRead {
-		if _, err := s.ReadStore(nil); err != nil {
-			return err
-		}
-	}
-	return s.engine.checkLease()
-}
-
-// waitForWrite blocks until w has released its latches.
-func (s *storeAccess) waitForWrite(w *write) error {
+// waitFor blocks until outcome is resolved.
+func (s *storeAccess) waitFor(outcome *future.Future) error {
 	if s.noWait {
 		return ErrWouldBlock
 	}
 	defer s.addWaitTime(time.Now())
-	return s.engine.wait(s.request, w.done)
+	return s.engine.store.Wait(s.request, outcome)
 }
 
 // ReadStore implements mvcc.StoreReader. The results hold every write published before the
@@ -143,10 +114,7 @@ func (s *storeAccess) readPart(pages *cache.Pages, queries []kv.Query, permit re
 	defer permit.release()
 	defer s.addWaitTime(time.Now())
 	e, queryCount := s.engine, len(queries)
-	if s.needsFenceRead {
-		queries = append(slices.Clip(queries), e.makeFenceQuery())
-	}
-	ctx := e.getStoreContext()
+	ctx := e.store.GetReadContext()
 	for attempt := 0; ; attempt++ {
 		// The version is chosen before the capture, so the tables have nothing newer than the patches.
 		view, streamID := overlay.View{Version: s.chooseVersion(queries)}, uint64(0)
@@ -181,26 +149,22 @@ func (s *storeAccess) readPart(pages *cache.Pages, queries []kv.Query, permit re
 			if err := s.waitForPermit(&permit); err != nil {
 				return nil, err
 			}
-			ctx = e.getStoreContext()
+			ctx = e.store.GetReadContext()
 			continue
 		case errors.Is(err, errReadStalled):
 			continue
 		case refusal != nil:
 			return nil, refusal
-		case err == nil && s.needsFenceRead:
-			err = e.verifyFence(view.Version, results[queryCount])
-			s.needsFenceRead = err != nil
-			return results[:queryCount], err
 		case err == nil:
 			return results, nil
-		case !kv.IsRetryable(err) || storeBackoff.Sleep(ctx, attempt) != nil:
-			return nil, e.translateReadError(err)
+		case !kv.IsRetryable(err) || fencedstore.Backoff.Sleep(ctx, attempt) != nil:
+			return nil, e.store.TranslateReadError(err)
 		}
-		if err := e.refreshVersion(s.request); err != nil {
+		if err := e.store.RefreshVersion(s.request); err != nil {
 			return nil, err
 		}
 		if errors.Is(err, kv.ErrTooOld) {
-			e.versions.applied.Raise(e.versions.latest.Load())
+			e.store.Versions.Applied.Raise(e.store.Versions.Latest.Load())
 		}
 	}
 }
@@ -215,7 +179,7 @@ func (s *storeAccess) checkCanWait() error {
 func (s *storeAccess) chooseVersion(queries []kv.Query) kv.Version {
 	isUnlogged := func(query kv.Query) bool { return mvcc.GetTableClass(query.Begin) == mvcc.DirectClass }
 	if s.stream == nil || s.readsLatest || slices.ContainsFunc(queries, isUnlogged) {
-		return s.engine.versions.latest.Load()
+		return s.engine.store.Versions.Latest.Load()
 	}
-	return s.engine.versions.applied.Load()
+	return s.engine.store.Versions.Applied.Load()
 }

@@ -72,7 +72,7 @@ func (e *Engine) WaitUntilWitnessesUnneeded() {
 		e.log.mutex.Lock()
 		isAnnounced := e.log.witnesses.isAnnounced
 		e.log.mutex.Unlock()
-		if !isAnnounced || clock.Sleep(e.lease.Context(), witnessPollInterval) != nil {
+		if !isAnnounced || clock.Sleep(e.store.Lease.Context(), witnessPollInterval) != nil {
 			return
 		}
 	}
@@ -118,7 +118,7 @@ func (w *writer) answerEarly(grantsLock bool) {
 		// One commit in each interval may leave early. That is left to the holder's prewrite.
 		request.SkipsCommitInterval = request.SkipsCommitInterval && !isLockOnly
 		if w.isWitnessed = true; !isLockOnly {
-			w.handOver = &handOver{outcome: write{done: make(chan struct{})}, updates: w.batch.Updates, request: request}
+			w.handOver = &handOver{updates: w.batch.Updates, request: request}
 		}
 		e.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), w.onWitnessed)
 	}
@@ -126,7 +126,7 @@ func (w *writer) answerEarly(grantsLock bool) {
 
 func (w *writer) onWitnessed() {
 	// After a long pause the quorum can consist of replaced witnesses, which no recovery seals.
-	if w.region.engine.checkLease() == nil {
+	if w.region.engine.store.CheckLease() == nil {
 		w.completeEarly()
 	}
 }
@@ -145,8 +145,8 @@ func (w *writer) settleWitnessed(err error) error {
 	e := w.region.engine
 	if err != nil {
 		// Only a recovery can still store the entry, so the incarnation ends before its log passes it.
-		e.cancel()
-		e.lease.OnFenced()
+		e.store.Close()
+		e.store.Lease.OnFenced()
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	}
 	e.config.Witnesses.Release(w.request.Entry.Sequence)
@@ -182,12 +182,12 @@ func (e *Engine) recoverWitnessed(header commitlog.Header, stored *commitlog.Log
 	if e.config.Witnesses == nil {
 		return fmt.Errorf("%w: the log of incarnation %d needs lock witnesses", ErrUnavailable, header.Incarnation)
 	}
-	ctx, cancel := context.WithTimeout(e.lifetime, e.config.StoreTimeout)
+	ctx, cancel := context.WithTimeout(e.store.Lifetime, e.config.StoreTimeout)
 	defer cancel()
 	unrecovered := header.Encode()
 	encoded, err := e.sealWitnesses(ctx, header.Incarnation, unrecovered)
 	if err != nil {
-		return e.translateReadError(err)
+		return e.store.TranslateReadError(err)
 	}
 	entries, err := commitlog.DecodeEntries(slices.Concat(encoded...))
 	if err != nil {
@@ -203,7 +203,7 @@ func (e *Engine) recoverWitnessed(header commitlog.Header, stored *commitlog.Log
 	}
 	header.NeedsWitnesses = false
 	mutations := record.Finish([]kv.Mutation{header.Encode()}, header.Incarnation, e.format.Load().Limits.ValueBytes)
-	_, err = kv.Transact(ctx, e.db, kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, func(transaction *kv.Transaction) error {
+	_, err = kv.Transact(ctx, e.store.DB, kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, func(transaction *kv.Transaction) error {
 		current, _, err := transaction.Get(ctx, unrecovered.Key)
 		if err == nil && bytes.Equal(current, unrecovered.Value) {
 			for _, mutation := range mutations {
@@ -213,7 +213,7 @@ func (e *Engine) recoverWitnessed(header commitlog.Header, stored *commitlog.Log
 		return err
 	})
 	if err != nil {
-		return e.translateReadError(err)
+		return e.store.TranslateReadError(err)
 	}
-	return e.refreshVersion(e.lifetime)
+	return e.store.RefreshVersion(e.store.Lifetime)
 }

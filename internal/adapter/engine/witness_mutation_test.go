@@ -76,7 +76,7 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "early answer without the lease", File: "witness.go", Test: "TestPausedOwnerIgnoresQuorumOfReplacedWitnesses",
-			Original:    "w.region.engine.checkLease() == nil",
+			Original:    "w.region.engine.store.CheckLease() == nil",
 			Replacement: "true",
 		},
 		{
@@ -86,7 +86,7 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "engine outlives a refused commit", File: "witness.go", Test: "TestRefusedCommitOfAnsweredLockEndsTheIncarnation",
-			Original:    "e.cancel()\n\t\te.lease.OnFenced()",
+			Original:    "e.store.Close()\n\t\te.store.Lease.OnFenced()",
 			Replacement: "",
 		},
 		{
@@ -201,7 +201,7 @@ func TestWitnessTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "range deletion passes a witnessed lock", File: "deleterange.go", Test: "TestRangeDeletionCoversWitnessedLock",
-			Original:    "r.stream.waitUntilSettled(e.lifetime)",
+			Original:    "r.stream.waitUntilSettled(e.store.Lifetime)",
 			Replacement: "error(nil)",
 		},
 	})

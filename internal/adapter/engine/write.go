@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -63,7 +64,9 @@ const maxForegroundBytes = 256 << 10
 // writer implements mvcc.Writer.
 type writer struct {
 	keyReader
-	write    write
+	latches latch.Request
+	// marks are the entries of the lock table that the write has marked as pending.
+	marks    []*lockEntry
 	observer WriteObserver
 	// undoLog has an element for each buffered change, in order.
 	undoLog []mvcc.Undo
@@ -87,7 +90,6 @@ type writer struct {
 	// prefersLog keeps a bulk write from reaching the tables before earlier, logged writes.
 	prefersLog bool
 
-	hashBuffer [4]uint64
 	undoBuffer [4]mvcc.Undo
 }
 
@@ -123,17 +125,18 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 	if err != nil {
 		return pending, err
 	}
-	if err := r.admit(&w.write, options.NoWait); err != nil {
+	if err := r.requestLatches(&w.latches, options.NoWait); err != nil {
 		return pending, err
 	}
-	if err := r.acquire(ctx, &w.write); err != nil {
+	if err := w.waitForLatches(ctx, options.Contention); err != nil {
+		r.abandonLatches(&w.latches)
 		return pending, err
 	}
 	isHandedOff := false
 	defer func() {
 		w.store.charge.Release()
 		if !isHandedOff {
-			r.release(&w.write, nil)
+			r.releaseLatches(&w.latches, nil, w.clearMarks)
 		}
 	}()
 
@@ -142,7 +145,7 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 		err = ErrWouldBlock
 	}
 	w.countLookups(err)
-	if leaseErr := w.store.verifyOwnership(); leaseErr != nil {
+	if leaseErr := r.engine.store.CheckLease(); leaseErr != nil {
 		err = leaseErr
 	}
 	switch {
@@ -179,10 +182,10 @@ func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, e
 	if err != nil {
 		return nil, err
 	}
-	w.isLatched, w.observer, w.write.contention = true, options.Observer, options.Contention
-	w.undoLog, w.write.keyHashes = w.undoBuffer[:0], w.hashBuffer[:0]
+	w.isLatched, w.observer, w.latches.IsForeground = true, options.Observer, options.Contention != nil
+	w.undoLog = w.undoBuffer[:0]
 	for _, state := range w.states {
-		w.write.keyHashes = append(w.write.keyHashes, r.engine.hashKey(state.Key))
+		w.latches.AddKey(state.Key)
 	}
 	return w, nil
 }
@@ -244,7 +247,7 @@ func (w *writer) encodeChanges() error {
 // outcome is settled, even if the caller has stopped waiting.
 func (w *writer) commit(options WriteOptions) {
 	e := w.region.engine
-	w.write.isCommitting.Store(true)
+	w.latches.MarkCommitting()
 	w.addUndoRecords()
 	plan := w.plan
 	if len(plan.Steps) > 1 {
@@ -309,7 +312,7 @@ func (w *writer) runPlan(plan mvcc.Plan) {
 	if plan.HasIntent {
 		r.mutex.Lock()
 		for _, update := range w.batch.Updates {
-			r.markPending(&w.write, update.Key, 0)
+			w.markPending(update.Key, 0)
 		}
 		r.mutex.Unlock()
 	}
@@ -333,8 +336,8 @@ func (w *writer) complete(err error) {
 		w.observer.OnSettled(err)
 		defer w.observer.OnCompleted(err)
 	}
-	if w.write.err = err; err != nil {
-		r.releaseFailed(&w.write)
+	if err != nil {
+		r.releaseLatches(&w.latches, err, w.clearMarks)
 		return
 	}
 	e := r.engine
@@ -348,13 +351,7 @@ func (w *writer) complete(err error) {
 			e.cache.Publish(w.getCacheScope(), update, keyHash, position, !w.bypassesCache)
 		}
 	}
-	r.release(&w.write, w.publishLocks)
-}
-
-// releaseFailed ends a write with w.err set. If the write may have been applied,
-// the range's memory may be stale, so it serves nothing more.
-func (r *Range) releaseFailed(w *write) {
-	r.release(w, func() { r.hasUnknownOutcome = r.hasUnknownOutcome || errors.Is(w.err, ErrUnknownOutcome) })
+	r.releaseLatches(&w.latches, nil, w.publishLocks)
 }
 
 func (w *writer) publishLocks() {
@@ -363,4 +360,39 @@ func (w *writer) publishLocks() {
 			w.region.locks.SetLock(update.Key, update.Lock)
 		}
 	}
+	w.clearMarks()
+}
+
+// markPending makes reads of key at or above ts wait for the write. The caller holds the range's mutex.
+func (w *writer) markPending(key []byte, ts uint64) {
+	if entry := w.region.locks.MarkPending(key, &w.latches, ts); entry != nil {
+		w.marks = append(w.marks, entry)
+	}
+}
+
+// clearMarks requires the range's mutex.
+func (w *writer) clearMarks() {
+	for _, entry := range w.marks {
+		w.region.locks.ClearPending(entry)
+	}
+}
+
+// ContentionObserver lets a command exclude from its latency the time that it waits
+// for the latches of other commands with an observer. Its methods must not block.
+type ContentionObserver interface {
+	OnLatchWaitBegin()
+	OnLatchWaitEnd()
+}
+
+func (w *writer) waitForLatches(ctx context.Context, contention ContentionObserver) (err error) {
+	for blocker := w.latches.FindBlocker(); blocker != nil && err == nil; blocker = w.latches.FindBlocker() {
+		isContended := contention != nil && blocker.IsForeground
+		if isContended {
+			contention.OnLatchWaitBegin()
+		}
+		if err = w.region.engine.store.Wait(ctx, &blocker.Outcome); isContended {
+			contention.OnLatchWaitEnd()
+		}
+	}
+	return err
 }

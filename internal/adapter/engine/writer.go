@@ -46,7 +46,7 @@ func (w *writer) MarkPending(key []byte) (maxTS uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	maxTS = r.engine.GetMaxTS()
-	r.markPending(&w.write, key, maxTS+1)
+	w.markPending(key, maxTS+1)
 	return maxTS
 }
 
