@@ -24,8 +24,6 @@ const (
 	maxErrorBytes    = 4 << 10
 )
 
-var errNotFound = errors.New("404 Not Found")
-
 // Client administers one cluster.
 type Client struct {
 	security   transport.Security
@@ -83,9 +81,6 @@ func (c *Client) callJSON(ctx context.Context, method, address, path string, bod
 		if bytes.Contains(message, []byte("ErrNotBootstrapped")) {
 			// The message is PD's, and tells the operator to start TiKV.
 			return errors.New("no adapter has registered yet")
-		}
-		if response.StatusCode == http.StatusNotFound {
-			return fmt.Errorf("%s answered %w: %s", address, errNotFound, bytes.TrimSpace(message))
 		}
 		return fmt.Errorf("%s answered %s: %s", address, response.Status, bytes.TrimSpace(message))
 	}

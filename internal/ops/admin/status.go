@@ -107,7 +107,7 @@ func (c *Client) GetStatus(ctx context.Context) Status {
 	group.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		_ = c.callPlacement(ctx, http.MethodGet, "kvbridge/format", nil, &s.status.Format) // A leader of format 1 answers 404.
+		_ = c.callPlacement(ctx, http.MethodGet, "kvbridge/format", nil, &s.status.Format) // The other calls report a failure.
 	})
 	report := s.fetchStoreReport(ctx)
 	group.Wait()
@@ -140,8 +140,7 @@ func (s *statusCollector) fetch(ctx context.Context, subject, address, path stri
 func (s *statusCollector) fetchStoreReport(ctx context.Context) (report health.Report) {
 	ctx, cancel := context.WithTimeout(ctx, health.ReportTimeout+probeTimeout)
 	defer cancel()
-	// A member of format 1 answers 404.
-	if err := s.client.callPlacement(ctx, http.MethodGet, health.ReportPath, nil, &report); err != nil && !errors.Is(err, errNotFound) {
+	if err := s.client.callPlacement(ctx, http.MethodGet, health.ReportPath, nil, &report); err != nil {
 		s.addProblem("cannot read the store's health: %v", err)
 	}
 	return report
@@ -163,7 +162,7 @@ func (s *statusCollector) collectQuotaAlarm(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	hasAlarm := false
-	// A member of an earlier release answers 404, and collectMembers reports one that does not answer.
+	// collectMembers reports a member that does not answer.
 	if _ = s.client.callPlacement(ctx, http.MethodGet, "kvbridge/etcd-quota-alarm", nil, &hasAlarm); hasAlarm {
 		s.addProblem("%s", etcdQuotaProblem)
 	}
@@ -192,8 +191,7 @@ func (s *statusCollector) collectUnstartedMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var names []string
-	// A member of an earlier release answers 404.
-	if err := s.client.callPlacement(ctx, http.MethodGet, "kvbridge/member-names", nil, &names); err != nil && !errors.Is(err, errNotFound) {
+	if err := s.client.callPlacement(ctx, http.MethodGet, "kvbridge/member-names", nil, &names); err != nil {
 		s.addProblem("cannot read the placement members' names: %v", err)
 	}
 	for _, name := range names {

@@ -35,7 +35,7 @@ func TestStatusListsAMemberThatNeverStarted(t *testing.T) {
 
 func TestStatusListsAMemberWhoseAddressAnotherHasTaken(t *testing.T) {
 	address := startMember(t, map[string]string{"config": `{"name":"p1"}`, "ready": `"ready"`})
-	collector := statusCollector{client: connectToMembers(t, startMember(t, map[string]string{"cluster": `{"id":1}`, "members": fmt.Sprintf(
+	collector := statusCollector{client: connectToMembers(t, startMember(t, map[string]string{"cluster": `{"id":1}`, "kvbridge/member-names": `["p1","p2"]`, "members": fmt.Sprintf(
 		`{"leader":{"name":"p1"},"members":[{"name":"p1","client_urls":["http://%s"]},{"name":"p2","client_urls":["http://%[1]s"]}]}`, address)}))}
 	collector.collectMembers(t.Context())
 	require.Equal(t, []string{"placement member p2 is down: member p1 answers at " + address}, collector.status.Problems)

@@ -97,7 +97,7 @@ func (m *Migration) Compare(ctx context.Context, options CompareOptions) (Compar
 
 // compareAndRecord compares span at point, which it protects from garbage collection, and stores the result.
 func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point SyncPoint) (Comparison, error) {
-	processes, err := m.verifyAdapters(ctx, point.SourceTS)
+	processes, err := m.verifyAdapters(ctx)
 	if err != nil {
 		return Comparison{}, err
 	}

@@ -78,17 +78,6 @@ func (m *Migration) recordComparison(ctx context.Context, span mvcc.Span, result
 	})
 }
 
-// checkNoUnreportedChange fails if an earlier release is known to have run since s.Compared.
-func (s *state) checkNoUnreportedChange() error {
-	if s.isFromEarlierRelease() {
-		return fmt.Errorf("%w: a command of an earlier release has run since 'follow' of this release last started", ErrNotCompared)
-	}
-	if s.OldAdapterTS >= s.Compared.OldestSourceTS {
-		return fmt.Errorf("%w: since the last one, --from-pd or --to-pd has had an adapter of an earlier release, which reports no range deletions", ErrNotCompared)
-	}
-	return nil
-}
-
 // checkCoverage returns nil if the record covers all keys of a source whose schema has schemaVersion.
 func (r *compareRecord) checkCoverage(schemaVersion string) error {
 	switch gaps := r.Spans.listGaps(); {

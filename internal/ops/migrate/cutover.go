@@ -143,7 +143,7 @@ func (m *Migration) prepareCutOver(
 	}
 	checkComparisons = func(current *state) error {
 		if err := current.Compared.checkCoverage(schemaVersion); options.ReusesCompare {
-			return cmp.Or(err, current.checkNoUnreportedChange())
+			return err
 		} else if err != nil {
 			return errComparisonOutdated
 		}

@@ -193,7 +193,6 @@ func TestTargetCheckCoversMoreKeysThanItsMemoryHolds(t *testing.T) {
 	requireCutOverError(t, m, true, nil)
 }
 
-// An adapter of c28cc45 stores no record of a range deletion.
 func TestCutOverFindsARangeDeletionByAnUnverifiedAdapter(t *testing.T) {
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
@@ -221,19 +220,7 @@ func TestCutOverFindsARangeDeletionByAnUnverifiedAdapter(t *testing.T) {
 	}
 }
 
-func TestComparisonIsNotReusedAfterAnEarlierReleasesFollow(t *testing.T) {
-	t.Parallel()
-	source, target, m := deleteRangeAfterComparison(t)
-	// That release advances the sync point, and drops the fields that it does not define.
-	require.NoError(t, m.target.updateState(t.Context(), func(current *state) error {
-		current.SyncPoint, current.MinCompared = SyncPoint{SourceTS: source.getTimestamp(), TargetTS: target.getTimestamp()}, SyncPoint{}
-		return nil
-	}))
-	startFollow(t, m)
-	requireCutOverError(t, m, true, ErrNotCompared)
-}
-
-func TestComparisonBesideAnOldAdapterIsNotReusedAfterItsUpgrade(t *testing.T) {
+func TestComparisonBesideAnAdapterThatReportsNoRangeDeletionsIsNotReused(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -242,6 +229,7 @@ func TestComparisonBesideAnOldAdapterIsNotReusedAfterItsUpgrade(t *testing.T) {
 	defer oldAdapter.Stop()
 	for index := range 2 {
 		sides := []*testSide{startSide(t), startSide(t)}
+		sides[0].writeValues(map[string]string{formatKey(100): "value"})
 		m := openMigration(sides[0], sides[1])
 		requireCopy(t, m, false)
 		// The replaced adapter owns no region, so the comparison reads nothing from it.
@@ -250,11 +238,10 @@ func TestComparisonBesideAnOldAdapterIsNotReusedAfterItsUpgrade(t *testing.T) {
 		c.connections[sides[index].Adapter(1-sides[index].FindOwner(nil)).Address()], err = c.security.DialGRPC(listener.Addr().String())
 		require.NoError(t, err)
 		requireComparison(t, beforeUpgrade, CompareOptions{})
+		sides[0].deleteRangeUnreported()
+		require.NoError(t, topology.DeleteRangeChanges(t.Context(), sides[0].DB, math.MaxUint64))
 		startFollow(t, m)
-		_, err = m.CutOver(t.Context(), CutOverOptions{ReusesCompare: true})
-		require.ErrorContains(t, err, "an adapter of an earlier release")
-		requireComparison(t, m, CompareOptions{})
-		requireCutOverError(t, m, true, nil)
+		requireCutOverError(t, m, true, ErrClustersDiffer)
 	}
 }
 

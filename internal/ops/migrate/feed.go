@@ -64,8 +64,6 @@ type feed struct {
 	goroutines sync.WaitGroup
 	// isTiKV is set before the first event of a TiKV node.
 	isTiKV atomic.Bool
-	// hasOldAdapter is set before each event of an adapter that does not report range deletions.
-	hasOldAdapter atomic.Bool
 
 	// mutex guards the following fields and those of each nodeStream.
 	mutex sync.Mutex

@@ -92,18 +92,10 @@ func (s *nodeStream) receiveEvents(storeID uint64) error {
 			}
 		}
 	})
-	isOldAdapter := false
-	if !s.feed.isTiKV.Load() {
-		header, _ := stream.Header() // openStream has received it.
-		isOldAdapter = isOldAdapterHeader(header)
-	}
 	for {
 		message := &cdcpb.ChangeDataEvent{}
 		if err := stream.RecvMsg(message); err != nil {
 			return err
-		}
-		if isOldAdapter {
-			s.feed.hasOldAdapter.Store(true)
 		}
 		for _, event := range message.Events {
 			if err := s.handleEvent(ctx, event); err != nil {

@@ -126,10 +126,6 @@ func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64
 	if err != nil {
 		return err
 	}
-	hasOldAdapter := feed.hasOldAdapter.Swap(false)
-	if w.targetFeed != nil && w.targetFeed.hasOldAdapter.Swap(false) {
-		hasOldAdapter = true
-	}
 	return w.storeSyncPoint(ctx, appliedTS, func(current *state) {
 		current.LastChangeTS, current.HasLaterWrites = max(current.LastChangeTS, feed.changes.getLastChangeTS()), !isLast
 		current.TargetCheckedTS = max(current.TargetCheckedTS, targetCheckedTS)
@@ -137,9 +133,6 @@ func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64
 			current.invalidateComparisons(current.SyncPoint)
 		}
 		w.targetCheckpointTS = current.getTargetCheckpointTS()
-		if hasOldAdapter {
-			current.OldAdapterTS = appliedTS
-		}
 	})
 }
 

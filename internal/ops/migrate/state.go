@@ -57,8 +57,6 @@ type state struct {
 	Compared compareRecord `json:"compared,omitzero"`
 	// MinCompared holds the oldest snapshots whose comparison counts. They follow the last difference and repair.
 	MinCompared SyncPoint `json:"min_compared,omitzero"`
-	// OldAdapterTS is the newest timestamp of the source at which an adapter of either cluster did not report range deletions.
-	OldAdapterTS uint64 `json:"old_adapter_ts,omitempty"`
 	// TargetCheckedTS is the timestamp of the target up to which follow has checked other clients' writes.
 	TargetCheckedTS uint64 `json:"target_checked_ts,omitempty"`
 	// CutOverTS is a timestamp of the source at which, according to a cut-over, its front ends had stopped.
@@ -80,12 +78,6 @@ type state struct {
 
 func (s *state) hasSyncPoint() bool {
 	return s.SyncPoint.TargetTS != 0
-}
-
-// isFromEarlierRelease reports whether a release without MinCompared stored s. Its follow
-// advances the sync point past range deletions and other clients' writes to the target.
-func (s *state) isFromEarlierRelease() bool {
-	return s.hasSyncPoint() && s.MinCompared.TargetTS == 0
 }
 
 func decodeState(encoded []byte) (decoded state, _ error) {

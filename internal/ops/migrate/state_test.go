@@ -64,10 +64,3 @@ func FuzzDecodeState(f *testing.F) {
 		}
 	})
 }
-
-func TestComparisonIsReusedOnlyIfItFollowsOldAdapterTS(t *testing.T) {
-	for oldAdapterTS, expected := range map[uint64]error{9: nil, 10: ErrNotCompared, 11: ErrNotCompared} {
-		current := state{OldAdapterTS: oldAdapterTS, Compared: compareRecord{OldestSourceTS: 10}}
-		require.ErrorIs(t, current.checkNoUnreportedChange(), expected, "OldAdapterTS %d", oldAdapterTS)
-	}
-}

@@ -94,10 +94,7 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 		}
 		if current.SourceID == m.source.id && next.Generation == current.Generation && next.hasSyncPoint() {
 			// A comparison may have ended since stored was read.
-			next.Compared, next.MinCompared, next.OldAdapterTS, next.CutOverTS = current.Compared, current.MinCompared, current.OldAdapterTS, current.CutOverTS
-		}
-		if next.isFromEarlierRelease() {
-			next.invalidateComparisons(next.SyncPoint)
+			next.Compared, next.MinCompared, next.CutOverTS = current.Compared, current.MinCompared, current.CutOverTS
 		}
 		*current = next
 		return nil

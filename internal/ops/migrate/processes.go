@@ -52,11 +52,9 @@ func (m *Migration) readProcesses(ctx context.Context, isAccepted func(*cluster,
 	return processes, context.Cause(ctx)
 }
 
-// verifyAdapters returns compareRecord.VerifiedProcesses. If an adapter of either cluster
-// reports no range deletions, it also prevents the reuse of comparisons up to sourceTS.
-func (m *Migration) verifyAdapters(ctx context.Context, sourceTS uint64) (string, error) {
-	var hasOldAdapter atomic.Bool
-	processes, err := m.readProcesses(ctx, func(c *cluster, stores []*metapb.Store) bool {
+// verifyAdapters returns compareRecord.VerifiedProcesses.
+func (m *Migration) verifyAdapters(ctx context.Context) (string, error) {
+	return m.readProcesses(ctx, func(c *cluster, stores []*metapb.Store) bool {
 		var hasSilentAdapter atomic.Bool
 		var group sync.WaitGroup
 		for _, store := range stores {
@@ -64,25 +62,13 @@ func (m *Migration) verifyAdapters(ctx context.Context, sourceTS uint64) (string
 				continue
 			}
 			group.Go(func() {
-				if header, err := c.fetchFeedHeader(ctx, store.Address); err != nil || header == nil {
+				if header, err := c.fetchFeedHeader(ctx, store.Address); err != nil || len(header.Get(changefeed.RangeDeletionsHeader)) == 0 {
 					hasSilentAdapter.Store(true)
-				} else if isOldAdapterHeader(header) {
-					hasOldAdapter.Store(true)
 				}
 			})
 		}
 		group.Wait()
 		return !hasSilentAdapter.Load()
-	})
-	if err != nil || !hasOldAdapter.Load() {
-		return processes, err
-	}
-	return "", m.target.updateState(ctx, func(current *state) error {
-		if current.SourceID != m.source.id {
-			return errStateUnchanged
-		}
-		current.OldAdapterTS = max(current.OldAdapterTS, sourceTS)
-		return nil
 	})
 }
 
@@ -99,8 +85,4 @@ func (c *cluster) fetchFeedHeader(ctx context.Context, address string) (metadata
 		return nil, err
 	}
 	return stream.Header()
-}
-
-func isOldAdapterHeader(header metadata.MD) bool {
-	return header != nil && len(header.Get(changefeed.RangeDeletionsHeader)) == 0
 }
