@@ -38,18 +38,17 @@ func isCertifiedHost(security transport.Security, host string) bool {
 }
 
 // selectAdapterAddress is getDefaultAdvertiseAddress, except that an adapter which is
-// registered only at boundAddress, the default of earlier releases, keeps its store id.
-// legacyAddress is boundAddress if it differs from address and is valid for the certificate.
-func selectAdapterAddress(ctx context.Context, db kv.DB, security transport.Security, listenAddress, boundAddress string) (address, legacyAddress string, _ error) {
-	address = getDefaultAdvertiseAddress(security, listenAddress, boundAddress)
+// registered only at boundAddress keeps its store id, if the certificate is valid for it.
+func selectAdapterAddress(ctx context.Context, db kv.DB, security transport.Security, listenAddress, boundAddress string) (string, error) {
+	address := getDefaultAdvertiseAddress(security, listenAddress, boundAddress)
 	if boundHost, _, _ := net.SplitHostPort(boundAddress); address == boundAddress || !isCertifiedHost(security, boundHost) {
-		return address, "", nil
+		return address, nil
 	}
 	view, err := topology.NewCatalog(db, nil).Refresh(ctx)
 	if err == nil && view.FindAdapter(address) == nil && view.FindAdapter(boundAddress) != nil {
-		return boundAddress, "", nil
+		return boundAddress, nil
 	}
-	return address, boundAddress, err
+	return address, err
 }
 
 func checkAdvertiseAddress(address string) error {

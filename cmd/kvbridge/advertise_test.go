@@ -27,18 +27,9 @@ func TestAdapterThatIsRegisteredByIPAddressKeepsIt(t *testing.T) {
 			return nil
 		})
 		require.NoError(t, err)
-		address, _, err := selectAdapterAddress(t.Context(), db, transport.Security{}, "node:7", "127.0.0.1:7")
+		address, err := selectAdapterAddress(t.Context(), db, transport.Security{}, "node:7", "127.0.0.1:7")
 		require.NoError(t, err)
 		require.Equal(t, step.expected, address)
-	}
-}
-
-func TestLegacyAddressIsTheCertifiedIPAddress(t *testing.T) {
-	security := transporttest.NewAuthority(t).Issue(t, "node")
-	for boundAddress, expected := range map[string]string{"127.0.0.1:7": "127.0.0.1:7", "127.0.0.2:7": ""} {
-		address, legacyAddress, err := selectAdapterAddress(t.Context(), memkv.New(), security, "localhost:7", boundAddress)
-		require.NoError(t, err)
-		require.Equal(t, []string{"localhost:7", expected}, []string{address, legacyAddress})
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/statusserver"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/upgrade"
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/store/connect"
@@ -118,6 +119,7 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 	ctx, cancel := store.WithCancelOnRollback(ctx)
 	defer cancel()
 	config.DB = store
+	config.PrepareStore = func(ctx context.Context) error { return upgrade.AdoptStore(ctx, store, options.security) }
 	defer health.StartMonitor(ctx, config.DB)()
 	node, err := placement.Start(ctx, config)
 	switch {

@@ -13,11 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 	tikverr "github.com/tikv/client-go/v2/error"
 
-	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/base/statusserver"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
@@ -78,14 +76,4 @@ func TestStatusPortAnswersWhatTiDBAsks(t *testing.T) {
 	var config struct{ Storage struct{ Engine string } }
 	require.NoError(t, json.Unmarshal(get("/config"), &config))
 	require.Equal(t, "raft-kv", config.Storage.Engine)
-}
-
-func TestAdapterRegistersItsLegacyAddress(t *testing.T) {
-	const legacyAddress = "127.0.0.2:7"
-	cluster := testcluster.Start(t, testcluster.Options{
-		AdapterCount: 1, ConfigureAdapter: func(_ int, config *adapter.Config) { config.LegacyAddress = legacyAddress },
-	})
-	view, err := topology.NewCatalog(cluster.DB, nil).Refresh(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, legacyAddress, view.FindRegistration(cluster.Adapter(0).Address(), "").LegacyAddress)
 }

@@ -119,7 +119,7 @@ func listOtherClientAddresses(config Config, peers []etcdmember.Peer) (addresses
 // CheckNotCopy returns ErrStoreIsCopy if the leader of clusterID answers at one of
 // the client addresses with a timestamp above db's bound, which a leader of db
 // would have raised first. It detects the copies that the store's binding does
-// not: those of releases of format 1, and disk snapshots at the same store addresses.
+// not: those of data of format 1, and disk snapshots at the same store addresses.
 func CheckNotCopy(ctx context.Context, db kv.DB, security transport.Security, clusterID uint64, addresses []string) error {
 	physical, address := probeTimestamp(ctx, security, addresses, clusterID)
 	progress, err := election.ReadProgress(ctx, db)

@@ -49,6 +49,8 @@ type Config struct {
 	ExpectedCluster ExpectedCluster
 	DataDirectory   string
 	DB              kv.DB
+	// PrepareStore, unless nil, runs once DB is known to hold the expected cluster, before any write.
+	PrepareStore func(context.Context) error
 	// Listener and PeerListener come from Security.Listen. The node closes them,
 	// also if Start fails.
 	Listener, PeerListener net.Listener
@@ -167,6 +169,11 @@ func newCoordinator(ctx context.Context, config Config, peer *peerPort) (*coordi
 	}
 	if err := checkStore(ctx, config); err != nil {
 		return nil, err
+	}
+	if config.PrepareStore != nil {
+		if err := config.PrepareStore(ctx); err != nil {
+			return nil, err
+		}
 	}
 	identity, err := coordinator.LoadIdentity(ctx, config.DB)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 
 // addressesCell holds, by member name, the addresses with which the member's
 // entry in --initial-cluster was last valid. Unlike the member list, it survives
-// an identity reset and the writes of earlier releases.
+// an identity reset.
 const addressesCell = record.Cell[map[string]memberAddresses]("member-addresses")
 
 // memberAddresses holds HOST:PORT values.
@@ -46,7 +46,7 @@ func choosePeerAddress(ctx context.Context, config Config, port *peerPort) (stri
 	return listening, previous, nil
 }
 
-// loadMemberAddresses falls back on the member list, which is all that earlier releases write.
+// loadMemberAddresses falls back on the member list, which is all that data of c28cc45 and 4bdd5e7 has.
 func loadMemberAddresses(ctx context.Context, config Config) (memberAddresses, error) {
 	stored, err := addressesCell.Load(ctx, config.DB)
 	if err != nil || stored[config.Name].ConfiguredPeer == config.PeerAdvertiseAddress {

@@ -141,9 +141,9 @@ func openStore(ctx context.Context, t *testing.T, directory string, expected man
 	}
 	store, err := client.Open(client.Config{LogAddresses: peers, Dial: dial})
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = store.Close() })
-	db, err := connect.Attach(ctx, store, connect.DefaultKeyPrefix)
+	db, err := connect.AttachForNode(ctx, store, connect.DefaultKeyPrefix, nil)
 	require.NoError(t, err)
+	t.Cleanup(func() { _ = db.Close() })
 	return db
 }
 
@@ -153,10 +153,11 @@ func openCluster(ctx context.Context, t *testing.T, directory string, expected m
 	view, err := topology.NewCatalog(db, nil).Refresh(ctx)
 	require.NoError(t, err)
 	require.Equal(t, max(expected.Format, 1), view.ClusterFormat())
-	if expected.Format >= mvcc.LoggedFormatVersion {
+	if expected.Format >= 2 {
 		// Log headers, log records, archived versions and queued garbage markers.
 		requireTables(ctx, t, db, "gwaq")
 	}
+	require.NoError(t, upgrade.AdoptStore(ctx, db, transport.Security{}))
 	return testcluster.Start(t, testcluster.Options{
 		DB: db,
 		Placement: placementtest.Options{MemberCount: len(names), Configure: func(index int, config *placement.Config) {

@@ -2,8 +2,11 @@ package identity
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,10 +29,23 @@ const upgradeAdvice = "kvbridge upgrade-format"
 func getPreviousBinary(t *testing.T) string {
 	path := os.Getenv("KVBRIDGE_PREVIOUS_BINARY")
 	if path == "" {
-		t.Skip("KVBRIDGE_PREVIOUS_BINARY does not name the executable of a release with format 1")
+		t.Skip("KVBRIDGE_PREVIOUS_BINARY does not name an executable of release 955d00c")
 	}
 	t.Parallel()
 	return path
+}
+
+// startOnEitherStore uses FoundationDB if FDB_CLUSTER_FILE is set, and otherwise the stand-in.
+func startOnEitherStore(t *testing.T, binary string) *fixture {
+	return startCluster(t, launcher.Config{Binary: binary, FDBClusterFile: os.Getenv("FDB_CLUSTER_FILE"), KeyPrefix: rand.Text()[:8] + "/"})
+}
+
+// runOnDirectory runs a kvbridge command on the store of the cluster's directory.
+func (f *fixture) runOnDirectory(command string) error {
+	if output, err := exec.CommandContext(f.ctx, launchertest.Binary, command, "--cluster-dir", f.GetDataDirectory()).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
 }
 
 // runOnCluster runs a kvbridge command with the cluster's placement addresses.
@@ -66,7 +82,7 @@ func (f *fixture) runUnderLoad(action func()) {
 		action()
 	}()
 	runFreight("--phase", "check")
-	require.NoError(f.t, f.runOnStore("check"))
+	require.NoError(f.t, f.runOnDirectory("check"))
 }
 
 func (f *fixture) restartWithBinary(binary string, nodes ...*launcher.Node) {
@@ -80,14 +96,14 @@ func (f *fixture) restartWithBinary(binary string, nodes ...*launcher.Node) {
 
 func TestRollingUpgradeAndDowngradeFailNoTransaction(t *testing.T) {
 	previousBinary := getPreviousBinary(t)
-	f := startCluster(t, launcher.Config{Binary: previousBinary})
+	f := startOnEitherStore(t, previousBinary)
 	f.runUnderLoad(func() {
 		f.restartWithBinary(launchertest.Binary, f.GetNodes(launcher.RoleAdapter, launcher.RolePlacement)...)
 		f.restartWithBinary(previousBinary, f.getServingNodes()...)
 		f.restartWithBinary(launchertest.Binary, f.Nodes...)
 		status, _ := f.runOnCluster("status")
 		require.Contains(t, status, upgradeAdvice)
-		require.NoError(t, f.runOnStore("upgrade-format"))
+		require.NoError(t, f.runOnDirectory("upgrade-format"))
 		// The restarts hand over regions that have entries in the commit log.
 		f.restartWithBinary(launchertest.Binary, f.GetNodes(launcher.RoleAdapter)...)
 		status, err := f.runOnCluster("status")
@@ -97,7 +113,7 @@ func TestRollingUpgradeAndDowngradeFailNoTransaction(t *testing.T) {
 }
 
 func TestFrozenNodesOfThePreviousReleaseStayOutAfterTheUpgrade(t *testing.T) {
-	f := startCluster(t, launcher.Config{Binary: getPreviousBinary(t)})
+	f := startOnEitherStore(t, getPreviousBinary(t))
 	members, adapters := f.GetNodes(launcher.RolePlacement), f.GetNodes(launcher.RoleAdapter)
 	oldMember, oldAdapter := members[2], adapters[1]
 	f.putValue("row", "old")
@@ -105,11 +121,11 @@ func TestFrozenNodesOfThePreviousReleaseStayOutAfterTheUpgrade(t *testing.T) {
 	f.restartWithBinary(launchertest.Binary, members[0], members[1], adapters[0])
 	f.transferLeadership(oldMember)
 	f.requireValue("row", "old")
-	require.ErrorContains(t, f.runOnStore("upgrade-format"), "adapter "+oldAdapter.Address)
+	require.ErrorContains(t, f.runOnDirectory("upgrade-format"), "adapter "+oldAdapter.Address)
 	oldMember.Freeze()
 	oldAdapter.Freeze()
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		assert.ErrorContains(collect, f.runOnStore("upgrade-format"), oldMember.Name)
+		assert.ErrorContains(collect, f.runOnDirectory("upgrade-format"), oldMember.Name)
 	}, timeout, pollInterval)
 
 	replacement := &launcher.Node{NodeInfo: oldMember.NodeInfo}
@@ -119,7 +135,7 @@ func TestFrozenNodesOfThePreviousReleaseStayOutAfterTheUpgrade(t *testing.T) {
 	require.NoError(t, replacement.Start())
 	t.Cleanup(replacement.Kill)
 	require.NoError(t, replacement.WaitUntilReady(f.ctx))
-	require.NoError(t, f.runOnStore("upgrade-format"))
+	require.NoError(t, f.runOnDirectory("upgrade-format"))
 
 	oldMember.Resume()
 	f.requireExit(oldMember, "kvbridge placement:")
@@ -137,12 +153,57 @@ func TestFrozenNodesOfThePreviousReleaseStayOutAfterTheUpgrade(t *testing.T) {
 	f.requireRefusal(oldMember, "newer format")
 }
 
+// KVBRIDGE_UNSUPPORTED_BINARIES lists executables of c28cc45 and 4bdd5e7, as PATH lists directories.
+func TestReleaseBeforeThePreviousOneUpgradesOnlyWithAStop(t *testing.T) {
+	binaries := filepath.SplitList(os.Getenv("KVBRIDGE_UNSUPPORTED_BINARIES"))
+	if len(binaries) == 0 {
+		t.Skip("KVBRIDGE_UNSUPPORTED_BINARIES is not set")
+	}
+	for _, binary := range binaries {
+		t.Run(filepath.Base(binary), func(t *testing.T) {
+			t.Parallel()
+			f := startOnEitherStore(t, binary)
+			members, adapters := f.GetNodes(launcher.RolePlacement), f.GetNodes(launcher.RoleAdapter)
+			f.putValue("row", "old")
+			for _, node := range []*launcher.Node{members[0], adapters[0]} {
+				node.Stop()
+				node.Argv[0] = launchertest.Binary
+				f.requireRefusal(node, "cannot run beside releases before 955d00c")
+				f.restartWithBinary(binary, node)
+			}
+			f.requireValue("row", "old")
+
+			for _, member := range members {
+				member.Kill()
+			}
+			members[0].Argv[0] = launchertest.Binary
+			f.requireRefusal(members[0], "is running: this release cannot run beside")
+
+			f.forEachServingNode(func(node *launcher.Node) {
+				node.Kill()
+				node.Argv[0] = launchertest.Binary
+			})
+			require.NoError(t, f.StartNodes(f.ctx))
+			f.requireValue("row", "old")
+			for _, node := range []*launcher.Node{members[0], adapters[0]} {
+				node.Stop()
+				node.Argv[0] = binary
+				f.requireRefusal(node, "newer format")
+				f.restartWithBinary(launchertest.Binary, node)
+			}
+			require.NoError(t, f.runOnDirectory("upgrade-format"))
+			f.requireValue("row", "old")
+			require.NoError(t, f.runOnDirectory("check"))
+		})
+	}
+}
+
 // A member that was not replaced is the one that only the lease's format keeps from leading.
 func TestPreviousReleaseCannotDecodeTheUpgradedLease(t *testing.T) {
 	f := startCluster(t, launcher.Config{Binary: getPreviousBinary(t)})
-	f.transact(func(transaction *kv.Transaction) error { return election.RaiseLeaseFormat(f.ctx, transaction) })
+	f.transact(func(transaction *kv.Transaction) error { return election.RaiseLeaseFormat(f.ctx, transaction, 3) })
 	for _, member := range f.GetNodes(launcher.RolePlacement) {
-		f.requireExit(member, `invalid placement record "lease": format version is 2`)
+		f.requireExit(member, `invalid placement record "lease": format version is 3`)
 	}
 }
 

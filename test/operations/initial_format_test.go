@@ -22,7 +22,7 @@ func TestFirstAdapterKeepsTheFormatOfTheStoresMarker(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 	_, err = kv.Transact(f.ctx, db, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
-		transaction.Set([]byte("F"), []byte("kvbridge format 1"))
+		transaction.Set([]byte("F"), []byte("kvbridge format 2"))
 		return nil
 	})
 	require.NoError(t, err)
@@ -39,5 +39,5 @@ func TestFirstAdapterKeepsTheFormatOfTheStoresMarker(t *testing.T) {
 	require.NoError(t, f.GetNodes(launcher.RoleAdapter)[0].WaitUntilReady(f.ctx))
 	view, err := topology.NewCatalog(db, nil).Refresh(f.ctx)
 	require.NoError(t, err)
-	require.EqualValues(t, 1, view.ClusterFormat())
+	require.EqualValues(t, 2, view.ClusterFormat())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
+	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
@@ -211,16 +212,7 @@ func TestRetryBelowSafePointIsRefusedIfOlderVersionIsLatest(t *testing.T) {
 	})
 }
 
-// writeLegacyRecord removes the field that c28cc45 lacks from the record of the adapter storeID.
-func (f *fixture) writeLegacyRecord(storeID uint64) {
-	_, err := topology.NewCatalog(f.store.DB, nil).Update(f.ctx, func(change *topology.Change) error {
-		change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.MinUncollectedSafePoint = 0 })
-		return nil
-	})
-	require.NoError(f.t, err)
-}
-
-func TestRollbackAtSafePointHoldsAfterCollectionByPreviousRelease(t *testing.T) {
+func TestRollbackAtSafePointHoldsAfterItsRecordedCollection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key, startTime := []byte("row"), time.Now()
 		config := ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }}
@@ -236,8 +228,11 @@ func TestRollbackAtSafePointHoldsAfterCollectionByPreviousRelease(t *testing.T) 
 		_, err = safepoint.UpdateGC(t.Context(), config.DB, safePoint)
 		require.NoError(t, err)
 		// c28cc45 collects at the safe point itself.
-		f.writeLegacyRecord(f.config.Regions.StoreID())
 		f.collectGarbage(safePoint)
+		_, err = kv.Transact(t.Context(), config.DB, kv.TransactOptions{}, func(transaction *kv.Transaction) error {
+			return topology.RecordCollectedSafePoint(t.Context(), transaction)
+		})
+		require.NoError(t, err)
 
 		for range 2 {
 			restartAdapter()
@@ -248,20 +243,6 @@ func TestRollbackAtSafePointHoldsAfterCollectionByPreviousRelease(t *testing.T) 
 		require.NoError(t, err)
 		restartAdapter()
 		f.requirePrewrite(f.buildPrewrite(safePoint+1, []byte("valid"), key))
-	})
-}
-
-func TestTransactionAtSafePointIsRefusedBesidePreviousRelease(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const safePoint = 1000
-		f.writeLegacyRecord(f.config.Regions.StoreID())
-		successor := f.startSecondAdapter()
-		_, err := safepoint.UpdateGC(t.Context(), f.store.DB, safePoint)
-		require.NoError(t, err)
-
-		f.handOverRegion(successor)
-		f.requireSafePointRefusal(f.KvPrewrite(f.ctx, f.buildPrewrite(safePoint, nil, []byte("row"))))
-		f.requirePrewrite(f.buildPrewrite(safePoint+1, nil, []byte("row")))
 	})
 }
 

@@ -51,7 +51,7 @@ type syncPoint struct {
 func newIncarnation(ctx context.Context, manager *Manager, adapter *topology.Adapter, fencedVersion kv.Version) *incarnation {
 	lease := newLease(ctx, &manager.config, adapter, fencedVersion)
 	engineConfig, closeWitnesses := manager.config.Engine, func() {}
-	engineConfig.IsSafePointCollected = func(safePoint uint64) bool { return manager.Topology().IsSafePointCollected(safePoint) }
+	engineConfig.IsSafePointCollected = func(safePoint uint64) bool { return safePoint <= manager.collectedSafePoint }
 	if config := manager.config.Witnesses; config != nil {
 		client := witnessclient.Start(*config, adapter.Incarnation)
 		engineConfig.Witnesses, closeWitnesses = client, client.Close

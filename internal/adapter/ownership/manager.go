@@ -44,19 +44,17 @@ const (
 // ErrAddressInUse means that a running adapter advertises the same address.
 var ErrAddressInUse = errors.New("another running adapter advertises this address")
 
+var errFormat1 = errors.New("the data has format 1, which this release does not write")
+
 // Config configures a Manager.
 type Config struct {
 	DB kv.DB
 	// Address is the advertised address. It determines the store id.
-	Address string
-	// LegacyAddress is topology.Adapter.LegacyAddress.
-	LegacyAddress string
+	Address       string
 	StatusAddress string
 	Labels        map[string]string
 	// GetTimestamp returns a timestamp allocated by placement after the call began.
 	GetTimestamp func(context.Context) (uint64, error)
-	// InitialFormat is the cluster's format if no adapter has registered before. Zero selects the newest.
-	InitialFormat uint64
 	// Engine configures the engine of every incarnation.
 	Engine engine.Config
 	// Witnesses, unless nil, configures the client that becomes each incarnation's Engine.Witnesses.
@@ -88,6 +86,8 @@ type Manager struct {
 	monitor   *monitor
 	suspects  topology.Suspects
 	failovers failoverTracker
+	// collectedSafePoint is the result of topology.ReadCollectedSafePoint.
+	collectedSafePoint uint64
 	// current is the newest incarnation, which may have ended.
 	current atomic.Pointer[incarnation]
 	// isStopping prevents a new registration.
@@ -117,7 +117,11 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	if config.LeaseDuration < minLeaseDuration {
 		return nil, fmt.Errorf("lease duration %v is below the minimum of %v", config.LeaseDuration, minLeaseDuration)
 	}
-	m := &Manager{config: config, stalledReads: make(chan []kv.Query, 1)}
+	collectedSafePoint, _, err := topology.ReadCollectedSafePoint(ctx, config.DB)
+	if err != nil {
+		return nil, fmt.Errorf("read the collected safe point: %w", err)
+	}
+	m := &Manager{config: config, collectedSafePoint: collectedSafePoint, stalledReads: make(chan []kv.Query, 1)}
 	m.monitor = newMonitor(m)
 	m.catalog = topology.NewCatalog(config.DB, func(view *topology.Topology, regionIDs []uint64) {
 		m.failovers.observeTopology(view)
@@ -152,18 +156,17 @@ func (m *Manager) register(ctx context.Context) (*topology.Adapter, kv.Version, 
 		}
 		var adapter *topology.Adapter
 		view, err := m.catalog.Update(ctx, func(change *topology.Change) error {
-			if holder := change.Base().FindRegistration(m.config.Address, m.config.LegacyAddress); holder.HoldsFence() {
+			if holder := change.Base().FindAdapter(m.config.Address); holder.HoldsFence() {
 				if predecessor == nil || holder.Incarnation != predecessor.Incarnation {
 					return topology.ErrHeartbeatChanged
 				}
 				change.Revoke(holder.StoreID, heartbeat)
 			}
-			if err := change.RecordLegacySafePoint(ctx, m.config.DB); err != nil {
-				return err
+			if change.Base().ClusterFormat() == 1 {
+				return errFormat1
 			}
-			change.SetInitialFormat(m.config.InitialFormat)
 			adapter = change.Register(topology.Adapter{
-				Address: m.config.Address, LegacyAddress: m.config.LegacyAddress, StatusAddress: m.config.StatusAddress, Labels: m.config.Labels,
+				Address: m.config.Address, StatusAddress: m.config.StatusAddress, Labels: m.config.Labels,
 				LeaseDuration: m.config.LeaseDuration, StartUnixSeconds: time.Now().Unix(),
 			})
 			return nil
@@ -187,7 +190,7 @@ func (m *Manager) waitForPredecessor(ctx context.Context) (*topology.Adapter, []
 	if err != nil {
 		return nil, nil, err
 	}
-	predecessor := view.FindRegistration(m.config.Address, m.config.LegacyAddress)
+	predecessor := view.FindAdapter(m.config.Address)
 	if !predecessor.HoldsFence() {
 		return nil, nil, nil
 	}

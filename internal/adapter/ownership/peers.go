@@ -80,12 +80,8 @@ func (t *peerTracker) observeHeartbeats(heartbeats map[uint64][]byte, startTime 
 			}
 			peer.heartbeat, peer.changeTime = heartbeat, t.readTime
 		}
-		adapter, minOutage := view.GetAdapter(storeID), minPeerOutage
-		if adapter != nil && !isAnnounced {
-			// Earlier releases have no maxHeartbeatInterval.
-			minOutage = max(minOutage, adapter.LeaseDuration/heartbeatsPerLease+minPeerOutage-maxHeartbeatInterval)
-		}
-		if remaining != outageAnnouncement && startTime.Sub(peer.changeTime) < minOutage {
+		adapter := view.GetAdapter(storeID)
+		if remaining != outageAnnouncement && startTime.Sub(peer.changeTime) < minPeerOutage {
 			peer.endOutage()
 		} else if adapter != nil && !peer.hasOutage {
 			peer.hasOutage, peer.recoveryEnd = true, t.readTime.Add(adapter.RevocationDelay()+maxOutageRecovery)

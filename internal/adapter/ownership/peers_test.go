@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
-	"github.com/parvane/kvbridge/internal/format/topology"
-	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
@@ -51,30 +49,4 @@ func TestOutageOfAnotherAdapterDefersRollbacksBeforeItsFailover(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestHeartbeatIntervalOfEarlierReleaseDefersNoRollback(t *testing.T) {
-	const leaseDuration, heartbeatIntervalSeconds = time.Minute, 10
-	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1}, func(t *testing.T, c *ownershiptest.Cluster) {
-		current := c.ListAdapters()[0]
-		var earlier *topology.Adapter
-		_, err := topology.NewCatalog(current.DB, nil).Update(t.Context(), func(change *topology.Change) error {
-			earlier = change.Register(topology.Adapter{Address: "127.0.0.1:2", LeaseDuration: leaseDuration})
-			return nil
-		})
-		require.NoError(t, err)
-		for second := range uint64(3 * heartbeatIntervalSeconds) {
-			if second%heartbeatIntervalSeconds == 0 {
-				version, err := current.DB.GetReadVersion(t.Context(), kv.PriorityDefault)
-				require.NoError(t, err)
-				_, err = current.DB.Commit(t.Context(), &kv.Commit{ReadVersion: version, Mutations: []kv.Mutation{
-					{Key: topology.HeartbeatKey(earlier.StoreID), Value: topology.HeartbeatValue(earlier.Incarnation, second+1)}}})
-				require.NoError(t, err)
-			}
-			time.Sleep(time.Second)
-			require.Zero(t, current.GetRemainingFailoverRecovery(c.NextTimestamp()), "after %d s", second+1)
-		}
-		time.Sleep(leaseDuration / 4)
-		require.Positive(t, current.GetRemainingFailoverRecovery(c.NextTimestamp()))
-	})
 }

@@ -104,7 +104,7 @@ func (m *Manager) canSuccessorRead(ctx context.Context, query *kv.Query) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	view := m.Topology()
-	own := view.FindRegistration(m.config.Address, m.config.LegacyAddress)
+	own := view.FindAdapter(m.config.Address)
 	return findConcurrently(view.ListAdapters(), func(adapter *topology.Adapter) bool {
 		if adapter == own || !adapter.AcceptsRegions() {
 			return false

@@ -84,7 +84,7 @@ func (t *sizeTable) takeUnreported(limit int) map[uint64]topology.Size {
 
 // onRegionsChanged is the catalog's observer.
 func (m *monitor) onRegionsChanged(view *topology.Topology, regionIDs []uint64) {
-	adapter := view.FindRegistration(m.manager.config.Address, m.manager.config.LegacyAddress)
+	adapter := view.FindAdapter(m.manager.config.Address)
 	m.update(func() {
 		for _, id := range regionIDs {
 			record := view.GetRegion(id)

@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 
@@ -12,9 +14,19 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
+func startManager(t *testing.T) *Manager {
+	manager, err := Start(t.Context(), Config{
+		DB: memkv.New(), Address: "a:1", Engine: engine.DefaultConfig(), Logger: slog.New(slog.DiscardHandler),
+		GetTimestamp: func(context.Context) (uint64, error) { return 1, nil },
+	})
+	require.NoError(t, err)
+	t.Cleanup(manager.Close)
+	return manager
+}
+
 func TestSplitBySizeIsolatesOneLargeKeyAndThenDoesNotFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		manager, largeKey := startManager(t, memkv.New(), "a:1", 0), []byte("k")
+		manager, largeKey := startManager(t), []byte("k")
 		findRecord := func(key []byte) *topology.Region { return manager.Topology().FindRegion(topology.EncodeKey(key)) }
 		splitRegion := func(operation topology.SplitOperation) []uint64 {
 			operation.RegionID, operation.Version = findRecord(largeKey).ID, findRecord(largeKey).Version

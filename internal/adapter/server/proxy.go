@@ -41,7 +41,7 @@ func (s *service) findProxyTarget(ctx context.Context, method string) (*topology
 	if len(hosts) == 0 || hosts[0] == "" || !strings.HasPrefix(method, tikvMethodPrefix) {
 		return nil, nil
 	}
-	switch target := s.config.Regions.Topology().ResolveAddress(hosts[0]); {
+	switch target := s.config.Regions.Topology().FindAdapter(hosts[0]); {
 	case target == nil:
 		return nil, status.Errorf(codes.FailedPrecondition, "%s %.256q is not the address of an adapter of this cluster", forwardedHostKey, hosts[0])
 	case target.StoreID == s.config.Regions.StoreID():

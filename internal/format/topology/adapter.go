@@ -24,8 +24,6 @@ type Adapter struct {
 	Address       string            `json:"address"`
 	StatusAddress string            `json:"status_address,omitempty"`
 	Labels        map[string]string `json:"labels,omitempty"`
-	// LegacyAddress, unless empty, is the IP address under which c28cc45 would register the adapter.
-	LegacyAddress string `json:"-"`
 	// Incarnation identifies one registration. It is never reused and is the
 	// value of the fence key while the fence is held.
 	Incarnation uint64       `json:"incarnation"`
@@ -48,9 +46,6 @@ type Adapter struct {
 	InheritedCommitTS uint64 `json:"inherited_commit_ts,omitempty"`
 	// TakeoverCount grows whenever the incarnation receives a region that InheritedCommitTS does not cover.
 	TakeoverCount uint64 `json:"takeover_count,omitempty"`
-	// MinUncollectedSafePoint exceeds each safe point at which c28cc45 may have collected under the store id.
-	// It is 0, for unknown, if c28cc45 has written the record since the last Change.RecordLegacySafePoint.
-	MinUncollectedSafePoint uint64 `json:"min_uncollected_safe_point,omitempty"`
 	// SupportedFormat is the newest cluster format of the incarnation's release; 0 means 1.
 	SupportedFormat uint64 `json:"supported_format,omitempty"`
 }
@@ -63,11 +58,6 @@ const warmUpDuration = 5 * time.Second
 func (a *Adapter) IsWarmingUp() bool {
 	age := time.Since(time.Unix(a.StartUnixSeconds, 0))
 	return a.IsRestart && age.Abs() < warmUpDuration
-}
-
-// HasAddress reports whether a node of any release knows the adapter under address.
-func (a *Adapter) HasAddress(address string) bool {
-	return a.Address == address || address != "" && a.LegacyAddress == address
 }
 
 // HoldsFence reports whether the current incarnation may write. A nil adapter

@@ -223,3 +223,15 @@ func setKey(t *testing.T, db kv.DB, key, value []byte) {
 	})
 	require.NoError(t, err)
 }
+
+func TestChangeBeforeTheFirstRegistrationKeepsTheNewestFormat(t *testing.T) {
+	db := memkv.New()
+	_, err := NewCatalog(db, nil).Update(t.Context(), func(change *Change) error {
+		change.AllocateID()
+		return nil
+	})
+	require.NoError(t, err)
+	view, err := NewCatalog(db, nil).Refresh(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, SupportedFormat, view.ClusterFormat())
+}

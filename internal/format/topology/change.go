@@ -91,21 +91,33 @@ func (c *Change) AllocateID() uint64 {
 // SetSchedulingPaused turns automatic splits, merges and moves off or on.
 func (c *Change) SetSchedulingPaused(isPaused bool) { c.header.isSchedulingPaused = isPaused }
 
-// RaiseClusterFormat sets the cluster's format to SupportedFormat. Every adapter
-// that holds a fence must support it.
-func (c *Change) RaiseClusterFormat() error {
-	for _, adapter := range c.base.ListAdapters() {
-		if adapter.HoldsFence() && adapter.SupportedFormat < SupportedFormat {
-			return fmt.Errorf("adapter %s runs a release without format %d", adapter.Address, SupportedFormat)
+// RequireFormat makes the topology unreadable for the releases without format.
+// It fails if an adapter of such a release holds a fence.
+func (c *Change) RequireFormat(format uint8) error {
+	for _, stored := range c.base.ListAdapters() {
+		if adapter := c.GetAdapter(stored.StoreID); adapter.HoldsFence() && adapter.SupportedFormat < uint64(format) {
+			return fmt.Errorf("adapter %s runs a release without format %d", adapter.Address, format)
 		}
 	}
-	c.header.clusterFormat = SupportedFormat
+	c.header.requiredFormat = max(c.header.requiredFormat, format)
 	return nil
 }
 
-// SetInitialFormat sets the format of a cluster that has none yet. A format of 0 has no effect.
-func (c *Change) SetInitialFormat(format uint64) {
-	c.header.clusterFormat = cmp.Or(c.header.clusterFormat, uint8(min(format, SupportedFormat)))
+// ActivateFormat raises the format in which adapters write. RequireFormat(format) must precede it.
+func (c *Change) ActivateFormat(format uint8) {
+	c.header.clusterFormat = max(c.header.clusterFormat, format)
+}
+
+// SetInitialFormat sets the format of an empty topology, which otherwise gets SupportedFormat.
+func (c *Change) SetInitialFormat(format uint8) {
+	c.header.clusterFormat = cmp.Or(c.header.clusterFormat, format)
+	c.header.requiredFormat = max(c.header.requiredFormat, c.header.clusterFormat)
+}
+
+// RecordTakeover raises the TakeoverCount of storeID. All calls in one change count as one.
+func (c *Change) RecordTakeover(storeID uint64) {
+	takeoverCount := c.base.GetAdapter(storeID).TakeoverCount + 1
+	c.UpdateAdapter(storeID, func(adapter *Adapter) { adapter.TakeoverCount = takeoverCount })
 }
 
 // Register starts a new incarnation of the adapter at template.Address and
@@ -113,17 +125,14 @@ func (c *Change) SetInitialFormat(format uint64) {
 // registration creates the region that covers all keys.
 func (c *Change) Register(template Adapter) *Adapter {
 	adapter := &template
-	if previous := c.base.FindRegistration(adapter.Address, adapter.LegacyAddress); previous != nil {
+	if previous := c.base.FindAdapter(adapter.Address); previous != nil {
 		adapter.StoreID, adapter.IsDraining, adapter.IsRestart = previous.StoreID, previous.IsDraining, true
 		adapter.FailureCount = c.GetAdapter(previous.StoreID).FailureCount
-		adapter.MinUncollectedSafePoint = c.GetAdapter(previous.StoreID).MinUncollectedSafePoint
 	} else {
-		adapter.StoreID, adapter.MinUncollectedSafePoint = c.AllocateID(), 1
+		adapter.StoreID = c.AllocateID()
 	}
-	c.removeDuplicateAddresses(adapter)
 	adapter.SupportedFormat = SupportedFormat
 	if c.base.RegionCount() == 0 {
-		c.SetInitialFormat(SupportedFormat)
 		c.putRegion(&Region{
 			ID: c.AllocateID(), Version: 1, ConfVersion: 1, Term: initialTerm,
 			Peers:        []Peer{{ID: c.AllocateID(), StoreID: adapter.StoreID}},
@@ -143,26 +152,6 @@ func (c *Change) Register(template Adapter) *Adapter {
 		}
 	}
 	return adapter
-}
-
-// removeDuplicateAddresses keeps the addresses that c28cc45 reads unique when an IP address is reused,
-// and leaves only its IP address to an entry whose host name c28cc45 has registered again.
-func (c *Change) removeDuplicateAddresses(registered *Adapter) {
-	for _, other := range c.base.ListAdapters() {
-		if other.StoreID == registered.StoreID || other.State == AdapterRemoved {
-			continue
-		}
-		if other.Address == registered.Address && other.LegacyAddress != "" {
-			c.UpdateAdapter(other.StoreID, func(adapter *Adapter) { adapter.Address, adapter.LegacyAddress = adapter.LegacyAddress, "" })
-			other = c.GetAdapter(other.StoreID)
-		}
-		switch {
-		case other.Address == registered.LegacyAddress:
-			registered.LegacyAddress = ""
-		case other.LegacyAddress != "" && registered.HasAddress(other.LegacyAddress):
-			c.UpdateAdapter(other.StoreID, func(adapter *Adapter) { adapter.LegacyAddress = "" })
-		}
-	}
 }
 
 // Revoke takes the fence from an adapter whose heartbeat key has held heartbeat
@@ -334,6 +323,7 @@ func (c *Change) isEmpty() bool {
 }
 
 func (c *Change) buildDelta() *delta {
+	c.SetInitialFormat(SupportedFormat)
 	d := &delta{token: rand.Uint64(), header: c.header, adapters: slices.Collect(maps.Values(c.adapters))}
 	for _, id := range slices.Sorted(maps.Keys(c.regions)) {
 		if region := c.regions[id]; region != nil {

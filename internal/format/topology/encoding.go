@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -13,7 +14,7 @@ import (
 )
 
 // formatVersion is the first byte of every record but the header, whose first byte is
-// the cluster's format. A release that does not know that format cannot read the
+// its requiredFormat. A release that does not know that format cannot read the
 // topology, and so can neither register nor route.
 const formatVersion = 1
 
@@ -34,7 +35,9 @@ type header struct {
 	// lastID is the highest store, region, peer or incarnation id in use.
 	lastID             uint64
 	isSchedulingPaused bool
-	clusterFormat      uint8
+	// clusterFormat is the format in which adapters write, and requiredFormat the one that a
+	// release needs to read the topology. The second is greater during a migration.
+	clusterFormat, requiredFormat uint8
 }
 
 // delta is the stored form of a Change. It holds whole records, so applying it
@@ -63,7 +66,11 @@ func encodeBool(value bool) uint64 {
 }
 
 func encodeHeader(h header) []byte {
-	return appendNumbers([]byte{max(h.clusterFormat, 1)}, h.sequence, h.lastID, encodeBool(h.isSchedulingPaused))
+	buffer := appendNumbers([]byte{h.requiredFormat}, h.sequence, h.lastID, encodeBool(h.isSchedulingPaused))
+	if h.clusterFormat < h.requiredFormat {
+		buffer = append(buffer, h.clusterFormat)
+	}
+	return buffer
 }
 
 func encodeRegion(r *Region) []byte {
@@ -76,19 +83,19 @@ func encodeRegion(r *Region) []byte {
 	return binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, r.StartKey), r.EndKey)
 }
 
-// storedAdapter has any LegacyAddress in the field "address", which is the only one that c28cc45 reads.
+// storedAdapter has the fields that only releases of format 2 write.
 type storedAdapter struct {
 	Adapter
-	AdvertisedAddress string `json:"advertised_address,omitempty"`
+	// AdvertisedAddress, unless empty, replaces Address.
+	AdvertisedAddress string `json:"advertised_address"`
+	// MinUncollectedSafePoint exceeds each safe point at which the adapter may have
+	// collected the records at the safe point itself. 0 means unknown.
+	MinUncollectedSafePoint uint64 `json:"min_uncollected_safe_point"`
 }
 
 func encodeAdapter(a *Adapter) []byte {
-	stored := storedAdapter{Adapter: *a}
-	if a.LegacyAddress != "" {
-		stored.Address, stored.AdvertisedAddress = a.LegacyAddress, a.Address
-	}
 	// Adapter holds only types that always marshal.
-	text, _ := json.Marshal(stored)
+	text, _ := json.Marshal(a)
 	return binaryreader.AppendPrefixed([]byte{formatVersion}, text)
 }
 
@@ -156,7 +163,10 @@ func decodeHeader(value []byte) (header, error) {
 	d := newDecoder(value)
 	h := header{sequence: d.ReadUvarint(), lastID: d.ReadUvarint(), isSchedulingPaused: d.ReadUvarint() != 0}
 	if !d.IsInvalid {
-		h.clusterFormat = value[0]
+		h.clusterFormat, h.requiredFormat = value[0], value[0]
+	}
+	if len(d.Rest) > 0 && d.Rest[0] < h.requiredFormat {
+		h.clusterFormat = d.ReadUint8()
 	}
 	return h, d.checkEnd()
 }
@@ -194,16 +204,19 @@ func decodeRegion(value []byte) (*Region, error) {
 	return r, d.checkEnd()
 }
 
-func decodeAdapter(value []byte) (*Adapter, error) {
+func decodeStoredAdapter(value []byte) (*storedAdapter, error) {
 	d := newDecoder(value)
 	stored := &storedAdapter{}
 	if err := json.Unmarshal(d.readBytes(), stored); err != nil {
 		d.recordError(fmt.Errorf("%w: %w", ErrCorrupt, err))
 	}
-	if stored.AdvertisedAddress != "" {
-		stored.Address, stored.LegacyAddress = stored.AdvertisedAddress, stored.Address
-	}
-	return &stored.Adapter, d.checkEnd()
+	return stored, d.checkEnd()
+}
+
+func decodeAdapter(value []byte) (*Adapter, error) {
+	stored, err := decodeStoredAdapter(value)
+	stored.Address = cmp.Or(stored.AdvertisedAddress, stored.Address)
+	return &stored.Adapter, err
 }
 
 func decodeDelta(value []byte) (*delta, error) {

@@ -63,7 +63,7 @@ func HeartbeatValue(incarnation, number uint64) []byte {
 const heartbeatCounterBits = 48
 
 // ComposeHeartbeatNumber adds to counter the time, from 0 to one minute, for which the adapter
-// still defers lock expiry. The high bits hold its milliseconds plus 1; earlier releases write 0.
+// still defers lock expiry. The high bits hold its milliseconds plus 1; they are 0 at registration.
 func ComposeHeartbeatNumber(counter uint64, remainingRecovery time.Duration) uint64 {
 	return uint64(remainingRecovery.Milliseconds()+1)<<heartbeatCounterBits | counter
 }

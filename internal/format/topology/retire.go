@@ -14,7 +14,7 @@ const retiredAddressPrefix = "retired/"
 // those of a revoked adapter do.
 func (c *Change) Retire(storeID uint64) {
 	c.UpdateAdapter(storeID, func(adapter *Adapter) {
-		adapter.Address, adapter.LegacyAddress, adapter.StatusAddress = retiredAddressPrefix+strconv.FormatUint(storeID, 10), "", ""
+		adapter.Address, adapter.StatusAddress = retiredAddressPrefix+strconv.FormatUint(storeID, 10), ""
 		adapter.State = AdapterRemoved
 	})
 }

@@ -183,33 +183,15 @@ func (t *Topology) ListOwnedRegions(storeID uint64, start, end []byte) []*Region
 // GetAdapter returns the adapter with the given store id, or nil.
 func (t *Topology) GetAdapter(storeID uint64) *Adapter { return t.adapters[storeID] }
 
-// FindAdapter returns the adapter at address that is not removed, or nil.
-func (t *Topology) FindAdapter(address string) *Adapter {
-	return t.findNewestAdapter(func(adapter *Adapter) bool { return adapter.Address == address })
-}
-
-// findNewestAdapter selects the highest store ID, because c28cc45 can add a second entry for a host name.
-func (t *Topology) findNewestAdapter(matches func(*Adapter) bool) (newest *Adapter) {
+// FindAdapter returns the adapter at address that is not removed, or nil. Data of
+// format 2 can have two; the one with the higher store ID is valid.
+func (t *Topology) FindAdapter(address string) (newest *Adapter) {
 	for _, adapter := range t.adapters {
-		if matches(adapter) && adapter.State != AdapterRemoved && (newest == nil || adapter.StoreID > newest.StoreID) {
+		if adapter.Address == address && adapter.State != AdapterRemoved && (newest == nil || adapter.StoreID > newest.StoreID) {
 			newest = adapter
 		}
 	}
 	return newest
-}
-
-// FindRegistration returns the entry of an adapter process, or nil. An entry that
-// c28cc45 has rewritten has legacyAddress as its Address.
-func (t *Topology) FindRegistration(address, legacyAddress string) *Adapter {
-	if adapter := t.FindAdapter(address); adapter != nil || legacyAddress == "" {
-		return adapter
-	}
-	return t.FindAdapter(legacyAddress)
-}
-
-// ResolveAddress is FindAdapter for an address that may come from a node of c28cc45.
-func (t *Topology) ResolveAddress(address string) *Adapter {
-	return t.findNewestAdapter(func(adapter *Adapter) bool { return adapter.HasAddress(address) })
 }
 
 // ListAdapters returns all adapters, removed ones too, ordered by store id.

@@ -10,7 +10,7 @@ func TestUpgradeTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "format is raised beside an outdated adapter", File: "../../format/topology/change.go", Test: "TestOutdatedAdapterBlocksTheUpgradeUntilItHasNoFence",
-			Original:    "adapter.SupportedFormat < SupportedFormat",
+			Original:    "adapter.SupportedFormat < uint64(format)",
 			Replacement: "false",
 		},
 		{
@@ -20,13 +20,23 @@ func TestUpgradeTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "outdated adapter can read the topology header", File: "../../format/topology/encoding.go", Test: "TestOutdatedAdapterBlocksTheUpgradeUntilItHasNoFence",
-			Original:    "max(h.clusterFormat, 1)",
-			Replacement: "1",
+			Original:    "[]byte{h.requiredFormat}",
+			Replacement: "[]byte{min(h.requiredFormat, 2)}",
 		},
 		{
 			Name: "outdated member can read the lease", File: "../../placement/election/elector.go", Test: "TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat",
-			Original:    "current.FormatVersion = record.MaxFormatVersion",
+			Original:    "current.FormatVersion = max(current.FormatVersion, format)",
 			Replacement: "",
+		},
+		{
+			Name: "store is adopted beside a running adapter of c28cc45", File: "adopt.go", Test: "TestAdoptionIsRefusedUntilAnUnsupportedAdapterHasStopped",
+			Original:    "isSupported && adapter.SupportedFormat",
+			Replacement: "(isSupported || true) && adapter.SupportedFormat",
+		},
+		{
+			Name: "fence is revoked before its lease has ended", File: "adopt.go", Test: "TestAdoptionIsRefusedUntilAnUnsupportedAdapterHasStopped",
+			Original:    "clock.Sleep(ctx, a.revocationDelay)",
+			Replacement: "clock.Sleep(ctx, a.revocationDelay/2)",
 		},
 	})
 }

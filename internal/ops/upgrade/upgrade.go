@@ -31,6 +31,7 @@ type step struct {
 
 var steps = []step{
 	{"exclude older releases", excludeOlderReleases},
+	{"activate the format", activateFormat},
 }
 
 // RaiseFormat raises the cluster in db to topology.SupportedFormat. The cluster can be running.
@@ -45,13 +46,17 @@ func RaiseFormat(ctx context.Context, db kv.DB) error {
 
 // excludeOlderReleases commits one transaction, so a refusal leaves a downgrade possible.
 func excludeOlderReleases(ctx context.Context, db kv.DB) error {
-	catalog := topology.NewCatalog(db, nil)
-	// A large topology takes longer to load than a transaction may last.
-	if _, err := catalog.Refresh(ctx); err != nil {
+	if isAdopted, err := isStoreAdopted(ctx, db); err != nil {
+		return err
+	} else if !isAdopted {
+		return errors.New("no node of this release has started on the data; restart the nodes with it, then repeat the command")
+	}
+	catalog, err := loadCatalog(ctx, db)
+	if err != nil {
 		return err
 	}
 	return record.Transact(ctx, db, func(transaction *kv.Transaction) error {
-		if err := catalog.UpdateInTransaction(ctx, transaction, raiseHeader); err != nil {
+		if err := catalog.UpdateInTransaction(ctx, transaction, requireSupportedFormat); err != nil {
 			return err
 		}
 		names, err := etcdmember.ListMembersBelowFormat(ctx, transaction, topology.SupportedFormat)
@@ -61,14 +66,35 @@ func excludeOlderReleases(ctx context.Context, db kv.DB) error {
 		if len(names) > 0 {
 			return fmt.Errorf("placement members %q last started with a release without format %d: %w", names, topology.SupportedFormat, ErrOutdatedNode)
 		}
-		connect.RaiseFormatMarker(transaction)
-		return election.RaiseLeaseFormat(ctx, transaction)
+		return raiseMarkerAndLease(ctx, transaction, topology.SupportedFormat)
 	})
 }
 
-func raiseHeader(change *topology.Change) error {
-	if err := change.RaiseClusterFormat(); err != nil {
+// loadCatalog runs before a transaction, because a large topology takes longer to load than one may last.
+func loadCatalog(ctx context.Context, db kv.DB) (*topology.Catalog, error) {
+	catalog := topology.NewCatalog(db, nil)
+	_, err := catalog.Refresh(ctx)
+	return catalog, err
+}
+
+func requireSupportedFormat(change *topology.Change) error {
+	if err := change.RequireFormat(topology.SupportedFormat); err != nil {
 		return fmt.Errorf("%w: %w", err, ErrOutdatedNode)
 	}
 	return nil
+}
+
+func raiseMarkerAndLease(ctx context.Context, transaction *kv.Transaction, format uint8) error {
+	if err := connect.RaiseFormatMarker(ctx, transaction, format); err != nil {
+		return err
+	}
+	return election.RaiseLeaseFormat(ctx, transaction, format)
+}
+
+func activateFormat(ctx context.Context, db kv.DB) error {
+	_, err := topology.NewCatalog(db, nil).Update(ctx, func(change *topology.Change) error {
+		change.ActivateFormat(topology.SupportedFormat)
+		return nil
+	})
+	return err
 }

@@ -2,15 +2,18 @@ package upgrade_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/upgrade"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
+	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -53,15 +56,38 @@ func updateAdapter(t *testing.T, db kv.DB, update func(change *topology.Change, 
 	require.NoError(t, err)
 }
 
-// newFormat2Store returns a cluster of format 2 with one stopped adapter.
-func newFormat2Store(t *testing.T) kv.DB {
+// testBackEnd has a location, and stays open.
+type testBackEnd struct{ kv.DB }
+
+func (testBackEnd) GetLocation(context.Context) (string, []string, error) {
+	return "instance", []string{"store:1"}, nil
+}
+
+func (testBackEnd) Close() error { return nil }
+
+// newOldStore returns the data of an older release, with a binding and without adapters.
+func newOldStore(t *testing.T, format uint8) kv.DB {
 	db := memkv.New()
-	updateAdapter(t, db, (*topology.Change).ReleaseFence)
-	transact(t, db, func(transaction *kv.Transaction, getValue func(string) []byte) {
-		transaction.Set([]byte("F"), []byte("kvbridge format 2"))
-		transaction.Set([]byte("Please"), []byte("\x02"+`{"sequence":1,"format_version":2}`))
-		transaction.Set([]byte("Rh"), append([]byte{2}, getValue("Rh")[1:]...))
+	node, err := connect.AttachForNode(t.Context(), testBackEnd{db}, "", func(context.Context) error { return nil })
+	require.NoError(t, err)
+	require.NoError(t, node.Close())
+	_, err = topology.NewCatalog(db, nil).Update(t.Context(), func(change *topology.Change) error {
+		change.SetInitialFormat(format)
+		return nil
 	})
+	require.NoError(t, err)
+	transact(t, db, func(transaction *kv.Transaction, _ func(string) []byte) {
+		transaction.Set([]byte("F"), fmt.Append(nil, "kvbridge format ", format))
+		transaction.Set([]byte("Please"), fmt.Appendf([]byte{format}, `{"sequence":1,"format_version":%d}`, format))
+	})
+	return db
+}
+
+// newFormat2Store returns an adopted cluster of format 2 with one stopped adapter.
+func newFormat2Store(t *testing.T) kv.DB {
+	db := newOldStore(t, 2)
+	updateAdapter(t, db, (*topology.Change).ReleaseFence)
+	require.NoError(t, upgrade.AdoptStore(t.Context(), db, transport.Security{}))
 	return db
 }
 
@@ -115,7 +141,7 @@ func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat2(t *testing.T) 
 	})
 }
 
-func TestInterruptedUpgradeIsAtomicAndCanBeRepeated(t *testing.T) {
+func TestExclusionOfOlderReleasesIsAtomicAndCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for commitCount, expected := range []storedFormats{{2, 2, 2}, {3, 3, 3}} {
 			db := newFormat2Store(t)
@@ -129,4 +155,10 @@ func TestInterruptedUpgradeIsAtomicAndCanBeRepeated(t *testing.T) {
 			require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
 		}
 	})
+}
+
+func TestUpgradeBeforeTheFirstNodeOfThisReleaseIsRefused(t *testing.T) {
+	db := newOldStore(t, 2)
+	require.ErrorContains(t, upgrade.RaiseFormat(t.Context(), db), "no node of this release has started")
+	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 }

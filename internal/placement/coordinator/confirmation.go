@@ -20,7 +20,7 @@ import (
 // each byte that it sends gets one reply of encodeConfirmation. A gRPC call takes longer than a read version.
 
 const (
-	// ConfirmationPreface starts a connection for ServeConfirmations. Earlier releases refuse it as malformed HTTP.
+	// ConfirmationPreface starts a connection for ServeConfirmations.
 	ConfirmationPreface = "KVBRIDGE-LEASE/1\r\n\r\n"
 
 	// confirmationHedgeDelay is the most that a distant or silent member adds to the time of a read version.

@@ -64,14 +64,14 @@ type lease struct {
 // GetFormatVersion implements record.Versioned.
 func (l lease) GetFormatVersion() byte { return l.FormatVersion }
 
-// RaiseLeaseFormat makes the lease undecodable for the releases of older cluster
-// formats. Such a member can then neither lead nor follow, and exits.
-func RaiseLeaseFormat(ctx context.Context, transaction *kv.Transaction) error {
+// RaiseLeaseFormat makes the lease undecodable for the releases without the cluster
+// format. Such a member can then neither lead nor follow, and exits.
+func RaiseLeaseFormat(ctx context.Context, transaction *kv.Transaction, format byte) error {
 	current, err := leaseCell.Get(ctx, transaction)
 	if err != nil {
 		return err
 	}
-	current.FormatVersion = record.MaxFormatVersion
+	current.FormatVersion = max(current.FormatVersion, format)
 	return leaseCell.Set(transaction, current)
 }
 

@@ -11,27 +11,21 @@ import (
 )
 
 func TestRetiredOwnerIsStoredAsATombstoneAndFailsOver(t *testing.T) {
-	for _, isEarlierRelease := range []bool{false, true} {
-		ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1}, func(t *testing.T, c *cluster) {
-			c.Put("a", "1")
-			owner := c.GetOwner("a")
-			owner.Kill()
-			view, err := topology.NewCatalog(c.Store, nil).Update(t.Context(), func(change *topology.Change) error {
-				change.ReleaseFence(owner.StoreID())
-				change.Retire(owner.StoreID())
-				if isEarlierRelease {
-					change.UpdateAdapter(owner.StoreID(), func(adapter *topology.Adapter) { adapter.State = topology.AdapterRevoked })
-				}
-				return nil
-			})
-			require.NoError(t, err)
-			require.Equal(t, !isEarlierRelease, view.GetAdapter(owner.StoreID()).State == topology.AdapterRemoved)
-			c.AddAdapter()
-			c.WaitUntil(time.Minute, "a tombstone without regions", func() bool {
-				view := c.ReadTopology()
-				return view.GetAdapter(owner.StoreID()).State == topology.AdapterRemoved && view.GetCounts(owner.StoreID()).Owned == 0
-			})
-			require.Equal(t, "1", c.Get("a"))
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1}, func(t *testing.T, c *cluster) {
+		c.Put("a", "1")
+		owner := c.GetOwner("a")
+		owner.Kill()
+		_, err := topology.NewCatalog(c.Store, nil).Update(t.Context(), func(change *topology.Change) error {
+			change.ReleaseFence(owner.StoreID())
+			change.Retire(owner.StoreID())
+			return nil
 		})
-	}
+		require.NoError(t, err)
+		c.AddAdapter()
+		c.WaitUntil(time.Minute, "a tombstone without regions", func() bool {
+			view := c.ReadTopology()
+			return view.GetAdapter(owner.StoreID()).State == topology.AdapterRemoved && view.GetCounts(owner.StoreID()).Owned == 0
+		})
+		require.Equal(t, "1", c.Get("a"))
+	})
 }

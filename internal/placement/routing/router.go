@@ -106,7 +106,6 @@ func Start(ctx context.Context, config Config) (*Router, error) {
 	r.goroutines.Go(func() { r.runPeriodically("refresh", refreshInterval, r.Refresh) })
 	r.goroutines.Go(func() { r.runPeriodically("failover", detectionInterval, newFailureDetector(r).runRound) })
 	r.goroutines.Go(func() { r.runPeriodically("scheduling", config.ScheduleInterval, r.runSchedulingRound) })
-	r.goroutines.Go(func() { r.runPeriodically("retirement", time.Second, r.finishRetirements) })
 	return r, nil
 }
 

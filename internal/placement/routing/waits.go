@@ -43,7 +43,7 @@ func (r *Router) FindConnection(address string) *grpc.ClientConn {
 	r.linksMutex.Lock()
 	defer r.linksMutex.Unlock()
 	for _, l := range r.links {
-		if l.adapter.HasAddress(address) {
+		if l.adapter.Address == address {
 			return l.connection
 		}
 	}

@@ -7,10 +7,31 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// RaiseFormatMarker makes the releases below FormatVersion refuse the data at
-// their start. The transaction must belong to a view that this package opened.
-func RaiseFormatMarker(transaction *kv.Transaction) {
-	transaction.Set([]byte(formatKey), fmt.Append(nil, formatMagic, FormatVersion))
+// RaiseFormatMarker makes the releases without format refuse the data at their
+// start. The transaction must belong to a view that this package opened.
+func RaiseFormatMarker(ctx context.Context, transaction *kv.Transaction, format uint8) error {
+	marker, _, err := transaction.Get(ctx, []byte(formatKey))
+	if version, _ := decodeMarker(marker); err == nil && version < uint64(format) {
+		transaction.Set([]byte(formatKey), fmt.Append(nil, formatMagic, format))
+	}
+	return err
+}
+
+// RaiseBindingFormat makes release c28cc45 refuse the data at its start, which 955d00c still accepts.
+func RaiseBindingFormat(ctx context.Context, transaction *kv.Transaction) error {
+	encoded, _, err := transaction.Get(ctx, []byte(bindingKey))
+	if err != nil {
+		return err
+	}
+	binding, err := decodeBinding(encoded)
+	if err == nil {
+		err = keepOriginalPrefix(ctx, transaction, binding.KeyPrefix)
+	}
+	if err != nil {
+		return err
+	}
+	transaction.Set([]byte(unknownPrefixKey), []byte{})
+	return writeBinding(ctx, transaction, binding)
 }
 
 // ReadFormatMarker returns the marker's version, which every release that can start
