@@ -11,7 +11,7 @@ import (
 )
 
 // These thresholds leave the first status checks to the clients, as on TiKV. They apply
-// to the fields of requests and not to a clock, so the requests alone determine each answer.
+// to the fields of requests and not to a clock, so the requests alone determine when a check runs.
 const (
 	// staleLockCheckWait is the sum of the wait timeouts of one request's attempts that causes a check.
 	staleLockCheckWait = 4 * time.Second
@@ -55,18 +55,24 @@ func hasReachedCheckAge(lock *kvrpcpb.LockInfo, ts uint64) bool {
 	return ageMillis >= staleLockCheckAge.Milliseconds() && uint64(ageMillis) >= lock.LockTtl
 }
 
-// getStaleLockCurrentTS returns the current_ts of the check of lock. It is 0 unless the record of
-// the transaction's end may have been collected, after which only the TTL can remove the lock.
-func (s *Service) getStaleLockCurrentTS(lock *kvrpcpb.LockInfo) uint64 {
-	if incarnation := s.config.Regions.Engine(); incarnation == nil || lock.LockVersion > incarnation.GetMaxCollectedTS() {
+// getStaleLockCurrentTS returns the current_ts of the check of lock, or 0 if the lock must not expire.
+// Only the TTL can remove a lock whose key has no record of the transaction's end: a former primary
+// key never gets one, and garbage collection removes it.
+func (s *Service) getStaleLockCurrentTS(lock *kvrpcpb.LockInfo, hasReachedCheckWait bool) uint64 {
+	latestTS := s.timestamps.latest.Load()
+	if incarnation := s.config.Regions.Engine(); incarnation != nil && lock.LockVersion <= incarnation.GetMaxCollectedTS() {
+		return latestTS
+	}
+	if !hasReachedCheckWait {
 		return 0
 	}
-	return s.timestamps.latest.Load()
+	// A client that sends its own status checks removes an expired lock before this one does.
+	return latestTS - min(latestTS, addDuration(0, staleLockCheckWait))
 }
 
 // removeStaleLocks removes each pessimistic primary lock in keyErrors that keeps blocking request although
-// its transaction has ended. A delayed fair request can leave such a lock. client-go sends no status check
-// for a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
+// its transaction has ended or its TTL has passed. A delayed request can leave such a lock. client-go sends no
+// status check for a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
 func (s *Service) removeStaleLocks(
 	ctx context.Context, routing *kvrpcpb.Context, request blockedRequest, waitTimeout time.Duration, keyErrors []*kvrpcpb.KeyError,
 ) (hasRemovedLock bool) {
@@ -76,10 +82,11 @@ func (s *Service) removeStaleLocks(
 			continue
 		}
 		request.lockTS = lock.LockVersion
-		if hasReachedCheckAge(lock, request.startTS) || s.blockedRequests.addWait(request, waitTimeout) {
-			// Without current_ts and caller_start_ts, the check changes no undecided transaction. Later attempts repeat a failed check.
+		hasReachedCheckWait := s.blockedRequests.addWait(request, waitTimeout)
+		if hasReachedCheckWait || hasReachedCheckAge(lock, request.startTS) {
+			// Without caller_start_ts, the check changes no unexpired lock of an undecided transaction. Later attempts repeat a failed check.
 			status, err := s.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
-				Context: routing, PrimaryKey: lock.Key, LockTs: lock.LockVersion, CurrentTs: s.getStaleLockCurrentTS(lock),
+				Context: routing, PrimaryKey: lock.Key, LockTs: lock.LockVersion, CurrentTs: s.getStaleLockCurrentTS(lock, hasReachedCheckWait),
 				ResolvingPessimisticLock: true, VerifyIsPrimary: true})
 			hasRemovedLock = hasRemovedLock || err == nil && status.RegionError == nil && status.Error == nil && status.LockInfo == nil
 		}

@@ -146,10 +146,12 @@ func (a *lockAttempt) run() (result lockResult, blocking *mvcc.Lock, err error) 
 		result, err = a.acquire(nil)
 	case a.isShared != isShared(lock):
 		return result, lock, nil
+	case a.conflictsUnderOwnLock(own):
+		err = a.newConflictError(a.seekRecord(a.key, mvcc.MaxTimestamp))
 	case own != nil && a.isShared:
 		// TiKV reads nothing for a member, which is told that the key is absent.
-		if request.ForUpdateTs > own.ForUpdateTS {
-			a.updateLock(a.key, a.setMember(lock, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict, own.LastChange)))
+		if renewed := a.renewLock(own); renewed != nil {
+			a.updateLock(a.key, a.setMember(lock, renewed))
 		}
 	case own != nil:
 		result, err = a.reacquire(own)
@@ -222,10 +224,36 @@ func (a *lockAttempt) reacquire(own *mvcc.Lock) (lockResult, error) {
 		}
 		return result, newAlreadyExistError(a.key)
 	}
-	if request.ForUpdateTs > own.ForUpdateTS {
-		a.updateLock(a.key, a.buildLock(request.ForUpdateTs, own.IsLockedWithConflict, own.LastChange))
+	if renewed := a.renewLock(own); renewed != nil {
+		a.updateLock(a.key, renewed)
 	}
 	return result, nil
+}
+
+// conflictsUnderOwnLock reports whether a normal request meets a record above its for_update_ts that a
+// fair request passed when it took own, which may be nil. A normal response cannot report that conflict
+// together with a success.
+func (a *lockAttempt) conflictsUnderOwnLock(own *mvcc.Lock) bool {
+	if own == nil || !own.IsLockedWithConflict || a.isFair || a.request.ForUpdateTs >= own.ForUpdateTS {
+		return false
+	}
+	newest := a.seekRecord(a.key, mvcc.MaxTimestamp)
+	return newest != nil && newest.CommitTS > a.request.ForUpdateTs
+}
+
+// renewLock returns the replacement of own, or nil if it stays. A request at or above the lock's
+// for_update_ts sees the record that the lock conflicted with, so it clears IsLockedWithConflict.
+// A request that was delayed past that record's commit is below it. See journal/delayed-lock-requests.md.
+func (a *lockAttempt) renewLock(own *mvcc.Lock) *mvcc.Lock {
+	switch forUpdateTS := a.request.ForUpdateTs; {
+	case forUpdateTS > own.ForUpdateTS:
+		return a.buildLock(forUpdateTS, false, own.LastChange)
+	case forUpdateTS == own.ForUpdateTS && own.IsLockedWithConflict:
+		confirmed := *own
+		confirmed.IsLockedWithConflict = false
+		return &confirmed
+	}
+	return nil
 }
 
 // readVersion fills in what the request asked for, and the value in any case

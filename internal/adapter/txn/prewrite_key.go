@@ -95,13 +95,20 @@ func (k *keyPrewrite) checkLock() *KeyError {
 		return nil
 	case !k.isPessimistic():
 		return newLockTypeNotMatchError(k.key, k.request.StartVersion, true)
-	}
-	// A different for_update_ts means that the lock was lost and taken again by a
-	// delayed fair request, with a foreign commit possibly in between.
-	if expected, found := k.expectedForUpdateTS[uint32(k.index)]; found && expected != k.own.ForUpdateTS {
+	case k.isLockUnknownToClient():
 		return k.newLockNotFoundError(reasonLockForUpdateTSMismatch)
 	}
 	return nil
+}
+
+// isLockUnknownToClient reports whether a delayed fair request may have taken the own pessimistic lock
+// after a commit that the client has not seen. A client sends a constraint for each key that it locked
+// fairly, so a key without one must not rest on a lock with a conflict, which TiKV accepts.
+func (k *keyPrewrite) isLockUnknownToClient() bool {
+	if expected, found := k.expectedForUpdateTS[uint32(k.index)]; found {
+		return expected != k.own.ForUpdateTS
+	}
+	return k.own.IsLockedWithConflict && k.expectsPessimisticLock()
 }
 
 // checkSharedLock applies when the mutation or the key's lock is shared.
