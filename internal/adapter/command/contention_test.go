@@ -56,7 +56,9 @@ func TestFairWaitersAreServedInOrderWithOneCommitEach(t *testing.T) {
 				if err != nil || len(response.Errors) > 0 || string(response.Results[0].Value) != strconv.Itoa(index) {
 					return fmt.Errorf("waiter %d got %v: %w", index, response, err)
 				}
-				_, err = f.KvPrewrite(f.ctx, f.buildOnePhaseCommit(request, []byte(strconv.Itoa(index+1))))
+				prewrite := f.buildOnePhaseCommit(request, []byte(strconv.Itoa(index+1)))
+				prewrite.ForUpdateTsConstraints = buildFairConstraint(request, response)
+				_, err = f.KvPrewrite(f.ctx, prewrite)
 				return err
 			})
 		}

@@ -102,19 +102,57 @@ func TestRemovalOfRecentStaleLockDependsOnlyOnRequests(t *testing.T) {
 	}
 }
 
-func TestRepeatedLockRequestsRemoveNoUndecidedLock(t *testing.T) {
+func TestRepeatedLockRequestsRemoveNoUnexpiredLock(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const mode = kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock
 		key := []byte("key")
 		holder := f.buildLockRequest(key, mode)
 		f.putKeys("conflict", key)
 		require.Zero(t, f.sendLockRequest(holder))
+		_, err := f.KvTxnHeartBeat(f.ctx, &kvrpcpb.TxnHeartBeatRequest{
+			Context: f.context, PrimaryLock: key, StartVersion: holder.StartVersion, AdviseLockTtl: 61_000})
+		require.NoError(t, err)
 		earlyWaiter := f.buildLockRequest(key, mode)
 		f.advanceTime(time.Minute)
 		lateWaiter := f.buildLockRequest(key, mode)
 		for range 10 {
 			require.Equal(t, holder.StartVersion, f.sendLockRequest(earlyWaiter))
 			require.Equal(t, holder.StartVersion, f.sendLockRequest(lateWaiter))
+		}
+	})
+}
+
+// The key has no record of the transaction, which has committed with another primary key.
+func TestExpiredLockOnFormerPrimaryKeyBlocksNoWaiter(t *testing.T) {
+	for name, startsAfterExpiry := range map[string]bool{"early waiter": false, "late waiter": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				key := []byte("key")
+				delayed := f.buildLockRequest(key, fairMode)
+				require.Zero(t, f.sendLockRequest(delayed))
+				waiter := f.buildLockRequest(key, fairMode)
+				f.advanceTime(time.Minute)
+				if startsAfterExpiry {
+					waiter = f.buildLockRequest(key, fairMode)
+				}
+				for range staleLockCheckWait/time.Second - 1 {
+					require.Equal(t, delayed.StartVersion, f.sendLockRequest(waiter), "the first checks are left to the client, as on TiKV")
+				}
+				require.Zero(t, f.sendLockRequest(waiter))
+			})
+		})
+	}
+}
+
+func TestCheckOfLockThatHasJustExpiredIsLeftToClient(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		holder := f.buildLockRequest(key, fairMode)
+		require.Zero(t, f.sendLockRequest(holder))
+		waiter := f.buildLockRequest(key, fairMode)
+		f.advanceTime(time.Duration(holder.LockTtl)*time.Millisecond + time.Second)
+		for range 2 * staleLockCheckWait / time.Second {
+			require.Equal(t, holder.StartVersion, f.sendLockRequest(waiter))
 		}
 	})
 }

@@ -40,6 +40,48 @@ var ruleBugs = []ruleBug{
 	{"secondary check leaves unprotected rollback", "check_secondary_locks.go", "state, true)", "state, false)"},
 }
 
+func TestDelayedLockTestsCatchBugs(t *testing.T) {
+	const orderTest = "TestNoOrderOfDelayedRequestsLosesAWrite"
+	mutation.Suite{TestDirectory: "../command"}.Run(t, []mutation.Bug{
+		{
+			Name: "lock with a conflict needs no constraint", File: "prewrite_key.go", Test: orderTest,
+			Original: "return k.own.IsLockedWithConflict && k.expectsPessimisticLock()", Replacement: "return false",
+		},
+		{
+			Name: "prewrite's for_update_ts confirms a lock", File: "prewrite_key.go", Test: orderTest,
+			Original: "return k.own.IsLockedWithConflict &&", Replacement: "return k.own.IsLockedWithConflict && k.own.ForUpdateTS > k.request.ForUpdateTs &&",
+		},
+		{
+			Name: "lock with a conflict fails a key that needs no lock", File: "prewrite_key.go", Test: "TestLockWithConflictFailsNoKeyThatNeedsNoLock",
+			Original: "k.own.IsLockedWithConflict && k.expectsPessimisticLock()", Replacement: "k.own.IsLockedWithConflict",
+		},
+		{
+			Name: "delayed request confirms a lock", File: "pessimistic_lock.go", Test: orderTest,
+			Original: "case forUpdateTS == own.ForUpdateTS && own.IsLockedWithConflict:", Replacement: "case own.IsLockedWithConflict:",
+		},
+		{
+			Name: "newer request confirms no lock", File: "pessimistic_lock.go", Test: "TestRequestThatSeesConflictConfirmsLock",
+			Original: "a.buildLock(forUpdateTS, false,", Replacement: "a.buildLock(forUpdateTS, own.IsLockedWithConflict,",
+		},
+		{
+			Name: "request at the conflict confirms no lock", File: "pessimistic_lock.go", Test: "TestRequestThatSeesConflictConfirmsLock",
+			Original: "confirmed.IsLockedWithConflict = false", Replacement: "",
+		},
+		{
+			Name: "normal request reads below its lock's conflict", File: "pessimistic_lock.go", Test: "TestNormalRequestBelowLockWithConflictFails",
+			Original: "case a.conflictsUnderOwnLock(own):", Replacement: "case false:",
+		},
+		{
+			Name: "lock on a former primary key never expires", File: "../command/stale_locks.go", Test: "TestExpiredLockOnFormerPrimaryKeyBlocksNoWaiter",
+			Original: "if !hasReachedCheckWait {", Replacement: "if true {",
+		},
+		{
+			Name: "adapter expires a lock before the client's check", File: "../command/stale_locks.go", Test: "TestCheckOfLockThatHasJustExpiredIsLeftToClient",
+			Original: " - min(latestTS, addDuration(0, staleLockCheckWait))", Replacement: "",
+		},
+	})
+}
+
 // TestDifferentialRunCatchesRuleBugs expects the differential test to report a mismatch for each bug.
 func TestDifferentialRunCatchesRuleBugs(t *testing.T) {
 	var bugs []mutation.Bug
