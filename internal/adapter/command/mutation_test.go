@@ -30,3 +30,49 @@ func TestRawSnapshotTestsCatchBugs(t *testing.T) {
 		},
 	})
 }
+
+func TestDividedCommitTestsCatchBugs(t *testing.T) {
+	const rules, service = "../txn/divided_commit.go", "divided_commit.go"
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "refused check ignores the primary key", File: rules, Test: "TestDividedCheckOfCommittedTransactionSucceeds",
+			Original: "return ReadPrimary, nil\n\t}\n\treturn DecidePrimary", Replacement: "return ReadPrimary, nil\n\t}\n\treturn SkipPrimary",
+		},
+		{
+			Name: "older lock hides the commit", File: rules, Test: "TestDividedCheckOfCommittedTransactionSucceeds",
+			Original: "return ReadPrimary, nil", Replacement: "return SkipPrimary, nil",
+		},
+		{
+			Name: "older lock rolls the transaction back", File: rules, Test: "TestDividedCheckRollsBackOnlyIfClientStopsAtItsLockError",
+			Original: "return ReadPrimary, nil", Replacement: "return DecidePrimary, nil",
+		},
+		{
+			Name: "shared lock hides the commit", File: service, Test: "TestDividedCheckOfCommittedTransactionSucceeds",
+			Original: "status.Error.GetPrimaryMismatch() == nil", Replacement: "status.CommitVersion == 0",
+		},
+		{
+			Name: "commit record behind a checked key is missed", File: rules, Test: "TestDividedPrewriteFindsCommitRecordAfterConflictOfCheckedKey",
+			Original: "index >= 0 && p.adoptOwnCommit(p.mutations[index].Key)", Replacement: "false",
+		},
+		{
+			Name: "already_exist is hidden", File: rules, Test: "TestRefusalProvenByItsOwnKeysLeavesPrimaryKeyUnchanged",
+			Original: "keyError.Wire.AlreadyExist != nil", Replacement: "keyError == nil",
+		},
+		{
+			Name: "success without locks beside a locked primary key", File: service, Test: "TestDividedPrewriteBelowSafePointIsRefusedIfPrimaryKeyIsLocked",
+			Original: "len(status.Locks) > 0", Replacement: "false",
+		},
+		{
+			Name: "success without locks in format 2", File: service, Test: "TestDividedPrewriteNeverSucceedsWithoutLocksInFormat2",
+			Original: "!s.config.Regions.Topology().HasFormat3()", Replacement: "false",
+		},
+		{
+			Name: "only the local safe point counts", File: "../ownership/safepoint.go", Test: "TestDividedCheckUsesSafePointOfStore",
+			Original: "max(safePoint, incarnation.GetMaxCollectedTS())", Replacement: "incarnation.GetMaxCollectedTS()",
+		},
+		{
+			Name: "commit reports a collected record as missing", File: "../txn/safe_point.go", Test: "TestOnePhaseCommitCollectedAfterDividedPrewritesGetsNoKeyError",
+			Original: "commit timestamp.\n\treturn ErrOutcomeCollected", Replacement: "commit timestamp.\n\treturn keyError",
+		},
+	})
+}
