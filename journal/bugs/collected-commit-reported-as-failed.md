@@ -8,17 +8,18 @@
 - **Cost.** Without such a key, as in an insert, client-go retries for 80 s and reports an undetermined result, even if it only met a region error: the request is the same.
 - **Tests.** `TestRetryOfCollectedCommitGetsNoKeyError` and `TestRetryBelowSafePointIsRefusedIfOlderVersionIsLatest`.
 
-## One-phase commit without async commit (open)
+## One-phase commit without async commit
 
 - **Cause.** After a split client-go continues in two phases, and reports every prewrite error as a failure. Only a transport failure of the primary key's commit makes the result undetermined.
 - **Failed attempts.** A transport failure of the prewrite changed only the message. A success without locks, followed by a transport failure of the commit, [let a transaction commit partly](prewrite-without-locks-committed-partly.md).
 - **Variants.** A part with only `CheckNotExists` mutations gets a key error if another transaction has since written its key. That needs no garbage collection, because such a key never has a commit record. The commit gets `TxnLockNotFound` if the primary key's record is collected between the prewrites and the new commit timestamp. client-go also reports a failure if it gives up during the divided prewrites, which no answer can prevent.
-- **Tests.** The expected failures `TestCollectedOnePhaseCommitWithoutAsyncCommitIsNotReportedAsFailed`, `TestDividedExistenceCheckOfCollectedOnePhaseCommitGetsNoKeyError` and `TestOnePhaseCommitCollectedAfterDividedPrewritesGetsNoKeyError`.
+- **Fix.** [The part asks its primary key](../divided-commit.md).
+- **Tests.** `TestCollectedOnePhaseCommitWithoutAsyncCommitIsNotReportedAsFailed`, `TestDividedExistenceCheckOfCollectedOnePhaseCommitGetsNoKeyError` and `TestOnePhaseCommitCollectedAfterDividedPrewritesGetsNoKeyError`.
 
 ## Two-phase commit
 
 - **Found** in a search for the same mistake, with client-go on real processes.
 - **Symptom.** The reply to the primary key's commit was lost, and its record was collected. The retry got `TxnLockNotFound`, which client-go reports as a failure.
-- **Fix.** A commit below the safe point whose keys have no lock succeeds if one of them has the commit record. Otherwise it fails the transport if `commit_version` is below the safe point too. `is_retry_request` is not required, because a divided commit lacks it.
+- **Fix.** A commit below the safe point whose keys have no lock succeeds if one of them has the commit record. Otherwise it fails the transport. `is_retry_request` is not required, because a divided commit lacks it.
 - **Cost.** client-go retries such a commit until its backoff ends, also one of secondary keys in the background.
-- **Tests.** `TestRetryOfCollectedTwoPhaseCommitGetsNoKeyError` and `TestCommitAboveSafePointFailsAfterCollectedRollback`.
+- **Tests.** `TestRetryOfCollectedTwoPhaseCommitGetsNoKeyError` and `TestCommitAfterCollectedRollbackHasUnknownOutcome`.

@@ -76,3 +76,18 @@ func TestDividedCommitTestsCatchBugs(t *testing.T) {
 		},
 	})
 }
+
+func TestFallbackTestsCatchBugs(t *testing.T) {
+	const file, unchangedTest = "async_fallback.go", "TestFallbackLeavesOtherPrewritesUnchanged"
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{Name: "no fallback", File: file, Test: "TestAsyncCommitThatFailsItsExistenceCheckIsNotCommitted", Original: "fallback.MaxCommitTs = 1", Replacement: ""},
+		{
+			Name: "only the primary key falls back", File: file, Test: "TestFallbackCommitsSecondaryKeyAfterReadAtFutureTimestamp",
+			Original: "request.ForUpdateTs == 0", Replacement: "request.ForUpdateTs == 0 && string(request.Mutations[0].Key) == string(request.PrimaryLock)",
+		},
+		{Name: "retry hides its async lock", File: file, Test: unchangedTest, Original: "fallback.MaxCommitTs = 1", Replacement: "fallback.UseAsyncCommit = false"},
+		{Name: "client without max_commit_ts falls back", File: file, Test: unchangedTest, Original: " || request.MaxCommitTs == 0", Replacement: ""},
+		{Name: "one-phase commit falls back", File: file, Test: unchangedTest, Original: " && !request.TryOnePc", Replacement: ""},
+		{Name: "pessimistic commit falls back", File: file, Test: unchangedTest, Original: " && request.ForUpdateTs == 0", Replacement: ""},
+	})
+}
