@@ -50,7 +50,7 @@ func (c lastChange) measure() int {
 // measure returns the size of the lock in TiKV's lock column family.
 func (l lock) measure() int {
 	size := 1 + measureCompactBytes(len(l.primary)) + measureVarint(l.startTS) + measureVarint(l.ttl) + l.lastChange.measure() +
-		countIf(isShortPut(l.kind, l.value), 2+len(l.value)) + countIf(l.hadConflict, 1) + countIf(l.txnSource != 0, 1+measureVarint(l.txnSource))
+		countIf(isShortPut(l.kind, l.value), 2+len(l.value)) + countIf(l.conflict == unconfirmedConflict, 1) + countIf(l.txnSource != 0, 1+measureVarint(l.txnSource))
 	for _, number := range []uint64{l.forUpdateTS, l.txnSize, l.minCommitTS, l.generation} {
 		size += countIf(number != 0, taggedNumberBytes)
 	}

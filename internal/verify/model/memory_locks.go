@@ -14,6 +14,9 @@ import (
 func (e *execution) keepLocksInMemory(request *kvrpcpb.PessimisticLockRequest) {
 	isStored := slices.ContainsFunc(request.Mutations, isSharedOp)
 	for key, state := range e.changes {
+		if !e.writtenKeys[rawKey{lockFamily, key}] {
+			continue
+		}
 		if !isStored {
 			state.locks.stored = new(e.keys[key].locks.getStored())
 			e.changes[key] = state

@@ -97,15 +97,37 @@ func (e *execution) lockKey(request *kvrpcpb.PessimisticLockRequest, m *kvrpcpb.
 	case !state.locks.isShared && !own.isPessimistic():
 		return nil, newKeyAbort("LockTypeNotMatch", own.startTS, key, ", pessimistic: false")
 	}
-	if requested.forUpdateTS > own.forUpdateTS {
-		requested.hadConflict, requested.lastChange = own.hadConflict, own.lastChange
-		e.putLocks(key, state.locks.replaceMember(requested))
+	if err := e.renewLock(request, m, requested, own); err != nil {
+		return nil, err
 	}
 	if state.locks.isShared {
 		// A member that locks again is always told that the key does not exist.
 		return &kvrpcpb.PessimisticLockKeyResult{}, nil
 	}
 	return e.readUnderOwnLock(request, m, own)
+}
+
+// renewLock handles a request for a key on which its transaction has the lock own.
+func (e *execution) renewLock(request *kvrpcpb.PessimisticLockRequest, m *kvrpcpb.Mutation, requested, own lock) *failure {
+	key := string(m.Key)
+	state := e.keys[key]
+	if own.conflict == unconfirmedConflict {
+		switch {
+		case requested.forUpdateTS >= own.forUpdateTS:
+			own.conflict = confirmedConflict
+			// TiKV writes nothing for an equal for_update_ts, so this is no part of its Raft entry.
+			state.locks = state.locks.replaceMember(own)
+			e.setPending(key, state)
+		case !isForced(request) && len(state.records) > 0 && state.records[0].commitTS > requested.forUpdateTS:
+			e.result.UnsafeReason = "a lock request misses a conflict beneath the lock of a delayed request"
+			return newRetryConflict(request, m, state.records[0])
+		}
+	}
+	if requested.forUpdateTS > own.forUpdateTS {
+		requested.conflict, requested.lastChange = own.conflict, own.lastChange
+		e.putLocks(key, state.locks.replaceMember(requested))
+	}
+	return nil
 }
 
 func (e *execution) readUnderOwnLock(request *kvrpcpb.PessimisticLockRequest, m *kvrpcpb.Mutation, own lock) (*kvrpcpb.PessimisticLockKeyResult, *failure) {
@@ -133,7 +155,7 @@ func (e *execution) acquireLock(request *kvrpcpb.PessimisticLockRequest, m *kvrp
 	conflictTS := uint64(0)
 	if len(state.records) > 0 && state.records[0].commitTS > l.forUpdateTS {
 		conflict, conflictTS = newRetryConflict(request, m, state.records[0]), state.records[0].commitTS
-		l.forUpdateTS, l.hadConflict = conflictTS, true
+		l.forUpdateTS, l.conflict = conflictTS, unconfirmedConflict
 	}
 	atStart := state.records.sliceAt(l.startTS)
 	put, exists := state.records.findValue()

@@ -97,6 +97,9 @@ func (p *prewriter) checkOwnership(m mutation, locks lockSet) *failure {
 		return newKeyAbort("LockTypeNotMatch", own.startTS, key, ", pessimistic: true")
 	case own.isPessimistic() && m.expectedForUpdateTS != nil && *m.expectedForUpdateTS != own.forUpdateTS:
 		return p.newLockNotFound(m, "LockForUpdateTsMismatch")
+	case own.conflict == unconfirmedConflict && m.expectedForUpdateTS == nil && m.action == doPessimisticCheck:
+		p.result.UnsafeReason = "a prewrite without a for_update_ts constraint trusts the lock of a delayed request"
+		return p.newLockNotFound(m, "LockForUpdateTsMismatch")
 	}
 	return nil
 }

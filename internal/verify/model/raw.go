@@ -170,6 +170,14 @@ type rawWrite struct {
 	isBatch bool
 }
 
+// listAppliedPairs drops the pairs beyond a list of several TTLs.
+func (w rawWrite) listAppliedPairs() []*kvrpcpb.KvPair {
+	if len(w.ttls) > 1 {
+		return w.pairs[:min(len(w.pairs), len(w.ttls))]
+	}
+	return w.pairs
+}
+
 func (e *execution) beginRawWrite(write rawWrite) (string, *failure) {
 	if err := e.checkAPIVersion(); err != nil {
 		return "", err
@@ -187,6 +195,9 @@ func (e *execution) beginRawWrite(write rawWrite) (string, *failure) {
 		return "", err
 	case !write.isAtomic && len(write.pairs) == 0:
 		return "", newAbort(engineLayer, "EmptyRequest").withText("an empty request")
+	case !write.isDelete && slices.ContainsFunc(write.listAppliedPairs(), func(p *kvrpcpb.KvPair) bool { return isTransactionalRecord(columnFamily, p) }):
+		e.result.UnsafeReason = "a raw write changes the records of transactions"
+		return "", &failure{text: "column family " + columnFamily + " takes no raw write of a transactional record: transactions would not see it", keyError: &kvrpcpb.KeyError{}}
 	case !write.isAtomic:
 		return columnFamily, e.checkRegion(access{skipsSnapshot: true})
 	}
@@ -198,10 +209,7 @@ func (e *execution) writeRaw(write rawWrite) *failure {
 	if err != nil {
 		return err
 	}
-	if len(write.ttls) > 1 {
-		// Pairs beyond a list of several TTLs are dropped.
-		write.pairs = write.pairs[:min(len(write.pairs), len(write.ttls))]
-	}
+	write.pairs = write.listAppliedPairs()
 	for _, pair := range write.pairs {
 		e.countWrite(columnFamily, len(pair.Key), len(pair.Value))
 	}

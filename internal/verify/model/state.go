@@ -14,13 +14,25 @@ type lock struct {
 	primary, value                    string
 	startTS, forUpdateTS, minCommitTS uint64
 	ttl, txnSize, generation          uint64
-	usesAsyncCommit, hadConflict      bool
+	usesAsyncCommit                   bool
+	conflict                          conflictState
 	txnSource                         uint64
 	lastChange                        lastChange
 	// secondaries and rollbackTimestamps are never modified in place.
 	secondaries        []string
 	rollbackTimestamps []uint64
 }
+
+// conflictState says whether a pessimistic lock was granted above a record newer than its request's for_update_ts.
+type conflictState uint8
+
+const (
+	// With unconfirmedConflict the request may have been a delayed one, whose client has not seen that record.
+	unconfirmedConflict conflictState = iota + 1
+	// confirmedConflict follows a request at or above the lock's for_update_ts. kvbridge takes it for
+	// the zero value, no conflict, and TiKV for unconfirmedConflict.
+	confirmedConflict
+)
 
 func (l lock) isPessimistic() bool { return l.kind == kvrpcpb.Op_PessimisticLock }
 
@@ -46,7 +58,7 @@ func (l lock) equal(other lock) bool {
 	return l.kind == other.kind && l.primary == other.primary && l.value == other.value &&
 		l.startTS == other.startTS && l.forUpdateTS == other.forUpdateTS && l.minCommitTS == other.minCommitTS &&
 		l.ttl == other.ttl && l.txnSize == other.txnSize && l.generation == other.generation &&
-		l.usesAsyncCommit == other.usesAsyncCommit && l.hadConflict == other.hadConflict && l.txnSource == other.txnSource && l.lastChange == other.lastChange &&
+		l.usesAsyncCommit == other.usesAsyncCommit && l.conflict == other.conflict && l.txnSource == other.txnSource && l.lastChange == other.lastChange &&
 		slices.Equal(l.secondaries, other.secondaries) && slices.Equal(l.rollbackTimestamps, other.rollbackTimestamps)
 }
 

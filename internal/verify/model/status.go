@@ -70,10 +70,13 @@ func (e *execution) checkMissingLock(request *kvrpcpb.CheckTxnStatusRequest, loc
 func (e *execution) checkOwnLock(request *kvrpcpb.CheckTxnStatusRequest, own lock, response *kvrpcpb.CheckTxnStatusResponse) *failure {
 	key, callerTS := string(request.PrimaryKey), request.CallerStartTs
 	found := e.keys[key].records.findOutcome(own.startTS)
+	if own.conflict == confirmedConflict && found.isDecided {
+		e.result.UnsafeReason = "a transaction has locked a key above its own record, which TiKV takes for a delayed request"
+	}
 	switch {
 	case own.usesAsyncCommit && !request.ForceSyncCommit:
 		// Only the secondary locks can decide an async commit.
-	case own.isPessimistic() && own.hadConflict && found.isDecided:
+	case own.conflict == unconfirmedConflict && found.isDecided:
 		// A stale request forced this lock after the transaction had ended.
 		response.CommitVersion = found.commitTS
 		e.unlock(key, lockSet{}, own.startTS, 0)
@@ -126,7 +129,7 @@ func (e *execution) decideSecondary(key string, startTS uint64, response *kvrpcp
 	state := e.keys[key]
 	found := state.records.findOutcome(startTS)
 	if l, isLocked := state.locks.getExclusive(); isLocked && l.startTS == startTS {
-		if found.isDecided && !l.hadConflict {
+		if found.isDecided && l.conflict != unconfirmedConflict {
 			return newPanic("a pessimistic lock without a conflict lies beside its own record")
 		}
 		e.unlock(key, state.locks, startTS, 0)

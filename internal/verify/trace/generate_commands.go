@@ -173,13 +173,30 @@ func (g *generator) emitRawCommand() {
 	family := pickIf(g, 15, pick(g, "default", "default", "default", "unknown"))
 	if g.options.HasInvalidRequests && g.drawBool(20) {
 		// TiKV accepts these too, and crashes when it later parses them as transactions.
-		family = pick(g, "lock", "write")
+		if family = pick(g, "lock", "write"); g.drawBool(40) {
+			g.send(g.newRawRecordWrite(family))
+		}
 	}
 	if g.drawBool(50) {
 		g.send(g.newRawRead(family))
 	} else {
 		g.send(g.newRawWrite(family))
 	}
+}
+
+// newRawRecordWrite puts a lock or a commit record in TiKV's encoding, or a pair that nearly is one.
+func (g *generator) newRawRecordWrite(family string) proto.Message {
+	key := append(model.EncodeKey(g.pickKey()), make([]byte, pick(g, 0, 0, 0, 8, 8, 8, 7))...)
+	if g.drawBool(10) {
+		key[g.IntN(len(key))]--
+	}
+	value := []byte(pick(g, "P", "D", "L", "R", "S", "H", "x") + pick(g, "", "h", "i", "\x80", "\x00\x05", "\x02k\x05v", "\x02k", "\x01\x05"))
+	pair := &kvrpcpb.KvPair{Key: key, Value: value}
+	ordinary := &kvrpcpb.KvPair{Key: g.pickKey(), Value: g.newValue()}
+	return pick[proto.Message](g,
+		&kvrpcpb.RawPutRequest{Cf: family, Key: key, Value: value, ForCas: g.drawBool(20)},
+		&kvrpcpb.RawBatchPutRequest{Cf: family, Pairs: []*kvrpcpb.KvPair{ordinary, ordinary, pair}, Ttls: pickIf(g, 20, []uint64{0, 0})},
+		&kvrpcpb.RawCASRequest{Cf: family, Key: key, Value: value, PreviousNotExist: g.drawBool(50)})
 }
 
 func (g *generator) newRawWrite(family string) proto.Message {

@@ -19,7 +19,7 @@ func (g *generator) emitScenario() {
 	if len(g.sim.ListLockViews(s.key)) > 0 {
 		s.key = fmt.Appendf(nil, "m%d", len(g.trace))
 	}
-	scenarios := []func(){s.overlapRollback, s.repeatForcedLock, s.resendIndexPrewrite, s.assertBeneathRollback, s.stackLockRecords}
+	scenarios := []func(){s.overlapRollback, s.repeatForcedLock, s.resendIndexPrewrite, s.assertBeneathRollback, s.stackLockRecords, s.delayForcedLock}
 	if g.waitPercent > 0 {
 		scenarios = []func(){s.handOverToWaiters}
 	}
@@ -103,6 +103,36 @@ func (s scenario) repeatForcedLock() {
 	repeat.Mutations[0].Assertion, repeat.ReturnValues = pickIf(s.generator, 70, kvrpcpb.Assertion_NotExist), s.drawBool(50)
 	s.emitRequest(repeat)
 	s.emitRequest(&kvrpcpb.PessimisticRollbackRequest{Keys: [][]byte{s.key}, StartVersion: startTS, ForUpdateTs: s.nextTS()})
+}
+
+// delayForcedLock delivers a forced request after its transaction has lost the lock, to its own
+// commit or to another transaction. The transaction's other requests then meet the new lock.
+func (s scenario) delayForcedLock() {
+	startTS := s.nextTS()
+	forced, normal := s.newLock(s.key, startTS, startTS, 100), s.newLock(s.key, startTS, s.nextTS(), 0)
+	s.emitRequest(normal)
+	prewrite := s.newPrewrite(startTS, kvrpcpb.Op_Put)
+	prewrite.ForUpdateTs, prewrite.UseAsyncCommit, prewrite.TryOnePc = normal.ForUpdateTs, s.drawBool(30), s.drawBool(20)
+	prewrite.PessimisticActions = []kvrpcpb.PrewriteRequest_PessimisticAction{kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK}
+	if s.drawBool(50) {
+		s.emitRequest(prewrite)
+		s.commit(startTS, s.nextTS())
+	} else {
+		s.emitRequest(&kvrpcpb.PessimisticRollbackRequest{Keys: [][]byte{s.key}, StartVersion: startTS, ForUpdateTs: normal.ForUpdateTs})
+	}
+	conflictTS := s.write(pick(s.generator, kvrpcpb.Op_Put, kvrpcpb.Op_Del, kvrpcpb.Op_Lock))
+	s.emitRequest(forced)
+	if s.drawBool(50) {
+		s.emitRequest(s.newLock(s.key, startTS, pick(s.generator, normal.ForUpdateTs, conflictTS, s.nextTS()), 30))
+	}
+	prewrite = cloneMessage(prewrite)
+	// A later statement on another key raises the prewrite's for_update_ts above the conflict.
+	prewrite.ForUpdateTs = pick(s.generator, normal.ForUpdateTs, s.nextTS())
+	if s.drawBool(30) {
+		prewrite.ForUpdateTsConstraints = []*kvrpcpb.PrewriteRequest_ForUpdateTSConstraint{{ExpectedForUpdateTs: pick(s.generator, normal.ForUpdateTs, conflictTS)}}
+	}
+	s.emitRequest(prewrite)
+	s.checkStatus(startTS)
 }
 
 // resendIndexPrewrite repeats a committed prewrite without the retry flag, so
