@@ -80,6 +80,12 @@ func (e *execution) prewrite(request *kvrpcpb.PrewriteRequest, response *kvrpcpb
 	}
 	if err == nil {
 		err = p.prewriteKeys(mutations)
+		if IsDivided(request) {
+			if commitTS := p.findDividedCommit(request.Mutations[:len(mutations)], err); commitTS != 0 {
+				err = nil
+				p.adoptCommit(commitTS)
+			}
+		}
 	}
 	if err != nil {
 		return err
@@ -192,7 +198,7 @@ func (p *prewriter) prewriteKeys(mutations []mutation) *failure {
 		minCommitTS, isTooLate, err := p.prewriteKey(m)
 		if isTooLate || p.mayBeCausedByOwnCommit(err) {
 			if commitTS := p.keys[string(m.Key)].records.findOutcome(p.template.startTS).commitTS; commitTS != 0 {
-				p.batch, p.onePhaseLocks, p.lockErrors, p.minCommitTS = batch{}, nil, nil, commitTS
+				p.adoptCommit(commitTS)
 				return nil
 			}
 		}
@@ -210,6 +216,11 @@ func (p *prewriter) prewriteKeys(mutations []mutation) *failure {
 		}
 	}
 	return assertionFailure
+}
+
+// adoptCommit makes the request succeed without a write, as a retry of the commit at commitTS.
+func (p *prewriter) adoptCommit(commitTS uint64) {
+	p.batch, p.onePhaseLocks, p.lockErrors, p.minCommitTS = batch{}, nil, nil, commitTS
 }
 
 func (p *prewriter) mayBeCausedByOwnCommit(err *failure) bool {

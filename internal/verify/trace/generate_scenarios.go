@@ -2,9 +2,12 @@ package trace
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
 // A scenario is a short sequence that independent random steps almost never form.
@@ -19,7 +22,7 @@ func (g *generator) emitScenario() {
 	if len(g.sim.ListLockViews(s.key)) > 0 {
 		s.key = fmt.Appendf(nil, "m%d", len(g.trace))
 	}
-	scenarios := []func(){s.overlapRollback, s.repeatForcedLock, s.resendIndexPrewrite, s.assertBeneathRollback, s.stackLockRecords, s.delayForcedLock}
+	scenarios := []func(){s.overlapRollback, s.repeatForcedLock, s.resendIndexPrewrite, s.assertBeneathRollback, s.stackLockRecords, s.delayForcedLock, s.divideOnePhaseCommit}
 	if g.waitPercent > 0 {
 		scenarios = []func(){s.handOverToWaiters}
 	}
@@ -133,6 +136,34 @@ func (s scenario) delayForcedLock() {
 	}
 	s.emitRequest(prewrite)
 	s.checkStatus(startTS)
+}
+
+// divideOnePhaseCommit repeats a one-phase commit in parts, as client-go does after a lost reply and a
+// split. By then another transaction has locked or written the key that the commit only checked.
+func (s scenario) divideOnePhaseCommit() {
+	checked := scenario{s.generator, fmt.Appendf(slices.Clip(s.key), "+%d", len(s.trace))}
+	whole := s.newPrewrite(s.nextTS(), kvrpcpb.Op_Put)
+	write, check := whole.Mutations[0], &kvrpcpb.Mutation{Op: kvrpcpb.Op_CheckNotExists, Key: checked.key}
+	whole.Mutations, whole.TryOnePc, whole.UseAsyncCommit = []*kvrpcpb.Mutation{write, check}, s.drawBool(80), s.drawBool(50)
+	whole.MaxCommitTs = whole.StartVersion + 1<<logicalBits
+	if s.drawBool(80) {
+		s.emitRequest(whole)
+	}
+	if s.changesRegions && s.flashback == nil {
+		s.emitRequest(&kvrpcpb.SplitRegionRequest{SplitKeys: [][]byte{checked.key}})
+		s.emit(Step{Op: OpTransferLeader, Route: checked.key})
+	}
+	if otherTS := pick(s.generator, whole.StartVersion-1, s.nextTS()); s.drawBool(50) {
+		checked.emitRequest(checked.newPrewrite(otherTS, kvrpcpb.Op_Put))
+	} else {
+		checked.write(kvrpcpb.Op_Put)
+	}
+	for _, mutations := range [][]*kvrpcpb.Mutation{pick(s.generator, whole.Mutations[1:], []*kvrpcpb.Mutation{check, write}), {write}} {
+		part := cloneMessage(whole)
+		part.Mutations, part.TryOnePc, part.TxnSize = mutations, s.drawBool(10), model.MaxTimestamp
+		scenario{s.generator, mutations[0].Key}.emitRequest(part)
+	}
+	s.checkStatus(whole.StartVersion)
 }
 
 // resendIndexPrewrite repeats a committed prewrite without the retry flag, so

@@ -6,6 +6,8 @@ import (
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/deadlock"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
 // maxRelativeKeyBytes is TiKV's longest raw key less the replay's prefix.
@@ -265,6 +267,9 @@ func (g *generator) newPrewrite(t *transaction, keys [][]byte) proto.Message {
 	}
 	if request.UseAsyncCommit || request.TryOnePc {
 		request.MaxCommitTs, request.Secondaries = pickIf(g, 25, g.pickTS(40)), t.keys[1:]
+	}
+	if g.drawBool(10) {
+		request.TxnSize = model.MaxTimestamp // as client-go sends after a region error
 	}
 	for index, key := range keys {
 		if request.ForUpdateTs == 0 || g.IntN(200*len(keys)) == 0 {
