@@ -56,6 +56,8 @@ func newReplayCommand() *cobra.Command {
 	set.BoolVar(&flags.options.IsExact, "exact", false, "use timestamps up to 55 s ahead of PD and accept no variation; only for a cluster with no other client")
 	set.BoolVar(&flags.options.AllowsSafePoint, "allow-gc", false, "allow safe_point steps, which discard the version history of the whole cluster")
 	set.BoolVar(&flags.options.SendsInvalid, "send-invalid", false, "also send the requests that crash TiKV; never use it on TiKV")
+	set.BoolVar(&flags.options.Model.AllowsOptimisticAsyncCommit, "optimistic-async-commit", false,
+		"expect async commit for optimistic transactions, as from TiKV and from adapters with --unsafe-optimistic-async-commit")
 	flags.security.AddClientFlags(set)
 	return command
 }
@@ -78,7 +80,9 @@ func runReplay(command *cobra.Command, flags replayFlags, arguments []string) er
 	if len(arguments) == 1 {
 		return finish(run(steps))
 	}
-	options := trace.GeneratorOptions{HasLockWaits: true, HasSafePoints: flags.options.AllowsSafePoint, HasInvalidRequests: flags.options.SendsInvalid}
+	options := trace.GeneratorOptions{
+		Model: flags.options.Model, HasLockWaits: true, HasSafePoints: flags.options.AllowsSafePoint, HasInvalidRequests: flags.options.SendsInvalid,
+	}
 	for seed, count := flags.seed, 0; count < flags.commandCount && err == nil; seed++ {
 		section := trace.Generate(seed, options)
 		count += section.CountCommands()
@@ -122,7 +126,7 @@ func openReplayTarget(command *cobra.Command, flags replayFlags) (run func(trace
 		commandCount := 0
 		return func(steps trace.Trace) error {
 				commandCount += steps.CountCommands()
-				return trace.Simulate(steps, nil)
+				return trace.Simulate(steps, flags.options.Model, nil)
 			}, func(err error) error {
 				return printReplaySummary(output, fmt.Sprintf("model only (no --pd): commands=%d", commandCount), err)
 			}, nil

@@ -26,6 +26,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/model"
 	"github.com/parvane/kvbridge/internal/verify/testcluster"
 	"github.com/parvane/kvbridge/internal/verify/trace"
 )
@@ -59,6 +60,8 @@ type variant struct {
 	openStore       func(t *testing.T) kv.DB
 	configureEngine func(*engine.Config)
 	hasStoreFaults  bool
+	// allowsOptimisticAsyncCommit is needed for the answers that TiKV has given.
+	allowsOptimisticAsyncCommit bool
 	// isShared runs several replayers at once while regions merge and move.
 	isShared bool
 	// restartsAdapters kills or stops an adapter every second.
@@ -69,6 +72,10 @@ type variant struct {
 }
 
 func (v variant) isExact() bool { return !v.hasStoreFaults && !v.isShared && !v.restartsAdapters }
+
+func (v variant) getModelConfig() model.Config {
+	return model.Config{AllowsOptimisticAsyncCommit: v.isTiKV || v.allowsOptimisticAsyncCommit}
+}
 
 func openSmallStore(*testing.T) kv.DB {
 	return memkv.NewWithOptions(memkv.Options{Limits: kv.Limits{ValueBytes: 300, TransactionBytes: 60_000}})
@@ -85,7 +92,7 @@ func useNoCaches(config *engine.Config) {
 var variants = []variant{
 	{name: "default", percent: 30},
 	{name: "no_caches", percent: 10, configureEngine: useNoCaches},
-	{name: "tiny_caches", percent: 15, configureEngine: useTinyCaches},
+	{name: "tiny_caches", percent: 15, configureEngine: useTinyCaches, allowsOptimisticAsyncCommit: true},
 	{name: "small_limits", percent: 15, openStore: openSmallStore},
 	{name: "store_faults", percent: 10, hasStoreFaults: true},
 	{name: "store_faults_small_limits", percent: 5, hasStoreFaults: true, openStore: openSmallStore, configureEngine: useTinyCaches},
@@ -106,6 +113,7 @@ func (v variant) startCluster(t *testing.T, seed uint64) (*testcluster.Cluster, 
 	}
 	var faultyStores []*faultkv.DB
 	options.ConfigureAdapter = func(_ int, config *adapter.Config) {
+		config.AllowsOptimisticAsyncCommit = v.allowsOptimisticAsyncCommit
 		if v.configureEngine != nil {
 			v.configureEngine(&config.Engine)
 		}
@@ -131,12 +139,15 @@ func connectCluster(t *testing.T, pdAddresses []string) *trace.RemoteCluster {
 func (v variant) newReplayer(remote *trace.RemoteCluster) *trace.Replayer {
 	return trace.NewReplayer(remote, trace.Options{
 		IsExact: v.isExact(), AllowsSafePoint: !v.isShared, SendsInvalid: !v.isTiKV, SendsRepeatedWrites: v.lacksResolver(),
-		MayMissDeadlocks: v.isTiKV,
+		MayMissDeadlocks: v.isTiKV, Model: v.getModelConfig(),
 	})
 }
 
 func (v variant) getGeneratorOptions() trace.GeneratorOptions {
-	return trace.GeneratorOptions{HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: !v.isTiKV, HasRepeatedWrites: v.lacksResolver()}
+	return trace.GeneratorOptions{
+		HasLockWaits: !v.restartsAdapters, HasSafePoints: !v.isShared, HasInvalidRequests: !v.isTiKV, HasRepeatedWrites: v.lacksResolver(),
+		Model: v.getModelConfig(),
+	}
 }
 
 // replay returns an error that holds the shrunk trace of a mismatch.
@@ -283,6 +294,7 @@ func replayScenarios(t *testing.T, replayer *trace.Replayer) trace.Stats {
 }
 
 func runScenarios(t *testing.T, v variant) {
+	v.allowsOptimisticAsyncCommit = true
 	_, remote := v.startCluster(t, *firstSeed)
 	require.Zero(t, replayScenarios(t, v.newReplayer(remote)).SkippedCount)
 }

@@ -29,8 +29,9 @@ var recordsAnswers = flag.Bool("record", false, "let TestRecordTiKVAnswers repla
 func TestRecordedAnswers(t *testing.T) {
 	t.Parallel()
 	steps := readTrace(t, recordedPath)
-	_, remote := variant{}.startCluster(t, *firstSeed)
-	replayer := trace.NewReplayer(remote, trace.Options{IsExact: true})
+	v := variant{allowsOptimisticAsyncCommit: true}
+	_, remote := v.startCluster(t, *firstSeed)
+	replayer := trace.NewReplayer(remote, trace.Options{IsExact: true, Model: v.getModelConfig()})
 	require.NoError(t, replayer.Replay(t.Context(), steps))
 	t.Logf("%v answers=%d", replayer.Stats, replayer.Stats.AnswerCount)
 	require.Greater(t, replayer.Stats.AnswerCount, steps.CountCommands()*3/4)
@@ -42,12 +43,13 @@ func TestRecordTiKVAnswers(t *testing.T) {
 		t.Skip("-record is not set")
 	}
 	var section, recorded trace.Trace
-	replayer := trace.NewReplayer(tikvVariants[0].startTiKV(t), trace.Options{
-		IsExact: true, Record: func(index int, answer proto.Message) { section[index].Answer = answer },
+	v := tikvVariants[0]
+	replayer := trace.NewReplayer(v.startTiKV(t), trace.Options{
+		IsExact: true, Model: v.getModelConfig(), Record: func(index int, answer proto.Message) { section[index].Answer = answer },
 	})
 	sections := readScenarios(t)
 	for seed, count := uint64(1), 0; count < recordedSeedCount; seed++ {
-		generated := trace.Generate(seed, trace.GeneratorOptions{HasLockWaits: true})
+		generated := trace.Generate(seed, trace.GeneratorOptions{HasLockWaits: true, Model: v.getModelConfig()})
 		if count%3 != 0 || slices.ContainsFunc(generated, func(step trace.Step) bool { return step.IsBackground }) {
 			sections, count = append(sections, generated), count+1
 		}

@@ -22,11 +22,20 @@ import (
 // MaxTimestamp is the timestamp that reads the newest version.
 const MaxTimestamp uint64 = math.MaxUint64
 
+// Config holds the settings of an adapter that change its answers.
+type Config struct {
+	// AllowsOptimisticAsyncCommit gives an optimistic transaction async-commit locks, as TiKV does. It is off
+	// because a resolver can then commit a transaction whose existence check has failed. Turn it on to
+	// compare with TiKV. See journal/delayed-request-checks.md.
+	AllowsOptimisticAsyncCommit bool
+}
+
 // Model is the state of a whole cluster. It is not safe for concurrent writes,
 // but any number of goroutines may Clone or compare one that nobody modifies.
 //
 // The values inside its maps and slices are immutable, so Clone is shallow.
 type Model struct {
+	Config
 	keys    map[string]keyState
 	rawKeys map[rawKey]string
 	// regions is empty for a model without region checks.
@@ -74,7 +83,7 @@ func (m *Model) Clone() *Model {
 
 // Equal reports whether both models answer every future request alike.
 func (m *Model) Equal(other *Model) bool {
-	return m.HasEqualData(other) && m.currentTS == other.currentTS &&
+	return m.HasEqualData(other) && m.Config == other.Config && m.currentTS == other.currentTS &&
 		maps.Equal(m.maxTimestamps, other.maxTimestamps) &&
 		maps.Equal(m.cachedStatuses, other.cachedStatuses) &&
 		reflect.DeepEqual(m.regions, other.regions)

@@ -28,7 +28,7 @@ func TestScenarios(t *testing.T) {
 			require.NoError(t, err)
 			for _, section := range steps.SplitSections() {
 				require.Contains(t, section[0].Note, "fixed by")
-				if err := trace.Simulate(section, nil); err != nil {
+				if err := trace.Simulate(section, model.Config{AllowsOptimisticAsyncCommit: true}, nil); err != nil {
 					t.Errorf("%s\n%v", section[0].Note, err)
 				}
 			}
@@ -87,6 +87,27 @@ func TestRegionWidePessimisticRollbackExceedsOneEntry(t *testing.T) {
 	require.Equal(t, lockCount, len(listLocks()))
 	reference.Execute(&kvrpcpb.PessimisticRollbackRequest{StartVersion: 5, ForUpdateTs: 5})
 	require.Zero(t, len(listLocks()))
+}
+
+func TestOnlyOptimisticAsyncCommitWithMaxCommitTSFallsBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		config              model.Config
+		request             kvrpcpb.PrewriteRequest
+		expectedMinCommitTS uint64
+	}{
+		"optimistic":       {request: kvrpcpb.PrewriteRequest{MaxCommitTs: 100}},
+		"allowed":          {model.Config{AllowsOptimisticAsyncCommit: true}, kvrpcpb.PrewriteRequest{MaxCommitTs: 100}, 11},
+		"no max_commit_ts": {expectedMinCommitTS: 11},
+		"one phase":        {request: kvrpcpb.PrewriteRequest{MaxCommitTs: 100, TryOnePc: true}, expectedMinCommitTS: 11},
+		"pessimistic":      {request: kvrpcpb.PrewriteRequest{MaxCommitTs: 100, ForUpdateTs: 10}, expectedMinCommitTS: 11},
+	} {
+		reference, request := model.New(), &test.request
+		reference.Config, request.StartVersion, request.UseAsyncCommit = test.config, 10, true
+		request.Mutations, request.PessimisticActions = []*kvrpcpb.Mutation{{Key: []byte("a")}}, make([]kvrpcpb.PrewriteRequest_PessimisticAction, 1)
+		response := reference.Execute(request).(*kvrpcpb.PrewriteResponse)
+		require.Empty(t, response.Errors, name)
+		require.Equal(t, test.expectedMinCommitTS, response.MinCommitTs, name)
+	}
 }
 
 func TestEncodeKey(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/verify/model"
 )
 
 const exampleTrace = `{"op":"begin","format":1,"note":"example"}
@@ -98,7 +100,7 @@ func TestExpectationChecksListedFieldsAndErrors(t *testing.T) {
 	} {
 		steps, err := Parse(strings.NewReader(lock + `{"op":"get","request":{"key":"a","version":6},"expect":` + expect + "}"))
 		require.NoError(t, err)
-		if err := Simulate(steps, nil); difference == "" {
+		if err := Simulate(steps, model.Config{}, nil); difference == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, "line 2 (get): "+difference)
@@ -121,6 +123,6 @@ func FuzzParse(f *testing.F) {
 		again, err := Parse(strings.NewReader(steps.String()))
 		require.NoError(t, err)
 		require.Equal(t, steps.String(), again.String())
-		_ = Simulate(steps, nil)
+		_ = Simulate(steps, model.Config{}, nil)
 	})
 }

@@ -13,6 +13,8 @@ import (
 
 // GeneratorOptions select the steps that a generated trace may contain.
 type GeneratorOptions struct {
+	// Model is the Options.Model of the trace's replay.
+	Model model.Config
 	// StepCount is the approximate length; the default is 300.
 	StepCount int
 	// HasLockWaits adds background requests, wake-ups and deadlocks.
@@ -72,7 +74,7 @@ func Generate(seed uint64, options GeneratorOptions) Trace {
 	if options.StepCount <= 0 {
 		options.StepCount = 300
 	}
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), options: options, sim: newSimulator(), now: 1<<logicalBits + 8}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), options: options, sim: newSimulator(options.Model), now: 1<<logicalBits + 8}
 	g.chooseProfile()
 	g.emit(Step{Op: OpBegin, Note: fmt.Sprintf("seed %d", seed)})
 	if count := uint64(len(volumeScenarios)); options.StressesLimits && seed%2 == 0 {

@@ -102,7 +102,7 @@ func TestGeneratorReachesEveryResponseKind(t *testing.T) {
 	}
 	// The differential test in CI runs more seeds than these.
 	for seed := range uint64(700) {
-		require.NoError(t, Simulate(Generate(seed, allFeatures), func(step Step, response proto.Message) {
+		require.NoError(t, Simulate(Generate(seed, allFeatures), model.Config{}, func(step Step, response proto.Message) {
 			for _, kind := range listResponseKinds(step, response) {
 				delete(missing, kind)
 			}
@@ -118,7 +118,7 @@ func TestGenerateForCoverage(t *testing.T) {
 		t.Skip("TestGeneratorCoversModel runs it with coverage")
 	}
 	for seed := range uint64(300) {
-		require.NoError(t, Simulate(Generate(seed, allFeatures), nil))
+		require.NoError(t, Simulate(Generate(seed, allFeatures), model.Config{}, nil))
 	}
 }
 

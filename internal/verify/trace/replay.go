@@ -32,6 +32,8 @@ type Cluster interface {
 
 // Options control a Replayer. The zero value is safe beside other traffic.
 type Options struct {
+	// Model must match the cluster's settings.
+	Model model.Config
 	// Transport is for steps that name none; the default is TransportBatch.
 	Transport Transport
 	// RetryTimeout bounds the retries of one step; the default is 30 s.
@@ -138,7 +140,7 @@ func (r *Replayer) Replay(ctx context.Context, trace Trace) error {
 	if index := slices.IndexFunc(trace, func(s Step) bool { return s.Op == OpSafePoint }); index >= 0 && !r.options.AllowsSafePoint {
 		return fmt.Errorf("line %d: safe_point discards the history of the whole cluster and needs --allow-gc", trace[index].Line)
 	}
-	if err := Simulate(trace, nil); err != nil {
+	if err := Simulate(trace, r.options.Model, nil); err != nil {
 		return fmt.Errorf("the model does not meet an expectation: %w", err)
 	}
 	for _, section := range trace.SplitSections() {
@@ -186,6 +188,7 @@ func (r *Replayer) replaySection(ctx context.Context, section Trace) (err error)
 		seenWaits: map[[2]uint64]bool{}, mapping: mapping{prefix: newPrefix(), claimsTiDBOrigin: r.options.IsExact},
 		startTime: time.Now(),
 	}
+	run.candidates[0].Config = r.options.Model
 	if err := run.refreshRegions(ctx); err != nil {
 		return fmt.Errorf("split off a key range: %w", err)
 	}

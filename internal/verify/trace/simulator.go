@@ -44,8 +44,9 @@ func newInitialRegions() []model.Region {
 	return []model.Region{{Meta: meta, Leader: peers[0]}}
 }
 
-func newSimulator() simulator {
+func newSimulator(config model.Config) simulator {
 	s := simulator{model.New()}
+	s.Config = config
 	s.SetRegions(newInitialRegions())
 	// Relative timestamps stay far below this one, and absolute ones far above.
 	s.SetCurrentTS(firstAbsoluteTS / 2)
@@ -102,9 +103,9 @@ func mergeRegions(regions []model.Region, source model.Region) []model.Region {
 
 // Simulate runs a trace on the model alone, checks every "expect" and calls
 // observe, unless it is nil, with each response. It returns a *Mismatch or nil.
-func Simulate(trace Trace, observe func(Step, proto.Message)) error {
+func Simulate(trace Trace, config model.Config, observe func(Step, proto.Message)) error {
 	for _, section := range trace.SplitSections() {
-		s := newSimulator()
+		s := newSimulator(config)
 		for index, step := range slices.Concat(section, Trace{{Op: OpAwait}}) {
 			result := s.apply(step, index)
 			if err := checkResponse(section, index, result.Response, observe); err != nil {
