@@ -49,7 +49,9 @@ after a violation, or if a part of the record could not be checked.`,
 	flags.Lookup("seed").DefValue = "new for each run"
 	flags.StringVar(&config.OutputDirectory, "output-dir", ".", "directory for the record of each round that has a violation")
 	flags.BoolVar(&config.UsesReplicaReads, "replica-reads", false, replicaReadsUsage)
-	flags.BoolVar(&config.AllowsMemoryLocks, "allow-memory-locks", false, "accept a read that reports the unwritten lock of a prewrite in progress; only TiKV needs this weaker check")
+	flags.BoolVar(&config.IsTiKV, "tikv", false, "expect TiKV's answers, and omit the delayed requests and existence checks that it fails; only TiKV needs this weaker check")
+	flags.BoolVar(&config.IsTiKV, "allow-memory-locks", false, "")
+	_ = flags.MarkDeprecated("allow-memory-locks", "use --tikv") // It fails only for an unknown flag.
 	config.Security.AddClientFlags(flags)
 	rootCommand.AddCommand(command)
 }
@@ -64,6 +66,7 @@ func runCheckHistory(ctx context.Context, config history.Config, duration time.D
 	if len(config.PDAddresses) == 0 {
 		return errors.New("--pd is required")
 	}
+	config.SplitsOnePhaseCommits = config.DisruptionInterval > 0
 	frontend.ConfigureClients(config.Security, zapcore.DPanicLevel)
 	checker, err := history.Start(ctx, config)
 	if err != nil {

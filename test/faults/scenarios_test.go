@@ -65,6 +65,7 @@ func startScenario(t *testing.T, options testcluster.Options, workerCount int, d
 	s.Cluster = testcluster.Start(t, options)
 	config := history.NewConfig()
 	config.PDAddresses, config.WorkerCount, config.DisruptionInterval = s.PlacementAddresses(), workerCount, disruptionInterval
+	config.SplitsOnePhaseCommits = disruptionInterval > 0
 	config.OutputDirectory = os.Getenv("KVBRIDGE_HISTORY_DIRECTORY")
 	var err error
 	s.checker, err = history.Start(t.Context(), config)

@@ -53,10 +53,13 @@ type Config struct {
 	LosesReplies func() bool
 	// UsesReplicaReads makes some reads follower reads or stale reads.
 	UsesReplicaReads bool
-	// AllowsMemoryLocks accepts a read that reports the unwritten lock of a prewrite in progress, as
-	// TiKV does. It is off because it also hides a lock that outlives its removal. Turn it on only
-	// to check TiKV. See journal/fault-testing.md.
-	AllowsMemoryLocks bool
+	// SplitsOnePhaseCommits loses the replies to some one-phase commits, and splits their regions.
+	SplitsOnePhaseCommits bool
+	// IsTiKV expects TiKV's answers, among them reads that report the unwritten lock of a prewrite in
+	// progress, and omits the delayed requests and existence checks with which TiKV breaks the guarantees.
+	// It is off because it hides those bugs and a lock that outlives its removal. Turn it on only to
+	// check TiKV. See journal/fault-testing.md and journal/delayed-request-checks.md.
+	IsTiKV bool
 	// RetainedRoundCount is how many later rounds a worker runs before it reads a round's data again and deletes it.
 	RetainedRoundCount int
 	// SafePointMargin is how far the run's service safe point stays below its oldest running round.
@@ -67,7 +70,7 @@ type Config struct {
 func NewConfig() Config {
 	return Config{
 		WorkerCount: 3, DisruptionInterval: 250 * time.Millisecond, Seed: uint64(rand.Uint32()),
-		RetainedRoundCount: 64, SafePointMargin: 10 * time.Second,
+		SplitsOnePhaseCommits: true, RetainedRoundCount: 64, SafePointMargin: 10 * time.Second,
 	}
 }
 
@@ -123,7 +126,7 @@ func (c *Checker) connect(ctx context.Context) (*tikv.KVStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	var client tikv.Client = &recordingClient{Client: store.GetTiKVClient(), checker: c}
+	var client tikv.Client = &recordingClient{Client: store.GetTiKVClient(), checker: c, store: store}
 	if c.config.LosesReplies != nil {
 		client = NewLossyClient(client, c.config.LosesReplies)
 	}
@@ -190,16 +193,17 @@ func (c *Checker) runWorker(ctx context.Context, worker int) {
 	var digests []digest
 	for index := 0; ctx.Err() == nil; index++ {
 		r := newRound(fmt.Sprintf("%s%03d/%08d/", c.keyPrefix, worker, index))
-		r.allowsMemoryLocks = c.config.AllowsMemoryLocks
+		r.isTiKV, r.delaysRequests = c.config.IsTiKV, !c.config.IsTiKV
 		c.rounds[worker].Store(r)
 		c.runSessions(ctx, r, random)
+		lateRequests := r.endDelays()
 		if err := retry(func() error { return c.seal(store, r) }); err != nil {
 			c.recordFailure(fmt.Errorf("seal round %s: %w", r.prefix, err))
 			return
 		}
 		r.close()
 		if c.checkRound(r) {
-			digests = append(digests, r.getDigest())
+			digests = append(digests, digest{r.prefix, r.finalValues, lateRequests})
 		}
 		if len(digests) > c.config.RetainedRoundCount {
 			c.recordFailure(c.verifyAndDelete(store, digests[0]))

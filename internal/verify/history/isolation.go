@@ -118,6 +118,11 @@ func (r *round) checkReads(t *transactionRecord) error {
 		}
 	}
 	commitTS := cmp.Or(r.getStoredCommitTS(t), r.findCommitTSOfLocks(t))
+	for _, key := range t.absentKeys {
+		if value := r.getValueAt(key, t.startTS); commitTS != 0 && value != "" {
+			return newViolation(WriteConflict, "transaction %d inserted key %s, which had the value %q, and committed at %d", t.startTS, key, value, commitTS)
+		}
+	}
 	for _, observed := range t.lockedValues {
 		if commitTS == 0 {
 			break
@@ -156,11 +161,18 @@ func checkFinalStates(r *round) (failures []error) {
 		_, startTS, _ := describeRequest(c.request)
 		if expected, isKnown := states[startTS]; !isKnown {
 			states[startTS] = commitTS
-		} else if _, isCommit := c.request.(*kvrpcpb.CommitRequest); commitTS != expected && (!isCommit || !r.isRepeatOfOnePhaseCommit(startTS, expected, commitTS)) {
+		} else if commitTS != expected && !r.isRepeatedCommit(c, expected) {
 			failures = append(failures, newViolation(FinalState, "transaction %d has commit timestamp %d (0 is a rollback), but: %s", startTS, expected, c.format()))
 		}
 	}
 	return failures
+}
+
+// isRepeatedCommit reports whether c is a Commit that can follow the one at storedTS. Its success repeats
+// its own timestamp, which is lower if a reader made the client choose another while c was delayed.
+func (r *round) isRepeatedCommit(c *command, storedTS uint64) bool {
+	request, isCommit := c.request.(*kvrpcpb.CommitRequest)
+	return isCommit && (c.isDelayed && request.CommitVersion < storedTS || r.isRepeatOfOnePhaseCommit(request.StartVersion, storedTS, request.CommitVersion))
 }
 
 // getFinalState returns the commit timestamp, or 0 for a rollback, if the response states one.

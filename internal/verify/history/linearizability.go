@@ -41,7 +41,11 @@ func checkLinearizability(r *round) (failures []error) {
 	checker := keyChecker{commitTSCandidates: collectCommitTSCandidates(r)}
 	var stepCount atomic.Int64
 	specification := (&porcupine.NondeterministicModel{
-		Init: func() []any { return []any{model.New()} },
+		Init: func() []any {
+			initial := model.New()
+			initial.AllowsOptimisticAsyncCommit = r.isTiKV
+			return []any{initial}
+		},
 		Step: func(state, input, _ any) []any {
 			if stepCount.Add(1) > maxStepCount {
 				return nil
@@ -69,13 +73,13 @@ func areStatesEqual(a, b *model.Model) bool { return a == b || a != nil && b != 
 func listOperations(r *round, key string) []porcupine.Operation {
 	operations := []porcupine.Operation{{Input: endOfHistory{}, Call: endTime, Return: endTime}}
 	repeatCounts := map[string]int{}
-	for _, c := range r.commands {
+	for _, c := range slices.Concat(r.commands, listStaleLockChecks(r, key)) {
 		o, isRelevant := project(c, []byte(key))
-		if !isRelevant || r.allowsMemoryLocks && reportsPendingLock(r, c) {
+		if !isRelevant || r.isTiKV && reportsPendingLock(r, c) {
 			continue
 		}
 		returnTime := c.returnTime
-		if c.response == nil {
+		if o.source.response == nil {
 			returnTime = endTime + 1
 			identity := fmt.Sprintf("%T %v", o.request, o.request)
 			if repeatCounts[identity]++; repeatCounts[identity] > maxRepeatCount {

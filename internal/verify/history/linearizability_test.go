@@ -65,6 +65,6 @@ func TestLockAfterRollbackOfUnansweredPrewriteIsViolation(t *testing.T) {
 		{request: get, response: reference.Execute(get), callTime: 20, returnTime: 21},
 	}
 	require.Len(t, checkLinearizability(r), 1)
-	r.allowsMemoryLocks = true
+	r.isTiKV = true
 	require.Empty(t, checkLinearizability(r))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/verify/model"
 	"github.com/parvane/kvbridge/internal/verify/trace"
 )
 
@@ -32,6 +33,9 @@ func project(c *command, key []byte) (operation, bool) {
 			index = 0
 		}
 	}
+	if prewrite, isPrewrite := c.request.(*kvrpcpb.PrewriteRequest); isPrewrite && index < 0 && bytes.Equal(prewrite.PrimaryLock, key) {
+		return projectPrimaryCheck(c, prewrite)
+	}
 	isRegionWide := len(keys) == 0
 	if c.isRefused || index < 0 && !isRegionWide {
 		return operation{}, false
@@ -42,6 +46,20 @@ func project(c *command, key []byte) (operation, bool) {
 		return o, !isRead(c.request)
 	}
 	return o, o.setExpectation(key, index, len(keys) == 1)
+}
+
+func isExistenceCheck(m *kvrpcpb.Mutation) bool { return m.Op == kvrpcpb.Op_CheckNotExists }
+
+// projectPrimaryCheck returns what a prewrite of other keys may do to its primary key: if it is divided
+// and has only existence checks, it settles the transaction there before it reports an error.
+func projectPrimaryCheck(c *command, prewrite *kvrpcpb.PrewriteRequest) (operation, bool) {
+	if c.isRefused {
+		// The check is a command of its own, which may be what has failed.
+		c = &command{request: c.request, callTime: c.callTime, address: c.address}
+	}
+	request := &kvrpcpb.CheckSecondaryLocksRequest{StartVersion: prewrite.StartVersion, Keys: [][]byte{prewrite.PrimaryLock}}
+	writesKey := slices.ContainsFunc(prewrite.Mutations, func(m *kvrpcpb.Mutation) bool { return !isExistenceCheck(m) })
+	return operation{source: c, request: request, isOptional: true}, model.IsDivided(prewrite) && !writesKey
 }
 
 func isRead(request proto.Message) bool {
@@ -65,6 +83,9 @@ func restrictRequest(request proto.Message, key []byte, index int) proto.Message
 	case *kvrpcpb.ScanRequest:
 		r.StartKey, r.EndKey, r.Reverse = key, append(bytes.Clone(key), 0), false
 	case *kvrpcpb.PrewriteRequest:
+		if isExistenceCheck(r.Mutations[0]) {
+			r.TxnSize = 0 // The model would check the primary key, which this key's history lacks.
+		}
 		constraints := r.ForUpdateTsConstraints
 		r.ForUpdateTsConstraints = nil
 		for _, constraint := range constraints {
@@ -121,11 +142,14 @@ func filterPairs(pairs []*kvrpcpb.KvPair, key []byte) []*kvrpcpb.KvPair {
 
 func filterErrors(keyErrors []*kvrpcpb.KeyError, key []byte) []*kvrpcpb.KeyError {
 	return slices.DeleteFunc(slices.Clone(keyErrors), func(e *kvrpcpb.KeyError) bool {
-		return !bytes.Equal(e.Locked.GetKey(), key) && !bytes.Equal(e.Conflict.GetKey(), key)
+		return !bytes.Equal(e.Locked.GetKey(), key) && !bytes.Equal(e.Conflict.GetKey(), key) && !bytes.Equal(e.AlreadyExist.GetKey(), key)
 	})
 }
 
 func (o *operation) expectPrewrite(response *kvrpcpb.PrewriteResponse, key []byte, isOnlyKey bool) bool {
+	if len(response.Errors) == 0 && isExistenceCheck(o.request.(*kvrpcpb.PrewriteRequest).Mutations[0]) {
+		return false // The transaction's commit on another key can have replaced the check. checkReads covers it.
+	}
 	if isOnlyKey {
 		return o.expect(response)
 	}

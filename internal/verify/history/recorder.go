@@ -15,10 +15,13 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 )
 
+var errLostReply = errors.New("injected loss of the reply")
+
 // recordingClient sits below client-go's retries, and records each attempt of each command of a round.
 type recordingClient struct {
 	tikv.Client
 	checker *Checker
+	store   *tikv.KVStore
 }
 
 // SendRequest implements tikv.Client.
@@ -30,7 +33,38 @@ func (c *recordingClient) SendRequest(ctx context.Context, address string, reque
 	if response := r.applyClientFaults(request.Req); response != nil {
 		return &tikvrpc.Response{Resp: response}, nil
 	}
-	recorded := &command{request: copyMessage(request.Req.(proto.Message)), address: address, isStaleRead: request.StaleRead}
+	r.deliverBefore(request.Req)
+	if r.delayRequest(c, address, request) {
+		return nil, errDelayed
+	}
+	response, err := c.sendRecorded(ctx, r, address, request, timeout, false)
+	if c.splitOnePhaseCommit(ctx, request) {
+		return nil, errLostReply
+	}
+	return response, err
+}
+
+// splitOnePhaseCommit may split the region between the keys of a one-phase commit. If the reply is
+// then lost, client-go repeats a transaction that may have committed, in two parts and two phases.
+func (c *recordingClient) splitOnePhaseCommit(ctx context.Context, request *tikvrpc.Request) (isSplit bool) {
+	const splitInterval = 10
+	prewrite, _ := request.Req.(*kvrpcpb.PrewriteRequest)
+	if !c.checker.config.SplitsOnePhaseCommits || !prewrite.GetTryOnePc() || len(prewrite.Mutations) < 2 || rand.IntN(splitInterval) > 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	_, err := c.store.SplitRegions(ctx, [][]byte{prewrite.Mutations[1+rand.IntN(len(prewrite.Mutations)-1)].Key}, false, nil)
+	if err == nil {
+		c.checker.updateReport(func(r *Report) { r.DividedCommitCount++ })
+	}
+	return err == nil
+}
+
+func (c *recordingClient) sendRecorded(
+	ctx context.Context, r *round, address string, request *tikvrpc.Request, timeout time.Duration, isDelayed bool,
+) (*tikvrpc.Response, error) {
+	recorded := &command{request: copyMessage(request.Req.(proto.Message)), address: address, isStaleRead: request.StaleRead, isDelayed: isDelayed}
 	// client-go attaches the context to the message further down.
 	reflect.ValueOf(recorded.request).Elem().FieldByName("Context").Set(reflect.ValueOf(&kvrpcpb.Context{
 		IsRetryRequest: request.IsRetryRequest, IsolationLevel: request.IsolationLevel, RegionId: request.RegionId,
@@ -168,13 +202,18 @@ func (r *round) applyClientFaults(request any) (response proto.Message) {
 	return response
 }
 
-// copyMessage returns a deep copy of message with abbreviated values.
-func copyMessage(message proto.Message) proto.Message {
+func cloneMessage(message proto.Message) proto.Message {
 	copied := reflect.New(reflect.TypeOf(message).Elem()).Interface().(proto.Message)
 	encoded, err := proto.Marshal(message)
 	if err = errors.Join(err, proto.Unmarshal(encoded, copied)); err != nil {
 		panic(err) // a generated message always survives a round trip
 	}
+	return copied
+}
+
+// copyMessage returns a deep copy of message with abbreviated values.
+func copyMessage(message proto.Message) proto.Message {
+	copied := cloneMessage(message)
 	abbreviateValues(reflect.ValueOf(copied), false)
 	return copied
 }
@@ -213,7 +252,7 @@ func (c *lossyClient) SendRequest(ctx context.Context, address string, request *
 	const lossInterval = 10
 	response, err := c.Client.SendRequest(ctx, address, request, timeout)
 	if (request.Type == tikvrpc.CmdPrewrite || request.Type == tikvrpc.CmdCommit) && c.isEnabled() && rand.IntN(lossInterval) == 0 {
-		return nil, errors.New("injected loss of the reply")
+		return nil, errLostReply
 	}
 	return response, err
 }

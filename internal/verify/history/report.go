@@ -47,9 +47,12 @@ type Report struct {
 	ReadCount         int64 `json:"reads"`
 	CommandCount      int64 `json:"commands"`
 	UnansweredCount   int64 `json:"unanswered_commands"`
-	TimestampCount    int64 `json:"timestamps"`
-	DisruptionCount   int64 `json:"splits_and_moves"`
-	ViolationCount    int64 `json:"violations"`
+	DelayedCount      int64 `json:"delayed_commands"`
+	// DividedCommitCount counts the one-phase commits whose reply was lost and whose region was then split.
+	DividedCommitCount int64 `json:"divided_commits"`
+	TimestampCount     int64 `json:"timestamps"`
+	DisruptionCount    int64 `json:"splits_and_moves"`
+	ViolationCount     int64 `json:"violations"`
 	// ErrorCount counts the checks that could not be made.
 	ErrorCount int64    `json:"errors"`
 	Messages   []string `json:"messages,omitempty"`
@@ -81,14 +84,17 @@ func (r *Report) addRound(checked *round) {
 		if c.response == nil {
 			r.UnansweredCount++
 		}
+		if c.isDelayed {
+			r.DelayedCount++
+		}
 	}
 }
 
 // FormatCounts returns one line of counts.
 func (r Report) FormatCounts() string {
-	return fmt.Sprintf("rounds=%d transactions=%d undetermined=%d reads=%d commands=%d unanswered=%d timestamps=%d splits_and_moves=%d errors=%d violations=%d",
+	return fmt.Sprintf("rounds=%d transactions=%d undetermined=%d reads=%d commands=%d unanswered=%d delayed=%d divided_commits=%d timestamps=%d splits_and_moves=%d errors=%d violations=%d",
 		r.RoundCount, r.TransactionCount, r.UndeterminedCount, r.ReadCount, r.CommandCount, r.UnansweredCount,
-		r.TimestampCount, r.DisruptionCount, r.ErrorCount, r.ViolationCount)
+		r.DelayedCount, r.DividedCommitCount, r.TimestampCount, r.DisruptionCount, r.ErrorCount, r.ViolationCount)
 }
 
 // Format returns the commits by protocol, the messages and the counts.

@@ -55,7 +55,11 @@ type transactionRecord struct {
 	writes map[string]string
 	// lockTimestamps maps a pessimistically locked key to the timestamp from which it was held.
 	lockTimestamps map[string]uint64
+	// absentKeys holds the keys that the transaction inserted, and so may commit only if they did not exist.
+	absentKeys []string
 
+	// delayPercent is the share of the first attempts of commands about the transaction that are delayed.
+	delayPercent int
 	// lockTTL replaces the TTL of the transaction's locks, in milliseconds.
 	lockTTL uint64
 	// remainingWriteCount is how many write commands are sent before the client
@@ -75,6 +79,8 @@ type command struct {
 	isRefused bool
 	// isStaleRead is only printed. The model judges a stale read as it does any other.
 	isStaleRead bool
+	// isDelayed marks an attempt that was delivered after client-go had given it up.
+	isDelayed bool
 }
 
 // version is a commit record that the cluster stores.
@@ -88,13 +94,18 @@ type round struct {
 	prefix string
 	keys   []string
 	start  time.Time
-	// allowsMemoryLocks is Config.AllowsMemoryLocks.
-	allowsMemoryLocks bool
+	// isTiKV is Config.IsTiKV.
+	isTiKV bool
+	// deliveries counts the goroutines that send delayed requests.
+	deliveries sync.WaitGroup
 
 	mutex        sync.Mutex
 	isClosed     bool
 	transactions map[uint64]*transactionRecord
 	commands     []*command
+	// While delaysRequests is set, requests enter and leave delayed.
+	delaysRequests bool
+	delayed        []delayedRequest
 	// versions holds each key's puts and deletions after sealing, oldest first.
 	versions map[string][]version
 	// lockCommits maps the start_ts of each commit record without a change to its commit_ts.
@@ -160,6 +171,9 @@ func (c *command) format() string {
 	target := c.address
 	if c.isStaleRead {
 		target += " (stale read)"
+	}
+	if c.isDelayed {
+		target += " (delayed)"
 	}
 	return fmt.Sprintf("%.3f..%.3f ms %s %T %v => %v", float64(c.callTime)/1e6, float64(c.returnTime)/1e6, target, c.request, c.request, c.response)
 }

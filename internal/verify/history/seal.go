@@ -18,9 +18,9 @@ const backoffMilliseconds = 20_000
 type digest struct {
 	prefix string
 	values map[string]string
+	// lateRequests arrive just before the values are read again, usually after garbage collection has passed the round.
+	lateRequests []delayedRequest
 }
-
-func (r *round) getDigest() digest { return digest{r.prefix, r.finalValues} }
 
 // seal makes the state of the round's keys final, and reads it. It commits a
 // transaction that locks every key: that resolves all other locks, and makes any
@@ -30,7 +30,8 @@ func (c *Checker) seal(store *tikv.KVStore, r *round) error {
 	if err := s.begin(&transactionRecord{mode: pessimistic, lockTTL: longLockTTL, remainingWriteCount: -1}); err != nil {
 		return err
 	}
-	if s.commitOrRollBack(s.lockKeys(r.keys)); s.record.outcome != committed {
+	_, err := s.lockKeys(func() []string { return r.keys })
+	if s.commitOrRollBack(err); s.record.outcome != committed {
 		return errors.New(s.record.errorText)
 	}
 	if err := s.begin(&transactionRecord{mode: optimistic}); err != nil {
@@ -92,6 +93,8 @@ func fetchVersions(store *tikv.KVStore, key string) ([]version, error) {
 
 // verifyAndDelete reads a round's keys again, long after the round, and then deletes them.
 func (c *Checker) verifyAndDelete(store *tikv.KVStore, d digest) error {
+	deliverLate(d.lateRequests)
+	c.updateReport(func(r *Report) { r.DelayedCount += int64(len(d.lateRequests)) })
 	ctx := context.Background()
 	err := retry(func() error {
 		timestamp, err := c.getTimestamp(ctx, store)

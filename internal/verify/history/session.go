@@ -15,9 +15,7 @@ import (
 
 const (
 	maxStatementCount = 4
-	// lockWaitMilliseconds is short, since a transaction that gives up is as useful as one that waits.
-	lockWaitMilliseconds = 300
-	longLockTTL          = 3000
+	longLockTTL       = 3000
 	// maxThinkTime lets other transactions, splits and moves fall inside a transaction.
 	maxThinkTime = 60 * time.Millisecond
 )
@@ -43,6 +41,10 @@ func (s *session) runTransaction() {
 	if s.random.IntN(12) == 0 {
 		record.lockTTL, record.remainingWriteCount = choose[uint64](s.random, 1, 20, 100), s.random.IntN(3)
 	}
+	record.delayPercent = choose(s.random, 0, 0, 0, 0, 0, 0, 20, 70)
+	if record.mode == fair && s.random.IntN(4) == 0 {
+		record.delayPercent = 70
+	}
 	if s.begin(record) != nil {
 		return
 	}
@@ -60,7 +62,10 @@ func (s *session) runTransaction() {
 			err = s.runWriteStatement()
 		}
 	}
-	if s.random.IntN(4) == 0 {
+	if err == nil && record.mode == optimistic && len(record.writes) > 0 && !s.round.isTiKV && s.random.IntN(3) == 0 {
+		err = s.insertKey(choose(s.random, s.round.keys...))
+	}
+	if s.random.IntN(4) == 0 || record.delayPercent > 0 {
 		time.Sleep(time.Duration(s.random.Int64N(int64(maxThinkTime))))
 	}
 	if err == nil && isReadOnly {
@@ -210,10 +215,10 @@ func (s *session) scanSnapshot(isReverse bool) error {
 	return nil
 }
 
-func (s *session) runWriteStatement() error {
+func (s *session) runWriteStatement() (err error) {
 	keys := s.drawKeys(choose(s.random, 1, 1, 3))
 	if s.txn.IsPessimistic() {
-		if err := s.lockKeys(keys); err != nil || s.random.IntN(8) == 0 {
+		if keys, err = s.lockKeys(s.newKeySelector(keys)); err != nil || s.random.IntN(8) == 0 {
 			return err
 		}
 	}
@@ -229,6 +234,24 @@ func (s *session) runWriteStatement() error {
 		return err
 	}
 	return s.txn.GetMemBuffer().FlushWait()
+}
+
+// insertKey is an INSERT whose uniqueness check is left to the prewrite. If a DELETE follows,
+// only that check remains, and the key gets no lock.
+func (s *session) insertKey(key string) error {
+	if _, isWritten := s.record.writes[key]; isWritten {
+		return nil
+	}
+	s.record.absentKeys = append(s.record.absentKeys, key)
+	value := fmt.Sprint(s.record.startTS)
+	if err := s.txn.GetMemBuffer().SetWithFlags([]byte(key), []byte(value), kv.SetPresumeKeyNotExists); err != nil {
+		return err
+	}
+	if s.random.IntN(4) > 0 {
+		return s.txn.Delete([]byte(key))
+	}
+	s.record.writes[key] = value
+	return nil
 }
 
 func (s *session) writeKey(key string) error {
@@ -247,53 +270,4 @@ func (s *session) writeKey(key string) error {
 	}
 	s.record.writes[key] = string(abbreviate(value))
 	return s.txn.Set([]byte(key), value)
-}
-
-// lockKeys is SELECT FOR UPDATE. As in TiDB, a conflict reruns the statement at a new timestamp.
-func (s *session) lockKeys(keys []string) error {
-	const maxAttemptCount = 3
-	ctx := context.Background()
-	if s.record.mode == fair {
-		s.txn.StartAggressiveLocking()
-	}
-	var err error
-	for attempt := 1; ; attempt++ {
-		var hasConflict bool
-		if hasConflict, err = s.tryLockKeys(ctx, keys); !hasConflict || attempt == maxAttemptCount {
-			break
-		}
-		if s.txn.IsInAggressiveLockingMode() {
-			s.txn.RetryAggressiveLocking(ctx)
-		}
-	}
-	if s.txn.IsInAggressiveLockingMode() {
-		if err == nil {
-			s.txn.DoneAggressiveLocking(ctx)
-		} else {
-			s.txn.CancelAggressiveLocking(ctx)
-		}
-	}
-	return err
-}
-
-func (s *session) tryLockKeys(ctx context.Context, keys []string) (hasConflict bool, err error) {
-	forUpdateTS, err := s.checker.getTimestamp(ctx, s.store)
-	if err != nil {
-		return false, err
-	}
-	lockContext := kv.NewLockCtx(forUpdateTS, lockWaitMilliseconds, time.Now())
-	lockContext.InitReturnValues(len(keys))
-	if err := s.txn.LockKeys(ctx, lockContext, toBytes(keys)...); err != nil {
-		return tikverr.IsErrWriteConflict(err), err
-	}
-	if lockContext.MaxLockedWithConflictTS != 0 {
-		return true, fmt.Errorf("locked with a conflict at %d", lockContext.MaxLockedWithConflictTS)
-	}
-	for _, key := range keys {
-		if _, isHeld := s.record.lockTimestamps[key]; !isHeld {
-			s.record.lockTimestamps[key] = forUpdateTS
-			s.record.lockedValues = append(s.record.lockedValues, read{key, string(abbreviate(lockContext.Values[key].Value)), forUpdateTS})
-		}
-	}
-	return false, nil
 }

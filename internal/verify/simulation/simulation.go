@@ -116,7 +116,7 @@ func (s *simulation) startClients(seed uint64, historyDirectory string) {
 	}
 	s.checker, err = history.Start(context.Background(), history.Config{
 		Connect: s.cluster.connectClient, Seed: seed, WorkerCount: s.settings.historyWorkerCount, OutputDirectory: historyDirectory,
-		RetainedRoundCount: 3, SafePointMargin: gcLifetime, UsesReplicaReads: s.settings.usesReplicaReads,
+		SplitsOnePhaseCommits: true, RetainedRoundCount: 3, SafePointMargin: gcLifetime, UsesReplicaReads: s.settings.usesReplicaReads,
 		LosesReplies: func() bool { return s.settings.losesReplies && s.cluster.hasStoreFaults.Load() },
 	})
 	requireNoError("start the history checker", err)
@@ -189,6 +189,8 @@ func (s *simulation) verifyCluster(random *rand.Rand) {
 		s.addCount("transactions", report.TransactionCount)
 		s.addCount("commands", report.CommandCount)
 		s.addCount("unanswered_commands", report.UnansweredCount)
+		s.addCount("delayed_commands", report.DelayedCount)
+		s.addCount("divided_commits", report.DividedCommitCount)
 	})
 	s.verifyTables(random)
 	for _, client := range s.clients {

@@ -70,7 +70,7 @@ func TestSimulation(t *testing.T) {
 		for _, fault := range slices.Concat(regionChanges, requestFaults, outages, witnessFaults) {
 			require.Positive(t, totals[fault.name], "fault %s never took effect", fault.name)
 		}
-		for _, name := range []string{"table_reads", "table_writes", "range_deletions", "safe_points"} {
+		for _, name := range []string{"table_reads", "table_writes", "range_deletions", "safe_points", "delayed_commands", "divided_commits"} {
 			require.Positive(t, totals[name], "count of %s", name)
 		}
 	}
