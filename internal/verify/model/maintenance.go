@@ -90,6 +90,14 @@ func (m *Model) ListLockViews(key []byte) []*kvrpcpb.MvccLock {
 	return views
 }
 
+// IsValueLeaked reports whether no lock or record of key refers to the long value of startTS.
+func (m *Model) IsValueLeaked(key []byte, startTS uint64) bool {
+	state := m.keys[string(key)]
+	own, _ := state.locks.findMember(startTS)
+	return len(own.value) <= maxShortValueBytes &&
+		!slices.ContainsFunc(state.records, func(r record) bool { return r.startTS == startTS && len(r.value) > maxShortValueBytes })
+}
+
 func (s keyState) toMvccInfo() *kvrpcpb.MvccInfo {
 	info := &kvrpcpb.MvccInfo{}
 	getShortValue := func(value string) []byte {

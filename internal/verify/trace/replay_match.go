@@ -242,17 +242,23 @@ func appendDistinct(predictions []prediction, additions ...prediction) []predict
 // compare is Compare with the variations that depend on the model's state.
 func (r *run) compare(request proto.Message, expected prediction, actual proto.Message) *Difference {
 	expectedResponse := expected.Response
-	if shown, isMvcc := actual.(mvccResponse); isMvcc && shown.GetInfo().GetLock() != nil {
+	if shown, isMvcc := actual.(mvccResponse); isMvcc && expectedResponse.(mvccResponse).GetInfo() != nil {
 		keyed, hasKey := request.(interface{ GetKey() []byte })
 		if !hasKey {
 			keyed = actual.(*kvrpcpb.MvccGetByStartTsResponse)
 		}
+		expectedResponse = cloneMessage(expectedResponse)
+		info := expectedResponse.(mvccResponse).GetInfo()
 		for _, view := range expected.state.ListLockViews(keyed.GetKey()) {
-			expectedResponse = cloneMessage(expectedResponse)
-			if info := expectedResponse.(mvccResponse).GetInfo(); info != nil && view.StartTs == shown.GetInfo().Lock.StartTs {
+			if lock := shown.GetInfo().GetLock(); lock != nil && view.StartTs == lock.StartTs {
 				info.Lock = view
 			}
 		}
+		// A response does not tell an empty value from a long one, so Compare cannot see that an empty Put has leaked a value.
+		info.Values = slices.DeleteFunc(info.Values, func(value *kvrpcpb.MvccValue) bool {
+			return expected.state.IsValueLeaked(keyed.GetKey(), value.StartTs) &&
+				!slices.ContainsFunc(shown.GetInfo().GetValues(), func(v *kvrpcpb.MvccValue) bool { return v.StartTs == value.StartTs })
+		})
 	}
 	if r.safePoint != 0 {
 		expectedResponse, actual = cloneMessage(expectedResponse), cloneMessage(actual)
