@@ -34,19 +34,19 @@ var bugs = []mutation.Bug{
 		Test:        "TestCommitReplyIsLostUntilDeposition",
 	},
 	{
-		Name: "key filter omits published keys", File: "adapter/engine/write.go",
+		Name: "key filter omits published keys", File: "adapter/engine/tables/tables.go",
 		Original:    "r.filter.publish(update.Key, keyHash)",
 		Replacement: "_ = keyHash",
 		Test:        "TestRandomStoreErrors",
 	},
 	{
-		Name: "key filter omits keys published during its load", File: "adapter/engine/keyfilter.go",
+		Name: "key filter omits keys published during its load", File: "adapter/engine/tables/keyfilter.go",
 		Original:    "f.publishedHashes = append(f.publishedHashes, keyHash)",
 		Replacement: "_ = keyHash",
 		Test:        "TestInsertsWhileKeyFiltersChange",
 	},
 	{
-		Name: "key filter covers keys that it has not read", File: "adapter/engine/keyfilter.go",
+		Name: "key filter covers keys that it has not read", File: "adapter/engine/tables/keyfilter.go",
 		Original:    "if after.More {",
 		Replacement: "if false {",
 		Test:        "TestInsertsWhileKeyFiltersChange",

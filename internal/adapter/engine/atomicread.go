@@ -3,54 +3,44 @@ package engine
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
-	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
-
-// An atomic read shows the writes that had begun to commit when it started. It waits for those.
-// Each later write first adds the heads and locks that it replaces to the range's undo log, which
-// the read applies after each store read. So it needs no common store version and delays no write.
-
-// maxUndoBytes bounds the undo logs of an engine.
-const maxUndoBytes = 256 << 20
 
 // maxIssuedTSAge is how far Config.GetIssuedTimestamp is expected to lag. A greater lag only repeats scans.
 const maxIssuedTSAge = 5 * time.Second
 
-// openUndoSnapshot fixes the state that the read shows. The caller closes s.undo, also after an error.
+// openUndoSnapshot fixes the state that an atomic read shows: the writes that have begun to commit.
 func (s *snapshot) openUndoSnapshot() error {
-	s.undo = s.region.undoLog.OpenSnapshot()
+	s.store.OpenUndoSnapshot()
 	err := s.waitForCommits()
 	s.maxCommitTS = s.region.engine.maxCommitTS.Load()
 	return err
 }
 
-// addUndoRecords follows the setting of isCommitting, so a read either waits for the write or has its records.
+// addUndoRecords follows MarkCommitting, so a read either waits for the write or has its records.
 func (w *writer) addUndoRecords() {
-	r := w.region
-	r.engine.maxCommitTS.Raise(w.computeMaxCommitTS())
-	if !r.undoLog.HasSnapshots() {
-		return
-	}
-	records := make([]undolog.Record, 0, 2*len(w.batch.Updates))
-	for _, update := range w.batch.Updates {
-		state := w.findState(update.Key)
-		if update.HasHeadChange {
-			records = append(records, undolog.Record{StoreKey: mvcc.HeadKey(w.keyspace, update.Key), Head: state.GetStoredHead()})
+	w.region.engine.maxCommitTS.Raise(w.computeMaxCommitTS())
+	w.region.tables.AddUndoRecords(w.keyspace, w.batch.Updates, w.findState)
+}
+
+// undoPage follows the store read of a page of an atomic scan.
+func (s *snapshot) undoPage(p *tables.Page) error {
+	if final := s.region.final.Load(); final != nil {
+		if !final.isUsable || !s.canOutliveRange || s.maxCommitTS > final.maxTS {
+			return ErrRangeClosed
 		}
-		if update.HasLockChange {
-			records = append(records, undolog.Record{StoreKey: mvcc.LockKey(update.Key), Lock: state.GetStoredLock()})
+		if s.final, p.Locks = final, final.listLocks(p.Span); p.IsReverse {
+			slices.Reverse(p.Locks)
 		}
 	}
-	r.undoLog.AddWrite(records)
+	return s.store.UndoPage(p)
 }
 
 // GetMaxCommitTS returns an upper bound of the commit timestamps in the engine's ranges.
@@ -64,82 +54,6 @@ func (w *writer) computeMaxCommitTS() (commitTS uint64) {
 		commitTS = max(commitTS, state.GetBufferedVersionTS())
 	}
 	return commitTS
-}
-
-func translateUndoError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
-}
-
-// findUndoRecord follows the point read of storeKey. It returns nil if that read's result is valid.
-func (k *keyReader) findUndoRecord(storeKey []byte) (*undolog.Record, error) {
-	if k.undo == nil {
-		return nil, nil
-	} else if k.region.final.Load() != nil {
-		return nil, ErrRangeClosed
-	}
-	record, err := k.undo.FindRecord(storeKey)
-	return record, translateUndoError(err)
-}
-
-// undoPage follows the store read of a page, and reverts its heads and locks to the snapshot.
-func (it *iterator) undoPage(p *page, heads []kv.Pair) ([]kv.Pair, error) {
-	s, isReverse := it.snapshot, it.options.Reverse
-	if final := s.region.final.Load(); final != nil {
-		if !final.isUsable || !s.canOutliveRange || s.maxCommitTS > final.maxTS {
-			return nil, ErrRangeClosed
-		}
-		if s.final, p.locks = final, final.listLocks(p.span); isReverse {
-			slices.Reverse(p.locks)
-		}
-	}
-	if s.keyspace == mvcc.Transactional {
-		records, err := s.undo.ListRecords(mvcc.LockRange(p.span))
-		if err != nil {
-			return nil, translateUndoError(err)
-		}
-		p.locks = applyUndoRecords(p.locks, records, isReverse, func(item locktable.KeyLock) []byte { return item.Key },
-			func(record *undolog.Record) (locktable.KeyLock, bool) {
-				return locktable.KeyLock{Key: mvcc.UserKey(record.StoreKey), Lock: record.Lock}, record.Lock != nil
-			})
-	}
-	if it.locksOnly {
-		return nil, nil
-	}
-	records, err := s.undo.ListRecords(mvcc.HeadRange(s.keyspace, p.span))
-	return applyUndoRecords(heads, records, isReverse, func(pair kv.Pair) []byte { return mvcc.UserKey(pair.Key) },
-		func(record *undolog.Record) (kv.Pair, bool) {
-			return kv.Pair{Key: record.StoreKey, Value: record.Head}, len(record.Head) > 0
-		}), translateUndoError(err)
-}
-
-// applyUndoRecords merges items, which are in scan order, with the ascending records. convert reports false for an absent key.
-func applyUndoRecords[Item any](
-	items []Item, records []*undolog.Record, isReverse bool, getKey func(Item) []byte, convert func(*undolog.Record) (Item, bool),
-) []Item {
-	if len(records) == 0 {
-		return items
-	}
-	direction := 1
-	if isReverse {
-		direction = -1
-		slices.Reverse(records)
-	}
-	merged := make([]Item, 0, len(items))
-	for _, record := range records {
-		key := mvcc.UserKey(record.StoreKey)
-		for ; len(items) > 0 && direction*bytes.Compare(getKey(items[0]), key) <= 0; items = items[1:] {
-			if !bytes.Equal(getKey(items[0]), key) {
-				merged = append(merged, items[0])
-			}
-		}
-		if item, isPresent := convert(record); isPresent {
-			merged = append(merged, item)
-		}
-	}
-	return append(merged, items...)
 }
 
 // finalState lets an atomic scan recognize the versions of later ranges, for which it has no undo
@@ -168,7 +82,7 @@ func (e *Engine) getIssuedMaxTS() uint64 {
 func (r *Range) captureFinalState() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	final := &finalState{isUsable: r.undoLog.HasSnapshots() && !r.locks.IsSpilled && !r.hasUnknownOutcome,
+	final := &finalState{isUsable: r.tables.HasUndoSnapshots() && !r.locks.IsSpilled && !r.hasUnknownOutcome,
 		maxTS: r.engine.getIssuedMaxTS(), ownedTS: r.ownedTS, getIssuedTS: r.engine.config.GetIssuedTimestamp}
 	r.locks.Visit(mvcc.Span{}, false, func(entry *lockEntry) bool {
 		if entry.Lock != nil {
@@ -177,6 +91,7 @@ func (r *Range) captureFinalState() {
 		return final.isUsable
 	})
 	r.final.CompareAndSwap(nil, final)
+	r.tables.SetFinal(true)
 }
 
 func (f *finalState) findLockIndex(key []byte) (index int, isFound bool) {

@@ -90,7 +90,7 @@ func TestAtomicReadIsOneSnapshotOverAllPagesRangesAndKeys(t *testing.T) {
 		for range 3 {
 			require.Equal(t, readAll(func() {}), readAll(writeRandomKeys), "seed %d", seed)
 		}
-		require.Zero(t, o.engine.undoBudget.GetUsedBytes())
+		require.Zero(t, o.engine.tables.GetUsage().UndoBytes)
 	}
 }
 

@@ -53,7 +53,7 @@ func (r *Range) commitDeletion(request *latch.Request, keyspace mvcc.Keyspace, s
 	}
 	r.releaseLatches(request, err, func() {
 		if err == nil {
-			r.cacheEpoch = e.lastID.Add(1)
+			r.tables.PublishDeletion()
 		}
 		if err == nil && keyspace == mvcc.Transactional {
 			r.locks.RemoveLocks(span)

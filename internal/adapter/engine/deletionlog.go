@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // deletion is an element of the list of a range's deletions, which run one at a time. The range refers
@@ -20,13 +19,8 @@ type deletion struct {
 // announceDeletion precedes the commit of a range deletion, under the latches of all keys. It returns the
 // value for lastDeletion once the deletion is published. One that removes nothing disturbs no read.
 func (r *Range) announceDeletion(keyspace mvcc.Keyspace, span mvcc.Span) *deletion {
-	var queries []kv.Query
-	for _, keys := range mvcc.DataRanges(keyspace, span) {
-		queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1})
-	}
 	last := r.lastDeletion.Load()
-	results, err := r.newStoreAccess(r.engine.store.Lifetime).ReadStore(queries)
-	if err == nil && !slices.ContainsFunc(results, func(result kv.Result) bool { return len(result.Pairs) > 0 }) {
+	if hasRows, err := r.tables.NewBackgroundReader(r.engine.store.Lifetime).HasRows(keyspace, span); err == nil && !hasRows {
 		return last
 	}
 	announced := &deletion{keyspace: keyspace, span: span}
@@ -49,9 +43,4 @@ func (s *snapshot) overlapsDeletionAfter(previous *deletion) bool {
 		}
 	}
 	return false
-}
-
-// CanMissDeletion implements mvcc.DeletionObserver. A later range does not announce its deletions to this one.
-func (s *storeAccess) CanMissDeletion() bool {
-	return s.readRange != nil && s.readRange.final.Load() != nil
 }

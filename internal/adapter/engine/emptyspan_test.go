@@ -12,6 +12,9 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
+// spanKeyCount is large enough for a write to test whether its span is empty.
+const spanKeyCount = 128
+
 // findExistingKeys returns the keys for which a write sees a version.
 func (o *owner) findExistingKeys(keys [][]byte) (existingKeys [][]byte) {
 	require.NoError(o.t, o.Write(o.t.Context(), WriteOptions{Keys: keys}, func(w mvcc.Writer) error {
@@ -35,12 +38,12 @@ func TestLargeInsertIntoEmptySpanCostsNoPointRead(t *testing.T) {
 		}
 		return false
 	}, nil)
-	require.Empty(t, o.findExistingKeys(makeKeys(minSpanQueryCount)))
+	require.Empty(t, o.findExistingKeys(makeKeys(spanKeyCount)))
 	require.Zero(t, pointReadCount.Load())
 }
 
 func TestLargeWriteFindsSingleRowInItsSpan(t *testing.T) {
-	keys := makeKeys(minSpanQueryCount)
+	keys := makeKeys(spanKeyCount)
 	slices.Reverse(keys)
 	config := newTestConfig()
 	config.CacheBytes = 0

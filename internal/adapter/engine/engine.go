@@ -19,14 +19,12 @@ package engine
 
 import (
 	"context"
-	"hash/maphash"
 	"sync/atomic"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
-	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -42,18 +40,13 @@ type Engine struct {
 	format atomic.Pointer[mvcc.Format]
 	// stepBytes bounds the mutations of one store commit.
 	stepBytes int
-	hashSeed  maphash.Seed
+	tables    *tables.Tables
 
 	// background carries checkpoints. recovery carries what a region must commit before it
 	// serves reads, at a priority that a store with a nearly full disk still accepts.
 	foreground, bulk, background, recovery *groupcommit.Queue
 	slotCount                              int
-	cache                                  *cache.Heads
-	pages                                  *cache.Pages
 	lockBudget                             locktable.Budget
-	filterBudget                           filterBudget
-	undoBudget                             undolog.Budget
-	readBudget                             *readBudget
 
 	log     logState
 	revoked revokedLogs
@@ -65,9 +58,7 @@ type Engine struct {
 	maxCommitTS atomicmax.Value[uint64]
 	// maxCollectedTS is the result of GetMaxCollectedTS.
 	maxCollectedTS atomicmax.Value[uint64]
-	// publishedCount counts the writes of records that have reached the overlay or the tables.
-	publishedCount atomic.Uint64
-	// lastID numbers chunk identifiers, streams and cache epochs.
+	// lastID numbers chunk identifiers and streams.
 	lastID atomic.Uint64
 }
 
@@ -76,9 +67,6 @@ const maxStepBytes = 1 << 20
 
 const backgroundSlotCount, recoverySlotCount = 4, 4
 
-// pageCacheDivisor sizes the cache of scans relative to that of heads.
-const pageCacheDivisor = 8
-
 // NewEngine starts the engine of the incarnation that lease belongs to.
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	limits := db.Limits()
@@ -86,17 +74,13 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		store:     fencedstore.Open(db, lease, config.StoreTimeout),
 		config:    config,
 		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
-		hashSeed:  maphash.MakeSeed(),
-		cache:     cache.New(config.CacheBytes),
-		pages:     cache.NewPages((config.CacheBytes + pageCacheDivisor - 1) / pageCacheDivisor),
 	}
+	e.tables = tables.New(e.store, tables.Config{CacheBytes: config.CacheBytes, InlineValueBytes: config.InlineValueBytes})
 	e.format.Store(&mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
 		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastID.Add(1)}
 	}})
 	e.log.nextSequence, e.log.hasWork, e.revoked.logs = 1, make(chan struct{}, 1), map[uint64]*revokedLog{}
 	e.lockBudget.LimitBytes = int64(config.LockTableBytes)
-	e.undoBudget.LimitBytes, e.readBudget = maxUndoBytes, newReadBudget()
-	e.filterBudget.limitBytes = int64(config.CacheBytes / filterBudgetDivisor)
 	e.foreground = e.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
 	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
 	e.background = e.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
@@ -107,8 +91,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 // Close stops the engine. Writes in flight end with ErrUnknownOutcome.
 func (e *Engine) Close() {
 	e.store.Close()
-	e.cache.Close()
-	e.pages.Close()
+	e.tables.Close()
 }
 
 // RaiseMaxTS makes every later async or one-phase commit take a timestamp above
@@ -122,10 +105,6 @@ func (e *Engine) RaiseMaxTS(ts uint64) {
 // GetMaxTS returns the highest timestamp passed to RaiseMaxTS.
 func (e *Engine) GetMaxTS() uint64 {
 	return e.maxTS.Load()
-}
-
-func (e *Engine) hashKey(key []byte) uint64 {
-	return maphash.Bytes(e.hashSeed, key)
 }
 
 // ConfirmFence returns nil if the store had not revoked the fence when the call began.

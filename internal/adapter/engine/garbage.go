@@ -35,7 +35,7 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 		return err
 	}
 	span := r.bounds.GetSpan(mvcc.Transactional)
-	err := mvcc.CollectGenerations(r.newStoreAccess(ctx), span, safePoint, isFrequent, func(keys [][]byte) error {
+	err := mvcc.CollectGenerations(r.tables.NewBackgroundReader(ctx), span, safePoint, isFrequent, func(keys [][]byte) error {
 		return r.collectKeys(ctx, keys, safePoint, nil)
 	}, func(expired []kv.Range) error { return r.clearExpired(ctx, expired) })
 	for rest := &span; rest != nil && err == nil; {
@@ -46,17 +46,14 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 
 // collectPage collects the first keys of span in the history table, and returns the rest of span.
 func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint64) (rest *mvcc.Span, err error) {
-	e := r.engine
-	r.mutex.Lock()
-	epoch, position := r.cacheEpoch, e.publishedCount.Load()
-	r.mutex.Unlock()
-	candidates, err := mvcc.FindGarbage(r.newStoreAccess(ctx), span, safePoint)
+	position := r.tables.GetPosition()
+	candidates, err := mvcc.FindGarbage(r.tables.NewBackgroundReader(ctx), span, safePoint)
 	if err != nil {
 		return nil, err
 	}
 	return candidates.Rest, r.collectKeys(ctx, candidates.Keys, safePoint, func(w *writer) error {
 		return candidates.SupplyHistories(w.states, func(key []byte) (isUnchanged bool) {
-			e.cache.RunIfUnchanged(e.hashKey(key), position, func() { isUnchanged = w.cacheEpoch == epoch })
+			r.tables.RunIfUnchanged(key, position, func() { isUnchanged = true })
 			return isUnchanged
 		})
 	})
@@ -68,7 +65,7 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 		garbageKeys.Add(float64(len(keys)))
 		var latchTime time.Time
 		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, HasStoredKeys: true, IsBulk: true}, func(w *writer) error {
-			latchTime, w.skipsCacheFill = time.Now(), true
+			latchTime, w.store.SkipsCacheFill = time.Now(), true
 			err := w.load(w.states, true)
 			for _, state := range w.states {
 				state.DropCollectedPointers(mvcc.GetGeneration(safePoint))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -60,9 +61,9 @@ func (l handOverList) selectSeen(reader *keyReader) (seen handOverList) {
 }
 
 // waitForStore must be followed by a check of the lease or by a commit, which fail if a hand-over did.
-func (l handOverList) waitForStore(store *storeAccess) error {
+func (l handOverList) waitForStore(store *tables.Reader) error {
 	for _, h := range l {
-		if err := store.waitFor(&h.outcome); err != nil {
+		if err := store.WaitFor(&h.outcome); err != nil {
 			return err
 		}
 	}

@@ -1,10 +1,5 @@
 package engine
 
-import (
-	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
-)
-
 // A write cannot be refused for the older records that it reads. It keeps them only
 // up to a limit that grows with its key count, as its charge at admission does.
 const (
@@ -15,19 +10,8 @@ const (
 	maxUntrimmedKeyCount = 256
 )
 
-// countHistoryBytes adds the older records among results to s.historyBytes.
-func (s *storeAccess) countHistoryBytes(results []kv.Result) {
-	for _, result := range results {
-		for _, pair := range result.Pairs {
-			if mvcc.GetTableClass(pair.Key) == mvcc.HistoryClass {
-				s.historyBytes += len(pair.Key) + len(pair.Value) + pairOverheadBytes
-			}
-		}
-	}
-}
-
 func (k *keyReader) isOverHistoryLimit() bool {
-	return len(k.states) > maxUntrimmedKeyCount && k.store.historyBytes > minHistoryBytes+historyBytesPerKey*len(k.states)
+	return len(k.states) > maxUntrimmedKeyCount && k.store.GetHistoryBytes() > minHistoryBytes+historyBytesPerKey*len(k.states)
 }
 
 // TrimHistory implements mvcc.KeyReader.

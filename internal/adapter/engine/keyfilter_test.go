@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,103 +15,121 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
-func startFilteredOwner(t *testing.T) *owner {
-	config := newTestConfig()
-	config.CacheBytes = 1 << 20
-	return startOwner(t, memkv.New(), config)
+// runWithFilter runs test in virtual time, where synctest.Wait waits for the filter's loads.
+func runWithFilter(t *testing.T, test func(t *testing.T, o *owner)) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.CacheBytes = 1 << 20
+		test(t, startOwner(t, memkv.New(), config))
+	})
 }
 
-// readAbsentKeys reads enough absent keys below prefix to start a load.
-func (o *owner) readAbsentKeys(prefix string) {
-	for index := range absentReadsPerLoad {
-		require.Equal(o.t, "absent", o.getAt(fmt.Sprint(prefix, index), 100))
+// loadFilter reads enough absent keys to start a load, and waits until that has ended or is blocked.
+func (o *owner) loadFilter() {
+	for index := range 64 {
+		require.Equal(o.t, "absent", o.getAt(fmt.Sprint("missing", index), 100))
 	}
+	synctest.Wait()
 }
 
-func (o *owner) waitForFilterLoads() {
-	require.Eventually(o.t, func() bool { return o.engine.filterBudget.loadCount.Load() == 0 }, testTimeout, time.Millisecond)
-}
+func isFilterLoad(queries []kv.Query) bool { return queries[0].Reverse }
 
 func TestInsertCostsNoReadOnceFilterIsLoaded(t *testing.T) {
-	o := startFilteredOwner(t)
-	require.NoError(t, o.put("old", 10, "value"))
-	o = o.failOver()
-	o.readAbsentKeys("missing")
-	o.waitForFilterLoads()
+	runWithFilter(t, func(t *testing.T, o *owner) {
+		require.NoError(t, o.put("old", 10, "value"))
+		o = o.failOver()
+		o.loadFilter()
 
-	readCount := o.countReads()
-	require.NoError(t, o.put("new", 20, "value"))
-	require.Equal(t, "value", o.getAt("new", 20))
-	require.Zero(t, *readCount)
-	require.Equal(t, "value", o.getAt("old", 20))
+		readCount := o.countReads()
+		require.NoError(t, o.put("new", 20, "value"))
+		require.Equal(t, "value", o.getAt("new", 20))
+		require.Zero(t, *readCount)
+		require.Equal(t, "value", o.getAt("old", 20))
 
-	o.Release()
-	require.Zero(t, o.engine.filterBudget.usedBytes.Load())
+		o.Release()
+		require.Zero(t, o.engine.tables.GetUsage().FilterBytes)
+	})
 }
 
 func TestSmallRangeIsCoveredAfterTwoAbsentReads(t *testing.T) {
-	o := startFilteredOwner(t)
-	require.Equal(t, "absent", o.getAt("a", 100))
-	require.Equal(t, "absent", o.getAt("b", 100))
-	o.waitForFilterLoads()
+	runWithFilter(t, func(t *testing.T, o *owner) {
+		require.Equal(t, "absent", o.getAt("a", 100))
+		require.Equal(t, "absent", o.getAt("b", 100))
+		synctest.Wait()
 
-	readCount := o.countReads()
-	require.Equal(t, "absent", o.getAt("c", 100))
-	require.Zero(t, *readCount)
+		readCount := o.countReads()
+		require.Equal(t, "absent", o.getAt("c", 100))
+		require.Zero(t, *readCount)
+	})
+}
+
+func TestKeyFilterLoadSeesOverlay(t *testing.T) {
+	runWithFilter(t, func(t *testing.T, o *owner) {
+		require.NoError(t, o.put("key", 10, "value"))
+		o.loadFilter()
+		require.Equal(t, "value", o.getAt("key", 10))
+	})
 }
 
 func TestFilterHoldsKeyPublishedDuringItsLoad(t *testing.T) {
-	o := startFilteredOwner(t)
-	hold := o.faults.HoldRead(func(queries []kv.Query) bool { return queries[0].Reverse }, faultkv.AfterStore)
-	o.readAbsentKeys("missing")
-	receive(t, hold.Reached())
-	require.NoError(t, o.put("key", 10, "value"))
-	hold.Release()
-	o.waitForFilterLoads()
+	runWithFilter(t, func(t *testing.T, o *owner) {
+		hold := o.faults.HoldRead(isFilterLoad, faultkv.AfterStore)
+		o.loadFilter()
+		receive(t, hold.Reached())
+		require.NoError(t, o.put("key", 10, "value"))
+		hold.Release()
+		synctest.Wait()
 
-	require.Len(t, o.filter.segments, 1)
-	require.Equal(t, "value", o.getAt("key", 10))
+		require.Positive(t, o.engine.tables.GetUsage().FilterBytes)
+		require.Equal(t, "value", o.getAt("key", 10))
+	})
 }
 
 func TestReturningRegionStartsWithoutFilter(t *testing.T) {
-	o := startFilteredOwner(t)
-	o.readAbsentKeys("missing")
-	o.waitForFilterLoads()
-	other := startOwner(t, o.store, newTestConfig())
-	require.NoError(t, other.put("key", 10, "value"))
-	require.NoError(t, other.Close(t.Context()))
-	require.Equal(t, "value", o.reopen("", "", false).getAt("key", 10))
+	runWithFilter(t, func(t *testing.T, o *owner) {
+		o.loadFilter()
+		other := startOwner(t, o.store, newTestConfig())
+		require.NoError(t, other.put("key", 10, "value"))
+		require.NoError(t, other.Close(t.Context()))
+		require.Equal(t, "value", o.reopen("", "", false).getAt("key", 10))
+	})
 }
 
 // The values are long enough for many partial segments, and the inserts for full ones.
 func TestFilterNeverHidesKey(t *testing.T) {
-	const keyCount, stepCount = 40_000, 30_000
-	o, random := startFilteredOwner(t), rand.New(rand.NewPCG(1, 2))
-	values, maxSegmentCount := map[string]string{}, 0
-	for step := range stepCount {
-		index := random.IntN(keyCount)
-		key := fmt.Sprintf("%05d", index)
-		if _, isStored := values[key]; !isStored {
-			require.Equal(t, "absent", o.getAt(key, 100))
-			values[key] = strings.Repeat("v", 1+1000*(index/(keyCount/2)))
-			require.NoError(t, o.put(key, 10, values[key]))
+	runWithFilter(t, func(t *testing.T, o *owner) {
+		const keyCount, stepCount = 40_000, 30_000
+		var partialLoadCount atomic.Int64
+		o.faults.FailRead(func(queries []kv.Query) bool {
+			// A load next to an existing segment does not start at the beginning of the table.
+			if isFilterLoad(queries) && len(queries[0].Begin) > 1 {
+				partialLoadCount.Add(1)
+			}
+			return false
+		}, nil)
+		random, values := rand.New(rand.NewPCG(1, 2)), map[string]string{}
+		for step := range stepCount {
+			index := random.IntN(keyCount)
+			key := fmt.Sprintf("%05d", index)
+			if _, isStored := values[key]; !isStored {
+				require.Equal(t, "absent", o.getAt(key, 100))
+				values[key] = strings.Repeat("v", 1+1000*(index/(keyCount/2)))
+				require.NoError(t, o.put(key, 10, values[key]))
+			}
+			require.Equal(t, values[key], o.getAt(key, 100))
+			if step%5000 == 4999 {
+				o = o.reopen("", "", true)
+			}
 		}
-		require.Equal(t, values[key], o.getAt(key, 100))
-		if step%5000 == 4999 {
-			o = o.reopen("", "", true)
-		}
-		o.filter.mutex.Lock()
-		maxSegmentCount = max(maxSegmentCount, len(o.filter.segments))
-		o.filter.mutex.Unlock()
-	}
-	o.waitForFilterLoads()
-	require.Greater(t, maxSegmentCount, 3)
+		synctest.Wait()
+		require.Greater(t, partialLoadCount.Load(), int64(3))
 
-	o = o.reopen("25000", "", true)
-	require.NotEmpty(t, o.filter.segments)
-	for key, value := range values {
-		if key >= "25000" {
-			require.Equal(t, value, o.getAt(key, 100))
+		o = o.reopen("25000", "", true)
+		require.Positive(t, o.engine.tables.GetUsage().FilterBytes)
+		for key, value := range values {
+			if key >= "25000" {
+				require.Equal(t, value, o.getAt(key, 100))
+			}
 		}
-	}
+	})
 }

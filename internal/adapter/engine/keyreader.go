@@ -5,11 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
-	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // maxUnindexedKeys is the key count up to which a linear search beats a map.
@@ -19,7 +17,7 @@ var errKeyNotLatched = errors.New("write uses a key that it did not latch")
 
 // keyReader implements mvcc.KeyReader for reads and for writes.
 type keyReader struct {
-	store    storeAccess
+	store    tables.Reader
 	region   *Range
 	keyspace mvcc.Keyspace
 	// timestamp selects the version that mvcc.PrefetchValues loads.
@@ -30,16 +28,7 @@ type keyReader struct {
 	isLatched bool
 	// hasStoredKeys is WriteOptions.HasStoredKeys.
 	hasStoredKeys bool
-	// bypassesMemory reads each lock and its head from one store snapshot.
-	bypassesMemory bool
-	skipsCacheFill bool
-	hasSeenLock    bool
-	// cacheEpoch is the range's at the last viewLocks.
-	cacheEpoch uint64
-	// undo is set for an atomic read.
-	undo *undolog.Snapshot
-
-	filterHitCount, cacheHitCount, cacheMissCount int
+	hasSeenLock   bool
 
 	states []*mvcc.KeyState
 	index  map[string]*mvcc.KeyState
@@ -49,6 +38,18 @@ type keyReader struct {
 	// firstState and stateBuffer spare small commands two allocations.
 	firstState  mvcc.KeyState
 	stateBuffer [4]*mvcc.KeyState
+}
+
+// checkOwnership starts the check that Config.OwnershipCheck selects. Store.CheckLease ends it.
+func (k *keyReader) checkOwnership() error {
+	switch e := k.region.engine; {
+	case e.config.OwnershipCheck == CheckLease:
+		return nil
+	case k.store.NoWait:
+		return ErrWouldBlock
+	default:
+		return e.store.RefreshVersion(k.store.Context())
+	}
 }
 
 // ListStoredKeys implements mvcc.KeyReader.
@@ -160,12 +161,12 @@ func (k *keyReader) viewLocks(states []*mvcc.KeyState) error {
 		blocker := k.findBlocker(states)
 		if blocker == nil {
 			k.copyLocks(states)
-			k.cacheEpoch = r.cacheEpoch
+			k.store.PinCache()
 			r.mutex.Unlock()
 			return nil
 		}
 		r.mutex.Unlock()
-		if err := k.store.waitFor(&blocker.Outcome); err != nil {
+		if err := k.store.WaitFor(&blocker.Outcome); err != nil {
 			return err
 		}
 	}
@@ -192,7 +193,7 @@ func (k *keyReader) copyLocks(states []*mvcc.KeyState) {
 		case state.HasLockLoaded:
 		case k.keyspace != mvcc.Transactional:
 			state.SetLock(nil)
-		case table.IsSpilled || k.bypassesMemory:
+		case table.IsSpilled || k.store.BypassesMemory:
 		default:
 			var lock *mvcc.Lock
 			if entry := table.Get(state.Key); entry != nil {
@@ -217,119 +218,8 @@ func (k *keyReader) load(states []*mvcc.KeyState, needsHeads bool) error {
 			break
 		}
 	}
-
-	var queries []kv.Query
-	var missing []*mvcc.KeyState
-	for position, state := range states {
-		if state.HasLockLoaded && (state.HasHeadLoaded || !needsHeads) {
-			continue
-		}
-		// A lock from the store can be newer than the cache, which holds only
-		// published writes, so its head must come from the same snapshot.
-		if state.HasLockLoaded && !k.bypassesMemory {
-			if head, isKnown := k.findHead(state.Key); isKnown {
-				if err := state.SetHead(head); err != nil {
-					return err
-				}
-				continue
-			}
-		}
-		if missing == nil {
-			missing = make([]*mvcc.KeyState, 0, len(states)-position)
-			queries = make([]kv.Query, 0, len(states)-position)
-		}
-		missing = append(missing, state)
-		queries = append(queries, kv.Query{Begin: mvcc.HeadKey(k.keyspace, state.Key)})
-		if !state.HasLockLoaded {
-			queries = append(queries, kv.Query{Begin: mvcc.LockKey(state.Key)})
-		}
-	}
-	if len(missing) == 0 {
-		return nil
-	}
-	return k.loadFromStore(missing, queries)
-}
-
-// countLookups updates the metrics, unless err means that the command will run again.
-func (k *keyReader) countLookups(err error) {
-	if !errors.Is(err, ErrWouldBlock) {
-		addCount(filterHits, k.filterHitCount)
-		addCount(cacheHits, k.cacheHitCount)
-		addCount(cacheMisses, k.cacheMissCount)
-	}
-}
-
-func (k *keyReader) getCacheScope() cache.Scope {
-	return cache.Scope{Epoch: k.cacheEpoch, Keyspace: k.keyspace}
-}
-
-// findHead returns the head of key if memory has it, or knows that it is absent.
-func (k *keyReader) findHead(key []byte) (head []byte, isKnown bool) {
-	e := k.region.engine
-	if k.keyspace == mvcc.Transactional && k.region.filter.isAbsent(key, e.hashKey(key)) {
-		k.filterHitCount++
-		return nil, true
-	}
-	if head, isKnown = e.cache.Get(k.getCacheScope(), key); !isKnown || k.region.hasSuccessor.Load() {
-		return nil, false
-	}
-	k.cacheHitCount++
-	return head, true
-}
-
-func (k *keyReader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query) error {
-	e := k.region.engine
-	k.cacheMissCount += len(states)
-	position, version := e.publishedCount.Load(), e.store.Versions.Latest.Load()
-	results, err := k.readRecords(queries, len(queries) == len(states))
-	if err != nil {
-		return err
-	}
-	takeValue := func() (value []byte, replaced *undolog.Record, err error) {
-		if pairs := results[0].Pairs; len(pairs) > 0 {
-			value = pairs[0].Value
-		}
-		replaced, err = k.findUndoRecord(queries[0].Begin)
-		results, queries = results[1:], queries[1:]
-		return value, replaced, err
-	}
-	for _, state := range states {
-		head, replaced, err := takeValue()
-		if err != nil {
-			return err
-		} else if replaced != nil {
-			head = replaced.Head
-		}
-		if err := state.SetHead(head); err != nil {
-			return err
-		}
-		if !k.bypassesMemory && !k.skipsCacheFill && !k.region.hasSuccessor.Load() {
-			e.cache.Fill(k.getCacheScope(), state.Key, e.hashKey(state.Key), head, position)
-			if head == nil && k.keyspace == mvcc.Transactional {
-				k.region.recordAbsentRead(state.Key)
-			}
-		}
-		if state.HasLockLoaded {
-			continue
-		}
-		var lock *mvcc.Lock
-		switch data, replaced, err := takeValue(); {
-		case err != nil:
-			return err
-		case replaced != nil:
-			lock = replaced.Lock
-		case data != nil:
-			if k.isLatched {
-				// A changed copy of the lock may enter the table and must not pin the reply.
-				data = bytes.Clone(data)
-			}
-			if lock, err = k.store.decodeLock(state.Key, data, version); err != nil {
-				return err
-			}
-		}
-		state.SetLock(lock)
-	}
-	return nil
+	// A write of keys without locks is usually an insert.
+	return k.store.LoadRows(states, needsHeads, k.isLatched && !k.hasSeenLock)
 }
 
 // maxPrefetchValueBytes bounds what Prefetch loads ahead of LoadValue.
@@ -380,18 +270,11 @@ func (k *keyReader) PrefetchVersions(ts uint64) error {
 func (s *snapshot) AnnounceLockValues(isUsed mvcc.LockFilter) { s.usesLockValue = isUsed }
 
 // GetStoreReadCount implements mvcc.KeyReader.
-func (k *keyReader) GetStoreReadCount() int { return k.store.readCount }
+func (k *keyReader) GetStoreReadCount() int { return k.store.GetReadCount() }
 
 // InterleaveTasks implements mvcc.KeyReader.
 func (k *keyReader) InterleaveTasks(taskCount int, run func(index int) error) error {
-	store, heldBytes := &k.store, k.store.results.heldBytes
-	store.interleaver = &mvcc.Interleaver{}
-	defer func() { store.interleaver = nil }()
-	return store.interleaver.RunTasks(taskCount, run, func(queries []kv.Query) ([]kv.Result, error) {
-		// A key's next history page replaces its previous one.
-		store.results.heldBytes = heldBytes
-		return store.readThrough(nil, queries)
-	})
+	return k.store.InterleaveTasks(taskCount, run)
 }
 
 func (k *keyReader) findDistinctStates(keys [][]byte) []*mvcc.KeyState {
@@ -451,7 +334,7 @@ func (k *keyReader) LoadValue(key []byte, value mvcc.Value) ([]byte, error) {
 		// The key is from a scan, and so already a stored key.
 		return mvcc.LoadValue(&k.store, k.keyspace, key, value)
 	}
-	if len(k.states) > 1 && k.store.interleaver == nil {
+	if len(k.states) > 1 && !k.store.IsInterleaving() {
 		return k.values.LoadValue(&k.store, k.states, state, value, k.timestamp, k.usesLockValue, maxPrefetchValueBytes)
 	}
 	return mvcc.LoadValue(&k.store, k.keyspace, state.Key, value)

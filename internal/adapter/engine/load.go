@@ -113,7 +113,7 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*rev
 		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
 		queries = append(queries, kv.Query{Begin: locks.Begin, End: locks.End, ByteLimit: max(mvcc.ScanPageBytes/len(loads), 1)})
 	}
-	results, err := e.readStore(queries)
+	results, err := e.tables.ReadStore(queries)
 	if err != nil {
 		return false, nil, nil, err
 	}
@@ -128,7 +128,7 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*rev
 			e.maxCollectedTS.Raise(min(safePoint, load.region.ownedTS))
 		}
 	}
-	readHeaders := e.readStore
+	readHeaders := e.tables.ReadStore
 	if !results[1].More {
 		readHeaders = func([]kv.Query) ([]kv.Result, error) { return results[1:2], nil }
 	}
@@ -173,7 +173,7 @@ func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
 func (e *Engine) addStoredLock(table *lockTable, pair kv.Pair) (*mvcc.Lock, error) {
 	// The table outlives the store's reply, which may be one large buffer.
 	key := bytes.Clone(mvcc.UserKey(pair.Key))
-	lock, err := mvcc.DecodeLock(&storeAccess{engine: e, request: e.store.Lifetime}, key, bytes.Clone(pair.Value))
+	lock, err := mvcc.DecodeLock(e.tables.NewBackgroundReader(e.store.Lifetime), key, bytes.Clone(pair.Value))
 	if err == nil {
 		table.SetLock(key, lock)
 	}
@@ -189,7 +189,7 @@ func (r *Range) replayAndScanLocks(logs []*revokedLog, table *lockTable) error {
 		}
 	}
 	e := r.engine
-	store := r.newStoreAccess(e.store.Lifetime)
+	store := r.tables.NewBackgroundReader(e.store.Lifetime)
 	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
 		if r.stream.commitStep(e.recovery, step, true) != nil {
 			// The waiting commands have not run, whatever became of the step.

@@ -52,8 +52,6 @@ type stream struct {
 	// startKey is the region's, and isRegistered means that the store has it under commitlog.RegistrationKey.
 	startKey     []byte
 	isRegistered atomic.Bool
-	// lastStallTime is when a large read of the region last timed out, or nil.
-	lastStallTime atomic.Pointer[time.Time]
 
 	// logState.mutex guards these. dirtyElement is nil while the tables hold every
 	// entry; otherwise they hold those below dirtySequence.

@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -231,23 +233,26 @@ func TestDirectWriteIsNotOverwrittenFromTheLog(t *testing.T) {
 	}
 }
 
+// versionRecordingStore keeps the version of the last read.
+type versionRecordingStore struct {
+	kv.DB
+	lastVersion atomic.Int64
+}
+
+func (s *versionRecordingStore) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	s.lastVersion.Store(int64(version))
+	return s.DB.Read(ctx, version, queries)
+}
+
 func TestTablesAreReadAtAppliedVersionUntilOverlayShrinks(t *testing.T) {
-	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+	store := &versionRecordingStore{DB: memkv.New()}
+	runWithOwner(t, func() kv.DB { return store }, func(t *testing.T, o *owner) {
 		require.NoError(t, o.put("key", 10, "value"))
-		query := []kv.Query{{Begin: []byte("hother")}}
-		minVersion := o.stream.overlay.Capture(query, 0).Version
-		require.Less(t, max(minVersion, o.newStoreAccess(t.Context()).chooseVersion(query)), o.engine.store.Versions.Latest.Load())
+		require.Equal(t, "absent", o.getAt("other", 10))
+		require.Less(t, store.lastVersion.Load(), int64(o.engine.store.Versions.Latest.Load()))
 		require.NoError(t, o.Checkpoint(t.Context()))
 		require.Equal(t, "value", o.getAt("key", 10))
 	})
-}
-
-func TestKeyFilterLoadSeesOverlay(t *testing.T) {
-	o := startFilteredOwner(t)
-	require.NoError(t, o.put("key", 10, "value"))
-	o.readAbsentKeys("missing")
-	o.waitForFilterLoads()
-	require.Equal(t, "value", o.getAt("key", 10))
 }
 
 func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
@@ -382,7 +387,7 @@ func TestReadThatSawUnpublishedHeadFindsItsHistory(t *testing.T) {
 		require.NoError(t, o.engine.ConfirmFence(t.Context()))
 
 		// The query of a table that is never logged selects the latest version.
-		reader, state := o.newStoreAccess(t.Context()), mvcc.KeyState{Key: []byte("key")}
+		reader, state := o.tables.NewBackgroundReader(t.Context()), mvcc.KeyState{Key: []byte("key")}
 		results, err := reader.ReadStore([]kv.Query{{Begin: mvcc.HeadKey(mvcc.Transactional, state.Key)}, {Begin: commitlog.HeaderKey(0)}})
 		require.NoError(t, err)
 		require.NoError(t, state.SetHead(results[0].Pairs[0].Value))

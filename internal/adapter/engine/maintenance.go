@@ -15,7 +15,7 @@ const (
 // CollectAbandoned removes the staged chunks and commit markers that revoked
 // incarnations left behind.
 func (e *Engine) CollectAbandoned(ctx context.Context, isRevoked func(incarnation uint64) bool) error {
-	store := &storeAccess{engine: e, request: ctx}
+	store := e.tables.NewBackgroundReader(ctx)
 	if err := e.store.RefreshVersion(ctx); err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (r *Range) RestoreLockTable(ctx context.Context) error {
 		return nil
 	}
 	lockCount := 0
-	store := r.newStoreAccess(ctx)
+	store := r.tables.NewBackgroundReader(ctx)
 	err := mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(kv.Pair) (bool, error) {
 		lockCount++
 		return lockCount <= maxReloadLocks, nil

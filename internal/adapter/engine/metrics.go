@@ -30,21 +30,9 @@ var (
 	adoptedKeys          = newCounter("adopted_keys_total", "Store keys taken over from the logs of crashed adapters.")
 	unknownCommitResults = newCounter("unknown_commit_results_total", "Store commits whose result had to be settled.")
 	multiStepCommands    = newCounter("multi_step_commands_total", "Commands that took several store transactions.")
-	cacheHits            = newCounter("cache_hits_total", "Head records found in the cache.")
-	cacheMisses          = newCounter("cache_misses_total", "Head records read from the store by point reads.")
-	pageCacheHits        = newCounter("page_cache_hits_total", "Pages of scans found in the cache.")
-	filterHits           = newCounter("filter_hits_total", "Keys that the key filter proved absent.")
-	filterLoads          = newCounter("filter_loads_total", "Key filter segments read from the store.")
 	garbageKeys          = newCounter("garbage_keys_total", "Keys that garbage collection has processed.")
 )
 
 func newCounter(name, help string) prometheus.Counter {
 	return promauto.NewCounter(prometheus.CounterOpts{Name: "kvbridge_scheduler_" + name, Help: help})
-}
-
-// addCount skips a zero, which would still contend for the counter's cache line.
-func addCount(counter prometheus.Counter, count int) {
-	if count > 0 {
-		counter.Add(float64(count))
-	}
 }

@@ -104,9 +104,9 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
-			Name: "key filter load without the overlay", File: "keyfilter.go", Test: "TestKeyFilterLoadSeesOverlay",
-			Original:    "r.newStoreAccess(e.store.Lifetime).ReadStore",
-			Replacement: "e.readStore",
+			Name: "key filter load without the overlay", File: "tables/keyfilter.go", Test: "TestKeyFilterLoadSeesOverlay",
+			Original:    "r.NewBackgroundReader(r.tables.store.Lifetime).ReadStore",
+			Replacement: "r.tables.ReadStore",
 		},
 		{
 			Name: "generation is cleared before its checkpoint", File: "garbage.go", Test: "TestOldGenerationIsCollectedByRangeClear",

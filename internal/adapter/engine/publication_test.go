@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +42,7 @@ func TestLockIsRemovedAfterCachePublication(t *testing.T) {
 	receive(t, hold.Reached())
 
 	// The stripe's mutex stops the write at its publication to the cache.
-	o.engine.cache.RunIfUnchanged(o.engine.hashKey([]byte("key")), math.MaxUint64, func() {
+	o.tables.RunIfUnchanged([]byte("key"), o.tables.GetPosition(), func() {
 		hold.Release()
 		requireBlocked(t, written)
 		o.mutex.Lock()

@@ -24,7 +24,7 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "case false:",
 		},
 		{
-			Name: "span of a large write omits its last key", File: "emptyspan.go", Test: "TestLargeWriteFindsSingleRowInItsSpan",
+			Name: "span of a large write omits its last key", File: "tables/emptyspan.go", Test: "TestLargeWriteFindsSingleRowInItsSpan",
 			Original:    "kv.KeyAfter(lastKey)",
 			Replacement: "lastKey",
 		},
@@ -60,8 +60,8 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "lock is removed before the cache publication", File: "write.go", Test: "TestLockIsRemovedAfterCachePublication",
-			Original:    "position := e.publishedCount.Add(1)",
-			Replacement: "w.publishLocks()\n\tposition := e.publishedCount.Add(1)",
+			Original:    "r.tables.Publish(",
+			Replacement: "for _, update := range w.batch.Updates { r.locks.SetLock(update.Key, update.Lock) }\nr.tables.Publish(",
 		},
 		{
 			Name: "new owner reads below the hand-over's version", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
@@ -69,8 +69,8 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
-			Name: "returning region keeps its cache", File: "keyreader.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
-			Original:    "Epoch: k.cacheEpoch, ",
+			Name: "returning region keeps its cache", File: "tables/tables.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
+			Original:    "r.cacheEpoch.Store(r.id)",
 			Replacement: "",
 		},
 		{
@@ -89,13 +89,13 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 func TestStaleReaderTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
-			Name: "closed range reads its successor's cache", File: "keyreader.go", Test: "TestReadPausedAcrossSplitDoesNotUseSharedCache",
-			Original:    " || k.region.hasSuccessor.Load()",
+			Name: "closed range reads its successor's cache", File: "tables/rows.go", Test: "TestReadPausedAcrossSplitDoesNotUseSharedCache",
+			Original:    " || r.region.hasSuccessor.Load()",
 			Replacement: "",
 		},
 		{
-			Name: "closed range fills its successor's cache", File: "keyreader.go", Test: "TestReadPausedAcrossSplitDoesNotUseSharedCache",
-			Original:    " && !k.region.hasSuccessor.Load()",
+			Name: "closed range fills its successor's cache", File: "tables/rows.go", Test: "TestReadPausedAcrossSplitDoesNotUseSharedCache",
+			Original:    " && !r.region.hasSuccessor.Load()",
 			Replacement: "",
 		},
 		{
@@ -129,22 +129,17 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "false",
 		},
 		{
-			Name: "cached page joins a read of several queries", File: "store.go", Test: "TestReadOfSeveralQueriesUsesNoCachedPage",
-			Original:    " && queryCount == 1",
-			Replacement: "",
-		},
-		{
 			Name: "read ignores a range deletion", File: "read.go", Test: "TestReadThatOverlapsRangeDeletionReturnsNoSupersededVersion",
 			Original:    "s.overlapsDeletionAfter(lastDeletion)",
 			Replacement: "lastDeletion == nil",
 		},
 		{
-			Name: "read ignores a successor's range deletion", File: "deletionlog.go", Test: "TestRangeDeletionBySuccessorRevivesNoDeletedRow",
-			Original:    "s.readRange.final.Load() != nil",
+			Name: "read ignores a successor's range deletion", File: "tables/reader.go", Test: "TestRangeDeletionBySuccessorRevivesNoDeletedRow",
+			Original:    "r.region.isFinal.Load()",
 			Replacement: "false",
 		},
 		{
-			Name: "atomic scan shows later writes", File: "atomicread.go", Test: "TestAtomicReadIsOneSnapshotOverAllPagesRangesAndKeys",
+			Name: "atomic scan shows later writes", File: "tables/undo.go", Test: "TestAtomicReadIsOneSnapshotOverAllPagesRangesAndKeys",
 			Original:    "if len(records) == 0 {",
 			Replacement: "if true {",
 		},

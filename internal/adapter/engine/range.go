@@ -9,7 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
-	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -26,13 +26,10 @@ type Range struct {
 	engine   *Engine
 	bounds   mvcc.Bounds
 	isLoaded atomic.Bool
-	// hasSuccessor means that other ranges use cacheEpoch, and log writes that this range's overlay lacks.
-	hasSuccessor atomic.Bool
-	stream       stream
+	stream   stream
+	tables   *tables.Region
 	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
 	firstGeneration atomic.Uint32
-	filter          keyFilter
-	undoLog         undolog.Log
 	// lastDeletion is the last finished range deletion, or a placeholder.
 	lastDeletion atomic.Pointer[deletion]
 	// ownedTS is above the start timestamp of each transaction that an earlier owner has prewritten.
@@ -44,7 +41,6 @@ type Range struct {
 	isClosed bool
 	// hasUnknownOutcome means that a write was left unsettled, so memory may be stale.
 	hasUnknownOutcome bool
-	cacheEpoch        uint64
 	locks             lockTable
 	latches           latch.Table
 	// loading is the request of the load in progress, or nil.
@@ -59,11 +55,11 @@ type Range struct {
 // whose keys had no other owner since. Its locks, cache and key filter are then kept.
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
 	e.store.Versions.RaiseVerified(ownedVersion)
-	r := &Range{engine: e, bounds: bounds, ownedTS: e.getIssuedMaxTS(), cacheEpoch: e.lastID.Add(1), locks: lockTable{Budget: &e.lockBudget}}
-	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, r.cacheEpoch, semaphore.NewWeighted(1)
+	r := &Range{engine: e, bounds: bounds, ownedTS: e.getIssuedMaxTS(), locks: lockTable{Budget: &e.lockBudget}}
+	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, e.lastID.Add(1), semaphore.NewWeighted(1)
 	r.stream.startKey = bounds.GetSpan(mvcc.Raw).Start
 	r.stream.overlay.Publish(&commitlog.Entry{}, e.store.Versions.Latest.Load(), nil)
-	r.filter.budget, r.undoLog.Budget = &e.filterBudget, &e.undoBudget
+	r.tables = e.tables.OpenRegion(bounds, &r.stream.overlay)
 	r.lastDeletion.Store(&deletion{})
 	if predecessor == nil || predecessor.engine != e {
 		return r
@@ -73,14 +69,12 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || !predecessor.latches.IsEmpty() {
 		return r
 	}
-	predecessor.hasSuccessor.Store(true)
-	r.ownedTS = predecessor.ownedTS
-	r.cacheEpoch, r.locks.IsSpilled = predecessor.cacheEpoch, predecessor.locks.IsSpilled
+	r.tables.InheritCaches(predecessor.tables)
+	r.ownedTS, r.locks.IsSpilled = predecessor.ownedTS, predecessor.locks.IsSpilled
 	predecessor.locks.Visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
 		r.locks.SetLock(entry.Key, entry.Lock)
 		return true
 	})
-	r.filter.takeSegments(&predecessor.filter, bounds.GetSpan(mvcc.Transactional))
 	r.isLoaded.Store(true)
 	return r
 }
@@ -117,6 +111,7 @@ func (r *Range) Reopen() {
 	defer r.mutex.Unlock()
 	r.isClosed = false
 	r.final.Store(nil)
+	r.tables.SetFinal(false)
 }
 
 // Release closes the range and frees its locks. Call it after opening the successors.
@@ -124,8 +119,9 @@ func (r *Range) Release() {
 	r.mutex.Lock()
 	r.isClosed = true
 	r.final.CompareAndSwap(nil, &finalState{})
+	r.tables.SetFinal(true)
 	r.isLoaded.Store(false)
-	r.filter.close()
+	r.tables.Close()
 	r.locks.Spill()
 	isDrained := r.latches.IsEmpty()
 	if r.mutex.Unlock(); isDrained {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -63,15 +65,15 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	if !options.KeepMaxTS {
 		e.RaiseMaxTS(options.Timestamp)
 	}
-	bypassesMemory := options.Atomic
+	readerOptions := tables.ReaderOptions{
+		Purpose: tables.ForRead, Keyspace: options.Keyspace, NoWait: options.NoWait, LimitsValues: true, BypassesMemory: options.Atomic}
 	for attempt := 1; ; attempt++ {
 		s := &snapshot{canOutliveRange: options.CanOutliveRange && e.config.GetSafePoint != nil, keyReader: keyReader{
-			store:          storeAccess{engine: e, request: ctx, stream: &r.stream, readRange: r, noWait: options.NoWait, valueCharge: valueCharge{limitsLoads: true}},
-			region:         r,
-			keyspace:       options.Keyspace,
-			timestamp:      options.Timestamp,
-			waitTS:         options.Timestamp,
-			bypassesMemory: bypassesMemory,
+			store:     r.tables.NewReader(ctx, readerOptions),
+			region:    r,
+			keyspace:  options.Keyspace,
+			timestamp: options.Timestamp,
+			waitTS:    options.Timestamp,
 		}}
 		if s.waitTS == mvcc.MaxTimestamp {
 			// This covers all present marks, and cannot starve behind later ones.
@@ -80,14 +82,14 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 		lastDeletion := r.lastDeletion.Load()
 		err := s.run(options.Atomic, read)
 		isValueMissing := errors.Is(err, mvcc.ErrValueMissing)
-		if (err == nil || isValueMissing) && s.store.hasRead && s.overlapsDeletionAfter(lastDeletion) {
+		if (err == nil || isValueMissing) && s.store.HasRead() && s.overlapsDeletionAfter(lastDeletion) {
 			// A deletion spares the archive, so a head from before it can lead to a superseded version.
 			err = mvcc.ErrValueMissing
 			if waitErr := s.waitForCommits(); waitErr != nil {
 				return waitErr
 			}
 		} else if isValueMissing {
-			bypassesMemory = true
+			readerOptions.BypassesMemory = true
 		}
 		if err == nil && options.RequiresOpenRange {
 			return r.verifyOpen()
@@ -102,30 +104,27 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 }
 
 func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
-	defer s.store.charge.Release()
-	defer s.store.releaseResults()
-	if err := s.store.begin(); err != nil {
+	defer s.store.Close()
+	if err := s.checkOwnership(); err != nil {
 		return err
 	}
 	if isAtomic {
-		err := s.openUndoSnapshot()
-		defer s.undo.Close()
-		if err != nil {
+		if err := s.openUndoSnapshot(); err != nil {
 			return err
 		}
 	}
 	readErr := read(s)
-	s.countLookups(readErr)
+	s.store.CountLookups(readErr)
 	if s.final != nil && readErr == nil {
-		readErr = s.final.verifyNotCollected(s.store.request, s.region.engine.config.GetSafePoint)
+		readErr = s.final.verifyNotCollected(s.store.Context(), s.region.engine.config.GetSafePoint)
 	}
 	if s.final != nil && readErr == nil {
-		readErr = s.final.verifyNoFutureCommit(s.store.request, s.region.engine.config.ReadFutureCommitTS)
+		readErr = s.final.verifyNoFutureCommit(s.store.Context(), s.region.engine.config.ReadFutureCommitTS)
 	}
 	// A store snapshot can hold a write that is durable but not yet published.
 	// The lock rules hide it from other reads; these must not return before
 	// later readers can see it too.
-	if !isAtomic && s.store.hasRead && (s.bypassesMemory || s.hasSeenLock && s.timestamp == mvcc.MaxTimestamp) {
+	if !isAtomic && s.store.HasRead() && (s.store.BypassesMemory || s.hasSeenLock && s.timestamp == mvcc.MaxTimestamp) {
 		if err := s.waitForCommits(); err != nil {
 			return err
 		}
@@ -139,14 +138,17 @@ func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 	return readErr
 }
 
+// GetWaitTime returns how long the read has waited for the store and for pending writes.
+func (s *snapshot) GetWaitTime() time.Duration { return s.store.GetWaitTime() }
+
 func (s *snapshot) waitForCommits() error {
 	r := s.region
 	for _, w := range r.listWrites(true) {
-		if err := s.store.waitFor(&w.Outcome); err != nil {
+		if err := s.store.WaitFor(&w.Outcome); err != nil {
 			return err
 		}
 	}
-	if !s.bypassesMemory {
+	if !s.store.BypassesMemory {
 		return nil
 	}
 	// The tables alone can show a part of another owner's command.

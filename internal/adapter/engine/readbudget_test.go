@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -87,19 +86,15 @@ func TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand(t *testing
 	})
 }
 
-func TestHeldPagesAreBounded(t *testing.T) {
+func TestReadHoldsItsPageUntilItEnds(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	require.NoError(t, o.putAll(makeKeys(100), 10, strings.Repeat("v", 4000)))
 	require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 10}, func(s mvcc.Snapshot) error {
 		_, err := s.Scan(mvcc.ScanOptions{Timestamp: 10}).Next()
-		require.Greater(t, o.engine.readBudget.heldBytes.Load(), int64(100*4000))
+		require.Greater(t, o.engine.tables.GetUsage().HeldBytes, int64(100*4000))
 		return err
 	}))
-	require.Zero(t, o.engine.readBudget.heldBytes.Swap(maxHeldBytes+1))
-	_, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10}, func() {})
-	require.ErrorIs(t, err, replybudget.ErrExhausted)
-	_, err = o.scanKeys(mvcc.ScanOptions{End: []byte("key000010"), Timestamp: 10}, func() {})
-	require.NoError(t, err)
+	require.Zero(t, o.engine.tables.GetUsage().HeldBytes)
 }
 
 func TestOldVersionsBelowLockRecordsAreReadInBatchedRounds(t *testing.T) {
@@ -188,24 +183,6 @@ func TestAnnouncedScansShareRoundTripsAndReturnTheSameRows(t *testing.T) {
 			require.LessOrEqual(t, *readCount, 30, "%d scans", len(spans))
 		}
 	}
-}
-
-func TestReadOfFewRowsDoesNotWaitBehindLargeReads(t *testing.T) {
-	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
-		keys := makeKeys(2 * defaultPageRows)
-		require.NoError(t, o.putAll(keys, 10, "value"))
-		require.True(t, o.engine.readBudget.largeReads.TryAcquire(largePoolWeight))
-		for _, isAtomic := range []bool{false, true} {
-			require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 10, Atomic: isAtomic}, func(s mvcc.Snapshot) error {
-				rows, err := describeScans(s, func() {},
-					mvcc.ScanOptions{End: keys[3], Timestamp: 10}, mvcc.ScanOptions{Start: keys[7], End: keys[9], Timestamp: 10})
-				require.Len(t, rows, 5)
-				return errors.Join(err, s.Prefetch(keys[:100], mvcc.PrefetchValues))
-			}))
-		}
-		_, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10}, func() {})
-		require.ErrorIs(t, err, ErrUnavailable)
-	})
 }
 
 func TestConcurrentBatchGetsStayWithinTheReadBudget(t *testing.T) {

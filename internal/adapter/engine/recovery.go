@@ -51,11 +51,6 @@ func newRevokedLog(incarnation uint64) *revokedLog {
 	return &revokedLog{incarnation: incarnation}
 }
 
-// readStore reads at the engine's latest version, for no request. It is safe for concurrent use.
-func (e *Engine) readStore(queries []kv.Query) ([]kv.Result, error) {
-	return (&storeAccess{engine: e, request: e.store.Lifetime}).ReadStore(queries)
-}
-
 // getRevokedLogs returns the logs among headers whose incarnation is revoked. It needs no witness.
 func (e *Engine) getRevokedLogs(headers []commitlog.Header) (logs []*revokedLog, err error) {
 	for _, header := range headers {
@@ -113,7 +108,7 @@ func (e *Engine) readRevokedLog(log *revokedLog) error {
 	}
 	if header.NeedsWitnesses {
 		log.unrecovered = &stored
-		if log.registeredKeys, err = commitlog.ReadRegisteredRegions(e.readStore, log.incarnation); err != nil {
+		if log.registeredKeys, err = commitlog.ReadRegisteredRegions(e.tables.ReadStore, log.incarnation); err != nil {
 			return err
 		}
 	}
@@ -123,7 +118,7 @@ func (e *Engine) readRevokedLog(log *revokedLog) error {
 // updateLogCopy reads each page at its own version, so the log's deletion can remove the
 // rest of a record. Only a log that still has its header is corrupt.
 func (e *Engine) updateLogCopy(stored *commitlog.Log, header commitlog.Header) error {
-	err := stored.Update(e.readStore, header)
+	err := stored.Update(e.tables.ReadStore, header)
 	if errors.Is(err, commitlog.ErrCorrupt) {
 		if _, isFound, headerErr := e.readHeader(header.Incarnation); !isFound {
 			return headerErr
@@ -133,7 +128,7 @@ func (e *Engine) updateLogCopy(stored *commitlog.Log, header commitlog.Header) e
 }
 
 func (e *Engine) readHeader(incarnation uint64) (header commitlog.Header, isFound bool, err error) {
-	results, err := e.readStore([]kv.Query{{Begin: commitlog.HeaderKey(incarnation)}})
+	results, err := e.tables.ReadStore([]kv.Query{{Begin: commitlog.HeaderKey(incarnation)}})
 	if err != nil || len(results[0].Pairs) == 0 {
 		return header, false, err
 	}
@@ -231,7 +226,7 @@ func (r *Range) adoptStreams(log *revokedLog) error {
 	for _, s := range log.selectStreams(r.bounds) {
 		adoptionKey := commitlog.AdoptionKey(log.incarnation, s.ID)
 		locks := mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional))
-		results, err := r.newStoreAccess(r.engine.store.Lifetime).ReadStore([]kv.Query{
+		results, err := r.tables.NewBackgroundReader(r.engine.store.Lifetime).ReadStore([]kv.Query{
 			{Begin: commitlog.HeaderKey(log.incarnation)}, {Begin: adoptionKey}, {Begin: locks.Begin, End: locks.End}})
 		if err != nil {
 			return err
@@ -293,7 +288,7 @@ func dropAbsentLocks(mutations []kv.Mutation, storedLocks kv.Result) []kv.Mutati
 // returns a key, in the form of region bounds, for each live stream of the others; loading
 // that key's region adopts the stream. The keys are valid beside an error.
 func (e *Engine) CollectRevokedLogs() (regionKeys [][]byte, err error) {
-	headers, err := commitlog.ReadHeaders(e.readStore)
+	headers, err := commitlog.ReadHeaders(e.tables.ReadStore)
 	if err != nil {
 		return nil, err
 	}
@@ -321,7 +316,7 @@ func (e *Engine) collectLog(log *revokedLog) (live []commitlog.Stream, err error
 	if log, err = e.completeLog(log); err != nil {
 		return nil, err
 	}
-	if live, err = commitlog.SelectUnadopted(e.readStore, log.incarnation, log.streams); err == nil && len(live) == 0 {
+	if live, err = commitlog.SelectUnadopted(e.tables.ReadStore, log.incarnation, log.streams); err == nil && len(live) == 0 {
 		_, err = e.background.Commit(commitlog.Delete(log.incarnation))
 	}
 	return live, err

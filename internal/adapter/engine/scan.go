@@ -7,13 +7,12 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
-	defaultPageRows = 256
-	maxPageRows     = 8192
+	maxPageRows = 8192
 	// maxPageValueBytes bounds the chunked values that one page holds.
 	maxPageValueBytes = 4 << 20
 	// maxPageOldVersions bounds the versions that one page loads from the archive and the history table.
@@ -40,21 +39,15 @@ type iterator struct {
 	// heads are decoded one at a time into state and row, which allocates nothing.
 	isPageOpen bool
 	openPage   page
-	openHeads  []kv.Pair
 	state      mvcc.KeyState
 	row        mvcc.Row
 }
 
-// page is the input of one step of a scan.
+// page is one step of a scan.
 type page struct {
-	span   mvcc.Span
-	isLast bool
-	locks  []locktable.KeyLock
-	// needsStoreLocks means that locks must be read from the store.
-	needsStoreLocks bool
-	isDetached      bool
-	// version is the engine's latest at the start of the page's store read.
-	version kv.Version
+	tables.Page
+	// isDetached means that the range had closed when the page was planned.
+	isDetached bool
 }
 
 // Scan implements mvcc.Snapshot.
@@ -67,7 +60,7 @@ func (s *snapshot) Scan(options mvcc.ScanOptions) mvcc.Iterator {
 
 func (s *snapshot) newIterator(options mvcc.ScanOptions) *iterator {
 	span := s.region.bounds.GetSpan(s.keyspace).Intersect(mvcc.Span{Start: options.Start, End: options.End})
-	it := &iterator{snapshot: s, options: options, rest: span, pageRows: defaultPageRows}
+	it := &iterator{snapshot: s, options: options, rest: span, pageRows: tables.DefaultPageRows}
 	if options.ExpectedRowCount > 0 {
 		it.pageRows = min(options.ExpectedRowCount, maxPageRows)
 	}
@@ -100,7 +93,7 @@ func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byt
 }
 
 func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []locktable.KeyLock, isIndexed bool) {
-	if len(transactions) == 0 || s.bypassesMemory {
+	if len(transactions) == 0 || s.store.BypassesMemory {
 		return nil, false
 	}
 	return s.region.listIndexedLocks(span, transactions)
@@ -129,7 +122,7 @@ func (it *iterator) Next() (*mvcc.Row, error) {
 				return &it.row, nil
 			}
 			it.isPageOpen = false
-			if err := it.completePage(&it.openPage, it.openHeads); err != nil {
+			if err := it.completePage(&it.openPage); err != nil {
 				return nil, err
 			}
 			continue
@@ -150,7 +143,7 @@ func (it *iterator) Next() (*mvcc.Row, error) {
 // a further store read. Otherwise completePage takes that head and the rest, and
 // batches their reads.
 func (it *iterator) decodeOpenHead() bool {
-	if len(it.openHeads) == 0 || it.state.SetHead(it.openHeads[0].Value) != nil {
+	if len(it.openPage.Heads) == 0 || it.state.SetHead(it.openPage.Heads[0].Value) != nil {
 		return false
 	}
 	newest := it.state.GetStoredNewest()
@@ -160,26 +153,16 @@ func (it *iterator) decodeOpenHead() bool {
 	if _, isInline := newest.Value.Bytes(); !isInline && !it.options.KeyOnly {
 		return false
 	}
-	it.row = mvcc.Row{Key: mvcc.UserKey(it.openHeads[0].Key), Newest: newest, Version: newest}
-	it.openHeads = it.openHeads[1:]
+	it.row = mvcc.Row{Key: it.openPage.Heads[0].Key, Newest: newest, Version: newest}
+	it.openPage.Heads = it.openPage.Heads[1:]
 	it.snapshot.batch.rowCount++
 	return true
 }
 
-// limitPage ends the page at key, which is included or left to the next page.
-func (it *iterator) limitPage(p *page, key []byte, isIncluded bool) {
-	if isIncluded != it.options.Reverse {
-		key = kv.KeyAfter(key)
-	}
-	if it.options.Reverse {
-		p.span = p.span.Intersect(mvcc.Span{Start: key})
-	} else if len(key) > 0 {
-		p.span = p.span.Intersect(mvcc.Span{End: key})
-	} else {
-		// An empty end is unbounded, so an empty page needs other bounds.
-		p.span = mvcc.Span{Start: []byte{0}, End: []byte{0}}
-	}
-	p.isLast = false
+// newPage returns a page that covers the rest of the scan.
+func (it *iterator) newPage(needsStoredLocks bool) page {
+	return page{Page: tables.Page{Span: it.rest, IsReverse: it.options.Reverse, IsLast: true, RowLimit: it.pageRows,
+		NeedsHeads: !it.locksOnly, NeedsLocks: needsStoredLocks && it.snapshot.keyspace == mvcc.Transactional}}
 }
 
 // viewPage takes the next page's locks from the table. The page ends before the
@@ -187,31 +170,31 @@ func (it *iterator) limitPage(p *page, key []byte, isIncluded bool) {
 func (it *iterator) viewPage() (p page, blocker *latch.Request, err error) {
 	s := it.snapshot
 	r, isTransactional := s.region, s.keyspace == mvcc.Transactional
-	if s.undo != nil {
+	if s.store.HasUndoSnapshot() {
 		s.hasScanned = true
-		return page{span: it.rest, isLast: true, needsStoreLocks: isTransactional}, nil, nil
+		return it.newPage(true), nil, nil
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.checkOpen(); err != nil {
 		return page{}, nil, err
 	}
-	p = page{span: it.rest, isLast: true, needsStoreLocks: isTransactional && (r.locks.IsSpilled || s.bypassesMemory)}
+	p = it.newPage(r.locks.IsSpilled || s.store.BypassesMemory)
 	r.locks.Visit(it.rest, it.options.Reverse, func(entry *lockEntry) bool {
 		if blocker = entry.GetBlocker(s.waitTS); blocker != nil {
-			it.limitPage(&p, entry.Key, false)
+			p.EndAt(entry.Key, false)
 			return false
 		}
-		if entry.Lock == nil || p.needsStoreLocks || !isTransactional {
+		if entry.Lock == nil || p.NeedsLocks || !isTransactional {
 			return true
 		}
-		if p.locks = append(p.locks, locktable.KeyLock{Key: entry.Key, Lock: entry.Lock}); len(p.locks) >= it.pageRows {
-			it.limitPage(&p, entry.Key, true)
+		if p.Locks = append(p.Locks, locktable.KeyLock{Key: entry.Key, Lock: entry.Lock}); len(p.Locks) >= it.pageRows {
+			p.EndAt(entry.Key, true)
 		}
-		return p.isLast
+		return p.IsLast
 	})
 	s.hasScanned = true
-	s.hasSeenLock = s.hasSeenLock || len(p.locks) > 0
+	s.hasSeenLock = s.hasSeenLock || len(p.Locks) > 0
 	return p, blocker, nil
 }
 
@@ -223,18 +206,20 @@ func (it *iterator) viewPage() (p page, blocker *latch.Request, err error) {
 func (it *iterator) viewDetachedPage() (page, error) {
 	s := it.snapshot
 	e := s.region.engine
-	if err := s.region.WaitForAdmittedWrites(s.store.request); err != nil {
+	if err := s.region.WaitForAdmittedWrites(s.store.Context()); err != nil {
 		return page{}, err
 	}
-	if err := e.store.RefreshVersion(s.store.request); err != nil {
+	if err := e.store.RefreshVersion(s.store.Context()); err != nil {
 		return page{}, err
 	}
-	s.store.readsLatest = true
+	s.store.ReadsLatest = true
 	return it.makeDetachedPage(), nil
 }
 
 func (it *iterator) makeDetachedPage() page {
-	return page{span: it.rest, isLast: true, needsStoreLocks: it.snapshot.keyspace == mvcc.Transactional, isDetached: true}
+	p := it.newPage(true)
+	p.isDetached = true
+	return p
 }
 
 // planPage returns the next page without its stored data. isDetached means that viewDetachedPage has just succeeded.
@@ -244,7 +229,7 @@ func (it *iterator) planPage(isDetached bool) (page, *latch.Request, error) {
 		return it.makeDetachedPage(), nil, nil
 	}
 	p, blocker, err := it.viewPage()
-	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.bypassesMemory && !s.store.noWait {
+	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.store.BypassesMemory && !s.store.NoWait {
 		p, err = it.viewDetachedPage()
 	}
 	return p, blocker, err
@@ -252,10 +237,10 @@ func (it *iterator) planPage(isDetached bool) (page, *latch.Request, error) {
 
 func (it *iterator) loadPage() error {
 	s := it.snapshot
-	if err := s.store.request.Err(); err != nil {
+	if err := s.store.Context().Err(); err != nil {
 		return err
 	}
-	if s.store.results.heldBytes = 0; it.startsBatch {
+	if s.store.ForgetResults(); it.startsBatch {
 		it.startsBatch = false
 		return it.loadBatch()
 	} else if it.firstPage != nil {
@@ -265,23 +250,33 @@ func (it *iterator) loadPage() error {
 	if err != nil {
 		return err
 	}
-	if p.span.IsEmpty() {
-		return s.store.waitFor(&blocker.Outcome)
+	if p.Span.IsEmpty() {
+		return s.store.WaitFor(&blocker.Outcome)
 	}
-	heads, err := it.readPage(&p)
-	if err != nil {
+	if err := s.store.ReadPage(&p.Page); err != nil {
 		return err
 	}
-	if it.options.ReusesRows && len(p.locks) == 0 && !s.bypassesMemory {
-		it.isPageOpen, it.openPage, it.openHeads = true, p, heads
+	if err := s.acceptPage(&p.Page); err != nil {
+		return err
+	}
+	if it.options.ReusesRows && len(p.Locks) == 0 && !s.store.BypassesMemory {
+		it.isPageOpen, it.openPage = true, p
 		return nil
 	}
-	return it.completePage(&p, heads)
+	return it.completePage(&p)
+}
+
+// acceptPage follows the store read of a page.
+func (s *snapshot) acceptPage(p *tables.Page) error {
+	if s.addScannedSpan(p.Span); s.store.HasUndoSnapshot() {
+		return s.undoPage(p)
+	}
+	return nil
 }
 
 // completePage builds the rows of the page's remaining heads and moves past the page.
-func (it *iterator) completePage(p *page, heads []kv.Pair) error {
-	states, err := it.mergePage(p, heads)
+func (it *iterator) completePage(p *page) error {
+	states, err := it.mergePage(p)
 	if err != nil {
 		return err
 	}
@@ -293,82 +288,19 @@ func (it *iterator) finishPage(p *page, states []*mvcc.KeyState) error {
 		return err
 	}
 	it.snapshot.batch.rowCount += len(it.rows)
-	if it.isFinished = p.isLast; it.options.Reverse {
-		it.rest.End = p.span.Start
-		it.isFinished = it.isFinished || len(p.span.Start) == 0
+	if it.isFinished = p.IsLast; it.options.Reverse {
+		it.rest.End = p.Span.Start
+		it.isFinished = it.isFinished || len(p.Span.Start) == 0
 	} else {
-		it.rest.Start = p.span.End
+		it.rest.Start = p.Span.End
 	}
 	return nil
 }
 
-func (it *iterator) makeQueries(p *page) []kv.Query {
-	queries := make([]kv.Query, 0, 2)
-	addQuery := func(keys kv.Range) {
-		queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: it.pageRows,
-			ByteLimit: mvcc.ScanPageBytes, Reverse: it.options.Reverse})
-	}
-	if !it.locksOnly {
-		addQuery(mvcc.HeadRange(it.snapshot.keyspace, p.span))
-	}
-	if p.needsStoreLocks {
-		addQuery(mvcc.LockRange(p.span))
-	}
-	return queries
-}
-
-// readPage returns the page's heads and, if needed, adds its stored locks.
-func (it *iterator) readPage(p *page) (heads []kv.Pair, err error) {
-	s, queries := it.snapshot, it.makeQueries(p)
-	if len(queries) == 0 {
-		return it.takeResults(p, nil)
-	}
-	pages := s.region.engine.pages
-	if s.bypassesMemory || s.store.readsLatest || it.locksOnly {
-		pages = nil
-	}
-	p.version = s.region.engine.store.Versions.Latest.Load()
-	results, err := s.store.readThrough(pages, queries)
-	if err != nil {
-		return nil, err
-	}
-	return it.takeResults(p, results)
-}
-
-// takeResults is the part of readPage that follows the store read.
-func (it *iterator) takeResults(p *page, results []kv.Result) (heads []kv.Pair, err error) {
-	s := it.snapshot
-	for _, result := range results {
-		if result.More {
-			it.limitPage(p, mvcc.UserKey(result.Pairs[len(result.Pairs)-1].Key), true)
-		}
-	}
-	if p.needsStoreLocks {
-		for _, pair := range results[len(results)-1].Pairs {
-			key := mvcc.UserKey(pair.Key)
-			lock, err := s.store.decodeLock(key, pair.Value, p.version)
-			if err != nil {
-				return nil, err
-			}
-			p.locks = append(p.locks, locktable.KeyLock{Key: key, Lock: lock})
-		}
-	}
-	if !it.locksOnly {
-		heads = results[0].Pairs
-	}
-	for len(heads) > 0 && !p.span.Contains(mvcc.UserKey(heads[len(heads)-1].Key)) {
-		heads = heads[:len(heads)-1]
-	}
-	if s.addScannedSpan(p.span); s.undo != nil {
-		return it.undoPage(p, heads)
-	}
-	return heads, nil
-}
-
 // mergePage joins the heads and the locks that lie in the page, in scan order.
-func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error) {
-	locks := p.locks
-	for len(locks) > 0 && !p.span.Contains(locks[len(locks)-1].Key) {
+func (it *iterator) mergePage(p *page) ([]*mvcc.KeyState, error) {
+	heads, locks := p.Heads, p.Locks
+	for len(locks) > 0 && !p.Span.Contains(locks[len(locks)-1].Key) {
 		locks = locks[:len(locks)-1]
 	}
 	storage := make([]mvcc.KeyState, len(heads)+len(locks))
@@ -377,7 +309,7 @@ func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error
 		// order is negative if the head comes first and positive if the lock does.
 		order := len(locks) - len(heads)
 		if len(heads) > 0 && len(locks) > 0 {
-			if order = bytes.Compare(mvcc.UserKey(heads[0].Key), locks[0].Key); it.options.Reverse {
+			if order = bytes.Compare(heads[0].Key, locks[0].Key); it.options.Reverse {
 				order = -order
 			}
 		}
@@ -389,7 +321,7 @@ func (it *iterator) mergePage(p *page, heads []kv.Pair) ([]*mvcc.KeyState, error
 			locks = locks[1:]
 		}
 		if order <= 0 {
-			state.Key = mvcc.UserKey(heads[0].Key)
+			state.Key = heads[0].Key
 			if err := state.SetHead(heads[0].Value); err != nil {
 				return nil, err
 			}
@@ -416,7 +348,7 @@ func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
 	shortenPage := func(rowCount int) {
 		if rowCount < len(states) {
 			states, it.pageRows = states[:rowCount], rowCount+rowCount/4+1
-			it.limitPage(p, states[rowCount-1].Key, true)
+			p.EndAt(states[rowCount-1].Key, true)
 		}
 	}
 	rowCount := 0
@@ -432,9 +364,9 @@ func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
 	}
 	store := &it.snapshot.store
 	if !it.options.KeyOnly {
-		store.charge.IsLastPage = p.isLast && len(it.snapshot.batch.announced) == 0
+		store.Charge.IsLastPage = p.IsLast && len(it.snapshot.batch.announced) == 0
 		count, err := mvcc.LoadVersionValues(store, states, ts, it.snapshot.usesLockValue, maxPageValueBytes)
-		if store.charge.IsLastPage = false; err != nil {
+		if store.Charge.IsLastPage = false; err != nil {
 			return err
 		}
 		shortenPage(count)

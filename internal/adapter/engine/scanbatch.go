@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -60,40 +60,35 @@ func (it *iterator) loadBatch() error {
 	pageRows := min(it.pageRows, max(minBatchPageRows, 2*b.rowCount/earlierCount+1))
 	spans := append([]mvcc.Span{it.rest}, b.announced[:min(len(b.announced), earlierCount, maxBatchScans-1, maxBatchRows/pageRows)]...)
 
-	iterators, pages, queryCounts := make([]*iterator, len(spans)), make([]*batchedPage, len(spans)), make([]int, len(spans))
-	var queries []kv.Query
+	pages, unread := make([]*batchedPage, len(spans)), make([]*tables.Page, 0, len(spans))
 	isDetached := false
 	for index, span := range spans {
 		options := it.options
 		options.Start, options.End, options.ExpectedRowCount = span.Start, span.End, pageRows
-		iterators[index] = s.newIterator(options)
-		p, _, err := iterators[index].planPage(isDetached)
+		p, _, err := s.newIterator(options).planPage(isDetached)
 		if err != nil {
 			return err
 		}
-		if isDetached = p.isDetached; !p.span.IsEmpty() {
-			pageQueries := iterators[index].makeQueries(&p)
-			pages[index], queryCounts[index], queries = &batchedPage{page: p}, len(pageQueries), append(queries, pageQueries...)
+		if isDetached = p.isDetached; !p.Span.IsEmpty() {
+			pages[index] = &batchedPage{page: p}
+			unread = append(unread, &pages[index].Page)
 		}
 	}
-	if len(queries) == 0 {
+	if len(unread) == 0 {
 		return nil
 	}
-	version := s.region.engine.store.Versions.Latest.Load()
-	results, err := s.store.ReadStore(queries)
+	err := s.store.ReadPages(unread)
 	if err != nil {
 		return err
 	}
-	for index, batched := range pages {
+	for _, batched := range pages {
 		if batched == nil {
 			continue
 		}
-		batched.version = version
-		heads, err := iterators[index].takeResults(&batched.page, results[:queryCounts[index]])
-		if results = results[queryCounts[index]:]; err != nil {
+		if err := s.acceptPage(&batched.Page); err != nil {
 			return err
 		}
-		if batched.states, err = iterators[index].mergePage(&batched.page, heads); err != nil {
+		if batched.states, err = it.mergePage(&batched.page); err != nil {
 			return err
 		}
 	}

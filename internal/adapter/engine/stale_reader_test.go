@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -160,24 +161,8 @@ func TestDeletedRowStaysAbsentInTablesAfterCollectionOfItsHeadDelete(t *testing.
 	})
 }
 
-// A query whose first page the overlay has cleared is continued alone. It must stay
-// in the snapshot of the other queries.
-func TestReadOfSeveralQueriesUsesNoCachedPage(t *testing.T) {
-	o := startOwner(t, memkv.New(), newTestConfig())
-	require.NoError(t, errors.Join(o.putInBulk("cleared", 10, strings.Repeat("v", 100)), o.putInBulk("key", 10, "value"),
-		o.write("cleared", func(w mvcc.Writer, key []byte) { w.DeleteRecord(key, 10) })))
-	countReads := func() int {
-		initialCount := o.faults.GetStats().ReadCount
-		_, err := o.newStoreAccess(t.Context()).readThrough(o.engine.pages, []kv.Query{
-			{Begin: []byte("h"), End: []byte("i"), Limit: 10, ByteLimit: 100}, {Begin: []byte("l"), End: []byte("m"), Limit: 10}})
-		require.NoError(t, err)
-		return o.faults.GetStats().ReadCount - initialCount
-	}
-	require.GreaterOrEqual(t, min(countReads(), countReads()), 2)
-}
-
 func TestLockScanThatRequiresOpenRangeFailsAfterHandOver(t *testing.T) {
-	o, keys := startOwner(t, memkv.New(), newTestConfig()), makeKeys(defaultPageRows+1)
+	o, keys := startOwner(t, memkv.New(), newTestConfig()), makeKeys(tables.DefaultPageRows+1)
 	for _, key := range keys {
 		require.NoError(t, o.lockPessimistically(string(key)))
 	}
@@ -186,7 +171,7 @@ func TestLockScanThatRequiresOpenRangeFailsAfterHandOver(t *testing.T) {
 		return s.ScanLocks(mvcc.ScanLocksOptions{}, func([]byte, *mvcc.Lock) bool {
 			if lockCount++; lockCount == 1 {
 				successor := o.reopen("", "", true)
-				require.NoError(t, errors.Join(successor.write(string(keys[defaultPageRows]), mvcc.Writer.DeleteLock), successor.Checkpoint(t.Context())))
+				require.NoError(t, errors.Join(successor.write(string(keys[tables.DefaultPageRows]), mvcc.Writer.DeleteLock), successor.Checkpoint(t.Context())))
 			}
 			return true
 		})

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -82,30 +81,5 @@ func checkDeadShardBlocksNoOtherRegion(t *testing.T, clientCount, keyCount int) 
 		}
 		store.isDead.Store(false)
 		clients.Wait()
-	})
-}
-
-func TestStalledWritesCauseNoRefusalOfReadsInTheirRegion(t *testing.T) {
-	runWithOwner(t, func() kv.DB { return &deadShardStore{DB: memkv.New()} }, func(t *testing.T, o *owner) {
-		const keyCount = minSpanQueryCount / 2
-		o.store.(*deadShardStore).isDead.Store(true)
-		var writers sync.WaitGroup
-		defer writers.Wait()
-		// The writes have twice the weight of a pool, so half of them wait for it.
-		for writerIndex := range 2 * largePoolWeight / (keyCount * minQueryWeight) {
-			keys := makeKeys(keyCount)
-			for index, key := range keys {
-				keys[index] = fmt.Appendf(nil, "dead%03d%s", writerIndex, key)
-			}
-			writers.Go(func() {
-				_ = o.Write(t.Context(), WriteOptions{Keys: keys}, func(w mvcc.Writer) error { return w.Prefetch(keys, mvcc.PrefetchValues) })
-			})
-		}
-		time.Sleep(3 * sharedPoolTimeout)
-		require.NotNil(t, o.stream.lastStallTime.Load())
-		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 10}, func(s mvcc.Snapshot) error {
-			return s.Prefetch(makeKeys(keyCount), mvcc.PrefetchValues)
-		}))
-		require.True(t, o.engine.readBudget.largeWrites.TryAcquire(largePoolWeight), "stalled writes must leave the pool of other regions' writes")
 	})
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -12,24 +11,9 @@ const (
 	minHeadBytes = 512
 )
 
-// valueCharge is one command's part of the reply budget.
-type valueCharge struct {
-	charge replybudget.Charge
-	// limitsLoads is unset for the writes that return no values, which must not be refused.
-	limitsLoads bool
-}
-
-// ReserveValue implements mvcc.ValueLimiter.
-func (c *valueCharge) ReserveValue(length int) error {
-	if !c.limitsLoads {
-		return nil
-	}
-	return c.charge.AddLoad(length)
-}
-
 // ReserveReply implements mvcc.KeyReader.
 func (k *keyReader) ReserveReply(byteCount int) error {
-	return k.store.charge.AddReply(byteCount)
+	return k.store.Charge.AddReply(byteCount)
 }
 
 // preparePrefetch bounds the memory of a read that loads the heads of keyCount keys at once.
@@ -40,7 +24,7 @@ func (k *keyReader) preparePrefetch(keyCount int) error {
 	if len(k.states) > 0 {
 		// A query that prefetches in steps has finished with the earlier keys.
 		k.states, k.index, k.firstState, k.values = nil, nil, mvcc.KeyState{}, mvcc.ValueWindow{}
-		k.store.results.heldBytes = 0
+		k.store.ForgetResults()
 	}
 	if keyCount <= maxUnchargedKeys {
 		return nil

@@ -168,7 +168,7 @@ func (e *Engine) sealWitnesses(ctx context.Context, incarnation uint64, unrecove
 		if cancel(); sealErr == nil || clock.Sleep(ctx, witnessPollInterval) != nil {
 			return entries, sealErr
 		}
-		results, err := e.readStore([]kv.Query{{Begin: unrecovered.Key}})
+		results, err := e.tables.ReadStore([]kv.Query{{Begin: unrecovered.Key}})
 		if err != nil || len(results[0].Pairs) == 0 || !bytes.Equal(results[0].Pairs[0].Value, unrecovered.Value) {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -134,7 +135,7 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 	}
 	isHandedOff := false
 	defer func() {
-		w.store.charge.Release()
+		w.store.Close()
 		if !isHandedOff {
 			r.releaseLatches(&w.latches, nil, w.clearMarks)
 		}
@@ -144,7 +145,7 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 	if options.RequiresCommit && (err != nil || w.getPendingWrite().IsZero()) {
 		err = ErrWouldBlock
 	}
-	w.countLookups(err)
+	w.store.CountLookups(err)
 	if leaseErr := r.engine.store.CheckLease(); leaseErr != nil {
 		err = leaseErr
 	}
@@ -166,14 +167,13 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
 	w := &writer{keyReader: keyReader{
-		store: storeAccess{engine: r.engine, request: ctx, stream: &r.stream, isWrite: true, noWait: options.NoWait,
-			valueCharge: valueCharge{limitsLoads: options.ReturnsValues}},
+		store: r.tables.NewReader(ctx, tables.ReaderOptions{Purpose: tables.ForWrite, Keyspace: options.Keyspace,
+			NoWait: options.NoWait, LimitsValues: options.ReturnsValues, SkipsCacheFill: options.BypassesCache}),
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,
 
-		skipsCacheFill: options.BypassesCache,
-		hasStoredKeys:  options.HasStoredKeys,
+		hasStoredKeys: options.HasStoredKeys,
 	}, bypassesCache: options.BypassesCache}
 	keys, err := w.expandRawKeys(options.Keys)
 	if err == nil {
@@ -192,7 +192,7 @@ func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, e
 
 // prepare runs the rule and encodes its changes.
 func (w *writer) prepare(rule func(*writer) error) error {
-	if err := w.store.begin(); err != nil {
+	if err := w.checkOwnership(); err != nil {
 		return err
 	}
 	if err := w.viewLocks(w.states); err != nil {
@@ -340,17 +340,7 @@ func (w *writer) complete(err error) {
 		r.releaseLatches(&w.latches, err, w.clearMarks)
 		return
 	}
-	e := r.engine
-	position := e.publishedCount.Add(1)
-	for index := range w.batch.Updates {
-		if update := &w.batch.Updates[index]; update.HasRecordChange {
-			keyHash := e.hashKey(update.Key)
-			if update.HasHeadChange && w.keyspace == mvcc.Transactional {
-				r.filter.publish(update.Key, keyHash)
-			}
-			e.cache.Publish(w.getCacheScope(), update, keyHash, position, !w.bypassesCache)
-		}
-	}
+	r.tables.Publish(w.keyspace, w.batch.Updates, w.bypassesCache)
 	r.releaseLatches(&w.latches, nil, w.publishLocks)
 }
 

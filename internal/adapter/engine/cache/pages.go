@@ -18,9 +18,9 @@ type Pages struct {
 	entries *fastcache.Cache
 }
 
-// PageScope names a period in which the overlay of one stream holds every change of its tables.
+// PageScope names a period in which the overlay of one region holds every change of its tables.
 type PageScope struct {
-	Stream, TableEpoch uint64
+	Region, TableEpoch uint64
 }
 
 // NewPages returns a cache of capacityBytes, or nil if that is 0.
@@ -44,7 +44,7 @@ func (c *Pages) MakeKey(scope PageScope, query *kv.Query) []byte {
 		return nil
 	}
 	key := append(make([]byte, 0, 24+len(query.Begin)+len(query.End)), byte(query.Limit), encodeBool(query.Reverse))
-	key = binary.AppendUvarint(binary.AppendUvarint(key, scope.Stream), scope.TableEpoch)
+	key = binary.AppendUvarint(binary.AppendUvarint(key, scope.Region), scope.TableEpoch)
 	return append(binaryreader.AppendPrefixed(key, query.Begin), query.End...)
 }
 

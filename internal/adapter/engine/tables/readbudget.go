@@ -1,4 +1,4 @@
-package engine
+package tables
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -26,7 +27,7 @@ const (
 	maxSmallPartWeight = 512 << 10
 	smallPoolWeight    = 64 << 20
 	largePoolWeight    = 64 << 20
-	// A read leaves the medium pool once its large parts exceed maxMediumQueries or have returned defaultPageRows pairs.
+	// A read leaves the medium pool once its large parts exceed maxMediumQueries or have returned DefaultPageRows pairs.
 	maxMediumQueries = 256
 )
 
@@ -55,8 +56,8 @@ func newReadBudget() *readBudget {
 		stalledWrites: semaphore.NewWeighted(largePoolWeight)}
 }
 
-func (e *Engine) computeQueryWeight(query *kv.Query) int {
-	weight := max(e.config.InlineValueBytes, minRowWeight)
+func (t *Tables) computeQueryWeight(query *kv.Query) int {
+	weight := max(t.config.InlineValueBytes, minRowWeight)
 	if byteLimit := cmp.Or(query.ByteLimit, defaultRangeWeight); query.End != nil {
 		weight = min(cmp.Or(query.Limit*weight, byteLimit), byteLimit)
 	}
@@ -64,14 +65,14 @@ func (e *Engine) computeQueryWeight(query *kv.Query) int {
 }
 
 // measurePart returns the query count and the weight of the first part of queries.
-func (e *Engine) measurePart(queries []kv.Query) (queryCount, weight int) {
+func (t *Tables) measurePart(queries []kv.Query) (queryCount, weight int) {
 	// A query of locks stays in the snapshot of the heads that precede it.
 	for ; queryCount < len(queries); queryCount++ {
 		if weight >= maxPartWeight && (mvcc.GetTableClass(queries[queryCount].Begin) != mvcc.LockClass ||
 			mvcc.GetTableClass(queries[queryCount-1].Begin) != mvcc.HeadClass) {
 			break
 		}
-		weight += e.computeQueryWeight(&queries[queryCount])
+		weight += t.computeQueryWeight(&queries[queryCount])
 	}
 	return queryCount, weight
 }
@@ -84,17 +85,17 @@ type readPermit struct {
 }
 
 // newPermit gives no pool to the engine's own reads and to those of small writes, which admission bounds.
-func (s *storeAccess) newPermit(queryCount, weight int) readPermit {
-	permit, budget := readPermit{weight: int64(weight)}, s.engine.readBudget
+func (r *Reader) newPermit(queryCount, weight int) readPermit {
+	permit, budget := readPermit{weight: int64(weight)}, r.tables.readBudget
 	switch isSmall := weight <= maxSmallPartWeight; {
-	case s.readRange != nil && isSmall:
+	case r.Purpose == ForRead && isSmall:
 		permit.pool = budget.smallReads
-	case s.readRange != nil && s.results.queryCount+queryCount <= maxMediumQueries && s.results.pairCount < defaultPageRows:
+	case r.Purpose == ForRead && r.results.queryCount+queryCount <= maxMediumQueries && r.results.pairCount < DefaultPageRows:
 		// Most scans return a few rows, although their weight is that of a full page.
 		permit.pool = budget.mediumReads
-	case s.readRange != nil:
+	case r.Purpose == ForRead:
 		permit.pool = budget.largeReads
-	case s.isWrite && !isSmall:
+	case r.Purpose == ForWrite && !isSmall:
 		permit.pool = budget.largeWrites
 	}
 	return permit
@@ -111,19 +112,19 @@ func (p *readPermit) release() {
 	}
 }
 
-func (s *storeAccess) waitForPermit(permit *readPermit) error {
-	if permit.pool == s.engine.readBudget.stalledReads && s.readRange != nil && s.results.queryCount == 0 {
+func (r *Reader) waitForPermit(permit *readPermit) error {
+	if permit.pool == r.tables.readBudget.stalledReads && r.Purpose == ForRead && r.results.queryCount == 0 {
 		// Waiting reads would hold the reply budget, and this one has no work to lose.
-		return fmt.Errorf("%w: reads of the region are stalled", ErrUnavailable)
+		return fmt.Errorf("%w: reads of the region are stalled", fencedstore.ErrUnavailable)
 	}
-	timeout := s.engine.config.StoreTimeout
-	ctx, cancel := context.WithTimeout(s.request, timeout)
+	timeout := r.tables.store.ReadTimeout
+	ctx, cancel := context.WithTimeout(r.request, timeout)
 	defer cancel()
-	defer context.AfterFunc(s.engine.store.Lease.Context(), cancel)()
+	defer context.AfterFunc(r.tables.store.Lease.Context(), cancel)()
 	if permit.isHeld = permit.pool.Acquire(ctx, permit.weight) == nil; permit.isHeld {
 		return nil
 	}
-	return cmp.Or(s.request.Err(), s.engine.store.CheckLease(), fmt.Errorf("%w: the budget for store reads stayed in use for %v", ErrUnavailable, timeout))
+	return cmp.Or(r.request.Err(), r.tables.store.CheckLease(), fmt.Errorf("%w: the budget for store reads stayed in use for %v", fencedstore.ErrUnavailable, timeout))
 }
 
 // resultCharge is one read's part of readBudget.heldBytes.
@@ -135,8 +136,8 @@ type resultCharge struct {
 }
 
 // chargeResults accounts for the results of a large part. The reply budget covers chunks.
-func (s *storeAccess) chargeResults(results []kv.Result) error {
-	c := &s.results
+func (r *Reader) chargeResults(results []kv.Result) error {
+	c := &r.results
 	c.queryCount += len(results)
 	for _, result := range results {
 		c.pairCount += len(result.Pairs)
@@ -151,15 +152,34 @@ func (s *storeAccess) chargeResults(results []kv.Result) error {
 	}
 	// The margin covers the variation between pages.
 	reservedBytes := c.heldBytes + c.heldBytes/8
-	totalBytes := s.engine.readBudget.heldBytes.Add(reservedBytes - c.reservedBytes)
+	totalBytes := r.tables.readBudget.heldBytes.Add(reservedBytes - c.reservedBytes)
 	if c.reservedBytes = reservedBytes; totalBytes-reservedBytes > maxHeldBytes {
 		return replybudget.ErrExhausted
 	}
 	return nil
 }
 
-func (s *storeAccess) releaseResults() {
-	if s.results.reservedBytes > 0 {
-		s.engine.readBudget.heldBytes.Add(-s.results.reservedBytes)
+// ForgetResults records that the command no longer holds the results of its earlier reads.
+func (r *Reader) ForgetResults() {
+	r.results.heldBytes = 0
+}
+
+// GetHistoryBytes returns the size of the older records that a write has read.
+func (r *Reader) GetHistoryBytes() int { return r.historyBytes }
+
+// countHistoryBytes adds the older records among results to r.historyBytes.
+func (r *Reader) countHistoryBytes(results []kv.Result) {
+	for _, result := range results {
+		for _, pair := range result.Pairs {
+			if mvcc.GetTableClass(pair.Key) == mvcc.HistoryClass {
+				r.historyBytes += len(pair.Key) + len(pair.Value) + pairOverheadBytes
+			}
+		}
+	}
+}
+
+func (r *Reader) releaseResults() {
+	if r.results.reservedBytes > 0 {
+		r.tables.readBudget.heldBytes.Add(-r.results.reservedBytes)
 	}
 }

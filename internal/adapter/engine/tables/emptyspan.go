@@ -1,4 +1,4 @@
-package engine
+package tables
 
 import (
 	"bytes"
@@ -12,18 +12,18 @@ const minSpanQueryCount = 128
 
 // readRecords answers point queries. A large write of keys without locks is usually
 // an insert into an empty span, which one range read proves for all of its keys.
-func (k *keyReader) readRecords(queries []kv.Query, readsOnlyHeads bool) ([]kv.Result, error) {
-	if len(queries) < minSpanQueryCount || !readsOnlyHeads || !k.isLatched || k.hasSeenLock {
-		return k.store.ReadStore(queries)
+func (r *Reader) readRecords(queries []kv.Query, expectsEmptySpan bool) ([]kv.Result, error) {
+	if len(queries) < minSpanQueryCount || !expectsEmptySpan {
+		return r.ReadStore(queries)
 	}
 	compareKeys := func(a, b kv.Query) int { return bytes.Compare(a.Begin, b.Begin) }
 	firstKey, lastKey := slices.MinFunc(queries, compareKeys).Begin, slices.MaxFunc(queries, compareKeys).Begin
-	span, err := k.store.ReadStore([]kv.Query{{Begin: firstKey, End: kv.KeyAfter(lastKey), Limit: 1}})
+	span, err := r.ReadStore([]kv.Query{{Begin: firstKey, End: kv.KeyAfter(lastKey), Limit: 1}})
 	if err != nil {
 		return nil, err
 	}
 	if len(span[0].Pairs) == 0 {
 		return make([]kv.Result, len(queries)), nil
 	}
-	return k.store.ReadStore(queries)
+	return r.ReadStore(queries)
 }

@@ -1,4 +1,4 @@
-package engine
+package tables
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ const (
 	absentReadsPerLoad = 64
 	// filterPageBytes bounds a load's read on each side of the absent key.
 	filterPageBytes = 256 << 10
-	// A range's first load is smaller and earlier by a factor of 1<<initialLoadShift,
+	// A region's first load is smaller and earlier by a factor of 1<<initialLoadShift,
 	// which halves with each load. That covers a small region after a few reads.
 	initialLoadShift     = 5
 	maxFilterLoadCount   = 2
@@ -28,18 +28,18 @@ const (
 	// false positives, and is dropped beyond maxKeysPerWord, which gives 3%.
 	loadedKeysPerWord = 4
 	maxKeysPerWord    = 8
-	// filterBudgetDivisor sizes an engine's filters relative to its cache.
+	// filterBudgetDivisor sizes the filters relative to the cache.
 	filterBudgetDivisor = 4
 )
 
-// filterBudget bounds the key filters of an engine. At either bound no load starts.
+// filterBudget bounds the key filters of all regions. At either bound no load starts.
 type filterBudget struct {
 	limitBytes           int64
 	usedBytes, loadCount atomic.Int64
 }
 
 // keyFilter proves that a transactional key has no head, so that an insert needs
-// no store read. It covers the parts of a range in which absent keys were read.
+// no store read. It covers the parts of a region in which absent keys were read.
 //
 // Each segment is a Bloom filter that holds every published head of its span.
 type keyFilter struct {
@@ -167,7 +167,7 @@ func (f *keyFilter) endLoad(segment *filterSegment) {
 }
 
 // takeSegments moves the segments that lie inside bounds from the filter of a
-// closed range to f, which is not yet shared.
+// closed region to f, which is not yet shared.
 func (f *keyFilter) takeSegments(predecessor *keyFilter, bounds mvcc.Span) {
 	predecessor.mutex.Lock()
 	defer predecessor.mutex.Unlock()
@@ -190,9 +190,9 @@ func (f *keyFilter) close() {
 	f.segments, f.isClosed = nil, true
 }
 
-// recordAbsentRead extends the range's filter around key in the background, once
+// recordAbsentRead extends the region's filter around key in the background, once
 // enough reads have found nothing.
-func (r *Range) recordAbsentRead(key []byte) {
+func (r *Region) recordAbsentRead(key []byte) {
 	if gap, shift, isDue := r.filter.beginLoad(key, r.bounds.GetSpan(mvcc.Transactional)); isDue {
 		key = bytes.Clone(key)
 		go func() { r.filter.endLoad(r.readSegment(gap, key, shift)) }()
@@ -201,10 +201,9 @@ func (r *Range) recordAbsentRead(key []byte) {
 
 // readSegment reads the heads of gap on both sides of key. It returns nil if the
 // store does not answer.
-func (r *Range) readSegment(gap mvcc.Span, key []byte, shift int) *filterSegment {
-	e := r.engine
+func (r *Region) readSegment(gap mvcc.Span, key []byte, shift int) *filterSegment {
 	heads, middle := mvcc.HeadRange(mvcc.Transactional, gap), mvcc.HeadKey(mvcc.Transactional, key)
-	results, err := r.newStoreAccess(e.store.Lifetime).ReadStore([]kv.Query{
+	results, err := r.NewBackgroundReader(r.tables.store.Lifetime).ReadStore([]kv.Query{
 		{Begin: heads.Begin, End: middle, Reverse: true, ByteLimit: filterPageBytes >> shift},
 		{Begin: middle, End: heads.End, ByteLimit: filterPageBytes >> shift},
 	})
@@ -223,7 +222,7 @@ func (r *Range) readSegment(gap mvcc.Span, key []byte, shift int) *filterSegment
 	segment := &filterSegment{span: gap, words: make([]uint64, wordCount)}
 	for _, result := range results {
 		for _, pair := range result.Pairs {
-			segment.add(e.hashKey(mvcc.UserKey(pair.Key)))
+			segment.add(r.tables.hashKey(mvcc.UserKey(pair.Key)))
 		}
 	}
 	return segment
