@@ -126,3 +126,52 @@ func TestAbandonedLockRequestLocksAFreeKeyButDoesNotWait(t *testing.T) {
 		require.Empty(t, f.waits.ListWaits())
 	})
 }
+
+func TestAbandonedRawWritesFinish(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, key := newCanceledContext(f.ctx), []byte("key")
+		getValue := func() string {
+			response, err := f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: f.context, Key: key})
+			require.NoError(t, err)
+			return string(response.Value)
+		}
+		f.putKeys("opens the region", []byte("other"))
+		_, _ = f.RawPut(ctx, &kvrpcpb.RawPutRequest{Context: f.context, Key: key, Value: []byte("value")})
+		require.Equal(t, "value", getValue())
+		_, _ = f.RawDeleteRange(ctx, &kvrpcpb.RawDeleteRangeRequest{Context: f.context, StartKey: key, EndKey: []byte("l")})
+		time.Sleep(time.Second)
+		require.Empty(t, getValue())
+	})
+}
+
+func TestAbandonedStatusCheckFinishes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putKeys("opens the region", []byte("other"))
+		key, startTS := []byte("key"), f.allocateTS()
+		_, _ = f.KvCheckTxnStatus(newCanceledContext(f.ctx), &kvrpcpb.CheckTxnStatusRequest{
+			Context: f.context, PrimaryKey: key, LockTs: startTS, CurrentTs: f.allocateTS(), RollbackIfNotExist: true})
+		response, err := f.KvPrewrite(f.ctx, f.buildPrewrite(startTS, nil, key))
+		require.NoError(t, err)
+		require.Len(t, response.Errors, 1)
+		require.Equal(t, kvrpcpb.WriteConflict_SelfRolledBack, response.Errors[0].GetConflict().GetReason())
+	})
+}
+
+// A client whose timeout is shorter than the store reads of its commit succeeds only with a retry that needs none.
+func TestSecondRetryOfLargeCommitReadsNoRow(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := buildKeys(2 * bulkKeyCount)
+		request := &kvrpcpb.CommitRequest{Context: f.context, Keys: keys, StartVersion: f.prewriteKeys("value", keys...), CommitVersion: f.allocateTS()}
+		countReads := func() int64 {
+			initialCount := f.store.readCount.Load()
+			response, err := f.KvCommit(f.ctx, request)
+			require.NoError(t, err)
+			require.Equal(t, request.CommitVersion, response.CommitVersion)
+			return f.store.readCount.Load() - initialCount
+		}
+		countReads()
+		const fenceReadCount = 1
+		require.Greater(t, countReads(), int64(fenceReadCount), "the commit itself must cache nothing")
+		require.EqualValues(t, fenceReadCount, countReads())
+	})
+}

@@ -201,6 +201,7 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 		return err
 	}
 	defer func() { permit.Release() }() // Resume changes permit.
+	ctx = context.WithoutCancel(ctx)
 	lookup := ownership.LookupOptions{
 		Key: computeRawLoadKey(command.Keys...), WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), IsBlindWrite: !command.IsAtomic,
 	}
@@ -307,13 +308,17 @@ func (s *Service) RawDeleteRange(ctx context.Context, request *kvrpcpb.RawDelete
 	keyspace, familyErr := findRawKeyspace(request.Cf)
 	err := cmp.Or(checkRawKeySizes(request.StartKey, request.EndKey), txn.CheckAPIVersion(request.Context, "raw_delete_range"), familyErr)
 	if err == nil {
-		err = s.runInRegion(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true}, func(region *ownership.Region) error {
-			if err := checkDeletedRange(region, request.StartKey, request.EndKey); err != nil {
-				return err
-			}
-			return s.rawWrites.runWrite(ctx, region.ID, func() error { return region.Range.DeleteRange(ctx, keyspace, request.StartKey, request.EndKey) })
-		})
+		err = s.runDetached(ctx, 1, func(ctx context.Context) error { return s.deleteRawRange(ctx, keyspace, request) })
 	}
 	regionError, text, err := splitErrorText(err)
 	return &kvrpcpb.RawDeleteRangeResponse{RegionError: regionError, Error: text}, err
+}
+
+func (s *Service) deleteRawRange(ctx context.Context, keyspace mvcc.Keyspace, request *kvrpcpb.RawDeleteRangeRequest) error {
+	return s.runInRegion(ctx, request.Context, ownership.LookupOptions{IsBlindWrite: true}, func(region *ownership.Region) error {
+		if err := checkDeletedRange(region, request.StartKey, request.EndKey); err != nil {
+			return err
+		}
+		return s.rawWrites.runWrite(ctx, region.ID, func() error { return region.Range.DeleteRange(ctx, keyspace, request.StartKey, request.EndKey) })
+	})
 }

@@ -20,7 +20,7 @@ func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTx
 	command := newFinishCommand(request.Context, request.PrimaryKey)
 	command.lockTS = txn.GetStatusCheckTS(request)
 	incarnation := s.config.Regions.Engine()
-	response, err := s.readStatusAfterConcurrent(ctx, command, request)
+	response, err := s.readStatusAfterConcurrent(context.WithoutCancel(ctx), command, request)
 	if isKeyError(err) || err == nil && response != nil && response.CommitVersion == 0 {
 		err = cmp.Or(confirmFence(ctx, incarnation, request.Context), err)
 	} else if response == nil && err == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -65,7 +66,7 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 		garbageKeys.Add(float64(len(keys)))
 		var latchTime time.Time
 		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, HasStoredKeys: true, IsBulk: true}, func(w *writer) error {
-			latchTime, w.store.SkipsCacheFill = time.Now(), true
+			latchTime, w.store.CacheFill = time.Now(), tables.FillNone
 			err := w.load(w.states, true)
 			for _, state := range w.states {
 				state.DropCollectedPointers(mvcc.GetGeneration(safePoint))

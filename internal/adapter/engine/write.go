@@ -168,13 +168,18 @@ func (r *Range) startWrite(ctx context.Context, options WriteOptions, rule func(
 func (r *Range) newWriter(ctx context.Context, options WriteOptions) (*writer, error) {
 	w := &writer{keyReader: keyReader{
 		store: r.tables.NewReader(ctx, tables.ReaderOptions{Purpose: tables.ForWrite, Keyspace: options.Keyspace,
-			NoWait: options.NoWait, LimitsValues: options.ReturnsValues, SkipsCacheFill: options.BypassesCache}),
+			NoWait: options.NoWait, LimitsValues: options.ReturnsValues}),
 		region:    r,
 		keyspace:  options.Keyspace,
 		timestamp: mvcc.MaxTimestamp,
 
 		hasStoredKeys: options.HasStoredKeys,
 	}, bypassesCache: options.BypassesCache}
+	if options.BypassesCache {
+		// A key without a lock shows that the command is a retry. If its client has timed out on
+		// the store reads, it will on every further retry that repeats them.
+		w.store.CacheFill = tables.FillUnlocked
+	}
 	keys, err := w.expandRawKeys(options.Keys)
 	if err == nil {
 		err = w.addStates(keys...)

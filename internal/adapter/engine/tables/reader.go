@@ -29,6 +29,18 @@ const (
 	ForWrite
 )
 
+// CacheFill selects the heads that a Reader caches after it has read them from the store.
+type CacheFill uint8
+
+const (
+	// FillAll caches every head.
+	FillAll CacheFill = iota
+	// FillUnlocked caches the heads of keys without a lock.
+	FillUnlocked
+	// FillNone caches nothing.
+	FillNone
+)
+
 // ReaderOptions describes the command that a Reader serves.
 type ReaderOptions struct {
 	Purpose  Purpose
@@ -39,7 +51,7 @@ type ReaderOptions struct {
 	LimitsValues bool
 	// BypassesMemory reads each lock and its head from one store snapshot, and uses no cache.
 	BypassesMemory bool
-	SkipsCacheFill bool
+	CacheFill      CacheFill
 	// ReadsLatest selects the latest version for the logged tables too.
 	ReadsLatest bool
 }

@@ -72,7 +72,7 @@ func runWithRows(t *testing.T, rowCount, headBytes int, test func(t *testing.T, 
 func formatKey(prefix string, index int) []byte { return fmt.Appendf(nil, "%s%06d", prefix, index) }
 
 func (f *fixture) newReader(purpose Purpose) *Reader {
-	return new(f.NewReader(f.t.Context(), ReaderOptions{Purpose: purpose, SkipsCacheFill: true}))
+	return new(f.NewReader(f.t.Context(), ReaderOptions{Purpose: purpose, CacheFill: FillNone}))
 }
 
 // readRows reads the rows from startIndex to endIndex as one page.

@@ -71,8 +71,9 @@ func (r *Reader) findHead(key []byte) (head []byte, isKnown bool) {
 }
 
 // fillCache takes a head that was read after Tables.publishedCount was position.
-func (r *Reader) fillCache(key, head []byte, position uint64) {
-	if !r.BypassesMemory && !r.SkipsCacheFill && !r.region.hasSuccessor.Load() {
+func (r *Reader) fillCache(state *mvcc.KeyState, head []byte, position uint64) {
+	isSelected := r.CacheFill == FillAll || r.CacheFill == FillUnlocked && state.HasLockLoaded && state.GetStoredLock() == nil
+	if key := state.Key; isSelected && !r.BypassesMemory && !r.region.hasSuccessor.Load() {
 		r.tables.heads.Fill(r.getCacheScope(), key, r.tables.hashKey(key), head, position)
 		if head == nil && r.Keyspace == mvcc.Transactional {
 			r.region.recordAbsentRead(key)
@@ -105,7 +106,7 @@ func (r *Reader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query, expe
 		if err := state.SetHead(head); err != nil {
 			return err
 		}
-		if r.fillCache(state.Key, head, position); state.HasLockLoaded {
+		if r.fillCache(state, head, position); state.HasLockLoaded {
 			continue
 		}
 		var lock *mvcc.Lock
