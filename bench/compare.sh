@@ -8,8 +8,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 baseline_directory=$(mktemp -d)
 trap 'rm -rf "$baseline_directory"' EXIT
-git archive "$(cat bench/BASELINE)" | tar -x -C "$baseline_directory"
-go -C "$baseline_directory" build -o kvbridge ./cmd/kvbridge
+scripts/build-commit.sh "$(cat bench/BASELINE)" "$baseline_directory/kvbridge"
 baseline_core_plan=${BASELINE_CORE_PLAN:-$( (($(nproc --all) >= 32)) && echo "4 3 5" || echo none)}
 # shellcheck disable=SC2086 # The rates are lists of words.
 for run in $(seq "${RUN_COUNT:-3}"); do
