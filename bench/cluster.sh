@@ -60,6 +60,11 @@ start_cluster() {
   pin_nodes
 }
 
+# list_nodes prints "ROLE PID" for each node in cluster.json.
+list_nodes() {
+  jq -r '.nodes[] | "\(.role) \(.pid)"' "$cluster_directory/cluster.json"
+}
+
 # pin_nodes applies CORE_PLAN to the nodes in cluster.json. Call it again after a restart.
 pin_nodes() {
   [ "$core_plan" != none ] || return 0
@@ -82,7 +87,7 @@ pin_nodes() {
     esac
     # A thread that ends meanwhile, or a killed node, makes taskset fail.
     taskset -apc "$first-$((first + count - 1))" "$pid" >/dev/null 2>&1 || true
-  done < <(jq -r '.nodes[] | "\(.role) \(.pid)"' "$cluster_directory/cluster.json")
+  done < <(list_nodes)
   ((next < core_count)) || { echo "CORE_PLAN '$core_plan' leaves none of $core_count cores for the load" >&2; return 1; }
   load_cores=$next-$((core_count - 1)) load_procs=$((core_count - next))
 }
@@ -121,4 +126,21 @@ get_field() {
 # is_true EXPRESSION evaluates a numeric comparison.
 is_true() {
   awk "BEGIN { exit !($1) }"
+}
+
+# holds_rate RATE LINE succeeds if the result line has p99 <= P99_LIMIT_MS (default 50), no error,
+# no unstarted arrival and 98% of RATE committed.
+holds_rate() {
+  is_true "$(get_field p99_ms "$2") <= ${P99_LIMIT_MS:-50} && $(get_field errors "$2") == 0 && \
+    $(get_field unstarted "$2") == 0 && $(get_field tps "$2") >= 0.98 * $1"
+}
+
+# read_cpu_ticks prints the machine's steal time and its total time.
+read_cpu_ticks() {
+  awk '$1 == "cpu" { print $9, $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9 }' /proc/stat
+}
+
+# get_steal_percent TICKS prints the share of steal time since read_cpu_ticks printed TICKS.
+get_steal_percent() {
+  awk '{ printf "%.1f", 100 * ($3 - $1) / ($4 - $2) }' <<<"$1 $(read_cpu_ticks)"
 }

@@ -4,11 +4,9 @@
 #   bench/foundationdb.sh RATE...    imports once, runs each rate with garbage collection, and checks the tables
 #   bench/foundationdb.sh key-rate   writes random keys as fast as back-pressure allows
 #
-#   DURATION           whole seconds of each measurement (default 60s)
-#   WARM_UP_SECONDS    unmeasured time before each (default 20)
-#   REPORT_DIRECTORY   receives each run's full report (default: none)
+#   DURATION   whole seconds of each measurement (default 60s)
 #
-# foundationdb-common.sh lists more settings.
+# foundationdb-common.sh and measure.sh list more settings.
 set -euo pipefail
 : "${1:?usage: bench/foundationdb.sh key-rate|RATE...}"
 duration=${DURATION:-60s}

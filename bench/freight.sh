@@ -10,34 +10,24 @@ set -euo pipefail
 source "$(dirname "$0")/cluster.sh"
 duration=${DURATION:-60s}
 
-# read_cpu_ticks prints the machine's steal time and its total time.
-read_cpu_ticks() {
-  awk '$1 == "cpu" { print $9, $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9 }' /proc/stat
-}
-
 # measure RATE DURATION prints one result line and keeps it in $result.
 measure() {
-  local ticks steal
+  local ticks
   ticks=$(read_cpu_ticks)
   result=$(run_load --phase run --rate "$1" --warm-up 5s --duration "$2") || exit 1
-  steal=$(awk '{ printf "%.1f", 100 * ($3 - $1) / ($4 - $2) }' <<<"$ticks $(read_cpu_ticks)")
-  echo "rate=$1 duration=$2 $(grep -oE '\b(tps|write_tps|p50_ms|p99_ms|p999_ms|errors|violations|[a-z]+_cpu_ms)=[^ ]+' <<<"$result" | xargs) steal_percent=$steal"
-}
-
-holds_limit() {
-  is_true "$(get_field p99_ms "$result") <= ${P99_LIMIT_MS:-50} && $(get_field tps "$result") >= 0.98 * $1"
+  echo "rate=$1 duration=$2 $(grep -oE '\b(tps|write_tps|p50_ms|p99_ms|p999_ms|errors|violations|[a-z]+_cpu_ms)=[^ ]+' <<<"$result" | xargs) steal_percent=$(get_steal_percent "$ticks")"
 }
 
 search_rate() {
   local closed_loop rate
   closed_loop=$(run_load --phase run --duration 10s --sessions 64)
   rate=$(awk "BEGIN { printf \"%d00\", $(get_field tps "$closed_loop") * 0.8 / 100 }")
-  while measure "$rate" 8s && holds_limit "$rate"; do
+  while measure "$rate" 8s && holds_rate "$rate" "$result"; do
     rate=$((rate * 115 / 10000 * 100))
   done
   while ((rate = rate * 93 / 10000 * 100)); do
     measure "$rate" 8s
-    if holds_limit "$rate" && measure "$rate" "$duration" && holds_limit "$rate"; then
+    if holds_rate "$rate" "$result" && measure "$rate" "$duration" && holds_rate "$rate" "$result"; then
       return
     fi
   done

@@ -28,8 +28,7 @@ probe_rate() {
     cat "$work_directory/progress" "$work_directory/report" >&2
     exit 1
   fi
-  is_true "$(get_field p99_ms "$result") <= ${P99_LIMIT_MS:-50} && $(get_field unstarted "$result") == 0 && \
-    $(get_field tps "$result") >= 0.98 * $1" || verdict=fail
+  holds_rate "$1" "$result" || verdict=fail
   echo "rate=$1 verdict=$verdict $result"
   [ "$verdict" = pass ]
 }
