@@ -105,6 +105,7 @@ A new entry needs one line here, under its subject.
 
 ## Measurements
 
+- [Alternating with TiKV](alternating-with-tikv.md): only the measured engine runs, and all engines get the same low rate.
 - [Baseline](baseline.md): one store transaction for each command held about 4,200 transactions a second, against 14,300.
 - [Speed steps](speed-steps.md): without any one of four steps the rate is 29 to 38% lower, and without all 58%.
 - [Core pinning](core-pinning.md): pinning took p99 from 168 to 37 ms at 18,000 a second.
