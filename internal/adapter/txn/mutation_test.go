@@ -56,7 +56,7 @@ func TestDelayedLockTestsCatchBugs(t *testing.T) {
 			Original: "k.own.IsLockedWithConflict && k.expectsPessimisticLock()", Replacement: "k.own.IsLockedWithConflict",
 		},
 		{
-			Name: "delayed request confirms a lock", File: "pessimistic_lock.go", Test: orderTest,
+			Name: "delayed request confirms a lock", File: "pessimistic_lock.go", Test: "TestLockWithConflictProtectsNoPrewriteWithoutConstraint",
 			Original: "case forUpdateTS == own.ForUpdateTS && own.IsLockedWithConflict:", Replacement: "case own.IsLockedWithConflict:",
 		},
 		{
