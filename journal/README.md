@@ -27,6 +27,7 @@ A new entry needs one line here, under its subject.
 
 - [Pessimistic lock durability](pessimistic-lock-durability.md): durable by default. Locks in memory save 12% of the mutations.
 - [Lock witnesses](lock-witnesses.md): two of three placement members can make a lock durable. A hot account went from 58 to 105 hand-overs a second.
+- [Delayed lock requests](delayed-lock-requests.md): a lock that was taken with a conflict protects nothing until its client shows that it knows it.
 - [Lock waits](lock-waits.md): the releasing commit grants the lock to the next waiter, for 1 store commit instead of 2.
 - [Hot account](hot-account-on-foundationdb.md): without witnesses, FoundationDB gave 30 hand-overs a second where 2,000 waiters need 40.
 - [Lock expiry after an outage](lock-expiry-after-outage.md): rollbacks wait up to 20 s after an outage, so that live transactions keep their locks.

@@ -8,4 +8,5 @@
 - **Not built.** Refusing the request if the key has its transaction's commit: each fair lock of a hot row would search all records since its `start_ts`. Checking at the first blocked request would change TiKV's answer to clients that do resolve the lock.
 - **Remaining difference.** TiKV fails these same requests without end, so no fix gives TiKV's answers to them. In the generated sections of seeds 1 to 2,499, such a lock fails one request at most 6 times at once; a check takes 32.
 - **Cost.** Such a client still waits about 4 s. A long holder gets one more status check for each waiter every 4 s.
-- **Tests.** `TestDelayedFairLockOfCommittedTransactionBlocksNoWaiter`, `TestRemovalOfRecentStaleLockDependsOnlyOnRequests`, `TestRepeatedLockRequestsRemoveNoUndecidedLock`.
+- **Tests.** `TestDelayedFairLockOfCommittedTransactionBlocksNoWaiter`, `TestRemovalOfRecentStaleLockDependsOnlyOnRequests`, `TestRepeatedLockRequestsRemoveNoUnexpiredLock`.
+- **Later.** The check [also removes an expired lock](../delayed-lock-requests.md), which a former primary key needs.
