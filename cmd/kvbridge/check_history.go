@@ -49,7 +49,7 @@ after a violation, or if a part of the record could not be checked.`,
 	flags.Lookup("seed").DefValue = "new for each run"
 	flags.StringVar(&config.OutputDirectory, "output-dir", ".", "directory for the record of each round that has a violation")
 	flags.BoolVar(&config.UsesReplicaReads, "replica-reads", false, replicaReadsUsage)
-	flags.BoolVar(&config.IsTiKV, "tikv", false, "expect TiKV's answers, and omit the delayed requests and existence checks that it fails; only TiKV needs this weaker check")
+	flags.BoolVar(&config.IsTiKV, "tikv", false, "expect TiKV's answers, and omit the requests with which it breaks the guarantees; only TiKV needs this weaker check")
 	flags.BoolVar(&config.IsTiKV, "allow-memory-locks", false, "")
 	_ = flags.MarkDeprecated("allow-memory-locks", "use --tikv") // It fails only for an unknown flag.
 	config.Security.AddClientFlags(flags)

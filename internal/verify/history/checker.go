@@ -56,7 +56,7 @@ type Config struct {
 	// SplitsOnePhaseCommits loses the replies to some one-phase commits, and splits their regions.
 	SplitsOnePhaseCommits bool
 	// IsTiKV expects TiKV's answers, among them reads that report the unwritten lock of a prewrite in
-	// progress, and omits the delayed requests and existence checks with which TiKV breaks the guarantees.
+	// progress, and omits the delayed requests, existence checks and unlocked keys with which TiKV breaks the guarantees.
 	// It is off because it hides those bugs and a lock that outlives its removal. Turn it on only to
 	// check TiKV. See journal/fault-testing.md and journal/delayed-request-checks.md.
 	IsTiKV bool

@@ -67,6 +67,13 @@ func repeatCommitAt(r *round, commitTS uint64, triesOnePhase bool) {
 	r.commands, r.transactions[10].commitTS = slices.Delete(r.commands, blockedReadIndex, blockedReadIndex+1), commitTS
 }
 
+func addRepeatedCommit(r *round, commitTS uint64, isDelayed bool) {
+	r.commands = append(r.commands, &command{
+		request:  &kvrpcpb.CommitRequest{Keys: toBytes(r.keys[:1]), StartVersion: 10, CommitVersion: commitTS},
+		response: &kvrpcpb.CommitResponse{CommitVersion: commitTS}, callTime: 100, returnTime: 101, isDelayed: isDelayed,
+	})
+}
+
 func TestChecksOfRound(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -86,7 +93,12 @@ func TestChecksOfRound(t *testing.T) {
 			r.commands[earlyReadIndex].callTime, r.commands[earlyReadIndex].returnTime = 12, 100
 		}, ""},
 		{"one-phase commit is repeated with two phases", func(r *round) { repeatCommitAt(r, 30, true) }, ""},
+		{"delayed commit has an earlier timestamp", func(r *round) { addRepeatedCommit(r, 14, true) }, ""},
+		{"absent key is inserted", func(r *round) { r.transactions[10].absentKeys = []string{"k0", "k2"} }, ""},
 
+		{"prompt commit has an earlier timestamp", func(r *round) { addRepeatedCommit(r, 14, false) }, FinalState},
+		{"delayed commit has a later timestamp", func(r *round) { addRepeatedCommit(r, 18, true) }, FinalState},
+		{"existing key is inserted", func(r *round) { addOverwrite(r, &transactionRecord{startTS: 25, absentKeys: []string{"k1"}}) }, WriteConflict},
 		{"commit is stored before its timestamp", func(r *round) { repeatCommitAt(r, 30, false) }, Durability},
 		{"one-phase commit is stored after its timestamp", func(r *round) { repeatCommitAt(r, 12, true) }, Durability},
 		{"acknowledged commit is lost", func(r *round) { r.versions = nil }, Durability},

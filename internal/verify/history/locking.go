@@ -19,7 +19,7 @@ func (s *session) newKeySelector(keys []string) func() []string {
 	return func() []string {
 		selected := keys
 		// client-go leaves fair mode for several keys, even for equal ones, as a join can select.
-		other := choose(s.random, keys[0], choose(s.random, s.round.keys...))
+		other := choose(s.random, keys[0], choose(s.random, s.round.listRows()...))
 		keys = choose(s.random, keys, []string{other}, append(slices.Clip(keys), other), append(slices.Clip(keys), other))
 		return selected
 	}

@@ -15,7 +15,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
-const roundKeyCount = 5
+// A round has rowCount rows, and one more key that is an index entry of the first row.
+const rowCount = 5
 
 type mode string
 
@@ -116,11 +117,13 @@ type round struct {
 
 func newRound(prefix string) *round {
 	r := &round{prefix: prefix, start: time.Now(), transactions: map[uint64]*transactionRecord{}}
-	for index := range roundKeyCount {
+	for index := range rowCount + 1 {
 		r.keys = append(r.keys, prefix+strconv.Itoa(index))
 	}
 	return r
 }
+
+func (r *round) listRows() []string { return r.keys[:rowCount] }
 
 // getTime returns the monotonic time since the start of the round.
 func (r *round) getTime() int64 { return int64(time.Since(r.start)) }

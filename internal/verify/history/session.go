@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	tikverr "github.com/tikv/client-go/v2/error"
@@ -63,7 +64,7 @@ func (s *session) runTransaction() {
 		}
 	}
 	if err == nil && record.mode == optimistic && len(record.writes) > 0 && !s.round.isTiKV && s.random.IntN(3) == 0 {
-		err = s.insertKey(choose(s.random, s.round.keys...))
+		err = s.insertKey(choose(s.random, s.round.listRows()...))
 	}
 	if s.random.IntN(4) == 0 || record.delayPercent > 0 {
 		time.Sleep(time.Duration(s.random.Int64N(int64(maxThinkTime))))
@@ -124,7 +125,7 @@ func (s *session) commitOrRollBack(statementError error) {
 }
 
 func (s *session) drawKeys(maxCount int) (keys []string) {
-	for _, index := range s.random.Perm(roundKeyCount)[:1+s.random.IntN(maxCount)] {
+	for _, index := range s.random.Perm(rowCount)[:1+s.random.IntN(maxCount)] {
 		keys = append(keys, s.round.keys[index])
 	}
 	return keys
@@ -221,6 +222,10 @@ func (s *session) runWriteStatement() (err error) {
 		if keys, err = s.lockKeys(s.newKeySelector(keys)); err != nil || s.random.IntN(8) == 0 {
 			return err
 		}
+	}
+	// As in TiDB, an index entry has no pessimistic lock. That of its row protects it.
+	if row, entry := s.round.keys[0], s.round.keys[rowCount]; slices.Contains(keys, row) && !s.round.isTiKV && s.random.IntN(2) == 0 {
+		keys, s.record.lockTimestamps[entry] = append(keys, entry), s.record.lockTimestamps[row]
 	}
 	for _, key := range keys {
 		if err := s.writeKey(key); err != nil {

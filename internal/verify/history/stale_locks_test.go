@@ -1,0 +1,46 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gogo/protobuf/proto"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/parvane/kvbridge/internal/verify/model"
+)
+
+func TestLockMayVanishOnlyAfterAdaptersOwnCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		primary      string
+		blockedCount int
+		duration     time.Duration
+		isValid      bool
+	}{
+		"long expired":     {"k0", minBlockedCount, 10 * time.Second, true},
+		"old":              {"k0", 0, 2 * minStaleLockAge, true},
+		"few attempts":     {"k0", 1, 10 * time.Second, false},
+		"recently expired": {"k0", minBlockedCount, minExpiredTime, false},
+		"secondary key":    {"k1", minBlockedCount, 2 * minStaleLockAge, false},
+	} {
+		r, reference := newRound("k"), model.New()
+		r.transactions[oracle.ComposeTS(test.duration.Milliseconds(), 0)] = &transactionRecord{}
+		lockKey := func(startTS uint64) {
+			var request proto.Message = &kvrpcpb.PessimisticLockRequest{
+				Mutations:   []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_PessimisticLock, Key: []byte("k0")}},
+				PrimaryLock: []byte(test.primary), StartVersion: startTS, ForUpdateTs: startTS, LockTtl: 3000, WaitTimeout: -1,
+			}
+			callTime := int64(2 * len(r.commands))
+			r.commands = append(r.commands, &command{request: request, response: reference.Execute(request), callTime: callTime, returnTime: callTime + 1})
+		}
+		lockKey(10)
+		for range test.blockedCount {
+			lockKey(20)
+		}
+		reference = model.New()
+		lockKey(20)
+		require.Equal(t, test.isValid, len(checkLinearizability(r)) == 0, name)
+	}
+}
