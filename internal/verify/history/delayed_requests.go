@@ -68,13 +68,7 @@ func (r *round) deliverBefore(next any) {
 		} else if rand.IntN(deliveryInterval) > 0 {
 			return
 		}
-		r.delayed = slices.DeleteFunc(r.delayed, func(d delayedRequest) bool {
-			isSelected := d.startTS == startTS && rand.IntN(5) > 0
-			if isSelected {
-				selected = append(selected, d)
-			}
-			return isSelected
-		})
+		selected = r.takeDelayed(func(d delayedRequest) bool { return d.startTS == startTS && rand.IntN(5) > 0 })
 		r.deliveries.Add(min(len(selected), 1))
 	})
 	if len(selected) == 0 {
@@ -84,10 +78,7 @@ func (r *round) deliverBefore(next any) {
 	go func() {
 		defer r.deliveries.Done()
 		defer close(isDone)
-		for _, d := range selected {
-			// Only the record reads the result.
-			_, _ = d.client.sendRecorded(context.Background(), r, d.address, d.request, tikv.ReadTimeoutShort, true)
-		}
+		r.deliverRequests(selected)
 	}()
 	select {
 	case <-isDone:
@@ -95,9 +86,37 @@ func (r *round) deliverBefore(next any) {
 	}
 }
 
-// endDelays waits for the running deliveries, and returns the requests that are still on their way.
+// takeDelayed removes and returns the selected requests. It requires r.mutex.
+func (r *round) takeDelayed(isSelected func(delayedRequest) bool) (selected []delayedRequest) {
+	r.delayed = slices.DeleteFunc(r.delayed, func(d delayedRequest) bool {
+		isTaken := isSelected(d)
+		if isTaken {
+			selected = append(selected, d)
+		}
+		return isTaken
+	})
+	return selected
+}
+
+func (r *round) deliverRequests(requests []delayedRequest) {
+	for _, d := range requests {
+		// Only the record reads the result.
+		_, _ = d.client.sendRecorded(context.Background(), r, d.address, d.request, tikv.ReadTimeoutShort, true)
+	}
+}
+
+// endDelays delivers the requests of two in three transactions, and returns those of the others.
 func (r *round) endDelays() (remaining []delayedRequest) {
-	r.update(func() { r.delaysRequests, remaining, r.delayed = false, r.delayed, nil })
+	selectedByTS := map[uint64][]delayedRequest{}
+	r.update(func() {
+		for _, d := range r.takeDelayed(func(d delayedRequest) bool { return d.startTS%3 != 0 }) {
+			selectedByTS[d.startTS] = append(selectedByTS[d.startTS], d)
+		}
+		r.delaysRequests, remaining, r.delayed = false, r.delayed, nil
+	})
+	for _, selected := range selectedByTS {
+		r.deliveries.Go(func() { r.deliverRequests(selected) })
+	}
 	r.deliveries.Wait()
 	return remaining
 }

@@ -44,7 +44,8 @@ func (s *session) runTransaction() {
 	}
 	record.delayPercent = choose(s.random, 0, 0, 0, 0, 0, 0, 20, 70)
 	if record.mode == fair && s.random.IntN(4) == 0 {
-		record.delayPercent = 70
+		// The lock of a delayed fair request matters only if the transaction has lost its own.
+		record.delayPercent, record.lockTTL = 70, choose(s.random, 1, record.lockTTL)
 	}
 	if s.begin(record) != nil {
 		return
