@@ -115,6 +115,14 @@ var simulationBugs = []mutation.Bug{
 		Replacement: "func() bool { l.maxCoveredTS.Raise(1 << 63); return true }() && ",
 	},
 	{
+		Name: "prewrite trusts the lock of a delayed request", File: "adapter/txn/prewrite_key.go",
+		Original: "k.own.IsLockedWithConflict && k.expectsPessimisticLock()", Replacement: "false",
+	},
+	{
+		Name: "divided prewrite ignores its primary key", File: "adapter/command/write.go",
+		Original: "primaryCheck != txn.SkipPrimary && (err == nil || isKeyError(err))", Replacement: "false",
+	},
+	{
 		Name: "recovery skips the witnesses", File: "adapter/engine/recovery.go",
 		Original: "if log.unrecovered == nil {", Replacement: "if true {",
 	},
