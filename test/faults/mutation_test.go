@@ -10,7 +10,7 @@ import (
 
 var bugs = []mutation.Bug{
 	{
-		Name: "no fence", File: "adapter/engine/commit.go",
+		Name: "no fence", File: "adapter/engine/writelog/commit.go",
 		Original:    "[]kv.Range{fence, marker}",
 		Replacement: "[]kv.Range{fence, marker}[1:]",
 		Test:        "TestTableWriteArrivesAfterDeposition",
@@ -123,8 +123,8 @@ var simulationBugs = []mutation.Bug{
 		Original: "primaryCheck != txn.SkipPrimary && (err == nil || isKeyError(err))", Replacement: "false",
 	},
 	{
-		Name: "recovery skips the witnesses", File: "adapter/engine/recovery.go",
-		Original: "if log.unrecovered == nil {", Replacement: "if true {",
+		Name: "recovery skips the witnesses", File: "adapter/engine/writelog/recovery.go",
+		Original: "if revoked.unrecovered == nil {", Replacement: "if true {",
 	},
 	{
 		Name: "recovery trusts a restarted witness", File: "adapter/witnessclient/recover.go",

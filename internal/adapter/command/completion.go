@@ -17,26 +17,36 @@ type Options struct {
 	// counted, where it would wait. A write does not wait for its commit either, but
 	// returns a Completion. That saves two goroutine switches; see journal/inline-execution.md.
 	NoWait bool
-	// Signal, of capacity 1, gets an element when the Completion has its outcome.
-	Signal chan struct{}
+	// Signal is sent when the Completion has its outcome.
+	Signal Signal
+}
+
+// Signal is a channel of capacity 1, or nil.
+type Signal chan struct{}
+
+// Send adds an element unless the channel has one.
+func (s Signal) Send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
 }
 
 var errDiscarded = errors.New("the write was discarded")
 
-// Completion is a write whose rule has run. It applies the rule's effects as the
-// engine reports the write's progress through engine.WriteObserver.
+// Completion is a write whose rule has run. It implements engine.Completion, and
+// applies the rule's effects on other commands.
 type Completion struct {
 	service *Service
-	write   engine.PendingWrite
-	// permit is released by OnSettled if ownsPermit is set. Wait would release it
+	write   *engine.PendingWrite
+	signal  Signal
+	// permit is released by OnOutcome if ownsPermit is set. Wait would release it
 	// late, or never, for a client that does not read its responses.
 	permit     admission.Permit
 	ownsPermit bool
 	// group is ended together with permit. It is nil for a bulk command.
 	group *writeGroup
 
-	// committed is txn.Effects.Committed. It is valid until OnPrepared.
-	committed []uint64
 	// waiter is the command's own entry in a lock wait queue, or nil.
 	waiter *lockwait.Waiter
 	// wakeUps and acquisitions concern other commands' waiters. notifyWaiters ends them.
@@ -55,9 +65,9 @@ func (c *Completion) HasOutcome() bool {
 func (c *Completion) Wait() error {
 	err := c.write.Wait()
 	if err != nil {
-		c.revertWaits(err) // After a lost lease, OnSettled comes late.
+		c.revertWaits(err) // After a lost lease, OnOutcome comes late.
 	} else {
-		c.notifyWaiters(nil) // A write without a commit has no OnCompleted.
+		c.notifyWaiters(nil) // A write without a commit has no OnOutcome.
 	}
 	return err
 }
@@ -96,39 +106,28 @@ func (c *Completion) revertWaits(err error) {
 	}
 }
 
-// OnPrepared notes the committed transactions. An earlier note would make the
-// second run of a one-phase prewrite pass for a retry.
-func (c *Completion) OnPrepared() {
-	for _, startTS := range c.committed {
-		c.service.statusCache.add(startTS, true)
-	}
-}
-
-// OnDiscarded implements engine.WriteObserver.
-func (c *Completion) OnDiscarded() {
-	c.revertWaits(errDiscarded)
-}
-
-// GrantsLock implements engine.WriteObserver. Any other answer to a waiter must wait for the store.
-func (c *Completion) GrantsLock() bool {
+// grantsLock reports whether every waiter that the write answers gets a lock. Any other answer to a waiter must wait for the store.
+func (c *Completion) grantsLock() bool {
 	return len(c.wakeUps) > 0 && !slices.ContainsFunc(c.wakeUps, func(wakeUp *lockwait.WakeUp) bool {
 		// LockOnlyIfExists can succeed without a lock, and no prewrite of the key then carries the release.
 		return !wakeUp.IsGrant() || wakeUp.GetFairWaiter().Request.LockOnlyIfExists
 	})
 }
 
-// OnSettled implements engine.WriteObserver.
-func (c *Completion) OnSettled(err error) {
+// OnOutcome implements engine.Completion.
+func (c *Completion) OnOutcome(err error) {
+	if err != nil {
+		c.revertWaits(err)
+	} else {
+		c.notifyWaiters(nil)
+	}
 	if c.ownsPermit {
 		c.permit.Release()
 		c.group.endWrite()
 	}
-	if err != nil {
-		c.revertWaits(err)
-	}
 }
 
-// OnCompleted implements engine.WriteObserver.
-func (c *Completion) OnCompleted(err error) {
-	c.notifyWaiters(err)
+// OnFinished implements engine.Completion.
+func (c *Completion) OnFinished() {
+	c.signal.Send()
 }

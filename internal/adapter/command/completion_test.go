@@ -20,6 +20,6 @@ func TestWaiterThatSkipsAbsentKeyIsNotAnsweredAsGrant(t *testing.T) {
 		wakeUp := waits.BeginWakeUp(key, lockwait.Release{StartTS: 1, CommitTS: 2})
 		wakeUp.SetResult(&kvrpcpb.PessimisticLockKeyResult{Existence: false}, nil)
 		completion := Completion{wakeUps: []*lockwait.WakeUp{wakeUp}}
-		require.Equal(t, !lockOnlyIfExists, completion.GrantsLock(), "lock_only_if_exists is %v", lockOnlyIfExists)
+		require.Equal(t, !lockOnlyIfExists, completion.grantsLock(), "lock_only_if_exists is %v", lockOnlyIfExists)
 	}
 }

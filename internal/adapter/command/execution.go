@@ -101,7 +101,7 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	err = s.runWithOptions(ctx, command.Options, command.context, lookup, func(region *ownership.Region) error {
 		e.owned, e.region = region, viewRegion(region, mvcc.Transactional)
 		for {
-			e.completion = &Completion{service: s, permit: e.permit, ownsPermit: command.NoWait, group: e.group}
+			e.completion = &Completion{service: s, permit: e.permit, ownsPermit: command.NoWait, group: e.group, signal: command.Signal}
 			err := e.start(rule)
 			if span, needsSpan := errors.AsType[*txn.SpanUnknownError](err); needsSpan {
 				if err = e.scanSpan(span); err == nil {
@@ -116,7 +116,7 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 				pending = e.completion
 				return nil
 			}
-			if err := e.completion.Wait(); err != nil || !e.completion.write.IsZero() || e.completion.waiter != nil {
+			if err := e.completion.Wait(); err != nil || e.completion.write.DependsOnCommit() || e.completion.waiter != nil {
 				return err
 			}
 			return region.Range.Engine().ConfirmFence(ctx)
@@ -154,21 +154,46 @@ func (e *execution) recycle() {
 	}
 }
 
-// OnLatchWaitBegin implements engine.ContentionObserver. The queue of one key is
-// neither an outage nor an overload of the adapter.
-func (e *execution) OnLatchWaitBegin() {
+// loadSample is a command's part in the measurement of the adapter's load.
+type loadSample interface {
+	Suspend()
+	Resume()
+}
+
+// waitForLatches suspends sample while write waits for other small commands. The queue
+// of one key is neither an outage nor an overload of the adapter.
+func waitForLatches(write *engine.PendingWrite, sample loadSample) error {
+	for {
+		isBlocked, isContended := write.CheckLatches()
+		if !isBlocked {
+			return nil
+		} else if isContended {
+			sample.Suspend()
+		}
+		err := write.WaitForLatch()
+		if isContended {
+			sample.Resume()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Suspend implements loadSample.
+func (e *execution) Suspend() {
 	e.group.endWrite()
 	e.permit.Suspend()
 }
 
-// OnLatchWaitEnd implements engine.ContentionObserver.
-func (e *execution) OnLatchWaitEnd() {
+// Resume implements loadSample.
+func (e *execution) Resume() {
 	e.group = e.service.stalls.beginWrite()
 	e.permit.Resume()
 }
 
 // start runs rule once and begins the commit of its writes.
-func (e *execution) start(rule writeRule) (err error) {
+func (e *execution) start(rule writeRule) error {
 	command, completion := &e.command, e.completion
 	if command.isFlashback && !e.region.Record.IsInFlashback {
 		return regionerror.NewFlashbackNotPrepared(e.owned.ID)
@@ -177,15 +202,20 @@ func (e *execution) start(rule writeRule) (err error) {
 		return err
 	}
 	keys := e.region.SelectKeys(command.keys)
-	options := engine.WriteOptions{
+	write, err := e.owned.Range.BeginWrite(e.ctx, engine.WriteOptions{
 		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval,
 		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues,
-		NoWait: command.NoWait, RequiresCommit: command.NoWait, Signal: command.Signal, Observer: completion,
+		NoWait: command.NoWait, RequiresCommit: command.NoWait,
+	})
+	if err != nil {
+		return err
 	}
-	if !options.IsBulk {
-		options.Contention = e
+	defer write.Discard()
+	if err := waitForLatches(write, e); err != nil {
+		return err
 	}
-	completion.write, err = e.owned.Range.StartWrite(e.ctx, options, func(writer mvcc.Writer) error {
+	var committed []uint64
+	err = write.Prepare(func(writer mvcc.Writer) error {
 		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(e.startTime).Milliseconds()) >= limit {
 			return regionerror.NewDeadlineExceeded()
 		}
@@ -197,7 +227,7 @@ func (e *execution) start(rule writeRule) (err error) {
 		if err != nil {
 			return err
 		}
-		completion.committed = effects.Committed
+		committed = effects.Committed
 		if wait != nil {
 			if e.service.waits.Enqueue(wait.waiter, wait.holder) != nil {
 				return regionerror.NewBusy()
@@ -209,7 +239,17 @@ func (e *execution) start(rule writeRule) (err error) {
 		}
 		return e.takeWaiters(effects.LockChanges)
 	})
-	return err
+	if err != nil {
+		completion.revertWaits(errDiscarded)
+		return err
+	}
+	// An earlier note would make the second run of a one-phase prewrite pass for a retry.
+	for _, startTS := range committed {
+		e.service.statusCache.add(startTS, true)
+	}
+	completion.write = write
+	write.Commit(completion, completion.grantsLock())
+	return nil
 }
 
 // applyBatch raises max_ts for a rule that returned ruleErr, and passes its writes to the engine.
@@ -270,7 +310,7 @@ func (e *execution) takeWaiters(changes []txn.LockChange) error {
 }
 
 // grantLock runs the request of a fair waiter after the release and in the same
-// write. No newcomer can overtake it, and the hand-over costs one store commit.
+// write. No newcomer can overtake it, and the grant costs one store commit.
 // If the request has no definite answer here, the waiter runs it again itself.
 // The only error is engine.ErrWouldBlock, which must fail the release too.
 func (e *execution) grantLock(wakeUp *lockwait.WakeUp) error {

@@ -20,7 +20,7 @@ func TestRawSnapshotTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "batch get reads between two steps of a write", File: "../engine/write.go", Test: "TestRawBatchGetSeesNoPartOfLargePut",
-			Original:    "w.addUndoRecords()",
+			Original:    "b.addUndoRecords()",
 			Replacement: "",
 		},
 		{

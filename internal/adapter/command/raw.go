@@ -180,12 +180,6 @@ func checkRawKeySizes(keys ...[]byte) error {
 	return nil
 }
 
-// permitSuspender is an engine.ContentionObserver that suspends permit during a latch wait.
-type permitSuspender struct{ permit *admission.Permit }
-
-func (s permitSuspender) OnLatchWaitBegin() { s.permit.Suspend() }
-func (s permitSuspender) OnLatchWaitEnd()   { s.permit.Resume() }
-
 func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	keyspace, err := command.validate()
 	if err == nil {
@@ -207,14 +201,22 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
-		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys), Contention: permitSuspender{&permit}}
+		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}
 		if command.condition == nil && lookup.WriteBytes > command.MaxEntryBytes {
 			// Apply refuses this size before it uses a key, so the stored forms of long keys need no memory.
 			options.Keys = nil
 		}
 		var hasWritten bool
 		err := s.rawWrites.runWrite(ctx, owned.ID, func() error {
-			pending, err := owned.Range.StartWrite(ctx, options, func(writer mvcc.Writer) error {
+			write, err := owned.Range.BeginWrite(ctx, options)
+			if err != nil {
+				return err
+			}
+			defer write.Discard()
+			if err := waitForLatches(write, &permit); err != nil {
+				return err
+			}
+			err = write.Prepare(func(writer mvcc.Writer) error {
 				if command.condition != nil {
 					if isMet, err := command.condition(writer, &region); err != nil || !isMet {
 						return err
@@ -222,10 +224,12 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 				}
 				return command.Apply(writer, &region)
 			})
-			if hasWritten = !pending.IsZero(); err != nil {
+			if err != nil {
 				return err
 			}
-			return pending.Wait()
+			write.Commit(nil, false)
+			hasWritten = write.DependsOnCommit()
+			return write.Wait()
 		})
 		if err != nil || hasWritten {
 			return err

@@ -25,9 +25,9 @@ func (s *snapshot) openUndoSnapshot() error {
 }
 
 // addUndoRecords follows MarkCommitting, so a read either waits for the write or has its records.
-func (w *writer) addUndoRecords() {
-	w.region.engine.maxCommitTS.Raise(w.computeMaxCommitTS())
-	w.region.tables.AddUndoRecords(w.keyspace, w.batch.Updates, w.findState)
+func (b *writeBatch) addUndoRecords() {
+	b.region.engine.maxCommitTS.Raise(b.computeMaxCommitTS())
+	b.region.tables.AddUndoRecords(b.keyspace, b.encoded.Updates, b.findState)
 }
 
 // undoPage follows the store read of a page of an atomic scan.
@@ -49,8 +49,8 @@ func (e *Engine) GetMaxCommitTS() uint64 { return e.maxCommitTS.Load() }
 // RaiseMaxCommitTS takes an upper bound of an earlier owner's commit timestamps, before its range is opened.
 func (e *Engine) RaiseMaxCommitTS(commitTS uint64) { e.maxCommitTS.Raise(commitTS) }
 
-func (w *writer) computeMaxCommitTS() (commitTS uint64) {
-	for _, state := range w.states {
+func (b *writeBatch) computeMaxCommitTS() (commitTS uint64) {
+	for _, state := range b.states {
 		commitTS = max(commitTS, state.GetBufferedVersionTS())
 	}
 	return commitTS

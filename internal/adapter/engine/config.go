@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 )
 
 // Config selects the engine's mechanisms and bounds. No setting changes an
@@ -83,15 +85,12 @@ func DefaultConfig() Config {
 	}
 }
 
-// maxSlotCount is the number of commit slots that a marker key can name.
-const maxSlotCount = 1<<16 - backgroundSlotCount - recoverySlotCount
-
 // Validate returns an error that names the first invalid setting.
 func (c Config) Validate() error {
 	switch {
-	case c.CommitsInFlight < 1 || c.BulkCommitsInFlight < 1 || c.CommitsInFlight+c.BulkCommitsInFlight > maxSlotCount:
+	case c.CommitsInFlight < 1 || c.BulkCommitsInFlight < 1 || c.CommitsInFlight+c.BulkCommitsInFlight > writelog.MaxSlotCount:
 		return fmt.Errorf("commits in flight (%d, and %d for bulk work) must each be at least 1 and together at most %d",
-			c.CommitsInFlight, c.BulkCommitsInFlight, maxSlotCount)
+			c.CommitsInFlight, c.BulkCommitsInFlight, writelog.MaxSlotCount)
 	case c.MaxCommandsPerCommit < 1:
 		return fmt.Errorf("commands per commit (%d) must be at least 1", c.MaxCommandsPerCommit)
 	case c.CacheBytes < 0 || c.LockTableBytes < 0 || c.InlineValueBytes < 0:

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -46,10 +47,10 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 func (r *Range) commitDeletion(request *latch.Request, keyspace mvcc.Keyspace, span mvcc.Span) {
 	e, finished := r.engine, r.lastDeletion.Load()
 	// Afterwards neither a checkpoint nor a replay can bring a deleted key back.
-	err := cmp.Or(r.stream.waitUntilSettled(e.store.Lifetime), r.stream.flush())
+	err := cmp.Or(r.log.WaitUntilSettled(e.store.Lifetime), r.log.Flush())
 	if err == nil {
 		finished = r.announceDeletion(keyspace, span)
-		err = r.stream.commitStep(e.foreground, mvcc.ClearSpan(keyspace, span), true)
+		err = r.log.CommitStep(writelog.Foreground, mvcc.ClearSpan(keyspace, span), true)
 	}
 	r.releaseLatches(request, err, func() {
 		if err == nil {

@@ -12,9 +12,9 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
-func TestReadWithSeveralPrefetchesWaitsForHandOverOfEarlierKey(t *testing.T) {
+func TestReadWithSeveralPrefetchesWaitsForLockGrantOfEarlierKey(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		_, hold := c.startHandOver(25)
+		_, hold := c.startLockGrant(25)
 		var version *mvcc.Record
 		finished := startAsync(func() error {
 			return c.Read(t.Context(), ReadOptions{Timestamp: 40}, func(s mvcc.Snapshot) (err error) {
@@ -32,10 +32,10 @@ func TestReadWithSeveralPrefetchesWaitsForHandOverOfEarlierKey(t *testing.T) {
 	})
 }
 
-// No later prewrite of "secondary" would carry the hand-over that the answer reveals.
-func TestLockWriteWaitsForHandOverOfKeyThatItOnlyReads(t *testing.T) {
+// No later prewrite of "secondary" would carry the lock grant that the answer reveals.
+func TestLockWriteWaitsForLockGrantOfKeyThatItOnlyReads(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		c.startHandOver(25, "secondary")
+		c.startLockGrant(25, "secondary")
 		hold := c.faults.HoldCommit(nil, faultkv.BeforeStore)
 		t.Cleanup(hold.Release)
 		keys := [][]byte{[]byte("other"), []byte("secondary")}
@@ -53,26 +53,22 @@ func TestLockWriteWaitsForHandOverOfKeyThatItOnlyReads(t *testing.T) {
 }
 
 // A status check that removes a stale lock answers with the commit timestamp that it has read.
-func TestEndOfLockWaitsForHandOverThatItHasRead(t *testing.T) {
+func TestEndOfLockWaitsForLockGrantThatItHasRead(t *testing.T) {
 	for _, nextLock := range []*mvcc.Lock{nil, makePessimisticLock(40)} {
 		runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-			c.startHandOver(25)
+			c.startLockGrant(25)
 			hold := c.faults.HoldCommit(nil, faultkv.BeforeStore)
 			t.Cleanup(hold.Release)
-			observer := grantObserver{make(chan struct{}, 1)}
+			completion, keys := newRecordingCompletion(), [][]byte{[]byte("row")}
 			ended := startAsync(func() error {
-				options := WriteOptions{Keys: [][]byte{[]byte("row")}}
-				if nextLock != nil {
-					options.Observer = observer
-				}
-				return c.Write(t.Context(), options, func(w mvcc.Writer) error {
-					w.PutLock(options.Keys[0], nextLock)
-					_, err := w.GetVersion(options.Keys[0], 40)
+				return c.writeWithCompletion(keys, completion, nextLock != nil, func(w mvcc.Writer) error {
+					w.PutLock(keys[0], nextLock)
+					_, err := w.GetVersion(keys[0], 40)
 					return err
 				})
 			})
 			if requireBlocked(t, ended); nextLock != nil {
-				receive(t, observer.answered)
+				require.NoError(t, receive(t, completion.outcomes))
 			}
 			hold.Release()
 			require.NoError(t, receive(t, ended))

@@ -1,30 +1,28 @@
 // Package engine runs commands on the regions that an adapter owns.
 //
 // Each key has one fenced writer, so commands are ordered by latches in memory
-// and the store serves as a durable, atomic batch writer. A write takes its
-// latches, runs its rule, joins a group commit, publishes its result to memory
-// and releases the latches. A read takes no latch: it raises max_ts, looks at
-// the lock table and then reads the cache or the store.
+// and the store serves as a durable, atomic batch writer. PendingWrite describes the stages
+// of a write. A read takes no latch: it raises max_ts, looks at the lock table and then reads the tables.
 //
-// A group commit appends one record to the engine's commit log. Each range keeps its
-// logged writes in an overlay, through which all reads of the tables go, until a
-// checkpoint has written them to the tables.
+// This package holds the command path, and joins three packages that do not import each other:
+// latch orders writes, writelog makes them durable, and tables reads rows.
 //
 // A write is published in this order: the overlay, the key filter, the cache, and last
 // the lock table together with the pending marks. A reader that finds no lock
 // therefore finds the record that replaced it.
 //
-// Range.mutex, logState.mutex and an overlay's mutex are never held together.
+// Range.mutex, the log's mutex and an overlay's mutex are never held together.
 package engine
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
-	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -33,58 +31,42 @@ import (
 // Lease is the right of one adapter incarnation to serve its regions.
 type Lease = fencedstore.Lease
 
+// Witnesses hold log entries durably until the store has them.
+type Witnesses = writelog.Witnesses
+
 // Engine holds what the regions of one incarnation share.
 type Engine struct {
 	store  *fencedstore.Store
 	config Config
 	format atomic.Pointer[mvcc.Format]
-	// stepBytes bounds the mutations of one store commit.
-	stepBytes int
-	tables    *tables.Tables
+	log    *writelog.Log
+	tables *tables.Tables
 
-	// background carries checkpoints. recovery carries what a region must commit before it
-	// serves reads, at a priority that a store with a nearly full disk still accepts.
-	foreground, bulk, background, recovery *groupcommit.Queue
-	slotCount                              int
-	lockBudget                             locktable.Budget
-
-	log     logState
-	revoked revokedLogs
-	// expeditesCheckpoints is set by ExpediteCheckpoints.
-	expeditesCheckpoints atomic.Bool
+	// startLog calls log.Start once.
+	startLog   func()
+	lockBudget locktable.Budget
 
 	maxTS atomicmax.Value[uint64]
 	// maxCommitTS covers every Put and Delete that has begun to commit, also under an earlier owner.
 	maxCommitTS atomicmax.Value[uint64]
 	// maxCollectedTS is the result of GetMaxCollectedTS.
 	maxCollectedTS atomicmax.Value[uint64]
-	// lastID numbers chunk identifiers and streams.
-	lastID atomic.Uint64
+	lastChunkID    atomic.Uint64
 }
-
-// maxStepBytes keeps commits at the size that FoundationDB recommends.
-const maxStepBytes = 1 << 20
-
-const backgroundSlotCount, recoverySlotCount = 4, 4
 
 // NewEngine starts the engine of the incarnation that lease belongs to.
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
-	limits := db.Limits()
-	e := &Engine{
-		store:     fencedstore.Open(db, lease, config.StoreTimeout),
-		config:    config,
-		stepBytes: min(maxStepBytes, limits.TransactionBytes/2),
-	}
+	e := &Engine{store: fencedstore.Open(db, lease, config.StoreTimeout), config: config}
 	e.tables = tables.New(e.store, tables.Config{CacheBytes: config.CacheBytes, InlineValueBytes: config.InlineValueBytes})
-	e.format.Store(&mvcc.Format{Limits: limits, InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
-		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastID.Add(1)}
+	e.log = writelog.New(e.store, writelog.Config{
+		CommitsInFlight: config.CommitsInFlight, BulkCommitsInFlight: config.BulkCommitsInFlight, CommitInterval: config.CommitInterval,
+		MaxCommandsPerCommit: config.MaxCommandsPerCommit,
+		LogBytes:             config.LogBytes, CheckpointDelay: config.CheckpointDelay, Witnesses: config.Witnesses, ReadStore: e.tables.ReadStore})
+	e.startLog = sync.OnceFunc(e.log.Start)
+	e.format.Store(&mvcc.Format{Limits: db.Limits(), InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
+		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastChunkID.Add(1)}
 	}})
-	e.log.nextSequence, e.log.hasWork, e.revoked.logs = 1, make(chan struct{}, 1), map[uint64]*revokedLog{}
 	e.lockBudget.LimitBytes = int64(config.LockTableBytes)
-	e.foreground = e.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
-	e.bulk = e.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
-	e.background = e.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
-	e.recovery = e.newCommitQueue(kv.PriorityImmediate, recoverySlotCount)
 	return e
 }
 
@@ -114,4 +96,34 @@ func (e *Engine) ConfirmFence(ctx context.Context) error {
 		return nil // Each read and write has checked the fence.
 	}
 	return e.store.RefreshVersion(ctx)
+}
+
+// SetClusterFormat selects the format of later writes. Every node must be able to read it.
+// From mvcc.LoggedFormatVersion on, writes go through the commit log.
+func (e *Engine) SetClusterFormat(version uint64) {
+	format := *e.format.Load()
+	if format.Version >= version {
+		return
+	}
+	format.Version = version
+	e.format.Store(&format)
+	if version >= mvcc.LoggedFormatVersion {
+		e.startLog()
+	}
+}
+
+// ExpediteCheckpoints makes all later checkpoints of closing ranges take the largest steps, for a shutdown.
+func (e *Engine) ExpediteCheckpoints() {
+	e.log.ExpediteCheckpoints()
+}
+
+// WaitUntilWitnessesUnneeded returns once a failover would not need the witnesses, or the
+// lease is lost. Witnesses.IsAvailable must stay false.
+func (e *Engine) WaitUntilWitnessesUnneeded() {
+	e.log.WaitUntilWitnessesUnneeded()
+}
+
+// CollectRevokedLogs is writelog.Log.CollectRevokedLogs.
+func (e *Engine) CollectRevokedLogs() (regionKeys [][]byte, err error) {
+	return e.log.CollectRevokedLogs()
 }

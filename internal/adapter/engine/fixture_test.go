@@ -25,6 +25,15 @@ const (
 	blockedPeriod = 50 * time.Millisecond
 )
 
+// The tests expect these limits of package writelog.
+const (
+	maxForegroundBytes     = 256 << 10
+	maxCheckpointStepBytes = 256 << 10
+	maxStepBytes           = 1 << 20
+	maxLogOverrun          = 2
+	truncationInterval     = 250 * time.Millisecond
+)
+
 var (
 	lastIncarnation     atomic.Uint64
 	revokedIncarnations sync.Map
@@ -105,7 +114,7 @@ func (o *owner) startEngine(db kv.DB, config Config) {
 func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {
 	o := newOwner(t, store)
 	o.startEngine(o.faults, config)
-	for !o.engine.log.isStarted.Load() {
+	for !o.engine.log.IsStarted() {
 		runtime.Gosched()
 	}
 	o.initialCommitCount = o.faults.GetStats().CommitCount

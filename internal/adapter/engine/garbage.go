@@ -6,12 +6,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
+
+var garbageKeys = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "kvbridge_scheduler_garbage_keys_total", Help: "Keys that garbage collection has processed.",
+})
 
 // GetMaxCollectedTS returns the greatest start timestamp whose commit or rollback records
 // garbage collection may have removed from a loaded range, also under an earlier owner.
@@ -52,8 +60,8 @@ func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint6
 	if err != nil {
 		return nil, err
 	}
-	return candidates.Rest, r.collectKeys(ctx, candidates.Keys, safePoint, func(w *writer) error {
-		return candidates.SupplyHistories(w.states, func(key []byte) (isUnchanged bool) {
+	return candidates.Rest, r.collectKeys(ctx, candidates.Keys, safePoint, func(b *writeBatch) error {
+		return candidates.SupplyHistories(b.states, func(key []byte) (isUnchanged bool) {
 			r.tables.RunIfUnchanged(key, position, func() { isUnchanged = true })
 			return isUnchanged
 		})
@@ -61,26 +69,27 @@ func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint6
 }
 
 // collectKeys removes the garbage of keys in ordinary bulk writes. prepare, unless nil, runs in the first.
-func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64, prepare func(*writer) error) (err error) {
+func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64, prepare func(*writeBatch) error) (err error) {
 	for ; err == nil && len(keys) > 0; prepare = nil {
 		garbageKeys.Add(float64(len(keys)))
 		var latchTime time.Time
-		err = waitForWrite(r.startWrite(ctx, WriteOptions{Keys: keys, HasStoredKeys: true, IsBulk: true}, func(w *writer) error {
-			latchTime, w.store.CacheFill = time.Now(), tables.FillNone
-			err := w.load(w.states, true)
-			for _, state := range w.states {
+		err = r.Write(ctx, WriteOptions{Keys: keys, HasStoredKeys: true, IsBulk: true}, func(writer mvcc.Writer) error {
+			b := writer.(*writeBatch)
+			latchTime, b.store.CacheFill = time.Now(), tables.FillNone
+			err := b.load(b.states, true)
+			for _, state := range b.states {
 				state.DropCollectedPointers(mvcc.GetGeneration(safePoint))
 			}
 			if err == nil && prepare != nil {
-				err = prepare(w)
+				err = prepare(b)
 			}
 			if err == nil {
-				keys, err = mvcc.RemoveGarbage(&w.store, w.states, safePoint)
+				keys, err = mvcc.RemoveGarbage(&b.store, b.states, safePoint)
 			}
 			// The removal of the Puts that such a Delete hides may be only in the log.
-			w.prefersLog = slices.ContainsFunc(w.states, func(state *mvcc.KeyState) bool { return state.RemovesDeleteAboveHistory })
+			b.prefersLog = slices.ContainsFunc(b.states, func(state *mvcc.KeyState) bool { return state.RemovesDeleteAboveHistory })
 			return err
-		}))
+		})
 		if err == nil && len(keys) > 0 {
 			// Without this pause, a busy key would get one write for each pass.
 			err = clock.Sleep(ctx, time.Since(latchTime))
@@ -96,7 +105,7 @@ func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
 		queries[index] = kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1}
 		mutations[index] = kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End}
 	}
-	for r.stream.overlay.Capture(queries, 0).Patches != nil {
+	for r.log.GetOverlay().Capture(queries, 0).Patches != nil {
 		if err := errors.Join(r.WaitForAdmittedWrites(ctx), r.Checkpoint(ctx)); err != nil {
 			return err
 		}
@@ -108,8 +117,8 @@ func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
 	}
 	go func() {
 		var err error
-		for _, step := range mvcc.PackSteps(mutations, r.engine.stepBytes) {
-			if err = r.stream.commitStep(r.engine.bulk, step, true); err != nil {
+		for _, step := range mvcc.PackSteps(mutations, r.engine.log.GetStepBytes()) {
+			if err = r.log.CommitStep(writelog.Bulk, step, true); err != nil {
 				break
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -93,8 +94,8 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 		switch {
 		case err != nil:
 			load.installLocks(func(*lockTable) error { return err })
-		case hasIntents || firstPages[index].More || load.region.stream.overlay.HasChangedSince(version) ||
-			slices.ContainsFunc(logs, func(log *revokedLog) bool { return log.canAffect(load.region.bounds) }):
+		case hasIntents || firstPages[index].More || load.region.log.GetOverlay().HasChangedSince(version) ||
+			slices.ContainsFunc(logs, func(log *writelog.RevokedLog) bool { return log.CanAffect(load.region.bounds) }):
 			go load.installLocks(func(table *lockTable) error { return load.region.replayAndScanLocks(logs, table) })
 		default:
 			load.installLocks(func(table *lockTable) error { return e.addStoredLocks(table, firstPages[index].Pairs) })
@@ -105,7 +106,7 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 // readFirstPages reports whether any command is incomplete, and returns the revoked logs
 // and the first page of each range's locks. It also raises maxCollectedTS for the earlier owners.
 // Commands wait for this, so it usually takes one round trip.
-func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*revokedLog, firstPages []kv.Result, err error) {
+func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*writelog.RevokedLog, firstPages []kv.Result, err error) {
 	intents, headerKeys := mvcc.IntentRange(), commitlog.HeaderRange()
 	queries := append(make([]kv.Query, 0, 3+len(loads)),
 		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End}, mvcc.BuildSafePointQuery())
@@ -134,7 +135,7 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*rev
 	}
 	headers, err := commitlog.ReadHeaders(readHeaders)
 	if err == nil {
-		logs, err = e.getRevokedLogs(headers)
+		logs, err = e.log.GetRevokedLogs(headers)
 	}
 	return len(results[0].Pairs) > 0, logs, results[3:], err
 }
@@ -182,16 +183,16 @@ func (e *Engine) addStoredLock(table *lockTable, pair kv.Pair) (*mvcc.Lock, erro
 
 // replayAndScanLocks adopts the range's part of logs, finishes its incomplete commands,
 // and then reads all its locks.
-func (r *Range) replayAndScanLocks(logs []*revokedLog, table *lockTable) error {
+func (r *Range) replayAndScanLocks(logs []*writelog.RevokedLog, table *lockTable) error {
+	e := r.engine
+	store := r.tables.NewBackgroundReader(e.store.Lifetime)
 	for _, log := range logs {
-		if err := r.adoptStreams(log); err != nil {
+		if err := r.log.Adopt(log, store); err != nil {
 			return err
 		}
 	}
-	e := r.engine
-	store := r.tables.NewBackgroundReader(e.store.Lifetime)
 	err := mvcc.ReplayIntents(store, r.bounds, func(step mvcc.Step) error {
-		if r.stream.commitStep(e.recovery, step, true) != nil {
+		if r.log.CommitStep(writelog.Recovery, step, true) != nil {
 			// The waiting commands have not run, whatever became of the step.
 			return ErrNotOwner
 		}

@@ -153,11 +153,13 @@ func TestAdoptedStreamIsNotReplayedAgain(t *testing.T) {
 		second = second.reopen("", "", false)
 		require.Equal(t, "new", second.getAt("key", 30), "with the adoption key")
 
-		_, err := second.engine.CollectRevokedLogs()
+		logs, err := second.engine.log.GetRevokedLogs([]commitlog.Header{{Incarnation: o.lease.incarnation}})
+		require.NoError(t, err)
+		_, err = second.engine.CollectRevokedLogs()
 		require.NoError(t, err)
 		require.Empty(t, second.listStoredKeys('x'))
 		require.Len(t, second.listStoredKeys('g'), 1)
-		require.NoError(t, second.adoptStreams(second.engine.revoked.logs[o.lease.incarnation]))
+		require.NoError(t, second.log.Adopt(logs[0], second.tables.NewBackgroundReader(t.Context())))
 		require.Equal(t, "new", second.getAt("key", 30), "after the log's deletion")
 	})
 }
@@ -271,7 +273,7 @@ func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
 		time.Sleep(2 * config.CheckpointDelay)
 		require.Len(t, o.listStoredKeys('h'), len(keys))
 		require.Empty(t, o.listStoredKeys('w'))
-		patches := o.stream.overlay.Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}}, 0).Patches
+		patches := o.log.GetOverlay().Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}}, 0).Patches
 		require.Nil(t, patches)
 	})
 }

@@ -28,17 +28,13 @@ func (e *Engine) CollectAbandoned(ctx context.Context, isRevoked func(incarnatio
 		}
 		return false
 	}
-	commit := func(step mvcc.Step) error {
-		_, err := e.bulk.Commit(step)
-		return err
-	}
-	if err := mvcc.CollectAbandoned(store, noteRevoked, e.stepBytes, commit); err != nil || len(revoked) == 0 {
+	if err := mvcc.CollectAbandoned(store, noteRevoked, e.log.GetStepBytes(), e.log.CommitUnlogged); err != nil || len(revoked) == 0 {
 		return err
 	}
 	if err := e.store.RefreshVersion(ctx); err != nil {
 		return err
 	}
-	return mvcc.CollectAbandoned(store, func(incarnation uint64) bool { return revoked[incarnation] }, e.stepBytes, commit)
+	return mvcc.CollectAbandoned(store, func(incarnation uint64) bool { return revoked[incarnation] }, e.log.GetStepBytes(), e.log.CommitUnlogged)
 }
 
 // RestoreLockTable reads a spilled lock table back once few locks remain.

@@ -9,17 +9,17 @@ import (
 func TestLogTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
-			Name: "stream floor passes an unsettled entry", File: "log.go", Test: "TestFloorsStayBelowUnsettledEntry",
-			Original:    "if len(s.unsettled) > 0 {",
+			Name: "stream floor passes an unsettled entry", File: "writelog/region.go", Test: "TestFloorsStayBelowUnsettledEntry",
+			Original:    "if len(r.unsettled) > 0 {",
 			Replacement: "if false {",
 		},
 		{
-			Name: "log floor passes an uncheckpointed entry", File: "log.go", Test: "TestTruncationKeepsEntriesOfUncheckpointedRegion",
-			Original:    "min(header.Floor, s.dirtySequence)",
+			Name: "log floor passes an uncheckpointed entry", File: "writelog/log.go", Test: "TestTruncationKeepsEntriesOfUncheckpointedRegion",
+			Original:    "min(header.Floor, r.dirtySequence)",
 			Replacement: "header.Floor",
 		},
 		{
-			Name: "staging record outlives the log record", File: "log.go", Test: "TestStagingRecordIsClearedWithTheLogRecord",
+			Name: "staging record outlives the log record", File: "writelog/region.go", Test: "TestStagingRecordIsClearedWithTheLogRecord",
 			Original:    "request.Entry = direct, ",
 			Replacement: "request.Entry = slices.DeleteFunc(direct, func(m kv.Mutation) bool { return m.Key[0] == 's' }), ",
 		},
@@ -39,43 +39,43 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
-			Name: "hand-over without a checkpoint", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
+			Name: "region transfer without a checkpoint", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
 			Original:    "return r.Checkpoint(ctx)",
 			Replacement: "return nil",
 		},
 		{
-			Name: "adopted stream is replayed", File: "recovery.go", Test: "TestAdoptedStreamIsNotReplayedAgain",
+			Name: "adopted stream is replayed", File: "writelog/recovery.go", Test: "TestAdoptedStreamIsNotReplayedAgain",
 			Original:    " || len(results[1].Pairs) > 0",
 			Replacement: "",
 		},
 		{
-			Name: "deleted log is replayed", File: "recovery.go", Test: "TestAdoptedStreamIsNotReplayedAgain",
+			Name: "deleted log is replayed", File: "writelog/recovery.go", Test: "TestAdoptedStreamIsNotReplayedAgain",
 			Original:    "len(results[0].Pairs) == 0 || len(results[1]",
 			Replacement: "len(results[1]",
 		},
 		{
-			Name: "log is deleted before its adoption", File: "recovery.go", Test: "TestRevokedLogStaysUntilEveryStreamIsAdopted",
+			Name: "log is deleted before its adoption", File: "writelog/recovery.go", Test: "TestRevokedLogStaysUntilEveryStreamIsAdopted",
 			Original:    " && len(live) == 0",
 			Replacement: "",
 		},
 		{
-			Name: "adoption key precedes the copy", File: "recovery.go", Test: "TestDataSurvivesTwoCrashesAtEveryStep",
+			Name: "adoption key precedes the copy", File: "writelog/recovery.go", Test: "TestDataSurvivesTwoCrashesAtEveryStep",
 			Original:    "append(mutations, kv.Mutation{Key: adoptionKey",
 			Replacement: "slices.Insert(mutations, 0, kv.Mutation{Key: adoptionKey",
 		},
 		{
-			Name: "two checkpoints of a key in flight", File: "range.go", Test: "TestLateCheckpointCannotOverwriteNewerOne",
+			Name: "two checkpoints of a key in flight", File: "writelog/region.go", Test: "TestLateCheckpointCannotOverwriteNewerOne",
 			Original:    "semaphore.NewWeighted(1)",
 			Replacement: "semaphore.NewWeighted(2)",
 		},
 		{
-			Name: "unsettled checkpoint lands late", File: "commit.go", Test: "TestLateCheckpointCannotOverwriteNewerOne",
+			Name: "unsettled checkpoint lands late", File: "writelog/commit.go", Test: "TestLateCheckpointCannotOverwriteNewerOne",
 			Original:    "[]kv.Range{fence, marker}",
 			Replacement: "[]kv.Range{fence}",
 		},
 		{
-			Name: "direct write of a logged key", File: "log.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
-			Original:    " && !s.overlay.HasAnyKey(logged)",
+			Name: "direct write of a logged key", File: "writelog/region.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
+			Original:    " && !r.overlay.HasAnyKey(logged)",
 			Replacement: "",
 		},
 		{
@@ -85,7 +85,7 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "range deletion without a checkpoint", File: "deleterange.go", Test: "TestRangeDeletionCoversWriteInFlight",
-			Original:    "r.stream.flush()",
+			Original:    "r.log.Flush()",
 			Replacement: "nil",
 		},
 		{
@@ -114,19 +114,19 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Replacement: ".Version < 0",
 		},
 		{
-			Name: "log starts in format 1", File: "log.go", Test: "TestFormat1HasOnlyItsOwnTables",
+			Name: "log starts in format 1", File: "engine.go", Test: "TestFormat1HasOnlyItsOwnTables",
 			Original:    "version >= mvcc.LoggedFormatVersion {",
 			Replacement: "true {",
 		},
 		{
-			Name: "adoption ignores the log's bound", File: "recovery.go", Test: "TestAdoptionWaitsForLogSpace",
-			Original:    "r.engine.waitForLogSpace(r.engine.store.Lifetime, false)",
+			Name: "adoption ignores the log's bound", File: "writelog/recovery.go", Test: "TestAdoptionWaitsForLogSpace",
+			Original:    "r.log.WaitForSpace(r.log.store.Lifetime, false)",
 			Replacement: "error(nil)",
 		},
 		{
-			Name: "checkpointer ends at a refused commit", File: "checkpointer.go", Test: "TestCheckpointerContinuesAfterRefusedCommit",
-			Original:    "errors.Is(err, ErrUnavailable)",
-			Replacement: "errors.Is(err, ErrWouldBlock)",
+			Name: "checkpointer ends at a refused commit", File: "writelog/checkpointer.go", Test: "TestCheckpointerContinuesAfterRefusedCommit",
+			Original:    "errors.Is(err, fencedstore.ErrUnavailable)",
+			Replacement: "errors.Is(err, fencedstore.ErrWouldBlock)",
 		},
 	})
 }

@@ -19,7 +19,7 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "false",
 		},
 		{
-			Name: "closed range serves reads", File: "range.go", Test: "TestReadPausedAcrossHandOverIsRefused",
+			Name: "closed range serves reads", File: "range.go", Test: "TestReadPausedAcrossRegionTransferIsRefused",
 			Original:    "case r.isClosed:",
 			Replacement: "case false:",
 		},
@@ -39,17 +39,17 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "GetBlocker(0)",
 		},
 		{
-			Name: "max_ts is read before the mutex", File: "writer.go", Test: "TestMarkPendingReadsMaxTSUnderRangeMutex",
+			Name: "max_ts is read before the mutex", File: "writebatch.go", Test: "TestMarkPendingReadsMaxTSUnderRangeMutex",
 			Original:    "r.mutex.Lock()\n\tdefer r.mutex.Unlock()\n\tmaxTS = r.engine.GetMaxTS()",
 			Replacement: "maxTS = r.engine.GetMaxTS()\n\tr.mutex.Lock()\n\tdefer r.mutex.Unlock()",
 		},
 		{
-			Name: "commit does not conflict on its marker", File: "commit.go", Test: "TestLateCommitCannotOverwriteNewerWrite",
+			Name: "commit does not conflict on its marker", File: "writelog/commit.go", Test: "TestLateCommitCannotOverwriteNewerWrite",
 			Original:    "[]kv.Range{fence, marker}",
 			Replacement: "[]kv.Range{fence}",
 		},
 		{
-			Name: "commit does not conflict on the fence", File: "commit.go", Test: "TestRevokedOwnerCannotCommit",
+			Name: "commit does not conflict on the fence", File: "writelog/commit.go", Test: "TestRevokedOwnerCannotCommit",
 			Original:    "[]kv.Range{fence, marker}",
 			Replacement: "[]kv.Range{fence, marker}[1:]",
 		},
@@ -60,11 +60,11 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "lock is removed before the cache publication", File: "write.go", Test: "TestLockIsRemovedAfterCachePublication",
-			Original:    "r.tables.Publish(",
-			Replacement: "for _, update := range w.batch.Updates { r.locks.SetLock(update.Key, update.Lock) }\nr.tables.Publish(",
+			Original:    "b.region.tables.Publish(",
+			Replacement: "b.publishLocks()\n\tb.region.tables.Publish(",
 		},
 		{
-			Name: "new owner reads below the hand-over's version", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
+			Name: "new owner reads below the region transfer's version", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",
 			Original:    "e.store.Versions.RaiseVerified(ownedVersion)",
 			Replacement: "",
 		},
@@ -119,12 +119,12 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "rank + 1, 1",
 		},
 		{
-			Name: "removal of a Delete passes logged removals", File: "write.go", Test: "TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses",
-			Original:    "isBulk && !w.prefersLog",
+			Name: "removal of a Delete passes logged removals", File: "writelog/write.go", Test: "TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses",
+			Original:    "isBulk && !options.PrefersLog",
 			Replacement: "isBulk",
 		},
 		{
-			Name: "lock scan of a change feed outlives its range", File: "read.go", Test: "TestLockScanThatRequiresOpenRangeFailsAfterHandOver",
+			Name: "lock scan of a change feed outlives its range", File: "read.go", Test: "TestLockScanThatRequiresOpenRangeFailsAfterRegionTransfer",
 			Original:    "err == nil && options.RequiresOpenRange",
 			Replacement: "false",
 		},

@@ -138,7 +138,7 @@ func TestAnswerWithoutCommitRechecksLease(t *testing.T) {
 	}
 }
 
-func TestReadPausedAcrossHandOverIsRefused(t *testing.T) {
+func TestReadPausedAcrossRegionTransferIsRefused(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
 	require.Equal(t, "absent", o.getAt("key", 5))
 	err := o.Read(t.Context(), ReadOptions{Timestamp: 20}, func(s mvcc.Snapshot) error {
@@ -242,28 +242,6 @@ func TestReadRepeatsWhenValueIsReplaced(t *testing.T) {
 		return err
 	}))
 	require.Equal(t, strings.Repeat("b", 500), string(value))
-}
-
-// discardObserver calls onDiscarded and ignores the other events.
-type discardObserver struct{ onDiscarded func() }
-
-func (discardObserver) GrantsLock() bool  { return false }
-func (discardObserver) OnPrepared()       {}
-func (discardObserver) OnSettled(error)   {}
-func (discardObserver) OnCompleted(error) {}
-func (d discardObserver) OnDiscarded()    { d.onDiscarded() }
-
-// A discarded release returns its waiters to their queue. A release that ran before that would miss them.
-func TestDiscardedWriteIsReportedUnderItsLatches(t *testing.T) {
-	o := startOwner(t, memkv.New(), newTestConfig())
-	var next <-chan error
-	observer := discardObserver{func() {
-		next = startAsync(func() error { return o.put("key", 10, "value") })
-		requireBlocked(t, next)
-	}}
-	options := WriteOptions{Keys: [][]byte{[]byte("key")}, Observer: observer}
-	require.ErrorIs(t, o.Write(t.Context(), options, func(mvcc.Writer) error { return context.Canceled }), context.Canceled)
-	require.NoError(t, receive(t, next))
 }
 
 func TestGarbageCollectionRereadsHistoryThatChangedAfterItsSearch(t *testing.T) {

@@ -4,13 +4,12 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
-	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -26,7 +25,7 @@ type Range struct {
 	engine   *Engine
 	bounds   mvcc.Bounds
 	isLoaded atomic.Bool
-	stream   stream
+	log      *writelog.RegionLog
 	tables   *tables.Region
 	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
 	firstGeneration atomic.Uint32
@@ -48,18 +47,16 @@ type Range struct {
 }
 
 // OpenRange starts to serve bounds. It does no I/O; the first command loads the
-// range. At ownedVersion the hand-over must be committed and the fence held, and
-// max_ts must be raised from a timestamp taken after the hand-over.
+// range. At ownedVersion the region transfer must be committed and the fence held, and
+// max_ts must be raised from a timestamp taken after the region transfer.
 //
 // predecessor is nil, or a closed range of this engine that contains bounds and
 // whose keys had no other owner since. Its locks, cache and key filter are then kept.
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
 	e.store.Versions.RaiseVerified(ownedVersion)
 	r := &Range{engine: e, bounds: bounds, ownedTS: e.getIssuedMaxTS(), locks: lockTable{Budget: &e.lockBudget}}
-	r.stream.engine, r.stream.id, r.stream.checkpointMutex = e, e.lastID.Add(1), semaphore.NewWeighted(1)
-	r.stream.startKey = bounds.GetSpan(mvcc.Raw).Start
-	r.stream.overlay.Publish(&commitlog.Entry{}, e.store.Versions.Latest.Load(), nil)
-	r.tables = e.tables.OpenRegion(bounds, &r.stream.overlay)
+	r.log = e.log.OpenRegion(bounds)
+	r.tables = e.tables.OpenRegion(bounds, r.log.GetOverlay())
 	r.lastDeletion.Store(&deletion{})
 	if predecessor == nil || predecessor.engine != e {
 		return r
@@ -89,8 +86,23 @@ func (r *Range) Engine() *Engine {
 	return r.engine
 }
 
+// Checkpoint writes the range's logged writes to the tables.
+func (r *Range) Checkpoint(ctx context.Context) error {
+	return r.log.Checkpoint(ctx)
+}
+
+// PrepareClose is writelog.RegionLog.PrepareClose.
+func (r *Range) PrepareClose(ctx context.Context) time.Duration {
+	return r.log.PrepareClose(ctx)
+}
+
+// GetLoggedBytes returns the size of the rows that the tables may lack.
+func (r *Range) GetLoggedBytes() int64 {
+	return int64(r.log.GetOverlay().GetHeadBytes())
+}
+
 // Close refuses new commands and waits until every write is in the tables. After an
-// error the region must not be handed over; Close can be called again.
+// error the region must not be transferred; Close can be called again.
 func (r *Range) Close(ctx context.Context) error {
 	r.mutex.Lock()
 	r.isClosed = true
@@ -98,7 +110,7 @@ func (r *Range) Close(ctx context.Context) error {
 	if err := r.WaitForAdmittedWrites(ctx); err != nil {
 		return err
 	}
-	if err := r.stream.waitUntilSettled(ctx); err != nil {
+	if err := r.log.WaitUntilSettled(ctx); err != nil {
 		return err
 	}
 	r.captureFinalState()
@@ -125,7 +137,7 @@ func (r *Range) Release() {
 	r.locks.Spill()
 	isDrained := r.latches.IsEmpty()
 	if r.mutex.Unlock(); isDrained {
-		r.stream.removeRegistration()
+		r.log.RemoveRegistration()
 	}
 }
 

@@ -129,7 +129,7 @@ func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 			return err
 		}
 	}
-	if err := s.waitForHandOvers(); err != nil {
+	if err := s.waitForLockGrants(); err != nil {
 		return err
 	}
 	if err := s.region.engine.store.CheckLease(); err != nil {

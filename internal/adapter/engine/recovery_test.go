@@ -98,7 +98,7 @@ func TestAdoptionWaitsForLogSpace(t *testing.T) {
 		checkpoint := successor.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("hkey")), faultkv.BeforeStore)
 		t.Cleanup(checkpoint.Release)
 		require.ErrorIs(t, successor.Load(t.Context()), ErrUnavailable)
-		require.Less(t, int(successor.GetLoggedBytes()), maxLogOverrun*config.LogBytes+successor.engine.stepBytes)
+		require.Less(t, int(successor.GetLoggedBytes()), maxLogOverrun*config.LogBytes+successor.engine.log.GetStepBytes())
 		checkpoint.Release()
 		for _, key := range keys {
 			require.Equal(t, value, successor.getAt(string(key), 10))

@@ -119,10 +119,9 @@ func TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep(t *testing.T) {
 				successor.closeArchive()
 				// A logged history record makes the collection use the log too.
 				require.NoError(t, errors.Join(successor.put("key", 5, "deleted"), successor.CollectGarbage(t.Context(), deletedRowSafePoint)))
-				mutations := successor.stream.overlay.ListFrom(0)
+				mutations := successor.log.GetOverlay().ListFrom(0)
 				require.GreaterOrEqual(t, len(mutations), 4)
-				_, err := o.engine.background.Commit(mutations[:stepCount])
-				require.NoError(t, err)
+				require.NoError(t, o.engine.log.CommitUnlogged(mutations[:stepCount]))
 				isComplete = stepCount == len(mutations)
 			}))
 			require.NoError(t, err)
@@ -161,7 +160,7 @@ func TestDeletedRowStaysAbsentInTablesAfterCollectionOfItsHeadDelete(t *testing.
 	})
 }
 
-func TestLockScanThatRequiresOpenRangeFailsAfterHandOver(t *testing.T) {
+func TestLockScanThatRequiresOpenRangeFailsAfterRegionTransfer(t *testing.T) {
 	o, keys := startOwner(t, memkv.New(), newTestConfig()), makeKeys(tables.DefaultPageRows+1)
 	for _, key := range keys {
 		require.NoError(t, o.lockPessimistically(string(key)))

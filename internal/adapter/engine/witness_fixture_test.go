@@ -143,28 +143,44 @@ func (o *owner) getLockStartTS(key string) (startTS uint64) {
 	return startTS
 }
 
-// grantObserver stands for one waiter, whose answer is an element of answered.
-type grantObserver struct {
-	answered chan struct{}
+// recordingCompletion has an element for each call of its methods.
+type recordingCompletion struct {
+	outcomes chan error
+	finishes chan struct{}
 }
 
-func (grantObserver) OnPrepared()         {}
-func (grantObserver) OnDiscarded()        {}
-func (grantObserver) GrantsLock() bool    { return true }
-func (grantObserver) OnSettled(error)     {}
-func (g grantObserver) OnCompleted(error) { g.answered <- struct{}{} }
+func newRecordingCompletion() recordingCompletion {
+	return recordingCompletion{make(chan error, 2), make(chan struct{}, 2)}
+}
 
-// startHandOver commits "new" to "row" and otherKeys at commitTS, and grants the lock of "row" to
+func (c recordingCompletion) OnOutcome(err error) { c.outcomes <- err }
+func (c recordingCompletion) OnFinished()         { c.finishes <- struct{}{} }
+
+// writeWithCompletion is Range.Write with the arguments of PendingWrite.Commit.
+func (o *owner) writeWithCompletion(keys [][]byte, completion Completion, grantsLock bool, rule func(mvcc.Writer) error) error {
+	write, err := o.BeginWrite(context.Background(), WriteOptions{Keys: keys})
+	if err != nil {
+		return err
+	}
+	defer write.Discard()
+	if err := write.Prepare(rule); err != nil {
+		return err
+	}
+	write.Commit(completion, grantsLock)
+	return write.Wait()
+}
+
+// startLockGrant commits "new" to "row" and otherKeys at commitTS, and grants the lock of "row" to
 // transaction commitTS+5, with the store commit held. It returns once the waiter is answered.
-func (c *witnessedCluster) startHandOver(commitTS uint64, otherKeys ...string) (release <-chan error, hold *faultkv.Hold) {
-	observer, keys := grantObserver{make(chan struct{}, 1)}, [][]byte{[]byte("row")}
+func (c *witnessedCluster) startLockGrant(commitTS uint64, otherKeys ...string) (release <-chan error, hold *faultkv.Hold) {
+	completion, keys := newRecordingCompletion(), [][]byte{[]byte("row")}
 	for _, key := range otherKeys {
 		keys = append(keys, []byte(key))
 	}
 	hold = c.faults.HoldCommit(nil, faultkv.BeforeStore)
 	c.t.Cleanup(hold.Release)
 	release = startAsync(func() error {
-		return c.Write(context.Background(), WriteOptions{Keys: keys, Observer: observer}, func(w mvcc.Writer) error {
+		return c.writeWithCompletion(keys, completion, true, func(w mvcc.Writer) error {
 			for _, key := range keys {
 				w.PutRecord(key, makePut(commitTS, "new"))
 			}
@@ -172,6 +188,7 @@ func (c *witnessedCluster) startHandOver(commitTS uint64, otherKeys ...string) (
 			return nil
 		})
 	})
-	receive(c.t, observer.answered)
+	require.NoError(c.t, receive(c.t, completion.outcomes))
+	require.Empty(c.t, completion.finishes, "the release itself waits for the store")
 	return release, hold
 }

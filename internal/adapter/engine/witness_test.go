@@ -277,14 +277,14 @@ func (c *witnessedCluster) restore() *owner {
 
 func TestRestoredStoreRecoversWithoutWitnesses(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		c.startHandOver(25)
+		c.startLockGrant(25)
 		restored := c.restore()
 		require.Zero(t, restored.getLockStartTS("row"))
 		require.Equal(t, "old", restored.getAt("row", 40))
 	})
 }
 
-func TestHandOverAnswersOnlyTheWaiterBeforeTheStore(t *testing.T) {
+func TestLockGrantAnswersOnlyTheWaiterBeforeTheStore(t *testing.T) {
 	for name, run := range map[string]func(c *witnessedCluster) bool{
 		"get": func(c *witnessedCluster) bool { return c.getAt("row", 40) == "new" },
 		"scan": func(c *witnessedCluster) bool {
@@ -299,7 +299,7 @@ func TestHandOverAnswersOnlyTheWaiterBeforeTheStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-				released, hold := c.startHandOver(25)
+				released, hold := c.startLockGrant(25)
 				isCorrect := startAsync(func() bool { return run(c) })
 				requireBlocked(t, released)
 				requireBlocked(t, isCorrect)
@@ -312,10 +312,10 @@ func TestHandOverAnswersOnlyTheWaiterBeforeTheStore(t *testing.T) {
 	}
 }
 
-func TestWriteThatOvertakesWitnessedHandOversCarriesThem(t *testing.T) {
+func TestWriteThatOvertakesWitnessedLockGrantsCopiesThem(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		c.startHandOver(25, "secondary")
-		c.startHandOver(35, "other")
+		c.startLockGrant(25, "secondary")
+		c.startLockGrant(35, "other")
 		// A waiting command without changes does not delay the holder's.
 		requireBlocked(t, startAsync(func() error { return c.write("other", func(mvcc.Writer, []byte) {}) }))
 		require.NoError(t, receive(t, startAsync(func() error { return c.put("other", 45, "newer") })))
@@ -327,9 +327,9 @@ func TestWriteThatOvertakesWitnessedHandOversCarriesThem(t *testing.T) {
 	})
 }
 
-func TestCheckpointWaitsForWitnessedHandOver(t *testing.T) {
+func TestCheckpointWaitsForWitnessedLockGrant(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		_, hold := c.startHandOver(25)
+		_, hold := c.startLockGrant(25)
 		checkpointed := startAsync(func() error { return c.Checkpoint(t.Context()) })
 		requireBlocked(t, checkpointed)
 		hold.Release()
@@ -337,9 +337,9 @@ func TestCheckpointWaitsForWitnessedHandOver(t *testing.T) {
 	})
 }
 
-func TestWitnessedHandOverSurvivesCrash(t *testing.T) {
+func TestWitnessedLockGrantSurvivesCrash(t *testing.T) {
 	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
-		c.startHandOver(25)
+		c.startLockGrant(25)
 		successor := c.crash()
 		require.EqualValues(t, 30, successor.getLockStartTS("row"))
 		require.Equal(t, "new", successor.getAt("row", 40))

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/base/transport"
@@ -40,7 +41,7 @@ type batchStream struct {
 	cancel  context.CancelCauseFunc
 	replies *replybudget.Account
 	// signal announces the outcome of a pending call's write.
-	signal chan struct{}
+	signal command.Signal
 	// pending belongs to the goroutine that set isFinishing.
 	pending []pendingCall
 
@@ -60,7 +61,7 @@ type batchStream struct {
 
 // BatchCommands implements tikvpb.TikvServer.
 func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
-	b := &batchStream{service: s, stream: stream, signal: make(chan struct{}, 1)}
+	b := &batchStream{service: s, stream: stream, signal: make(command.Signal, 1)}
 	b.replies = getClient(stream.Context()).replies
 	b.waitingCharge.Account = b.replies
 	b.progress.L = &b.mutex

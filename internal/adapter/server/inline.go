@@ -10,7 +10,6 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
-	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 )
 
 const (
@@ -108,7 +107,7 @@ func (b *batchStream) addPending(call pendingCall) {
 	hasMissedSignal := call.completion.HasOutcome()
 	b.mutex.Unlock()
 	if hasMissedSignal {
-		groupcommit.SendSignal(b.signal)
+		b.signal.Send()
 	}
 	if !wasFinishing {
 		b.service.workers.start(b.finishPending)
@@ -131,7 +130,7 @@ func (b *batchStream) finishPending() {
 	var isPollDue atomic.Bool
 	poll := time.AfterFunc(pendingPollInterval, func() {
 		isPollDue.Store(true)
-		groupcommit.SendSignal(b.signal)
+		b.signal.Send()
 	})
 	defer poll.Stop()
 	for wasBusy := false; ; <-b.signal {

@@ -15,18 +15,31 @@ type Request struct {
 	// Step is written as it is, and Entry, unless its Sequence is 0, into the log.
 	Step  mvcc.Step
 	Entry commitlog.Entry
-	// CarriedEntries are earlier entries, in flight in other requests, that must not land after Entry.
-	CarriedEntries []commitlog.Entry
+	// DependencyEntries are earlier entries, in flight in other requests, that must not land after Entry.
+	DependencyEntries []commitlog.Entry
 	// Bytes is what the request adds to the size of a commit.
 	Bytes int
 	// SkipsCommitInterval makes the group leave at once, at most once in each Config.Interval.
 	SkipsCommitInterval bool
-	// OnDone runs on the slot's goroutine and must not block. After a success,
-	// version is at or above the commit's version.
-	OnDone func(version kv.Version, err error)
-	// Signal is sent after OnDone of the whole group, so that one wake-up finds all results.
-	Signal chan<- struct{}
+	Completion          Completion
 }
+
+// Completion receives the result of a Request. Its methods run on the slot's goroutine and must not block.
+type Completion interface {
+	// OnCommitted takes the outcome. After a success, version is at or above the commit's version.
+	OnCommitted(version kv.Version, err error)
+	// OnGroupCommitted follows OnCommitted of every request in the group.
+	OnGroupCommitted()
+}
+
+// CompletionFunc is a Completion that has only OnCommitted.
+type CompletionFunc func(version kv.Version, err error)
+
+// OnCommitted implements Completion.
+func (f CompletionFunc) OnCommitted(version kv.Version, err error) { f(version, err) }
+
+// OnGroupCommitted implements Completion.
+func (CompletionFunc) OnGroupCommitted() {}
 
 // CommitFunc commits a group and returns when its outcome is settled.
 type CommitFunc func(group []Request) (kv.Version, error)
@@ -99,13 +112,13 @@ func (q *Queue) Commit(step mvcc.Step) (kv.Version, error) {
 	return q.CommitRequest(Request{Step: step, Bytes: step.Size()})
 }
 
-// CommitRequest is Commit for a request without OnDone.
+// CommitRequest is Commit for a request without a Completion.
 func (q *Queue) CommitRequest(request Request) (version kv.Version, err error) {
 	done := make(chan struct{})
-	request.OnDone = func(commitVersion kv.Version, commitErr error) {
+	request.Completion = CompletionFunc(func(commitVersion kv.Version, commitErr error) {
 		version, err = commitVersion, commitErr
 		close(done)
-	}
+	})
 	q.Submit(request)
 	<-done
 	return version, err
@@ -181,19 +194,11 @@ func (q *Queue) runSlot(s *slot) {
 		version, err := s.commit(s.group)
 		s.lastDuration = time.Since(start)
 		for _, request := range s.group {
-			request.OnDone(version, err)
+			request.Completion.OnCommitted(version, err)
 		}
 		for _, request := range s.group {
-			SendSignal(request.Signal)
+			request.Completion.OnGroupCommitted()
 		}
 		clear(s.group)
-	}
-}
-
-// SendSignal sends to a channel of capacity 1, unless it is full or nil.
-func SendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }

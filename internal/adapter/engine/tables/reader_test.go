@@ -157,8 +157,8 @@ func TestReaderTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "cached page joins a read of several queries", File: "reader.go", Test: "TestReadOfSeveralQueriesUsesNoCachedPage",
-			Original:    " && queryCount == 1",
-			Replacement: "",
+			Original:    "queryCount == 1",
+			Replacement: "queryCount > 0",
 		},
 	})
 }

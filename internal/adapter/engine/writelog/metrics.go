@@ -1,4 +1,4 @@
-package engine
+package writelog
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,7 +30,6 @@ var (
 	adoptedKeys          = newCounter("adopted_keys_total", "Store keys taken over from the logs of crashed adapters.")
 	unknownCommitResults = newCounter("unknown_commit_results_total", "Store commits whose result had to be settled.")
 	multiStepCommands    = newCounter("multi_step_commands_total", "Commands that took several store transactions.")
-	garbageKeys          = newCounter("garbage_keys_total", "Keys that garbage collection has processed.")
 )
 
 func newCounter(name, help string) prometheus.Counter {

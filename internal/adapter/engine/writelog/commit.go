@@ -1,4 +1,4 @@
-package engine
+package writelog
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 
 // slot carries one store commit at a time.
 type slot struct {
-	engine   *Engine
+	log      *Log
 	priority kv.Priority
 	// marker holds the sequence number of the slot's last applied commit.
 	marker   kv.Range
@@ -26,19 +26,19 @@ type slot struct {
 }
 
 // newCommitQueue returns a queue with the next slotCount marker keys.
-func (e *Engine) newCommitQueue(priority kv.Priority, slotCount int) *groupcommit.Queue {
-	fence := kv.KeyRange(e.store.Lease.Fence().Key)
+func (l *Log) newCommitQueue(priority kv.Priority, slotCount int) *groupcommit.Queue {
+	fence := kv.KeyRange(l.store.Lease.Fence().Key)
 	slots := make([]groupcommit.CommitFunc, slotCount)
 	for index := range slots {
-		marker := kv.KeyRange(mvcc.MarkerKey(e.store.Lease.Incarnation(), e.slotCount))
-		e.slotCount++
-		slots[index] = (&slot{engine: e, priority: priority, marker: marker, commit: kv.Commit{
+		marker := kv.KeyRange(mvcc.MarkerKey(l.store.Lease.Incarnation(), l.slotCount))
+		l.slotCount++
+		slots[index] = (&slot{log: l, priority: priority, marker: marker, commit: kv.Commit{
 			ReadConflicts:  []kv.Range{fence, marker},
 			WriteConflicts: []kv.Range{marker},
 		}}).commitGroup
 	}
 	return groupcommit.NewQueue(groupcommit.Config{
-		Interval: e.config.CommitInterval, MaxRequestCount: e.config.MaxCommandsPerCommit, MaxBytes: e.stepBytes}, slots)
+		Interval: l.config.CommitInterval, MaxRequestCount: l.config.MaxCommandsPerCommit, MaxBytes: l.stepBytes}, slots)
 }
 
 func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
@@ -49,11 +49,11 @@ func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
 		if mutations = append(mutations, group[index].Step...); group[index].Entry.Sequence != 0 {
 			s.record.Add(&group[index].Entry)
 		}
-		for _, entry := range group[index].CarriedEntries {
+		for _, entry := range group[index].DependencyEntries {
 			s.record.Add(&entry)
 		}
 	}
-	mutations = s.record.Finish(mutations, s.engine.store.Lease.Incarnation(), s.engine.format.Load().Limits.ValueBytes)
+	mutations = s.record.Finish(mutations, s.log.store.Lease.Incarnation(), s.log.valueBytes)
 	s.commit.Mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: s.marker.Begin, Value: sequence})
 	defer clear(s.commit.Mutations)
 
@@ -65,23 +65,23 @@ func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
 }
 
 // commitUntilSettled applies the slot's commit exactly once, unless the fence is
-// revoked or the engine closes.
+// revoked or the incarnation closes.
 //
 // Every attempt reads and writes the marker, and is sent only after the marker
 // was seen without this sequence number at the attempt's read version. So when
 // an attempt with an unknown result is still on its way, either it or the retry
 // lands, and the other conflicts.
 func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
-	e := s.engine
-	if e.store.Lifetime.Err() != nil {
-		return 0, ErrNotOwner
+	l := s.log
+	if l.store.Lifetime.Err() != nil {
+		return 0, fencedstore.ErrNotOwner
 	}
-	s.commit.ReadVersion, s.commit.Priority = e.store.Versions.Verified.Load(), s.priority
+	s.commit.ReadVersion, s.commit.Priority = l.store.Versions.Verified.Load(), s.priority
 	mayBeApplied := false
 	for attempt := 0; ; attempt++ {
-		version, err := e.store.DB.Commit(e.store.Lifetime, &s.commit)
+		version, err := l.store.DB.Commit(l.store.Lifetime, &s.commit)
 		if err == nil {
-			e.store.Versions.RaiseVerified(version)
+			l.store.Versions.RaiseVerified(version)
 			return version, nil
 		}
 		if !kv.IsNotCommitted(err) {
@@ -103,32 +103,32 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 		case err == nil:
 		case mayBeApplied:
 			// An absent marker proves nothing after a revocation: it may have been collected.
-			return 0, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+			return 0, fmt.Errorf("%w: %s", fencedstore.ErrUnknownOutcome, err.Error())
 		case kv.IsInvalid(err):
 			// Each step was validated alone, so a command can succeed in another group.
-			return 0, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+			return 0, fmt.Errorf("%w: %s", fencedstore.ErrUnavailable, err.Error())
 		default:
-			return 0, ErrNotOwner
+			return 0, fencedstore.ErrNotOwner
 		}
 	}
 }
 
 // prepareRetry reads the fence and the marker at a fresh version, which becomes
-// the commit's read version. It fails only if the engine has stopped or lost its fence.
+// the commit's read version. It fails only if the incarnation has stopped or lost its fence.
 func (s *slot) prepareRetry(attempt int, sequence []byte) (isApplied bool, err error) {
-	e := s.engine
+	l := s.log
 	for ; ; attempt++ {
-		if err := fencedstore.Backoff.Sleep(e.store.Lifetime, attempt); err != nil {
+		if err := fencedstore.Backoff.Sleep(l.store.Lifetime, attempt); err != nil {
 			return false, err
 		}
-		version, results, err := e.store.ReadFresh(e.store.Lifetime, e.store.MakeFenceQuery(), kv.Query{Begin: s.marker.Begin})
+		version, results, err := l.store.ReadFresh(l.store.Lifetime, l.store.MakeFenceQuery(), kv.Query{Begin: s.marker.Begin})
 		if errors.Is(err, kv.ErrClosed) {
 			return false, err
 		}
 		if err == nil {
 			s.commit.ReadVersion = version
 			marker := results[1].Pairs
-			return len(marker) > 0 && bytes.Equal(marker[0].Value, sequence), e.store.VerifyFence(version, results[0])
+			return len(marker) > 0 && bytes.Equal(marker[0].Value, sequence), l.store.VerifyFence(version, results[0])
 		}
 	}
 }

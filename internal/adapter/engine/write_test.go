@@ -1,0 +1,150 @@
+package engine
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+)
+
+// A discarded release returns its waiters to their queue. A release that ran before that would miss them.
+func TestFailedRuleKeepsItsLatchesUntilDiscard(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	write, err := o.BeginWrite(t.Context(), WriteOptions{Keys: [][]byte{[]byte("key")}})
+	require.NoError(t, err)
+	require.ErrorIs(t, write.Prepare(func(mvcc.Writer) error { return io.EOF }), io.EOF)
+	next := startAsync(func() error { return o.put("key", 10, "value") })
+	requireBlocked(t, next)
+	write.Discard()
+	require.NoError(t, receive(t, next))
+}
+
+func TestWriteDiscardedDuringItsLatchWaitKeepsTheOrder(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		options := WriteOptions{Keys: [][]byte{[]byte("key")}}
+		holder, err := o.BeginWrite(t.Context(), options)
+		require.NoError(t, err)
+		waiter, err := o.BeginWrite(t.Context(), options)
+		require.NoError(t, err)
+		waiter.Discard()
+		next := startAsync(func() error { return o.put("key", 10, "value") })
+		requireBlocked(t, next)
+		holder.Discard()
+		require.NoError(t, receive(t, next))
+	})
+}
+
+func TestOnlyWaitBetweenForegroundWritesIsContention(t *testing.T) {
+	o := startOwner(t, memkv.New(), newTestConfig())
+	for index, isBulk := range [][2]bool{{false, false}, {false, true}, {true, false}} {
+		var writes [2]*PendingWrite
+		for position := range writes {
+			var err error
+			writes[position], err = o.BeginWrite(t.Context(), WriteOptions{Keys: [][]byte{{byte(index)}}, IsBulk: isBulk[position]})
+			require.NoError(t, err)
+			defer writes[position].Discard()
+		}
+		isBlocked, isContended := writes[1].CheckLatches()
+		require.True(t, isBlocked)
+		require.Equal(t, !isBulk[0] && !isBulk[1], isContended, "IsBulk is %v", isBulk)
+	}
+}
+
+// callbackCompletion implements Completion with two functions.
+type callbackCompletion struct {
+	onOutcome  func(error)
+	onFinished func()
+}
+
+func (c callbackCompletion) OnOutcome(err error) { c.onOutcome(err) }
+func (c callbackCompletion) OnFinished()         { c.onFinished() }
+
+func (o *owner) preparePut(key string) *PendingWrite {
+	write, err := o.BeginWrite(o.t.Context(), WriteOptions{Keys: [][]byte{[]byte(key)}})
+	require.NoError(o.t, err)
+	require.NoError(o.t, write.Prepare(func(w mvcc.Writer) error {
+		w.PutRecord([]byte(key), makePut(10, "value"))
+		return nil
+	}))
+	return write
+}
+
+func TestFailureIsReportedUnderTheLatchesAndSuccessAfterThem(t *testing.T) {
+	for _, commitErr := range []error{nil, kv.ErrTransactionTooLarge} {
+		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+			if commitErr != nil {
+				o.faults.FailCommit(faultkv.MatchWrittenData([]byte("key")), commitErr)
+			}
+			var events []string
+			o.preparePut("key").Commit(callbackCompletion{
+				func(err error) {
+					events = append(events, fmt.Sprint("failed=", err != nil, " latched=", len(o.listWrites(false)) > 0))
+				},
+				func() { events = append(events, "finished") },
+			}, false)
+			synctest.Wait()
+			require.Equal(t, []string{fmt.Sprint("failed=", commitErr != nil, " latched=", commitErr != nil), "finished"}, events)
+		})
+	}
+}
+
+func TestWritesOfOneCommitAllHaveTheirOutcomeBeforeTheFirstFinishes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.CommitsInFlight = 1
+		o := startOwner(t, memkv.New(), config)
+		hold := o.faults.HoldCommit(faultkv.MatchWrittenData([]byte("first")), faultkv.BeforeStore)
+		o.preparePut("first").Commit(nil, false)
+		receive(t, hold.Reached())
+		writes := []*PendingWrite{o.preparePut("a"), o.preparePut("b"), o.preparePut("c")}
+		var haveOutcomes []bool
+		for _, write := range writes {
+			write.Commit(callbackCompletion{func(error) {}, func() { haveOutcomes = append(haveOutcomes, writes[2].HasOutcome()) }}, false)
+		}
+		hold.Release()
+		synctest.Wait()
+		require.Equal(t, []bool{true, true, true}, haveOutcomes)
+	})
+}
+
+func TestWitnessedLockCompletesOnceAndBeforeItsStoreCommit(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		hold, completion, key := c.faults.HoldCommit(nil, faultkv.BeforeStore), newRecordingCompletion(), []byte("row")
+		defer hold.Release()
+		require.NoError(t, c.writeWithCompletion([][]byte{key}, completion, false, func(w mvcc.Writer) error {
+			w.PutLock(key, makePessimisticLock(20))
+			return nil
+		}))
+		for range 2 {
+			synctest.Wait()
+			require.Len(t, completion.outcomes, 1)
+			require.Len(t, completion.finishes, 1)
+			hold.Release()
+		}
+	})
+}
+
+func TestLockGrantFinishesOnceWithItsStoreCommit(t *testing.T) {
+	runWitnessed(t, func(t *testing.T, c *witnessedCluster) {
+		hold, completion := c.faults.HoldCommit(nil, faultkv.BeforeStore), newRecordingCompletion()
+		defer hold.Release()
+		write := c.preparePut("row")
+		write.Commit(completion, true)
+		require.NoError(t, receive(t, completion.outcomes))
+		synctest.Wait()
+		require.Empty(t, completion.finishes)
+		require.False(t, write.HasOutcome())
+		hold.Release()
+		synctest.Wait()
+		require.Empty(t, completion.outcomes)
+		require.Len(t, completion.finishes, 1)
+		require.NoError(t, write.Wait())
+	})
+}

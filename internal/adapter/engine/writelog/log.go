@@ -1,0 +1,197 @@
+// Package writelog makes the writes of one adapter incarnation durable.
+//
+// A group commit appends one record to the incarnation's commit log. Each region keeps its
+// logged writes in an overlay, through which all reads of the tables go, until a checkpoint
+// has written them to the tables. Witnesses can hold an entry before the store does. After
+// a crash, the next owner of a region adopts the region's entries.
+//
+// The package orders nothing between two writes of one key: the caller holds the key's latch.
+// Log.mutex and an overlay's mutex are never held together.
+package writelog
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
+	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// maxLogOverrun is the multiple of Config.LogBytes at which writes wait for checkpoints.
+const maxLogOverrun = 2
+
+// maxStepBytes keeps commits at the size that FoundationDB recommends.
+const maxStepBytes = 1 << 20
+
+// Queue selects the commit slots and the store priority of a write.
+type Queue uint8
+
+const (
+	// Foreground is for small commands.
+	Foreground Queue = iota
+	// Bulk is for large commands and garbage collection, at a lower priority.
+	Bulk
+	// background is for checkpoints and the log's own records.
+	background
+	// Recovery is for what a region must commit before it serves reads, at a
+	// priority that a store with a nearly full disk still accepts.
+	Recovery
+	queueCount
+)
+
+const backgroundSlotCount, recoverySlotCount = 4, 4
+
+// MaxSlotCount bounds the sum of Config.CommitsInFlight and Config.BulkCommitsInFlight, so that a marker key can name each slot.
+const MaxSlotCount = 1<<16 - backgroundSlotCount - recoverySlotCount
+
+// Config has the settings of engine.Config with the same names.
+type Config struct {
+	CommitsInFlight, BulkCommitsInFlight int
+	MaxCommandsPerCommit                 int
+	CommitInterval                       time.Duration
+	LogBytes                             int
+	CheckpointDelay                      time.Duration
+	Witnesses                            Witnesses
+	// ReadStore reads at the latest version, without an overlay.
+	ReadStore commitlog.ReadFunc
+}
+
+// Log is the commit log of one incarnation. A sequence number is the size of all earlier
+// entries, so the difference of two is a length in bytes.
+type Log struct {
+	store  *fencedstore.Store
+	config Config
+	// stepBytes bounds the mutations of one store commit, and valueBytes one stored value.
+	stepBytes, valueBytes int
+	queues                [queueCount]*groupcommit.Queue
+	slotCount             int
+	revoked               revokedLogs
+	lastRegionID          atomic.Uint64
+	// expeditesCheckpoints is set by ExpediteCheckpoints.
+	expeditesCheckpoints atomic.Bool
+	// isStarted means that the store has the log's header.
+	isStarted atomic.Bool
+	// truncated is set while the log is full, and resolved when it no longer is.
+	truncated atomic.Pointer[future.Future]
+	// hasWork wakes the idle checkpointer.
+	hasWork chan struct{}
+
+	mutex        sync.Mutex
+	nextSequence uint64
+	// floor is the stored commitlog.Header.Floor.
+	floor uint64
+	// dirtyRegions holds each *RegionLog with entries that the tables lack, oldest first.
+	dirtyRegions list.List
+	witnesses    witnessState
+}
+
+// New returns a log that runs until store is closed.
+func New(store *fencedstore.Store, config Config) *Log {
+	limits := store.DB.Limits()
+	l := &Log{store: store, config: config, stepBytes: min(maxStepBytes, limits.TransactionBytes/2), valueBytes: limits.ValueBytes,
+		nextSequence: 1, hasWork: make(chan struct{}, 1), revoked: revokedLogs{logs: map[uint64]*RevokedLog{}}}
+	l.queues[Foreground] = l.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
+	l.queues[Bulk] = l.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
+	l.queues[background] = l.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
+	l.queues[Recovery] = l.newCommitQueue(kv.PriorityImmediate, recoverySlotCount)
+	return l
+}
+
+// Start stores the log's header in the background and then runs checkpoints. Until the header
+// is stored, writes go directly to the tables.
+func (l *Log) Start() {
+	go func() {
+		if l.truncateLog() == nil {
+			l.isStarted.Store(true)
+			l.runCheckpoints()
+		}
+	}()
+}
+
+// IsStarted reports whether the store has the log's header.
+func (l *Log) IsStarted() bool {
+	return l.isStarted.Load()
+}
+
+// GetStepBytes returns the bound on the mutations of one store commit.
+func (l *Log) GetStepBytes() int {
+	return l.stepBytes
+}
+
+// CommitUnlogged commits step as bulk work, past the log and the overlays.
+func (l *Log) CommitUnlogged(step mvcc.Step) error {
+	_, err := l.queues[Bulk].Commit(step)
+	return err
+}
+
+// updateBackPressure requires Log.mutex.
+func (l *Log) updateBackPressure() {
+	isFull := l.nextSequence-l.floor > maxLogOverrun*uint64(l.config.LogBytes)
+	if truncated := l.truncated.Load(); isFull && truncated == nil {
+		l.truncated.Store(&future.Future{})
+	} else if !isFull && truncated != nil {
+		l.truncated.Store(nil)
+		truncated.Resolve(nil)
+	}
+}
+
+// WaitForSpace delays a write, before it takes its latches, while the log is full.
+func (l *Log) WaitForSpace(ctx context.Context, noWait bool) error {
+	truncated := l.truncated.Load()
+	if truncated == nil {
+		return nil
+	} else if noWait {
+		return fencedstore.ErrWouldBlock
+	}
+	logFullWaits.Inc()
+	limited, cancel := context.WithTimeout(ctx, l.store.ReadTimeout)
+	defer cancel()
+	err := l.store.Wait(limited, truncated)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return fmt.Errorf("%w: the commit log stayed full for %v", fencedstore.ErrUnavailable, l.store.ReadTimeout)
+	}
+	return err
+}
+
+// computeHeader returns the log's header with the highest floor that is safe now.
+func (l *Log) computeHeader() commitlog.Header {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	header := commitlog.Header{Incarnation: l.store.Lease.Incarnation(), Floor: l.nextSequence, Settled: l.nextSequence}
+	for element := l.dirtyRegions.Front(); element != nil; element = element.Next() {
+		r := element.Value.(*RegionLog)
+		header.Floor, header.Settled = min(header.Floor, r.dirtySequence), min(header.Settled, r.getSettledSequence())
+	}
+	// A failover needs the witnesses only while the incarnation may be using them.
+	state := &l.witnesses
+	usesWitnesses := l.config.Witnesses != nil && l.dirtyRegions.Len() > 0 && l.config.Witnesses.IsAvailable()
+	state.isEnabled = usesWitnesses && state.isAnnounced
+	header.NeedsWitnesses = usesWitnesses || state.unsettledBytes > 0
+	logBytes.Set(float64(l.nextSequence - header.Floor))
+	return header
+}
+
+// truncateLog removes the records that no replay needs. One goroutine calls it at a time.
+func (l *Log) truncateLog() error {
+	header := l.computeHeader()
+	if header.Floor == l.floor && header.NeedsWitnesses == l.witnesses.isAnnounced {
+		return nil
+	}
+	if _, err := l.queues[background].Commit(commitlog.Truncate(header, l.floor)); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.floor, l.witnesses.isAnnounced = header.Floor, header.NeedsWitnesses
+	l.updateBackPressure()
+	return nil
+}
