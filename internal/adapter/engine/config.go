@@ -18,8 +18,6 @@ type Config struct {
 	// CommitInterval is the least time between two small commits that overlap.
 	// Much of a commit's cost is fixed, so overlapping pays only on a slow store.
 	CommitInterval time.Duration
-	// MaxCommandsPerCommit bounds a group commit; 1 turns grouping off.
-	MaxCommandsPerCommit int
 	// LogBytes is the length that checkpoints let the commit log reach, before compression.
 	// Writes wait at twice that. It bounds the overlays and the replay after a crash.
 	LogBytes int
@@ -71,17 +69,16 @@ const (
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
-		CommitsInFlight:      16,
-		CommitInterval:       1500 * time.Microsecond,
-		BulkCommitsInFlight:  8,
-		MaxCommandsPerCommit: 4096,
-		LogBytes:             128 << 20,
-		CheckpointDelay:      20 * time.Second,
-		CacheBytes:           1 << 30,
-		LockTableBytes:       512 << 20,
-		InlineValueBytes:     4 << 10,
-		OwnershipCheck:       CheckLease,
-		StoreTimeout:         10 * time.Second,
+		CommitsInFlight:     16,
+		CommitInterval:      1500 * time.Microsecond,
+		BulkCommitsInFlight: 8,
+		LogBytes:            128 << 20,
+		CheckpointDelay:     20 * time.Second,
+		CacheBytes:          1 << 30,
+		LockTableBytes:      512 << 20,
+		InlineValueBytes:    4 << 10,
+		OwnershipCheck:      CheckLease,
+		StoreTimeout:        10 * time.Second,
 	}
 }
 
@@ -91,8 +88,6 @@ func (c Config) Validate() error {
 	case c.CommitsInFlight < 1 || c.BulkCommitsInFlight < 1 || c.CommitsInFlight+c.BulkCommitsInFlight > writelog.MaxSlotCount:
 		return fmt.Errorf("commits in flight (%d, and %d for bulk work) must each be at least 1 and together at most %d",
 			c.CommitsInFlight, c.BulkCommitsInFlight, writelog.MaxSlotCount)
-	case c.MaxCommandsPerCommit < 1:
-		return fmt.Errorf("commands per commit (%d) must be at least 1", c.MaxCommandsPerCommit)
 	case c.CacheBytes < 0 || c.LockTableBytes < 0 || c.InlineValueBytes < 0:
 		return fmt.Errorf("sizes of the cache (%d), the lock table (%d) and inline values (%d) must not be negative",
 			c.CacheBytes, c.LockTableBytes, c.InlineValueBytes)

@@ -16,7 +16,6 @@ package engine
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
@@ -42,8 +41,6 @@ type Engine struct {
 	log    *writelog.Log
 	tables *tables.Tables
 
-	// startLog calls log.Start once.
-	startLog   func()
 	lockBudget locktable.Budget
 
 	maxTS atomicmax.Value[uint64]
@@ -58,11 +55,9 @@ type Engine struct {
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	e := &Engine{store: fencedstore.Open(db, lease, config.StoreTimeout), config: config}
 	e.tables = tables.New(e.store, tables.Config{CacheBytes: config.CacheBytes, InlineValueBytes: config.InlineValueBytes})
-	e.log = writelog.New(e.store, writelog.Config{
+	e.log = writelog.Start(e.store, writelog.Config{
 		CommitsInFlight: config.CommitsInFlight, BulkCommitsInFlight: config.BulkCommitsInFlight, CommitInterval: config.CommitInterval,
-		MaxCommandsPerCommit: config.MaxCommandsPerCommit,
-		LogBytes:             config.LogBytes, CheckpointDelay: config.CheckpointDelay, Witnesses: config.Witnesses, ReadStore: e.tables.ReadStore})
-	e.startLog = sync.OnceFunc(e.log.Start)
+		LogBytes: config.LogBytes, CheckpointDelay: config.CheckpointDelay, Witnesses: config.Witnesses, ReadStore: e.tables.ReadStore})
 	e.format.Store(&mvcc.Format{Limits: db.Limits(), InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
 		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastChunkID.Add(1)}
 	}})
@@ -99,7 +94,6 @@ func (e *Engine) ConfirmFence(ctx context.Context) error {
 }
 
 // SetClusterFormat selects the format of later writes. Every node must be able to read it.
-// From mvcc.LoggedFormatVersion on, writes go through the commit log.
 func (e *Engine) SetClusterFormat(version uint64) {
 	format := *e.format.Load()
 	if format.Version >= version {
@@ -107,9 +101,6 @@ func (e *Engine) SetClusterFormat(version uint64) {
 	}
 	format.Version = version
 	e.format.Store(&format)
-	if version >= mvcc.LoggedFormatVersion {
-		e.startLog()
-	}
 }
 
 // ExpediteCheckpoints makes all later checkpoints of closing ranges take the largest steps, for a shutdown.

@@ -361,24 +361,6 @@ func TestRangeDeletionCoversWriteInFlight(t *testing.T) {
 	})
 }
 
-func TestFormat1HasOnlyItsOwnTables(t *testing.T) {
-	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
-		o.engine.Close()
-		o.Range = NewEngine(o.faults, o.lease, o.engine.config).OpenRange(mvcc.Bounds{}, nil, o.getReadVersion())
-		o.engine.SetClusterFormat(1)
-		synctest.Wait()
-		require.NoError(t, errors.Join(o.put("key", 10, "old"), o.put("key", 20, "new"), o.write("key", func(w mvcc.Writer, key []byte) {
-			w.PutRecord(key, &mvcc.Record{Type: mvcc.RecordLock, StartTS: 29, CommitTS: 30, LastChange: mvcc.LastChange{CommitTS: 20, VersionCount: 1}})
-		})))
-		require.Empty(t, slices.Concat(o.listStoredKeys('w'), o.listStoredKeys('a'), o.listStoredKeys('q')))
-		require.NoError(t, o.write("key", func(w mvcc.Writer, key []byte) {
-			record, err := w.SeekRecord(key, 30, 30)
-			require.NoError(t, err)
-			require.Zero(t, record.LastChange)
-		}))
-	})
-}
-
 func TestReadThatSawUnpublishedHeadFindsItsHistory(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
 		require.NoError(t, o.putInBulk("key", 10, "old"))

@@ -114,11 +114,6 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Replacement: ".Version < 0",
 		},
 		{
-			Name: "log starts in format 1", File: "engine.go", Test: "TestFormat1HasOnlyItsOwnTables",
-			Original:    "version >= mvcc.LoggedFormatVersion {",
-			Replacement: "true {",
-		},
-		{
 			Name: "adoption ignores the log's bound", File: "writelog/recovery.go", Test: "TestAdoptionWaitsForLogSpace",
 			Original:    "r.log.WaitForSpace(r.log.store.Lifetime, false)",
 			Replacement: "error(nil)",

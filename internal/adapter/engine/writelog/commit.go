@@ -14,6 +14,8 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
+const maxCommandsPerCommit = 4096
+
 // slot carries one store commit at a time.
 type slot struct {
 	log      *Log
@@ -38,7 +40,7 @@ func (l *Log) newCommitQueue(priority kv.Priority, slotCount int) *groupcommit.Q
 		}}).commitGroup
 	}
 	return groupcommit.NewQueue(groupcommit.Config{
-		Interval: l.config.CommitInterval, MaxRequestCount: l.config.MaxCommandsPerCommit, MaxBytes: l.stepBytes}, slots)
+		Interval: l.config.CommitInterval, MaxRequestCount: maxCommandsPerCommit, MaxBytes: l.stepBytes}, slots)
 }
 
 func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {

@@ -56,7 +56,6 @@ const MaxSlotCount = 1<<16 - backgroundSlotCount - recoverySlotCount
 // Config has the settings of engine.Config with the same names.
 type Config struct {
 	CommitsInFlight, BulkCommitsInFlight int
-	MaxCommandsPerCommit                 int
 	CommitInterval                       time.Duration
 	LogBytes                             int
 	CheckpointDelay                      time.Duration
@@ -94,8 +93,9 @@ type Log struct {
 	witnesses    witnessState
 }
 
-// New returns a log that runs until store is closed.
-func New(store *fencedstore.Store, config Config) *Log {
+// Start returns a log that runs until store is closed. It stores its header in the
+// background, and until then writes go directly to the tables.
+func Start(store *fencedstore.Store, config Config) *Log {
 	limits := store.DB.Limits()
 	l := &Log{store: store, config: config, stepBytes: min(maxStepBytes, limits.TransactionBytes/2), valueBytes: limits.ValueBytes,
 		nextSequence: 1, hasWork: make(chan struct{}, 1), revoked: revokedLogs{logs: map[uint64]*RevokedLog{}}}
@@ -103,18 +103,13 @@ func New(store *fencedstore.Store, config Config) *Log {
 	l.queues[Bulk] = l.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
 	l.queues[background] = l.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
 	l.queues[Recovery] = l.newCommitQueue(kv.PriorityImmediate, recoverySlotCount)
-	return l
-}
-
-// Start stores the log's header in the background and then runs checkpoints. Until the header
-// is stored, writes go directly to the tables.
-func (l *Log) Start() {
 	go func() {
 		if l.truncateLog() == nil {
 			l.isStarted.Store(true)
 			l.runCheckpoints()
 		}
 	}()
+	return l
 }
 
 // IsStarted reports whether the store has the log's header.
