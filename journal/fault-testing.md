@@ -275,7 +275,7 @@ Each of 26 overlays removed one rule. The deterministic tests caught 24, two of 
 | The cache is published before a lock is removed | **Only the random** `TestFilterNeverHidesKey`. Added: `TestLockIsRemovedAfterCachePublication` |
 | A lease runs from the send; revocation conflicts with a heartbeat | `TestLeaseRunsFromBeforeItsHeartbeatWasSent`; `TestLateHeartbeatDefeatsRevocationInFlight` |
 | Revocation waits for the lease, and for the margin; the successor fetches `max_ts` | `TestLeaseEndsBeforeTheFenceIsRevoked`, twice; `TestNewOwnerWaitsForTimestampTakenAfterHandOver` |
-| An answer rechecks the lease; and the range | A timeout; `TestReadPausedAcrossHandOverIsRefused` |
+| An answer rechecks the lease; and the range | A timeout; `TestReadPausedAcrossRegionTransferIsRefused` |
 | A new owner raises its read version, drops the cache, reloads locks | `TestReturningRegionSeesOtherOwnersWrites`, three times |
 | A merge needs one owner; a split finishes intents; a move drains | `TestMergeNeedsOneOwner`; `TestSplitFinishesInterruptedCommandFirst`; `TestHandOverWaitsForWriteInFlight` |
 | Chunk ids are unique | `TestReadRepeatsWhenValueIsReplaced` |

@@ -62,7 +62,7 @@ It is CURP (Park and Ousterhout, NSDI 2019), with BookKeeper's sealing.
 | The store commit is fenced or refused | Unknown outcome; the incarnation ends | `TestFencedCommitOfWitnessedEntryHasUnknownOutcome`, `TestRefusedCommitOfAnsweredLockEndsTheIncarnation` |
 | A region moves | It waits for the store | `TestCloseWaitsUntilTheStoreHasWitnessedLock` |
 | A restored store | The identity reset detaches it | `TestRestoredStoreRecoversWithoutWitnesses` |
-| A snapshot has the effect of a hand-over that it lacks | Wait for it, or carry it | `TestHandOverAnswersOnlyTheWaiterBeforeTheStore`, `TestWriteThatOvertakesWitnessedHandOversCarriesThem`, `TestCheckpointWaitsForWitnessedHandOver` |
+| A snapshot has the effect of a hand-over that it lacks | Wait for it, or carry it | `TestLockGrantAnswersOnlyTheWaiterBeforeTheStore`, `TestWriteThatOvertakesWitnessedLockGrantsCopiesThem`, `TestCheckpointWaitsForWitnessedLockGrant` |
 
 ## What was wrong at first
 

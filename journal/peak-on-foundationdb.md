@@ -28,7 +28,7 @@ The machines seemed a third idle when throughput stopped growing. Measured from 
 | 12 bulk slots | A | 82 | Storage queues, beside 350 MB/s of data movement |
 | 1,000 boundaries before the import, 12 slots | B | 50 | Point reads |
 | 24 slots, an idle bulk window of 64 MiB for 16, and 16 MiB of unreadable bytes for 2 | B | 47 | The same; a read version now took 346 ms |
-| One range read proves a batch's keys absent (`engine/emptyspan.go`), and 3 client threads for 2 | B | 95 | The CPU of the log and stateless machines |
+| One range read proves a batch's keys absent (`engine/tables/emptyspan.go`), and 3 client threads for 2 | B | 95 | The CPU of the log and stateless machines |
 
 The key filter lags behind an import, so up to half of the keys cost a point read, 90,000 a second. Those saturated the client's network threads. Wider windows, the first guess, only
 lengthened the queue. They stayed in that scratch build until B's import ended, were not measured alone afterwards, and are not in the product.
