@@ -133,9 +133,9 @@ func newTimestampCase(name string, usualCount int64, workerCount int) benchmarkC
 func newWideGroup(name string, rowCount int64, rowBytes int) group {
 	usual := shape{rowCount: rowCount, rowBytes: rowBytes}
 	return group{name, loadRows(usual), append(listReads(
-		newPointReads("get", getRow, rowCount, bulkSessionCount),
-		newScans("count", countRows, scanCount),
-		newScans("filter", filterRows, scanCount),
+		newPointReads("get", getRow, 5*rowCount, bulkSessionCount),
+		newScans("count", countRows, 100),
+		newScans("filter", filterRows, 20),
 		newScans("scan", scanForward, scanCount),
 	), onEmptyTable("insert", usual, timeInsert(inBulk)))}
 }
@@ -182,7 +182,7 @@ func listGroups() []group {
 		{"many-versions", loadManyVersions, listReads(
 			newScans("old-select-all", queryAllRows, 100).atOldSnapshot(),
 			newPointReads("old-get", getRow, 2000, bulkSessionCount).atOldSnapshot(),
-			newPointReads("old-batch-get", batchGetRows, 100, bulkSessionCount).atOldSnapshot(),
+			newPointReads("old-batch-get", batchGetRows, 500, bulkSessionCount).atOldSnapshot(),
 			newScans("newest-select-all", queryAllRows, 100),
 			newPointReads("newest-get", getRow, 2000, bulkSessionCount),
 		)},
@@ -202,7 +202,7 @@ func listGroups() []group {
 			onLoadedTable("acquire", newNarrowShape(10_000, 1), timeLocking),
 			onLoadedTable("rollback", newNarrowShape(10_000, 1), timeWhileLocked((*view).rollBack)),
 			onLoadedTable("count", newNarrowShape(10_000, 1), timeWhileLocked(func(v *view, _ *frontend.Transaction) operation {
-				return repeat(scanCount, 1, countRows(v, ""))
+				return repeat(20, 1, countRows(v, ""))
 			})),
 			onLoadedTable("update-and-commit", newNarrowShape(10_000, 1), timeUpdate(inOneTransaction(frontend.PessimisticUnfair))),
 		}},

@@ -141,7 +141,10 @@ func runBenchmark(ctx context.Context, o options, output io.Writer, progress *lo
 		}
 	}
 	printReport(output, results)
-	return errors.Join(ctx.Err(), joinFailures(results), deletionErrors)
+	if ctx.Err() != nil {
+		err = fmt.Errorf("the report lacks the unfinished groups: %w", context.Cause(ctx))
+	}
+	return errors.Join(err, joinFailures(results), deletionErrors)
 }
 
 // runAlternately returns a result for each case of g, or none after an interrupt, and the errors of deleting its tables.
