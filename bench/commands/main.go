@@ -4,6 +4,7 @@
 //	go build -o bin/ ./cmd/kvbridge
 //	go run ./bench/commands                        # about two minutes; --run REGEXP selects cases
 //	go run ./bench/commands --fdb-cluster-file F   # an empty FoundationDB; build with -tags fdb
+//	go run ./bench/commands --small                # the small commands under load, described last
 //
 // # Method
 //
@@ -30,6 +31,19 @@
 // fastest and slowest time, and the adapter's store reads, queries and commits for one
 // command. The counts do not depend on the machine's load, but include the adapter's
 // background work during a long command.
+//
+// # Small commands under load
+//
+// With --small, sessions in a closed loop send the commands of short transactions through
+// client-go's BatchCommands and timestamp streams, spread over each count of --frontends. The one
+// adapter has 16 regions of cached rows of 200 bytes. A round sends --commands commands of one
+// kind, and their answers are checked afterwards. The first round is not reported.
+//
+// Each row has the rate, the latency, and for one command the CPU time and heap allocations of
+// each role and the adapter's store operations. These come from the nodes' metrics, so they include
+// the background work during a round and the CPU time of reading the metrics. They exclude
+// FoundationDB and the checkpoints that follow a round.
+// CPU time falls as the rate rises: compare equal counts of --sessions. One session gives the serial latency.
 package main
 
 import (
@@ -62,20 +76,34 @@ func main() {
 	pflag.StringVar(&config.Binary, "binary", "bin/kvbridge", "the kvbridge executable")
 	pflag.StringVar(&config.FDBClusterFile, "fdb-cluster-file", "", "cluster file of an empty, disposable FoundationDB (default: the stand-in store)")
 	pattern := pflag.String("run", "", "regular expression that selects cases by command and input")
+	isSmall := pflag.Bool("small", false, "measure the small commands under load, in place of every command one at a time")
+	var load loadOptions
+	pflag.IntSliceVar(&load.frontendCounts, "frontends", []int{2, 40}, "with --small: counts of client-go clients")
+	pflag.IntSliceVar(&load.sessionCounts, "sessions", []int{160}, "with --small: counts of concurrent commands, over all front ends")
+	pflag.IntVar(&load.commandCount, "commands", 5000, "with --small: commands in a round")
+	pflag.IntVar(&load.roundCount, "rounds", 8, "with --small: reported rounds of each command")
 	pflag.Parse()
+	if err := load.validate(); err != nil {
+		log.Fatal(err)
+	}
 	filter, err := regexp.Compile(*pattern)
 	if err != nil {
 		log.Fatalf("--run: %v", err)
 	}
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err = runOnNewCluster(ctx, config, filter)
+	err = runOnNewCluster(ctx, config, func(s *session) error {
+		if *isSmall {
+			return printLoadTable(os.Stdout, s, filter, load)
+		}
+		return printTable(os.Stdout, s, filter)
+	})
 	if stop(); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runOnNewCluster(ctx context.Context, config launcher.Config, filter *regexp.Regexp) (err error) {
+func runOnNewCluster(ctx context.Context, config launcher.Config, run func(*session) error) (err error) {
 	if config.DataDirectory, err = os.MkdirTemp("", "kvbridge-commands-"); err != nil {
 		return err
 	}
@@ -94,14 +122,14 @@ func runOnNewCluster(ctx context.Context, config launcher.Config, filter *regexp
 		return err
 	}
 	defer s.remote.Close()
+	return run(s)
+}
+
+func printTable(output io.Writer, s *session, filter *regexp.Regexp) error {
 	if s.loadData(); s.err != nil {
 		return s.err
 	}
 	time.Sleep(settleTime)
-	return printTable(os.Stdout, s, filter)
-}
-
-func printTable(output io.Writer, s *session, filter *regexp.Regexp) error {
 	table := log.New(output, "", 0)
 	table.Print("| Command | Input | Unary p50 | Batched p50 | Fastest | Slowest | Store reads | Store queries | Store commits |")
 	table.Print("|---|---|--:|--:|--:|--:|--:|--:|--:|")
@@ -116,7 +144,7 @@ func printTable(output io.Writer, s *session, filter *regexp.Regexp) error {
 		all := slices.Concat(result.unary, result.batched)
 		table.Printf("| %s | %s | %s | %s | %s | %s | %.1f | %.1f | %.1f |", c.command, c.input,
 			formatQuantile(result.unary, 0.5), formatQuantile(result.batched, 0.5), formatQuantile(all, 0), formatQuantile(all, 1),
-			result.getMean("reads"), result.getMean("queries"), result.getMean("commits"))
+			result.getMean(readsMetric), result.getMean(queriesMetric), result.getMean(commitsMetric))
 	}
 	return nil
 }

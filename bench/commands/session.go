@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,13 +27,13 @@ import (
 // session sends commands to a cluster with one region and to the model. After
 // the first failure, which it keeps in err, its methods do nothing.
 type session struct {
-	ctx        context.Context
-	remote     *trace.RemoteCluster
-	metricsURL string
-	region     model.Region
-	model      *model.Model
-	random     *rand.ChaCha8
-	err        error
+	ctx    context.Context
+	remote *trace.RemoteCluster
+	info   launcher.Info
+	region model.Region
+	model  *model.Model
+	random *rand.ChaCha8
+	err    error
 	dataset
 }
 
@@ -45,12 +46,7 @@ func openSession(ctx context.Context, info launcher.Info) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{ctx: ctx, remote: remote, model: model.New(), random: rand.NewChaCha8([32]byte{})}
-	for _, node := range info.Nodes {
-		if node.Role == launcher.RoleAdapter {
-			s.metricsURL = "http://" + node.StatusAddress + "/metrics"
-		}
-	}
+	s := &session{ctx: ctx, remote: remote, info: info, model: model.New(), random: rand.NewChaCha8([32]byte{})}
 	for {
 		regions, err := remote.ScanRegions(ctx, nil, nil)
 		if len(regions) > 0 {
@@ -80,15 +76,32 @@ func sendHTTP(ctx context.Context, method, url, body string) (string, error) {
 	return string(text), errors.Join(err, response.Body.Close())
 }
 
-// readStoreCounters returns the adapter's counts of store operations.
-func (s *session) readStoreCounters() map[string]float64 {
-	text, fetchErr := sendHTTP(s.ctx, http.MethodGet, s.metricsURL, "")
-	families, parseErr := new(expfmt.TextParser).TextToMetricFamilies(strings.NewReader(text))
-	s.err = errors.Join(s.err, fetchErr, parseErr)
-	counters := map[string]float64{}
-	for _, name := range []string{"reads", "queries", "commits"} {
-		for _, metric := range families["kvbridge_store_"+name+"_total"].GetMetric() {
-			counters[name] += metric.GetCounter().GetValue()
+// The metrics that the tables report.
+const (
+	cpuMetric         = "process_cpu_seconds_total"
+	allocationsMetric = "go_memstats_mallocs_total"
+	readsMetric       = "kvbridge_store_reads_total"
+	queriesMetric     = "kvbridge_store_queries_total"
+	commitsMetric     = "kvbridge_store_commits_total"
+)
+
+// counter is a metric, summed over its labels and over the nodes of a role.
+type counter struct{ role, metric string }
+
+func (s *session) readCounters() map[counter]float64 {
+	counters, names := map[counter]float64{}, []string{cpuMetric, allocationsMetric, readsMetric, queriesMetric, commitsMetric}
+	for _, node := range s.info.Nodes {
+		text, fetchErr := sendHTTP(s.ctx, http.MethodGet, "http://"+node.StatusAddress+"/metrics", "")
+		// Parsing all other metrics would take longer than a round.
+		lines := slices.DeleteFunc(slices.Collect(strings.Lines(text)), func(line string) bool {
+			return !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(line, name) })
+		})
+		families, parseErr := new(expfmt.TextParser).TextToMetricFamilies(strings.NewReader(strings.Join(lines, "")))
+		s.err = cmp.Or(s.err, fetchErr, parseErr)
+		for _, name := range names {
+			for _, metric := range families[name].GetMetric() {
+				counters[counter{node.Role, name}] += metric.GetCounter().GetValue()
+			}
 		}
 	}
 	return counters
@@ -124,6 +137,16 @@ func (s *session) checkResponse(request, response proto.Message) {
 		s.err = fmt.Errorf("%T has an error: %.300v", response, failure)
 		return
 	}
+	s.compareWithModel(request, response)
+}
+
+// getChosenTimestamp returns the commit timestamp, or its lower bound, that a prewrite chose. It is zero for other responses.
+func getChosenTimestamp(response proto.Message) uint64 {
+	prewrite, _ := response.(*kvrpcpb.PrewriteResponse)
+	return max(prewrite.GetOnePcCommitTs(), prewrite.GetMinCommitTs())
+}
+
+func (s *session) compareWithModel(request, response proto.Message) {
 	switch typed := response.(type) {
 	case *kvrpcpb.SplitRegionResponse:
 		// The model would choose other region ids.
@@ -132,11 +155,15 @@ func (s *session) checkResponse(request, response proto.Message) {
 		}
 		return
 	case *kvrpcpb.PrewriteResponse:
-		if chosen := max(typed.OnePcCommitTs, typed.MinCommitTs); chosen != 0 {
+		if chosen := getChosenTimestamp(typed); chosen != 0 {
 			s.model.RaiseMaxTS(0, chosen-1)
 		}
 	}
-	if difference := trace.Compare(s.model.Execute(request), response); difference != nil {
+	s.compareResponses(s.model.Execute(request), response)
+}
+
+func (s *session) compareResponses(expected, response proto.Message) {
+	if difference := trace.Compare(expected, response); difference != nil {
 		s.err = fmt.Errorf("%T differs from the model's: %.300v", response, difference)
 	}
 }
@@ -163,11 +190,12 @@ func hasBatchForm(request proto.Message) bool {
 
 type caseResult struct {
 	unary, batched []time.Duration
-	before, after  map[string]float64
+	before, after  map[counter]float64
 }
 
-func (r caseResult) getMean(counter string) float64 {
-	return (r.after[counter] - r.before[counter]) / float64(len(r.unary)+len(r.batched))
+func (r caseResult) getMean(metric string) float64 {
+	key := counter{launcher.RoleAdapter, metric}
+	return (r.after[key] - r.before[key]) / float64(len(r.unary)+len(r.batched))
 }
 
 // measureCase builds all operations, times them one at a time, and then checks
@@ -178,7 +206,7 @@ func (s *session) measureCase(c benchmarkCase) (result caseResult) {
 		operations[index] = c.build(s)
 	}
 	var responses []proto.Message
-	result.before = s.readStoreCounters()
+	result.before = s.readCounters()
 	for index, requests := range operations {
 		via, samples := trace.TransportUnary, &result.unary
 		if index%2 == 1 && hasBatchForm(requests[0]) {
@@ -190,7 +218,7 @@ func (s *session) measureCase(c benchmarkCase) (result caseResult) {
 		}
 		*samples = append(*samples, time.Since(startTime))
 	}
-	result.after = s.readStoreCounters()
+	result.after = s.readCounters()
 	for index, request := range slices.Concat(operations...) {
 		s.checkResponse(request, responses[index])
 	}
