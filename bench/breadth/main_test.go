@@ -106,9 +106,9 @@ func TestComparisonAlternatesClusters(t *testing.T) {
 }
 
 func TestReportExcludesFailuresFromRatios(t *testing.T) {
-	newSamples := func(seconds ...time.Duration) (samples []sample) {
+	newSamples := func(seconds ...int) (samples []sample) {
 		for _, count := range seconds {
-			samples = append(samples, sample{elapsed: count * time.Second})
+			samples = append(samples, sample{elapsed: time.Duration(count) * time.Second})
 		}
 		return samples
 	}

@@ -72,7 +72,8 @@ func openBatchTransmitter(t *testing.T, l *loadSession) func([]command) error {
 				require.NoError(t, err)
 				target, err := cache.GetTiKVRPCContext(backoffer, location.Region, 0, 0)
 				require.NoError(t, err)
-				require.NoError(t, tikvrpc.SetContext(c.request, target.Meta, target.Peer))
+				require.NoError(t, tikvrpc.SetContextNoAttach(c.request, target.Meta, target.Peer))
+				require.True(t, tikvrpc.AttachContext(c.request, c.request.Context))
 				message.Requests = append(message.Requests, c.request.ToBatchCommandsRequest())
 				message.RequestIds = append(message.RequestIds, firstID+uint64(index))
 			}
