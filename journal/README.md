@@ -18,6 +18,8 @@ A new entry needs one line here, under its subject.
 
 - [Group commit](group-commit.md): commands share a store commit, and a marker for each slot settles an unknown result. A transaction took 5.4 commits before.
 - [Commit log](commit-log.md): one log record for each group, an overlay and sorted checkpoints, in place of over 100 KB of page writes a transaction.
+- [Engine split](engine-split.md): latches, the log and table reads are packages, and a write's caller drives its stages. Speed and allocations did not change.
+- [Abandoned writes](abandoned-writes.md): a write finishes after its client has left. The Java client also needed a retry that reads nothing.
 - [Rule structure](rule-structure.md): rules read a fixed snapshot and write at the end. They take 3% of an adapter's CPU.
 - [Failed existence check](failed-existence-check.md): an optimistic async commit falls back to two phases, because no fix keeps TiKV's answers. It costs one timestamp and no command.
 - [Divided commit](divided-commit.md): after a lost reply and a split, a refused part asks the primary key whether its transaction has committed.

@@ -13,6 +13,7 @@ import (
 
 // As on TiKV, an admitted write finishes even if its client cancels the call or disconnects.
 // Otherwise a write that takes longer than the client's timeout would fail on every retry.
+// See journal/abandoned-writes.md.
 //
 // The write holds its admission budget until it ends, which bounds the abandoned writes. The
 // waits that hold no budget (for a lock, a deferred rollback or another resolver) end with
