@@ -22,6 +22,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/base/datadir"
 	"github.com/parvane/kvbridge/internal/base/transport"
@@ -72,7 +73,13 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 			s.verifyRawKeys(expected)
 
 			// New versions of the archived keys, in the newest format, must survive a crash beside the old ones.
-			require.NoError(t, upgrade.RaiseFormat(ctx, c.DB))
+			require.NoError(t, upgrade.RaiseFormat(ctx, c.DB, func(address string) (*grpc.ClientConn, error) { return transport.Security{}.DialGRPC(address) }))
+			view, err := topology.NewCatalog(c.DB, nil).Refresh(ctx)
+			require.NoError(t, err)
+			require.EqualValues(t, topology.SupportedFormat, view.ClusterFormat())
+			for region := range view.ScanRegions(nil, nil) {
+				require.False(t, topology.IsLongBound(region.StartKey))
+			}
 			replaceAdapters(c)
 			s = connectAfterFailover(ctx, t, c)
 			s.writeVersions(&expected, "flushed/")
@@ -81,6 +88,7 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 			s = connectAfterFailover(ctx, t, c)
 			s.verifyVersions(expected)
 			s.verifyRawKeys(expected)
+			s.verifyLongRollbacks(expected)
 			expected.Locks = nil
 			verifyStoredData(ctx, t, c.DB, expected)
 		})
@@ -191,6 +199,7 @@ type session struct {
 func connectAfterFailover(ctx context.Context, t *testing.T, c *testcluster.Cluster) *session {
 	c.FindOwner(nil)
 	c.FindOwner([]byte(splitKey))
+	c.FindOwner([]byte("z"))
 	return connectClient(ctx, t, c.PlacementAddresses())
 }
 
@@ -272,5 +281,14 @@ func (s *session) verifyRawKeys(expected manifest) {
 		actual, err := s.raw.Get(s.ctx, []byte(entry.Key))
 		require.NoError(s.t, err)
 		require.Equal(s.t, entry.makeValue(), actual, entry.Key)
+	}
+}
+
+func (s *session) verifyLongRollbacks(expected manifest) {
+	for _, rollback := range expected.LongRollbacks {
+		records := s.getMvccInfo(rollback.Key).GetWrites()
+		require.Len(s.t, records, 1, "key of %d bytes", len(rollback.Key))
+		require.Equal(s.t, kvrpcpb.Op_Rollback, records[0].Type)
+		require.Equal(s.t, rollback.Timestamp, records[0].StartTs)
 	}
 }

@@ -27,6 +27,8 @@ type manifest struct {
 	Format uint64
 
 	Versions, Locks, Rollbacks, RawKeys, EtcdKeys []entry
+	// LongRollbacks have keys that the store holds under a digest. The first two archives have none.
+	LongRollbacks []entry
 }
 
 // entry is a key and its value, which is absent if Length is 0.

@@ -45,6 +45,8 @@ func (s *session) rollBack(lock entry) {
 	}).(*kvrpcpb.BatchRollbackResponse).Error)
 }
 
-func (s *session) getLock(key string) *kvrpcpb.MvccLock {
-	return s.sendRequest(key, tikvrpc.CmdMvccGetByKey, &kvrpcpb.MvccGetByKeyRequest{Key: []byte(key)}).(*kvrpcpb.MvccGetByKeyResponse).Info.GetLock()
+func (s *session) getMvccInfo(key string) *kvrpcpb.MvccInfo {
+	return s.sendRequest(key, tikvrpc.CmdMvccGetByKey, &kvrpcpb.MvccGetByKeyRequest{Key: []byte(key)}).(*kvrpcpb.MvccGetByKeyResponse).Info
 }
+
+func (s *session) getLock(key string) *kvrpcpb.MvccLock { return s.getMvccInfo(key).GetLock() }

@@ -1,6 +1,7 @@
 package formats
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"flag"
@@ -8,11 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
@@ -70,7 +73,11 @@ func (s *session) writePlacementState(written *manifest) {
 	require.NoError(s.t, err)
 	_, err = pd.UpdateGCSafePoint(s.ctx, written.SafePoint)
 	require.NoError(s.t, err)
-	_, err = s.txn.SplitRegions(s.ctx, [][]byte{[]byte(splitKey)}, false, nil)
+	splitKeys := [][]byte{[]byte(splitKey)}
+	if written.Format < mvcc.FormatVersion3 {
+		splitKeys = append(splitKeys, bytes.Repeat([]byte("n"), 9000))
+	}
+	_, err = s.txn.SplitRegions(s.ctx, splitKeys, false, nil)
 	require.NoError(s.t, err)
 }
 
@@ -101,6 +108,7 @@ func (s *session) writeData(written *manifest, prefix string) {
 		require.NoError(s.t, s.raw.Put(s.ctx, []byte(raw.Key), raw.makeValue()))
 		written.Locks, written.RawKeys = append(written.Locks, lock), append(written.RawKeys, raw)
 	}
+	s.writeLongKeys(written, prefix)
 	lock := entry{prefix + "lock/" + pessimisticName, inlineBytes, 0, s.getTimestamp()}
 	s.lockPessimistically(lock)
 	rollback := entry{prefix + "rollback", inlineBytes, 0, s.getTimestamp()}
@@ -111,4 +119,15 @@ func (s *session) writeData(written *manifest, prefix string) {
 	etcdKey.Timestamp = uint64(response.Header.Revision)
 	written.Locks, written.Rollbacks = append(written.Locks, lock), append(written.Rollbacks, rollback)
 	written.EtcdKeys = append(written.EtcdKeys, etcdKey)
+}
+
+// writeLongKeys writes keys that format 2 stores whole and under a digest, and format 3 under a shorter one.
+func (s *session) writeLongKeys(written *manifest, prefix string) {
+	for keyBytes, valueBytes := range map[int]int{8840: chunkedBytes, 8855: inlineBytes, 20_000: chunkedBytes} {
+		key := prefix + strings.Repeat("x", keyBytes-len(prefix))
+		raw, rollback := entry{Key: key, Length: valueBytes}, entry{Key: key, Timestamp: s.getTimestamp()}
+		require.NoError(s.t, s.raw.SetAtomicForCAS(true).Put(s.ctx, []byte(key), raw.makeValue()))
+		s.rollBack(rollback)
+		written.RawKeys, written.LongRollbacks = append(written.RawKeys, raw), append(written.LongRollbacks, rollback)
+	}
 }

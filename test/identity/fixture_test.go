@@ -175,3 +175,10 @@ func (f *fixture) requireValue(key, expected string) {
 		require.Equal(f.t, expected, string(iterator.Value()), "scan")
 	})
 }
+
+// runOnCluster runs a kvbridge command with the cluster's placement addresses.
+func (f *fixture) runOnCluster(arguments ...string) (string, error) {
+	arguments = append(arguments, "--pd", strings.Join(f.GetPDAddresses(), ","))
+	output, err := exec.CommandContext(f.ctx, launchertest.Binary, arguments...).CombinedOutput()
+	return string(output), err
+}

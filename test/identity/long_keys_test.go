@@ -2,8 +2,7 @@ package identity
 
 import (
 	"bytes"
-	"os/exec"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,9 +10,6 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
-	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
-	"github.com/parvane/kvbridge/internal/store/kv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func (f *fixture) withAtomicRawClient(use func(*rawkv.Client)) {
@@ -25,31 +21,18 @@ func (f *fixture) withAtomicRawClient(use func(*rawkv.Client)) {
 
 func TestLongRawKeysSurviveRestoresUnderPrefixesOfOtherLengths(t *testing.T) {
 	t.Parallel()
-	requireRawKeysSurviveRestores(t, []int{8847, 8850, 8855, 8860, 20_000}, true)
-}
-
-// Releases of format 1 store no binding, and refuse the keys that need a digest.
-func TestLongRawKeysWithoutABindingSurviveRestoresUnderLongerPrefixes(t *testing.T) {
-	t.Parallel()
-	requireRawKeysSurviveRestores(t, []int{8847, 8850, 8855}, false)
-}
-
-func requireRawKeysSurviveRestores(t *testing.T, keyLengths []int, hasBinding bool) {
 	f := startCluster(t, launcher.Config{})
 	var keys [][]byte
 	value := []byte("value")
 	f.withAtomicRawClient(func(client *rawkv.Client) {
-		for _, length := range keyLengths {
+		for _, length := range []int{8822, 8823, 8824, 8855, 20_000} {
 			keys = append(keys, bytes.Repeat([]byte("k"), length))
 			require.NoError(t, client.Put(f.ctx, keys[len(keys)-1], value))
 		}
 	})
-	for index, prefix := range []string{"copy/", "the-second-copy/"} {
+	for _, prefix := range []string{"copy/", strings.Repeat("p", 32)} {
 		f.forEachServingNode((*launcher.Node).Kill)
 		backup := f.takeBackup()
-		if index == 0 && !hasBinding {
-			backup = slices.DeleteFunc(backup, func(pair kv.Pair) bool { return string(pair.Key) == "Qb" })
-		}
 		f.forEachServingNode(func(node *launcher.Node) { setFlag(node.Argv, "--key-prefix", prefix) })
 		f.restoreBackup(backup)
 		f.resetAndStart()
@@ -71,16 +54,20 @@ func requireRawKeysSurviveRestores(t *testing.T, keyLengths []int, hasBinding bo
 	require.NoError(t, f.runOnStore("check"))
 }
 
-func TestSplitAmongLongRawKeysSucceeds(t *testing.T) {
+func TestSplitAmongLongRawKeysSucceedsUpToTheLimitOfASplitKey(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, launcher.Config{})
-	splitKey := bytes.Repeat([]byte("k"), 8000)
+	splitKey := bytes.Repeat([]byte("k"), 7807)
+	key, value := append(topology.EncodeKey(splitKey), make([]byte, 1000)...), []byte("value")
+	f.withAtomicRawClient(func(client *rawkv.Client) { require.NoError(t, client.Put(f.ctx, key, value)) })
+	output, err := f.runOnCluster("split", string(splitKey)+"k")
+	require.Error(t, err)
+	require.Contains(t, output, "exceeds 7807 bytes")
+	output, err = f.runOnCluster("split", string(splitKey))
+	require.NoError(t, err, output)
 	f.withAtomicRawClient(func(client *rawkv.Client) {
-		require.NoError(t, client.Put(f.ctx, append(topology.EncodeKey(splitKey), "tail"...), []byte("value")))
+		actual, err := client.Get(f.ctx, key)
+		require.NoError(t, err)
+		require.Equal(t, value, actual)
 	})
-	output, err := exec.CommandContext(f.ctx, launchertest.Binary, "split", string(splitKey), "--cluster-dir", f.GetDataDirectory()).CombinedOutput()
-	if err != nil {
-		require.Contains(t, string(output), "split key")
-	}
-	knownbug.Expect(t, "Raw keys above 8,800 bytes", err)
 }

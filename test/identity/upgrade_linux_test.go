@@ -48,13 +48,6 @@ func (f *fixture) runOnDirectory(command string) error {
 	return nil
 }
 
-// runOnCluster runs a kvbridge command with the cluster's placement addresses.
-func (f *fixture) runOnCluster(arguments ...string) (string, error) {
-	arguments = append(arguments, "--pd", strings.Join(f.GetPDAddresses(), ","))
-	output, err := exec.CommandContext(f.ctx, launchertest.Binary, arguments...).CombinedOutput()
-	return string(output), err
-}
-
 // runUnderLoad calls action during overlapping runs of freight, none of which
 // may have a failed transaction. It then checks the workload's and the stored data.
 func (f *fixture) runUnderLoad(action func()) {

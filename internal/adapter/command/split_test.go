@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/txn"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // sendSplit makes f.context address the last part of a successful split.
@@ -30,18 +28,16 @@ func TestRawSplitKeepsMemcomparableKeyAndEncodesOthers(t *testing.T) {
 	require.Equal(t, txn.EncodeKey([]byte("b")), f.sendSplit([]byte("b"), true).Right.StartKey)
 }
 
-func TestSplitDoesNotSeparateLongRawKeyFromItsRow(t *testing.T) {
-	f := newFixture(t)
-	splitKey := bytes.Repeat([]byte("k"), 9000)
-	key := append(txn.EncodeKey(splitKey), 'x')
-	put, err := f.RawPut(f.ctx, &kvrpcpb.RawPutRequest{Context: f.context, Key: key, Value: []byte("v"), ForCas: true})
-	require.NoError(t, err)
-	require.Equal(t, &kvrpcpb.RawPutResponse{}, put)
-	require.Contains(t, f.sendSplit(splitKey, false).RegionError.GetMessage(), "longer raw key")
-	require.Nil(t, f.sendSplit(splitKey[:7000], false).RegionError)
-	get, err := f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: f.context, Key: key})
-	require.NoError(t, err)
-	require.Equal(t, &kvrpcpb.RawGetResponse{Value: []byte("v")}, get)
+func TestSplitKeyThatCouldSeparateAKeyFromItsStoredFormIsRefused(t *testing.T) {
+	for _, isRaw := range []bool{false, true} {
+		f := newFixture(t)
+		for _, keyBytes := range []int{7808, 9000, 44_000} {
+			regionError := f.sendSplit(bytes.Repeat([]byte("k"), keyBytes), isRaw).RegionError
+			require.NotNil(t, regionError.GetRaftEntryTooLarge())
+			require.Contains(t, regionError.Message, "split key 0 exceeds 7807 bytes")
+		}
+		require.Nil(t, f.sendSplit(bytes.Repeat([]byte("k"), 7807), isRaw).RegionError)
+	}
 }
 
 func TestSplitBeforeTheDigestsOfLongRawKeysKeepsTheirRows(t *testing.T) {
@@ -66,32 +62,25 @@ func TestSplitBeforeTheDigestsOfLongRawKeysKeepsTheirRows(t *testing.T) {
 	}
 }
 
-// The region holds only one key, so the key's stored form lies outside it.
-func TestLongKeyAtRegionBoundIsStored(t *testing.T) {
-	f, key := newFixture(t), bytes.Repeat([]byte("k"), 9000)
-	f.splitAt(key)
-	f.splitAt(append(bytes.Clone(key), 0))
-	region := f.buildContext(key)
-	var putViolation, rollbackViolation error
-	put, err := f.RawPut(f.ctx, &kvrpcpb.RawPutRequest{Context: region, Key: txn.EncodeKey(key), Value: []byte("v"), ForCas: true})
+func TestLongKeyAtTheLongestRegionBoundIsStored(t *testing.T) {
+	f, splitKey := newFixture(t), bytes.Repeat([]byte("k"), 7807)
+	f.splitAt(splitKey)
+	region, tail := f.buildContext(splitKey), make([]byte, 2000)
+	rawKey := append(txn.EncodeKey(splitKey), tail...)
+	put, err := f.RawPut(f.ctx, &kvrpcpb.RawPutRequest{Context: region, Key: rawKey, Value: []byte("v"), ForCas: true})
 	require.NoError(t, err)
-	require.Nil(t, put.RegionError)
-	if put.Error != "" {
-		putViolation = errors.New(put.Error)
-	}
-	knownbug.Expect(t, "Raw keys above 8,800 bytes", putViolation)
+	require.Equal(t, &kvrpcpb.RawPutResponse{}, put)
+	get, err := f.RawGet(f.ctx, &kvrpcpb.RawGetRequest{Context: region, Key: rawKey})
+	require.NoError(t, err)
+	require.Equal(t, &kvrpcpb.RawGetResponse{Value: []byte("v")}, get)
 
+	key := slices.Concat(splitKey, tail)
 	rollback, err := f.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{Context: region, Keys: [][]byte{key}, StartVersion: f.allocateTS()})
 	require.NoError(t, err)
-	require.Nil(t, rollback.RegionError)
-	require.Nil(t, rollback.Error)
+	require.Equal(t, &kvrpcpb.BatchRollbackResponse{}, rollback)
 	history, err := f.MvccGetByKey(f.ctx, &kvrpcpb.MvccGetByKeyRequest{Context: region, Key: key})
 	require.NoError(t, err)
-	require.NotNil(t, history.Info)
-	if len(history.Info.Writes) == 0 {
-		rollbackViolation = errors.New("MvccGetByKey lists no Rollback record")
-	}
-	knownbug.Expect(t, "Raw keys above 8,800 bytes", rollbackViolation)
+	require.Len(t, history.Info.GetWrites(), 1)
 }
 
 func TestFairWaiterGetsEpochNotMatchAfterSplit(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"slices"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 const (
@@ -15,7 +17,11 @@ const (
 )
 
 func chooseKeysByLoad(found *Region, partFraction float64, partCount int) (keys [][]byte, fractions []float64) {
-	samples := slices.DeleteFunc(found.usage.copySamples(), func(key []byte) bool { return !found.Contains(key) })
+	samples := found.usage.copySamples()
+	for index, key := range samples {
+		samples[index] = mvcc.TruncateSplitKey(key)
+	}
+	samples = slices.DeleteFunc(samples, func(key []byte) bool { return !found.Contains(key) })
 	return chooseQuantileKeys(samples, partFraction, partCount)
 }
 

@@ -50,6 +50,8 @@ func (s controlService) Execute(ctx context.Context, operation *topology.Operati
 		err = m.executeSplit(ctx, operation.Split, result)
 	case operation.Merge != nil:
 		err = m.current.Load().mergeRegions(ctx, operation.Merge.SourceID, operation.Merge.TargetID)
+	case operation.RewriteKey != nil:
+		err = m.rewriteKey(ctx, operation.RewriteKey)
 	default:
 		return nil, status.Error(codes.InvalidArgument, "operation has no field set")
 	}

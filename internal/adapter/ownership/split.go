@@ -91,26 +91,6 @@ func newRefusal(err *regionerror.Error) *regionError {
 	return &regionError{kind: "other", wireError: *err.Wire}
 }
 
-// checkLongRawKeys refuses a bound among raw keys that the store orders by their digests.
-// The region must be closed, so that the tables have all of its rows.
-func (m *Manager) checkLongRawKeys(ctx context.Context, bounds [][]byte) error {
-	for _, bound := range bounds {
-		for _, keys := range mvcc.ListLongRawRanges(bound) {
-			var pairs []kv.Pair
-			_, err := kv.Transact(ctx, m.config.DB, kv.TransactOptions{}, func(transaction *kv.Transaction) (err error) {
-				pairs, err = transaction.GetRange(ctx, keys, 1)
-				return err
-			})
-			if err != nil {
-				return err
-			} else if len(pairs) > 0 {
-				return newMessageError("a split key shares its first %d bytes with a longer raw key", mvcc.MinDigestOffset)
-			}
-		}
-	}
-	return nil
-}
-
 // convertTransitionError returns a region error if the transition was certainly
 // not applied, and otherwise err.
 func convertTransitionError(id uint64, err error) (*errorpb.Error, error) {
@@ -187,9 +167,6 @@ func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, che
 	t.splitting = found.Record
 	var parts []*topology.Region
 	err = current.runTransition("split", t, func() error {
-		if err := m.checkLongRawKeys(ctx, encodedKeys); err != nil {
-			return err
-		}
 		return current.commitChange(func(change *topology.Change) (err error) {
 			parts, err = change.Split(id, encodedKeys)
 			return err

@@ -54,3 +54,27 @@ func TestSplitBySizeIsolatesOneLargeKeyAndThenDoesNotFail(t *testing.T) {
 		require.Empty(t, splitRegion(topology.SplitOperation{PartBytes: 100_000}))
 	})
 }
+
+func TestAutomaticSplitAmongLongKeysTruncatesItsKey(t *testing.T) {
+	for name, operation := range map[string]topology.SplitOperation{"size": {PartBytes: 400_000}, "load": {LoadFraction: 0.5}} {
+		synctest.Test(t, func(t *testing.T) {
+			manager := startManager(t)
+			record := manager.Topology().FindRegion(nil)
+			region, regionErr := manager.OpenRegion(t.Context(), record.ID)
+			require.Nil(t, regionErr)
+			for index := range 100 {
+				key := append([]byte{byte(index % 10), byte(index)}, make([]byte, 8100)...)
+				region.usage.samples = append(region.usage.samples, key)
+				require.NoError(t, region.Range.Write(t.Context(), engine.WriteOptions{Keys: [][]byte{key}}, func(writer mvcc.Writer) error {
+					writer.PutRecord(key, &mvcc.Record{Type: mvcc.RecordPut, StartTS: 1, CommitTS: 2, Value: mvcc.NewValue([]byte("v"))})
+					return nil
+				}))
+			}
+			operation.RegionID, operation.Version = record.ID, record.Version
+			require.NoError(t, manager.executeSplit(t.Context(), &operation, &topology.OperationResult{}), name)
+			bound, err := topology.DecodeKey(manager.Topology().FindRegion(nil).EndKey)
+			require.NoError(t, err)
+			require.Equal(t, mvcc.MaxSplitKeyBytes, len(bound), name)
+		})
+	}
+}

@@ -98,7 +98,7 @@ func (i *longKeyIterator) readGroup() (err error) {
 	return nil
 }
 
-// compareRows orders by whole key. An earlier release can have stored a key twice; its valid row sorts first.
+// compareRows orders by whole key. Format 2 can hold a key twice; its valid row sorts first.
 func (i *longKeyIterator) compareRows(a, b restoredRow) int {
 	if order := bytes.Compare(a.Key, b.Key); order != 0 {
 		return order
@@ -175,12 +175,16 @@ func DeleteOldestRecords(writer mvcc.Writer, keys [][]byte) error {
 		return err
 	}
 	for _, key := range keys {
-		var oldest *mvcc.Record
-		if err := visitRecords(writer, key, 0, func(record *mvcc.Record) bool { oldest = record; return true }); err != nil {
+		if oldest, err := findOldestRecord(writer, key); err != nil {
 			return err
 		} else if oldest != nil {
 			writer.DeleteRecord(key, oldest.CommitTS)
 		}
 	}
 	return nil
+}
+
+func findOldestRecord(reader mvcc.KeyReader, key []byte) (oldest *mvcc.Record, err error) {
+	err = visitRecords(reader, key, 0, func(record *mvcc.Record) bool { oldest = record; return true })
+	return oldest, err
 }

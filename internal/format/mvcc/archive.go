@@ -201,5 +201,5 @@ func (e *keyEncoder) unarchiveBelow(head *Head, commitTS uint64) error {
 }
 
 func (b *Batch) isGenerationOpen(generation Generation) bool {
-	return b.Format.Version >= LoggedFormatVersion && generation >= b.FirstGeneration
+	return generation >= b.FirstGeneration
 }

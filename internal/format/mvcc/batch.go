@@ -13,10 +13,7 @@ import (
 // best, although it allows 100 kB.
 const maxChunkBytes = 16 << 10
 
-// LoggedFormatVersion is the first format with the commit log, the archive, LastChange and HasKey.
-const LoggedFormatVersion = 2
-
-// FormatVersion3 is the first format that excludes all nodes of release 955d00c.
+// FormatVersion3 is the first format that excludes all nodes of release 955d00c, and has one stored form of each key.
 const FormatVersion3 = 3
 
 // Format holds the choices that a writer makes. Readers need none of them.
@@ -87,11 +84,11 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 		return nil
 	}
 	maxBytes := b.Format.getMaxKeyBytes()
-	// A key above maxBytes has a record only if it was written under a shorter key prefix.
+	// A key above maxBytes has a record only in format 2.
 	isStorable := len(state.Key) <= maxBytes || state.head.Newest != nil
 	acceptsAnyChange := len(state.Key) < maxBytes || state.Keyspace != Transactional && isStorable
-	if len(state.Key) != maxBytes || b.Format.Version < LoggedFormatVersion {
-		// Only a result of ShortenKey needs the whole key, and format 1 cannot store it.
+	if len(state.Key) != maxBytes {
+		// Only a result of ShortenKey needs the whole key.
 		if err := state.dropAttachedKeys(); err != nil {
 			return err
 		}
@@ -102,14 +99,11 @@ func (b *Batch) AddKey(store StoreReader, state *KeyState) error {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrKeyTooLarge, maxBytes)
 	}
 	if !isStorable {
-		// The result of ShortenKey lies in another region. The key can never be locked, so its rollback needs no record.
+		// A region bound of format 2 separates the key from the result of ShortenKey. The key can never be locked, so its rollback needs no record.
 		return nil
 	}
 	if b.mutations == nil {
 		b.mutations = make([]kv.Mutation, 0, 3*max(cap(b.Updates), 1))
-	}
-	if b.Format.Version < LoggedFormatVersion {
-		state.dropLastChanges()
 	}
 	encoder := keyEncoder{Batch: b, store: store, state: state}
 	if update.HasLockChange {

@@ -41,7 +41,7 @@ func (w *versionWriter) appendVersion(key string, valueBytes int) {
 	}
 	state.PushChange(Change{CommitTS: commitTS, Record: &Record{Type: RecordPut, CommitTS: commitTS, Value: NewValue(make([]byte, valueBytes))}})
 	batch := Batch{Format: &Format{
-		Version: LoggedFormatVersion, Limits: w.db.Limits(), InlineValueBytes: 1, NewChunkID: func() ChunkID { return ChunkID{1, w.lastSequence} },
+		Limits: w.db.Limits(), InlineValueBytes: 1, NewChunkID: func() ChunkID { return ChunkID{1, w.lastSequence} },
 	}}
 	require.NoError(w.t, batch.AddKey(w, state))
 	w.commitMutations(batch.MakePlan(Transactional, 1<<20).Steps[0]...)

@@ -36,7 +36,7 @@ func TestCheckReportsEachKindOfDamage(t *testing.T) {
 		state := &KeyState{Key: key}
 		state.PushChange(Change{CommitTS: 10, Record: &Record{Type: RecordPut, CommitTS: 10, Value: NewValue(make([]byte, maxChunkBytes+1))}})
 		state.PushChange(Change{CommitTS: 20, Record: &Record{Type: RecordDelete, CommitTS: 20}})
-		batch := Batch{Format: &Format{Limits: db.Limits(), NewChunkID: func() ChunkID { return ChunkID{1, 1} }}}
+		batch := Batch{FirstGeneration: 1, Format: &Format{Limits: db.Limits(), NewChunkID: func() ChunkID { return ChunkID{1, 1} }}}
 		require.NoError(t, batch.AddKey(emptyStore{}, state))
 		version, err := db.GetReadVersion(t.Context(), kv.PriorityDefault)
 		require.NoError(t, err)

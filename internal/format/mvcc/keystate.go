@@ -81,28 +81,6 @@ func (k *KeyState) HasChanges() bool {
 	return len(k.changes) > 0
 }
 
-// dropLastChanges removes from the buffered writes the field that format 1 lacks.
-func (k *KeyState) dropLastChanges() {
-	for index := range k.changes {
-		change := &k.changes[index]
-		if change.Record != nil && change.Record.LastChange.VersionCount != 0 {
-			record := *change.Record
-			record.LastChange, change.Record = LastChange{}, &record
-		} else if change.Lock != nil {
-			change.Lock = change.Lock.omitLastChange()
-		}
-	}
-}
-
-func (l *Lock) omitLastChange() *Lock {
-	lock := *l
-	lock.LastChange, lock.Members = LastChange{}, nil
-	for _, member := range l.Members {
-		lock.Members = append(lock.Members, member.omitLastChange())
-	}
-	return &lock
-}
-
 // DescribeChanges reports whether the lock and the records have buffered writes.
 func (k *KeyState) DescribeChanges() (hasLockChange, hasRecordChange bool) {
 	for _, change := range k.changes {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // OrderedKeyBytes is the length up to which stored keys are in the order of the user
@@ -31,19 +30,25 @@ func getPrefixSpan(prefix []byte) Span {
 	return Span{Start: prefix}
 }
 
-// maxPrefixGrowthBytes is the growth of the key prefix at which every chunk key still fits.
-const maxPrefixGrowthBytes = maxKeyOverheadBytes - (1 + chunkIDBytes + chunkIndexBytes)
+const (
+	// MinDigestOffset is the length up to which every stored key equals its whole key.
+	MinDigestOffset = 8791
+	// ShortenedKeyBytes is the length of the longest key that is written whole, and of a shortened
+	// one. All store keys that derive from it fit under a key prefix of 32 bytes.
+	ShortenedKeyBytes = MinDigestOffset + sha256.Size
+	// MaxSplitKeyBytes is the length of the longest split key. Its memcomparable form
+	// ends before any digest, so a key and its stored form are in the same region.
+	MaxSplitKeyBytes = MinDigestOffset/9*8 - 1
+)
 
-// shortenedKeyLengths holds the results of getMaxKeyBytes for key prefixes of 0 to 32 bytes.
-var shortenedKeyLengths = [...]int{8855, 8847, 8839, 8831, MinDigestOffset + sha256.Size}
+// TruncateSplitKey returns the longest prefix of key that can be a split key.
+func TruncateSplitKey(key []byte) []byte {
+	return key[:min(len(key), MaxSplitKeyBytes)]
+}
 
-// MinDigestOffset is the length up to which every stored key equals its whole key.
-const MinDigestOffset = 8791
-
-// getMaxKeyBytes returns the length of the longest key that is written whole. A restore changes
-// it only if the key prefix grows by more than maxPrefixGrowthBytes, or the original one is unknown.
+// getMaxKeyBytes returns ShortenedKeyBytes, or less under lowered Limits.
 func (f *Format) getMaxKeyBytes() int {
-	return computeMaxKeyBytes(f.Limits.KeyBytes + min(f.Limits.PrefixGrowthBytes, maxPrefixGrowthBytes))
+	return min(ShortenedKeyBytes, computeMaxKeyBytes(f.Limits.KeyBytes))
 }
 
 func computeMaxKeyBytes(maxStoreKeyBytes int) int {
@@ -63,33 +68,16 @@ func replaceTail(key []byte, resultBytes int, digest [sha256.Size]byte) []byte {
 	return slices.Concat(key[:max(resultBytes-len(digest), 0)], digest[:])
 }
 
-// ListStoredKeys returns the keys in region that can hold the raw row of key, whatever the key prefix
-// was when it was written. A write uses keys[writeIndex]. If several have a row, the earliest in the list is valid.
+// ListStoredKeys returns the keys in region that can hold the raw row of key. A write uses
+// keys[writeIndex]. If several have a row, the earliest in the list is valid. From format 3 on there is one.
 func (f *Format) ListStoredKeys(key []byte, region Span) (keys [][]byte, writeIndex int) {
-	if len(key) <= slices.Min(shortenedKeyLengths[:]) {
+	switch {
+	case len(key) <= ShortenedKeyBytes:
 		return [][]byte{key}, 0
+	case f.Version >= FormatVersion3:
+		return [][]byte{f.ShortenKey(key)}, 0
 	}
-	canBeWhole, digest := len(key) <= shortenedKeyLengths[0], sha256.Sum256(key)
-	keys = [][]byte{f.ShortenKey(key)}
-	if !region.Contains(keys[0]) || f.Version < LoggedFormatVersion {
-		keys[0] = key
-	}
-	for _, length := range shortenedKeyLengths {
-		if length < len(key) && length != len(keys[0]) {
-			if short := replaceTail(key, length, digest); region.Contains(short) {
-				keys = append(keys, short)
-			}
-		}
-	}
-	if canBeWhole && len(keys[0]) != len(key) {
-		keys = append(keys, key)
-	}
-	// Of the rows that c28cc45 has left, the newest has the form of the recorded original prefix.
-	originalBytes := min(len(key), computeMaxKeyBytes(f.Limits.KeyBytes+f.Limits.PrefixGrowthBytes))
-	if index := slices.IndexFunc(keys, func(stored []byte) bool { return len(stored) == originalBytes }); index > 0 {
-		return slices.Concat(keys[index:index+1], keys[:index], keys[index+1:]), 1
-	}
-	return keys, 0
+	return f.listFormat2Keys(key, region)
 }
 
 // AttachKey returns record in the form to write under key. The content of its value must be in memory.
@@ -149,16 +137,4 @@ func (k *KeyState) dropAttachedKeys() (err error) {
 		}
 	}
 	return err
-}
-
-// ListLongRawRanges returns the store keys of the raw rows that a region bound could
-// separate from their whole keys. bound is memcomparable.
-func ListLongRawRanges(bound []byte) (ranges []kv.Range) {
-	if len(bound) > MinDigestOffset {
-		span := getPrefixSpan(bound[:MinDigestOffset])
-		for keyspace := Raw; keyspace < KeyspaceCount; keyspace++ {
-			ranges = append(ranges, HeadRange(keyspace, Span{Start: kv.KeyAfter(span.Start), End: span.End}))
-		}
-	}
-	return ranges
 }

@@ -67,8 +67,8 @@ func (b *Batch) MakePlan(keyspace Keyspace, stepBytes int) Plan {
 	return plan
 }
 
-// selectIntentKey returns the batch's first key. A key that was written under a shorter
-// key prefix can be too long for a chunk key, and is truncated if it stays in the region.
+// selectIntentKey returns the batch's first key. A key of format 2
+// can be too long for a chunk key, and is truncated if it stays in the region.
 func (b *Batch) selectIntentKey() []byte {
 	key := b.Updates[0].Key
 	if truncated := key[:min(len(key), b.Format.getMaxKeyBytes())]; bytes.Compare(truncated, b.RegionStart) >= 0 {

@@ -63,7 +63,7 @@ func sampleSplitKeys(ctx context.Context, db kv.DB, tables []tableSize, spacingB
 			if table.keyspace != Transactional {
 				key = ComputeRawSplitKey(key)
 			}
-			keys = append(keys, key)
+			keys = append(keys, TruncateSplitKey(key))
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -215,7 +216,7 @@ func (c *Change) Split(id uint64, keys [][]byte) ([]*Region, error) {
 	rest.Version += uint64(len(keys))
 	parts := make([]*Region, 0, len(keys)+1)
 	for index, key := range keys {
-		if err := checkSplitKey(key); err != nil {
+		if _, err := DecodeKey(key); err != nil {
 			return nil, fmt.Errorf("split key %d: %w", index, err)
 		}
 		if !rest.Contains(key) || bytes.Equal(key, rest.StartKey) {
@@ -242,21 +243,16 @@ func (c *Change) Split(id uint64, keys [][]byte) ([]*Region, error) {
 	return parts, nil
 }
 
-func checkSplitKey(encoded []byte) error {
-	key, err := DecodeKey(encoded)
-	if len(key) > MaxSplitKeyBytes {
-		return fmt.Errorf("%w: %d bytes, limit %d", kv.ErrKeyTooLarge, len(key), MaxSplitKeyBytes)
-	}
-	return err
-}
-
-// CheckSplitSize refuses a split at keys whose records certainly exceed one store
-// transaction, without building them.
+// CheckSplitSize refuses a split at memcomparable keys if one of them exceeds mvcc.MaxSplitKeyBytes,
+// or if their records certainly exceed one store transaction.
 func CheckSplitSize(limits kv.Limits, keys [][]byte) error {
 	// Each key bounds two records, and each record is written twice.
 	const keyCopyCount, minRecordBytes = 4, 80
 	byteCount := 0
-	for _, key := range keys {
+	for index, key := range keys {
+		if IsLongBound(key) {
+			return fmt.Errorf("%w: split key %d exceeds %d bytes", kv.ErrKeyTooLarge, index, mvcc.MaxSplitKeyBytes)
+		}
 		byteCount += keyCopyCount*len(key) + minRecordBytes
 	}
 	if byteCount > limits.TransactionBytes {
@@ -264,6 +260,9 @@ func CheckSplitSize(limits kv.Limits, keys [][]byte) error {
 	}
 	return nil
 }
+
+// IsLongBound reports whether the memcomparable bound is one that only format 2 allows.
+func IsLongBound(bound []byte) bool { return len(bound) > mvcc.MinDigestOffset }
 
 // CheckMerge returns the reason why the regions cannot merge even under one
 // owner, or nil.

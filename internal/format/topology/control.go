@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -106,9 +107,10 @@ type Notification struct {
 
 // Operation has exactly one field set.
 type Operation struct {
-	Transfer *TransferOperation `json:",omitempty"`
-	Split    *SplitOperation    `json:",omitempty"`
-	Merge    *MergeOperation    `json:",omitempty"`
+	Transfer   *TransferOperation   `json:",omitempty"`
+	Split      *SplitOperation      `json:",omitempty"`
+	Merge      *MergeOperation      `json:",omitempty"`
+	RewriteKey *RewriteKeyOperation `json:",omitempty"`
 }
 
 // TransferOperation hands regions over. It skips those that the adapter does
@@ -133,6 +135,14 @@ type SplitOperation struct {
 // MergeOperation merges a region into its neighbor.
 type MergeOperation struct {
 	SourceID, TargetID uint64
+}
+
+// RewriteKeyOperation finishes the region's interrupted commands, and moves the
+// records of StoredKey to their form in format 3 if it has another.
+type RewriteKeyOperation struct {
+	RegionID  uint64
+	Keyspace  mvcc.Keyspace
+	StoredKey []byte
 }
 
 // OperationResult reports a completed operation.

@@ -8,14 +8,11 @@ import (
 )
 
 const (
-	// MaxSplitKeyBytes is the length of the longest split key. The memcomparable
-	// forms of two such keys and maxRecordOverheadBytes fit in 100,000 bytes.
-	MaxSplitKeyBytes = 44_000
 	// maxRecordOverheadBytes bounds the length of a region record without its bounds:
 	// three single bytes, two key lengths, seven numbers, and two numbers for each peer.
 	maxRecordOverheadBytes = 3 + 2*binary.MaxVarintLen32 + (7+2*PeerCount)*binary.MaxVarintLen64
-	// compactRecordMarker precedes a region record whose bounds are raw keys. Earlier
-	// releases take it for a newer format.
+	// compactRecordMarker precedes a region record whose bounds are raw keys.
+	// Only the long bounds of format 2 need it.
 	compactRecordMarker = 0xff
 )
 
@@ -42,7 +39,7 @@ func (c *Change) checkBoundsSize(startKey, endKey []byte) error {
 	return nil
 }
 
-// isRecordTooLarge can be true only for a region that an earlier release created without checkBoundsSize.
+// isRecordTooLarge can be true only for a region with a long bound of format 2.
 func (c *Change) isRecordTooLarge(regionID uint64) bool {
 	region := c.GetRegion(regionID)
 	return c.checkBoundsSize(region.StartKey, region.EndKey) != nil && len(encodeRegion(region)) > c.limits.ValueBytes

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -16,7 +17,7 @@ func TestLongestSplitKeysLeaveRoomForAnyChange(t *testing.T) {
 	db := memkv.New()
 	defer db.Close()
 	catalog := newTestCatalog(t, db, PeerCount)
-	splitAt(t, catalog, strings.Repeat("a", MaxSplitKeyBytes), strings.Repeat("c", MaxSplitKeyBytes))
+	splitAt(t, catalog, strings.Repeat("a", mvcc.MaxSplitKeyBytes), strings.Repeat("c", mvcc.MaxSplitKeyBytes))
 	bounds := catalog.Topology().FindRegion(EncodeKey([]byte("b")))
 	const n = math.MaxUint64
 	largest := &Region{
@@ -25,7 +26,8 @@ func TestLongestSplitKeysLeaveRoomForAnyChange(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(encodeRegion(largest))-len(bounds.StartKey)-len(bounds.EndKey), maxRecordOverheadBytes)
 
-	_, err := newChange(catalog.Topology(), db.Limits()).Split(bounds.ID, [][]byte{EncodeKey(bytes.Repeat([]byte("b"), MaxSplitKeyBytes+1))})
+	require.NoError(t, CheckSplitSize(db.Limits(), [][]byte{bounds.EndKey}))
+	err := CheckSplitSize(db.Limits(), [][]byte{EncodeKey(bytes.Repeat([]byte("b"), mvcc.MaxSplitKeyBytes+1))})
 	require.ErrorIs(t, err, kv.ErrKeyTooLarge)
 	require.True(t, kv.IsInvalid(err))
 }

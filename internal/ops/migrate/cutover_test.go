@@ -253,14 +253,3 @@ func TestRepeatedCutOverReportsALaterDifference(t *testing.T) {
 	require.EqualValues(t, 1, requireComparison(t, m, CompareOptions{}).DifferenceCount)
 	requireCutOverError(t, m, false, errComparisonOutdated)
 }
-
-// deleteRangeAfterComparison returns a migration whose source lost rows after a passed comparison.
-func deleteRangeAfterComparison(t *testing.T) (source, target *testSide, m *Migration) {
-	source, target = startSide(t), startSide(t)
-	source.loadRows(400, 8)
-	m = openMigration(source, target)
-	requireCopy(t, m, false)
-	requireComparison(t, m, CompareOptions{})
-	source.deleteRangeUnreported()
-	return source, target, m
-}

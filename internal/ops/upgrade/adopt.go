@@ -94,7 +94,7 @@ func (a *adoption) buildTransaction(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return err
 	}
-	if err := connect.RaiseBindingFormat(ctx, transaction); err != nil {
+	if err := connect.AdoptBinding(ctx, transaction); err != nil {
 		return err
 	}
 	return raiseMarkerAndLease(ctx, transaction, minServedFormat)

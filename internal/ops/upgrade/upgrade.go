@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/grpc"
+
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
@@ -22,22 +24,38 @@ import (
 // ErrOutdatedNode means that a node last started with a release that lacks the format.
 var ErrOutdatedNode = errors.New("restart that node with this release, then repeat the command")
 
-// step is one part of the migration. It is idempotent and leaves a state that this release
-// serves, also if it is interrupted, so an interrupted migration starts again at the first step.
-type step struct {
+// DialFunc connects to the adapter at address.
+type DialFunc func(address string) (*grpc.ClientConn, error)
+
+// migration is one run of RaiseFormat.
+type migration struct {
+	db      kv.DB
+	catalog *topology.Catalog
+	dial    DialFunc
+}
+
+// steps are idempotent, and each leaves a state that this release serves, also if it is
+// interrupted. An interrupted migration therefore starts again at the first step.
+var steps = []struct {
 	name string
-	run  func(context.Context, kv.DB) error
+	run  func(*migration, context.Context) error
+}{
+	{"exclude older releases", (*migration).excludeOlderReleases},
+	{"merge the regions at long bounds", (*migration).mergeLongBounds},
+	{"rewrite long keys", (*migration).rewriteLongKeys},
+	{"activate the format", (*migration).activateFormat},
 }
 
-var steps = []step{
-	{"exclude older releases", excludeOlderReleases},
-	{"activate the format", activateFormat},
-}
-
-// RaiseFormat raises the cluster in db to topology.SupportedFormat. The cluster can be running.
-func RaiseFormat(ctx context.Context, db kv.DB) error {
+// RaiseFormat migrates the cluster in db to topology.SupportedFormat. The cluster can be
+// running. It must be if it has long keys or bounds, which only their adapters may change.
+func RaiseFormat(ctx context.Context, db kv.DB, dial DialFunc) error {
+	catalog, err := loadCatalog(ctx, db)
+	if err != nil || catalog.Topology().ClusterFormat() == topology.SupportedFormat {
+		return err
+	}
+	m := &migration{db: db, catalog: catalog, dial: dial}
 	for _, step := range steps {
-		if err := step.run(ctx, db); err != nil {
+		if err := step.run(m, ctx); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
@@ -45,18 +63,14 @@ func RaiseFormat(ctx context.Context, db kv.DB) error {
 }
 
 // excludeOlderReleases commits one transaction, so a refusal leaves a downgrade possible.
-func excludeOlderReleases(ctx context.Context, db kv.DB) error {
-	if isAdopted, err := isStoreAdopted(ctx, db); err != nil {
+func (m *migration) excludeOlderReleases(ctx context.Context) error {
+	if isAdopted, err := isStoreAdopted(ctx, m.db); err != nil {
 		return err
 	} else if !isAdopted {
 		return errors.New("no node of this release has started on the data; restart the nodes with it, then repeat the command")
 	}
-	catalog, err := loadCatalog(ctx, db)
-	if err != nil {
-		return err
-	}
-	return record.Transact(ctx, db, func(transaction *kv.Transaction) error {
-		if err := catalog.UpdateInTransaction(ctx, transaction, requireSupportedFormat); err != nil {
+	return record.Transact(ctx, m.db, func(transaction *kv.Transaction) error {
+		if err := m.catalog.UpdateInTransaction(ctx, transaction, requireSupportedFormat); err != nil {
 			return err
 		}
 		names, err := etcdmember.ListMembersBelowFormat(ctx, transaction, topology.SupportedFormat)
@@ -91,10 +105,12 @@ func raiseMarkerAndLease(ctx context.Context, transaction *kv.Transaction, forma
 	return election.RaiseLeaseFormat(ctx, transaction, format)
 }
 
-func activateFormat(ctx context.Context, db kv.DB) error {
-	_, err := topology.NewCatalog(db, nil).Update(ctx, func(change *topology.Change) error {
-		change.ActivateFormat(topology.SupportedFormat)
-		return nil
+func (m *migration) activateFormat(ctx context.Context) error {
+	return record.Transact(ctx, m.db, func(transaction *kv.Transaction) error {
+		connect.ClearFormat2Records(transaction)
+		return m.catalog.UpdateInTransaction(ctx, transaction, func(change *topology.Change) error {
+			change.ActivateFormat(topology.SupportedFormat)
+			return nil
+		})
 	})
-	return err
 }

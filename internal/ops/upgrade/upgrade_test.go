@@ -99,10 +99,10 @@ func registerOutdatedAdapter(change *topology.Change, storeID uint64) {
 func TestOutdatedAdapterBlocksTheUpgradeUntilItHasNoFence(t *testing.T) {
 	db := newFormat2Store(t)
 	updateAdapter(t, db, registerOutdatedAdapter)
-	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db), upgrade.ErrOutdatedNode)
+	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db, nil), upgrade.ErrOutdatedNode)
 	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 	updateAdapter(t, db, (*topology.Change).ReleaseFence)
-	require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
+	require.NoError(t, upgrade.RaiseFormat(t.Context(), db, nil))
 	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
 }
 
@@ -114,12 +114,12 @@ func TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat(t *testing.T
 	transact(t, db, func(transaction *kv.Transaction, _ func(string) []byte) {
 		transaction.Set([]byte("Pmembers"), []byte("\x01"+`{"generation":1,"entries":{"placement-0":{"incarnation":2}}}`))
 	})
-	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db), upgrade.ErrOutdatedNode)
+	require.ErrorIs(t, upgrade.RaiseFormat(t.Context(), db, nil), upgrade.ErrOutdatedNode)
 	members.Restart(0)
 	members.WaitUntilReady()
 	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 
-	require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
+	require.NoError(t, upgrade.RaiseFormat(t.Context(), db, nil))
 	members.Stop(0)
 	members.Restart(0)
 	members.WaitForLeader()
@@ -132,7 +132,7 @@ func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat2(t *testing.T) 
 		connection := faultkv.Wrap(db)
 		hold := connection.HoldCommit(nil, faultkv.BeforeStore)
 		result := make(chan error, 1)
-		go func() { result <- upgrade.RaiseFormat(t.Context(), connection) }()
+		go func() { result <- upgrade.RaiseFormat(t.Context(), connection, nil) }()
 		<-hold.Reached()
 		updateAdapter(t, db, registerOutdatedAdapter)
 		hold.Release()
@@ -148,10 +148,10 @@ func TestExclusionOfOlderReleasesIsAtomicAndCanBeRepeated(t *testing.T) {
 			connection := faultkv.Wrap(db)
 			connection.CutOffAfterCommits(commitCount)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			_ = upgrade.RaiseFormat(ctx, connection)
+			_ = upgrade.RaiseFormat(ctx, connection, nil)
 			cancel()
 			require.Equal(t, expected, readFormats(t, db))
-			require.NoError(t, upgrade.RaiseFormat(t.Context(), db))
+			require.NoError(t, upgrade.RaiseFormat(t.Context(), db, nil))
 			require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
 		}
 	})
@@ -159,6 +159,6 @@ func TestExclusionOfOlderReleasesIsAtomicAndCanBeRepeated(t *testing.T) {
 
 func TestUpgradeBeforeTheFirstNodeOfThisReleaseIsRefused(t *testing.T) {
 	db := newOldStore(t, 2)
-	require.ErrorContains(t, upgrade.RaiseFormat(t.Context(), db), "no node of this release has started")
+	require.ErrorContains(t, upgrade.RaiseFormat(t.Context(), db, nil), "no node of this release has started")
 	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 }

@@ -17,11 +17,10 @@ const (
 	// bindingKey, below the key prefix, holds bindingFormat and a Binding in JSON.
 	bindingKey    = "Qb"
 	bindingFormat = 1
-	// resizedPrefixBindingFormat marks data whose original prefix is unknown or had another length.
-	// It excludes the releases that ignore originalPrefixKey, which would miss long keys.
-	resizedPrefixBindingFormat = 2
+	// adoptedBindingFormat has the same content. Release c28cc45 refuses it.
+	adoptedBindingFormat = 2
 	// firstBoundFormatVersion is the format from which a node writes bindingKey before any other data.
-	firstBoundFormatVersion = 3
+	firstBoundFormatVersion = 2
 	// incompleteReasonPrefix starts the Binding.BlockReason of data that is known to be partial. 955d00c stored such reasons.
 	incompleteReasonPrefix = "incomplete copy: "
 )
@@ -107,8 +106,8 @@ func describeMissingBinding(ctx context.Context, transaction *kv.Transaction) (s
 }
 
 func decodeBinding(encoded []byte) (binding Binding, err error) {
-	if len(encoded) == 0 || encoded[0] != bindingFormat && encoded[0] != resizedPrefixBindingFormat {
-		return binding, fmt.Errorf("%w (key %q has neither format %d nor %d)", ErrNewerFormat, bindingKey, bindingFormat, resizedPrefixBindingFormat)
+	if len(encoded) == 0 || encoded[0] != bindingFormat && encoded[0] != adoptedBindingFormat {
+		return binding, fmt.Errorf("%w (key %q has neither format %d nor %d)", ErrNewerFormat, bindingKey, bindingFormat, adoptedBindingFormat)
 	}
 	if err := json.Unmarshal(encoded[1:], &binding); err != nil {
 		return binding, fmt.Errorf("key %q is corrupt: %w", bindingKey, err)
@@ -116,19 +115,19 @@ func decodeBinding(encoded []byte) (binding Binding, err error) {
 	return binding, nil
 }
 
+// writeBinding keeps the stored binding's format.
 func writeBinding(ctx context.Context, transaction *kv.Transaction, binding Binding) error {
-	originalPrefix, err := readOriginalPrefix(ctx, transaction, binding.KeyPrefix)
-	if err != nil {
-		return err
-	}
-	_, isPrefixUnknown, err := transaction.Get(ctx, []byte(unknownPrefixKey))
-	if err != nil {
-		return err
-	}
 	format := byte(bindingFormat)
-	if isPrefixUnknown || len(originalPrefix) != len(binding.KeyPrefix) {
-		format = resizedPrefixBindingFormat
+	stored, _, err := transaction.Get(ctx, []byte(bindingKey))
+	if err != nil {
+		return err
+	} else if len(stored) > 0 {
+		format = stored[0]
 	}
+	return setBinding(transaction, format, binding)
+}
+
+func setBinding(transaction *kv.Transaction, format byte, binding Binding) error {
 	document, err := json.Marshal(binding)
 	if err == nil {
 		transaction.Set([]byte(bindingKey), append([]byte{format}, document...))

@@ -1,7 +1,6 @@
 package connect
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -85,12 +84,6 @@ func (s *LocatedStore) BlockNodes(ctx context.Context, reason string) error {
 
 func (s *LocatedStore) writeBlockedBinding(ctx context.Context, transaction *kv.Transaction, reason string) error {
 	binding, _, err := s.readBinding(ctx, transaction)
-	if err == nil {
-		err = markUnboundData(ctx, transaction)
-	}
-	if err == nil && bytes.Equal(binding.KeyPrefix, s.keyPrefix) {
-		err = discardBoundPrefix(ctx, transaction, s.keyPrefix)
-	}
 	if err != nil {
 		return err
 	}
@@ -126,7 +119,7 @@ func blockNodes(transaction *kv.Transaction, binding *Binding, reason string) {
 // ResetBinding admits nodes at the actual location. The data must have a new identity.
 func (s *LocatedStore) ResetBinding(ctx context.Context) error {
 	return s.updateBinding(ctx, func(transaction *kv.Transaction, binding *Binding, actual Location) error {
-		if err := keepOriginalPrefix(ctx, transaction, binding.KeyPrefix); err != nil {
+		if err := adoptFormat2Binding(ctx, transaction, *binding); err != nil {
 			return err
 		}
 		*binding = Binding{Location: actual, ResetTime: time.Now().UTC()}

@@ -60,9 +60,6 @@ func AttachForNode(ctx context.Context, backEnd BackEnd, keyPrefix string, check
 		if err := binding.CheckLocation(actual); err != nil {
 			return err
 		}
-		if err := prepareFirstBinding(ctx, transaction, actual.KeyPrefix); err != nil {
-			return err
-		}
 		if s.originalPrefix, err = readOriginalPrefix(ctx, transaction, binding.KeyPrefix); err != nil {
 			return err
 		}

@@ -56,34 +56,12 @@ func TestChangeOfStoreAddresses(t *testing.T) {
 	})
 }
 
-func TestCopyUnderAPrefixOfAnotherLengthExcludesEarlierReleases(t *testing.T) {
-	for originalPrefix, expectedFormat := range map[string]byte{"kb/": 2, "orig/": 1, "original/": 2} {
-		ctx, backEnd := t.Context(), &movableBackEnd{DB: memkv.New()}
-		backEnd.setAddresses("a:1")
-		located, err := attachLocated(ctx, backEnd, "copy/", false)
-		require.NoError(t, err)
-		require.NoError(t, located.updateBinding(ctx, func(_ *kv.Transaction, binding *Binding, _ Location) error {
-			binding.KeyPrefix = []byte(originalPrefix)
-			return nil
-		}))
-		require.NoError(t, located.ResetBinding(ctx))
-		node, err := AttachForNode(ctx, backEnd, "copy/", nil)
-		require.NoError(t, err)
-		require.NoError(t, node.Close())
-		require.NoError(t, transact(ctx, located, func(transaction *kv.Transaction) error {
-			encoded, _, err := transaction.Get(ctx, []byte(bindingKey))
-			require.Equal(t, expectedFormat, encoded[0], "c28cc45 accepts only format 1")
-			return err
-		}))
-	}
-}
-
 func FuzzDecodeBinding(f *testing.F) {
 	f.Add([]byte("\x01" + `{"instance_id":"a","addresses":["h:1"],"key_prefix":"a2Iv"}`))
 	f.Add([]byte("\x03{}"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if binding, err := decodeBinding(encoded); err == nil {
-			require.Contains(t, []byte{bindingFormat, resizedPrefixBindingFormat}, encoded[0])
+			require.Contains(t, []byte{bindingFormat, adoptedBindingFormat}, encoded[0])
 			require.ErrorIs(t, binding.CheckLocation(Location{InstanceID: binding.InstanceID + "x"}), ErrRestored)
 		}
 	})

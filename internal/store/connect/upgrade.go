@@ -17,23 +17,6 @@ func RaiseFormatMarker(ctx context.Context, transaction *kv.Transaction, format 
 	return err
 }
 
-// RaiseBindingFormat makes release c28cc45 refuse the data at its start, which 955d00c still accepts.
-func RaiseBindingFormat(ctx context.Context, transaction *kv.Transaction) error {
-	encoded, _, err := transaction.Get(ctx, []byte(bindingKey))
-	if err != nil {
-		return err
-	}
-	binding, err := decodeBinding(encoded)
-	if err == nil {
-		err = keepOriginalPrefix(ctx, transaction, binding.KeyPrefix)
-	}
-	if err != nil {
-		return err
-	}
-	transaction.Set([]byte(unknownPrefixKey), []byte{})
-	return writeBinding(ctx, transaction, binding)
-}
-
 // ReadFormatMarker returns the marker's version, which every release that can start
 // on the data supports. db must be a view that this package opened.
 func ReadFormatMarker(ctx context.Context, db kv.DB) (version uint64, err error) {

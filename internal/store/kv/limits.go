@@ -14,8 +14,8 @@ type Limits struct {
 	TransactionBytes int
 	// VersionWindow is the age after which a version fails with ErrTooOld.
 	VersionWindow Version
-	// PrefixGrowthBytes is how much longer the key prefix is than the one under which the
-	// data was created. KeyBytes + PrefixGrowthBytes is the same for every copy of the data.
+	// PrefixGrowthBytes is how much longer the key prefix is than the one under which
+	// data of format 2 was created. It is 0 after the migration to format 3.
 	PrefixGrowthBytes int
 }
 

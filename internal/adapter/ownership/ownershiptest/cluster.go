@@ -38,6 +38,8 @@ type Options struct {
 	// IsSchedulingEnabled leaves automatic scheduling on.
 	IsSchedulingEnabled bool
 	Limits              kv.Limits
+	// Store, unless nil, replaces a new store with Limits. The cluster closes it.
+	Store kv.DB
 	// StoreLatency delays the reply of each read version, read and commit of an adapter.
 	StoreLatency time.Duration
 	// LeaseDuration defaults to ownership.DefaultLeaseDuration.
@@ -86,7 +88,10 @@ func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 
 // Start returns a cluster that is checked for consistency and stopped when the test ends.
 func Start(t *testing.T, options Options) *Cluster {
-	c := &Cluster{t: t, options: options, Store: memkv.NewWithOptions(memkv.Options{Limits: options.Limits})}
+	c := &Cluster{t: t, options: options, Store: options.Store}
+	if c.Store == nil {
+		c.Store = memkv.NewWithOptions(memkv.Options{Limits: options.Limits})
+	}
 	c.RouterDB = faultkv.Wrap(c.Store)
 	t.Cleanup(c.stop)
 	for range options.AdapterCount {
@@ -118,13 +123,14 @@ func (c *Cluster) RestartRouter() {
 		previous.Close()
 	}
 	config := c.options.Routing
-	config.DB, config.Dial, config.Logger = c.RouterDB, c.dialAdapter, slog.New(slog.DiscardHandler)
+	config.DB, config.Dial, config.Logger = c.RouterDB, c.DialAdapter, slog.New(slog.DiscardHandler)
 	router, err := routing.Start(c.t.Context(), config)
 	require.NoError(c.t, err)
 	c.router.Store(router)
 }
 
-func (c *Cluster) dialAdapter(address string) (*grpc.ClientConn, error) {
+// DialAdapter connects to the control service of the adapter at address.
+func (c *Cluster) DialAdapter(address string) (*grpc.ClientConn, error) {
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
 		if adapter := c.findAdapter(func(adapter *Adapter) bool { return adapter.Address == address }); adapter != nil {
 			return adapter.listener.DialContext(ctx)
@@ -177,7 +183,7 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 	startTime := time.Now()
 	var err error
 	adapter.Manager, err = ownership.Start(c.t.Context(), ownership.Config{
-		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engineConfig, Dial: c.dialAdapter,
+		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engineConfig, Dial: c.DialAdapter,
 		LeaseDuration: c.options.LeaseDuration,
 		GetTimestamp: func(ctx context.Context) (uint64, error) {
 			if adapter.IsCutOffFromPlacement.Load() {
