@@ -161,3 +161,28 @@ func TestDelayedLockOnFormerPrimaryKeyBlocksNoClientWithCachedOutcome(t *testing
 	f.updateRow("second")
 	require.Equal(t, map[string]int{"first": 1, "second": 1}, f.countLatestValues())
 }
+
+func TestDelayedLockOutsideAsyncCommitBlocksNoClientThatResolvedIt(t *testing.T) {
+	f := newDelayedLockFixture(t, "a")
+	f.lockRows("b")
+	f.txn.DoneAggressiveLocking(f.ctx)
+	f.waitUntilUnlocked()
+	// A new lock can have a short TTL. The transaction's client then crashes, and the other client resolves it.
+	primaryKey := []byte("b")
+	f.sendRequest(primaryKey, tikvrpc.CmdPessimisticRollback, &kvrpcpb.PessimisticRollbackRequest{
+		StartVersion: f.txn.StartTS(), ForUpdateTs: math.MaxUint64, Keys: [][]byte{primaryKey}})
+	prewritten := f.sendRequest(primaryKey, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{{Key: primaryKey, Value: []byte("first")}}, PrimaryLock: primaryKey,
+		StartVersion: f.txn.StartTS(), LockTtl: 1, UseAsyncCommit: true}).(*kvrpcpb.PrewriteResponse)
+	require.Empty(t, prewritten.Errors)
+	require.Equal(t, map[string]int{"initial": 1, "first": 1}, f.countLatestValues())
+
+	// As if an earlier statement had chosen the primary key.
+	f.delayed[tikvrpc.CmdPessimisticLock].(*kvrpcpb.PessimisticLockRequest).PrimaryLock = primaryKey
+	f.deliverLockRequest()
+	var cancel context.CancelFunc
+	f.ctx, cancel = context.WithTimeout(f.ctx, timeout)
+	defer cancel()
+	f.updateRow("second")
+	require.Equal(t, map[string]int{"first": 1, "second": 1}, f.countLatestValues())
+}

@@ -188,3 +188,54 @@ func TestDelayedFairLockExpiresAfterItsCommitRecordIsCollected(t *testing.T) {
 		require.Zero(t, f.sendLockRequest(f.buildLockRequest(key, mode)))
 	})
 }
+
+// After it has resolved an async commit, client-go answers each further lock of that transaction by
+// resolving the same keys again. A key that a statement's retry has dropped is not among them.
+func TestLockOnKeyOutsideItsTransactionBlocksNoWriter(t *testing.T) {
+	primaryKey := []byte("primary")
+	for name, test := range map[string]struct {
+		// prepare receives the request that has locked the primary key.
+		prepare   func(*fixture, *kvrpcpb.PessimisticLockRequest)
+		isRemoved bool
+	}{
+		"committed": {func(f *fixture, primary *kvrpcpb.PessimisticLockRequest) {
+			f.requirePrewrite(f.buildOnePhaseCommit(primary, []byte("value")))
+		}, true},
+		"former primary key, expired": {func(f *fixture, primary *kvrpcpb.PessimisticLockRequest) {
+			f.releaseLock(primary)
+			f.advanceTime(30 * time.Second)
+		}, true},
+		"former primary key, not expired": {(*fixture).releaseLock, false},
+		"live": {func(f *fixture, primary *kvrpcpb.PessimisticLockRequest) {
+			_, err := f.KvTxnHeartBeat(f.ctx, &kvrpcpb.TxnHeartBeatRequest{
+				Context: f.context, PrimaryLock: primaryKey, StartVersion: primary.StartVersion, AdviseLockTtl: 31_000})
+			require.NoError(f.t, err)
+			f.advanceTime(30 * time.Second)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				key, primary := []byte("key"), f.buildLockRequest(primaryKey, fairMode)
+				require.Zero(t, f.sendLockRequest(primary))
+				dropped := *primary
+				dropped.Mutations = []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_PessimisticLock, Key: key}}
+				require.Zero(t, f.sendLockRequest(&dropped))
+				test.prepare(f, primary)
+
+				writer := f.buildLockRequest(key, fairMode)
+				writer.WaitTimeout = -1
+				for range staleLockCheckWait/minCountedWait - 1 {
+					require.Equal(t, primary.StartVersion, f.sendLockRequest(writer))
+				}
+				require.Equal(t, test.isRemoved, f.sendLockRequest(writer) == 0)
+			})
+		})
+	}
+}
+
+func (f *fixture) releaseLock(request *kvrpcpb.PessimisticLockRequest) {
+	response, err := f.KVPessimisticRollback(f.ctx, &kvrpcpb.PessimisticRollbackRequest{
+		Context: f.context, StartVersion: request.StartVersion, ForUpdateTs: request.ForUpdateTs, Keys: [][]byte{request.Mutations[0].Key}})
+	require.NoError(f.t, err)
+	require.Nil(f.t, response.RegionError)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/oracle"
 )
 
@@ -49,10 +50,10 @@ func (b *blockedRequests) addWait(request blockedRequest, waitTimeout time.Durat
 	return total >= staleLockCheckWait
 }
 
-// hasReachedCheckAge reports whether lock is at least as old as its TTL and staleLockCheckAge at ts.
-func hasReachedCheckAge(lock *kvrpcpb.LockInfo, ts uint64) bool {
+// hasReachedAge reports whether lock is at least as old as its TTL and minAge at ts.
+func hasReachedAge(lock *kvrpcpb.LockInfo, ts uint64, minAge time.Duration) bool {
 	ageMillis := oracle.ExtractPhysical(ts) - oracle.ExtractPhysical(lock.LockVersion)
-	return ageMillis >= staleLockCheckAge.Milliseconds() && uint64(ageMillis) >= lock.LockTtl
+	return ageMillis >= minAge.Milliseconds() && uint64(ageMillis) >= lock.LockTtl
 }
 
 // getStaleLockCurrentTS returns the current_ts of the check of lock, or 0 if the lock must not expire.
@@ -70,7 +71,7 @@ func (s *Service) getStaleLockCurrentTS(lock *kvrpcpb.LockInfo, hasReachedCheckW
 	return latestTS - min(latestTS, addDuration(0, staleLockCheckWait))
 }
 
-// removeStaleLocks removes each pessimistic primary lock in keyErrors that keeps blocking request although
+// removeStaleLocks removes each pessimistic lock in keyErrors that keeps blocking request although
 // its transaction has ended or its TTL has passed. A delayed request can leave such a lock. client-go sends no
 // status check for a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
 func (s *Service) removeStaleLocks(
@@ -78,12 +79,14 @@ func (s *Service) removeStaleLocks(
 ) (hasRemovedLock bool) {
 	for _, keyError := range keyErrors {
 		lock := keyError.Locked
-		if lock.GetLockType() != kvrpcpb.Op_PessimisticLock || !bytes.Equal(lock.Key, lock.PrimaryLock) {
+		if lock.GetLockType() != kvrpcpb.Op_PessimisticLock {
 			continue
 		}
 		request.lockTS = lock.LockVersion
 		hasReachedCheckWait := s.blockedRequests.addWait(request, waitTimeout)
-		if hasReachedCheckWait || hasReachedCheckAge(lock, request.startTS) {
+		if !bytes.Equal(lock.Key, lock.PrimaryLock) {
+			hasRemovedLock = hasReachedCheckWait && s.removeStaleSecondaryLock(ctx, routing, lock) || hasRemovedLock
+		} else if hasReachedCheckWait || hasReachedAge(lock, request.startTS, staleLockCheckAge) {
 			// Without caller_start_ts, the check changes no unexpired lock of an undecided transaction. Later attempts repeat a failed check.
 			status, err := s.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
 				Context: routing, PrimaryKey: lock.Key, LockTs: lock.LockVersion, CurrentTs: s.getStaleLockCurrentTS(lock, hasReachedCheckWait),
@@ -92,4 +95,27 @@ func (s *Service) removeStaleLocks(
 		}
 	}
 	return hasRemovedLock
+}
+
+// removeStaleSecondaryLock resolves lock as client-go does, unless it has resolved an async commit of that transaction. It
+// then only repeats that resolution, which misses a key that a statement's retry dropped. See journal/delayed-lock-requests.md.
+func (s *Service) removeStaleSecondaryLock(ctx context.Context, routing *kvrpcpb.Context, lock *kvrpcpb.LockInfo) (isRemoved bool) {
+	ctx, cancel := context.WithTimeout(ctx, primaryCheckTimeout)
+	defer cancel()
+	owner, isKnown := s.config.Regions.GetOwnerByKey(lock.PrimaryLock)
+	if !isKnown {
+		return false
+	}
+	currentTS := s.getStaleLockCurrentTS(lock, true)
+	status, err := callOwner(ctx, s, owner, s.KvCheckTxnStatus, tikvpb.TikvClient.KvCheckTxnStatus, &kvrpcpb.CheckTxnStatusRequest{
+		Context: buildOwnerContext(owner), PrimaryKey: lock.PrimaryLock, LockTs: lock.LockVersion, CurrentTs: currentTS,
+		// The primary key's lock request may still be running until lock has expired.
+		RollbackIfNotExist: hasReachedAge(lock, currentTS, 0), ResolvingPessimisticLock: true, VerifyIsPrimary: true,
+	})
+	if err != nil || status.RegionError != nil || status.LockInfo != nil || status.Error != nil && status.Error.PrimaryMismatch == nil {
+		return false
+	}
+	rollback, err := s.KVPessimisticRollback(ctx, &kvrpcpb.PessimisticRollbackRequest{
+		Context: routing, StartVersion: lock.LockVersion, ForUpdateTs: lock.LockForUpdateTs, Keys: [][]byte{lock.Key}})
+	return err == nil && rollback.RegionError == nil && len(rollback.Errors) == 0
 }

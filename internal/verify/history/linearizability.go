@@ -73,7 +73,7 @@ func areStatesEqual(a, b *model.Model) bool { return a == b || a != nil && b != 
 func listOperations(r *round, key string) []porcupine.Operation {
 	operations := []porcupine.Operation{{Input: endOfHistory{}, Call: endTime, Return: endTime}}
 	repeatCounts := map[string]int{}
-	for _, c := range slices.Concat(r.commands, listStaleLockChecks(r, key)) {
+	for _, c := range slices.Concat(r.commands, listStaleLockResolutions(r)) {
 		o, isRelevant := project(c, []byte(key))
 		if !isRelevant || r.isTiKV && reportsPendingLock(r, c) {
 			continue

@@ -1,50 +1,66 @@
 package history
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/gogo/protobuf/proto"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/oracle"
 )
 
-// An adapter checks a pessimistic primary lock itself once that has failed minBlockedCount attempts of a
-// request, or is minStaleLockAge old. The check removes it if it is a delayed request's, or long expired.
+// An adapter resolves a pessimistic lock itself once the waits of one request's attempts add up to
+// staleLockWait, or if it is a primary lock of staleLockAge. Expiry counts staleLockWait late.
 const (
-	minBlockedCount = 4
-	minStaleLockAge = time.Minute
-	minExpiredTime  = 4 * time.Second
+	staleLockWait  = 4 * time.Second
+	minCountedWait = staleLockWait / 32
+	defaultWait    = time.Second
+	staleLockAge   = time.Minute
 )
 
-// listStaleLockChecks returns those checks of the locks on key as unanswered commands, since no client sees them.
-func listStaleLockChecks(r *round, key string) (checks []*command) {
+// listStaleLockResolutions returns what adapters may have done to such locks as unanswered commands, since no client sees them.
+func listStaleLockResolutions(r *round) (resolutions []*command) {
 	if r.isTiKV || len(r.transactions) == 0 {
 		return nil
 	}
-	// The round's last transaction started after every check.
+	// The round's last transaction started after every resolution.
 	lastTime := oracle.GetTimeFromTS(slices.Max(slices.Collect(maps.Keys(r.transactions))))
-	addCheck := func(lockTS uint64, callTime int64) {
-		checks = append(checks, &command{callTime: callTime, address: "the adapter itself", request: &kvrpcpb.CheckTxnStatusRequest{
-			PrimaryKey: []byte(key), LockTs: lockTS, CurrentTs: oracle.GoTimeToTS(lastTime.Add(-minExpiredTime)), ResolvingPessimisticLock: true,
-		}})
+	add := func(cause *command, request proto.Message) {
+		resolutions = append(resolutions, &command{request: request, callTime: cause.callTime, address: "the adapter itself"})
 	}
-	blockedCounts := map[uint64]int{}
+	addCheck := func(cause *command, primaryKey []byte, lockTS uint64) {
+		add(cause, &kvrpcpb.CheckTxnStatusRequest{
+			PrimaryKey: primaryKey, LockTs: lockTS, CurrentTs: oracle.GoTimeToTS(lastTime.Add(-staleLockWait)), ResolvingPessimisticLock: true, VerifyIsPrimary: true,
+		})
+	}
+	waits := map[[3]uint64]time.Duration{}
 	for _, c := range r.commands {
-		if request, isLock := c.request.(*kvrpcpb.PessimisticLockRequest); isLock && string(request.PrimaryLock) == key &&
-			lastTime.Sub(oracle.GetTimeFromTS(request.StartVersion)) >= minStaleLockAge {
-			addCheck(request.StartVersion, c.callTime)
+		wait, forUpdateTS := minCountedWait, uint64(0)
+		if request, isLock := c.request.(*kvrpcpb.PessimisticLockRequest); isLock {
+			if wait, forUpdateTS = max(wait, time.Duration(request.WaitTimeout)*time.Millisecond), request.ForUpdateTs; request.WaitTimeout == 0 {
+				wait = defaultWait
+			}
+			if lastTime.Sub(oracle.GetTimeFromTS(request.StartVersion)) >= staleLockAge {
+				addCheck(c, request.PrimaryLock, request.StartVersion)
+			}
 		}
+		_, startTS, _ := describeRequest(c.request)
 		for _, keyError := range listKeyErrors(c.response) {
 			lock := keyError.GetLocked()
-			if lock.GetLockType() != kvrpcpb.Op_PessimisticLock || string(lock.Key) != key || string(lock.PrimaryLock) != key {
+			if lock.GetLockType() != kvrpcpb.Op_PessimisticLock || isRead(c.request) {
 				continue
 			}
-			// The attempt that causes the check need not report the lock.
-			if blockedCounts[lock.LockVersion]++; blockedCounts[lock.LockVersion] >= minBlockedCount-1 {
-				addCheck(lock.LockVersion, c.callTime)
+			// Half of the sum suffices, because the adapter also counts the attempts that have no response.
+			attempts := [3]uint64{startTS, forUpdateTS, lock.LockVersion}
+			if waits[attempts] += wait; waits[attempts] < staleLockWait/2 {
+				continue
+			}
+			if addCheck(c, lock.PrimaryLock, lock.LockVersion); !bytes.Equal(lock.Key, lock.PrimaryLock) {
+				add(c, &kvrpcpb.PessimisticRollbackRequest{StartVersion: lock.LockVersion, ForUpdateTs: lock.LockForUpdateTs, Keys: [][]byte{lock.Key}})
 			}
 		}
 	}
-	return checks
+	return resolutions
 }

@@ -13,17 +13,19 @@ import (
 )
 
 func TestLockMayVanishOnlyAfterAdaptersOwnCheck(t *testing.T) {
+	const blockedCount = int(staleLockWait / minCountedWait)
 	for name, test := range map[string]struct {
 		primary      string
 		blockedCount int
 		duration     time.Duration
 		isValid      bool
 	}{
-		"long expired":     {"k0", minBlockedCount, 10 * time.Second, true},
-		"old":              {"k0", 0, 2 * minStaleLockAge, true},
-		"few attempts":     {"k0", 1, 10 * time.Second, false},
-		"recently expired": {"k0", minBlockedCount, minExpiredTime, false},
-		"secondary key":    {"k1", minBlockedCount, 2 * minStaleLockAge, false},
+		"long expired":     {"k0", blockedCount, 10 * time.Second, true},
+		"old":              {"k0", 0, 2 * staleLockAge, true},
+		"few attempts":     {"k0", 8, 10 * time.Second, false},
+		"recently expired": {"k0", blockedCount, staleLockWait, false},
+		"secondary key":    {"k1", blockedCount, time.Second, true},
+		"old secondary":    {"k1", 8, 2 * staleLockAge, false},
 	} {
 		r, reference := newRound("k"), model.New()
 		r.transactions[oracle.ComposeTS(test.duration.Milliseconds(), 0)] = &transactionRecord{}
