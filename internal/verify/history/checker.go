@@ -193,7 +193,8 @@ func (c *Checker) runWorker(ctx context.Context, worker int) {
 	var digests []digest
 	for index := 0; ctx.Err() == nil; index++ {
 		r := newRound(fmt.Sprintf("%s%03d/%08d/", c.keyPrefix, worker, index))
-		r.isTiKV, r.delaysRequests = c.config.IsTiKV, !c.config.IsTiKV
+		// A round with delays runs a third of the transactions, since client-go backs off after each.
+		r.isTiKV, r.delaysRequests = c.config.IsTiKV, !c.config.IsTiKV && index%2 == 0
 		c.rounds[worker].Store(r)
 		c.runSessions(ctx, r, random)
 		lateRequests := r.endDelays()
@@ -222,9 +223,10 @@ func (c *Checker) runSessions(ctx context.Context, r *round, random *rand.Rand) 
 	ctx, cancel := context.WithTimeout(ctx, roundDuration)
 	defer cancel()
 	var sessions sync.WaitGroup
+	delaysRequests := r.delaysRequests
 	for index := range sessionCount {
 		s := &session{checker: c, round: r, store: c.clients.Get(index).Store, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
-		s.usesReplicaReads = c.config.UsesReplicaReads
+		s.usesReplicaReads, s.delaysRequests = c.config.UsesReplicaReads, delaysRequests
 		sessions.Go(func() {
 			for range roundTransactionCount {
 				s.runTransaction()

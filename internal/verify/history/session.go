@@ -28,6 +28,7 @@ type session struct {
 	store            *tikv.KVStore
 	random           *rand.Rand
 	usesReplicaReads bool
+	delaysRequests   bool
 
 	txn    *transaction.KVTxn
 	record *transactionRecord
@@ -42,8 +43,10 @@ func (s *session) runTransaction() {
 	if s.random.IntN(12) == 0 {
 		record.lockTTL, record.remainingWriteCount = choose[uint64](s.random, 1, 20, 100), s.random.IntN(3)
 	}
-	record.delayPercent = choose(s.random, 0, 0, 0, 0, 0, 0, 20, 70)
-	if record.mode == fair && s.random.IntN(4) == 0 {
+	if s.delaysRequests {
+		record.delayPercent = choose(s.random, 0, 0, 0, 0, 0, 0, 20, 70)
+	}
+	if s.delaysRequests && record.mode == fair && s.random.IntN(4) == 0 {
 		// The lock of a delayed fair request matters only if the transaction has lost its own.
 		record.delayPercent, record.lockTTL = 70, choose(s.random, 1, record.lockTTL)
 	}

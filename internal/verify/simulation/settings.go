@@ -60,7 +60,7 @@ func drawSettings(random *rand.Rand) settings {
 		unaryProbability:       choose(random, 0, 0, 0.2, 1),
 		losesReplies:           random.IntN(4) == 0,
 		usesReplicaReads:       random.IntN(2) == 0,
-		historyWorkerCount:     choose(random, 1, 1, 2),
+		historyWorkerCount:     choose(random, 1, 2, 4),
 		tableCount:             choose(random, 0, 1, 1, 2),
 		maxTableThinkTime:      choose(random, 50*ms, 200*ms),
 	}
