@@ -101,6 +101,7 @@ A new entry needs one line here, under its subject.
 - [Remaining differences](remaining-differences-from-tikv.md): which differences from TiKV were removed, and the reason for each other one.
 - [Trace replay](trace-replay.md): traces are shifted to the present, and the generator is judged by 1,091 mutants of the model.
 - [Simulation](simulation.md): whole adapters and client-go in virtual time. 7 of 200 seeds met a deadlock that 1.1 million real transactions had missed.
+- [Checks with delayed requests](delayed-request-checks.md): why a million checked transactions missed two lost writes. The simulation now finds them in 14 and 6 of 400 seeds.
 - [Fault testing](fault-testing.md): rounds of five fresh keys are checked every second; with the results of all runs.
 - [Hot account test](hot-account-review.md): a limit scaled to the store's speed was rejected as weaker than 50 s.
 - [Fuzzing](fuzzing.md): a target for each decoder, and three against a running node.

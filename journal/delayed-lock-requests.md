@@ -59,6 +59,12 @@ Nothing new is stored. A fair lock and its prewrite read nothing more; the only 
 - The test of 2,000 fair waiters hung: it prewrote without client-go's constraint, so its first waiter kept the lock. A client that locks fairly must send constraints or lock again.
 - The order test misses a bug in which a request *below* the lock clears the flag. That takes two delayed fair requests before a prewrite without a constraint, so it has its own test.
 
+## A lock outside an async commit
+
+[The simulation](delayed-request-checks.md) then hung in about one of 700 seeds. T's statement drops key K, T commits its other keys with async commit, and the delayed request locks K. A client that has resolved T keeps T's primary lock in its status cache. For each further lock of T it resolves that lock's keys again, before it looks at the lock's type, so it never removes K's lock and retries without a backoff. A lost `KVPessimisticRollback` leaves the same state.
+
+At the threshold of 4 s the adapter now does for a secondary key what a client without that cache entry does: a status check on the primary key, and a pessimistic rollback. Using the check's own `current_ts` keeps the deferral after an outage, which a decision from the lock's TTL would bypass. The age threshold does not apply, since each attempt on a long transaction's locks would then call another adapter. A waiter behind one live holder costs one such call every 4 s, on a new connection; that was not measured. A member of a shared lock is not covered.
+
 ## Remaining costs
 
 - 955d00c keeps the flag when a request locks the key again. If such a lock's region moves to this release before a prewrite without a constraint, that transaction fails with `PessimisticLockNotFound`. It writes nothing.
