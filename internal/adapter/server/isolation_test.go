@@ -97,9 +97,13 @@ func TestSmallUnreadRepliesAreCharged(t *testing.T) {
 	stream, err := tikvpb.NewTikvClient(f.dialWithSmallWindow(t)).BatchCommands(t.Context())
 	require.NoError(t, err)
 	scan := &kvrpcpb.ScanRequest{Context: f.region, Version: get.Version, Limit: 1}
+	// The scans share one message, because a stream whose send blocks may read no further one.
+	var message batchMessage
 	for id := range uint64(replyCount) {
-		require.NoError(t, stream.Send(&batchMessage{RequestIds: []uint64{id}, Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_Scan{Scan: scan}}}}))
+		message.RequestIds = append(message.RequestIds, id)
+		message.Requests = append(message.Requests, &batchRequest{Cmd: &tikvpb.BatchCommandsRequest_Request_Scan{Scan: scan}})
 	}
+	require.NoError(t, stream.Send(&message))
 	require.Eventually(t, func() bool { return replybudget.GetReservedBytes() > valueBytes*replyCount*9/10 }, time.Minute, 10*time.Millisecond)
 }
 
