@@ -10,7 +10,7 @@ Reading the code found [two lost writes](delayed-lock-requests.md), a [commit de
 | History checker | It judges results, but its workload could not produce the requests. A statement's retry locked the same rows, so a fairly locked key always had its `for_update_ts` constraint. No transaction inserted a key. |
 | Simulated network | It slowed a request by up to 250 ms while its client waited, and lost replies. No request arrived after its own retry, although the guarantees allow that. |
 
-The lost writes need a changed retry *and* a delayed request. An independent run with 15,030 delayed requests and the old statements had no violation.
+The lost writes need a changed retry *and* a delayed request. Independent random runs with 15,030 delayed requests did not meet them either.
 
 ## What was built
 
@@ -50,7 +50,7 @@ On real processes, 90 s with 12 workers gave 11 violations on 955d00c without th
 ## What the new checks found
 
 - A client that loops forever on [a lock outside an async commit](delayed-lock-requests.md#a-lock-outside-an-async-commit), in about one of 700 seeds. After that fix, 1,200 seeds passed.
-- The model, written from a description of the new rules and without their code, disagreed with the adapter once: the check of a primary key allowed less timestamp drift than its prewrite.
+- The model, written from a description of the new rules and without their code, showed one bug in the adapter: the check of a primary key allowed less timestamp drift than its prewrite. The two also differed on a divided prewrite with a key outside its region, which is now unspecified.
 - A false mismatch in the replayer, which took an empty value for a reference to the long value that it had replaced.
 
 ## On TiKV

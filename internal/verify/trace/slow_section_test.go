@@ -12,7 +12,7 @@ import (
 )
 
 const boundedAsyncCommitTrace = `{"op":"get","request":{"key":"a","version":5}}
-{"op":"prewrite","request":{"mutations":[{"key":"a"}],"primary_lock":"a","start_version":10,"use_async_commit":true,"max_commit_ts":20},"answer":{"min_commit_ts":11}}
+{"op":"prewrite","request":{"mutations":[{"key":"a"}],"primary_lock":"a","start_version":10,"for_update_ts":10,"pessimistic_actions":["SKIP_PESSIMISTIC_CHECK"],"use_async_commit":true,"max_commit_ts":20},"answer":{"min_commit_ts":11}}
 {"op":"batch_get","request":{"keys":["a"],"version":30}}`
 
 // newDelayedCluster delays the first get and then raises max_ts to PD's timestamp, as a leader move does.
