@@ -10,6 +10,7 @@ A new entry needs one line here, under its subject.
 - [Inline values](inline-value-threshold.md): inline up to 4,096 bytes. TiKV's 255 writes 29% fewer bytes but adds a third to the store reads.
 - [History archive](history-archive.md): old versions are appended by generation and cleared by range. They were 115 of 295 random writes.
 - [Format upgrade](format-upgrade.md): an explicit command raises the format, so a rolling upgrade can be undone until then.
+- [Format 3](format-3.md): a release runs beside the previous one only, and migrates long keys to one form under load.
 - [Store identity](store-identity.md): evidence from outside the data detects a copy or a rollback of the store.
 - [Undetectable restores](restores-that-look-like-a-restart.md): why a rollback of all disks equals a restart.
 - [SST codec](sst-codec.md): our own reader and writer of TiKV's backup and import files, because Pebble's crash TiKV. It drops the `gc_fence` that hides a restored row.

@@ -1,12 +1,14 @@
 package identity
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/rawkv"
 	pdhttp "github.com/tikv/pd/client/http"
 
 	"github.com/parvane/kvbridge/internal/ops/launcher"
@@ -209,4 +212,39 @@ func (f *fixture) transferLeadership(member *launcher.Node) {
 			assert.NoError(collect, client.TransferLeader(f.ctx, member.Name))
 		}
 	}, timeout, time.Second)
+}
+
+func TestLongRawKeysSurviveAnUpgradeAndADowngrade(t *testing.T) {
+	previousBinary := getPreviousBinary(t)
+	f := startOnEitherStore(t, previousBinary)
+	var keys [][]byte
+	for _, length := range []int{8823, 8824, 8840, 8855, 20_000} {
+		keys = append(keys, bytes.Repeat([]byte("k"), length))
+	}
+	output, err := f.runOnCluster("split", strings.Repeat("b", 9000))
+	require.NoError(t, err, output)
+	var expected []byte
+	swapValues := func(value string) {
+		f.withAtomicRawClient(func(client *rawkv.Client) {
+			for _, key := range keys {
+				_, isSwapped, err := client.CompareAndSwap(f.ctx, key, expected, []byte(value))
+				require.NoError(t, err)
+				require.True(t, isSwapped, "key of %d bytes before %q", len(key), value)
+			}
+			scanned, _, err := client.Scan(f.ctx, nil, nil, 2*len(keys))
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(keys, scanned, bytes.Equal), "%d keys after %q", len(scanned), value)
+		})
+		expected = []byte(value)
+	}
+	swapValues("first")
+	f.restartWithBinary(launchertest.Binary, f.getServingNodes()...)
+	swapValues("upgraded")
+	f.restartWithBinary(previousBinary, f.getServingNodes()...)
+	swapValues("downgraded")
+	f.restartWithBinary(launchertest.Binary, f.getServingNodes()...)
+	require.NoError(t, f.runOnDirectory("upgrade-format"))
+	f.restartWithBinary(launchertest.Binary, f.GetNodes(launcher.RoleAdapter)...)
+	swapValues("migrated")
+	require.NoError(t, f.runOnDirectory("check"))
 }

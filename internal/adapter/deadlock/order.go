@@ -6,8 +6,8 @@ import (
 	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
 )
 
-// Between adapters, WaitForEntry.WaitTime is the start of the wait in Unix nanoseconds, or 0
-// from an earlier release. It orders the waits that do not reach a graph as they start.
+// Between adapters, WaitForEntry.WaitTime is the start of the wait in Unix nanoseconds.
+// It orders the waits that do not reach a graph as they start.
 // All nodes compare the same numbers, so a clock offset cannot give a cycle two victims.
 
 // resentFlag is set in the WaitTime of a request that was sent after the start of its wait.

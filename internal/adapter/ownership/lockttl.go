@@ -44,7 +44,7 @@ func (m *Manager) FindLockTTL(ctx context.Context, query *topology.LockQuery) ui
 	var calls sync.WaitGroup
 	for _, adapter := range m.Topology().ListAdapters() {
 		if adapter.HoldsFence() && adapter.StoreID != m.StoreID() {
-			// A failed call, as to c28cc45, finds no lock.
+			// A failed call finds no lock.
 			calls.Go(func() { _ = m.callAdapter(ctx, adapter.StoreID, queryAdapter) })
 		}
 	}

@@ -25,7 +25,8 @@ import (
 // originalKeyBytes is the length of a shortened key of format 2 under the test's empty key prefix.
 const originalKeyBytes = 8855
 
-var rollbackTimestamps = []uint64{5, 7, 9}
+// rollbackTimestamps holds the records of each rolled-back key by its length. Only a second record is in the history table.
+var rollbackTimestamps = map[int][]uint64{8840: {5, 7, 9}, 9000: {5}, 20_000: {5, 7, 9}}
 
 // format2Cluster has long keys in the forms of format 2, and long region bounds.
 type format2Cluster struct {
@@ -56,9 +57,9 @@ func startFormat2Cluster(t *testing.T, seed uint64) *format2Cluster {
 		c.rawRows[string(key)] = c.newValue()
 		c.putFormat2Records(db, c.rawKeyspace, key, formBytes, newRawRecord(c.rawRows[string(key)]))
 	}
-	for _, length := range []int{8840, 20_000} {
+	for _, length := range slices.Sorted(maps.Keys(rollbackTimestamps)) {
 		var records []*mvcc.Record
-		for _, timestamp := range rollbackTimestamps {
+		for _, timestamp := range rollbackTimestamps[length] {
 			records = append(records, &mvcc.Record{Type: mvcc.RecordRollback, StartTS: timestamp, CommitTS: timestamp})
 		}
 		c.rolledBackKeys = append(c.rolledBackKeys, bytes.Repeat([]byte("r"), length))
@@ -170,7 +171,7 @@ func (c *format2Cluster) requireRollbacks() {
 	c.runInLastRegion(func(region *ownership.Region) error {
 		return region.Range.Read(c.t.Context(), engine.ReadOptions{Timestamp: mvcc.MaxTimestamp}, func(snapshot mvcc.Snapshot) error {
 			for _, key := range c.rolledBackKeys {
-				for _, timestamp := range rollbackTimestamps {
+				for _, timestamp := range rollbackTimestamps[len(key)] {
 					record, err := snapshot.SeekRecord(key, timestamp, timestamp)
 					require.NoError(c.t, err)
 					wholeKey, record, err := mvcc.DetachKey(snapshot, key, record)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/upgrade"
@@ -135,5 +136,35 @@ func TestRollbacksOfFormat2AreCollectedBeforeTheMigration(t *testing.T) {
 		expected := c.checkStore().KeyCount - len(c.rolledBackKeys)
 		c.runInLastRegion(func(region *ownership.Region) error { return region.Range.CollectGarbage(t.Context(), 1<<40) })
 		require.Equal(t, expected, c.checkStore().KeyCount)
+	})
+}
+
+// Its remaining steps can hold long keys that no table has yet.
+func TestInterruptedLargeCommandIsFinishedBeforeTheMigration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, lastSequence := newFormat2Store(t), uint64(0)
+		batch := mvcc.Batch{Format: &mvcc.Format{Limits: db.Limits(), InlineValueBytes: 4096, NewChunkID: func() mvcc.ChunkID {
+			lastSequence++
+			return mvcc.ChunkID{Incarnation: 1, Sequence: lastSequence}
+		}}}
+		const rowCount = 10
+		for index := range byte(rowCount) {
+			state := &mvcc.KeyState{Keyspace: mvcc.Raw, Key: []byte{index}}
+			state.PushChange(mvcc.Change{CommitTS: mvcc.RawTimestamp, Record: newRawRecord(string(make([]byte, 1000)))})
+			require.NoError(t, batch.AddKey(nil, state))
+		}
+		for _, step := range batch.MakePlan(mvcc.Raw, 4000).Steps {
+			if len(readAllPairs(t, db, "i")) == 0 {
+				version, err := db.GetReadVersion(t.Context(), kv.PriorityDefault)
+				require.NoError(t, err)
+				_, err = db.Commit(t.Context(), &kv.Commit{ReadVersion: version, Mutations: step})
+				require.NoError(t, err)
+			}
+		}
+		require.ErrorContains(t, upgrade.RaiseFormat(t.Context(), db, nil), "start the cluster")
+
+		c := &format2Cluster{t: t, Cluster: ownershiptest.Start(t, ownershiptest.Options{AdapterCount: 1, Store: db})}
+		require.NoError(t, upgrade.RaiseFormat(t.Context(), db, c.DialAdapter))
+		require.Equal(t, mvcc.CheckReport{KeyCount: rowCount, RecordCount: rowCount}, c.checkStore())
 	})
 }

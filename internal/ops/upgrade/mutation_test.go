@@ -38,5 +38,25 @@ func TestUpgradeTestsCatchBugs(t *testing.T) {
 			Original:    "clock.Sleep(ctx, a.revocationDelay)",
 			Replacement: "clock.Sleep(ctx, a.revocationDelay/2)",
 		},
+		{
+			Name: "migration keeps long bounds", File: "long_keys.go", Test: "TestMigrationKeepsLongKeysThatClientsWriteMeanwhile",
+			Original:    "topology.IsLongBound(region.StartKey)",
+			Replacement: "region == nil",
+		},
+		{
+			Name: "migration ignores intents", File: "long_keys.go", Test: "TestInterruptedLargeCommandIsFinishedBeforeTheMigration",
+			Original:    "mvcc.VisitIntentKeys(",
+			Replacement: "mvcc.VisitFormat2Keys(",
+		},
+		{
+			Name: "migration ignores queued garbage markers", File: "../../format/mvcc/format2_keys.go", Test: "TestMigrationKeepsLongKeysThatClientsWriteMeanwhile",
+			Original:    "[]byte{queueTable, historyTable}",
+			Replacement: "[]byte{historyTable}",
+		},
+		{
+			Name: "outdated row of a long key is valid", File: "../../format/mvcc/format2_keys.go", Test: "TestMigrationKeepsLongKeysThatClientsWriteMeanwhile",
+			Original:    "index > 0 {",
+			Replacement: "index > 100 {",
+		},
 	})
 }

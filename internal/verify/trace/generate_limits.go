@@ -18,6 +18,9 @@ import (
 // maxStoredKeyBytes is about the longest key whose encoded form fits a store key.
 const maxStoredKeyBytes = 8_800
 
+// maxSplitKeyBytes is the longest split key that kvbridge accepts, without the replay's prefix.
+const maxSplitKeyBytes = 7807 - prefixBytes
+
 // longKeySizes lie at and beyond TiKV's key limit and the store's key and value limits.
 var longKeySizes = []int{maxRelativeKeyBytes, maxRelativeKeyBytes + 9, maxStoredKeyBytes, 9_980, 14_000, 110_000}
 
@@ -219,8 +222,8 @@ func (g *generator) emitLargeRawData() {
 			&kvrpcpb.RawBatchDeleteRequest{Keys: g.keys}, &kvrpcpb.RawDeleteRangeRequest{StartKey: all.StartKey, EndKey: all.EndKey}))
 }
 
-// exceedsStoreKeyLimit reports a split at a key above maxStoredKeyBytes, after which
-// kvbridge differs from TiKV, as docs/compatibility.md says.
+// exceedsStoreKeyLimit reports a split at a key above maxSplitKeyBytes, which
+// kvbridge refuses unlike TiKV, as docs/compatibility.md says.
 func exceedsStoreKeyLimit(request proto.Message) bool {
 	_, isSplit := request.(*kvrpcpb.SplitRegionRequest)
 	return isSplit && hasOverlongKey(request)
@@ -228,7 +231,7 @@ func exceedsStoreKeyLimit(request proto.Message) bool {
 
 func hasOverlongKey(message proto.Message) (isFound bool) {
 	visitValues(reflect.ValueOf(message), field{}, func(value reflect.Value, f field) {
-		isFound = isFound || (slices.Contains(keyFieldNames, f.name) && value.Len() > maxStoredKeyBytes)
+		isFound = isFound || (slices.Contains(keyFieldNames, f.name) && value.Len() > maxSplitKeyBytes)
 	})
 	return isFound
 }
