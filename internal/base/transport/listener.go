@@ -81,3 +81,7 @@ func (c *boundedConnection) Close() error {
 	defer c.releaseSlot()
 	return c.TCPConn.Close()
 }
+
+// CloseDescriptor closes the file descriptor, for a caller that has duplicated it. The
+// connection counts towards the listener's bounds until Close.
+func (c *boundedConnection) CloseDescriptor() error { return c.TCPConn.Close() }

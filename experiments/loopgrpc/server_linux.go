@@ -1,0 +1,269 @@
+package loopgrpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
+)
+
+const (
+	// handshakeTimeout bounds the TLS handshake and the client's preface.
+	handshakeTimeout = 10 * time.Second
+	// acceptRetryInterval follows a failed accept, such as one at the limit of open files.
+	acceptRetryInterval = 100 * time.Millisecond
+)
+
+// Config holds the settings of a Server.
+type Config struct {
+	// NewService is called once for each loop, before Listen returns.
+	NewService func(*Loop) Service
+	// LoopCount is 1 by default. A new connection goes to the loop that has the fewest.
+	LoopCount int
+	// MaxMessageBytes bounds a request of a Stream. The default is transport.MaxMessageSize.
+	MaxMessageBytes int
+}
+
+// Server serves one port. As a net.Listener it returns what its loops do not serve: an
+// in-memory HTTP/2 connection for the other streams of each client connection, and
+// the connections of other protocols. The gRPC server on it needs a static stream
+// window of at least 1 MiB, which transport.GRPCServerOptions sets.
+type Server struct {
+	listener  net.Listener
+	tlsConfig *tls.Config
+	loops     []*Loop
+	offered   chan net.Conn
+
+	// accepting ends at Close.
+	accepting     context.Context
+	stopAccepting context.CancelFunc
+	// connections counts acceptConnections, the handshakes and the loops' connections.
+	connections, runningLoops sync.WaitGroup
+	assignmentMutex           sync.Mutex
+}
+
+// detachableConnection is a connection of a listener from transport.Security.Listen.
+type detachableConnection interface {
+	net.Conn
+	syscall.Conn
+	CloseDescriptor() error
+}
+
+// Listen starts a server with the address rule, connection bounds and TLS of security.Listen.
+func Listen(security transport.Security, address string, config Config) (*Server, error) {
+	tlsConfig, err := security.ServerTLS()
+	if err != nil {
+		return nil, err
+	}
+	resolved, err := security.ResolveListenAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{tlsConfig: tlsConfig, offered: make(chan net.Conn)}
+	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
+	// completeHandshake applies TLS.
+	if s.listener, err = (transport.Security{Insecure: true}).Listen(resolved.String()); err != nil {
+		return nil, err
+	}
+	maxMessageBytes := cmp.Or(config.MaxMessageBytes, transport.MaxMessageSize)
+	budget := newReceiveBudget(max(transport.MaxReceivingBytes, maxMessageBytes))
+	for range max(config.LoopCount, 1) {
+		loop, err := newLoop()
+		if err != nil {
+			return nil, errors.Join(err, s.Shutdown(context.Background()))
+		}
+		loop.budget, loop.maxMessageBytes, loop.offerPipe = budget, maxMessageBytes, s.offerPipe
+		loop.service = config.NewService(loop)
+		s.loops = append(s.loops, loop)
+		s.runningLoops.Go(loop.runIterations)
+		scheduleTick(loop)
+	}
+	s.connections.Go(s.acceptConnections)
+	return s, nil
+}
+
+func scheduleTick(loop *Loop) {
+	time.AfterFunc(tickInterval, func() {
+		loop.Post(func() {
+			loop.advanceTick()
+			scheduleTick(loop)
+		})
+	})
+}
+
+func (s *Server) acceptConnections() {
+	for {
+		socket, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			slog.Warn("accept failed", "address", s.Addr().String(), "error", err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		s.connections.Go(func() {
+			if err := s.completeHandshake(socket.(detachableConnection)); err != nil {
+				slog.Debug("handshake failed", "client", socket.RemoteAddr().String(), "error", err)
+				_ = socket.Close()
+			}
+		})
+	}
+}
+
+// completeHandshake gives an HTTP/2 connection to a loop, and any other to Accept.
+func (s *Server) completeHandshake(socket detachableConnection) error {
+	c, stream := &connection{}, net.Conn(socket)
+	if s.tlsConfig != nil {
+		c.records = &recordBuffer{Conn: socket}
+		c.tls = tls.Server(c.records, s.tlsConfig)
+		stream = c.tls
+	}
+	ctx, cancel := context.WithTimeout(s.accepting, handshakeTimeout)
+	defer cancel()
+	stopTimeout := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	prefix, err := readPreface(stream)
+	if !stopTimeout() || err != nil {
+		return errors.Join(err, ctx.Err())
+	}
+	if prefix != http2.ClientPreface {
+		s.offerConnection(&prefixedConnection{Conn: stream, reader: io.MultiReader(strings.NewReader(prefix), stream)})
+		return nil
+	}
+	peer := Peer{LocalAddress: socket.LocalAddr(), RemoteAddress: socket.RemoteAddr()}
+	if c.tls != nil {
+		peer.TLS, c.records.isDetached = c.tls.ConnectionState(), true
+	}
+	if c.descriptor, err = detachDescriptor(socket); err != nil {
+		return err
+	}
+	c.loop = s.assignLoop()
+	s.connections.Add(1)
+	c.onClose = func() {
+		_ = socket.Close()
+		c.loop.connectionCount.Add(-1)
+		s.connections.Done()
+	}
+	isQueued := c.loop.Post(func() {
+		if c.register(peer); s.accepting.Err() != nil {
+			c.session.startDrain()
+		}
+	})
+	if !isQueued {
+		_ = unix.Close(c.descriptor)
+		c.onClose()
+	}
+	return nil
+}
+
+// readPreface reads until it has HTTP/2's preface or a byte that differs from it.
+func readPreface(stream io.Reader) (string, error) {
+	buffer := make([]byte, len(http2.ClientPreface))
+	length := 0
+	for length < len(buffer) && string(buffer[:length]) == http2.ClientPreface[:length] {
+		count, err := stream.Read(buffer[length:])
+		if length += count; err != nil {
+			return "", err
+		}
+	}
+	return string(buffer[:length]), nil
+}
+
+// detachDescriptor takes the socket out of Go's own poller, which would wake a thread for each packet.
+func detachDescriptor(socket detachableConnection) (descriptor int, err error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(controlErr, err); err != nil {
+		return 0, fmt.Errorf("duplicate the socket: %w", err)
+	}
+	_ = socket.CloseDescriptor()
+	return descriptor, nil
+}
+
+func (s *Server) assignLoop() *Loop {
+	s.assignmentMutex.Lock()
+	defer s.assignmentMutex.Unlock()
+	loop := slices.MinFunc(s.loops, func(a, b *Loop) int { return cmp.Compare(a.connectionCount.Load(), b.connectionCount.Load()) })
+	loop.connectionCount.Add(1)
+	return loop
+}
+
+// prefixedConnection returns the bytes of readPreface again.
+type prefixedConnection struct {
+	net.Conn
+	reader io.Reader
+}
+
+// Read implements net.Conn.
+func (c *prefixedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (s *Server) offerPipe(p *pipe) bool {
+	if s.accepting.Err() != nil {
+		return false
+	}
+	go s.offerConnection(p)
+	return true
+}
+
+func (s *Server) offerConnection(connection net.Conn) {
+	select {
+	case s.offered <- connection:
+	case <-s.accepting.Done():
+		_ = connection.Close()
+	}
+}
+
+// Accept implements net.Listener.
+func (s *Server) Accept() (net.Conn, error) {
+	select {
+	case connection := <-s.offered:
+		return connection, nil
+	case <-s.accepting.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Addr implements net.Listener.
+func (s *Server) Addr() net.Addr { return s.listener.Addr() }
+
+// Close implements net.Listener. It closes the port and sends GOAWAY on every connection.
+// Open streams continue until they end, or until Shutdown ends them.
+func (s *Server) Close() error {
+	s.stopAccepting()
+	for _, loop := range s.loops {
+		loop.Post(loop.startDrain)
+	}
+	return s.listener.Close()
+}
+
+// Shutdown calls Close and waits until all connections have ended or ctx has. It then closes
+// the rest, stops the loops and returns ctx.Err(). It must not be called on a loop.
+func (s *Server) Shutdown(ctx context.Context) error {
+	_ = s.Close() // The gRPC server may have closed the listener already.
+	stopLoops := func() {
+		for _, loop := range s.loops {
+			loop.Post(func() { loop.isStopRequested = true })
+		}
+	}
+	defer context.AfterFunc(ctx, stopLoops)()
+	s.connections.Wait()
+	stopLoops()
+	s.runningLoops.Wait()
+	return ctx.Err()
+}
