@@ -3,7 +3,6 @@ package loopgrpc
 import (
 	"crypto/tls"
 	"errors"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,35 +23,12 @@ type connection struct {
 	isWriteBlocked bool
 }
 
-// The sockets never block, so these calls bypass the scheduler's bookkeeping.
-
-func readDescriptor(descriptor int, buffer []byte) (int, error) {
-	count, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-	return convertResult(count, errno)
-}
-
-func writeDescriptor(descriptor int, data []byte) (int, error) {
-	count, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
-	return convertResult(count, errno)
-}
-
-func convertResult(count uintptr, errno unix.Errno) (int, error) {
-	switch errno {
-	case 0:
-		return int(count), nil
-	case unix.EAGAIN, unix.EINTR:
-		return 0, errWouldBlock
-	default:
-		return 0, errno
-	}
-}
-
 // register runs on the loop.
 func (c *connection) register(peer Peer) {
 	c.session = newSession(&c.loop.environment, peer, c.schedule)
 	c.loop.connections[int32(c.descriptor)] = c
 	c.interest = unix.EPOLLIN
-	if c.loop.setInterest(unix.EPOLL_CTL_ADD, c.descriptor, c.interest) != nil {
+	if c.loop.poller.setInterest(unix.EPOLL_CTL_ADD, c.descriptor, c.interest) != nil {
 		c.close()
 		return
 	}
@@ -135,7 +111,7 @@ func (c *connection) flushOutput() {
 		interest |= unix.EPOLLIN
 	}
 	if interest != c.interest {
-		if c.interest = interest; c.loop.setInterest(unix.EPOLL_CTL_MOD, c.descriptor, interest) != nil {
+		if c.interest = interest; c.loop.poller.setInterest(unix.EPOLL_CTL_MOD, c.descriptor, interest) != nil {
 			c.close()
 			return
 		}
@@ -192,7 +168,7 @@ func (c *connection) close() {
 	c.isClosed = true
 	delete(c.loop.connections, int32(c.descriptor))
 	// A child process between fork and exec shares the socket, which would keep it registered.
-	_ = c.loop.setInterest(unix.EPOLL_CTL_DEL, c.descriptor, 0)
+	_ = c.loop.poller.setInterest(unix.EPOLL_CTL_DEL, c.descriptor, 0)
 	_ = unix.Close(c.descriptor)
 	c.session.close()
 	c.onClose()

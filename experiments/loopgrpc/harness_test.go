@@ -24,7 +24,10 @@ const (
 )
 
 // echoService serves loopMethod, unless the request has forwarding metadata.
-type echoService struct{ handlers []*echoHandler }
+type echoService struct {
+	handlers   []*echoHandler
+	onBatchEnd func()
+}
 
 func (s *echoService) OpenStream(stream *Stream, header Header) Handler {
 	if header.Method != loopMethod || header.GetMetadata()["forwarded-host"] != nil {
@@ -34,7 +37,11 @@ func (s *echoService) OpenStream(stream *Stream, header Header) Handler {
 	return s.handlers[len(s.handlers)-1]
 }
 
-func (s *echoService) OnBatchEnd() {}
+func (s *echoService) OnBatchEnd() {
+	if s.onBatchEnd != nil {
+		s.onBatchEnd()
+	}
+}
 
 // echoHandler returns each request, except for a few that are commands.
 type echoHandler struct {

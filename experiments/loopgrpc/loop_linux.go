@@ -1,41 +1,32 @@
 package loopgrpc
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// readBufferBytes bounds what one connection contributes to an iteration.
-	readBufferBytes = 128 << 10
-	maxEventCount   = 256
-)
+// readBufferBytes bounds what one connection contributes to an iteration.
+const readBufferBytes = 128 << 10
 
 // Counters are the totals of a Loop.
 type Counters struct {
-	// Iterations counts the calls of epoll_wait, and WakeUps the writes to the eventfd.
+	// Iterations counts the passes of the loop, and WakeUps the writes to the eventfd.
 	Iterations, WakeUps int64
 	// Reads and Writes count the system calls on sockets.
 	Reads, Writes int64
 }
 
 // Loop is one goroutine that serves a set of connections.
-//
-// Its epoll instance is level-triggered, so that one read for each event is enough
-// and no read is needed to see EAGAIN.
 type Loop struct {
 	environment
-	epollDescriptor, wakeDescriptor int
-	connectionCount                 atomic.Int64
+	poller          *poller
+	connectionCount atomic.Int64
 
 	mutex  sync.Mutex
 	posted []func()
-	// isSleeping is set while the loop may be in epoll_wait and no wake-up is pending.
+	// isSleeping is set while the loop may wait for events and no wake-up is pending.
 	isSleeping, isStopped bool
 	wakeUpCount           int64
 
@@ -52,22 +43,8 @@ func newLoop() (*Loop, error) {
 	l := &Loop{connections: map[int32]*connection{}, readBuffer: make([]byte, readBufferBytes), plaintextBuffer: make([]byte, maxRecordBytes)}
 	l.post = func(function func()) { l.Post(function) }
 	var err error
-	if l.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		return nil, fmt.Errorf("epoll_create1: %w", err)
-	}
-	if l.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
-		// Each write is an edge, so the counter need not be read.
-		err = l.setInterest(unix.EPOLL_CTL_ADD, l.wakeDescriptor, unix.EPOLLIN|unix.EPOLLET)
-	}
-	if err != nil {
-		l.closeDescriptors()
-		return nil, fmt.Errorf("create the loop's eventfd: %w", err)
-	}
-	return l, nil
-}
-
-func (l *Loop) setInterest(operation, descriptor int, events uint32) error {
-	return unix.EpollCtl(l.epollDescriptor, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+	l.poller, err = newPoller()
+	return l, err
 }
 
 // Post runs function on the loop, before an OnBatchEnd and in the order of the calls. Any
@@ -82,9 +59,7 @@ func (l *Loop) Post(function func()) (isQueued bool) {
 	if l.posted = append(l.posted, function); l.isSleeping {
 		l.isSleeping = false
 		l.wakeUpCount++
-		var increment [8]byte
-		binary.NativeEndian.PutUint64(increment[:], 1)
-		_, _ = writeDescriptor(l.wakeDescriptor, increment[:]) // It fails only after 2^64 writes.
+		l.poller.wake()
 	}
 	return true
 }
@@ -98,9 +73,8 @@ func (l *Loop) GetCounters() Counters {
 }
 
 func (l *Loop) runIterations() {
-	events := make([]unix.EpollEvent, maxEventCount)
 	for !l.isStopRequested {
-		for _, event := range l.waitForEvents(events) {
+		for _, event := range l.waitForEvents() {
 			if c := l.connections[event.Fd]; c != nil {
 				c.handleEvents(event.Events)
 			}
@@ -123,25 +97,20 @@ func (l *Loop) runIterations() {
 	for _, c := range l.connections {
 		c.close()
 	}
-	l.closeDescriptors()
+	l.poller.close()
 }
 
-func (l *Loop) waitForEvents(events []unix.EpollEvent) []unix.EpollEvent {
-	timeout := 0
+func (l *Loop) waitForEvents() []unix.EpollEvent {
 	l.mutex.Lock()
-	if l.isSleeping = len(l.posted) == 0 && len(l.scheduled) == 0; l.isSleeping {
-		timeout = -1
-	}
+	canSleep := len(l.posted) == 0 && len(l.scheduled) == 0
+	l.isSleeping = canSleep
 	l.mutex.Unlock()
 	l.counters.Iterations++
-	count, err := unix.EpollWait(l.epollDescriptor, events, timeout)
-	if err != nil && !errors.Is(err, unix.EINTR) {
-		panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", l.epollDescriptor, err))
-	}
+	events := l.poller.getEvents(canSleep)
 	l.mutex.Lock()
 	l.isSleeping = false
 	l.mutex.Unlock()
-	return events[:max(count, 0)]
+	return events
 }
 
 func (l *Loop) runPosted() {
@@ -165,9 +134,4 @@ func (l *Loop) startDrain() {
 		c.session.startDrain()
 		c.schedule()
 	}
-}
-
-func (l *Loop) closeDescriptors() {
-	_ = unix.Close(l.wakeDescriptor)
-	_ = unix.Close(l.epollDescriptor)
 }

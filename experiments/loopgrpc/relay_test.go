@@ -112,7 +112,9 @@ func TestServerThatDoesNotReadStopsTheInput(t *testing.T) {
 	require.InDelta(t, maxPipeBytes, server.pipe.requests.Len(), frameHeaderBytes+maxFrameBytes)
 	require.False(t, h.session.canReceive())
 	require.False(t, h.advanceTicks(3*keepaliveTicks), "the client's silence was not observed")
-	byteCount := 0
+	byteCount := len(server.readRequests())
+	require.Len(t, h.posted, 1, "the reader wakes the loop")
+	h.runUntilIdle()
 	for ; server.pipe.requests.Len() > 0; h.runUntilIdle() {
 		byteCount += len(server.readRequests())
 	}
@@ -150,4 +152,39 @@ func TestServersGracefulStopKeepsTheLoopsStreams(t *testing.T) {
 	require.Len(t, h.goAways, 1)
 	h.sendData(1, encodeMessage(nil))
 	require.Len(t, served.data, messageHeaderBytes)
+}
+
+func TestRelayAnswersPingsAndRenewsItsWindow(t *testing.T) {
+	h := newHarness(t)
+	h.openStream(1, relayedMethod)
+	server := h.startScriptedServer(serverWindowBytes)
+	server.readRequests()
+	h.session.relay.unacknowledgedBytes = relayWindowBytes/2 - 1
+	server.writePing(false, [8]byte{7})
+	server.writeHeaders(1, responseHeaders, false)
+	server.writeData(1, []byte("a"), false)
+	h.runUntilIdle()
+	var expected bytes.Buffer
+	writer := newFrameWriter(&expected, 0)
+	writer.writePing(true, [8]byte{7})
+	writer.writeWindowUpdate(0, relayWindowBytes/2)
+	require.Equal(t, expected.Bytes(), server.readRequests())
+	require.Empty(t, h.pings)
+}
+
+func TestRepliesOfCancelledStreamHoldBackNoOthers(t *testing.T) {
+	h := newHarness(t)
+	h.openStream(1, relayedMethod)
+	other := h.openStream(3, relayedMethod)
+	server := h.startScriptedServer(serverWindowBytes)
+	server.writeHeaders(1, responseHeaders, false)
+	for range 8 {
+		server.writeData(1, make([]byte, maxFrameBytes), false)
+	}
+	server.writeHeaders(3, headerList{{Name: "grpc-status", Value: "0"}}, true)
+	h.runUntilIdle()
+	require.False(t, other.isEnded, "the connection window is exhausted")
+	h.writer.writeReset(1, http2.ErrCodeCancel)
+	h.runUntilIdle()
+	requireStatus(t, codes.OK, other)
 }

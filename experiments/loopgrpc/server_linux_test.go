@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -46,7 +48,7 @@ func (bytesCodec) Unmarshal(data []byte, message any) error {
 
 // fixture is a server with one loop of echoService, and a gRPC-Go server behind it.
 type fixture struct {
-	t        *testing.T
+	t        testing.TB
 	ctx      context.Context
 	security transport.Security
 	server   *Server
@@ -61,7 +63,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, f *fixture)) {
 	t.Run("tls", func(t *testing.T) { test(t, newFixture(t, transporttest.NewAuthority(t).Issue(t, "node"))) })
 }
 
-func newFixture(t *testing.T, security transport.Security) *fixture {
+func newFixture(t testing.TB, security transport.Security) *fixture {
 	ctx, cancel := context.WithCancel(t.Context())
 	time.AfterFunc(testTimeout, cancel) // A deadline would send every stream to gRPC-Go.
 	f := &fixture{t: t, ctx: ctx, security: security, service: &echoService{}, blocked: make(chan context.Context, 16)}
@@ -87,8 +89,10 @@ func (f *fixture) serveRelayed(_ any, stream grpc.ServerStream) error {
 	}
 	client, _ := peer.FromContext(ctx)
 	description := metadata.MD{"address": {client.Addr.String()}, "copy-bin": metadata.ValueFromIncomingContext(ctx, "key-bin")}
-	for _, certificate := range transport.GetConnection(ctx).Conn.(*pipe).ConnectionState().PeerCertificates {
-		description.Append("name", certificate.Subject.CommonName)
+	if connection, hasState := transport.GetConnection(ctx).Conn.(interface{ ConnectionState() tls.ConnectionState }); hasState {
+		for _, certificate := range connection.ConnectionState().PeerCertificates {
+			description.Append("name", certificate.Subject.CommonName)
+		}
 	}
 	for stream.SetTrailer(description); ; {
 		var message []byte
@@ -276,7 +280,7 @@ func (f *fixture) dialRaw(firstMessage []byte) (net.Conn, *http2.Framer) {
 	return socket, http2.NewFramer(socket, socket)
 }
 
-func readData(t *testing.T, framer *http2.Framer, byteCount int) (data []byte) {
+func readData(t testing.TB, framer *http2.Framer, byteCount int) (data []byte) {
 	for len(data) < byteCount {
 		frame, err := framer.ReadFrame()
 		require.NoError(t, err)
@@ -313,13 +317,64 @@ func TestFullSocketBlocksOnlyItsConnection(t *testing.T) {
 			return true
 		})
 		f.waitOnLoop(func(l *Loop) bool {
-			for _, c := range l.connections {
-				return c.isWriteBlocked && c.session.getUnwrittenBytes() < 2*maxOutputDataBytes
-			}
-			return false
+			c := getOnlyConnection(l)
+			return c.isWriteBlocked && c.session.getUnwrittenBytes() < 2*maxOutputDataBytes &&
+				(c.records == nil || c.session.heldOutputBytes == c.records.output.Len())
 		})
 		require.NoError(t, checkEcho(f.openStream(f.dial(), loopMethod), []byte("a")))
 		require.True(t, bytes.Equal(encodeMessage(reply), readData(t, framer, messageHeaderBytes+len(reply))))
+	})
+}
+
+func getOnlyConnection(l *Loop) *connection { return slices.Collect(maps.Values(l.connections))[0] }
+
+func TestSocketIsNotReadWhileItsAcknowledgementsAreUnread(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, f *fixture) {
+		socket, framer := f.dialRaw(nil)
+		readData(t, framer, messageHeaderBytes)
+		var pings bytes.Buffer
+		newFrameWriter(&pings, 0).writePing(false, [8]byte{})
+		go func() {
+			for chunk, err := bytes.Repeat(pings.Bytes(), 10_000), error(nil); err == nil; {
+				_, err = socket.Write(chunk)
+			}
+		}()
+		f.waitOnLoop(func(l *Loop) bool { return getOnlyConnection(l).interest == unix.EPOLLOUT })
+		require.Less(t, readOnLoop(f, func(l *Loop) int { return getOnlyConnection(l).session.getUnwrittenBytes() }), 2*maxOutputBytes)
+		_, err := io.CopyN(io.Discard, socket, 12<<20)
+		require.NoError(t, err, "reading resumes with the client's")
+	})
+}
+
+func TestResumeAtBatchEndNeedsNoSocketEvent(t *testing.T) {
+	f := newFixture(t, transport.Security{})
+	_, framer := f.dialRaw(nil)
+	readData(t, framer, messageHeaderBytes)
+	readOnLoop(f, func(*Loop) bool {
+		stream := f.service.handlers[0].stream
+		f.service.onBatchEnd = func() {
+			if stream.isPaused {
+				stream.Resume()
+			}
+		}
+		return true
+	})
+	// Ticks alone would deliver fewer than these within the test's timeout.
+	require.NoError(t, framer.WriteData(1, false, append(bytes.Repeat(encodeMessage([]byte("pause")), 1000), encodeMessage(nil)...)))
+	readData(t, framer, messageHeaderBytes)
+}
+
+func TestClientThatStillWritesReceivesTheGoAway(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, f *fixture) {
+		socket, framer := f.dialRaw(nil)
+		readData(t, framer, messageHeaderBytes)
+		_, err := socket.Write(bytes.Repeat([]byte{0xff}, 32<<20))
+		require.NoError(t, err)
+		frame, err := framer.ReadFrame()
+		require.NoError(t, err)
+		require.Equal(t, http2.ErrCodeFrameSize, frame.(*http2.GoAwayFrame).ErrCode)
+		_, err = framer.ReadFrame()
+		require.ErrorIs(t, err, io.EOF)
 	})
 }
 

@@ -2,6 +2,7 @@ package loopgrpc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -333,10 +334,14 @@ func TestSmallMessageAllocatesNothing(t *testing.T) {
 	h.grantWindow(0, 1<<30)
 	h.grantWindow(1, 1<<30)
 	h.runUntilIdle()
-	h.writer.writeData(1, encodeMessage(make([]byte, 200)), false)
+	message := make([]byte, 300)
 	// AllocsPerRun rounds down, so one run has many messages.
 	require.Zero(t, testing.AllocsPerRun(1, func() {
-		for range 10_000 {
+		for index := range 10_000 {
+			length := index * 7 % (len(message) - messageHeaderBytes)
+			binary.BigEndian.PutUint32(message[1:], uint32(length))
+			h.unsent.Reset()
+			h.writer.writeData(1, message[:messageHeaderBytes+length], false)
 			h.session.receive(h.unsent.Bytes())
 			h.session.produceOutput()
 			h.session.output.Reset()
@@ -356,5 +361,25 @@ func TestOnlyPlainRequestsReachTheService(t *testing.T) {
 			require.Empty(t, h.service.handlers)
 			require.Len(t, h.pipes, 1)
 		})
+	}
+}
+
+func TestReservationExpiresWithoutWaiters(t *testing.T) {
+	h := newHarness(t)
+	stream := h.openStream(1, loopMethod)
+	h.sendData(1, encodeMessage(make([]byte, testMessageBytes))[:100])
+	h.advanceTicks(messageTicks - 1)
+	require.False(t, stream.isEnded)
+	h.advanceTicks(1)
+	requireStatus(t, codes.ResourceExhausted, stream)
+	require.Equal(t, []http2.ErrCode{http2.ErrCodeNo}, stream.resets, "the client must stop sending")
+}
+
+func TestMessagesNearTheWindowAreDelivered(t *testing.T) {
+	for _, length := range []int{streamWindowBytes - 100, streamWindowBytes - messageHeaderBytes, streamWindowBytes} {
+		h := newHarness(t)
+		h.openStream(1, loopMethod)
+		require.Empty(t, h.sendData(1, slices.Concat(encodeMessage(make([]byte, 1000)), encodeMessage(make([]byte, length)))))
+		require.Equal(t, 2, h.service.handlers[0].messageCount)
 	}
 }

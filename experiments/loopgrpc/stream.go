@@ -40,9 +40,6 @@ func (s *Stream) GetPeer() *Peer { return &s.session.peer }
 // BeginMessage returns a buffer to which the caller appends one encoded reply. The next
 // call on the stream must be SendMessage with the result.
 func (s *Stream) BeginMessage() []byte {
-	if s.output.Len() == 0 {
-		s.output.Reset()
-	}
 	s.output.Grow(messageHeaderBytes)
 	return append(s.output.AvailableBuffer(), 0, 0, 0, 0, 0)
 }
