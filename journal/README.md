@@ -12,6 +12,7 @@ A new entry needs one line here, under its subject.
 - [Format upgrade](format-upgrade.md): an explicit command raises the format, so a rolling upgrade can be undone until then.
 - [Format 3](format-3.md): a release runs beside the previous one only, and migrates long keys to one form under load.
 - [Store identity](store-identity.md): evidence from outside the data detects a copy or a rollback of the store.
+- [Restores need proof](restore-needs-proof.md): `restore` and `promote-standby` tie the data to one completed run, in place of inference from FoundationDB's records.
 - [Undetectable restores](restores-that-look-like-a-restart.md): why a rollback of all disks equals a restart.
 - [SST codec](sst-codec.md): our own reader and writer of TiKV's backup and import files, because Pebble's crash TiKV. It drops the `gc_fence` that hides a restored row.
 

@@ -80,10 +80,10 @@ func TestRestoreRefusesBadInputAndLeavesNothing(t *testing.T) {
 	requireProbe(t, f.original, "old")
 
 	target.requireFailure(t, "has no scheme", "restore", "/backups")
-	target.requireFailure(t, "nothing was restored", "restore", "file://"+t.TempDir()+"/$(exit 1); x")
+	target.requireFailure(t, "the backup is unusable", "restore", "file://"+t.TempDir()+"/$(exit 1); x")
 	target.requireFailure(t, "has no cluster under --source-key-prefix", "restore", backupURL, "--source-key-prefix", "other/")
 	// fdbrestore refuses the unknown parameter before it connects, and prints the URL.
-	output := target.requireFailure(t, "nothing was restored", "restore", "blobstore://key-name:top/secret@127.0.0.1:1/name?unknown=1")
+	output := target.requireFailure(t, "the backup is unusable", "restore", "blobstore://key-name:top/secret@127.0.0.1:1/name?unknown=1")
 	require.Contains(t, output, "127.0.0.1:1/name")
 	require.NotContains(t, output, "top/secret")
 	withoutTools := target.newCommand(t, "restore", backupURL)
@@ -91,6 +91,9 @@ func TestRestoreRefusesBadInputAndLeavesNothing(t *testing.T) {
 	missingToolOutput, err := withoutTools.CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(missingToolOutput), `"fdbrestore": executable file not found`)
+	partialDirectory := "file://" + t.TempDir()
+	runProgram(t, "fdbbackup", "start", "-C", f.source.clusterFile, "-d", partialDirectory, "-k", "kb/ kb/a", "--waitfordone")
+	target.requireFailure(t, "doesn't overlap", "restore", strings.TrimSpace(runProgram(t, "fdbbackup", "list", "-b", partialDirectory)))
 	target.requireEmpty(t)
 
 	// These bytes separate or quote keys in the arguments of fdbrestore.

@@ -19,6 +19,8 @@ import (
 
 const (
 	statusPollInterval = 500 * time.Millisecond
+	// lastDataKey follows every table, and precedes connect.DataEndKey.
+	lastDataKey = "\xfd\xff"
 
 	stateCompleted = "completed"
 	stateAborted   = "aborted"
@@ -106,21 +108,36 @@ func (r backupRestore) startOrResume(ctx context.Context) (connect.PendingCopy, 
 		}
 	}
 	pending := r.target.AddKeyPrefix(connect.PendingCopy{RestoreTag: "kvbridge-" + rand.Text(), RestoreSource: r.source})
+	if err := r.checkBackupBounds(ctx, pending.RestoreTag); err != nil {
+		return previous, err
+	}
 	if err := r.replaceCopy(ctx, previous, pending); errors.Is(err, connect.ErrForeignData) {
 		return previous, fmt.Errorf("--key-prefix %q is not empty: choose an unused one, or delete its data (see docs/backup.md)", r.target.KeyPrefix)
 	} else if err != nil {
 		return previous, err
 	}
-	slog.Info("starting the restore; FoundationDB needs a running backup_agent", "source", r.source, "tag", pending.RestoreTag)
-	if _, err := r.runAction(ctx, "start", pending.RestoreTag, r.listStartArguments()...); err != nil {
+	slog.Info("starting the restore; FoundationDB needs a running backup_agent", "tag", pending.RestoreTag)
+	if _, err := r.runAction(ctx, "start", pending.RestoreTag, r.listStartArguments("", connect.DataEndKey)...); err != nil {
 		return pending, r.discard(ctx, pending, err)
 	}
 	return pending, nil
 }
 
-func (r backupRestore) listStartArguments() []string {
+// checkBackupBounds requires that the backup covers the first and the last keys of its prefix. fdbrestore completes
+// with whatever a backup has of its range, and fails only if it has none of it.
+func (r backupRestore) checkBackupBounds(ctx context.Context, tag string) error {
+	for _, bounds := range [][2]string{{"", "\x00"}, {lastDataKey, connect.DataEndKey}} {
+		if _, err := r.runAction(ctx, "start", tag, append(r.listStartArguments(bounds[0], bounds[1]), "--dryrun")...); err != nil {
+			return fmt.Errorf("the backup is unusable, or does not cover all of --source-key-prefix %q: %w", r.request.KeyPrefix, err)
+		}
+	}
+	return nil
+}
+
+// listStartArguments selects the keys from beginKey to endKey below the prefixes.
+func (r backupRestore) listStartArguments(beginKey, endKey string) []string {
 	sourcePrefix := r.request.KeyPrefix
-	arguments := []string{"-r", r.request.URL, "-k", fmt.Sprintf(`"%s" %s`, escapeKey(sourcePrefix), escapeKey(sourcePrefix+connect.DataEndKey))}
+	arguments := []string{"-r", r.request.URL, "-k", fmt.Sprintf(`"%s" %s`, escapeKey(sourcePrefix+beginKey), escapeKey(sourcePrefix+endKey))}
 	for _, option := range [][2]string{
 		{"--remove-prefix", escapeKey(sourcePrefix)}, {"--add-prefix", escapeKey(r.target.KeyPrefix)}, {"--encryption-key-file", r.request.EncryptionKeyFile},
 	} {

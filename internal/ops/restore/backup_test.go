@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -109,6 +110,7 @@ func newCopyFixture(t *testing.T, blockReason string) *copyFixture {
 func (f *copyFixture) runFDBRestore(_ context.Context, arguments ...string) (string, error) {
 	action, tag := arguments[0], arguments[4]
 	switch isRunning := f.states[tag] == "running"; {
+	case slices.Contains(arguments, "--dryrun"):
 	case action == "start" && len(readAllPairs(f.t, f.store)) != 1:
 		return "ERROR: Attempted to restore into a non-empty destination database", errors.New("exit status 1")
 	case action == "start":
