@@ -13,6 +13,7 @@
 #                         tuned: three copies; 3 log, 6 storage and 1 stateless process, a cluster controller and a
 #                         data distributor; the cache size and knobs of deploy/foundationdb/foundationdb.conf
 #   FDB_PROCESS_COUNTS    "LOG STORAGE STATELESS", in place of the layout's
+#   FDB_REDUNDANCY        single, double or triple, in place of the layout's
 #   FDB_ENGINE            storage engine (default ssd-redwood-1)
 #   FDB_SERVER_FLAGS      extra flags of each fdbserver
 #   FDB_HOST              IP address of the processes (default 127.0.0.1)
@@ -84,7 +85,7 @@ start_cluster() {
     done
   done
   fdbcli -C "$cluster_file" --timeout 60 >/dev/null --exec \
-    "configure new $redundancy ${FDB_ENGINE:-ssd-redwood-1} logs=${counts[log]} commit_proxies=1 grv_proxies=1 resolvers=1; getversion"
+    "configure new ${FDB_REDUNDANCY:-$redundancy} ${FDB_ENGINE:-ssd-redwood-1} logs=${counts[log]} commit_proxies=1 grv_proxies=1 resolvers=1; getversion"
   while ((--port >= $1)); do
     is_running "$port" || { echo "fdbserver on port $port exited: $(tail -n 1 "$directory/logs/$port.out")" >&2 && exit 1; }
   done
