@@ -1,7 +1,6 @@
 package clientgo_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,8 +12,6 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // client-go forgets a lost reply when it divides the batch, so it rolls back a transaction that has all its locks.
@@ -54,9 +51,5 @@ func TestAsyncCommitAbandonedAfterLostReplyAndSplitIsAtomic(t *testing.T) {
 	}, timeout, pollInterval)
 	close(rollbackAllowed)
 	require.Eventually(t, func() bool { return f.getMvccInfo(primaryKey).GetLock() == nil }, timeout, pollInterval)
-	var violation error
-	if rowCount := f.countLatestValues()["new"]; rowCount == 1 {
-		violation = fmt.Errorf("%d of 2 rows are committed", rowCount)
-	}
-	knownbug.Expect(t, "An async commit that its client abandons after a lost reply and a split can commit in part", violation)
+	require.Equal(t, map[string]int{"new": 2}, f.countLatestValues())
 }

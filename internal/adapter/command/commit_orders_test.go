@@ -13,7 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
-// These tests visit every reachable state of one optimistic transaction on a real Service. It writes two keys
+// These tests visit every reachable state of one transaction on a real Service. It writes two keys
 // and checks a third, each in its own batch. Its client and a resolver react to each answer as client-go does.
 const (
 	primaryIndex = iota
@@ -25,6 +25,8 @@ type commitScenario struct {
 	usesAsyncCommit, checkedKeyExists bool
 	// isDivided starts with a one-phase attempt whose reply is lost, after which the region splits.
 	isDivided bool
+	// isPessimistic has no existence check. Its client can give up although all locks exist.
+	isPessimistic bool
 }
 
 type clientResult int
@@ -84,6 +86,7 @@ func startCommitRun(f *fixture, scenario commitScenario) *commitRun {
 		f.putKeys("older", r.rowKeys[checkedIndex])
 	}
 	r.startTS, r.isAsyncCommit = f.allocateTS(), scenario.usesAsyncCommit
+	r.isPrewritten[checkedIndex] = scenario.isPessimistic
 	// The locks have expired from the start, which allows each order of the resolver's steps.
 	f.advanceTS(2 * time.Millisecond)
 	if scenario.isDivided {
@@ -109,6 +112,9 @@ func (r *commitRun) buildPrewrite(indexes ...int) *kvrpcpb.PrewriteRequest {
 			mutation.Op = kvrpcpb.Op_CheckNotExists
 		}
 		request.Mutations = append(request.Mutations, mutation)
+	}
+	if r.scenario.isPessimistic {
+		makePessimistic(request)
 	}
 	return request
 }
@@ -228,7 +234,7 @@ type commitEvent struct {
 
 // listEvents returns the same events in every state. Their isEnabled fields are valid after readKeys.
 func (r *commitRun) listEvents() []commitEvent {
-	canChangeCheckedKey := !r.isCheckedKeyChanged && !r.isCollected
+	canChangeCheckedKey := !r.scenario.isPessimistic && !r.isCheckedKeyChanged && !r.isCollected
 	events := []commitEvent{
 		// A client that gives up after its lost reply reports a failure without any answer.
 		{"client gives up", r.isPrewriting() && !r.scenario.isDivided, func() { r.result = resultFailure }},
@@ -252,7 +258,7 @@ func (r *commitRun) listEvents() []commitEvent {
 	for index, role := range []string{"primary key", "secondary key", "checked key"} {
 		events = append(events,
 			commitEvent{"prewrite of " + role, r.isPrewriting() && !r.isPrewritten[index], func() { r.sendPrewrite(index) }},
-			commitEvent{"unanswered prewrite of " + role, true, func() { _, _ = r.f.KvPrewrite(r.f.ctx, r.buildPrewrite(index)) }})
+			commitEvent{"unanswered prewrite of " + role, index != checkedIndex || !r.scenario.isPessimistic, func() { _, _ = r.f.KvPrewrite(r.f.ctx, r.buildPrewrite(index)) }})
 		if index == checkedIndex {
 			break
 		}
@@ -353,5 +359,18 @@ func TestTiKVAnswersAllowPartialCommitAfterFailedCheck(t *testing.T) {
 		for _, violation := range []string{"partial commit", "reported failure commits", "failing check commits"} {
 			require.Contains(t, violations, violation)
 		}
+	})
+}
+
+func TestEveryOrderOfAbandonedPessimisticCommitIsAtomic(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		scenario := commitScenario{usesAsyncCommit: true, isPessimistic: true}
+		violations, results := exploreCommitOrders(f, scenario)
+		t.Logf("states by client result: %v", results)
+		// No answer prevents the client's report.
+		delete(violations, "reported failure commits")
+		require.Empty(t, violations)
+		require.NotZero(t, results[resultSuccess])
 	})
 }

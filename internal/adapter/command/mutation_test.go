@@ -91,3 +91,41 @@ func TestFallbackTestsCatchBugs(t *testing.T) {
 		{Name: "pessimistic commit falls back", File: file, Test: unchangedTest, Original: " && request.ForUpdateTs == 0", Replacement: ""},
 	})
 }
+
+func TestAsyncResolutionTestsCatchBugs(t *testing.T) {
+	const file = "async_resolution.go"
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "locks are reported undecided", File: file, Test: "TestEveryOrderOfAbandonedPessimisticCommitIsAtomic",
+			Original: "lock.LockForUpdateTs == 0", Replacement: "true", Expected: "partial commit",
+		},
+		{
+			Name: "rollback of the primary key is hidden", File: file, Test: "TestSecondaryCheckReportsRollbackOfAnyOtherKey",
+			Original: "primary.CommitTs == 0", Replacement: "false",
+		},
+		{
+			Name: "rollback of a secondary key is hidden", File: file, Test: "TestSecondaryCheckReportsRollbackOfAnyOtherKey",
+			Original: "secondaries.CommitTs == 0", Replacement: "false",
+		},
+		{
+			Name: "commit timestamp ignores the secondary locks", File: file, Test: "TestSecondaryCheckCommitsPrimaryKeyBeforeItReportsLocks",
+			Original: "commitTS = max(commitTS, lock.MinCommitTs)", Replacement: "",
+		},
+		{
+			Name: "two-phase primary lock is committed", File: file, Test: "TestSecondaryCheckCommitsNoTransactionThatHasFallenBack",
+			Original: "!primary.Locks[0].UseAsyncCommit", Replacement: "false",
+		},
+		{
+			Name: "two-phase secondary lock is ignored", File: file, Test: "TestSecondaryCheckCommitsNoTransactionThatHasFallenBack",
+			Original: "if !lock.UseAsyncCommit {", Replacement: "if false {",
+		},
+		{
+			Name: "failed commit is ignored", File: file, Test: "TestSecondaryCheckReportsNoLockAfterRollbackOvertakesItsCommit",
+			Original: "return false, cmp.Or(err, getResponseError(response))", Replacement: "_ = response\n\treturn false, err",
+		},
+		{
+			Name: "check of another adapter recurses", File: "owner_calls.go", Test: "TestSecondaryCheckOfAnotherAdapterStartsNoFurtherCheck",
+			Original: "RequestSource: adapterRequestSource,", Replacement: "",
+		},
+	})
+}

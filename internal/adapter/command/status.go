@@ -74,8 +74,8 @@ func (s *Service) readStatus(
 	return response, err
 }
 
-// KvCheckSecondaryLocks decides an async commit from its secondary keys.
-func (s *Service) KvCheckSecondaryLocks(
+// checkSecondaryLocks is TiKV's KvCheckSecondaryLocks, which reads and writes only the request's keys.
+func (s *Service) checkSecondaryLocks(
 	ctx context.Context, request *kvrpcpb.CheckSecondaryLocksRequest,
 ) (response *kvrpcpb.CheckSecondaryLocksResponse, err error) {
 	command := newFinishCommand(request.Context, request.Keys...)
