@@ -73,9 +73,9 @@ func areStatesEqual(a, b *model.Model) bool { return a == b || a != nil && b != 
 func listOperations(r *round, key string) []porcupine.Operation {
 	operations := []porcupine.Operation{{Input: endOfHistory{}, Call: endTime, Return: endTime}}
 	repeatCounts := map[string]int{}
-	for _, c := range slices.Concat(r.commands, listStaleLockResolutions(r)) {
+	for _, c := range slices.Concat(r.commands, listStaleLockResolutions(r), listAsyncSettlements(r)) {
 		o, isRelevant := project(c, []byte(key))
-		if !isRelevant || r.isTiKV && reportsPendingLock(r, c) {
+		if !isRelevant || r.isTiKV && reportsPendingLock(r, c) || r.reportsSettledRollback(c) {
 			continue
 		}
 		returnTime := c.returnTime
@@ -154,6 +154,7 @@ func (k keyChecker) applyInput(state *model.Model, input any) (states []any) {
 	}
 	for _, variation := range k.listVariations(o) {
 		next := state.Clone()
+		variation.IgnoresOtherKeys = true
 		response := next.Apply(model.Call{Request: o.request, Variation: variation}).Response
 		// An unanswered operation without an effect stays pending, which keeps the search small.
 		if o.accepts != nil && o.accepts(response) || o.accepts == nil && !next.HasEqualData(state) {

@@ -83,9 +83,6 @@ func restrictRequest(request proto.Message, key []byte, index int) proto.Message
 	case *kvrpcpb.ScanRequest:
 		r.StartKey, r.EndKey, r.Reverse = key, append(bytes.Clone(key), 0), false
 	case *kvrpcpb.PrewriteRequest:
-		if isExistenceCheck(r.Mutations[0]) {
-			r.TxnSize = 0 // The model would check the primary key, which this key's history lacks.
-		}
 		constraints := r.ForUpdateTsConstraints
 		r.ForUpdateTsConstraints = nil
 		for _, constraint := range constraints {

@@ -84,6 +84,11 @@ type command struct {
 	isDelayed bool
 }
 
+// newInternalCommand returns a command that an adapter may have run at any time since cause was sent.
+func newInternalCommand(cause *command, request proto.Message) *command {
+	return &command{request: request, callTime: cause.callTime, address: "the adapter itself"}
+}
+
 // version is a commit record that the cluster stores.
 type version struct {
 	kind              kvrpcpb.Op

@@ -28,7 +28,7 @@ func listStaleLockResolutions(r *round) (resolutions []*command) {
 	// The round's last transaction started after every resolution.
 	lastTime := oracle.GetTimeFromTS(slices.Max(slices.Collect(maps.Keys(r.transactions))))
 	add := func(cause *command, request proto.Message) {
-		resolutions = append(resolutions, &command{request: request, callTime: cause.callTime, address: "the adapter itself"})
+		resolutions = append(resolutions, newInternalCommand(cause, request))
 	}
 	addCheck := func(cause *command, primaryKey []byte, lockTS uint64) {
 		add(cause, &kvrpcpb.CheckTxnStatusRequest{

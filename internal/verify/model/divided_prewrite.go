@@ -40,29 +40,15 @@ func (p *prewriter) findDividedCommit(mutations []*kvrpcpb.Mutation, err *failur
 // checkPrimaryKey asks the leader of the primary key for the transaction's commit_ts. Unless
 // client-go would retry the prewrite, that rolls back a transaction without a primary lock.
 func (p *prewriter) checkPrimaryKey(isRetried bool) (commitTS uint64) {
-	context, primary := &kvrpcpb.Context{RequestOrigin: p.context.RequestOrigin}, []byte(p.template.primary)
-	for _, region := range p.regions {
-		if region.Contains(EncodeKey(primary)) {
-			context.RegionId, context.RegionEpoch, context.Peer = region.Meta.Id, region.Meta.RegionEpoch, region.Leader
-		}
+	primary := []byte(p.template.primary)
+	if !isRetried || p.keys[p.template.primary].locks.isShared {
+		return p.checkKeyOnLeader(primary, p.template.startTS).CommitTs
 	}
-	secondaryCheck := &kvrpcpb.CheckSecondaryLocksRequest{Context: context, StartVersion: p.template.startTS, Keys: [][]byte{primary}}
-	e := p.newExecution(Call{Request: secondaryCheck})
-	e.result = p.result
-	var err *failure
-	if isRetried && !p.keys[p.template.primary].locks.isShared {
-		var response kvrpcpb.CheckTxnStatusResponse
-		err = e.checkTxnStatus(&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: primary, LockTs: p.template.startTS}, &response)
-		commitTS = response.CommitVersion
-	} else {
-		var response kvrpcpb.CheckSecondaryLocksResponse
-		err = e.checkSecondaryLocks(secondaryCheck, &response)
-		commitTS = response.CommitTs
-	}
-	if err != nil && err.keyError.GetTxnNotFound() == nil {
-		p.result.Unspecified = "the primary key of a divided prewrite cannot be checked"
-	}
-	return commitTS
+	var response kvrpcpb.CheckTxnStatusResponse
+	p.runOnLeader(primary, func(leader *execution) *failure {
+		return leader.checkTxnStatus(&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: primary, LockTs: p.template.startTS}, &response)
+	})
+	return response.CommitVersion
 }
 
 // hasMetNewerLock reports whether a key is locked by a transaction that started later, which client-go takes for a conflict.

@@ -24,9 +24,9 @@ const MaxTimestamp uint64 = math.MaxUint64
 
 // Config holds the settings of an adapter that change its answers.
 type Config struct {
-	// AllowsOptimisticAsyncCommit gives an optimistic transaction async-commit locks, as TiKV does. It is off
-	// because a resolver can then commit a transaction whose existence check has failed. Turn it on to
-	// compare with TiKV. See journal/delayed-request-checks.md.
+	// AllowsOptimisticAsyncCommit gives TiKV's answers for async commit: an optimistic one does not fall back,
+	// and CheckSecondaryLocks settles no pessimistic one. It is off because a resolver can then commit a
+	// transaction that has failed, even in part. Turn it on to compare with TiKV. See journal/delayed-request-checks.md.
 	AllowsOptimisticAsyncCommit bool
 }
 
@@ -119,6 +119,8 @@ type Variation struct {
 	// HasInMemoryLocks keeps exclusive pessimistic locks out of the stored locks
 	// that a region-wide ResolveLock, a range deletion and a flashback work on.
 	HasInMemoryLocks bool
+	// IgnoresOtherKeys omits the checks of keys that a request does not name, for a model that holds only one key.
+	IgnoresOtherKeys bool
 	// RaiseMinCommitTS, if set, returns the min_commit_ts to which concurrent
 	// readers push a key of an async-commit or 1PC prewrite, by raising max_ts
 	// just before its turn.

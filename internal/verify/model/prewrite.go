@@ -84,7 +84,7 @@ func (e *execution) prewrite(request *kvrpcpb.PrewriteRequest, response *kvrpcpb
 	}
 	if err == nil {
 		err = p.prewriteKeys(mutations)
-		if IsDivided(request) {
+		if IsDivided(request) && !e.call.Variation.IgnoresOtherKeys {
 			if commitTS := p.findDividedCommit(request.Mutations[:len(mutations)], err); commitTS != 0 {
 				err = nil
 				p.adoptCommit(commitTS)

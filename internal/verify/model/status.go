@@ -102,7 +102,8 @@ func (e *execution) checkOwnLock(request *kvrpcpb.CheckTxnStatusRequest, own loc
 	return nil
 }
 
-func (e *execution) checkSecondaryLocks(request *kvrpcpb.CheckSecondaryLocksRequest, response *kvrpcpb.CheckSecondaryLocksResponse) *failure {
+// checkListedLocks is TiKV's CheckSecondaryLocks.
+func (e *execution) checkListedLocks(request *kvrpcpb.CheckSecondaryLocksRequest, response *kvrpcpb.CheckSecondaryLocksResponse) *failure {
 	if err := e.beginWrite(len(request.Keys)); err != nil {
 		return err
 	}

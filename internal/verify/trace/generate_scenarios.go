@@ -22,7 +22,7 @@ func (g *generator) emitScenario() {
 	if len(g.sim.ListLockViews(s.key)) > 0 {
 		s.key = fmt.Appendf(nil, "m%d", len(g.trace))
 	}
-	scenarios := []func(){s.overlapRollback, s.repeatForcedLock, s.resendIndexPrewrite, s.assertBeneathRollback, s.stackLockRecords, s.delayForcedLock, s.divideOnePhaseCommit}
+	scenarios := []func(){s.overlapRollback, s.repeatForcedLock, s.resendIndexPrewrite, s.assertBeneathRollback, s.stackLockRecords, s.delayForcedLock, s.divideOnePhaseCommit, s.resolveAsyncCommit}
 	if g.waitPercent > 0 {
 		scenarios = []func(){s.handOverToWaiters}
 	}
@@ -164,6 +164,44 @@ func (s scenario) divideOnePhaseCommit() {
 		scenario{s.generator, mutations[0].Key}.emitRequest(part)
 	}
 	s.checkStatus(whole.StartVersion)
+}
+
+// resolveAsyncCommit checks one secondary key of a pessimistic async commit whose other keys may lack
+// their locks, have fallen back to two phases, or be committed or rolled back.
+func (s scenario) resolveAsyncCommit() {
+	startTS, keys := s.nextTS(), [][]byte{s.key}
+	for index := range pick(s.generator, 1, 2, 3) {
+		keys = append(keys, fmt.Appendf(slices.Clip(s.key), "+%d+%d", len(s.trace), index))
+	}
+	if s.changesRegions && s.flashback == nil {
+		s.emitRequest(&kvrpcpb.SplitRegionRequest{SplitKeys: keys[len(keys)-1:]})
+		s.emit(Step{Op: OpTransferLeader, Route: keys[len(keys)-1]})
+	}
+	pickKey := func(keys [][]byte) scenario { return scenario{s.generator, pick(s.generator, keys...)} }
+	for _, index := range s.Perm(len(keys)) {
+		part := scenario{s.generator, keys[index]}
+		prewrite := part.newIndexPrewrite(startTS)
+		prewrite.PrimaryLock, prewrite.Secondaries, prewrite.MinCommitTs, prewrite.UseAsyncCommit = s.key, keys[1:], s.nextTS(), s.drawBool(90)
+		if s.drawBool(90) {
+			part.emitRequest(prewrite)
+		}
+	}
+	finishKey := func() {
+		if part := pickKey(keys); s.drawBool(50) {
+			part.commit(startTS, s.nextTS())
+		} else {
+			part.emitRequest(&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{part.key}, StartVersion: startTS})
+		}
+	}
+	if s.drawBool(30) {
+		finishKey()
+	}
+	checked := pickKey(keys[1:])
+	checked.emitRequest(&kvrpcpb.CheckSecondaryLocksRequest{Keys: [][]byte{checked.key}, StartVersion: startTS})
+	finishKey()
+	for _, key := range keys[1:] {
+		scenario{s.generator, key}.emitRequest(&kvrpcpb.MvccGetByKeyRequest{Key: key})
+	}
 }
 
 // resendIndexPrewrite repeats a committed prewrite without the retry flag, so
