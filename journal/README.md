@@ -25,6 +25,7 @@ A new entry needs one line here, under its subject.
 - [Rule structure](rule-structure.md): rules read a fixed snapshot and write at the end. They take 3% of an adapter's CPU.
 - [Failed existence check](failed-existence-check.md): an optimistic async commit falls back to two phases, because no fix keeps TiKV's answers. It costs one timestamp and no command.
 - [Divided commit](divided-commit.md): after a lost reply and a split, a refused part asks the primary key whether its transaction has committed.
+- [Abandoned async commit](abandoned-async-commit.md): a check of secondary locks commits the primary key first, so that a rollback cannot race with a resolver.
 - [Key filter](key-filter.md): Bloom filters spare inserts their read. Store reads fell from 2.1 to 0.7 a transaction.
 
 ## Locks

@@ -80,14 +80,4 @@ Two costs have no count. The secondary keys stay locked for one timestamp and on
 
 The client and the resolver in that test are written from the table above. `TestFailedExistenceCheckCommitsNoRow` runs the three schedules through client-go itself.
 
-## A pessimistic async commit has one such path (open)
-
-The shortest partial commit that the search found needs no failed check: only a client that reports a failure although all its locks exist. client-go does that if a prewrite's reply is lost, the region splits, and a divided part then exhausts its backoff, because the parts forget the transport failure. `TestAsyncCommitAbandonedAfterLostReplyAndSplitIsAtomic` shows 1 row of 2, as an expected failure. It was not run on TiKV.
-
-No answer can prevent the wrong report. These designs would prevent the partial commit, and none is built:
-
-| Design | Cost |
-|---|---|
-| The fallback for pessimistic transactions too | The two round trips above, for nearly all writes |
-| `KvBatchRollback` of an async primary lock checks the secondaries, and is refused if all are locked | The transaction then always commits after its reported failure. Today it is rolled back unless a resolver runs. |
-| `KvCheckSecondaryLocks` resolves the transaction itself, primary key first, before it reports an async lock | Looks best: the adapter is only one more resolver. Each resolution of an async commit then calls other regions, which the model and the history checker must follow. |
+The shortest such order needs no failed check, which led to [the same bug in pessimistic transactions](abandoned-async-commit.md).
