@@ -12,7 +12,7 @@ import (
 // pessimistic async commit. The adapter then checks all keys of the transaction, and may commit that key.
 func (r *round) findSettledPrewrite(c *command) *kvrpcpb.PrewriteRequest {
 	check, isCheck := c.request.(*kvrpcpb.CheckSecondaryLocksRequest)
-	if !isCheck || r.isTiKV {
+	if !isCheck {
 		return nil
 	}
 	for _, other := range r.commands {

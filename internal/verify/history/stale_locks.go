@@ -22,7 +22,7 @@ const (
 
 // listStaleLockResolutions returns what adapters may have done to such locks as unanswered commands, since no client sees them.
 func listStaleLockResolutions(r *round) (resolutions []*command) {
-	if r.isTiKV || len(r.transactions) == 0 {
+	if len(r.transactions) == 0 {
 		return nil
 	}
 	// The round's last transaction started after every resolution.
