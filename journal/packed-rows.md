@@ -2,14 +2,14 @@
 
 **Decision.** Store rows as compressed blocks of one page. Each checkpoint writes a sorted run in front of a base, the adapter merges runs, and plain heads remain as the newest tier. Nothing of this is built yet: the figures come from a model, [experiments/packedrows](../experiments/packedrows).
 
-| Goal | Today's layout | Runs | Verdict |
+| Goal | Today's layout | Runs, cached in the adapter | Verdict |
 |---|---|---|---|
-| Storage CPU for `freight` halves | 355 to 389 µs | 204 to 215 | **Missed**: 0.58 times. Most of the rest is the commit log and reads. A third of the commits would give about 175. |
+| Storage CPU for `freight` halves | 355 to 389 µs | 204 to 215 | **Missed**: 0.58 times. Most of the rest is the commit log and reads. A third of the commits would give an estimated 175. |
 | At most TiKV's 20 KB of disk writes | 27 to 32 KB | 17 to 19 | Met, narrowly |
 | Import at twice TiKV's rate | 21 s | 2.3 s | Possible: the store is no longer the limit. Locks were not modelled. |
 | A cold point read is no slower | 0.49 to 0.53 ms | 0.46 to 0.53 | Met, given filters in the adapter. Without cached runs a get of 1 KB costs storage 30% more. |
 
-The p99 of a store read fell from 32 to 61 ms to about 4.
+The p99 of a store read fell from between 32 and 61 ms to about 4. These runs have three copies and small caches; with tables that fit FoundationDB's caches, today's layout reads less and the gain is probably smaller.
 
 ## Problem and roofline
 
@@ -69,7 +69,7 @@ A quiet 32-core machine, FoundationDB 7.4.11, 2.5 million rows, 64 MiB of cache 
 | A commit's p99, ms | 66, 94, 85 | 4, 4, 4 | 5, 3, 3 | 4, 3, 3 |
 | Tables, MB | 1309, 1333, 1357 | 699, 707, 718 | 729, 739, 749 | 730, 741, 755 |
 
-Disk requests are the whole device's, after the kernel has merged them. The third round had some writes of other processes.
+Disk requests are the whole device's, after the kernel has merged them. The third round had some writes of other processes. Storage writes no pages of a run in its first 5 s, which lowers every p99.
 
 Reads by 8 clients in a closed loop, with uniform keys. Each cell has the medians of the three runs: storage CPU, client CPU, disk requests, and then each run's median latency in ms.
 
