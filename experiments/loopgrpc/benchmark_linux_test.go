@@ -71,7 +71,7 @@ func BenchmarkEcho(b *testing.B) {
 	require.NoError(b, err)
 	go func() { _ = f.grpc.Serve(listener) }()
 	dial := func(address net.Addr) *grpc.ClientConn {
-		client, err := f.security.DialGRPC(address.String(), grpc.WithDefaultCallOptions(grpc.ForceCodec(bytesCodec{})))
+		client, err := f.security.DialGRPC(address.String(), grpc.WithDefaultCallOptions(grpc.ForceCodec(BytesCodec{})))
 		require.NoError(b, err)
 		b.Cleanup(func() { _ = client.Close() })
 		return client

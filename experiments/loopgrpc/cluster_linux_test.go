@@ -1,4 +1,4 @@
-package loopgrpc
+package loopgrpc_test
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/parvane/kvbridge/experiments/loopgrpc"
 	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
@@ -41,13 +42,13 @@ type proxyCluster struct {
 
 type proxyService struct {
 	cluster *proxyCluster
-	loop    *Loop
+	loop    *loopgrpc.Loop
 	client  func() *grpc.ClientConn
 }
 
 func (s *proxyService) OnBatchEnd() {}
 
-func (s *proxyService) OpenStream(stream *Stream, header Header) Handler {
+func (s *proxyService) OpenStream(stream *loopgrpc.Stream, header loopgrpc.Header) loopgrpc.Handler {
 	if header.Method != batchMethod && header.Method != tsoMethod || header.GetMetadata()["forwarded-host"] != nil {
 		return nil
 	}
@@ -61,7 +62,7 @@ func (s *proxyService) OpenStream(stream *Stream, header Header) Handler {
 }
 
 func (s *proxyService) proxyStream(ctx context.Context, method string, handler *proxyHandler) error {
-	upstream, err := s.client().NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodec(bytesCodec{}))
+	upstream, err := s.client().NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodec(loopgrpc.BytesCodec{}))
 	if err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (s *proxyService) proxyStream(ctx context.Context, method string, handler *
 }
 
 type proxyHandler struct {
-	stream       *Stream
+	stream       *loopgrpc.Stream
 	requests     chan []byte
 	cancel       context.CancelFunc
 	isHalfClosed bool
@@ -109,13 +110,23 @@ func (h *proxyHandler) OnClose() {
 	}
 }
 
+// stoppingListener closes all connections when its node closes it.
+type stoppingListener struct{ *loopgrpc.Server }
+
+func (l stoppingListener) Close() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = l.Shutdown(ctx)
+	return nil
+}
+
 func startProxyCluster(t *testing.T, security transport.Security) *proxyCluster {
 	cluster := &proxyCluster{messageCounts: map[string]int{}}
 	replaceListener := func(listener *net.Listener) {
 		require.NoError(t, (*listener).Close())
 		dialed := make(chan *grpc.ClientConn, 1)
 		getClient := sync.OnceValue(func() *grpc.ClientConn { return <-dialed })
-		server, err := Listen(security, "127.0.0.1:0", Config{LoopCount: 2, NewService: func(loop *Loop) Service {
+		server, err := loopgrpc.Listen(security, "127.0.0.1:0", loopgrpc.Config{LoopCount: 2, NewService: func(loop *loopgrpc.Loop) loopgrpc.Service {
 			return &proxyService{cluster: cluster, loop: loop, client: getClient}
 		}})
 		require.NoError(t, err)
@@ -123,12 +134,7 @@ func startProxyCluster(t *testing.T, security transport.Security) *proxyCluster 
 		require.NoError(t, err)
 		dialed <- client
 		context.AfterFunc(t.Context(), func() { _ = client.Close() })
-		// The node closes the listener, after which no connection is left open.
-		go func() {
-			<-server.accepting.Done()
-			_ = server.Shutdown(server.accepting)
-		}()
-		*listener = server
+		*listener = stoppingListener{server}
 	}
 	cluster.Cluster = testcluster.Start(t, testcluster.Options{
 		AdapterCount: 2, ConfigureAdapter: func(_ int, config *adapter.Config) { replaceListener(&config.Listener) },

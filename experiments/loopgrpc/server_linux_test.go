@@ -36,12 +36,12 @@ const (
 	pollInterval = time.Millisecond
 )
 
-// bytesCodec passes a *[]byte unchanged.
-type bytesCodec struct{}
+// BytesCodec passes a *[]byte unchanged.
+type BytesCodec struct{}
 
-func (bytesCodec) Name() string                        { return "proto" }
-func (bytesCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
-func (bytesCodec) Unmarshal(data []byte, message any) error {
+func (BytesCodec) Name() string                        { return "proto" }
+func (BytesCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
+func (BytesCodec) Unmarshal(data []byte, message any) error {
 	*message.(*[]byte) = bytes.Clone(data)
 	return nil
 }
@@ -70,7 +70,7 @@ func newFixture(t testing.TB, security transport.Security) *fixture {
 	var err error
 	f.server, err = Listen(security, "127.0.0.1:0", Config{NewService: func(*Loop) Service { return f.service }})
 	require.NoError(t, err)
-	f.grpc = grpc.NewServer(append(transport.GRPCServerOptions(), grpc.ForceServerCodec(bytesCodec{}), grpc.UnknownServiceHandler(f.serveRelayed))...)
+	f.grpc = grpc.NewServer(append(transport.GRPCServerOptions(), grpc.ForceServerCodec(BytesCodec{}), grpc.UnknownServiceHandler(f.serveRelayed))...)
 	go func() { _ = f.grpc.Serve(f.server) }()
 	t.Cleanup(func() {
 		f.grpc.Stop()
@@ -111,7 +111,7 @@ func (f *fixture) serveRelayed(_ any, stream grpc.ServerStream) error {
 func (f *fixture) dial(options ...grpc.DialOption) *grpc.ClientConn {
 	client, err := grpc.NewClient(f.server.Addr().String(), append([]grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()), f.security.GRPCDialer(),
-		grpc.WithDefaultCallOptions(grpc.ForceCodec(bytesCodec{}), grpc.MaxCallRecvMsgSize(transport.MaxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(BytesCodec{}), grpc.MaxCallRecvMsgSize(transport.MaxMessageSize)),
 	}, options...)...)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = client.Close() })
