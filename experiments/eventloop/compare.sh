@@ -18,7 +18,8 @@ print_flags() {
       D) echo --transport grpc ;;
       E) echo --transport goroutines ;;
       gated | blocking | raw) echo "--wait $term" ;;
-      direct) echo --direct ;;
+      direct | combine) echo "--$term" ;;
+      poll) echo --poll-store ;;
       generated) echo --pooled-decoder=false ;;
       instant) echo --read-delay 0 --commit-delay 0 --miss-share 0 ;;
       s[0-9]*) echo "--shards ${term:1}" ;;
@@ -38,7 +39,7 @@ print_flags() {
 for load in $loads; do
   for variant in $variants; do
     server_flags=$(print_flags "$variant") load_flags=$(print_flags "$load")
-    cases+=("$load $variant: $server_flags: --phase run --max-procs 16 $load_flags")
+    cases+=("$load $variant: $server_flags: --phase run --max-procs 24 $load_flags")
   done
 done
 exec "$directory/eventloop" measure --kvbridge "$directory/kvbridge" --table "$directory/eventloop.table" "${@:4}" "${cases[@]}"

@@ -61,6 +61,11 @@ type shard struct {
 	// view and batch are reused by every command.
 	view  keyView
 	batch txn.Batch
+
+	// queueMutex guards the fields of combineCommands.
+	queueMutex       sync.Mutex
+	queued, combined []*command
+	hasCombiner      bool
 }
 
 // commitCache is a direct-mapped set of start timestamps.
@@ -99,6 +104,22 @@ func (s *shard) runCommands(w *worker, commands []*command) {
 		}
 	}
 	s.runnable = s.runnable[:0]
+}
+
+// combineCommands is runCommands without waiting: if another worker runs the shard, that one takes commands too.
+func (s *shard) combineCommands(w *worker, commands []*command) {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	if s.queued = append(s.queued, commands...); s.hasCombiner {
+		return
+	}
+	for s.hasCombiner = true; len(s.queued) > 0; {
+		s.queued, s.combined = s.combined[:0], s.queued
+		s.queueMutex.Unlock()
+		s.runCommands(w, s.combined)
+		s.queueMutex.Lock()
+	}
+	s.hasCombiner = false
 }
 
 // wakeLockWaiters lets all lock waiters check their timeouts.

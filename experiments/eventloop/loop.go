@@ -40,7 +40,11 @@ type loop struct {
 	server                    *server
 	index                     int
 	epollFD, eventFD, timerFD int
-	events                    [256]unix.EpollEvent
+	// callTimerFD expires at callTime, as the callback of the first of calls would wake the loop.
+	callTimerFD int
+	callTime    time.Time
+	calls       polledCalls
+	events      [256]unix.EpollEvent
 	// isParked is set while a post needs a wake-up.
 	isParked atomic.Bool
 
@@ -51,12 +55,14 @@ type loop struct {
 
 func newLoop(s *server, index int) (*loop, error) {
 	l := &loop{server: s, index: index, connections: map[int32]*connection{}}
-	var epollErr, eventErr, timerErr error
+	var epollErr, eventErr, timerErr, callTimerErr error
 	l.epollFD, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.eventFD, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	l.timerFD, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	// The event descriptor is edge-triggered, so it is never read.
-	return l, errors.Join(epollErr, eventErr, timerErr, l.watchDescriptor(unix.EPOLL_CTL_ADD, l.eventFD, unix.EPOLLIN|unix.EPOLLET))
+	l.callTimerFD, callTimerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	// These descriptors are edge-triggered, so they are never read.
+	return l, errors.Join(epollErr, eventErr, timerErr, callTimerErr, l.watchDescriptor(unix.EPOLL_CTL_ADD, l.eventFD, unix.EPOLLIN|unix.EPOLLET),
+		l.watchDescriptor(unix.EPOLL_CTL_ADD, l.callTimerFD, unix.EPOLLIN|unix.EPOLLET))
 }
 
 func (l *loop) watchDescriptor(operation, fd int, events uint32) error {
@@ -167,7 +173,7 @@ func (l *loop) newGate() (gateFD int, poll func() int, err error) {
 		}
 		eventCount := l.pollEvents(0)
 		if isArmed = eventCount == 0; isArmed {
-			_ = unix.EpollCtl(gateFD, unix.EPOLL_CTL_MOD, l.epollFD, arming)
+			_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(gateFD), unix.EPOLL_CTL_MOD, uintptr(l.epollFD), uintptr(unsafe.Pointer(arming)), 0, 0)
 		}
 		return eventCount
 	}, unix.EpollCtl(gateFD, unix.EPOLL_CTL_ADD, l.epollFD, arming)
@@ -191,7 +197,7 @@ func (l *loop) newNetpollerWaiter() (_ waiter, err error) {
 	pollTimer := func(uintptr) bool {
 		remaining := time.Until(deadline)
 		if remaining > 0 {
-			_ = unix.TimerfdSettime(l.timerFD, 0, &unix.ItimerSpec{Value: unix.Timespec{Nsec: int64(remaining)}}, nil)
+			setTimer(l.timerFD, remaining)
 		}
 		return remaining <= 0
 	}
@@ -206,6 +212,12 @@ func (l *loop) newNetpollerWaiter() (_ waiter, err error) {
 			_ = timer.Read(pollTimer)
 		},
 	}, errors.Join(err, eventsErr, timerErr)
+}
+
+// setTimer makes a raw call, because any other wakes the runtime's monitor thread in an idle process.
+func setTimer(fd int, delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(fd), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 // pacer decides from the recent command rate whether a loop polls on a tick or waits for each event.
@@ -243,6 +255,10 @@ func (l *loop) run() error {
 		if l.isParked.Store(!pacer.isPacing); pacer.isPacing || l.hasPostedCommands() {
 			eventCount = l.pollEvents(0)
 		} else {
+			if len(l.calls) > 0 && l.calls[0].dueTime != l.callTime {
+				l.callTime = l.calls[0].dueTime
+				setTimer(l.callTimerFD, time.Until(l.callTime))
+			}
 			eventCount = waiter.waitForEvents()
 		}
 		l.isParked.Store(false)
@@ -254,6 +270,7 @@ func (l *loop) run() error {
 			ready = append(ready, l.connections[event.Fd])
 		}
 		l.mutex.Unlock()
+		l.calls.completeDueCalls(w)
 		for _, c := range posted {
 			if c.stage == stageRun && !c.hasRun {
 				w.commandCount++

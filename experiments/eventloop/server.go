@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -35,6 +36,7 @@ type serverConfig struct {
 	loopCount, shardCount, processorCount        int
 	ownsRegions, repliesDirectly, poolsRequests  bool
 	tick, commitInterval, readDelay, commitDelay time.Duration
+	pollsStore, combines                         bool
 	missShare                                    float64
 	fdbThreadCount                               int
 }
@@ -50,6 +52,8 @@ func (c *serverConfig) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.processorCount, "procs", 4, "GOMAXPROCS")
 	flags.BoolVar(&c.ownsRegions, "own-regions", false, "each shard runs on one loop, to which the others send its commands")
 	flags.BoolVar(&c.repliesDirectly, "direct", false, "the goroutine that finishes a store call runs the next stage and writes the replies")
+	flags.BoolVar(&c.combines, "combine", false, "a goroutine that finds a shard busy leaves its commands to the one that runs it")
+	flags.BoolVar(&c.pollsStore, "poll-store", false, "loops start and complete the simulated store's calls themselves, as with an asynchronous client")
 	flags.BoolVar(&c.poolsRequests, "pooled-decoder", true, "decode into pooled requests, and not with kvproto's generated code")
 	flags.DurationVar(&c.tick, "tick", 0, "a busy loop polls at this interval, below 1 s; 0 wakes it for each event")
 	flags.DurationVar(&c.commitInterval, "commit-interval", 1500*time.Microsecond, "least time between the starts of overlapping commits")
@@ -67,7 +71,6 @@ var counters struct {
 type server struct {
 	config      *serverConfig
 	incarnation uint64
-	logSequence atomic.Uint64
 	table       *headTable
 	format      *mvcc.Format
 	store       *storeClient
@@ -102,7 +105,12 @@ func newServer(config *serverConfig) (_ *server, err error) {
 		s.loops = append(s.loops, l)
 	}
 	var db kv.DB = &simulatedStore{table: s.table, readDelay: config.readDelay, commitDelay: config.commitDelay}
-	if config.fdbClusterFile != "" {
+	if config.pollsStore {
+		db = &simulatedStore{table: s.table}
+	}
+	if config.pollsStore && (config.fdbClusterFile != "" || config.transport != transportLoops) {
+		return nil, errors.New("--poll-store needs the simulated store and --transport loops")
+	} else if config.fdbClusterFile != "" {
 		if db, err = openFoundationDB(config.fdbClusterFile, config.fdbThreadCount); err != nil {
 			return nil, err
 		}
@@ -114,6 +122,7 @@ func newServer(config *serverConfig) (_ *server, err error) {
 // runServer returns only after an error.
 func runServer(config *serverConfig) error {
 	runtime.GOMAXPROCS(config.processorCount)
+	touchHeap()
 	s, err := newServer(config)
 	if err != nil {
 		return err
@@ -160,6 +169,16 @@ func (s *server) runPeriodicWork() {
 		}
 		w.finishIteration()
 	}
+}
+
+// touchHeap takes the page faults that a server in a steady state no longer has.
+func touchHeap() {
+	const heapBytes, pageBytes = 512 << 20, 4096
+	heap := make([]byte, heapBytes)
+	for offset := 0; offset < len(heap); offset += pageBytes {
+		heap[offset] = 1
+	}
+	runtime.GC()
 }
 
 func readMetric(name string) int64 {

@@ -5,7 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
@@ -64,6 +67,7 @@ type storeClient struct {
 	// readVersion is one versionInterval old, so that storage has applied it.
 	readVersion, latestVersion atomicmax.Value[kv.Version]
 	reads, commits             chan []*command
+	logSequence, markerCount   atomic.Uint64
 
 	mutex         sync.Mutex
 	uncommitted   []*command
@@ -81,10 +85,10 @@ func startStoreClient(s *server, db kv.DB) *storeClient {
 		}
 	}()
 	for range readerCount {
-		go c.runReader()
+		go c.runCalls(c.reads, c.readMisses)
 	}
-	for slot := range commitSlotCount {
-		go c.runCommitSlot(slot)
+	for range commitSlotCount {
+		go c.runCalls(c.commits, c.commitGroup)
 	}
 	return c
 }
@@ -104,75 +108,121 @@ func (c *storeClient) retryCall(call func() error) {
 	}
 }
 
-func (c *storeClient) runReader() {
-	w := c.server.newWorker(nil)
-	var queries []kv.Query
-	for commands := range c.reads {
-		queries = queries[:0]
-		for _, command := range commands {
-			queries = append(queries, command.queries[len(command.results):]...)
-		}
-		var results []kv.Result
-		c.retryCall(func() (err error) {
-			results, err = c.db.Read(context.Background(), c.readVersion.Load(), queries)
-			return err
-		})
-		counters.storeReads.Add(1)
-		counters.storeQueries.Add(int64(len(queries)))
-		for _, command := range commands {
-			count := len(command.queries) - len(command.results)
-			command.results, results = append(command.results, results[:count]...), results[count:]
-			w.dispatch(command)
-		}
-		w.finishIteration()
+// readMisses answers the open queries of commands with one store read, and dispatches them.
+func (c *storeClient) readMisses(w *worker, commands []*command) {
+	w.queries = w.queries[:0]
+	for _, command := range commands {
+		w.queries = append(w.queries, command.queries[len(command.results):]...)
+	}
+	var results []kv.Result
+	c.retryCall(func() (err error) {
+		results, err = c.db.Read(context.Background(), c.readVersion.Load(), w.queries)
+		return err
+	})
+	counters.storeReads.Add(1)
+	counters.storeQueries.Add(int64(len(w.queries)))
+	for _, command := range commands {
+		count := len(command.queries) - len(command.results)
+		command.results, results = append(command.results, results[:count]...), results[count:]
+		w.dispatch(command)
 	}
 }
 
-// appendWrites adds writes to the next group commit, and starts it if the log is idle or the
-// commit interval has passed. There is no timer: each iteration and each completion calls it.
-func (c *storeClient) appendWrites(writes []*command, now time.Time) {
+// startRead starts the store read for w.misses.
+func (c *storeClient) startRead(w *worker) {
+	if len(w.misses) == 0 {
+		return
+	} else if config := c.server.config; config.pollsStore && w.loop != nil {
+		w.loop.calls.add(w.now.Add(config.readDelay), slices.Clone(w.misses), c.readMisses)
+	} else {
+		c.reads <- slices.Clone(w.misses)
+	}
+}
+
+// startCommit adds w.writes to the next group commit, and starts it if the log is idle or the
+// commit interval has passed. There is no timer: each iteration calls it, also that of a completion.
+func (c *storeClient) startCommit(w *worker) {
+	config := c.server.config
 	c.mutex.Lock()
-	c.uncommitted = append(c.uncommitted, writes...)
+	c.uncommitted = append(c.uncommitted, w.writes...)
 	var group []*command
-	isDue := c.inFlightCount == 0 || c.inFlightCount < commitSlotCount && now.Sub(c.lastStartTime) >= c.server.config.commitInterval
+	isDue := c.inFlightCount == 0 || c.inFlightCount < commitSlotCount && w.now.Sub(c.lastStartTime) >= config.commitInterval
 	if isDue && len(c.uncommitted) > 0 {
 		group, c.uncommitted = c.uncommitted, make([]*command, 0, len(c.uncommitted))
-		c.inFlightCount, c.lastStartTime = c.inFlightCount+1, now
+		c.inFlightCount, c.lastStartTime = c.inFlightCount+1, w.now
 	}
 	c.mutex.Unlock()
-	if group != nil {
+	if group == nil {
+		return
+	} else if config.pollsStore && w.loop != nil {
+		w.loop.calls.add(w.now.Add(config.commitDelay), group, c.commitGroup)
+	} else {
 		c.commits <- group
 	}
 }
 
-func (c *storeClient) runCommitSlot(slot int) {
-	w, incarnation := c.server.newWorker(nil), c.server.incarnation
-	fence, marker := kv.KeyRange(commitlog.HeaderKey(incarnation)), kv.KeyRange(mvcc.MarkerKey(incarnation, slot))
-	commit := kv.Commit{ReadConflicts: []kv.Range{fence, marker}, WriteConflicts: []kv.Range{marker}}
-	var record commitlog.RecordBuilder
-	for group := range c.commits {
-		sequence := c.server.logSequence.Add(uint64(len(group))) - uint64(len(group))
-		for _, command := range group {
-			sequence++
-			record.Add(&commitlog.Entry{Sequence: sequence, Stream: command.region.Record.ID, Mutations: command.mutations})
-		}
-		commit.Mutations = append(record.Finish(commit.Mutations[:0], incarnation, kv.DefaultLimits().ValueBytes),
-			kv.Mutation{Key: marker.Begin, Value: binary.BigEndian.AppendUint64(nil, sequence)})
-		c.retryCall(func() error {
-			commit.ReadVersion = c.latestVersion.Load()
-			version, err := c.db.Commit(context.Background(), &commit)
-			c.latestVersion.Raise(version)
-			return err
-		})
-		counters.storeCommits.Add(1)
-		c.mutex.Lock()
-		c.inFlightCount--
-		c.mutex.Unlock()
-		c.appendWrites(nil, time.Now())
-		for _, command := range group {
-			command.stage = stagePublish
-			w.dispatch(command)
-		}
+// commitSlot is the reused state of one worker's commits.
+type commitSlot struct {
+	commit kv.Commit
+	record commitlog.RecordBuilder
+}
+
+// commitGroup writes the entries of group as one log record, and dispatches its commands.
+func (c *storeClient) commitGroup(w *worker, group []*command) {
+	incarnation, commit, record := c.server.incarnation, &w.slot.commit, &w.slot.record
+	if commit.WriteConflicts == nil {
+		fence, marker := kv.KeyRange(commitlog.HeaderKey(incarnation)), kv.KeyRange(mvcc.MarkerKey(incarnation, int(c.markerCount.Add(1))))
+		commit.ReadConflicts, commit.WriteConflicts = []kv.Range{fence, marker}, []kv.Range{marker}
+	}
+	sequence := c.logSequence.Add(uint64(len(group))) - uint64(len(group))
+	for _, command := range group {
+		sequence++
+		record.Add(&commitlog.Entry{Sequence: sequence, Stream: command.region.Record.ID, Mutations: command.mutations})
+	}
+	commit.Mutations = append(record.Finish(commit.Mutations[:0], incarnation, kv.DefaultLimits().ValueBytes),
+		kv.Mutation{Key: commit.WriteConflicts[0].Begin, Value: binary.BigEndian.AppendUint64(nil, sequence)})
+	c.retryCall(func() error {
+		commit.ReadVersion = c.latestVersion.Load()
+		version, err := c.db.Commit(context.Background(), commit)
+		c.latestVersion.Raise(version)
+		return err
+	})
+	counters.storeCommits.Add(1)
+	c.mutex.Lock()
+	c.inFlightCount--
+	c.mutex.Unlock()
+	for _, command := range group {
+		command.stage = stagePublish
+		w.dispatch(command)
+	}
+}
+
+func (c *storeClient) runCalls(calls <-chan []*command, call func(*worker, []*command)) {
+	w := c.server.newWorker(nil)
+	for commands := range calls {
+		call(w, commands)
 		w.finishIteration()
+	}
+}
+
+// polledCall stands for a future of an asynchronous store client, which becomes ready at dueTime.
+type polledCall struct {
+	dueTime  time.Time
+	commands []*command
+	complete func(*worker, []*command)
+}
+
+// polledCalls is the store calls of one loop under --poll-store, in the order of their due times.
+type polledCalls []polledCall
+
+func (p *polledCalls) add(dueTime time.Time, commands []*command, complete func(*worker, []*command)) {
+	index := sort.Search(len(*p), func(index int) bool { return (*p)[index].dueTime.After(dueTime) })
+	*p = slices.Insert(*p, index, polledCall{dueTime, commands, complete})
+}
+
+func (p *polledCalls) completeDueCalls(w *worker) {
+	for len(*p) > 0 && !(*p)[0].dueTime.After(w.now) {
+		(*p)[0].complete(w, (*p)[0].commands)
+		*p = slices.Delete(*p, 0, 1)
 	}
 }

@@ -3,9 +3,10 @@ package main
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 var commandPool = sync.Pool{New: func() any { return new(command) }}
@@ -39,6 +40,9 @@ type worker struct {
 	details                  executionDetails
 	// commandCount counts the decoded commands and those from other loops, for pacing.
 	commandCount int
+
+	queries []kv.Query
+	slot    commitSlot
 
 	decoded     []*command
 	ids         []uint64
@@ -118,15 +122,17 @@ func (w *worker) finishIteration() {
 	s := w.server
 	w.now = time.Now()
 	for index, commands := range w.runnable {
-		if len(commands) > 0 {
+		if len(commands) == 0 {
+			continue
+		} else if s.config.combines {
+			s.shards[index].combineCommands(w, commands)
+		} else {
 			s.shards[index].runCommands(w, commands)
-			w.runnable[index] = commands[:0]
 		}
+		w.runnable[index] = commands[:0]
 	}
-	if len(w.misses) > 0 {
-		s.store.reads <- slices.Clone(w.misses)
-	}
-	s.store.appendWrites(w.writes, w.now)
+	s.store.startRead(w)
+	s.store.startCommit(w)
 	for _, c := range w.finished {
 		w.dispatch(c)
 	}
