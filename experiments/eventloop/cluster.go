@@ -26,29 +26,29 @@ const (
 )
 
 func formatAddress(port int) string                  { return "127.0.0.1:" + strconv.Itoa(port) }
-func formatServerAddress(basePort, index int) string { return formatAddress(basePort + 1 + index) }
+func formatServerAddress(basePort, index int) string { return formatAddress(basePort + 1 + 2*index) }
 func formatStatusAddress(basePort, index int) string {
-	return formatServerAddress(basePort+serverCount, index)
+	return formatServerAddress(basePort+1, index)
 }
 
 // startPD starts the PD double in this process, and reports the servers and their regions to it.
-func startPD(ctx context.Context, directory string, basePort int, rowCount int64) (*pddouble.Server, error) {
+func startPD(ctx context.Context, directory string, basePort int, data *dataConfig) (*pddouble.Server, error) {
 	pd, err := pddouble.Start(ctx, pddouble.Config{DataDirectory: directory, Address: formatAddress(basePort)})
 	if err != nil {
 		return nil, err
 	}
-	for index := range serverCount {
+	for index := range data.serverCount {
 		store := &metapb.Store{Id: uint64(index + 1), Address: formatServerAddress(basePort, index), Version: "8.5.8"}
 		_, putErr := pd.PutStore(ctx, &pdpb.PutStoreRequest{Store: store})
 		err = errors.Join(err, putErr)
 	}
-	if err = errors.Join(err, reportRegions(ctx, formatAddress(basePort), listRegionBounds(rowCount))); err != nil {
+	if err = errors.Join(err, reportRegions(ctx, formatAddress(basePort), listRegionBounds(data.rowCount), data.serverCount)); err != nil {
 		return nil, errors.Join(err, pd.Close())
 	}
 	return pd, nil
 }
 
-func reportRegions(ctx context.Context, pdAddress string, bounds [][]byte) error {
+func reportRegions(ctx context.Context, pdAddress string, bounds [][]byte, serverCount int) error {
 	connection, err := transport.Security{}.DialGRPC(pdAddress)
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func reportRegions(ctx context.Context, pdAddress string, bounds [][]byte) error
 	}
 	for index := range len(bounds) - 1 {
 		region := &metapb.Region{Id: uint64(index + 1), StartKey: bounds[index], EndKey: bounds[index+1], RegionEpoch: &metapb.RegionEpoch{ConfVer: 1, Version: 1}}
-		for storeID := uint64(1); storeID <= serverCount; storeID++ {
+		for storeID := uint64(1); storeID <= uint64(serverCount); storeID++ {
 			region.Peers = append(region.Peers, &metapb.Peer{Id: 1000*storeID + region.Id, StoreId: storeID})
 		}
 		err = errors.Join(err, heartbeats.Send(&pdpb.RegionHeartbeatRequest{Region: region, Leader: region.Peers[index%serverCount]}))
@@ -73,13 +73,13 @@ func reportRegions(ctx context.Context, pdAddress string, bounds [][]byte) error
 	return err
 }
 
-// serverGroup is the three server processes of one variant.
+// serverGroup is the server processes of one variant.
 type serverGroup struct {
 	basePort  int
 	processes []*exec.Cmd
 }
 
-func startServers(basePort int, arguments []string) (*serverGroup, error) {
+func startServers(basePort, serverCount int, arguments []string) (*serverGroup, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err

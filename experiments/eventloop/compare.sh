@@ -39,7 +39,7 @@ print_flags() {
 for load in $loads; do
   for variant in $variants; do
     server_flags=$(print_flags "$variant") load_flags=$(print_flags "$load")
-    cases+=("$load $variant: $server_flags: --phase run --max-procs 24 $load_flags")
+    cases+=("$load $variant: $server_flags: --phase run --max-procs 16 $load_flags")
   done
 done
 exec "$directory/eventloop" measure --kvbridge "$directory/kvbridge" --table "$directory/eventloop.table" "${@:4}" "${cases[@]}"

@@ -94,6 +94,7 @@ func newRegion(bounds txn.Region, owner *shard) *region {
 func (s *shard) runCommands(w *worker, commands []*command) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	startTime := time.Now()
 	s.runnable = append(s.runnable, commands...)
 	for index := 0; index < len(s.runnable); index++ {
 		if c := s.runnable[index]; c.stage == stagePublish {
@@ -104,6 +105,7 @@ func (s *shard) runCommands(w *worker, commands []*command) {
 		}
 	}
 	s.runnable = s.runnable[:0]
+	counters.engineTime.Add(int64(time.Since(startTime)))
 }
 
 // combineCommands is runCommands without waiting: if another worker runs the shard, that one takes commands too.

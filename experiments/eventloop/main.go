@@ -5,7 +5,7 @@
 //	eventloop prepare --table FILE [--rows N] [--fdb-cluster-file FILE]
 //	eventloop measure --table FILE [--rows N] [--fdb-cluster-file FILE] 'NAME: SERVER_FLAGS: LOAD_FLAGS'...
 //
-// measure starts PD, and for each case three "eventloop serve" processes and the load generator.
+// measure starts PD, and for each case the "eventloop serve" processes and the load generator.
 package main
 
 import (
@@ -21,15 +21,17 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// dataConfig names the initial data.
+// dataConfig names the initial data and its division.
 type dataConfig struct {
 	tablePath, fdbClusterFile string
 	rowCount                  int64
+	serverCount               int
 }
 
 func (c *dataConfig) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.tablePath, "table", "eventloop.table", "file of the initial heads")
 	flags.StringVar(&c.fdbClusterFile, "fdb-cluster-file", "", "FoundationDB cluster to use in place of the simulated store")
+	flags.IntVar(&c.serverCount, "servers", 3, "server processes")
 	flags.Int64Var(&c.rowCount, "rows", 1_000_000, "initial rows")
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 )
 
-const resultHeader = "name tps p50_ms p99_ms | server, client and PD CPU in µs | server and client context switches | " +
+const resultHeader = "name tps p50_ms p99_ms | server, engine, client and PD time in µs | server and client context switches | " +
 	"commands, request and reply messages, store queries, commits and allocations; all for each transaction"
 
 // measureConfig describes the runs of "eventloop measure".
@@ -29,7 +29,7 @@ type measureConfig struct {
 
 func (c *measureConfig) addFlags(flags *pflag.FlagSet) {
 	c.dataConfig.addFlags(flags)
-	flags.IntVar(&c.basePort, "base-port", defaultBasePort, "first of seven loopback ports")
+	flags.IntVar(&c.basePort, "base-port", defaultBasePort, "port of PD; each server uses two of the next ports")
 	flags.StringVar(&c.kvbridgePath, "kvbridge", "kvbridge", "program that generates the load")
 	flags.DurationVar(&c.warmUp, "warm-up", 2*time.Second, "unmeasured time, in whole seconds")
 	flags.DurationVar(&c.duration, "duration", 5*time.Second, "measured time")
@@ -42,7 +42,7 @@ func runMeasurements(config *measureConfig, cases []string) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	pd, err := startPD(context.Background(), directory, config.basePort, config.rowCount)
+	pd, err := startPD(context.Background(), directory, config.basePort, &config.dataConfig)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func runMeasurements(config *measureConfig, cases []string) error {
 
 // measureCase runs freight once, on new servers with the initial data.
 func measureCase(config *measureConfig, serverFlags, loadFlags []string) (string, error) {
-	servers, err := startServers(config.basePort, append([]string{
+	servers, err := startServers(config.basePort, config.serverCount, append([]string{"--servers", strconv.Itoa(config.serverCount),
 		"--table", config.tablePath, "--rows", strconv.FormatInt(config.rowCount, 10), "--fdb-cluster-file", config.fdbClusterFile}, serverFlags...))
 	if err != nil {
 		return "", err
@@ -112,8 +112,8 @@ func formatResult(loadOutput string, first, last map[string]float64) (string, er
 	get := func(name string) float64 {
 		return (last[name] - first[name]) / (rate * (last["seconds"] - first["seconds"]))
 	}
-	return fmt.Sprintf("%.0f %.1f %.1f | %.0f %.0f %.0f | %.2f %.2f | %.1f %.1f %.1f %.2f %.2f %.0f", rate, p50, p99,
-		get("server_cpu"), get("client_cpu"), get("pd_cpu"), get("server_switches"), get("client_switches"),
+	return fmt.Sprintf("%.0f %.1f %.1f | %.0f %.0f %.0f %.0f | %.2f %.2f | %.1f %.1f %.1f %.2f %.2f %.0f", rate, p50, p99,
+		get("server_cpu"), get("engine"), get("client_cpu"), get("pd_cpu"), get("server_switches"), get("client_switches"),
 		get("commands"), get("requests"), get("replies"), get("queries"), get("commits"), get("allocations")), nil
 }
 

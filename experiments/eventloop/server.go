@@ -43,8 +43,8 @@ type serverConfig struct {
 
 func (c *serverConfig) addFlags(flags *pflag.FlagSet) {
 	c.dataConfig.addFlags(flags)
-	flags.IntVar(&c.index, "index", 0, "index of this server, from 0 to 2")
-	flags.IntVar(&c.basePort, "base-port", defaultBasePort, "port of PD; the servers use the next six")
+	flags.IntVar(&c.index, "index", 0, "index of this server, from 0")
+	flags.IntVar(&c.basePort, "base-port", defaultBasePort, "port of PD; each server uses two of the next ports")
 	flags.StringVar(&c.transport, "transport", transportLoops, "loops, goroutines (one for each connection) or grpc")
 	flags.StringVar(&c.waitMode, "wait", waitNetpoller, "how a loop waits: netpoller, gated, blocking or raw")
 	flags.IntVar(&c.loopCount, "loops", 1, "epoll loops")
@@ -65,6 +65,8 @@ func (c *serverConfig) addFlags(flags *pflag.FlagSet) {
 
 var counters struct {
 	commands, requestMessages, replyMessages, iterations, waits, storeReads, storeQueries, storeCommits atomic.Int64
+	// engineTime is the time for which commands held the locks of the shards.
+	engineTime atomic.Int64
 }
 
 // server is one adapter with a fixed set of regions.
@@ -84,7 +86,7 @@ func newServer(config *serverConfig) (_ *server, err error) {
 		!slices.Contains([]string{waitNetpoller, waitGated, waitBlocking, waitRaw}, config.waitMode) || min(config.loopCount, config.shardCount) < 1 {
 		return nil, fmt.Errorf("invalid variant: --transport %q --wait %q --loops %d --shards %d", config.transport, config.waitMode, config.loopCount, config.shardCount)
 	}
-	s := &server{config: config, incarnation: uint64(time.Now().UnixMilli()*serverCount) + uint64(config.index), regions: map[uint64]*region{}}
+	s := &server{config: config, incarnation: uint64(time.Now().UnixMilli()<<8) + uint64(config.index), regions: map[uint64]*region{}}
 	s.format = newFormat(s.incarnation)
 	if s.table, err = openHeadTable(config.tablePath); err != nil {
 		return nil, err
@@ -93,9 +95,9 @@ func newServer(config *serverConfig) (_ *server, err error) {
 		s.shards = append(s.shards, &shard{server: s, index: index, entries: map[string]*entry{}, contended: map[*entry]struct{}{}})
 	}
 	bounds := listRegionBounds(config.rowCount)
-	for index := config.index; index < len(bounds)-1; index += serverCount {
+	for index := config.index; index < len(bounds)-1; index += config.serverCount {
 		record := &topology.Region{ID: uint64(index + 1), Term: 1}
-		s.regions[record.ID] = newRegion(txn.Region{Record: record, Start: bounds[index], End: bounds[index+1]}, s.shards[index/serverCount%len(s.shards)])
+		s.regions[record.ID] = newRegion(txn.Region{Record: record, Start: bounds[index], End: bounds[index+1]}, s.shards[index/config.serverCount%len(s.shards)])
 	}
 	for index := 0; index < config.loopCount && config.transport == transportLoops; index++ {
 		l, err := newLoop(s, index)
@@ -192,6 +194,6 @@ func writeCounters(output http.ResponseWriter, _ *http.Request) {
 		"commands": counters.commands.Load(), "requests": counters.requestMessages.Load(), "replies": counters.replyMessages.Load(),
 		"iterations": counters.iterations.Load(), "waits": counters.waits.Load(), "reads": counters.storeReads.Load(),
 		"queries": counters.storeQueries.Load(), "commits": counters.storeCommits.Load(),
-		"allocations": readMetric("/gc/heap/allocs:objects"), "bytes": readMetric("/gc/heap/allocs:bytes"),
+		"engine": time.Duration(counters.engineTime.Load()).Microseconds(), "allocations": readMetric("/gc/heap/allocs:objects"), "bytes": readMetric("/gc/heap/allocs:bytes"),
 	})
 }

@@ -23,9 +23,8 @@ import (
 
 const (
 	firstTableID = 1<<40 + 16
-	// regionsPerStream is coprime with serverCount, so that the tails of the tables lie on different servers.
+	// regionsPerStream is coprime with the usual server counts, so that the tails of the tables lie on different servers.
 	regionsPerStream = 7
-	serverCount      = 3
 	tableFooterBytes = 16
 )
 
@@ -48,7 +47,7 @@ func listStreams(rowCount int64) []dataset.Stream {
 }
 
 // listRegionBounds returns the start key of each region, and last the empty end key.
-// The region at index has the ID index+1 and belongs to server index%serverCount.
+// The region at index has the ID index+1 and belongs to server index modulo the server count.
 func listRegionBounds(rowCount int64) [][]byte {
 	bounds := [][]byte{nil}
 	for _, stream := range listStreams(rowCount) {
