@@ -80,7 +80,7 @@ func (c *commitCache) IsKnownCommitted(startTS uint64) bool { return *c.getSlot(
 
 func newFormat(incarnation uint64) *mvcc.Format {
 	var sequence atomic.Uint64
-	return &mvcc.Format{Version: mvcc.LoggedFormatVersion, Limits: kv.DefaultLimits(), InlineValueBytes: 4 << 10,
+	return &mvcc.Format{Version: mvcc.FormatVersion3, Limits: kv.DefaultLimits(), InlineValueBytes: 4 << 10,
 		NewChunkID: func() mvcc.ChunkID { return mvcc.ChunkID{Incarnation: incarnation, Sequence: sequence.Add(1)} }}
 }
 
