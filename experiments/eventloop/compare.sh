@@ -25,6 +25,7 @@ print_flags() {
       s[0-9]*) echo "--shards ${term:1}" ;;
       t[0-9]*) echo "--tick ${term:1}us" ;;
       p[0-9]*) echo "--procs ${term:1}" ;;
+      i[0-9]*) echo "--commit-interval ${term:1}us" ;;
       # The terms of a load: front ends, sessions of each, open-loop rate, GOMAXPROCS, and the final check.
       f[0-9]*) echo "--frontends ${term:1} --sessions $((768 / ${term:1}))" ;;
       n[0-9]*) echo "--sessions ${term:1}" ;;
