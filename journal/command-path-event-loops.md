@@ -108,7 +108,7 @@ The `tuned` layout with 500,000 rows, on a 32-core Xeon with all other work paus
 
 ## The ceiling
 
-p99 in ms, three runs, with three `A*` servers that use 1.8 to 2.6 cores in all. `instant` has no store delay and no misses.
+p99 in ms, three runs, with three `A*` servers that use 1.6 to 2.6 cores in all. `instant` has no store delay and no misses.
 
 | Load | Simulated store | `instant` | Clients' CPU | PD double's CPU |
 |---|---|---|--:|--:|
@@ -129,7 +129,7 @@ So this machine holds 50 ms up to about **20,000 a second with 2 front ends, and
 - "Ticks of 100 to 250 µs suffice." A busy iteration already lasts about that long, and four loops at 250 µs made more context switches than without pacing.
 - "Larger reply batches relieve the clients." With 40 front ends, 160 connections share a server's replies, and nearly none share a message.
 - "Decoding is expensive." Halving the allocations saved 1 to 3%.
-- "Our own HTTP/2 gains little." By itself that is nearly true, but it allows the single loop: together they take a third of `D`'s CPU.
+- "Our own HTTP/2 gains little." By itself it saves 12 to 37%, but it also allows the single loop: together they take a third of `D`'s CPU.
 
 ## Build plan
 
