@@ -47,7 +47,7 @@ func TestDividedCommitTestsCatchBugs(t *testing.T) {
 			Original: "return ReadPrimary, nil", Replacement: "return DecidePrimary, nil",
 		},
 		{
-			Name: "shared lock hides the commit", File: service, Test: "TestDividedCheckOfCommittedTransactionSucceeds",
+			Name: "shared lock hides the commit", File: service, Test: "TestDividedCheckFindsCommitBesideOwnSharedLock",
 			Original: "status.Error.GetPrimaryMismatch() == nil", Replacement: "status.CommitVersion == 0",
 		},
 		{

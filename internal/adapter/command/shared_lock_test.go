@@ -1,14 +1,10 @@
 package command
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // acquireSharedLock locks primaryKey exclusively and key in shared mode, and returns the request for primaryKey.
@@ -39,33 +35,58 @@ func (f *fixture) listSharedLockMembers(key []byte, startTS uint64) (members []u
 func TestSharedLockOfEndedTransactionBlocksNoWriter(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
-		ended := f.acquireSharedLock([]byte("ended"), key)
+		live, ended := f.acquireSharedLock([]byte("live"), key), f.acquireSharedLock([]byte("ended"), key)
 		f.requirePrewrite(f.buildOnePhaseCommit(ended, []byte("value")))
 		writerTS := f.allocateTS()
 		for range staleLockCheckWait / minCountedWait {
-			require.Equal(t, []uint64{ended.StartVersion}, f.listSharedLockMembers(key, writerTS))
+			require.Equal(t, []uint64{live.StartVersion, ended.StartVersion}, f.listSharedLockMembers(key, writerTS))
 		}
-		var violation error
-		if slices.Contains(f.listSharedLockMembers(key, writerTS), ended.StartVersion) {
-			violation = errors.New("the shared lock of the committed transaction still blocks the prewrite")
+		require.Equal(t, []uint64{live.StartVersion}, f.listSharedLockMembers(key, writerTS))
+
+		f.requirePrewrite(f.buildOnePhaseCommit(live, []byte("value")))
+		writer := f.buildLockRequest(key, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeNormal)
+		writer.WaitTimeout = -1
+		for attempt := range staleLockCheckWait / minCountedWait {
+			response, err := f.KvPessimisticLock(f.ctx, writer)
+			require.NoError(t, err)
+			require.Nil(t, response.RegionError)
+			require.Equal(t, attempt == staleLockCheckWait/minCountedWait-1, len(response.Errors) == 0, "attempt %d", attempt)
 		}
-		knownbug.Expect(t, "A leftover shared lock can block a writer", violation)
 	})
 }
 
 func TestStatusCheckIgnoresSharedLockOfAnotherTransaction(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
-		startTS := f.prewriteKeys("value", key, []byte("secondary"))
-		commitTS := f.commitKeys(startTS, key)
-		f.acquireSharedLock([]byte("holder"), key)
-		response, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{Context: f.context, PrimaryKey: key, LockTs: startTS})
-		require.NoError(t, err)
-		var violation error
-		if response.CommitVersion != commitTS {
-			require.NotNil(t, response.Error.GetPrimaryMismatch())
-			violation = errors.New("the status check of a committed transaction gives primary_mismatch")
+		checkStatus := func(lockTS uint64, rollsBack bool) *kvrpcpb.CheckTxnStatusResponse {
+			response, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
+				Context: f.context, PrimaryKey: key, LockTs: lockTS, CurrentTs: f.allocateTS(), RollbackIfNotExist: rollsBack, VerifyIsPrimary: true})
+			require.NoError(t, err)
+			return response
 		}
-		knownbug.Expect(t, "A shared lock on a primary key hides a commit", violation)
+		committedTS := f.prewriteKeys("value", key, []byte("secondary"))
+		commitTS, undecidedTS := f.commitKeys(committedTS, key), f.allocateTS()
+		holder := f.acquireSharedLock([]byte("holder"), key)
+
+		require.Equal(t, &kvrpcpb.CheckTxnStatusResponse{CommitVersion: commitTS}, checkStatus(committedTS, true))
+		require.NotNil(t, checkStatus(undecidedTS, false).Error.GetTxnNotFound())
+		require.Equal(t, &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_LockNotExistRollback}, checkStatus(undecidedTS, true))
+		require.Equal(t, &kvrpcpb.CheckTxnStatusResponse{}, checkStatus(undecidedTS, false))
+		require.NotNil(t, checkStatus(holder.StartVersion, true).Error.GetPrimaryMismatch())
+		require.Equal(t, []uint64{holder.StartVersion}, f.listSharedLockMembers(key, f.allocateTS()))
+	})
+}
+
+// KvCheckTxnStatus gives primary_mismatch here, as 955d00c does for any shared lock.
+func TestDividedCheckFindsCommitBesideOwnSharedLock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys, olderTS := buildKeys(2), f.allocateTS()
+		delayed := f.buildLockRequest(keys[0], fairMode)
+		delayed.Mutations[0].Op = kvrpcpb.Op_SharedPessimisticLock
+		startTS, _ := f.commitWithCheck(keys[0], keys[1])
+		delayed.StartVersion, delayed.ForUpdateTs = startTS, startTS
+		require.Zero(t, f.sendLockRequest(delayed))
+		f.requirePrewrite(f.buildPrewrite(olderTS, nil, keys[1]))
+		require.Equal(t, &kvrpcpb.PrewriteResponse{}, f.requirePrewrite(f.buildDividedCheck(startTS, keys[0], keys[1])))
 	})
 }

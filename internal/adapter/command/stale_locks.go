@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,17 +72,21 @@ func (s *Service) getStaleLockCurrentTS(lock *kvrpcpb.LockInfo, hasReachedCheckW
 	return latestTS - min(latestTS, addDuration(0, staleLockCheckWait))
 }
 
+// listPessimisticLocks returns the pessimistic locks in keyErrors, including the members of shared locks.
+func listPessimisticLocks(keyErrors []*kvrpcpb.KeyError) (locks []*kvrpcpb.LockInfo) {
+	for _, keyError := range keyErrors {
+		locks = append(append(locks, keyError.Locked), keyError.Locked.GetSharedLockInfos()...)
+	}
+	return slices.DeleteFunc(locks, func(lock *kvrpcpb.LockInfo) bool { return lock.GetLockType() != kvrpcpb.Op_PessimisticLock })
+}
+
 // removeStaleLocks removes each pessimistic lock in keyErrors that keeps blocking request although
 // its transaction has ended or its TTL has passed. A delayed request can leave such a lock. client-go sends no
 // status check for a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
 func (s *Service) removeStaleLocks(
 	ctx context.Context, routing *kvrpcpb.Context, request blockedRequest, waitTimeout time.Duration, keyErrors []*kvrpcpb.KeyError,
 ) (hasRemovedLock bool) {
-	for _, keyError := range keyErrors {
-		lock := keyError.Locked
-		if lock.GetLockType() != kvrpcpb.Op_PessimisticLock {
-			continue
-		}
+	for _, lock := range listPessimisticLocks(keyErrors) {
 		request.lockTS = lock.LockVersion
 		hasReachedCheckWait := s.blockedRequests.addWait(request, waitTimeout)
 		if !bytes.Equal(lock.Key, lock.PrimaryLock) {

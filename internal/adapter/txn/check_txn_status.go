@@ -33,10 +33,11 @@ func CheckTxnStatus(b *Batch, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.
 	check := statusCheck{Batch: b, request: request, response: &kvrpcpb.CheckTxnStatusResponse{}}
 	var err error
 	switch lock := b.getLock(request.PrimaryKey); {
+	case findOwnLock(lock, request.LockTs) == nil:
+		// TiKV refuses any shared lock, so one of another transaction hides a commit there.
+		err = check.checkRecords(lock)
 	case isShared(lock):
 		err = newPrimaryMismatchError(BuildLockInfo(request.PrimaryKey, lock))
-	case lock == nil || lock.StartTS != request.LockTs:
-		err = check.checkRecords(lock)
 	case request.VerifyIsPrimary && !bytes.Equal(lock.Primary, request.PrimaryKey):
 		err = check.checkSecondaryLock(lock)
 	default:

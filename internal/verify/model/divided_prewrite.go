@@ -41,7 +41,8 @@ func (p *prewriter) findDividedCommit(mutations []*kvrpcpb.Mutation, err *failur
 // client-go would retry the prewrite, that rolls back a transaction without a primary lock.
 func (p *prewriter) checkPrimaryKey(isRetried bool) (commitTS uint64) {
 	primary := []byte(p.template.primary)
-	if !isRetried || p.keys[p.template.primary].locks.isShared {
+	locks := p.keys[p.template.primary].locks
+	if _, hasOwn := locks.findMember(p.template.startTS); !isRetried || locks.isShared && hasOwn {
 		return p.checkKeyOnLeader(primary, p.template.startTS).CommitTs
 	}
 	var response kvrpcpb.CheckTxnStatusResponse

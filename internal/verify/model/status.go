@@ -30,6 +30,9 @@ func (e *execution) checkTxnStatus(request *kvrpcpb.CheckTxnStatusRequest, respo
 	own, hasOwn := state.locks.findMember(request.LockTs)
 	isMisdirected := hasOwn && request.VerifyIsPrimary && own.primary != key
 	switch {
+	case state.locks.isShared && !hasOwn:
+		e.result.UnsafeReason = "the shared lock of another transaction hides the state of a primary key"
+		err = e.checkMissingLock(request, state.locks, response)
 	case state.locks.isShared, isMisdirected && (!own.isPessimistic() || request.ResolvingPessimisticLock):
 		err = newPrimaryMismatch(state.locks.toInfo(key))
 	case isMisdirected:
