@@ -31,7 +31,12 @@ backup_agent, and is locked meanwhile. After an interruption, run the command ag
 				request.KeyPrefix = store.KeyPrefix
 			}
 			return runCopyCommand(command.Context(), store, "fdbrestore", func(target connect.CopyTarget, fdbrestore restore.Tool) error {
-				return restore.RestoreBackup(command.Context(), target, store.FDBClusterFile, fdbrestore, request)
+				fdbbackup, err := restore.FindTool("fdbbackup")
+				if err != nil {
+					return err
+				}
+				tools := restore.BackupTools{FDBRestore: fdbrestore, FDBBackup: fdbbackup}
+				return restore.RestoreBackup(command.Context(), target, store.FDBClusterFile, tools, request)
 			})
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -100,6 +101,28 @@ func TestRestoreRefusesBadInputAndLeavesNothing(t *testing.T) {
 	const keyPrefix = `-a "b;\x`
 	runProgram(t, launchertest.Binary, "restore", backupURL, "--fdb-cluster-file", target.clusterFile, "--source-key-prefix", "kb/", "--key-prefix", keyPrefix)
 	requireProbe(t, f.startRestoredCluster(f.selectTarget(target, keyPrefix)), "old")
+}
+
+func TestRestoreRefusesATruncatedRangeFile(t *testing.T) {
+	f := startBackupFixture(t)
+	keyFile := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(keyFile, []byte(strings.Repeat("k", 32)), 0o600))
+	for name, flags := range map[string][]string{"plain": nil, "encrypted": {"--encryption-key-file", keyFile}} {
+		directory, target := t.TempDir(), startPrivateServer(t)
+		runProgram(t, "fdbbackup", append([]string{"start", "-C", f.source.clusterFile, "-t", name, "-d", "file://" + directory, "--waitfordone"}, flags...)...)
+		arguments := append([]string{"restore", strings.TrimSpace(runProgram(t, "fdbbackup", "list", "-b", "file://"+directory))}, flags...)
+		paths, err := filepath.Glob(directory + "/*/kvranges/*/*/range,*")
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		content, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(paths[0], 0))
+		target.requireFailure(t, "the backup is damaged", arguments...)
+		target.requireEmpty(t)
+
+		require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+		runProgram(t, launchertest.Binary, append(arguments, "--fdb-cluster-file", target.clusterFile)...)
+	}
 }
 
 func TestRestoreAfterAnAbortOrAKill(t *testing.T) {

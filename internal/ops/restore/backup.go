@@ -43,11 +43,16 @@ type BackupRequest struct {
 	EncryptionKeyFile string
 }
 
+// BackupTools holds the programs that RestoreBackup runs.
+type BackupTools struct {
+	FDBRestore, FDBBackup Tool
+}
+
 // backupRestore is one call of RestoreBackup.
 type backupRestore struct {
 	target      connect.CopyTarget
 	clusterFile string
-	fdbrestore  Tool
+	tools       BackupTools
 	request     BackupRequest
 	redactor    *strings.Replacer
 	// source describes request without credentials. It covers every field that changes the restored data.
@@ -59,12 +64,12 @@ type backupRestore struct {
 //
 // From before the first restored key until the new identity, a connect.PendingCopy refuses nodes. After an
 // interruption the backup agents continue, and a repeated call waits for them or starts the restore again.
-func RestoreBackup(ctx context.Context, target connect.CopyTarget, clusterFile string, fdbrestore Tool, request BackupRequest) error {
+func RestoreBackup(ctx context.Context, target connect.CopyTarget, clusterFile string, tools BackupTools, request BackupRequest) error {
 	if !schemePattern.MatchString(request.URL) {
 		return errors.New("BACKUP_URL has no scheme such as file:// or blobstore://; `fdbbackup list` prints the URLs of backups")
 	}
 	publicURL, redactor := splitCredentials(request.URL)
-	r := backupRestore{target, clusterFile, fdbrestore, request, redactor, fmt.Sprintf("%q under the prefix %q", publicURL, request.KeyPrefix)}
+	r := backupRestore{target, clusterFile, tools, request, redactor, fmt.Sprintf("%q under the prefix %q", publicURL, request.KeyPrefix)}
 	pending, err := r.startOrResume(ctx)
 	if err == nil {
 		err = r.waitUntilCompleted(ctx, pending)
@@ -109,6 +114,9 @@ func (r backupRestore) startOrResume(ctx context.Context) (connect.PendingCopy, 
 	}
 	pending := r.target.AddKeyPrefix(connect.PendingCopy{RestoreTag: "kvbridge-" + rand.Text(), RestoreSource: r.source})
 	if err := r.checkBackupBounds(ctx, pending.RestoreTag); err != nil {
+		return previous, err
+	}
+	if err := r.checkRangeFiles(ctx); err != nil {
 		return previous, err
 	}
 	if err := r.replaceCopy(ctx, previous, pending); errors.Is(err, connect.ErrForeignData) {
@@ -203,9 +211,14 @@ func (r backupRestore) readStatus(ctx context.Context, tag string) (state, progr
 
 // runAction returns the output of fdbrestore, which can contain credentials. Its error contains none.
 func (r backupRestore) runAction(ctx context.Context, action, tag string, arguments ...string) (string, error) {
-	output, err := r.fdbrestore(ctx, append([]string{action, "--dest-cluster-file", r.clusterFile, "--tagname", tag}, arguments...)...)
+	return r.runTool(ctx, "fdbrestore", r.tools.FDBRestore, append([]string{action, "--dest-cluster-file", r.clusterFile, "--tagname", tag}, arguments...))
+}
+
+// runTool removes credentials from the error of tool. arguments starts with its action.
+func (r backupRestore) runTool(ctx context.Context, name string, tool Tool, arguments []string) (string, error) {
+	output, err := tool(ctx, arguments...)
 	if err != nil {
-		return "", fmt.Errorf("fdbrestore %s: %w: %s", action, err, r.redactor.Replace(strings.TrimSpace(output)))
+		return "", fmt.Errorf("%s %s: %w: %s", name, arguments[0], err, r.redactor.Replace(strings.TrimSpace(output)))
 	}
 	return output, nil
 }
