@@ -95,10 +95,14 @@ func measureCase(config *measureConfig, serverFlags, loadFlags []string) (string
 			})
 		}
 	}
+	if first != nil {
+		// The generator's /proc entry remains until Wait, even if it exits before the sample.
+		<-sampled
+	}
 	if err := errors.Join(load.Wait(), firstErr); err != nil || first == nil {
 		return "", errors.Join(fmt.Errorf("load did not complete:\n%s%s", &log, &output), err)
 	}
-	if <-sampled; lastErr != nil {
+	if lastErr != nil {
 		return "", lastErr
 	}
 	return formatResult(output.String(), first, last)

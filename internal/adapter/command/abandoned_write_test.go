@@ -163,6 +163,8 @@ func TestSecondRetryOfLargeCommitReadsNoRow(t *testing.T) {
 		keys := buildKeys(2 * bulkKeyCount)
 		request := &kvrpcpb.CommitRequest{Context: f.context, Keys: keys, StartVersion: f.prewriteKeys("value", keys...), CommitVersion: f.allocateTS()}
 		countReads := func() int64 {
+			// A background read that an earlier command started must not be counted.
+			synctest.Wait()
 			initialCount := f.store.readCount.Load()
 			response, err := f.KvCommit(f.ctx, request)
 			require.NoError(t, err)
