@@ -26,14 +26,19 @@ const (
 func (m *migration) retryOnTopology(ctx context.Context, attempt func(context.Context, *topology.Topology) error) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	for {
+	for previousErr := error(nil); ; {
 		view, err := m.catalog.Refresh(ctx)
 		if err == nil {
 			err = attempt(ctx, view)
 		}
+		if err != nil && ctx.Err() != nil && previousErr != nil {
+			// The error of an interrupted attempt would hide the cause.
+			return previousErr
+		}
 		if err == nil || clock.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
+		previousErr = err
 	}
 }
 
