@@ -56,8 +56,8 @@ func newReplayCommand() *cobra.Command {
 	set.BoolVar(&flags.options.IsExact, "exact", false, "use timestamps up to 55 s ahead of PD and accept no variation; only for a cluster with no other client")
 	set.BoolVar(&flags.options.AllowsSafePoint, "allow-gc", false, "allow safe_point steps, which discard the version history of the whole cluster")
 	set.BoolVar(&flags.options.SendsInvalid, "send-invalid", false, "also send the requests that crash TiKV; never use it on TiKV")
-	set.BoolVar(&flags.options.Model.AllowsOptimisticAsyncCommit, "optimistic-async-commit", false,
-		"expect async commit for optimistic transactions, as from TiKV and from adapters with --unsafe-optimistic-async-commit")
+	set.BoolVar(&flags.options.Model.UsesTiKVAsyncCommit, "tikv-async-commit", false,
+		"expect TiKV's answers to async commits, as from adapters with --unsafe-tikv-async-commit")
 	flags.security.AddClientFlags(set)
 	return command
 }

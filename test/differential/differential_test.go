@@ -60,8 +60,8 @@ type variant struct {
 	openStore       func(t *testing.T) kv.DB
 	configureEngine func(*engine.Config)
 	hasStoreFaults  bool
-	// allowsOptimisticAsyncCommit is needed for the answers that TiKV has given.
-	allowsOptimisticAsyncCommit bool
+	// usesTiKVAsyncCommit is needed for the answers that TiKV has given.
+	usesTiKVAsyncCommit bool
 	// isShared runs several replayers at once while regions merge and move.
 	isShared bool
 	// restartsAdapters kills or stops an adapter every second.
@@ -74,7 +74,7 @@ type variant struct {
 func (v variant) isExact() bool { return !v.hasStoreFaults && !v.isShared && !v.restartsAdapters }
 
 func (v variant) getModelConfig() model.Config {
-	return model.Config{AllowsOptimisticAsyncCommit: v.isTiKV || v.allowsOptimisticAsyncCommit}
+	return model.Config{UsesTiKVAsyncCommit: v.isTiKV || v.usesTiKVAsyncCommit}
 }
 
 func openSmallStore(*testing.T) kv.DB {
@@ -92,7 +92,7 @@ func useNoCaches(config *engine.Config) {
 var variants = []variant{
 	{name: "default", percent: 30},
 	{name: "no_caches", percent: 10, configureEngine: useNoCaches},
-	{name: "tiny_caches", percent: 15, configureEngine: useTinyCaches, allowsOptimisticAsyncCommit: true},
+	{name: "tiny_caches", percent: 15, configureEngine: useTinyCaches, usesTiKVAsyncCommit: true},
 	{name: "small_limits", percent: 15, openStore: openSmallStore},
 	{name: "store_faults", percent: 10, hasStoreFaults: true},
 	{name: "store_faults_small_limits", percent: 5, hasStoreFaults: true, openStore: openSmallStore, configureEngine: useTinyCaches},
@@ -113,7 +113,7 @@ func (v variant) startCluster(t *testing.T, seed uint64) (*testcluster.Cluster, 
 	}
 	var faultyStores []*faultkv.DB
 	options.ConfigureAdapter = func(_ int, config *adapter.Config) {
-		config.AllowsOptimisticAsyncCommit = v.allowsOptimisticAsyncCommit
+		config.UsesTiKVAsyncCommit = v.usesTiKVAsyncCommit
 		if v.configureEngine != nil {
 			v.configureEngine(&config.Engine)
 		}
@@ -294,7 +294,7 @@ func replayScenarios(t *testing.T, replayer *trace.Replayer) trace.Stats {
 }
 
 func runScenarios(t *testing.T, v variant) {
-	v.allowsOptimisticAsyncCommit = true
+	v.usesTiKVAsyncCommit = true
 	_, remote := v.startCluster(t, *firstSeed)
 	require.Zero(t, replayScenarios(t, v.newReplayer(remote)).SkippedCount)
 }

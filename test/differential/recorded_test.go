@@ -29,7 +29,7 @@ var recordsAnswers = flag.Bool("record", false, "let TestRecordTiKVAnswers repla
 func TestRecordedAnswers(t *testing.T) {
 	t.Parallel()
 	steps := readTrace(t, recordedPath)
-	v := variant{allowsOptimisticAsyncCommit: true}
+	v := variant{usesTiKVAsyncCommit: true}
 	_, remote := v.startCluster(t, *firstSeed)
 	replayer := trace.NewReplayer(remote, trace.Options{IsExact: true, Model: v.getModelConfig()})
 	require.NoError(t, replayer.Replay(t.Context(), steps))

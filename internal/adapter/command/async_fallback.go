@@ -9,7 +9,7 @@ func (s *Service) forceTwoPhaseFallback(request *kvrpcpb.PrewriteRequest) *kvrpc
 	// A one-phase request holds the whole transaction, and a pessimistic transaction has no CheckNotExists key.
 	canOmitCheck := request.UseAsyncCommit && !request.TryOnePc && request.ForUpdateTs == 0
 	// TiKV never falls back without max_commit_ts, so such a client need not handle min_commit_ts 0.
-	if !canOmitCheck || request.MaxCommitTs == 0 || s.config.AllowsOptimisticAsyncCommit {
+	if !canOmitCheck || request.MaxCommitTs == 0 || s.config.UsesTiKVAsyncCommit {
 		return request
 	}
 	// use_async_commit stays set, so that a retry still reports its existing async locks or its commit.

@@ -38,16 +38,16 @@ func TestFallbackLeavesOtherPrewritesUnchanged(t *testing.T) {
 		"only a check": func(_ *fixture, request *kvrpcpb.PrewriteRequest) {
 			request.Mutations[0].Op = kvrpcpb.Op_CheckNotExists
 		},
-		"switch": func(f *fixture, _ *kvrpcpb.PrewriteRequest) { f.config.AllowsOptimisticAsyncCommit = true },
+		"switch": func(f *fixture, _ *kvrpcpb.PrewriteRequest) { f.config.UsesTiKVAsyncCommit = true },
 		"pessimistic": func(_ *fixture, request *kvrpcpb.PrewriteRequest) {
 			request.ForUpdateTs = request.StartVersion
 			request.PessimisticActions = []kvrpcpb.PrewriteRequest_PessimisticAction{kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK}
 		},
 		// The client must not choose a commit timestamp while a resolver can compute another.
 		"async lock of an earlier attempt": func(f *fixture, request *kvrpcpb.PrewriteRequest) {
-			f.config.AllowsOptimisticAsyncCommit = true
+			f.config.UsesTiKVAsyncCommit = true
 			f.requirePrewrite(request)
-			f.config.AllowsOptimisticAsyncCommit = false
+			f.config.UsesTiKVAsyncCommit = false
 		},
 		"commit of an earlier attempt": func(f *fixture, request *kvrpcpb.PrewriteRequest) {
 			request.TryOnePc = true

@@ -22,7 +22,7 @@ func (s *Service) KvCheckSecondaryLocks(
 	response, err := s.checkSecondaryLocks(ctx, request)
 	isOtherLock := func(lock *kvrpcpb.LockInfo) bool { return !lock.UseAsyncCommit || lock.LockForUpdateTs == 0 }
 	if err != nil || len(response.Locks) == 0 || slices.ContainsFunc(response.Locks, isOtherLock) ||
-		request.Context.GetRequestSource() == adapterRequestSource || s.config.AllowsOptimisticAsyncCommit {
+		request.Context.GetRequestSource() == adapterRequestSource || s.config.UsesTiKVAsyncCommit {
 		return response, err
 	}
 	isRolledBack, err := s.decideAsyncCommit(ctx, response.Locks[0].PrimaryLock, request.StartVersion)

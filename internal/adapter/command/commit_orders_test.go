@@ -353,7 +353,7 @@ func TestEveryCommitOrderIsAtomicAndReportedCorrectly(t *testing.T) {
 func TestTiKVAnswersAllowPartialCommitAfterFailedCheck(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.config.AllowsOptimisticAsyncCommit = true
+		f.config.UsesTiKVAsyncCommit = true
 		violations, results := exploreCommitOrders(f, commitScenario{usesAsyncCommit: true, checkedKeyExists: true})
 		t.Logf("states by client result: %v; violations: %q", results, violations)
 		for _, violation := range []string{"partial commit", "reported failure commits", "failing check commits"} {

@@ -31,7 +31,7 @@ func newValidRound() *round {
 	r := newRound("k")
 	keys := toBytes([]string{"k0", "k1"})
 	reference := model.New()
-	r.isTiKV, reference.AllowsOptimisticAsyncCommit = true, true
+	r.isTiKV, reference.UsesTiKVAsyncCommit = true, true
 	for index, request := range []proto.Message{
 		&kvrpcpb.GetRequest{Key: keys[0], Version: 15},
 		&kvrpcpb.PrewriteRequest{

@@ -43,7 +43,7 @@ func checkLinearizability(r *round) (failures []error) {
 	specification := (&porcupine.NondeterministicModel{
 		Init: func() []any {
 			initial := model.New()
-			initial.AllowsOptimisticAsyncCommit = r.isTiKV
+			initial.UsesTiKVAsyncCommit = r.isTiKV
 			return []any{initial}
 		},
 		Step: func(state, input, _ any) []any {

@@ -13,7 +13,7 @@ func (e *execution) checkSecondaryLocks(request *kvrpcpb.CheckSecondaryLocksRequ
 		return err
 	}
 	needsNoSettlement := func(l *kvrpcpb.LockInfo) bool { return !l.UseAsyncCommit || l.LockForUpdateTs == 0 }
-	if e.AllowsOptimisticAsyncCommit || e.call.Variation.IgnoresOtherKeys || len(response.Locks) == 0 || slices.ContainsFunc(response.Locks, needsNoSettlement) {
+	if e.UsesTiKVAsyncCommit || e.call.Variation.IgnoresOtherKeys || len(response.Locks) == 0 || slices.ContainsFunc(response.Locks, needsNoSettlement) {
 		return nil
 	}
 	if e.settleAsyncCommit(response.Locks[0].PrimaryLock, request.StartVersion) {

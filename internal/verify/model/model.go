@@ -24,10 +24,10 @@ const MaxTimestamp uint64 = math.MaxUint64
 
 // Config holds the settings of an adapter that change its answers.
 type Config struct {
-	// AllowsOptimisticAsyncCommit gives TiKV's answers for async commit: an optimistic one does not fall back,
+	// UsesTiKVAsyncCommit gives TiKV's answers for async commit: an optimistic one does not fall back,
 	// and CheckSecondaryLocks settles no pessimistic one. It is off because a resolver can then commit a
 	// transaction that has failed, even in part. Turn it on to compare with TiKV. See journal/delayed-request-checks.md.
-	AllowsOptimisticAsyncCommit bool
+	UsesTiKVAsyncCommit bool
 }
 
 // Model is the state of a whole cluster. It is not safe for concurrent writes,

@@ -28,7 +28,7 @@ func TestScenarios(t *testing.T) {
 			require.NoError(t, err)
 			for _, section := range steps.SplitSections() {
 				require.Contains(t, section[0].Note, "fixed by")
-				if err := trace.Simulate(section, model.Config{AllowsOptimisticAsyncCommit: true}, nil); err != nil {
+				if err := trace.Simulate(section, model.Config{UsesTiKVAsyncCommit: true}, nil); err != nil {
 					t.Errorf("%s\n%v", section[0].Note, err)
 				}
 			}
@@ -96,7 +96,7 @@ func TestOnlyOptimisticAsyncCommitWithMaxCommitTSFallsBack(t *testing.T) {
 		expectedMinCommitTS uint64
 	}{
 		"optimistic":       {request: kvrpcpb.PrewriteRequest{MaxCommitTs: 100}},
-		"allowed":          {model.Config{AllowsOptimisticAsyncCommit: true}, kvrpcpb.PrewriteRequest{MaxCommitTs: 100}, 11},
+		"allowed":          {model.Config{UsesTiKVAsyncCommit: true}, kvrpcpb.PrewriteRequest{MaxCommitTs: 100}, 11},
 		"no max_commit_ts": {expectedMinCommitTS: 11},
 		"one phase":        {request: kvrpcpb.PrewriteRequest{MaxCommitTs: 100, TryOnePc: true}, expectedMinCommitTS: 11},
 		"pessimistic":      {request: kvrpcpb.PrewriteRequest{MaxCommitTs: 100, ForUpdateTs: 10}, expectedMinCommitTS: 11},

@@ -73,7 +73,7 @@ func (e *execution) prewrite(request *kvrpcpb.PrewriteRequest, response *kvrpcpb
 		skipsConstraintCheck: request.SkipConstraintCheck, usesAsyncCommit: request.UseAsyncCommit, usesOnePhase: request.TryOnePc,
 		guardedKeys: map[string]bool{},
 	}
-	if p.usesAsyncCommit && !p.usesOnePhase && !p.isPessimistic() && p.maxCommitTS != 0 && !e.AllowsOptimisticAsyncCommit {
+	if p.usesAsyncCommit && !p.usesOnePhase && !p.isPessimistic() && p.maxCommitTS != 0 && !e.UsesTiKVAsyncCommit {
 		// Every new lock falls back. A client that sends no max_commit_ts expects no fallback.
 		p.maxCommitTS = 1
 	}

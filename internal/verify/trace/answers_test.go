@@ -29,7 +29,7 @@ func TestModelGivesRecordedAnswers(t *testing.T) {
 	// On a virtual clock no lock wait races with its timeout.
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newFakeCluster()
-		cluster.state.AllowsOptimisticAsyncCommit = true
+		cluster.state.UsesTiKVAsyncCommit = true
 		replayer := NewReplayer(cluster, Options{IsExact: true, Model: cluster.state.Config})
 		require.NoError(t, replayer.Replay(t.Context(), steps))
 		require.Equal(t, answerCount, replayer.Stats.AnswerCount)
