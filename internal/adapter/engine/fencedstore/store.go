@@ -5,11 +5,11 @@ package fencedstore
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
+	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -53,6 +53,8 @@ type Lease interface {
 type Store struct {
 	DB    kv.DB
 	Lease Lease
+	// Events runs the completions of asynchronous calls. Its driver must not call a method that waits.
+	Events *eventqueue.Queue
 	// ReadTimeout is how long a read waits for the store before ErrUnavailable.
 	ReadTimeout time.Duration
 	// Lifetime ends at Close.
@@ -61,17 +63,14 @@ type Store struct {
 
 	cancel      context.CancelFunc
 	readContext atomic.Pointer[readContext]
-
-	refreshMutex sync.Mutex
-	// nextRefresh has not started yet, so a caller that joins it gets a version
-	// taken after its call.
-	nextRefresh  *future.Future
-	isRefreshing bool
+	refresher   *refresher
 }
 
 // Open returns the store of the incarnation that lease belongs to.
 func Open(db kv.DB, lease Lease, readTimeout time.Duration) *Store {
-	s := &Store{DB: db, Lease: lease, ReadTimeout: readTimeout}
+	s := &Store{DB: db, Lease: lease, Events: eventqueue.New(), ReadTimeout: readTimeout}
+	s.refresher = &refresher{store: s}
+	s.Events.AddSource(s.refresher)
 	s.Lifetime, s.cancel = context.WithCancel(context.Background())
 	go s.keepVersionFresh()
 	return s
@@ -80,6 +79,11 @@ func Open(db kv.DB, lease Lease, readTimeout time.Duration) *Store {
 // Close ends Lifetime. It does not close DB.
 func (s *Store) Close() {
 	s.cancel()
+}
+
+// StartRead is kv.StartRead on DB and Events. Reads that share ctx, as from GetReadContext, cost less.
+func (s *Store) StartRead(ctx context.Context, version kv.Version, queries []kv.Query, onDone func([]kv.Result, error)) {
+	kv.StartRead(ctx, s.DB, s.Events, version, queries, onDone)
 }
 
 // CheckLease returns ErrNotOwner unless the fence is certain not to be revoked yet.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/retry"
@@ -79,47 +78,9 @@ func (s *Store) keepVersionFresh() {
 		}
 		s.renewReadContext()
 		if s.Versions.Verified.Load() == previousVerified {
-			s.startRefresh()
+			s.StartRefresh()
 		}
 		previousVerified = s.Versions.Verified.Load()
-	}
-}
-
-// RefreshVersion raises Versions to one taken after the call, at which it has read the fence.
-// Concurrent calls share one store read.
-func (s *Store) RefreshVersion(ctx context.Context) error {
-	return s.WaitForResult(ctx, s.startRefresh())
-}
-
-func (s *Store) startRefresh() *future.Future {
-	s.refreshMutex.Lock()
-	defer s.refreshMutex.Unlock()
-	if s.nextRefresh == nil {
-		s.nextRefresh = &future.Future{}
-	}
-	if !s.isRefreshing {
-		s.isRefreshing = true
-		go s.runRefreshes()
-	}
-	return s.nextRefresh
-}
-
-func (s *Store) runRefreshes() {
-	for {
-		s.refreshMutex.Lock()
-		call := s.nextRefresh
-		s.nextRefresh, s.isRefreshing = nil, call != nil
-		s.refreshMutex.Unlock()
-		if call == nil {
-			return
-		}
-		version, results, err := s.ReadFresh(s.GetReadContext(), s.MakeFenceQuery())
-		if err == nil {
-			err = s.VerifyFence(version, results[0])
-		} else {
-			err = s.TranslateReadError(err)
-		}
-		call.Resolve(err)
 	}
 }
 
