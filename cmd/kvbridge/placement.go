@@ -30,6 +30,7 @@ type placementOptions struct {
 	peerListen, statusListenAddress string
 	initialCluster                  []string
 	acceptsUnverifiedReplica        bool
+	trustsClock                     bool
 	security                        transport.Security
 	store                           connect.Config
 }
@@ -52,6 +53,8 @@ func init() {
 		"NAME=HOST:PORT of every member's peer port (default: this member alone)")
 	flags.BoolVar(&options.acceptsUnverifiedReplica, "accept-unverified-replica", false,
 		"seed etcd from a replica without checksums that no other member's replica confirms; it may be damaged")
+	flags.BoolVar(&options.trustsClock, "trust-clock", false,
+		"answer without a round trip to the other members, as PD does; after a pause that is hidden from its clock, a deposed leader can then issue old timestamps")
 	addStatusListenFlag(command, &options.statusListenAddress)
 	options.security.AddFlags(flags)
 	options.store.AddFlags(flags)
@@ -92,6 +95,7 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 		Security:             options.security,
 
 		AcceptsUnverifiedReplica: options.acceptsUnverifiedReplica,
+		TrustsClock:              options.trustsClock,
 	}
 	status, err := statusserver.Start(options.statusListenAddress, options.security)
 	if err != nil {

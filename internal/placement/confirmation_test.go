@@ -1,13 +1,14 @@
 package placement_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"runtime/debug"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
@@ -21,7 +22,7 @@ type tsoVersionCounter struct {
 }
 
 func (c tsoVersionCounter) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
-	if method, _ := grpc.Method(ctx); method == "/pdpb.PD/Tso" {
+	if bytes.Contains(debug.Stack(), []byte("ConfirmByStore")) {
 		c.count.Add(1)
 	}
 	return c.DB.GetReadVersion(ctx, priority)
@@ -51,4 +52,13 @@ func TestTimestampTakesAReadVersionOnlyWithoutConfirmationByAllMembers(t *testin
 	require.NoError(t, checkTimestamps(100, true))
 	h.Restart(followerIndex)
 	waitForConfirmation()
+}
+
+func TestLeaderThatTrustsItsClockTakesNoReadVersion(t *testing.T) {
+	var versionCount atomic.Int64
+	h := startHarness(t, placementtest.Options{Configure: func(_ int, config *placement.Config) {
+		config.DB, config.TrustsClock = tsoVersionCounter{config.DB, &versionCount}, true
+	}})
+	h.waitForTimestamp()
+	require.Zero(t, versionCount.Load())
 }

@@ -66,6 +66,10 @@ type Config struct {
 	Logger *slog.Logger
 	// AcceptsUnverifiedReplica is etcdmember.Config.AcceptsUnverifiedReplica.
 	AcceptsUnverifiedReplica bool
+	// TrustsClock lets the leader answer on its lease alone, as PD does, which saves each request a round
+	// trip to the other members. It is off because a deposed leader then issues old timestamps after a pause
+	// that its clock has missed. Turn it on where no hypervisor hides pauses. See journal/confirmation-rounds.md.
+	TrustsClock bool
 }
 
 // Node is a running placement member.
@@ -224,6 +228,7 @@ func newCoordinator(ctx context.Context, config Config, peer *peerPort) (*coordi
 		HTTPClient:  security.NewHTTPClient(0),
 		DialMember:  security.Dial,
 		MemberCount: len(config.MemberNames),
+		TrustsClock: config.TrustsClock,
 		Logger:      config.Logger,
 	}), nil
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/confirmation"
 	"github.com/parvane/kvbridge/internal/format/witnessproto"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
@@ -59,7 +60,7 @@ func servePorts(config Config, member *coordinator.Coordinator, lockWitness *wit
 	served.splitter.SetReadTimeout(headerTimeout)
 	grpcListener := served.splitter.Match(cmux.HTTP2())
 	// The prefix is shorter than any HTTP request, because its matcher waits for that many bytes.
-	confirmationListener := served.splitter.Match(cmux.PrefixMatcher(coordinator.ConfirmationPreface[:10]))
+	confirmationListener := served.splitter.Match(cmux.PrefixMatcher(confirmation.Preface[:10]))
 	httpListener := served.splitter.Match(cmux.Any())
 	ctx, cancel := context.WithCancel(context.Background())
 	served.stopConfirmations = cancel

@@ -83,6 +83,8 @@ type Config struct {
 	// DialMember connects to another member's client port.
 	DialMember  func(ctx context.Context, address string) (net.Conn, error)
 	MemberCount int
+	// TrustsClock is placement.Config.TrustsClock.
+	TrustsClock bool
 }
 
 // Coordinator is one placement member's view of the cluster.
@@ -92,7 +94,6 @@ type Coordinator struct {
 	StartTime time.Time
 
 	leadership atomic.Pointer[Leadership]
-	confirmer  leaseConfirmer
 	tasks      sync.WaitGroup
 	// quorumFailureCount counts the consecutive failed reads of this member's etcd.
 	quorumFailureCount atomic.Int64
@@ -101,10 +102,9 @@ type Coordinator struct {
 // New returns a coordinator that becomes the leader through its Elector.
 func New(config Config) *Coordinator {
 	c := &Coordinator{Config: config, StartTime: time.Now()}
-	c.confirmer = leaseConfirmer{Config: &c.Config, listPeers: config.Etcd.ListPeers}
 	c.Elector = election.NewElector(election.Config{
 		DB: config.DB, Name: config.Name, Clock: config.Clock, Logger: config.Logger, OnElected: c.startLeadership,
-		IsDegraded: c.hasLostQuorum, ConfirmHolder: c.confirmer.confirmHolder, HedgeDelay: confirmationHedgeDelay,
+		IsDegraded: c.hasLostQuorum, NewConfirmer: c.startConfirmer,
 	})
 	return c
 }
@@ -113,7 +113,6 @@ func New(config Config) *Coordinator {
 // have stopped and ended its term.
 func (c *Coordinator) WaitForTasks() {
 	c.tasks.Wait()
-	c.confirmer.close()
 }
 
 // GetLeadership returns the current term's state, or election.ErrNotLeader.

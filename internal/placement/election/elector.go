@@ -10,11 +10,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/format/confirmation"
 	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -49,7 +49,7 @@ var errLeaseChanged = errors.New("lease record was changed by another member")
 type lease struct {
 	// Sequence grows at each write.
 	Sequence uint64 `json:"sequence"`
-	// Holder identifies the leader's process; 0 means released.
+	// Holder is the random ID of the leader's term; 0 means released.
 	Holder uint64 `json:"holder"`
 	// Name is the holder's name or, once released, the preferred successor's.
 	Name string `json:"name"`
@@ -85,26 +85,23 @@ type Config struct {
 	OnElected func(*Term)
 	// IsDegraded, unless nil, reports whether this member should yield to any other candidate. It must not block.
 	IsDegraded func() bool
-	// ConfirmHolder returns nil if other members exist and each had holderID as GetLeaderHolderID during the call.
-	ConfirmHolder func(ctx context.Context, holderID uint64) error
-	// HedgeDelay, unless 0, is the duration of ConfirmHolder after which a request also asks for a read version.
-	HedgeDelay time.Duration
+	// NewConfirmer returns the Confirmer of a term that is about to start. It must not block.
+	NewConfirmer func(*Term) Confirmer
 }
 
 // leaderView is the leader as of this member's last store access.
 type leaderView struct {
-	name     string
-	holderID uint64
+	name   string
+	termID uint64
 	// changeTime is when the record was last seen to change.
 	changeTime time.Duration
 }
 
 // Elector is one member's part in the election.
 type Elector struct {
-	config   Config
-	holderID uint64
-	term     atomic.Pointer[Term]
-	view     atomic.Pointer[leaderView]
+	config Config
+	term   atomic.Pointer[Term]
+	view   atomic.Pointer[leaderView]
 	// isRetired keeps a member that is shutting down from being elected.
 	isRetired atomic.Bool
 	// leaseSequence is observed.Sequence.
@@ -115,6 +112,8 @@ type Elector struct {
 	// mutex serializes steps and resignations, and guards the fields below.
 	mutex    sync.Mutex
 	observed lease
+	// lastTermID belongs to this process's last attempt to acquire the lease.
+	lastTermID uint64
 	// pollTime is the monotonic time of the last successful poll, if hasPolled.
 	pollTime  time.Duration
 	hasPolled bool
@@ -126,7 +125,7 @@ type Elector struct {
 
 // NewElector returns an elector that takes part once Run is called.
 func NewElector(config Config) *Elector {
-	elector := &Elector{config: config, holderID: rand.Uint64() | 1}
+	elector := &Elector{config: config}
 	elector.view.Store(&leaderView{})
 	return elector
 }
@@ -142,10 +141,14 @@ func (e *Elector) GetLeaderName() string {
 	return e.getCurrentView().name
 }
 
-// GetLeaderHolderID returns the process of GetLeaderName, or 0. It changes before
-// this member starts a term of its own.
-func (e *Elector) GetLeaderHolderID() uint64 {
-	return e.getCurrentView().holderID
+// GetReport returns this member's answer in a confirmation round. Its TermID, the term of
+// GetLeaderName, changes before this member starts a term of its own.
+func (e *Elector) GetReport() confirmation.Report {
+	report := confirmation.Report{TermID: e.getCurrentView().termID}
+	if term := e.GetTerm(); term != nil && term.id == report.TermID {
+		report.LastTimestamp = term.getLastTimestamp().ToUint64()
+	}
+	return report
 }
 
 func (e *Elector) getCurrentView() leaderView {
@@ -238,7 +241,7 @@ func (e *Elector) pollLease(ctx context.Context) error {
 func (e *Elector) observeLease(current lease, now time.Duration) {
 	e.observed, e.unchangedDuration = current, 0
 	e.leaseSequence.Store(current.Sequence)
-	view := &leaderView{holderID: current.Holder, changeTime: now}
+	view := &leaderView{termID: current.Holder, changeTime: now}
 	if current.Holder != 0 {
 		view.name = current.Name
 	}
@@ -251,7 +254,7 @@ func (e *Elector) getTakeoverDelay() time.Duration {
 	switch {
 	case e.observed.Sequence == 0:
 		return 0
-	case e.observed.Holder == e.holderID:
+	case e.observed.Holder != 0 && e.observed.Holder == e.lastTermID:
 		// An acquisition with an unknown result was applied, or a release was not.
 		return 0
 	case e.observed.Holder != 0:
@@ -278,7 +281,8 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 		physical = e.leaderTimeline.getPhysical(now)
 	}
 	physical = max(physical, time.Duration(e.observed.Bound+1)*time.Millisecond)
-	term := newTerm(e.getTakeoverBound, e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
+	term := newTerm(e.config.DB, e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
+	e.lastTermID = term.id
 	err := e.writeGrant(ctx, term, func(current lease) bool { return current == e.observed })
 	if errors.Is(err, errLeaseChanged) {
 		return nil
@@ -290,33 +294,14 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 	leaderGauge.Set(1)
 	termCounter.Inc()
 	e.hasTimeline.Store(true)
+	term.confirmer = e.config.NewConfirmer(term)
 	e.term.Store(term)
 	e.config.OnElected(term)
 	return nil
 }
 
-// getTakeoverBound returns a version at or above that of any takeover whose term started before the call.
-// It is 0 if all other members confirm that they have no term, which usually takes less time than a read version.
-func (e *Elector) getTakeoverBound(ctx context.Context) (kv.Version, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	getReadVersion := sync.OnceValues(func() (kv.Version, error) { return e.config.DB.GetReadVersion(ctx, kv.PriorityImmediate) })
-	if e.config.HedgeDelay > 0 {
-		timer := time.AfterFunc(e.config.HedgeDelay, func() {
-			if _, err := getReadVersion(); err == nil {
-				cancel()
-			}
-		})
-		defer timer.Stop()
-	}
-	if e.config.ConfirmHolder(ctx, e.holderID) == nil {
-		return 0, nil
-	}
-	return getReadVersion()
-}
-
 func (e *Elector) renewLease(ctx context.Context, term *Term) error {
-	err := e.writeGrant(ctx, term, func(current lease) bool { return current.Holder == e.holderID })
+	err := e.writeGrant(ctx, term, func(current lease) bool { return current.Holder == term.id })
 	if errors.Is(err, errLeaseChanged) {
 		e.config.Logger.Warn("lost the placement lease to another member")
 		e.endTerm(term)
@@ -339,7 +324,7 @@ func (e *Elector) writeGrant(ctx context.Context, term *Term, isExpected func(le
 		}
 		next = term.prepareGrant()
 		written = lease{
-			Sequence: current.Sequence + 1, Holder: e.holderID, Name: e.config.Name,
+			Sequence: current.Sequence + 1, Holder: term.id, Name: e.config.Name,
 			Physical: next.physical, Bound: next.bound, FormatVersion: current.FormatVersion,
 		}
 		return leaseCell.Set(transaction, written)
@@ -381,7 +366,7 @@ func (e *Elector) Resign(ctx context.Context, successorName string) error {
 	lastPhysical := e.endTerm(term)
 	physical := e.leaderTimeline.getPhysical(e.config.Clock.GetMonotonicTime()).Milliseconds()
 	_, err := leaseCell.Update(ctx, e.config.DB, func(current *lease) error {
-		if current.Holder != e.holderID {
+		if current.Holder != term.id {
 			return errLeaseChanged
 		}
 		// Lowering the bound to what was used spares the successor a jump.

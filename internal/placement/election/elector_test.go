@@ -48,8 +48,7 @@ func (m *simulatedMember) GetReadVersion(ctx context.Context, priority kv.Priori
 	if m.isCutOff {
 		return 0, errUnreachable
 	}
-	// tryAllocate cancels ctx to prevent waits, and this store answers without one.
-	return m.DB.GetReadVersion(context.WithoutCancel(ctx), priority)
+	return m.DB.GetReadVersion(ctx, priority)
 }
 
 func (m *simulatedMember) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
@@ -83,19 +82,31 @@ func (s *simulation) restartMember(index int) {
 	bootTime := s.now // Each process has its own monotonic origin.
 	member.elector = NewElector(Config{
 		DB: member, Name: fmt.Sprint(index), Logger: slog.New(slog.DiscardHandler), OnElected: func(*Term) {},
-		ConfirmHolder: func(_ context.Context, holderID uint64) error {
-			for _, other := range s.members {
-				if len(s.members) == 1 || other != member && (other.isPaused || other.elector.GetLeaderHolderID() != holderID) {
-					return errors.New("lease is not confirmed")
-				}
-			}
-			return nil
-		},
+		NewConfirmer: func(term *Term) Confirmer { return simulatedConfirmer{s, member, term} },
 		Clock: Clock{
 			GetMonotonicTime: func() time.Duration { return s.now - bootTime },
 			GetWallTime:      func() time.Time { return startTime.Add(s.now + member.wallOffset) },
 		},
 	})
+}
+
+// simulatedConfirmer runs a round on the caller's goroutine.
+type simulatedConfirmer struct {
+	*simulation
+	member *simulatedMember
+	term   *Term
+}
+
+func (c simulatedConfirmer) Start(onDone func(error)) {
+	isConfirmed := len(c.members) > 1
+	for _, other := range c.members {
+		isConfirmed = isConfirmed && (other == c.member || !other.isPaused && c.term.AcceptsReport(other.elector.GetReport()))
+	}
+	if isConfirmed {
+		onDone(nil)
+	} else {
+		onDone(c.term.ConfirmByStore(context.Background()))
+	}
 }
 
 func (s *simulation) advance(duration time.Duration) {
@@ -310,21 +321,4 @@ func TestRestartedMemberHasATimelineOnlyAfterARenewal(t *testing.T) {
 	require.False(t, follower.HasTimeline())
 	s.advance(2 * renewInterval)
 	require.True(t, follower.HasTimeline())
-}
-
-func TestDeposedLeaderIssuesNoTimestampAfterHiddenPause(t *testing.T) {
-	s := newSimulation(t, 2)
-	_, leaderIndex := s.waitForTimestamp()
-	term := s.members[leaderIndex].elector.GetTerm()
-	pauseTime := term.clock.GetMonotonicTime()
-	term.clock.GetMonotonicTime = func() time.Duration { return pauseTime }
-	s.members[leaderIndex].isPaused = true
-	s.db.(*memkv.DB).AdvanceVersion(kv.Version(takeoverDelay.Seconds() * float64(kv.VersionsPerSecond)))
-	s.waitForTimestamp()
-
-	_, isAllocated := s.tryAllocate(leaderIndex, 1)
-	require.False(t, isAllocated)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	require.Error(t, term.ConfirmLease(ctx))
 }

@@ -14,9 +14,29 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "boundLead = 5 * time.Second",
 		},
 		{
-			Name: "leader ignores a refused confirmation", File: "elector.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
-			Original:    "e.config.ConfirmHolder(ctx, e.holderID) == nil",
-			Replacement: "e.config.ConfirmHolder != nil",
+			Name: "leader ignores a failed confirmation", File: "term.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
+			Original:    "t.waitForConfirmation(waitContext) && ",
+			Replacement: "",
+		},
+		{
+			Name: "leader accepts a report of any term", File: "confirmation.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
+			Original:    "report.TermID == t.id",
+			Replacement: "report.TermID != 0",
+		},
+		{
+			Name: "lease does not end at a store version", File: "confirmation.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
+			Original:    "version >= t.expiryVersion",
+			Replacement: "version < 0",
+		},
+		{
+			Name: "terms of one process share an ID", File: "elector.go", Test: "TestReportOfALaterTermOfTheSameProcessConfirmsNoEarlierOne",
+			Original:    "e.lastTermID = term.id",
+			Replacement: "if e.lastTermID != 0 { term.id = e.lastTermID }; e.lastTermID = term.id",
+		},
+		{
+			Name: "member without the store keeps reporting its last term", File: "elector.go", Test: "TestMemberReportsNoTermWithoutARecentStoreRead",
+			Original:    "TermID: e.getCurrentView().termID",
+			Replacement: "TermID: e.view.Load().termID",
 		},
 	})
 }

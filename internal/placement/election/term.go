@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -17,9 +18,9 @@ const (
 	MaxCount = 1<<logicalBits - 1
 	// MaxPhysical bounds AdvancePast at the year 2200, below the overflow of a timeline.
 	MaxPhysical = 7_258_118_400_000
-	// renewalWaitTimeout bounds how long a request waits for a lapsed lease. It
+	// RenewalWaitTimeout bounds how long a request waits for a lapsed lease. It
 	// is below the 3 s after which PD clients abandon a call.
-	renewalWaitTimeout = 2 * time.Second
+	RenewalWaitTimeout = 2 * time.Second
 )
 
 // ErrNotLeader means that the term has ended or its lease was not renewed in time.
@@ -38,9 +39,12 @@ func (t Timestamp) ToUint64() uint64 {
 // Term is one member's uninterrupted hold of the lease record. It outlives a
 // lapse of the lease, during which it answers nothing.
 type Term struct {
-	getTakeoverBound func(context.Context) (kv.Version, error)
-	clock            Clock
-	done             chan struct{}
+	// id differs between two terms of one process, so that a delayed report cannot confirm the earlier one.
+	id        uint64
+	db        kv.DB
+	confirmer Confirmer
+	clock     Clock
+	done      chan struct{}
 
 	mutex    sync.Mutex
 	timeline timeline
@@ -57,14 +61,15 @@ type Term struct {
 }
 
 // newTerm returns a term without a lease whose timestamps follow start.
-func newTerm(getTakeoverBound func(context.Context) (kv.Version, error), clock Clock, start timeline) *Term {
+func newTerm(db kv.DB, clock Clock, start timeline) *Term {
 	return &Term{
-		getTakeoverBound: getTakeoverBound,
-		clock:            clock,
-		done:             make(chan struct{}),
-		timeline:         start,
-		last:             Timestamp{Physical: start.anchorPhysical.Milliseconds()},
-		renewed:          make(chan struct{}),
+		id:       rand.Uint64() | 1,
+		db:       db,
+		clock:    clock,
+		done:     make(chan struct{}),
+		timeline: start,
+		last:     Timestamp{Physical: start.anchorPhysical.Milliseconds()},
+		renewed:  make(chan struct{}),
 	}
 }
 
@@ -80,18 +85,36 @@ func (t *Term) Allocate(ctx context.Context, count uint32) (Timestamp, error) {
 		return Timestamp{}, fmt.Errorf("tso count should be positive and at most %d, got %d", MaxCount, count)
 	}
 	var timestamp Timestamp
-	err := t.runUnderLease(ctx, func(now time.Duration) bool {
-		timestamp = t.getNextTimestamp(now, int64(count))
-		if timestamp.Physical > t.bound {
-			return false
-		}
-		t.last = timestamp
-		return true
+	err := t.runUnderLease(ctx, func() (isAllocated bool) {
+		timestamp, isAllocated = t.AllocateConfirmed(count)
+		return isAllocated
 	})
-	if err != nil {
-		return Timestamp{}, err
+	return timestamp, err
+}
+
+// AllocateConfirmed is Allocate for a request that has arrived before a successful StartConfirmation,
+// with a count from 1 to MaxCount. It never blocks, and returns false if the request must wait for a renewal.
+func (t *Term) AllocateConfirmed(count uint32) (Timestamp, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.clock.GetMonotonicTime()
+	timestamp := t.getNextTimestamp(now, int64(count))
+	if !t.isLeaseValid(now) || timestamp.Physical > t.bound {
+		return Timestamp{}, false
 	}
-	return timestamp, nil
+	t.last = timestamp
+	return timestamp, true
+}
+
+// isLeaseValid requires the mutex.
+func (t *Term) isLeaseValid(now time.Duration) bool {
+	return !t.isEnded && now < t.leaseExpiry
+}
+
+func (t *Term) getLastTimestamp() Timestamp {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.last
 }
 
 // AdvancePast makes the physical part of every later timestamp, of any term,
@@ -111,7 +134,11 @@ func (t *Term) AdvancePast(ctx context.Context, physical int64) error {
 // ConfirmLease returns nil if no later term had started at some instant of the
 // call. State that was read before the call is then not older than a successor's.
 func (t *Term) ConfirmLease(ctx context.Context) error {
-	return t.runUnderLease(ctx, func(time.Duration) bool { return true })
+	return t.runUnderLease(ctx, func() bool {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return t.isLeaseValid(t.clock.GetMonotonicTime())
+	})
 }
 
 func (t *Term) getNextTimestamp(now time.Duration, count int64) Timestamp {
@@ -124,22 +151,15 @@ func (t *Term) getNextTimestamp(now time.Duration, count int64) Timestamp {
 	return Timestamp{Physical: t.last.Physical, Logical: t.last.Logical + count}
 }
 
-// runUnderLease calls attempt with the mutex held and the lease valid, again
-// after each renewal until it returns true.
-//
-// A hypervisor can hide a pause from this member's clock, so the other members
-// or the store must also rule out a later term.
-func (t *Term) runUnderLease(ctx context.Context, attempt func(now time.Duration) bool) error {
-	waitContext, cancel := context.WithTimeout(ctx, renewalWaitTimeout)
+// runUnderLease calls attempt after a confirmation, again after each renewal until it returns true.
+func (t *Term) runUnderLease(ctx context.Context, attempt func() bool) error {
+	waitContext, cancel := context.WithTimeout(ctx, RenewalWaitTimeout)
 	defer cancel()
 	for {
-		version, err := t.getTakeoverBound(waitContext)
 		t.mutex.Lock()
-		now := t.clock.GetMonotonicTime()
-		isDone := err == nil && version < t.expiryVersion && !t.isEnded && now < t.leaseExpiry && attempt(now)
 		renewed := t.renewed
 		t.mutex.Unlock()
-		if isDone {
+		if t.waitForConfirmation(waitContext) && attempt() {
 			return nil
 		}
 		select {
