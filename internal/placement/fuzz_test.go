@@ -93,6 +93,7 @@ func FuzzHTTP(f *testing.F) {
 		"PATCH config/region-label/rules":                    `{"sets": [null], "deletes": ["a"]}`,
 		"POST config/placement-rule?partial=true":            `[{"group_id": "g", "rules": [{"group_id": "g", "id": "r", "role": "voter", "count": 1}]}]`,
 		"POST config/rules/batch":                            `[{"action": "del", "group_id": "g", "id": "r"}, null]`,
+		"POST config?ttlSecond=1":                            `{"schedule.merge-schedule-limit": 0, "enable-location-replacement": "false"}`,
 		"POST config/rule_group":                             `{"id": "g", "index": 1}`,
 	} {
 		f.Add(line, []byte(body))

@@ -42,20 +42,6 @@ func (h *handler) registerCluster() {
 		"raft_bootstrap_time": h.node.CreationTime, "is_initialized": true, "replication_status": "",
 	}))
 
-	replication := object{"max-replicas": coordinator.PeerCount, "location-labels": "", "enable-placement-rules": "true"}
-	schedule := object{"enable-cross-table-merge": "true"}
-	h.handleLocally("GET /config", replyWith(object{
-		"name": h.node.Name, "cluster-version": coordinator.ProtocolVersion, "replication": replication, "schedule": schedule,
-	}))
-	h.handleLocally("GET /config/cluster-version", replyWith(coordinator.ProtocolVersion))
-	h.handleLocally("GET /config/replicate", replyWith(replication))
-	h.handleLocally("GET /config/schedule", replyWith(schedule))
-	for _, path := range []string{"/config", "/config/replicate", "/config/schedule"} {
-		h.handleLocally("POST "+path, func(context.Context, call) (any, error) {
-			return nil, newStatusError(http.StatusBadRequest, "configuration cannot be changed online")
-		})
-	}
-
 	h.handleLocally("GET /gc/safepoint", h.getSafePoints)
 	h.handleOnLeader("DELETE /gc/safepoint/{id}", h.deleteServiceSafePoint)
 }

@@ -60,7 +60,7 @@ func getStatusCode(err error) int {
 		return http.StatusServiceUnavailable
 	case errors.Is(err, routing.ErrRegionNotFound), errors.Is(err, routing.ErrStoreNotFound):
 		return http.StatusNotFound
-	case errors.Is(err, routing.ErrInvalidOperation), errors.Is(err, rules.ErrInvalid), kv.IsInvalid(err):
+	case errors.Is(err, routing.ErrInvalidOperation), errors.Is(err, rules.ErrInvalid), errors.Is(err, rules.ErrInvalidSetting), kv.IsInvalid(err):
 		return http.StatusBadRequest
 	}
 	return http.StatusInternalServerError
@@ -102,6 +102,7 @@ type handler struct {
 func NewHandler(node *coordinator.Coordinator, security transport.Security) http.Handler {
 	h := &handler{node: node, client: security.NewHTTPClient(requestTimeout), mux: http.NewServeMux()}
 	h.registerCluster()
+	h.registerConfig()
 	h.registerAdmin()
 	h.registerStores()
 	h.registerRegions()

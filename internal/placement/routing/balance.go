@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/rules"
 )
 
 const (
@@ -139,6 +140,9 @@ func (r *Router) listBalancedAdapters(view *topology.Topology) []*topology.Adapt
 // balanceLoads moves busy regions from all adapters above their targets to
 // those below, in one step.
 func (r *Router) balanceLoads(ctx context.Context) error {
+	if r.restrictions.IsStopped(rules.LeaderScheduleLimit) || r.restrictions.IsStopped(rules.HotRegionScheduleLimit) {
+		return nil
+	}
 	var loads []*adapterLoad
 	for _, adapter := range r.listBalancedAdapters(r.Topology()) {
 		measured := r.stats.getLoads(adapter.StoreID)
@@ -190,7 +194,7 @@ func (r *Router) planRelief(ctx context.Context, plan *loadPlan, source *adapter
 		} else if lastCost > cost+noise {
 			source.cost, cost = source.cost+lastCost-cost, lastCost
 		}
-		if record := view.GetRegion(id); lastCost > 0 && record != nil && record.OwnerStoreID == source.storeID {
+		if record := view.GetRegion(id); lastCost > 0 && record != nil && record.OwnerStoreID == source.storeID && !r.isPinned(record) {
 			costs[id] = cost
 		}
 	}

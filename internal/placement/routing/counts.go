@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/rules"
 )
 
 const (
@@ -58,7 +59,7 @@ func (r *Router) balanceCounts(ctx context.Context) error {
 		counts[adapter.StoreID] = view.GetCounts(adapter.StoreID).Owned
 		totalCount += counts[adapter.StoreID]
 	}
-	if len(counts) < 2 {
+	if len(counts) < 2 || r.restrictions.IsStopped(rules.LeaderScheduleLimit) {
 		return nil
 	}
 	meanCount := totalCount / len(counts)
@@ -82,7 +83,7 @@ func (r *Router) balanceCounts(ctx context.Context) error {
 			break
 		}
 		// The first region stays, because its owner holds the deadlock detector's state.
-		if _, isBusy := loads[owner].regions[record.ID]; isBusy || surpluses[owner] == 0 || len(record.StartKey) == 0 {
+		if _, isBusy := loads[owner].regions[record.ID]; isBusy || surpluses[owner] == 0 || len(record.StartKey) == 0 || r.isPinned(record) {
 			continue
 		}
 		// Neighbors go to different adapters, so that a later burst on a key range spreads.

@@ -2,9 +2,11 @@ package routing
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/rules"
 )
 
 // peerPlan says which adapters regions should list. Peers hold no data, so the
@@ -22,10 +24,13 @@ type peerPlan struct {
 func (r *Router) repairPeers(ctx context.Context) error {
 	view := r.Topology()
 	plan := peerPlan{candidates: r.listCandidates(view), retired: map[uint64]bool{}}
-	if len(plan.candidates) == 0 {
+	if len(plan.candidates) == 0 || r.restrictions.IsStopped(rules.ReplicaScheduleLimit) {
 		return nil
 	}
 	plan.peerLimit = view.RegionCount()*topology.PeerCount*3/(2*len(plan.candidates)) + 16
+	if r.restrictions.IsStopped(rules.RegionScheduleLimit) {
+		plan.peerLimit = math.MaxInt
+	}
 	isDue, peerCount := false, 0
 	for _, adapter := range view.ListAdapters() {
 		storeID, counts := adapter.StoreID, view.GetCounts(adapter.StoreID)
@@ -42,17 +47,18 @@ func (r *Router) repairPeers(ctx context.Context) error {
 			if change.IsFull() {
 				break
 			}
-			plan.repairRegion(change, record)
+			plan.repairRegion(change, record, r.isPinned(record))
 		}
 		return nil
 	})
 	return err
 }
 
-func (p *peerPlan) repairRegion(change *topology.Change, record *topology.Region) {
+// repairRegion replaces even a pinned region's retired peers, because an import must reach every peer.
+func (p *peerPlan) repairRegion(change *topology.Change, record *topology.Region, isPinned bool) {
 	peerCount := len(record.Peers)
 	for _, peer := range record.Peers {
-		isOverListed := change.GetCounts(peer.StoreID).Peers > p.peerLimit && len(p.candidates) > topology.PeerCount
+		isOverListed := !isPinned && change.GetCounts(peer.StoreID).Peers > p.peerLimit && len(p.candidates) > topology.PeerCount
 		if peer.StoreID != record.OwnerStoreID && (p.retired[peer.StoreID] || isOverListed) {
 			change.RemovePeer(record.ID, peer.StoreID)
 			peerCount--

@@ -20,6 +20,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/rules"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -80,6 +81,7 @@ type Router struct {
 	scatterIndex  int
 	mergeCursor   []byte
 	balancer      loadBalancer
+	restrictions  rules.Restrictions
 	// lastCountStepTime is when balanceCounts last moved regions.
 	lastCountStepTime time.Time
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/rules"
 )
 
 const (
@@ -28,6 +29,9 @@ func (r *Router) runSchedulingRound(ctx context.Context) error {
 	err := r.continueDrains(ctx)
 	if r.IsSchedulingPaused() || !r.IsBootstrapped() {
 		return err
+	}
+	if refreshErr := r.restrictions.Refresh(ctx, r.config.DB, time.Now()); refreshErr != nil {
+		return errors.Join(err, refreshErr)
 	}
 	return errors.Join(err, r.balanceLoads(ctx), r.splitLargeRegions(ctx), r.balanceCounts(ctx), r.repairPeers(ctx), r.mergeSmallRegions(ctx))
 }
@@ -64,7 +68,7 @@ func (r *Router) splitLargeRegions(ctx context.Context) error {
 
 // mergeSmallRegions examines the next few pairs of neighbors.
 func (r *Router) mergeSmallRegions(ctx context.Context) error {
-	if time.Since(r.stats.startTime) < r.config.MergeDelay {
+	if time.Since(r.stats.startTime) < r.config.MergeDelay || r.restrictions.IsStopped(rules.MergeScheduleLimit) || r.restrictions.IsStopped(rules.MaxMergeRegionSize) {
 		return nil
 	}
 	var left *topology.Region
@@ -95,6 +99,8 @@ func (r *Router) chooseMerge(left, right *topology.Region) (source, target *topo
 	rightBytes, isRightMergeable := r.getMergeableSize(right)
 	switch {
 	case !isLeftMergeable || !isRightMergeable || min(leftBytes, rightBytes) > r.config.MergeBytes || leftBytes+rightBytes > r.config.SplitBytes:
+		return nil, nil
+	case r.isMergeDenied(left) || r.isMergeDenied(right):
 		return nil, nil
 	case leftBytes <= rightBytes:
 		return left, right

@@ -1,6 +1,6 @@
-// Package rules validates and stores PD's region label rules and placement rules.
-// The SQL layer's DDL needs to read back what it wrote. Nothing enforces them:
-// regions hold no data, so they have no replicas to place.
+// Package rules validates and stores PD's schedule settings, region label rules and
+// placement rules. Restrictions has those that automatic scheduling obeys. The others are
+// only read back: regions hold no data, so they have no replicas to place.
 package rules
 
 import (
@@ -184,6 +184,6 @@ func PatchLabelRules(ctx context.Context, db kv.DB, patch LabelPatch, now time.T
 				return err
 			}
 		}
-		return nil
+		return markRestrictionsChanged(tx)
 	})
 }
