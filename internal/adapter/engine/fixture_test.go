@@ -113,12 +113,16 @@ func (o *owner) startEngine(db kv.DB, config Config) {
 
 func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {
 	o := newOwner(t, store)
+	o.startUnloaded(config)
+	return o
+}
+
+func (o *owner) startUnloaded(config Config) {
 	o.startEngine(o.faults, config)
 	for !o.engine.log.IsStarted() {
 		runtime.Gosched()
 	}
 	o.initialCommitCount = o.faults.GetStats().CommitCount
-	return o
 }
 
 func (o *owner) getReadVersion() kv.Version {

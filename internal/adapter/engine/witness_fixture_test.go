@@ -53,16 +53,14 @@ func runWitnessed(t *testing.T, test func(t *testing.T, c *witnessedCluster)) {
 }
 
 func (c *witnessedCluster) startEngine(t testing.TB, store, registryDB kv.DB) (*owner, *witnessclient.Client) {
-	// The client needs the incarnation, and the engine does not use it before the first load.
-	var deferred struct{ Witnesses }
-	config := newTestConfig()
-	config.Witnesses = &deferred
-	o := startUnloadedOwner(t, store, config)
+	o := newOwner(t, store)
 	incarnation := o.lease.incarnation
 	o.changeFence(func(tx *kv.Transaction) { tx.Set(topology.FenceKey(incarnation), topology.FenceValue(incarnation)) })
 	client := witnessclient.Start(witnessclient.Config{DB: registryDB, Dial: c.Dial, Mode: witnessclient.ModeAlways}, incarnation)
 	t.Cleanup(client.Close)
-	deferred.Witnesses = client
+	config := newTestConfig()
+	config.Witnesses = client
+	o.startUnloaded(config)
 	return o, client
 }
 

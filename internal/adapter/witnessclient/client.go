@@ -55,9 +55,9 @@ type Client struct {
 	floor   uint64
 	// indexes maps the sequence number of each unreleased entry to its index.
 	indexes map[uint64]uint64
-	// nextBatchTime is the earliest time for the next batch. batchTimer runs only while one waits for it.
-	nextBatchTime time.Time
-	batchTimer    *time.Timer
+	// hasUnsentEntries means that entries wait for nextBatchTime.
+	hasUnsentEntries bool
+	nextBatchTime    time.Time
 }
 
 // pendingEntry is zero once it is released.
@@ -187,18 +187,7 @@ func (c *Client) Append(sequence uint64, entry []byte, onDurable func()) {
 	defer c.mutex.Unlock()
 	c.indexes[sequence] = c.getNextIndex()
 	c.pending = append(c.pending, pendingEntry{data: entry, onDurable: onDurable, appendTime: now})
-	switch delay := c.nextBatchTime.Sub(now); {
-	case c.batchTimer != nil:
-	case delay <= 0:
-		c.startBatch(now)
-	default:
-		c.batchTimer = time.AfterFunc(delay, func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.batchTimer = nil
-			c.startBatch(time.Now())
-		})
-	}
+	c.hasUnsentEntries = true
 }
 
 // getNextIndex requires the mutex.
@@ -206,8 +195,16 @@ func (c *Client) getNextIndex() uint64 {
 	return c.floor + uint64(len(c.pending))
 }
 
-// startBatch requires the mutex.
-func (c *Client) startBatch(now time.Time) {
+// Flush implements engine.Witnesses.
+func (c *Client) Flush(now time.Time) (deadline time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.hasUnsentEntries {
+		return deadline
+	} else if c.nextBatchTime.After(now) {
+		return c.nextBatchTime
+	}
+	c.hasUnsentEntries = false
 	interval := c.policy.getBatchInterval()
 	if earliest := now.Add(-(maxBurstCount - 1) * interval); c.nextBatchTime.Before(earliest) {
 		c.nextBatchTime = earliest
@@ -218,6 +215,7 @@ func (c *Client) startBatch(now time.Time) {
 			s.wakeSender()
 		}
 	}
+	return deadline
 }
 
 // Release implements engine.Witnesses.

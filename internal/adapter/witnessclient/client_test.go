@@ -88,6 +88,9 @@ func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
 						client.Append(sequence, []byte("lock"), func() { durableCount.Add(1) })
 						time.AfterFunc(test.storeLatency, func() { client.Release(sequence) })
 					}
+					if deadline := client.Flush(time.Now()); !deadline.IsZero() {
+						time.AfterFunc(time.Until(deadline), func() { client.Flush(time.Now()) })
+					}
 					time.Sleep(time.Second / time.Duration(test.lockRate))
 				}
 				time.Sleep(time.Minute)

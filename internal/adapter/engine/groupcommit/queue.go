@@ -3,8 +3,10 @@ package groupcommit
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -21,10 +23,12 @@ type Request struct {
 	Bytes int
 	// SkipsCommitInterval makes the group leave at once, at most once in each Config.Interval.
 	SkipsCommitInterval bool
-	Completion          Completion
+	// IsDeferrable means that no client waits for the commit, so the request waits for one that a client does.
+	IsDeferrable bool
+	Completion   Completion
 }
 
-// Completion receives the result of a Request. Its methods run on the slot's goroutine and must not block.
+// Completion receives the result of a Request. Its methods run where the StartFunc reports the outcome, and must not block.
 type Completion interface {
 	// OnCommitted takes the outcome. After a success, version is at or above the commit's version.
 	OnCommitted(version kv.Version, err error)
@@ -41,36 +45,26 @@ func (f CompletionFunc) OnCommitted(version kv.Version, err error) { f(version, 
 // OnGroupCommitted implements Completion.
 func (CompletionFunc) OnGroupCommitted() {}
 
-// CommitFunc commits a group and returns when its outcome is settled.
-type CommitFunc func(group []Request) (kv.Version, error)
+// StartFunc starts to commit a group, and does not block. Any goroutine then calls onSettled, once.
+type StartFunc func(group []Request, onSettled func(kv.Version, error))
 
 // Config bounds the groups of a Queue.
 type Config struct {
-	// Interval is the least time between two small commits that overlap. It grows
-	// to a third of the commits' duration, up to maxIntervalFactor times.
+	// Interval is the unit of the times between commits, which type schedule describes.
 	Interval                  time.Duration
 	MaxRequestCount, MaxBytes int
 }
 
-const maxIntervalFactor = 3
-
-// Queue sends a request at once if no commit is in flight. Otherwise the request
-// joins the next group, which leaves when the last commit returns or, on a free
-// slot, one interval after the previous group. The queue has at most one entry for
-// each write that the caller has admitted.
+// Queue is an eventqueue.Source that starts a group on a free slot in the first iteration
+// in which it is due. It has at most one entry for each write that the caller has admitted.
 type Queue struct {
-	config    Config
-	slotCount int
+	config Config
+	events *eventqueue.Queue
+	// hasChanged means that a request has arrived or a slot has become free since the last Flush.
+	hasChanged atomic.Bool
 
-	mutex sync.Mutex
-	// lastStart is when a slot was last started or took a group.
-	lastStart time.Time
-	// lastEarlyStart is when a request last shortened the interval.
-	lastEarlyStart time.Time
-	// meanDuration is a moving average over the commits.
-	meanDuration time.Duration
-	timer        *time.Timer
-	isTimerArmed bool
+	mutex        sync.Mutex
+	schedule     schedule
 	requests     []Request
 	requestBytes int
 	idleSlots    []*slot
@@ -78,33 +72,47 @@ type Queue struct {
 
 // slot carries one store commit at a time.
 type slot struct {
-	commit CommitFunc
-	group  []Request
-	// lastDuration is how long the previous commit took.
-	lastDuration time.Duration
+	start     StartFunc
+	onSettled func(kv.Version, error)
+	group     []Request
+	flight    flight
 }
 
-// NewQueue returns a queue that has one commit in flight for each of slots.
-func NewQueue(config Config, slots []CommitFunc) *Queue {
-	q := &Queue{config: config, slotCount: len(slots)}
-	for _, commit := range slots {
-		q.idleSlots = append(q.idleSlots, &slot{commit: commit})
+// NewQueue returns a queue that events drives. It has one commit in flight for each of slots.
+func NewQueue(config Config, events *eventqueue.Queue, slots []StartFunc) *Queue {
+	q := &Queue{config: config, events: events, schedule: schedule{interval: config.Interval}}
+	for _, start := range slots {
+		s := &slot{start: start}
+		s.onSettled = func(version kv.Version, err error) { q.finishGroup(s, version, err) }
+		q.idleSlots = append(q.idleSlots, s)
 	}
-	q.timer = time.AfterFunc(time.Hour, q.onIntervalEnd)
-	q.timer.Stop()
+	events.AddSource(q)
 	return q
 }
 
 // Submit enqueues the requests, in order.
 func (q *Queue) Submit(requests ...Request) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	skipsInterval := false
-	for _, request := range requests {
-		q.requests, q.requestBytes = append(q.requests, request), q.requestBytes+request.Bytes
-		skipsInterval = skipsInterval || request.SkipsCommitInterval
+	for index := range requests {
+		q.requests, q.requestBytes = append(q.requests, requests[index]), q.requestBytes+requests[index].Bytes
+		q.schedule.addRequest(&requests[index])
 	}
-	q.startSlotIfDue(skipsInterval)
+	q.unlockAndWake()
+}
+
+// Expedite treats the queued requests as if a client waited for them.
+func (q *Queue) Expedite() {
+	q.mutex.Lock()
+	q.schedule.isAwaited = len(q.requests) > 0
+	q.unlockAndWake()
+}
+
+func (q *Queue) unlockAndWake() {
+	hasRequests := len(q.requests) > 0
+	if q.mutex.Unlock(); hasRequests {
+		q.hasChanged.Store(true)
+		q.events.Wake()
+	}
 }
 
 // Commit commits step and waits until its outcome is settled.
@@ -124,81 +132,66 @@ func (q *Queue) CommitRequest(request Request) (version kv.Version, err error) {
 	return version, err
 }
 
-func (q *Queue) onIntervalEnd() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isTimerArmed = false
-	q.startSlotIfDue(false)
+// Poll implements eventqueue.Source.
+func (*Queue) Poll() {}
+
+// Park implements eventqueue.Source.
+func (q *Queue) Park() bool {
+	return !q.hasChanged.Load()
 }
 
-// startSlotIfDue requires q.mutex.
-func (q *Queue) startSlotIfDue(skipsInterval bool) {
-	if last := len(q.idleSlots) - 1; last >= 0 && q.isGroupDue(q.slotCount-len(q.idleSlots), skipsInterval) {
-		go q.runSlot(q.idleSlots[last])
-		q.idleSlots = q.idleSlots[:last]
-	}
-}
-
-// isGroupDue reports whether a group may leave beside inFlightCount other commits.
-// If so it notes the time, and otherwise it arms the timer. It requires q.mutex.
-func (q *Queue) isGroupDue(inFlightCount int, skipsInterval bool) bool {
-	if len(q.requests) == 0 {
-		return false
-	}
-	now, interval := time.Now(), min(max(q.config.Interval, q.meanDuration/3), maxIntervalFactor*q.config.Interval)
-	isLarge := len(q.requests) >= q.config.MaxRequestCount || q.requestBytes >= q.config.MaxBytes/2
-	if remaining := interval - now.Sub(q.lastStart); inFlightCount > 0 && !isLarge && remaining > 0 {
-		if !skipsInterval || now.Sub(q.lastEarlyStart) < interval {
-			if !q.isTimerArmed {
-				q.isTimerArmed = true
-				q.timer.Reset(remaining)
-			}
-			return false
+// Flush implements eventqueue.Source.
+func (q *Queue) Flush(now time.Time) time.Time {
+	q.hasChanged.Store(false)
+	for {
+		s, deadline := q.takeDueGroup(now)
+		if s == nil {
+			return deadline
 		}
-		q.lastEarlyStart = now
+		s.start(s.group, s.onSettled)
 	}
-	q.lastStart = now
-	return true
 }
 
-// takeGroup moves the next group from the queue to s, or makes s idle.
-func (q *Queue) takeGroup(s *slot, isDue bool) bool {
+// takeDueGroup moves the next group from the queue to a free slot. If it returns none, one can be due at deadline.
+func (q *Queue) takeDueGroup(now time.Time) (_ *slot, deadline time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !isDue {
-		q.meanDuration += (s.lastDuration - q.meanDuration) / 16
+	last := len(q.idleSlots) - 1
+	if len(q.requests) == 0 || last < 0 {
+		return nil, deadline
 	}
-	if len(q.requests) == 0 || !isDue && !q.isGroupDue(q.slotCount-len(q.idleSlots)-1, false) {
-		q.idleSlots = append(q.idleSlots, s)
-		return false
+	isLarge := len(q.requests) >= q.config.MaxRequestCount || q.requestBytes >= q.config.MaxBytes/2
+	if deadline = q.schedule.getDueTime(now); !isLarge && deadline.After(now) {
+		return nil, deadline
 	}
 	count, groupBytes := 1, q.requests[0].Bytes
 	for count < min(len(q.requests), q.config.MaxRequestCount) && groupBytes+q.requests[count].Bytes <= q.config.MaxBytes {
 		count, groupBytes = count+1, groupBytes+q.requests[count].Bytes
 	}
-	q.requestBytes -= groupBytes
-	s.group = append(s.group[:0], q.requests[:count]...)
-	clear(q.requests[:count])
+	s := q.idleSlots[last]
+	q.idleSlots, q.requestBytes = q.idleSlots[:last], q.requestBytes-groupBytes
+	s.flight = q.schedule.startGroup(now, count == len(q.requests))
 	if count == len(q.requests) {
-		q.requests = q.requests[:0]
+		s.group, q.requests = q.requests, s.group[:0]
 	} else {
+		s.group = append(s.group[:0], q.requests[:count]...)
+		clear(q.requests[:count])
 		q.requests = q.requests[count:]
-		q.startSlotIfDue(false)
 	}
-	return true
+	return s, time.Time{}
 }
 
-func (q *Queue) runSlot(s *slot) {
-	for isFirst := true; q.takeGroup(s, isFirst); isFirst = false {
-		start := time.Now()
-		version, err := s.commit(s.group)
-		s.lastDuration = time.Since(start)
-		for _, request := range s.group {
-			request.Completion.OnCommitted(version, err)
-		}
-		for _, request := range s.group {
-			request.Completion.OnGroupCommitted()
-		}
-		clear(s.group)
+func (q *Queue) finishGroup(s *slot, version kv.Version, err error) {
+	duration := time.Since(s.flight.startTime)
+	for index := range s.group {
+		s.group[index].Completion.OnCommitted(version, err)
 	}
+	for index := range s.group {
+		s.group[index].Completion.OnGroupCommitted()
+	}
+	clear(s.group)
+	q.mutex.Lock()
+	q.schedule.finishGroup(s.flight, duration)
+	q.idleSlots = append(q.idleSlots, s)
+	q.unlockAndWake()
 }

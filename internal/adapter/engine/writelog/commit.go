@@ -9,6 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -21,31 +22,66 @@ type slot struct {
 	log      *Log
 	priority kv.Priority
 	// marker holds the sequence number of the slot's last applied commit.
-	marker   kv.Range
-	sequence uint64
-	commit   kv.Commit
-	record   commitlog.RecordBuilder
+	marker kv.Range
+	// sequence is the encoded commitCount.
+	commitCount uint64
+	sequence    []byte
+	startTime   time.Time
+	commit      kv.Commit
+	record      commitlog.RecordBuilder
 }
 
 // newCommitQueue returns a queue with the next slotCount marker keys.
-func (l *Log) newCommitQueue(priority kv.Priority, slotCount int) *groupcommit.Queue {
+func (l *Log) newCommitQueue(events *eventqueue.Queue, priority kv.Priority, slotCount int) *groupcommit.Queue {
 	fence := kv.KeyRange(l.store.Lease.Fence().Key)
-	slots := make([]groupcommit.CommitFunc, slotCount)
+	slots := make([]groupcommit.StartFunc, slotCount)
 	for index := range slots {
 		marker := kv.KeyRange(mvcc.MarkerKey(l.store.Lease.Incarnation(), l.slotCount))
 		l.slotCount++
-		slots[index] = (&slot{log: l, priority: priority, marker: marker, commit: kv.Commit{
+		s := &slot{log: l, priority: priority, marker: marker, commit: kv.Commit{
 			ReadConflicts:  []kv.Range{fence, marker},
 			WriteConflicts: []kv.Range{marker},
-		}}).commitGroup
+		}}
+		if slots[index] = s.startOnGoroutine; events == l.store.Events {
+			slots[index] = s.startOnLoop
+		}
 	}
 	return groupcommit.NewQueue(groupcommit.Config{
-		Interval: l.config.CommitInterval, MaxRequestCount: maxCommandsPerCommit, MaxBytes: l.stepBytes}, slots)
+		Interval: l.config.CommitInterval, MaxRequestCount: maxCommandsPerCommit, MaxBytes: l.stepBytes}, events, slots)
 }
 
-func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
-	s.sequence++
-	sequence := binary.BigEndian.AppendUint64(nil, s.sequence)
+// startOnLoop encodes and publishes the group on the driver of the store's events. Only a failed attempt takes a goroutine.
+func (s *slot) startOnLoop(group []groupcommit.Request, onSettled func(kv.Version, error)) {
+	store := s.log.store
+	finish := func(version kv.Version, err error) { onSettled(version, s.finishCommit(err)) }
+	if err := s.encodeGroup(group); err != nil {
+		kv.PostResult(store.Events, 0, err, finish)
+		return
+	}
+	kv.StartCommit(store.Lifetime, store.DB, store.Events, &s.commit, func(version kv.Version, err error) {
+		if err == nil {
+			finish(s.settleCommit(version, nil))
+		} else {
+			kv.StartBlockingCall(store.Events, func() (kv.Version, error) { return s.settleCommit(version, err) }, finish)
+		}
+	})
+}
+
+// startOnGoroutine is for groups of up to a megabyte, whose encoding and publication would delay a loop.
+func (s *slot) startOnGoroutine(group []groupcommit.Request, onSettled func(kv.Version, error)) {
+	go func() {
+		version, err := kv.Version(0), s.encodeGroup(group)
+		if err == nil {
+			version, err = s.settleCommit(s.log.store.DB.Commit(s.log.store.Lifetime, &s.commit))
+		}
+		onSettled(version, s.finishCommit(err))
+	}()
+}
+
+// encodeGroup prepares the first attempt. It fails if the incarnation has closed.
+func (s *slot) encodeGroup(group []groupcommit.Request) error {
+	s.sequence, s.startTime = binary.BigEndian.AppendUint64(nil, s.commitCount+1), time.Now()
+	s.commitCount++
 	mutations := s.commit.Mutations[:0]
 	for index := range group {
 		if mutations = append(mutations, group[index].Step...); group[index].Entry.Sequence != 0 {
@@ -56,32 +92,32 @@ func (s *slot) commitGroup(group []groupcommit.Request) (kv.Version, error) {
 		}
 	}
 	mutations = s.record.Finish(mutations, s.log.store.Lease.Incarnation(), s.log.valueBytes)
-	s.commit.Mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: s.marker.Begin, Value: sequence})
-	defer clear(s.commit.Mutations)
-
-	start := time.Now()
-	version, err := s.commitUntilSettled(sequence)
-	commitSeconds.Observe(time.Since(start).Seconds())
+	s.commit.Mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: s.marker.Begin, Value: s.sequence})
+	s.commit.ReadVersion, s.commit.Priority = s.log.store.Versions.Verified.Load(), s.priority
 	commandsPerCommit.Observe(float64(len(group)))
-	return version, err
+	if s.log.store.Lifetime.Err() != nil {
+		return fencedstore.ErrNotOwner
+	}
+	return nil
 }
 
-// commitUntilSettled applies the slot's commit exactly once, unless the fence is
-// revoked or the incarnation closes.
+// finishCommit returns err, the settled outcome.
+func (s *slot) finishCommit(err error) error {
+	clear(s.commit.Mutations)
+	commitSeconds.Observe(time.Since(s.startTime).Seconds())
+	return err
+}
+
+// settleCommit takes the result of the first attempt, and blocks only after a failure. It applies
+// the slot's commit exactly once, unless the fence is revoked or the incarnation closes.
 //
 // Every attempt reads and writes the marker, and is sent only after the marker
 // was seen without this sequence number at the attempt's read version. So when
 // an attempt with an unknown result is still on its way, either it or the retry
 // lands, and the other conflicts.
-func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
-	l := s.log
-	if l.store.Lifetime.Err() != nil {
-		return 0, fencedstore.ErrNotOwner
-	}
-	s.commit.ReadVersion, s.commit.Priority = l.store.Versions.Verified.Load(), s.priority
-	mayBeApplied := false
+func (s *slot) settleCommit(version kv.Version, err error) (kv.Version, error) {
+	l, mayBeApplied := s.log, false
 	for attempt := 0; ; attempt++ {
-		version, err := l.store.DB.Commit(l.store.Lifetime, &s.commit)
 		if err == nil {
 			l.store.Versions.RaiseVerified(version)
 			return version, nil
@@ -97,7 +133,7 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 		}
 		isApplied := false
 		if !kv.IsInvalid(err) {
-			isApplied, err = s.prepareRetry(attempt, sequence)
+			isApplied, err = s.prepareRetry(attempt)
 		}
 		switch {
 		case isApplied:
@@ -112,12 +148,13 @@ func (s *slot) commitUntilSettled(sequence []byte) (kv.Version, error) {
 		default:
 			return 0, fencedstore.ErrNotOwner
 		}
+		version, err = l.store.DB.Commit(l.store.Lifetime, &s.commit)
 	}
 }
 
 // prepareRetry reads the fence and the marker at a fresh version, which becomes
 // the commit's read version. It fails only if the incarnation has stopped or lost its fence.
-func (s *slot) prepareRetry(attempt int, sequence []byte) (isApplied bool, err error) {
+func (s *slot) prepareRetry(attempt int) (isApplied bool, err error) {
 	l := s.log
 	for ; ; attempt++ {
 		if err := fencedstore.Backoff.Sleep(l.store.Lifetime, attempt); err != nil {
@@ -130,7 +167,7 @@ func (s *slot) prepareRetry(attempt int, sequence []byte) (isApplied bool, err e
 		if err == nil {
 			s.commit.ReadVersion = version
 			marker := results[1].Pairs
-			return len(marker) > 0 && bytes.Equal(marker[0].Value, sequence), l.store.VerifyFence(version, results[0])
+			return len(marker) > 0 && bytes.Equal(marker[0].Value, s.sequence), l.store.VerifyFence(version, results[0])
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -99,10 +100,15 @@ func Start(store *fencedstore.Store, config Config) *Log {
 	limits := store.DB.Limits()
 	l := &Log{store: store, config: config, stepBytes: min(maxStepBytes, limits.TransactionBytes/2), valueBytes: limits.ValueBytes,
 		nextSequence: 1, hasWork: make(chan struct{}, 1), revoked: revokedLogs{logs: map[uint64]*RevokedLog{}}}
-	l.queues[Foreground] = l.newCommitQueue(kv.PriorityDefault, config.CommitsInFlight)
-	l.queues[Bulk] = l.newCommitQueue(kv.PriorityBatch, config.BulkCommitsInFlight)
-	l.queues[background] = l.newCommitQueue(kv.PriorityDefault, backgroundSlotCount)
-	l.queues[Recovery] = l.newCommitQueue(kv.PriorityImmediate, recoverySlotCount)
+	if config.Witnesses != nil {
+		store.Events.AddSource(witnessSource{config.Witnesses})
+	}
+	l.queues[Foreground] = l.newCommitQueue(store.Events, kv.PriorityDefault, config.CommitsInFlight)
+	// The other queues do not depend on the command path's loop.
+	events := eventqueue.New()
+	l.queues[Bulk] = l.newCommitQueue(events, kv.PriorityBatch, config.BulkCommitsInFlight)
+	l.queues[background] = l.newCommitQueue(events, kv.PriorityDefault, backgroundSlotCount)
+	l.queues[Recovery] = l.newCommitQueue(events, kv.PriorityImmediate, recoverySlotCount)
 	go func() {
 		if l.truncateLog() == nil {
 			l.isStarted.Store(true)

@@ -30,9 +30,11 @@ type Witnesses interface {
 	IsAvailable() bool
 	// ShouldAppend reports whether the next entry's earlier answer is worth the witnesses' cost.
 	ShouldAppend(grantsLock bool) bool
-	// Append sends an entry without blocking. onDurable is called at most once, when any
+	// Append queues an entry for Flush. onDurable is called at most once, when any
 	// later Recover is certain to return the entry. It does not block.
 	Append(sequence uint64, entry []byte, onDurable func())
+	// Flush sends the queued entries if a batch is due at now. Otherwise it returns when one will be, or the zero time.
+	Flush(now time.Time) (deadline time.Time)
 	// Release follows each Append once the store has the entry.
 	Release(sequence uint64)
 	// Recover stops the witnesses from acknowledging entries of another, revoked incarnation,
@@ -40,6 +42,16 @@ type Witnesses interface {
 	// while too few witnesses respond.
 	Recover(ctx context.Context, incarnation uint64) (entries [][]byte, err error)
 }
+
+// witnessSource is an eventqueue.Source. It needs no wake-up, because the
+// foreground queue, which is flushed before it, gets each appended entry too.
+type witnessSource struct{ Witnesses }
+
+// Poll implements eventqueue.Source.
+func (witnessSource) Poll() {}
+
+// Park implements eventqueue.Source.
+func (witnessSource) Park() bool { return true }
 
 // witnessState is guarded by Log.mutex.
 type witnessState struct {

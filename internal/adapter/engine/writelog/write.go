@@ -36,7 +36,9 @@ type WriteOptions struct {
 	PrefersLog bool
 	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
 	SkipsCommitInterval bool
-	Acknowledgement     Acknowledgement
+	// IsDeferrable means that no client waits for a foreground write, which can then share a later commit.
+	IsDeferrable    bool
+	Acknowledgement Acknowledgement
 	// GrantsLock is passed to Witnesses.ShouldAppend.
 	GrantsLock bool
 	// Updates are the changes that the plan encodes.
@@ -86,7 +88,7 @@ func (w *Write) Submit(region *RegionLog, plan *mvcc.Plan, options WriteOptions,
 		region.log.queues[Bulk].Submit(w.request)
 		return nil
 	}
-	w.request.SkipsCommitInterval = options.SkipsCommitInterval
+	w.request.SkipsCommitInterval, w.request.IsDeferrable = options.SkipsCommitInterval, options.IsDeferrable
 	w.addDependencies(options.Dependencies)
 	w.acknowledgeBeforeCommit(&options)
 	region.log.queues[Foreground].Submit(w.request)
@@ -131,6 +133,7 @@ func (w *Write) acknowledgeBeforeCommit(options *WriteOptions) {
 		return
 	}
 	if options.Acknowledgement == Immediately {
+		request.IsDeferrable = true
 		w.publishEarly()
 		return
 	}
@@ -147,6 +150,10 @@ func (w *Write) acknowledgeBeforeCommit(options *WriteOptions) {
 }
 
 func (w *Write) onWitnessed() {
+	w.region.log.store.Events.Post(w.publishWitnessed)
+}
+
+func (w *Write) publishWitnessed() {
 	// After a long pause the quorum can consist of replaced witnesses, which no recovery seals.
 	if w.region.log.store.CheckLease() == nil {
 		w.publishEarly()
