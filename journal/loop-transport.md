@@ -1,6 +1,6 @@
 # A gRPC stream server on event loops
 
-[`experiments/loopgrpc`](../experiments/loopgrpc) serves chosen bidirectional streams (`BatchCommands`, `Tso`) on epoll loops, and relays the other streams of the same connections to an unchanged gRPC-Go server. The product does not import it yet.
+`internal/base/transport/loopgrpc` serves chosen bidirectional streams (`BatchCommands`, `Tso`) on epoll loops, and relays the other streams of the same connections to an unchanged gRPC-Go server. The product does not import it yet.
 
 ## Problem
 
@@ -17,7 +17,7 @@ An echo of 200 bytes takes 0.2 to 0.3 µs in the state machine and no allocation
 
 ## Measurements
 
-`experiments/loopgrpc/tsobench/compare.sh`, on commit 0b9d330 with `placement-tso.patch`. Each front end is a process with PD's Go client at its defaults. 760 sessions with exponential think times ask for 20,000 timestamps a second, and check their order. Three alternating runs of 2 s on an idle virtual machine with 32 AMD EPYC cores. In the first run of the first two tables its host was busy.
+`experiments/tsobench/compare.sh`, on commit 0b9d330 with `placement-tso.patch`. Each front end is a process with PD's Go client at its defaults. 760 sessions with exponential think times ask for 20,000 timestamps a second, and check their order. Three alternating runs of 2 s on an idle virtual machine with 32 AMD EPYC cores. In the first run of the first two tables its host was busy.
 
 ### The transport alone
 

@@ -11,8 +11,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/experiments/loopgrpc"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/loopgrpc"
 )
 
 const logicalBits = 18
