@@ -45,6 +45,7 @@ A new entry needs one line here, under its subject.
 - [Safe timestamp](safe-timestamp.md): stored reports, with a bound for each moved range. The value lags by 1 to 2 s.
 - [Coprocessor execution](coprocessor-execution.md): a row at a time, at about 300 ns a row. Vectors could gain a fifth at best.
 - [Coprocessor functions](coprocessor-functions.md): own regular expression, JSON and math packages, because the libraries' answers differ from TiKV's. 331 of 500 signatures were missing.
+- [Wide rows](wide-rows.md): an excerpt of the short columns beside the chunks' reference. A filter fell from 14 times TiKV's time to 0.6.
 - [Decimals](coprocessor-decimal.md): a 128-bit coefficient, with `math/big` above 38 digits.
 - [Collations](collations.md): 136 KB of generated tables, compared with TiKV's for all 1,112,064 code points.
 

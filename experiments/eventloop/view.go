@@ -209,6 +209,8 @@ func (v *keyView) ReserveReply(int) error             { return nil }
 func (v *keyView) AnnounceScans([]mvcc.Span)          {}
 func (v *keyView) AnnounceLockValues(mvcc.LockFilter) {}
 
+func (v *keyView) AnnounceExcerpts(mvcc.ExcerptFilter) {}
+
 func (v *keyView) ScanLocks(mvcc.ScanLocksOptions, func([]byte, *mvcc.Lock) bool) error {
 	return errors.ErrUnsupported
 }

@@ -265,12 +265,18 @@ func TestRandomPlansMatchTheNaiveEvaluator(t *testing.T) {
 		clock += 10
 		return clock, clock + 5
 	})
-	snapshots := map[uint64]scan.Snapshot{}
+	snapshots, excerptCount := map[uint64]*plantest.Snapshot{}, 0
 	service := coprocessor.NewServiceOnSnapshots(0, func(_ *kvrpcpb.Context, ts uint64) (scan.Snapshot, error) {
 		if snapshots[ts] == nil {
 			snapshots[ts] = &plantest.Snapshot{Pairs: table.scanModel(plantest.GetTableRange()[0], ts)}
 		}
+		// These lengths give no excerpt, one with some columns, or one with all.
+		snapshots[ts].ExcerptBytes = 40 + table.random.IntN(40)
 		return snapshots[ts], nil
 	})
 	table.checkPlans(t, *planCount, [][]byte{nil, nil}, func(request *wire.Request) *wire.Response { return send(t, service, request) })
+	for _, snapshot := range snapshots {
+		excerptCount += snapshot.ExcerptCount
+	}
+	require.Positive(t, excerptCount)
 }

@@ -35,6 +35,8 @@ type keyReader struct {
 	values mvcc.ValueWindow
 	// usesLockValue selects the locks whose values are loaded ahead.
 	usesLockValue mvcc.LockFilter
+	// usesExcerpt selects the versions whose values are not loaded ahead.
+	usesExcerpt mvcc.ExcerptFilter
 	// firstState and stateBuffer spare small commands two allocations.
 	firstState  mvcc.KeyState
 	stateBuffer [4]*mvcc.KeyState
@@ -248,7 +250,7 @@ func (k *keyReader) Prefetch(keys [][]byte, depth mvcc.PrefetchDepth) error {
 	if err := mvcc.LoadVersions(&k.store, states, k.timestamp, nil); err != nil {
 		return err
 	}
-	_, err = mvcc.LoadVersionValues(&k.store, states, k.timestamp, k.usesLockValue, maxPrefetchValueBytes)
+	_, err = mvcc.LoadVersionValues(&k.store, states, k.timestamp, k.usesLockValue, k.usesExcerpt, maxPrefetchValueBytes)
 	return err
 }
 
@@ -268,6 +270,9 @@ func (k *keyReader) PrefetchVersions(ts uint64) error {
 
 // AnnounceLockValues implements mvcc.Snapshot.
 func (s *snapshot) AnnounceLockValues(isUsed mvcc.LockFilter) { s.usesLockValue = isUsed }
+
+// AnnounceExcerpts implements mvcc.Snapshot.
+func (s *snapshot) AnnounceExcerpts(isUsed mvcc.ExcerptFilter) { s.usesExcerpt = isUsed }
 
 // GetStoreReadCount implements mvcc.KeyReader.
 func (k *keyReader) GetStoreReadCount() int { return k.store.GetReadCount() }

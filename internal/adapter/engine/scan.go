@@ -150,7 +150,8 @@ func (it *iterator) decodeOpenHead() bool {
 	if newest == nil || !newest.IsVersion() || newest.CommitTS > it.options.Timestamp {
 		return false
 	}
-	if _, isInline := newest.Value.Bytes(); !isInline && !it.options.KeyOnly {
+	if _, isInline := newest.Value.Bytes(); !isInline && !it.options.KeyOnly &&
+		newest.Value.GetExcerptRow(it.openPage.Heads[0].Key, it.snapshot.usesExcerpt) == nil {
 		return false
 	}
 	it.row = mvcc.Row{Key: it.openPage.Heads[0].Key, Newest: newest, Version: newest}
@@ -365,7 +366,7 @@ func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
 	store := &it.snapshot.store
 	if !it.options.KeyOnly {
 		store.Charge.IsLastPage = p.IsLast && len(it.snapshot.batch.announced) == 0
-		count, err := mvcc.LoadVersionValues(store, states, ts, it.snapshot.usesLockValue, maxPageValueBytes)
+		count, err := mvcc.LoadVersionValues(store, states, ts, it.snapshot.usesLockValue, it.snapshot.usesExcerpt, maxPageValueBytes)
 		if store.Charge.IsLastPage = false; err != nil {
 			return err
 		}

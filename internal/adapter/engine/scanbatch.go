@@ -116,7 +116,7 @@ func (it *iterator) completeBatchedPage() error {
 		if err != nil {
 			return err
 		}
-		loadedCount, err := mvcc.LoadVersionValues(&it.snapshot.store, states, ts, it.snapshot.usesLockValue, maxPageValueBytes)
+		loadedCount, err := mvcc.LoadVersionValues(&it.snapshot.store, states, ts, it.snapshot.usesLockValue, it.snapshot.usesExcerpt, maxPageValueBytes)
 		if err != nil {
 			return err
 		}

@@ -14,11 +14,13 @@ import (
 type Pair struct {
 	Key, Value []byte
 	CommitTS   uint64
+	// OmittedBytes is the length of the row beyond Value, which is then the row of an excerpt.
+	OmittedBytes int
 }
 
 // clone returns a pair that does not keep its page of the store in memory.
 func (p Pair) clone() Pair {
-	return Pair{Key: bytes.Clone(p.Key), Value: bytes.Clone(p.Value), CommitTS: p.CommitTS}
+	return Pair{Key: bytes.Clone(p.Key), Value: bytes.Clone(p.Value), CommitTS: p.CommitTS, OmittedBytes: p.OmittedBytes}
 }
 
 // Reader reads one region at a timestamp under the lock rules of a request's
@@ -30,6 +32,7 @@ type Reader struct {
 	context  *kvrpcpb.Context
 
 	resolvedLocks, committedLocks timestampSet
+	usesExcerpt                   mvcc.ExcerptFilter
 	// ReadBytes is the size of the rows returned so far.
 	ReadBytes int
 	// GetStatistics describes the point reads so far.
@@ -78,6 +81,12 @@ func (r *Reader) Prefetch(keys [][]byte) error {
 	return r.snapshot.Prefetch(r.Region.SelectKeys(keys), mvcc.PrefetchValues)
 }
 
+// UseExcerpts makes later reads return the excerpts that isUsable accepts in place of their rows.
+func (r *Reader) UseExcerpts(isUsable mvcc.ExcerptFilter) {
+	r.usesExcerpt = isUsable
+	r.snapshot.AnnounceExcerpts(isUsable)
+}
+
 // ReserveReply accounts for an element of the reply with byteCount bytes of
 // content. An error must fail the whole command.
 func (r *Reader) ReserveReply(byteCount int) error {
@@ -101,7 +110,7 @@ func (r *Reader) Get(key []byte) (Pair, bool, error) {
 func (r *Reader) get(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	pair, found, err := r.findRow(key, needsCommitTS)
 	if found {
-		r.GetStatistics.RowBytes += uint64(GetEncodedKeyLength(key) + len(pair.Value))
+		r.GetStatistics.RowBytes += uint64(GetEncodedKeyLength(key) + len(pair.Value) + pair.OmittedBytes)
 	}
 	return pair, found, err
 }
@@ -183,9 +192,13 @@ func (r *Reader) readVersion(key []byte, version *mvcc.Record, isKeyOnly bool) (
 	pair := Pair{Key: key, CommitTS: version.CommitTS}
 	var err error
 	if !isKeyOnly {
-		pair.Value, err = r.snapshot.LoadValue(key, version.Value)
+		if pair.Value = version.Value.GetExcerptRow(key, r.usesExcerpt); pair.Value != nil {
+			pair.OmittedBytes = version.Value.Len() - len(pair.Value)
+		} else {
+			pair.Value, err = r.snapshot.LoadValue(key, version.Value)
+		}
 	}
-	r.ReadBytes += len(key) + len(pair.Value)
+	r.ReadBytes += len(key) + len(pair.Value) + pair.OmittedBytes
 	return pair, err == nil, err
 }
 

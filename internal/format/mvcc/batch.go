@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/format/rowv2"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // maxChunkBytes is the chunk length. FoundationDB handles values of this order
 // best, although it allows 100 kB.
 const maxChunkBytes = 16 << 10
+
+// minExcerptRatio is the least length of a value over that of its excerpt, which is stored in addition.
+const minExcerptRatio = 8
 
 // FormatVersion3 is the first format that excludes all nodes of release 955d00c, and has one stored form of each key.
 const FormatVersion3 = 3
@@ -143,11 +147,16 @@ func (b *Batch) addChunks(keyspace Keyspace, key, data []byte) Value {
 
 // retain returns value in its stored form.
 func (e *keyEncoder) retain(value Value, maxInlineBytes int) Value {
+	maxInlineBytes = max(0, min(maxInlineBytes, e.Format.Limits.ValueBytes-maxHeadOverheadBytes-len(e.state.head.pointers)))
 	if value.isChunked() {
-		value.data = nil
+		if value.data = nil; len(value.excerpt) > maxInlineBytes {
+			value.excerpt = nil
+		}
 		e.retained = append(e.retained, value)
-	} else if value.length > max(0, min(maxInlineBytes, e.Format.Limits.ValueBytes-maxHeadOverheadBytes-len(e.state.head.pointers))) {
-		return e.addChunks(e.state.Keyspace, e.state.Key, value.data)
+	} else if data := value.data; value.length > maxInlineBytes {
+		if value = e.addChunks(e.state.Keyspace, e.state.Key, data); e.Format.Version >= FormatVersion3 && e.state.Keyspace == Transactional {
+			value.excerpt = rowv2.MakeExcerpt(data, min(maxInlineBytes, len(data)/minExcerptRatio))
+		}
 	}
 	return value
 }

@@ -42,7 +42,7 @@ func (k *storedKey) addPair(store StoreReader, pair kv.Pair, suffix []byte) erro
 			return fmt.Errorf("%w: history record does not decode or match its store key", ErrCorrupt)
 		}
 		// Only the value's location matters, and the history can be long.
-		record.Value.data = nil
+		record.Value.data, record.Value.excerpt = nil, nil
 		k.history = append(k.history, record)
 		return nil
 	case len(suffix) != chunkIDBytes+chunkIndexBytes:

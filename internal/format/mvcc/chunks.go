@@ -99,9 +99,9 @@ func (k *KeyState) getUnloadedLockValue(isSelected LockFilter) (_ Value, isFound
 }
 
 // LoadVersionValues loads the values of the stored versions at ts and of the locks that isUsed
-// selects, in order, until it has loaded maxBytes. It returns how many of states it has covered,
-// which is at least one. The heads must be set.
-func LoadVersionValues(store StoreReader, states []*KeyState, ts uint64, isUsed LockFilter, maxBytes int) (int, error) {
+// selects, in order, until it has loaded maxBytes. It omits the versions whose excerpts usesExcerpt accepts.
+// It returns how many of states it has covered, which is at least one. The heads must be set.
+func LoadVersionValues(store StoreReader, states []*KeyState, ts uint64, isUsed LockFilter, usesExcerpt ExcerptFilter, maxBytes int) (int, error) {
 	loader := chunkLoader{store: store}
 	for index, state := range states {
 		if maxBytes <= 0 {
@@ -119,7 +119,7 @@ func LoadVersionValues(store StoreReader, states []*KeyState, ts uint64, isUsed 
 		if err != nil {
 			return 0, err
 		}
-		if version == nil || len(version.Value.data) == version.Value.length {
+		if version == nil || len(version.Value.data) == version.Value.length || version.Value.GetExcerptRow(state.Key, usesExcerpt) != nil {
 			continue
 		}
 		maxBytes -= version.Value.length

@@ -16,6 +16,10 @@ func appendValue(buffer []byte, value Value) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(value.length)<<1|1)
 	buffer = binary.AppendUvarint(buffer, value.chunks.Incarnation)
 	buffer = binary.AppendUvarint(buffer, value.chunks.Sequence)
+	if value.excerpt != nil {
+		// No value has the chunk length 0.
+		buffer = binaryreader.AppendPrefixed(append(buffer, 0), value.excerpt)
+	}
 	return binary.AppendUvarint(buffer, uint64(value.chunkBytes))
 }
 
@@ -26,12 +30,18 @@ func (d *decoder) readValue() Value {
 		return NewValue(d.ReadBytes(length))
 	}
 	id := ChunkID{Incarnation: d.ReadUvarint(), Sequence: d.ReadUvarint()}
+	var excerpt []byte
 	chunkBytes := d.ReadUvarint()
+	if chunkBytes == 0 {
+		if excerpt, chunkBytes = d.ReadPrefixed(), d.ReadUvarint(); len(excerpt) == 0 {
+			d.Fail()
+		}
+	}
 	if id.Sequence == 0 || length == 0 || length > maxValueBytes || chunkBytes == 0 || chunkBytes > maxValueBytes {
 		d.Fail()
 		return Value{}
 	}
-	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes)}
+	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes), excerpt: excerpt}
 }
 
 // appendLastChange appends nothing for an unknown reference.

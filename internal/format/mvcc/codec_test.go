@@ -25,6 +25,7 @@ func makeSampleLocks() []*Lock {
 			MinCommitTS: 5, Generation: 6, TxnSource: 7, Secondaries: [][]byte{[]byte("s")}, RollbackTS: []uint64{8, 9},
 			Value: NewValue([]byte("value"))},
 		{Type: LockPessimistic, IsLockedWithConflict: true, Primary: []byte("p"), Value: makeChunkedValue()},
+		{Type: LockPut, Primary: []byte("p"), Value: Value{length: 9, chunks: ChunkID{1, 2}, chunkBytes: 3, excerpt: []byte("excerpt")}},
 		{Type: LockShared, IsShrinkOnly: true, Primary: []byte{}, Value: NewValue([]byte{}),
 			Members: []*Lock{{Type: LockLock, Primary: []byte("m"), StartTS: 1, Value: NewValue([]byte{})}}},
 	}

@@ -83,7 +83,7 @@ func (h *Head) computeMaxBytes() int {
 	byteCount := maxHeadOverheadBytes + len(h.pointers)
 	for _, record := range h.listRecords() {
 		if record != nil {
-			byteCount += len(record.Value.data)
+			byteCount += len(record.Value.data) + len(record.Value.excerpt)
 		}
 	}
 	return byteCount
@@ -109,7 +109,7 @@ func (h *Head) encode() []byte {
 	}
 	capacity := 48 + len(h.pointers)
 	if h.Version != nil {
-		capacity += len(h.Version.Value.data)
+		capacity += len(h.Version.Value.data) + len(h.Version.Value.excerpt)
 	}
 	hasOlderVersion := h.Version != nil && h.Version != h.Newest
 	buffer := append(make([]byte, 0, capacity), getFlag(hasOlderVersion, headHasOlderVersion)|

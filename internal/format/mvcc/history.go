@@ -53,7 +53,7 @@ func (r *Record) Clone() *Record {
 		return nil
 	}
 	cloned := *r
-	cloned.Value.data = bytes.Clone(r.Value.data)
+	cloned.Value.data, cloned.Value.excerpt = bytes.Clone(r.Value.data), bytes.Clone(r.Value.excerpt)
 	return &cloned
 }
 

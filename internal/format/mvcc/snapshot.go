@@ -72,6 +72,8 @@ type Snapshot interface {
 	AnnounceScans(spans []Span)
 	// AnnounceLockValues names the locks whose values the read will use, so that those share store reads.
 	AnnounceLockValues(isUsed LockFilter)
+	// AnnounceExcerpts names the excerpts that the read will use, so that their values are not loaded ahead.
+	AnnounceExcerpts(isUsed ExcerptFilter)
 	// ScanLocks calls visit for each lock in key order until it returns false.
 	ScanLocks(options ScanLocksOptions, visit func(key []byte, lock *Lock) bool) error
 }

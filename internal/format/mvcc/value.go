@@ -1,6 +1,10 @@
 package mvcc
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/parvane/kvbridge/internal/format/rowv2"
+)
 
 // Value is a handle to a user value, which KeyReader.LoadValue reads. The zero
 // Value is the empty value.
@@ -17,6 +21,19 @@ type Value struct {
 	chunks ChunkID
 	// chunkBytes is the length of every chunk but the last.
 	chunkBytes int
+	// excerpt is stored with the handle of a chunked row from format 3, and can be nil.
+	excerpt rowv2.Excerpt
+}
+
+// ExcerptFilter reports whether a read can use excerpt in place of the row of key. A nil ExcerptFilter accepts none.
+type ExcerptFilter func(key []byte, excerpt rowv2.Excerpt) bool
+
+// GetExcerptRow returns the row of the excerpt of key's value if isUsable accepts it, and otherwise nil.
+func (v *Value) GetExcerptRow(key []byte, isUsable ExcerptFilter) []byte {
+	if v.excerpt == nil || isUsable == nil || !isUsable(key, v.excerpt) {
+		return nil
+	}
+	return v.excerpt.GetRow()
 }
 
 // ChunkID identifies the chunks of one value. Each write attempt takes new
@@ -67,7 +84,7 @@ func (l *Lock) OmitValue() *Lock {
 // that OmitValue frees.
 func (l *Lock) EstimateMemory() (totalBytes, valueBytes int) {
 	const sliceHeaderBytes = 24
-	totalBytes = int(unsafe.Sizeof(*l)) + len(l.Primary) + len(l.Value.data) + timestampBytes*len(l.RollbackTS)
+	totalBytes = int(unsafe.Sizeof(*l)) + len(l.Primary) + len(l.Value.data) + len(l.Value.excerpt) + timestampBytes*len(l.RollbackTS)
 	for _, secondary := range l.Secondaries {
 		totalBytes += sliceHeaderBytes + len(secondary)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/collation"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/format/rowv2"
 )
 
 // maxDatumOverheadBytes covers the flag and length of a string datum, and a whole datum of a number or time.
@@ -57,6 +58,7 @@ func (r *rowReader) isNull(index int) bool { return r.datums[index][0] == codec.
 
 // visitRows calls visit after loading each row.
 func (r *rowReader) visitRows(visit func(pair *scan.Pair) error) error {
+	r.source.Snapshot.UseExcerpts(func(_ []byte, excerpt rowv2.Excerpt) bool { return excerpt.HasColumns(r.decoder.SortedColumnIDs) })
 	scanner := r.source.NewScanner(scan.Options{KeyOnly: r.decoder.IsKeyOnly}, r.allowsPoints)
 	return scanner.VisitPairs(func(pair *scan.Pair) error {
 		if err := r.loadRow(pair); err != nil {

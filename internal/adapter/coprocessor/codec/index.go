@@ -8,6 +8,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/collation"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/format/rowv2"
 )
 
 // An index value of at most 9 bytes is a marker or a big-endian integer handle.
@@ -18,7 +19,7 @@ const (
 	segmentVersion         = 125
 	segmentClusteredHandle = 127
 	segmentPartitionID     = 126
-	segmentRestoredData    = rowV2Version
+	segmentRestoredData    = rowv2.Version
 	// maxRestoredSpaces is the largest length of a VARCHAR.
 	maxRestoredSpaces = 65535
 )
@@ -219,8 +220,8 @@ func needsRestoredData(fieldType *sqltype.FieldType) bool {
 // every indexed column. Version 1 stores only the lossy columns, those of the
 // handle too, and for padded binary collations only the count of trailing spaces.
 func (d *IndexDecoder) restoreColumns(row Row, parsed *indexValue) error {
-	var restored rowV2
-	if err := restored.parse(parsed.restoredData); err != nil {
+	var restored rowv2.Row
+	if err := parseRowV2(&restored, parsed.restoredData); err != nil {
 		return err
 	}
 	end := d.handleStart
@@ -232,15 +233,15 @@ func (d *IndexDecoder) restoreColumns(row Row, parsed *indexValue) error {
 		if parsed.isVersion1 && (!needsRestoredData(fieldType) || cell.encoded[0] == FlagNull) {
 			continue
 		}
-		position := restored.findColumn(d.columns[index].ColumnId)
-		if position == columnIsAbsent || (parsed.isVersion1 && position == columnIsNull) {
+		position := restored.FindColumn(d.columns[index].ColumnId)
+		if position == rowv2.ColumnIsAbsent || (parsed.isVersion1 && position == rowv2.ColumnIsNull) {
 			return newCorruptionError("Unexpected missing column %d", d.columns[index].ColumnId)
 		}
 		var err error
 		if parsed.isVersion1 && isPaddedBinary(fieldType) {
 			err = restorePadding(cell, fieldType, &restored, position)
 		} else {
-			err = restored.loadColumn(cell, position)
+			err = cell.loadRowV2Column(&restored, position)
 		}
 		if err != nil {
 			return err
@@ -249,13 +250,13 @@ func (d *IndexDecoder) restoreColumns(row Row, parsed *indexValue) error {
 	return nil
 }
 
-func restorePadding(cell *Cell, fieldType *sqltype.FieldType, restored *rowV2, position int) error {
+func restorePadding(cell *Cell, fieldType *sqltype.FieldType, restored *rowv2.Row, position int) error {
 	// Decoding a string does not use the context.
 	trimmed, err := cell.GetValue(nil, fieldType)
 	if err != nil {
 		return err
 	}
-	if err = restored.loadColumn(cell, position); err != nil {
+	if err = cell.loadRowV2Column(restored, position); err != nil {
 		return err
 	}
 	spaceCount, err := decodeRowV2Integer(cell.encoded, true)

@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/tipb/go-tipb"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/format/rowv2"
 )
 
 // TableDecoder locates the requested columns of table rows.
@@ -16,6 +17,8 @@ type TableDecoder struct {
 	Schema []sqltype.FieldType
 	// IsKeyOnly reports that every column comes from the key.
 	IsKeyOnly bool
+	// SortedColumnIDs names the columns that Decode looks for in a value.
+	SortedColumnIDs []int64
 
 	columns []*tipb.ColumnInfo
 	// primaryIndexes has the column index of each part of a clustered handle, or -1.
@@ -48,7 +51,9 @@ func NewTableDecoder(columns []*tipb.ColumnInfo, primaryIDs, prefixIDs []int64) 
 		if !column.PkHandle && (!isInHandle || needsRestoredData(&schema[index])) {
 			d.IsKeyOnly = false
 		}
+		d.SortedColumnIDs = append(d.SortedColumnIDs, column.ColumnId)
 	}
+	slices.Sort(d.SortedColumnIDs)
 	for _, id := range primaryIDs {
 		d.primaryIndexes = append(d.primaryIndexes, slices.IndexFunc(columns, func(column *tipb.ColumnInfo) bool {
 			return column.ColumnId == id && !column.PkHandle
@@ -87,7 +92,7 @@ func (d *TableDecoder) Decode(row Row, key, value []byte, commitTS uint64) error
 	clear(d.isFilled)
 	switch {
 	case d.IsKeyOnly || len(value) == 0 || bytes.Equal(value, nullDatum):
-	case value[0] == rowV2Version:
+	case value[0] == rowv2.Version:
 		err = d.loadRowV2(row, value)
 	default:
 		err = d.loadRowV1(row, value)
@@ -131,25 +136,25 @@ func (d *TableDecoder) loadDefault(row Row, index int) error {
 }
 
 func (d *TableDecoder) loadRowV2(row Row, value []byte) error {
-	var stored rowV2
-	if err := stored.parse(value); err != nil {
+	var stored rowv2.Row
+	if err := parseRowV2(&stored, value); err != nil {
 		return err
 	}
-	if !bytes.Equal(stored.layout, d.layout) {
-		d.layout = append(d.layout[:0], stored.layout...)
+	if !bytes.Equal(stored.Layout, d.layout) {
+		d.layout = append(d.layout[:0], stored.Layout...)
 		for index, column := range d.columns {
-			d.positions[index] = columnIsAbsent
+			d.positions[index] = rowv2.ColumnIsAbsent
 			if !column.PkHandle {
-				d.positions[index] = stored.findColumn(column.ColumnId)
+				d.positions[index] = stored.FindColumn(column.ColumnId)
 			}
 		}
 	}
 	for index, position := range d.positions {
-		if position == columnIsAbsent {
+		if position == rowv2.ColumnIsAbsent {
 			continue
 		}
 		d.isFilled[index] = true
-		if err := stored.loadColumn(&row[index], position); err != nil {
+		if err := row[index].loadRowV2Column(&stored, position); err != nil {
 			return err
 		}
 	}

@@ -160,12 +160,13 @@ func (p *Pipeline) buildScan(message *tipb.Executor, source *scan.Source) error 
 	switch message.Tp {
 	case tipb.ExecType_TypeTableScan:
 		table := message.TblScan
-		decoder, err := codec.NewTableDecoder(table.GetColumns(), table.GetPrimaryColumnIds(), table.GetPrimaryPrefixColumnIds())
+		decoder, err := newTableDecoder(table)
 		if err != nil {
 			return err
 		}
 		p.decoder, p.schema = decoder, decoder.Schema
 		options.Reverse, options.KeyOnly = table.GetDesc(), decoder.IsKeyOnly
+		source.Snapshot.UseExcerpts((&excerptFilter{request: p.request, scanColumnIDs: decoder.SortedColumnIDs}).acceptExcerpt)
 		// A prefix of a clustered handle can match several rows.
 		allowsPoints = len(table.GetPrimaryColumnIds()) == 0
 	case tipb.ExecType_TypeIndexScan:

@@ -116,6 +116,15 @@ func (e *Expression) GetColumnIndex() (index int, isColumn bool) {
 	return e.columnIndex, e.columnIndex >= 0
 }
 
+// ListColumnIndexes returns the index of each column reference of a result of Compile.
+func (e *Expression) ListColumnIndexes() []int {
+	indexes := make([]int, len(e.columns))
+	for index, column := range e.columns {
+		indexes[index] = column.columnIndex
+	}
+	return indexes
+}
+
 func (e *Expression) isConstant() bool { return e.columnIndex < 0 && e.compute == nil }
 
 // Evaluate returns the value for row. It is valid until the next evaluation or row.

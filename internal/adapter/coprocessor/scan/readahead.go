@@ -1,6 +1,10 @@
 package scan
 
-import "github.com/pingcap/kvproto/pkg/coprocessor"
+import (
+	"github.com/pingcap/kvproto/pkg/coprocessor"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
 
 const (
 	// readAheadThreshold is the row count after which a scan reads ahead.
@@ -36,6 +40,12 @@ func (r *ReadAhead) Prefetch(keys [][]byte) error {
 func (r *ReadAhead) AnnounceScans(ranges []*coprocessor.KeyRange) {
 	r.Wait()
 	r.Snapshot.AnnounceScans(ranges)
+}
+
+// UseExcerpts implements Snapshot.
+func (r *ReadAhead) UseExcerpts(isUsable mvcc.ExcerptFilter) {
+	r.Wait()
+	r.Snapshot.UseExcerpts(isUsable)
 }
 
 // Get implements Snapshot.

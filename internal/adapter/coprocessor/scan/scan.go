@@ -11,12 +11,15 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/codec"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // Pair is the version of a key that the request's timestamp selects.
 type Pair struct {
 	Key, Value []byte
 	CommitTS   uint64
+	// OmittedBytes is the length of the row beyond Value, which is then the row of an excerpt.
+	OmittedBytes int
 }
 
 // Options describes a scan of [Start, End).
@@ -38,6 +41,9 @@ type Snapshot interface {
 	Scan(options Options) (Iterator, error)
 	// AnnounceScans names the ranges of the next calls of Scan, in order, so that they can share round trips.
 	AnnounceScans(ranges []*coprocessor.KeyRange)
+	// UseExcerpts lets later reads return the excerpts that isUsable accepts in place of their rows.
+	// Its calls can come from another goroutine, but never two at once.
+	UseExcerpts(isUsable mvcc.ExcerptFilter)
 }
 
 // Iterator returns the pairs of a scan.
@@ -187,7 +193,7 @@ func (s *Scanner) Next() (*Pair, error) {
 			s.lastKey = s.pair.Key
 			s.rangeRowCounts[len(s.rangeRowCounts)-1]++
 			s.source.RowCount++
-			s.source.ByteCount += uint64((len(s.pair.Key)/8+1)*9 + len(s.pair.Value))
+			s.source.ByteCount += uint64((len(s.pair.Key)/8+1)*9 + len(s.pair.Value) + s.pair.OmittedBytes)
 			return &s.pair, nil
 		}
 	}

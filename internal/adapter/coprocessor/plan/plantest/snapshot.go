@@ -10,6 +10,8 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/sqltype"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/rowv2"
 )
 
 // TableID is the table of NewTable and of GetTableRange.
@@ -23,6 +25,9 @@ type Snapshot struct {
 	Failure    error
 	// PrefetchCount counts the calls of Prefetch.
 	PrefetchCount int
+	// ExcerptBytes, if positive, gives each row an excerpt of up to that length. ExcerptCount counts those returned.
+	ExcerptBytes, ExcerptCount int
+	usesExcerpt                mvcc.ExcerptFilter
 }
 
 // NewTable returns a table of rows of format 2, with the handles 1, 2 and so on.
@@ -64,6 +69,9 @@ func (s *Snapshot) Prefetch([][]byte) error {
 // AnnounceScans implements scan.Snapshot.
 func (s *Snapshot) AnnounceScans([]*coprocessor.KeyRange) {}
 
+// UseExcerpts implements scan.Snapshot.
+func (s *Snapshot) UseExcerpts(isUsable mvcc.ExcerptFilter) { s.usesExcerpt = isUsable }
+
 // Get implements scan.Snapshot.
 func (s *Snapshot) Get(key []byte) (scan.Pair, bool, error) {
 	return s.newIterator(scan.Options{Start: key, End: append(slices.Clip(key), 0)}).Next()
@@ -100,6 +108,12 @@ func (i *iterator) Next() (pair scan.Pair, isFound bool, err error) {
 	}
 	if bytes.Equal(pair.Key, i.snapshot.FailingKey) {
 		return scan.Pair{}, false, i.snapshot.Failure
+	}
+	if s := i.snapshot; s.ExcerptBytes > 0 && s.usesExcerpt != nil {
+		if excerpt := rowv2.MakeExcerpt(pair.Value, s.ExcerptBytes); excerpt != nil && s.usesExcerpt(pair.Key, excerpt) {
+			pair.Value, pair.OmittedBytes = excerpt.GetRow(), len(pair.Value)-len(excerpt.GetRow())
+			s.ExcerptCount++
+		}
 	}
 	return pair, true, nil
 }
