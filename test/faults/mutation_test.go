@@ -52,15 +52,15 @@ var bugs = []mutation.Bug{
 		Test:        "TestInsertsWhileKeyFiltersChange",
 	},
 	{
-		Name: "inline write is answered before its commit", File: "adapter/server/inline.go",
-		Original:    "b.addPending(inline)",
-		Replacement: "inline.complete(inline.response)",
+		Name: "write is answered before its commit", File: "adapter/engine/write.go",
+		Original:    "if w.answer == nil {",
+		Replacement: "if true {",
 		Test:        "TestCommitArrivesAfterDeposition",
 	},
 	{
-		Name: "unknown inline outcome is reported as success", File: "adapter/server/inline.go",
-		Original:    "c.err = err",
-		Replacement: "c.err = nil",
+		Name: "unknown outcome is reported as success", File: "adapter/command/completion.go",
+		Original:    "c.revertWaits(err) // After a lost lease",
+		Replacement: "c.revertWaits(err); err = nil // After a lost lease",
 		Test:        "TestCommitArrivesAfterDeposition",
 	},
 	{
@@ -97,11 +97,11 @@ var bugs = []mutation.Bug{
 var simulationBugs = []mutation.Bug{
 	{
 		Name: "prewrite scans its span under a latch", File: "adapter/command/execution.go",
-		Original: "\terr := e.owned.Range.Read(e.ctx, engine.ReadOptions{KeepMaxTS: true,",
+		Original: "\terr := e.owned.Range.Read(e.ctx, engine.ReadOptions{KeepMaxTS: true",
 		Replacement: `readUnderLatch := func(ctx context.Context, options engine.ReadOptions, read func(mvcc.Snapshot) error) error {
 				return e.owned.Range.Write(ctx, engine.WriteOptions{Keys: [][]byte{span.Start}}, func(mvcc.Writer) error { return e.owned.Range.Read(ctx, options, read) })
 			}
-			err := readUnderLatch(e.ctx, engine.ReadOptions{KeepMaxTS: true,`,
+			err := readUnderLatch(e.ctx, engine.ReadOptions{KeepMaxTS: true`,
 	},
 	{
 		Name: "stale read does not raise max_ts", File: "adapter/command/read.go",

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
@@ -146,8 +146,6 @@ type Command struct {
 	// StartTS identifies the transaction of a bulk command. Transactions enter a window
 	// in round-robin order. All commands with 0 count as one transaction.
 	StartTS uint64
-	// NoWait makes Admit return engine.ErrWouldBlock instead of waiting.
-	NoWait bool
 }
 
 // Permit is what an admitted command holds until it ends.
@@ -171,6 +169,7 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	if command.Class.IsBulk() {
 		return c.admitBulk(ctx, command, size) // A window bounds the working state itself.
 	}
+	scheduler.AddRows(ctx, len(command.Keys))
 	held, err := c.passGate(ctx, command, size)
 	if err != nil {
 		return Permit{}, err
@@ -215,9 +214,7 @@ func refuseCommand(class Class) error {
 }
 
 func (c *Controller) admitBulk(ctx context.Context, command Command, size int64) (Permit, error) {
-	if command.NoWait {
-		return Permit{}, engine.ErrWouldBlock
-	}
+	scheduler.Detach(ctx)
 	p, err := c.reserveBudget(ctx, command.Class, size)
 	if err != nil {
 		return Permit{}, err
@@ -234,8 +231,6 @@ func (c *Controller) admitBulk(ctx context.Context, command Command, size int64)
 func (c *Controller) passGate(ctx context.Context, command Command, size int64) (slot, error) {
 	if held, hasEntered := c.gate.tryEnter(command.NewWorkTS != 0); hasEntered {
 		return held, nil
-	} else if command.NoWait {
-		return slot{}, engine.ErrWouldBlock
 	}
 	p, err := c.reserveBudget(ctx, queued, size)
 	if err != nil {

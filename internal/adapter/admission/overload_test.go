@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 )
 
@@ -191,9 +190,11 @@ func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
 			running, err = c.Admit(t.Context(), Command{NewWorkTS: 1})
 			require.NoError(t, err)
 		}
-		_, err := c.Admit(t.Context(), Command{NewWorkTS: 1, NoWait: true})
-		require.ErrorIs(t, err, engine.ErrWouldBlock)
-		_, err = c.Admit(t.Context(), Command{Class: Write, NoWait: true})
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel() // A command that must wait then fails.
+		_, err := c.Admit(canceled, Command{NewWorkTS: 1})
+		require.ErrorIs(t, err, context.Canceled)
+		_, err = c.Admit(canceled, Command{Class: Write})
 		require.NoError(t, err)
 
 		results := map[uint64]chan error{20: make(chan error), 10: make(chan error)}
@@ -211,7 +212,7 @@ func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
 		// Commands that have run for two generations no longer count.
 		c.gate.update(0, true)
 		c.gate.update(0, true)
-		_, err = c.Admit(t.Context(), Command{NewWorkTS: 30, NoWait: true})
+		_, err = c.Admit(canceled, Command{NewWorkTS: 30})
 		require.NoError(t, err)
 	})
 }

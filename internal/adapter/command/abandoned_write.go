@@ -9,6 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 // As on TiKV, an admitted write finishes even if its client cancels the call or disconnects.
@@ -34,11 +35,11 @@ func getExecutionLimit(request *kvrpcpb.Context) time.Duration {
 func (s *Service) admitWrite(ctx context.Context, command *writeCommand) (admission.Permit, error) {
 	request := admission.Command{
 		Class: command.class, Keys: command.keys, ValueBytes: command.valueBytes,
-		NewWorkTS: command.newWorkTS, StartTS: command.startTS, NoWait: command.NoWait}
-	if !command.class.IsBulk() || command.NoWait {
+		NewWorkTS: command.newWorkTS, StartTS: command.startTS}
+	if !command.class.IsBulk() {
 		return s.admission.Admit(ctx, request)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), getExecutionLimit(command.context))
+	ctx, cancel := context.WithTimeout(scheduler.WithoutCancel(ctx), getExecutionLimit(command.context))
 	defer cancel()
 	permit, err := s.admission.Admit(ctx, request)
 	if errors.Is(err, context.DeadlineExceeded) {
@@ -55,5 +56,5 @@ func (s *Service) runDetached(ctx context.Context, taskCount int, run func(conte
 		return err
 	}
 	defer permit.Release()
-	return run(context.WithoutCancel(ctx))
+	return run(scheduler.WithoutCancel(ctx))
 }

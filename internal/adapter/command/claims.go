@@ -11,8 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/tikv/client-go/v2/oracle"
-
-	"github.com/parvane/kvbridge/internal/adapter/engine"
 )
 
 const (
@@ -73,7 +71,7 @@ func newClaimTable() *claimTable {
 // readOnceResolved calls read, and again each time that it has waited for another
 // client to resolve the expired locks in read's result.
 func (t *claimTable) readOnceResolved(
-	ctx context.Context, options Options, request *kvrpcpb.Context, ts uint64, read func() ([]*kvrpcpb.KvPair, error),
+	ctx context.Context, request *kvrpcpb.Context, ts uint64, read func() ([]*kvrpcpb.KvPair, error),
 ) ([]*kvrpcpb.KvPair, error) {
 	var timeout <-chan time.Time
 	for {
@@ -81,9 +79,6 @@ func (t *claimTable) readOnceResolved(
 		expired := listExpiredTransactions(pairs, ts)
 		if err != nil || len(expired) == 0 {
 			return pairs, err
-		}
-		if options.NoWait {
-			return nil, engine.ErrWouldBlock
 		}
 		c, isOwn := t.claimOrFind(request.GetRegionId(), expired)
 		if c == nil {

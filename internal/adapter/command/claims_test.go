@@ -10,8 +10,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/oracle"
-
-	"github.com/parvane/kvbridge/internal/adapter/engine"
 )
 
 // startBatchGet returns once the request waits or has its response.
@@ -161,20 +159,6 @@ func TestClaimsBeyondTheLimitWaitForASlotOrTheClientsTimeout(t *testing.T) {
 		f.rollBackTransactions(transactions[:minClaimTransactionCount]...)
 		require.Len(t, waiting, 1)
 		time.Sleep(2 * claimIdleTimeout)
-		f.requireNoClaims()
-	})
-}
-
-func TestInlineReadMakesNoClaim(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		keys, _ := f.abandonTransactions("key", minClaimTransactionCount, regionWideTxnSize)
-		ts := f.advanceTS(4 * time.Second)
-		var pairs []*kvrpcpb.KvPair
-		for _, key := range keys {
-			pairs = append(pairs, (<-f.startBatchGet(ts, [][]byte{key})).Pairs...)
-		}
-		_, err := f.claims.readOnceResolved(f.ctx, Options{NoWait: true}, f.context, ts, func() ([]*kvrpcpb.KvPair, error) { return pairs, nil })
-		require.ErrorIs(t, err, engine.ErrWouldBlock)
 		f.requireNoClaims()
 	})
 }

@@ -19,7 +19,7 @@ func TestWaiterThatSkipsAbsentKeyIsNotAnsweredAsGrant(t *testing.T) {
 		}, &kvrpcpb.LockInfo{Key: key, LockVersion: 1}))
 		wakeUp := waits.BeginWakeUp(key, lockwait.Release{StartTS: 1, CommitTS: 2})
 		wakeUp.SetResult(&kvrpcpb.PessimisticLockKeyResult{Existence: false}, nil)
-		completion := Completion{wakeUps: []*lockwait.WakeUp{wakeUp}}
+		completion := completion{wakeUps: []*lockwait.WakeUp{wakeUp}}
 		require.Equal(t, !lockOnlyIfExists, completion.grantsLock(), "lock_only_if_exists is %v", lockOnlyIfExists)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -57,8 +56,6 @@ func TestDividedCheckOfCommittedTransactionSucceeds(t *testing.T) {
 				blockKey(f, olderTS, keys[1])
 
 				check := f.buildDividedCheck(startTS, keys[0], keys[1])
-				_, _, err := f.StartPrewrite(f.ctx, check, Options{NoWait: true})
-				require.ErrorIs(t, err, engine.ErrWouldBlock)
 				require.Equal(t, &kvrpcpb.PrewriteResponse{}, f.requirePrewrite(check))
 				check.UseAsyncCommit = true
 				require.Equal(t, &kvrpcpb.PrewriteResponse{MinCommitTs: commitTS}, f.requirePrewrite(check))

@@ -13,12 +13,12 @@ import (
 
 // checkKeysFitEntry refuses, after the region checks, a write whose keys alone exceed
 // Config.MaxEntryBytes. The state of so many keys could exhaust the adapter's memory.
-func (s *Service) checkKeysFitEntry(ctx context.Context, options Options, request *kvrpcpb.Context, keyspace mvcc.Keyspace, keys [][]byte) error {
+func (s *Service) checkKeysFitEntry(ctx context.Context, request *kvrpcpb.Context, keyspace mvcc.Keyspace, keys [][]byte) error {
 	size := txn.EstimateEntryBytes(keyspace, keys)
 	if size <= s.config.MaxEntryBytes {
 		return nil
 	}
-	return s.runWithOptions(ctx, options, request, ownership.LookupOptions{}, func(region *ownership.Region) error {
+	return s.runInRegion(ctx, request, ownership.LookupOptions{}, func(region *ownership.Region) error {
 		return regionerror.NewEntryTooLarge(region.ID, size)
 	})
 }

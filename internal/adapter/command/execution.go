@@ -15,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -24,7 +25,6 @@ const maxPooledKeyCount = 256
 
 // writeCommand describes a transactional write.
 type writeCommand struct {
-	Options
 	context    *kvrpcpb.Context
 	keys       [][]byte
 	valueBytes int
@@ -56,21 +56,19 @@ type lockWait struct {
 	holder *kvrpcpb.LockInfo
 }
 
-// write is startWrite for a command without Options whose rule is never blocked.
+// write is runWrite for a command whose rule is never blocked.
 func (s *Service) write(ctx context.Context, command writeCommand, rule func(*txn.Batch) error) error {
-	_, err := s.startWrite(ctx, command, func(batch *txn.Batch) (*lockWait, error) { return nil, rule(batch) })
-	return err
+	return s.runWrite(ctx, command, func(batch *txn.Batch) (*lockWait, error) { return nil, rule(batch) })
 }
 
-// startWrite runs rule under the latches of the command's keys and makes its writes
+// runWrite runs rule under the latches of the command's keys and makes its writes
 // durable. It runs rule again after a run that applied nothing and has no answer.
-// It returns a Completion only if command.NoWait is set and a commit has begun.
-func (s *Service) startWrite(ctx context.Context, command writeCommand, rule writeRule) (pending *Completion, err error) {
+func (s *Service) runWrite(ctx context.Context, command writeCommand, rule writeRule) error {
 	if len(command.keys) == 0 {
-		return nil, txn.NewInvalidRequestError("write command has no keys")
+		return txn.NewInvalidRequestError("write command has no keys")
 	}
-	if err := s.checkKeysFitEntry(ctx, command.Options, command.context, mvcc.Transactional, command.keys); err != nil {
-		return nil, err
+	if err := s.checkKeysFitEntry(ctx, command.context, mvcc.Transactional, command.keys); err != nil {
+		return err
 	}
 	var startTime time.Time
 	if command.context.GetMaxExecutionDurationMs() != 0 {
@@ -78,30 +76,25 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 	}
 	permit, err := s.admitWrite(ctx, &command)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	e := executionPool.Get().(*execution)
 	if e.permit = permit; !command.class.IsBulk() {
 		e.group = s.stalls.beginWrite()
 	}
-	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, ctx, command, startTime, &s.statusCache
+	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, scheduler.WithoutCancel(ctx), command, startTime, &s.statusCache
 	e.inputs.UndecidedLocks = &s.undecidedLocks
-	if !command.NoWait { // With NoWait, the engine never observes a cancellation.
-		e.ctx = context.WithoutCancel(ctx)
-	}
 	defer func() {
-		if pending == nil {
-			e.permit.Release()
-			e.group.endWrite()
-		}
+		e.permit.Release()
+		e.group.endWrite()
 		e.recycle()
 	}()
 	lookup := ownership.LookupOptions{
 		Key: command.keys[0], WriteBytes: admission.ComputeRequestBytes(command.keys, command.valueBytes), IsFlashback: command.isFlashback}
-	err = s.runWithOptions(ctx, command.Options, command.context, lookup, func(region *ownership.Region) error {
+	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
 		e.owned, e.region = region, viewRegion(region, mvcc.Transactional)
 		for {
-			e.completion = &Completion{service: s, permit: e.permit, ownsPermit: command.NoWait, group: e.group, signal: command.Signal}
+			e.completion = &completion{service: s}
 			err := e.start(rule)
 			if span, needsSpan := errors.AsType[*txn.SpanUnknownError](err); needsSpan {
 				if err = e.scanSpan(span); err == nil {
@@ -112,9 +105,6 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 				return cmp.Or(region.Range.Engine().ConfirmFence(ctx), err)
 			} else if err != nil {
 				return err
-			} else if command.NoWait {
-				pending = e.completion
-				return nil
 			}
 			if err := e.completion.Wait(); err != nil || e.completion.write.DependsOnCommit() || e.completion.waiter != nil {
 				return err
@@ -122,10 +112,9 @@ func (s *Service) startWrite(ctx context.Context, command writeCommand, rule wri
 			return region.Range.Engine().ConfirmFence(ctx)
 		}
 	})
-	return pending, err
 }
 
-// execution is the working state of one call of startWrite.
+// execution is the working state of one call of runWrite.
 type execution struct {
 	service   *Service
 	ctx       context.Context
@@ -141,7 +130,7 @@ type execution struct {
 	region     txn.Region
 	writer     changefeed.Writer
 	batch      txn.Batch
-	completion *Completion
+	completion *completion
 }
 
 var executionPool = sync.Pool{New: func() any { return new(execution) }}
@@ -205,7 +194,6 @@ func (e *execution) start(rule writeRule) error {
 	write, err := e.owned.Range.BeginWrite(e.ctx, engine.WriteOptions{
 		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval,
 		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues,
-		NoWait: command.NoWait, RequiresCommit: command.NoWait,
 	})
 	if err != nil {
 		return err
@@ -234,10 +222,10 @@ func (e *execution) start(rule writeRule) error {
 			}
 			completion.waiter = wait.waiter
 		}
-		if command.isFlashback || !e.service.waits.HasWaiters() {
-			return nil
+		if !command.isFlashback && e.service.waits.HasWaiters() {
+			e.takeWaiters(effects.LockChanges)
 		}
-		return e.takeWaiters(effects.LockChanges)
+		return nil
 	})
 	if err != nil {
 		completion.revertWaits(errDiscarded)
@@ -261,14 +249,14 @@ func (e *execution) applyBatch(batch *txn.Batch, ruleErr error, request *kvrpcpb
 	if err := batch.Apply(ruleErr, request, e.service.config.MaxEntryBytes); err != nil {
 		return effects, err
 	}
-	return effects, e.service.coverFutureCommit(e.ctx, e.command.Options, effects.MaxCommitTS)
+	return effects, e.service.coverFutureCommit(e.ctx, effects.MaxCommitTS)
 }
 
 func (e *execution) raiseMaxTS(ts uint64, drift time.Duration) error {
 	if ts == 0 {
 		return nil
 	}
-	err := e.service.validateMaxTS(e.ctx, e.command.Options, ts, drift)
+	err := e.service.timestamps.validate(e.ctx, ts, drift)
 	if err == nil {
 		e.owned.Range.Engine().RaiseMaxTS(ts)
 	}
@@ -279,7 +267,7 @@ func (e *execution) raiseMaxTS(ts uint64, drift time.Duration) error {
 // that meets a split waits for all writes of the region.
 func (e *execution) scanSpan(span *txn.SpanUnknownError) error {
 	var hasRecords bool
-	err := e.owned.Range.Read(e.ctx, engine.ReadOptions{KeepMaxTS: true, NoWait: e.command.NoWait}, func(snapshot mvcc.Snapshot) (err error) {
+	err := e.owned.Range.Read(e.ctx, engine.ReadOptions{KeepMaxTS: true}, func(snapshot mvcc.Snapshot) (err error) {
 		hasRecords, err = txn.HasRecords(snapshot, span.Start, span.End)
 		return err
 	})
@@ -288,7 +276,7 @@ func (e *execution) scanSpan(span *txn.SpanUnknownError) error {
 }
 
 // takeWaiters adds the waiters that changes concern to e.completion. It runs under the latches.
-func (e *execution) takeWaiters(changes []txn.LockChange) error {
+func (e *execution) takeWaiters(changes []txn.LockChange) {
 	waits, completion := e.service.waits, e.completion
 	for _, change := range changes {
 		if change.IsAcquisition {
@@ -300,40 +288,33 @@ func (e *execution) takeWaiters(changes []txn.LockChange) error {
 			release := lockwait.Release{StartTS: change.StartTS, CommitTS: change.CommitTS}
 			if wakeUp := waits.BeginWakeUp(change.Key, release); wakeUp != nil {
 				completion.wakeUps = append(completion.wakeUps, wakeUp)
-				if err := e.grantLock(wakeUp); err != nil {
-					return err
-				}
+				e.grantLock(wakeUp)
 			}
 		}
 	}
-	return nil
 }
 
 // grantLock runs the request of a fair waiter after the release and in the same
 // write. No newcomer can overtake it, and the grant costs one store commit.
 // If the request has no definite answer here, the waiter runs it again itself.
-// The only error is engine.ErrWouldBlock, which must fail the release too.
-func (e *execution) grantLock(wakeUp *lockwait.WakeUp) error {
+func (e *execution) grantLock(wakeUp *lockwait.WakeUp) {
 	waiter := wakeUp.GetFairWaiter()
 	if waiter == nil {
-		return nil
+		return
 	}
 	if request := waiter.Request.Context; request.GetRegionId() != e.owned.ID || request.GetRegionEpoch().GetVersion() != e.region.Record.Version {
 		// The region has split or merged during the wait, which the waiter's own run reports.
-		return nil
+		return
 	}
 	var batch txn.Batch
 	batch.Reset(&e.writer, e.inputs, &e.region, [][]byte{waiter.Mutation.Key})
 	result, blocker, err := txn.ResumePessimisticLock(&batch, waiter.Request)
 	effects, err := e.applyBatch(&batch, err, waiter.Request.Context)
 	switch _, keyError, _ := txn.SplitError(err); {
-	case errors.Is(err, engine.ErrWouldBlock):
-		return err
 	case keyError != nil:
 		wakeUp.SetResult(nil, err)
 	case err == nil && blocker == nil:
 		wakeUp.SetResult(result, nil)
-		return e.takeWaiters(effects.LockChanges)
+		e.takeWaiters(effects.LockChanges)
 	}
-	return nil
 }

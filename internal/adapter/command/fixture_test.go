@@ -16,6 +16,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -49,6 +50,7 @@ type fixture struct {
 	*Service
 	t       testing.TB
 	ctx     context.Context
+	loop    *scheduler.Loop
 	store   *countingStore
 	context *kvrpcpb.Context
 	lastTS  atomic.Uint64
@@ -80,7 +82,10 @@ func readKernelTime(t testing.TB) time.Duration {
 
 // startFixture does not wait for the lease's timestamp bound. It calls beforeService before the lease learns any timestamp.
 func startFixture(t testing.TB, config ownership.Config, beforeService func()) *fixture {
-	f := &fixture{t: t, ctx: t.Context(), store: &countingStore{DB: config.DB}}
+	f := &fixture{t: t, ctx: t.Context(), loop: scheduler.NewLoop(), store: &countingStore{DB: config.DB}}
+	t.Cleanup(f.loop.Close)
+	engineConfig := engine.DefaultConfig()
+	engineConfig.Loop = f.loop
 	f.lastTS.Store(oracle.ComposeTS(1_000_000, 0))
 	getTimestamp := func(ctx context.Context) (uint64, error) {
 		if f.isPlacementFrozen.Load() {
@@ -90,7 +95,7 @@ func startFixture(t testing.TB, config ownership.Config, beforeService func()) *
 		return f.allocateTS(), nil
 	}
 	regions, err := ownership.Start(f.ctx, ownership.Config{
-		DB: f.store, Address: "127.0.0.1:1", GetTimestamp: getTimestamp, Engine: engine.DefaultConfig(),
+		DB: f.store, Address: "127.0.0.1:1", GetTimestamp: getTimestamp, Engine: engineConfig,
 		LeaseDuration: config.LeaseDuration, ReadClock: config.ReadClock, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 // futureCommitMargin lets one stored bound cover the following commits too.
@@ -12,18 +12,14 @@ const futureCommitMargin = 5 * time.Second
 
 // coverFutureCommit stores a bound on commitTS if that is over maxTimestampDrift ahead of placement,
 // which a later owner assumes of no commit. See engine.Config.ReadFutureCommitTS.
-func (s *Service) coverFutureCommit(ctx context.Context, options Options, commitTS uint64) error {
+func (s *Service) coverFutureCommit(ctx context.Context, commitTS uint64) error {
 	isCovered := func() bool {
 		return commitTS <= max(addDuration(s.timestamps.latest.Load(), maxTimestampDrift), s.futureCommitTS.Load())
 	}
-	switch {
-	case isCovered():
-		return nil
-	case options.NoWait:
-		return engine.ErrWouldBlock
-	case s.timestamps.refresh(ctx) && isCovered():
+	if isCovered() || s.timestamps.refresh(ctx) && isCovered() {
 		return nil
 	}
+	scheduler.Detach(ctx)
 	// The sum can overflow.
 	boundTS, err := s.config.Regions.RaiseFutureCommitTS(ctx, max(commitTS, addDuration(commitTS, futureCommitMargin)))
 	s.futureCommitTS.Raise(boundTS)

@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -91,9 +89,6 @@ func TestDeposedAdapterAnswersNothingAfterHiddenPause(t *testing.T) {
 		},
 		"commit without a lock": func(f *fixture, lockTS uint64) (regionResponse, error) {
 			request := &kvrpcpb.CommitRequest{Context: f.context, Keys: [][]byte{key}, StartVersion: lockTS, CommitVersion: lockTS + 1}
-			if response, _, err := f.StartCommit(f.ctx, request, Options{NoWait: true}); !errors.Is(err, engine.ErrWouldBlock) {
-				return response, err
-			}
 			return f.KvCommit(f.ctx, request)
 		},
 		"pessimistic rollback without a lock": func(f *fixture, lockTS uint64) (regionResponse, error) {

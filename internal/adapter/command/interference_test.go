@@ -161,7 +161,9 @@ func TestRawLatchContentionThrottlesNoOtherKey(t *testing.T) {
 
 func (f *fixture) requireOpenGate() {
 	for range 50 {
-		_, err := f.admission.Admit(f.ctx, admission.Command{Class: admission.Write, NewWorkTS: f.allocateTS(), NoWait: true})
+		canceled, cancel := context.WithCancel(f.ctx)
+		cancel() // A command that must wait then fails.
+		_, err := f.admission.Admit(canceled, admission.Command{Class: admission.Write, NewWorkTS: f.allocateTS()})
 		require.NoError(f.t, err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
-	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
@@ -30,8 +29,7 @@ type lockRequest struct {
 	request *kvrpcpb.PessimisticLockRequest
 	command writeCommand
 
-	response   *kvrpcpb.PessimisticLockResponse
-	completion *Completion
+	response *kvrpcpb.PessimisticLockResponse
 	// waiter is enqueued if the last attempt succeeded and it is not nil.
 	waiter *lockwait.Waiter
 	// deadline is set by the first wait and bounds all of them.
@@ -42,38 +40,30 @@ type lockRequest struct {
 
 // KvPessimisticLock locks keys, and waits for a blocked one as the request allows.
 func (s *Service) KvPessimisticLock(ctx context.Context, request *kvrpcpb.PessimisticLockRequest) (*kvrpcpb.PessimisticLockResponse, error) {
-	response, _, err := s.StartPessimisticLock(ctx, request, Options{})
+	l := lockRequest{service: s, request: request}
+	response, err := l.buildResponse(l.run(ctx))
+	blocked := blockedRequest{startTS: request.StartVersion, forUpdateTS: request.ForUpdateTs}
+	if s.removeStaleLocks(ctx, request.Context, blocked, l.getWaitTimeout(), response.GetErrors()) {
+		l = lockRequest{service: s, request: request, deadline: l.deadline}
+		return l.buildResponse(l.run(ctx))
+	}
 	return response, err
 }
 
-// StartPessimisticLock is KvPessimisticLock with options.
-func (s *Service) StartPessimisticLock(
-	ctx context.Context, request *kvrpcpb.PessimisticLockRequest, options Options,
-) (*kvrpcpb.PessimisticLockResponse, *Completion, error) {
-	l := lockRequest{service: s, request: request}
-	response, completion, err := l.buildResponse(l.run(ctx, options))
-	blocked := blockedRequest{startTS: request.StartVersion, forUpdateTS: request.ForUpdateTs}
-	if !options.NoWait && s.removeStaleLocks(ctx, request.Context, blocked, l.getWaitTimeout(), response.GetErrors()) {
-		l = lockRequest{service: s, request: request, deadline: l.deadline}
-		return l.buildResponse(l.run(ctx, options))
-	}
-	return response, completion, err
-}
-
 // buildResponse converts the result of run.
-func (l *lockRequest) buildResponse(err error) (*kvrpcpb.PessimisticLockResponse, *Completion, error) {
+func (l *lockRequest) buildResponse(err error) (*kvrpcpb.PessimisticLockResponse, error) {
 	if err == nil {
-		return l.response, l.completion, nil
+		return l.response, nil
 	}
 	response := &kvrpcpb.PessimisticLockResponse{}
 	if l.isBlocked && txn.IsFair(l.request) {
 		response.Results = []*kvrpcpb.PessimisticLockKeyResult{{Type: kvrpcpb.PessimisticLockKeyResultType_LockResultFailed}}
 	}
 	response.RegionError, response.Errors, err = splitErrorList(err)
-	return response, nil, err
+	return response, err
 }
 
-func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
+func (l *lockRequest) run(ctx context.Context) (err error) {
 	if err := txn.ValidateLockMutations(l.request.Mutations); err != nil {
 		return err
 	}
@@ -82,7 +72,7 @@ func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
 	}
 	l.command.returnsValues, l.command.startTS = l.request.ReturnValues, l.request.StartVersion
 	l.command.skipsCommitInterval = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
-	if l.command.Options = options; l.request.IsFirstLock {
+	if l.request.IsFirstLock {
 		l.command.newWorkTS = l.request.StartVersion
 	}
 	incarnation := l.service.config.Regions.Engine()
@@ -108,9 +98,9 @@ func (l *lockRequest) run(ctx context.Context, options Options) (err error) {
 }
 
 // attempt runs the request once. It sets either the response or the waiter.
-func (l *lockRequest) attempt(ctx context.Context) (err error) {
+func (l *lockRequest) attempt(ctx context.Context) error {
 	isResumed := l.isBlocked
-	l.completion, err = l.service.startWrite(ctx, l.command, func(batch *txn.Batch) (_ *lockWait, err error) {
+	return l.service.runWrite(ctx, l.command, func(batch *txn.Batch) (_ *lockWait, err error) {
 		l.waiter = nil
 		var blocker *txn.Blocker
 		if isResumed {
@@ -125,15 +115,12 @@ func (l *lockRequest) attempt(ctx context.Context) (err error) {
 		}
 		return nil, err
 	})
-	return err
 }
 
 // buildWait sets l.waiter, unless the request may not wait.
 func (l *lockRequest) buildWait(ctx context.Context, blocker *txn.Blocker) (*lockWait, error) {
 	if l.request.WaitTimeout < 0 {
 		return nil, txn.NewLockedError(blocker.Lock)
-	} else if l.command.NoWait {
-		return nil, engine.ErrWouldBlock
 	} else if err := ctx.Err(); err != nil {
 		return nil, err
 	}

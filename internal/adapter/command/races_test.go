@@ -54,7 +54,7 @@ func TestRegionErrorMeansThatLockWasNotGranted(t *testing.T) {
 		synctest.Wait()
 		clockOffset.Add(int64(ownership.DefaultLeaseDuration + 100*time.Millisecond))
 		go func() {
-			response, _ := f.KvPessimisticLock(hookContext{f.ctx, func() { <-resume }}, request)
+			response, _ := f.Service.KvPessimisticLock(hookContext{f.ctx, func() { <-resume }}, request)
 			responses <- response
 		}()
 		time.Sleep(300 * time.Millisecond)

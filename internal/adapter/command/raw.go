@@ -10,6 +10,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -183,7 +184,7 @@ func checkRawKeySizes(keys ...[]byte) error {
 func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	keyspace, err := command.validate()
 	if err == nil {
-		err = s.checkKeysFitEntry(ctx, Options{}, command.Context, keyspace, command.Keys)
+		err = s.checkKeysFitEntry(ctx, command.Context, keyspace, command.Keys)
 	}
 	if err != nil {
 		return err
@@ -195,7 +196,7 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 		return err
 	}
 	defer func() { permit.Release() }() // Resume changes permit.
-	ctx = context.WithoutCancel(ctx)
+	ctx = scheduler.WithoutCancel(ctx)
 	lookup := ownership.LookupOptions{
 		Key: computeRawLoadKey(command.Keys...), WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), IsBlindWrite: !command.IsAtomic,
 	}

@@ -12,13 +12,12 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 const bufferBatchGetName = "buffer_batch_get"
-
-var errExecutionTimeout = errors.New("max_execution_duration_ms has passed")
 
 // readCommand describes a read to Service.read.
 type readCommand struct {
@@ -29,8 +28,7 @@ type readCommand struct {
 	lookup ownership.LookupOptions
 	// newWorkTS is admission.Command.NewWorkTS.
 	newWorkTS uint64
-	// options.NoWait applies to all steps of the command.
-	options engine.ReadOptions
+	options   engine.ReadOptions
 	// skipsFenceCheck is set if the lease covers the read's timestamp, or the caller confirms the fence.
 	skipsFenceCheck bool
 }
@@ -39,26 +37,26 @@ type readCommand struct {
 // than once; only the last run's outputs count, and only without an error.
 func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) (err error) {
 	// A client of BatchCommands cannot cancel, so only this limit drops a read that it has given up.
-	if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && limit <= math.MaxInt32 && !command.options.NoWait {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, time.Duration(limit)*time.Millisecond, errExecutionTimeout)
+	if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && limit <= math.MaxInt32 {
+		parent, timeout := ctx, new(scheduler.Timeout)
+		timeout.Start(parent, time.Duration(limit)*time.Millisecond)
+		ctx = timeout
 		defer func() {
-			if errors.Is(err, context.DeadlineExceeded) && errors.Is(context.Cause(ctx), errExecutionTimeout) {
+			if errors.Is(err, context.DeadlineExceeded) && timeout.HasExpired() && parent.Err() == nil {
 				err = regionerror.NewDeadlineExceeded()
 			}
-			cancel()
+			timeout.Stop()
 		}()
 	}
 	if len(command.keys) >= bulkKeyCount {
 		command.class = admission.BulkRead
 	}
-	options := Options{NoWait: command.options.NoWait}
-	permit, err := s.admission.Admit(ctx, admission.Command{Class: command.class, Keys: command.keys, NewWorkTS: command.newWorkTS, NoWait: options.NoWait})
+	permit, err := s.admission.Admit(ctx, admission.Command{Class: command.class, Keys: command.keys, NewWorkTS: command.newWorkTS})
 	if err != nil {
 		return err
 	}
 	defer permit.Release()
-	return s.runWithOptions(ctx, options, command.context, command.lookup, func(region *ownership.Region) error {
+	return s.runInRegion(ctx, command.context, command.lookup, func(region *ownership.Region) error {
 		if !command.skipsFenceCheck {
 			if err := region.Range.Engine().ConfirmFence(ctx); err != nil {
 				return err
@@ -76,27 +74,22 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 // readAt is read for the commands that read at a timestamp under the lock rules.
 // keys are the keys of a point read.
 func (s *Service) readAt(
-	ctx context.Context, options Options, name string, request *kvrpcpb.Context, ts uint64,
+	ctx context.Context, name string, request *kvrpcpb.Context, ts uint64,
 	lookup ownership.LookupOptions, keys [][]byte, rule func(*txn.Reader) error,
 ) error {
 	lookup.ReadTS = ts
 	if err := txn.CheckAPIVersion(request, name); err != nil {
 		return err
 	}
-	if request.GetStaleRead() && options.NoWait {
-		return engine.ErrWouldBlock
-	} else if request.GetStaleRead() && !s.CanServeStaleRead(ctx, request, ts) {
+	if request.GetStaleRead() && !s.CanServeStaleRead(ctx, request, ts) {
 		return s.refuseStaleRead(ctx, request, lookup)
 	}
-	if err := s.validateMaxTS(ctx, options, ts, maxTimestampDrift); err != nil {
+	if err := s.timestamps.validate(ctx, ts, maxTimestampDrift); err != nil {
 		return err
 	}
 	// Only a snapshot read is determined by ts. RCCheckTS also reports the versions above it, RC skips
 	// a lock that another owner may have committed, and a buffer read returns the latest flush.
 	isCovered := s.config.Regions.IsCoveredByLease(ts) && request.GetIsolationLevel() == kvrpcpb.IsolationLevel_SI && name != bufferBatchGetName
-	if !isCovered && options.NoWait {
-		return engine.ErrWouldBlock
-	}
 	// Without locks or a fixed timestamp, only one store snapshot keeps several
 	// keys consistent with each other.
 	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
@@ -107,7 +100,7 @@ func (s *Service) readAt(
 	}
 	return s.read(ctx, readCommand{
 		context: request, keys: keys, newWorkTS: newWorkTS, lookup: lookup, skipsFenceCheck: isCovered,
-		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, CanOutliveRange: true, NoWait: options.NoWait},
+		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, CanOutliveRange: true},
 	}, rule)
 }
 
@@ -116,6 +109,7 @@ func (s *Service) readAt(
 // the future must not, or later commits would be invisible at fresh timestamps.
 // As in TiKV, a follower serves it only up to the region's safe timestamp.
 func (s *Service) CanServeStaleRead(ctx context.Context, request *kvrpcpb.Context, ts uint64) bool {
+	scheduler.Detach(ctx) // A read of the safe timestamp waits for other commands.
 	owner, isKnown := s.config.Regions.GetOwnerByRegionID(request.RegionId)
 	if isKnown && !owner.IsLocal && owner.Region.Version == request.RegionEpoch.GetVersion() {
 		return ts <= s.safeTS.ReadRegionSafeTS(ctx, request.RegionId, ts)
@@ -146,23 +140,17 @@ func newKeyLookup(keys ...[]byte) ownership.LookupOptions {
 // It can run read more than once, so read must reset its outputs. txn.SplitError
 // gives the wire form of the error. The read counts toward the load on firstKey.
 func (s *Service) ReadSnapshot(ctx context.Context, request *kvrpcpb.Context, ts uint64, firstKey []byte, read func(*txn.Reader) error) error {
-	return s.readAt(ctx, Options{}, "scan", request, ts, newKeyLookup(firstKey), nil, read)
+	return s.readAt(ctx, "scan", request, ts, newKeyLookup(firstKey), nil, read)
 }
 
 // ReadSnapshotDuringFlashback is ReadSnapshot, but it passes a flashback mark, as TiKV's checksum does.
 func (s *Service) ReadSnapshotDuringFlashback(ctx context.Context, request *kvrpcpb.Context, ts uint64, firstKey []byte, read func(*txn.Reader) error) error {
-	return s.readAt(ctx, Options{}, "scan", request, ts, ownership.LookupOptions{Key: firstKey, IsFlashback: true}, nil, read)
+	return s.readAt(ctx, "scan", request, ts, ownership.LookupOptions{Key: firstKey, IsFlashback: true}, nil, read)
 }
 
 // KvGet reads one key.
-func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
-	response, _, err := s.StartGet(ctx, request, Options{})
-	return response, err
-}
-
-// StartGet is KvGet with options. Its Completion is nil.
-func (s *Service) StartGet(ctx context.Context, request *kvrpcpb.GetRequest, options Options) (response *kvrpcpb.GetResponse, _ *Completion, err error) {
-	err = s.readAt(ctx, options, "get", request.Context, request.Version, newKeyLookup(request.Key), [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
+func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (response *kvrpcpb.GetResponse, err error) {
+	err = s.readAt(ctx, "get", request.Context, request.Version, newKeyLookup(request.Key), [][]byte{request.Key}, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		if response, err = txn.Get(reader, request); err == nil {
 			response.ExecDetailsV2 = newReadDetails(startTime, reader.GetWaitTime(), reader.GetStatistics)
@@ -173,20 +161,14 @@ func (s *Service) StartGet(ctx context.Context, request *kvrpcpb.GetRequest, opt
 		response = &kvrpcpb.GetResponse{}
 		response.RegionError, response.Error, err = txn.SplitError(err)
 	}
-	return response, nil, err
+	return response, err
 }
 
 // KvBatchGet reads several keys.
 func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
-	response, _, err := s.StartBatchGet(ctx, request, Options{})
-	return response, err
-}
-
-// StartBatchGet is KvBatchGet with options. Its Completion is nil.
-func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest, options Options) (*kvrpcpb.BatchGetResponse, *Completion, error) {
 	var details *kvrpcpb.ExecDetailsV2
-	pairs, err := s.claims.readOnceResolved(ctx, options, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
-		err = s.readAt(ctx, options, "batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
+	pairs, err := s.claims.readOnceResolved(ctx, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
+		err = s.readAt(ctx, "batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 			startTime := time.Now()
 			pairs, err = txn.BatchGet(reader, request)
 			details = newReadDetails(startTime, reader.GetWaitTime(), reader.GetStatistics)
@@ -199,13 +181,13 @@ func (s *Service) StartBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRe
 		response.ExecDetailsV2 = details
 	}
 	response.RegionError, response.Error, err = txn.SplitError(err)
-	return response, nil, err
+	return response, err
 }
 
 // KvBufferBatchGet reads the values that a pipelined transaction has flushed.
 func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchGetRequest) (*kvrpcpb.BufferBatchGetResponse, error) {
 	response := &kvrpcpb.BufferBatchGetResponse{}
-	err := s.readAt(ctx, Options{}, bufferBatchGetName, request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, bufferBatchGetName, request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 		startTime := time.Now()
 		response.Pairs, err = txn.BufferBatchGet(reader, request)
 		response.ExecDetailsV2 = newReadDetails(startTime, reader.GetWaitTime(), txn.GetStatistics{})
@@ -221,7 +203,7 @@ func (s *Service) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferB
 // KvScan reads a range.
 func (s *Service) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
 	response := &kvrpcpb.ScanResponse{}
-	err := s.readAt(ctx, Options{}, "scan", request.Context, request.Version, newKeyLookup(request.StartKey), nil, func(reader *txn.Reader) (err error) {
+	err := s.readAt(ctx, "scan", request.Context, request.Version, newKeyLookup(request.StartKey), nil, func(reader *txn.Reader) (err error) {
 		response.Pairs, err = txn.Scan(reader, request)
 		return err
 	})

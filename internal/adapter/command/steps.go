@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -26,7 +27,7 @@ type steppedCommand struct {
 // applied, and a repeat continues from there. Each step is admitted separately,
 // and the client's departure stops none.
 func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
-	ctx = context.WithoutCancel(ctx)
+	ctx = scheduler.WithoutCancel(ctx)
 	for hasMore := true; hasMore; {
 		var keys [][]byte
 		err := s.read(ctx, command.read, func(reader *txn.Reader) (err error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 const (
@@ -99,6 +100,7 @@ func (l *taskLimiter) releaseMemory() {
 }
 
 func (l *taskLimiter) CheckInterrupt() error {
+	scheduler.Detach(l.ctx) // Only long work gets here.
 	if l.checkCount++; l.checkCount >= shortTaskCheckCount && !l.hasSlot {
 		shared := l.budget.shared
 		defer shared.pausedTaskCount.Add(-1)

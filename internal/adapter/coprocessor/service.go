@@ -22,6 +22,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/base/retry"
 )
@@ -32,6 +33,8 @@ const (
 	defaultTimeout = 60 * time.Second
 	// maxConcurrentTasks bounds the regions of one store-batched request that are read at once.
 	maxConcurrentTasks = 8
+	// maxSmallQueryBytes is the largest query that starts on an event loop.
+	maxSmallQueryBytes = 2 << 10
 	// retriesPerCoreSecond gives refused attempts, of about 3 ms each, a twentieth of the CPU.
 	retriesPerCoreSecond = 16
 )
@@ -92,6 +95,10 @@ func NewService(config Config) *Service {
 func (s *Service) Coprocessor(ctx context.Context, request *coprocessor.Request) (*coprocessor.Response, error) {
 	budget := &memoryBudget{shared: &s.resources}
 	defer budget.release()
+	if request.Tp != RequestTypeDAG || len(request.Tasks) > 0 || len(request.Data) > maxSmallQueryBytes {
+		scheduler.Detach(ctx)
+	}
+	scheduler.AddRows(ctx, len(request.Ranges))
 	parsed := parseQuery(request, budget)
 	batchResponses := make([]*coprocessor.StoreBatchTaskResponse, len(request.Tasks))
 	var responses []*coprocessor.Response
@@ -170,8 +177,9 @@ func getTimeout(request *kvrpcpb.Context) time.Duration {
 // runTask returns exactly one response unless the task is streamed.
 func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) (responses []*coprocessor.Response, err error) {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(parent, getTimeout(t.context))
-	defer cancel()
+	ctx := new(scheduler.Timeout)
+	ctx.Start(parent, getTimeout(t.context))
+	defer ctx.Stop()
 	limiter := &taskLimiter{ctx: ctx, budget: budget}
 	defer limiter.releaseSlot()
 	source := &scan.Source{}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 // Config selects the engine's mechanisms and bounds. No setting changes an
@@ -49,6 +50,11 @@ type Config struct {
 	GetIssuedTimestamp func() uint64
 	// ReadFutureCommitTS, unless nil, returns an upper bound of the earlier owners' commit timestamps that Engine.RaiseMaxCommitTS omits.
 	ReadFutureCommitTS func(ctx context.Context) (uint64, error)
+	// StartConfirmation, unless nil, replaces Engine.ReadFence in Engine.ConfirmFence. It must not block.
+	// It calls onDone once with the result, on any goroutine and possibly before it returns.
+	StartConfirmation func(onDone func(error))
+	// Loop, unless nil, runs the completions of store calls.
+	Loop *scheduler.Loop
 	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
 	StoreTimeout time.Duration
 }

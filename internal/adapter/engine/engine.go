@@ -41,7 +41,8 @@ type Engine struct {
 	log    *writelog.Log
 	tables *tables.Tables
 
-	lockBudget locktable.Budget
+	lockBudget    locktable.Budget
+	confirmations confirmations
 
 	maxTS atomicmax.Value[uint64]
 	// maxCommitTS covers every Put and Delete that has begun to commit, also under an earlier owner.
@@ -54,6 +55,9 @@ type Engine struct {
 // NewEngine starts the engine of the incarnation that lease belongs to.
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	e := &Engine{store: fencedstore.Open(db, lease, config.StoreTimeout), config: config}
+	if config.Loop != nil {
+		context.AfterFunc(e.store.Lifetime, config.Loop.DriveQueue(e.store.Events))
+	}
 	e.tables = tables.New(e.store, tables.Config{CacheBytes: config.CacheBytes, InlineValueBytes: config.InlineValueBytes})
 	e.log = writelog.Start(e.store, writelog.Config{
 		CommitsInFlight: config.CommitsInFlight, BulkCommitsInFlight: config.BulkCommitsInFlight, CommitInterval: config.CommitInterval,
@@ -82,15 +86,6 @@ func (e *Engine) RaiseMaxTS(ts uint64) {
 // GetMaxTS returns the highest timestamp passed to RaiseMaxTS.
 func (e *Engine) GetMaxTS() uint64 {
 	return e.maxTS.Load()
-}
-
-// ConfirmFence returns nil if the store had not revoked the fence when the call began.
-// Unlike the lease, it does not depend on the clock. Concurrent calls share one store read.
-func (e *Engine) ConfirmFence(ctx context.Context) error {
-	if e.config.OwnershipCheck != CheckLease {
-		return nil // Each read and write has checked the fence.
-	}
-	return e.store.RefreshVersion(ctx)
 }
 
 // SetClusterFormat selects the format of later writes. Every node must be able to read it.

@@ -8,6 +8,5 @@ var (
 	ErrNotOwner       = fencedstore.ErrNotOwner
 	ErrUnavailable    = fencedstore.ErrUnavailable
 	ErrKeyOutOfRange  = fencedstore.ErrKeyOutOfRange
-	ErrWouldBlock     = fencedstore.ErrWouldBlock
 	ErrUnknownOutcome = fencedstore.ErrUnknownOutcome
 )

@@ -112,7 +112,7 @@ func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
 	}
 	// The request has no keys. It makes a region transfer wait.
 	request := &latch.Request{}
-	if err := r.requestLatches(request, false); err != nil {
+	if err := r.requestLatches(request); err != nil {
 		return err
 	}
 	go func() {

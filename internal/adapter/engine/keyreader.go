@@ -44,14 +44,10 @@ type keyReader struct {
 
 // checkOwnership starts the check that Config.OwnershipCheck selects. Store.CheckLease ends it.
 func (k *keyReader) checkOwnership() error {
-	switch e := k.region.engine; {
-	case e.config.OwnershipCheck == CheckLease:
-		return nil
-	case k.store.NoWait:
-		return ErrWouldBlock
-	default:
+	if e := k.region.engine; e.config.OwnershipCheck != CheckLease {
 		return e.store.RefreshVersion(k.store.Context())
 	}
+	return nil
 }
 
 // ListStoredKeys implements mvcc.KeyReader.

@@ -7,15 +7,11 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 )
 
-// requestLatches enqueues request. With noWait it fails unless it gets its latches at once.
-func (r *Range) requestLatches(request *latch.Request, noWait bool) error {
+func (r *Range) requestLatches(request *latch.Request) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
-	case r.isClosed:
+	if r.isClosed {
 		return ErrRangeClosed
-	case noWait && !r.latches.IsFree(request):
-		return ErrWouldBlock
 	}
 	r.latches.Enqueue(request)
 	return nil

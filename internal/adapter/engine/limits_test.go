@@ -114,23 +114,6 @@ func TestRepeatedKeyBuffersOneChange(t *testing.T) {
 	require.Equal(t, expected, state)
 }
 
-func TestNoWaitCommandAppliesNothingWhereItWouldBlock(t *testing.T) {
-	o := startOwner(t, memkv.New(), newTestConfig())
-	noWaitRead := ReadOptions{Timestamp: 30, NoWait: true}
-	require.Equal(t, ErrWouldBlock.Error(), o.get("key", noWaitRead), "a store read")
-	require.Equal(t, "absent", o.getAt("key", 30))
-	require.Equal(t, "absent", o.get("key", noWaitRead))
-
-	hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
-	written := startAsync(func() error { return o.putOnePhase("key", "first") })
-	receive(t, hold.Reached())
-	require.Equal(t, ErrWouldBlock.Error(), o.get("key", ReadOptions{Timestamp: 40, NoWait: true}), "a pending mark")
-	require.ErrorIs(t, o.putWithOptions(WriteOptions{NoWait: true}, "key", 35, "second"), ErrWouldBlock, "a latch")
-	hold.Release()
-	require.NoError(t, receive(t, written))
-	require.Equal(t, "first", o.getAt("key", 40))
-}
-
 // The digest that replaces the key's tail sorts below the region's start.
 func TestRollbackOfOversizedKeyAtRegionBoundSucceeds(t *testing.T) {
 	key := strings.Repeat("\xff", 14_000)

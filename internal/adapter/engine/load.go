@@ -26,21 +26,15 @@ type rangeLoad struct {
 // the locks. A region must be loaded before it splits, since a stream or
 // such a command could span the split key.
 func (r *Range) Load(ctx context.Context) error {
-	return r.ensureLoaded(ctx, false)
+	if r.isLoaded.Load() {
+		return nil
+	}
+	return r.reload(ctx, false)
 }
 
 // IsLoaded reports whether Load would return at once.
 func (r *Range) IsLoaded() bool {
 	return r.isLoaded.Load()
-}
-
-func (r *Range) ensureLoaded(ctx context.Context, noWait bool) error {
-	if r.isLoaded.Load() {
-		return nil
-	} else if noWait {
-		return ErrWouldBlock
-	}
-	return r.reload(ctx, false)
 }
 
 // reload joins or starts the load. It runs apart from the request, because the

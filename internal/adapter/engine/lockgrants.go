@@ -103,7 +103,7 @@ func (w *PendingWrite) orderAfterLockGrants(ruleErr error) error {
 // canOverlap reports whether the write can continue without holding its latches until the store has latest.
 func (w *PendingWrite) canOverlap(latest *writelog.LockGrant) bool {
 	if !w.batch.hasUpdates() {
-		return !w.batch.store.NoWait
+		return true
 	}
 	return !w.isBulk && latest.CanBeDependencyOf(&w.batch.plan)
 }

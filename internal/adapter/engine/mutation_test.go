@@ -115,13 +115,13 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "adoption ignores the log's bound", File: "writelog/recovery.go", Test: "TestAdoptionWaitsForLogSpace",
-			Original:    "r.log.WaitForSpace(r.log.store.Lifetime, false)",
+			Original:    "r.log.WaitForSpace(r.log.store.Lifetime)",
 			Replacement: "error(nil)",
 		},
 		{
 			Name: "checkpointer ends at a refused commit", File: "writelog/checkpointer.go", Test: "TestCheckpointerContinuesAfterRefusedCommit",
 			Original:    "errors.Is(err, fencedstore.ErrUnavailable)",
-			Replacement: "errors.Is(err, fencedstore.ErrWouldBlock)",
+			Replacement: "errors.Is(err, fencedstore.ErrKeyOutOfRange)",
 		},
 	})
 }

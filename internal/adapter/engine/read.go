@@ -23,8 +23,6 @@ type ReadOptions struct {
 	// at a fixed timestamp: read committed, several keys at mvcc.MaxTimestamp,
 	// raw reads and history lookups.
 	Atomic bool
-	// NoWait ends the read with ErrWouldBlock where it would wait.
-	NoWait bool
 	// RequiresOpenRange ends the read with ErrRangeClosed if the range has closed meanwhile.
 	// Otherwise a scan continues, and can miss a lock that a later range has removed.
 	RequiresOpenRange bool
@@ -58,7 +56,7 @@ type snapshot struct {
 // is removed between the reading of its record and of its content, so read must reset its outputs.
 // An error from read is returned only if the engine still holds its lease.
 func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Snapshot) error) error {
-	if err := r.ensureLoaded(ctx, options.NoWait); err != nil {
+	if err := r.Load(ctx); err != nil {
 		return err
 	}
 	e := r.engine
@@ -66,7 +64,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 		e.RaiseMaxTS(options.Timestamp)
 	}
 	readerOptions := tables.ReaderOptions{
-		Purpose: tables.ForRead, Keyspace: options.Keyspace, NoWait: options.NoWait, LimitsValues: true, BypassesMemory: options.Atomic}
+		Purpose: tables.ForRead, Keyspace: options.Keyspace, LimitsValues: true, BypassesMemory: options.Atomic}
 	for attempt := 1; ; attempt++ {
 		s := &snapshot{canOutliveRange: options.CanOutliveRange && e.config.GetSafePoint != nil, keyReader: keyReader{
 			store:     r.tables.NewReader(ctx, readerOptions),
@@ -114,7 +112,7 @@ func (s *snapshot) run(isAtomic bool, read func(mvcc.Snapshot) error) error {
 		}
 	}
 	readErr := read(s)
-	s.store.CountLookups(readErr)
+	s.store.CountLookups()
 	if s.final != nil && readErr == nil {
 		readErr = s.final.verifyNotCollected(s.store.Context(), s.region.engine.config.GetSafePoint)
 	}

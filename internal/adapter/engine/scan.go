@@ -8,6 +8,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -230,7 +231,7 @@ func (it *iterator) planPage(isDetached bool) (page, *latch.Request, error) {
 		return it.makeDetachedPage(), nil, nil
 	}
 	p, blocker, err := it.viewPage()
-	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.store.BypassesMemory && !s.store.NoWait {
+	if errors.Is(err, ErrRangeClosed) && s.hasScanned && !s.store.BypassesMemory {
 		p, err = it.viewDetachedPage()
 	}
 	return p, blocker, err
@@ -269,6 +270,7 @@ func (it *iterator) loadPage() error {
 
 // acceptPage follows the store read of a page.
 func (s *snapshot) acceptPage(p *tables.Page) error {
+	scheduler.AddRows(s.store.Context(), len(p.Heads)+len(p.Locks))
 	if s.addScannedSpan(p.Span); s.store.HasUndoSnapshot() {
 		return s.undoPage(p)
 	}

@@ -141,18 +141,16 @@ func (o *owner) getLockStartTS(key string) (startTS uint64) {
 	return startTS
 }
 
-// recordingCompletion has an element for each call of its methods.
+// recordingCompletion has an element for each call of its method.
 type recordingCompletion struct {
 	outcomes chan error
-	finishes chan struct{}
 }
 
 func newRecordingCompletion() recordingCompletion {
-	return recordingCompletion{make(chan error, 2), make(chan struct{}, 2)}
+	return recordingCompletion{make(chan error, 2)}
 }
 
 func (c recordingCompletion) OnOutcome(err error) { c.outcomes <- err }
-func (c recordingCompletion) OnFinished()         { c.finishes <- struct{}{} }
 
 // writeWithCompletion is Range.Write with the arguments of PendingWrite.Commit.
 func (o *owner) writeWithCompletion(keys [][]byte, completion Completion, grantsLock bool, rule func(mvcc.Writer) error) error {
@@ -187,6 +185,6 @@ func (c *witnessedCluster) startLockGrant(commitTS uint64, otherKeys ...string) 
 		})
 	})
 	require.NoError(c.t, receive(c.t, completion.outcomes))
-	require.Empty(c.t, completion.finishes, "the release itself waits for the store")
+	require.Empty(c.t, release, "the release itself waits for the store")
 	return release, hold
 }

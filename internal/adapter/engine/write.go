@@ -19,10 +19,6 @@ type WriteOptions struct {
 	IsBulk bool
 	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
 	SkipsCommitInterval bool
-	// NoWait ends the command with ErrWouldBlock where it would wait for anything but its commit.
-	NoWait bool
-	// RequiresCommit ends a command that would commit nothing with ErrWouldBlock.
-	RequiresCommit bool
 	// BypassesCache removes the written heads from the cache instead of storing
 	// them, so that a large transaction does not evict other traffic's entries.
 	BypassesCache bool
@@ -30,16 +26,13 @@ type WriteOptions struct {
 	ReturnsValues bool
 }
 
-// Completion receives stages 5 and 6 of a PendingWrite that has changes. Each method is
-// called once, on a goroutine that other writes share, and must not block.
+// Completion receives stage 5 of a PendingWrite that has changes. It is called
+// once, on a goroutine that other writes share, and must not block.
 type Completion interface {
 	// OnOutcome is called with nil after the latches are released, and with an error before.
 	// For a write that grants a lock, nil can mean that only witnesses have it yet. That
 	// allows the answer to the waiter, and no other.
 	OnOutcome(err error)
-	// OnFinished is called once PendingWrite.Wait does not block, for this write and for all others
-	// of its group commit. So one wake-up finds all their results.
-	OnFinished()
 }
 
 // PendingWrite is one write in the pipeline. Every write passes these stages in order:
@@ -61,7 +54,7 @@ type PendingWrite struct {
 	// answer is what Wait waits for, or nil.
 	answer *future.Future
 
-	isBulk, skipsCommitInterval, requiresCommit, bypassesCache bool
+	isBulk, skipsCommitInterval, bypassesCache bool
 	// hasEnded is set by Commit and Discard.
 	hasEnded bool
 }
@@ -87,18 +80,17 @@ func (r *Range) Write(ctx context.Context, options WriteOptions, rule func(mvcc.
 // BeginWrite is the first stage of Write. Unless it fails, the caller must call Commit or Discard.
 // ctx bounds the waits of all stages before Commit.
 func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingWrite, error) {
-	if err := r.ensureLoaded(ctx, options.NoWait); err != nil {
+	if err := r.Load(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.engine.log.WaitForSpace(ctx, options.NoWait); err != nil {
+	if err := r.engine.log.WaitForSpace(ctx); err != nil {
 		return nil, err
 	}
-	w := &PendingWrite{isBulk: options.IsBulk, skipsCommitInterval: options.SkipsCommitInterval,
-		requiresCommit: options.RequiresCommit, bypassesCache: options.BypassesCache}
+	w := &PendingWrite{isBulk: options.IsBulk, skipsCommitInterval: options.SkipsCommitInterval, bypassesCache: options.BypassesCache}
 	if err := w.batch.initialize(ctx, r, &options); err != nil {
 		return nil, err
 	}
-	if err := r.requestLatches(&w.batch.latches, options.NoWait); err != nil {
+	if err := r.requestLatches(&w.batch.latches); err != nil {
 		return nil, err
 	}
 	return w, nil
@@ -128,10 +120,7 @@ func (w *PendingWrite) Prepare(rule func(mvcc.Writer) error) error {
 		return err
 	}
 	err := w.orderAfterLockGrants(b.runRule(rule))
-	if w.requiresCommit && (err != nil || !b.hasUpdates() && len(w.dependencies) == 0) {
-		err = ErrWouldBlock
-	}
-	b.store.CountLookups(err)
+	b.store.CountLookups()
 	if leaseErr := b.region.engine.store.CheckLease(); leaseErr != nil {
 		return leaseErr
 	}
@@ -182,16 +171,12 @@ func (w *PendingWrite) DependsOnCommit() bool {
 	return w.answer != nil
 }
 
-// HasOutcome reports, after Commit, whether Wait would return without blocking.
-func (w *PendingWrite) HasOutcome() bool {
-	return w.answer == nil || w.answer.IsResolved() || w.batch.region.engine.store.Lease.Context().Err() != nil
-}
-
 // Wait follows Commit, and returns nil when the write is durable and visible.
 func (w *PendingWrite) Wait() error {
 	if w.answer == nil {
 		return nil
 	}
+	w.answer.Suspend(w.batch.store.Context())
 	return w.batch.region.engine.store.WaitForCommit(w.answer)
 }
 
@@ -224,8 +209,4 @@ func (p *publisher) reportOutcome(err error) {
 }
 
 // Finish implements writelog.Publisher.
-func (p *publisher) Finish() {
-	if p.completion != nil {
-		p.completion.OnFinished()
-	}
-}
+func (p *publisher) Finish() {}

@@ -57,14 +57,10 @@ func TestOnlyWaitBetweenForegroundWritesIsContention(t *testing.T) {
 	}
 }
 
-// callbackCompletion implements Completion with two functions.
-type callbackCompletion struct {
-	onOutcome  func(error)
-	onFinished func()
-}
+// completionFunc implements Completion.
+type completionFunc func(error)
 
-func (c callbackCompletion) OnOutcome(err error) { c.onOutcome(err) }
-func (c callbackCompletion) OnFinished()         { c.onFinished() }
+func (f completionFunc) OnOutcome(err error) { f(err) }
 
 func (o *owner) preparePut(key string) *PendingWrite {
 	write, err := o.BeginWrite(o.t.Context(), WriteOptions{Keys: [][]byte{[]byte(key)}})
@@ -83,35 +79,13 @@ func TestFailureIsReportedUnderTheLatchesAndSuccessAfterThem(t *testing.T) {
 				o.faults.FailCommit(faultkv.MatchWrittenData([]byte("key")), commitErr)
 			}
 			var events []string
-			o.preparePut("key").Commit(callbackCompletion{
-				func(err error) {
-					events = append(events, fmt.Sprint("failed=", err != nil, " latched=", len(o.listWrites(false)) > 0))
-				},
-				func() { events = append(events, "finished") },
-			}, false)
+			o.preparePut("key").Commit(completionFunc(func(err error) {
+				events = append(events, fmt.Sprint("failed=", err != nil, " latched=", len(o.listWrites(false)) > 0))
+			}), false)
 			synctest.Wait()
-			require.Equal(t, []string{fmt.Sprint("failed=", commitErr != nil, " latched=", commitErr != nil), "finished"}, events)
+			require.Equal(t, []string{fmt.Sprint("failed=", commitErr != nil, " latched=", commitErr != nil)}, events)
 		})
 	}
-}
-
-func TestWritesOfOneCommitAllHaveTheirOutcomeBeforeTheFirstFinishes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config := newTestConfig()
-		config.CommitsInFlight = 1
-		o := startOwner(t, memkv.New(), config)
-		hold := o.faults.HoldCommit(faultkv.MatchWrittenData([]byte("first")), faultkv.BeforeStore)
-		o.preparePut("first").Commit(nil, false)
-		receive(t, hold.Reached())
-		writes := []*PendingWrite{o.preparePut("a"), o.preparePut("b"), o.preparePut("c")}
-		var haveOutcomes []bool
-		for _, write := range writes {
-			write.Commit(callbackCompletion{func(error) {}, func() { haveOutcomes = append(haveOutcomes, writes[2].HasOutcome()) }}, false)
-		}
-		hold.Release()
-		synctest.Wait()
-		require.Equal(t, []bool{true, true, true}, haveOutcomes)
-	})
 }
 
 func TestWitnessedLockCompletesOnceAndBeforeItsStoreCommit(t *testing.T) {
@@ -125,7 +99,6 @@ func TestWitnessedLockCompletesOnceAndBeforeItsStoreCommit(t *testing.T) {
 		for range 2 {
 			synctest.Wait()
 			require.Len(t, completion.outcomes, 1)
-			require.Len(t, completion.finishes, 1)
 			hold.Release()
 		}
 	})
@@ -138,13 +111,11 @@ func TestLockGrantFinishesOnceWithItsStoreCommit(t *testing.T) {
 		write := c.preparePut("row")
 		write.Commit(completion, true)
 		require.NoError(t, receive(t, completion.outcomes))
-		synctest.Wait()
-		require.Empty(t, completion.finishes)
-		require.False(t, write.HasOutcome())
+		answered := startAsync(write.Wait)
+		requireBlocked(t, answered)
 		hold.Release()
 		synctest.Wait()
 		require.Empty(t, completion.outcomes)
-		require.Len(t, completion.finishes, 1)
-		require.NoError(t, write.Wait())
+		require.NoError(t, receive(t, answered))
 	})
 }

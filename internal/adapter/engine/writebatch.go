@@ -33,7 +33,7 @@ type writeBatch struct {
 func (b *writeBatch) initialize(ctx context.Context, r *Range, options *WriteOptions) error {
 	b.region, b.keyspace, b.timestamp, b.hasStoredKeys = r, options.Keyspace, mvcc.MaxTimestamp, options.HasStoredKeys
 	b.store = r.tables.NewReader(ctx, tables.ReaderOptions{
-		Purpose: tables.ForWrite, Keyspace: options.Keyspace, NoWait: options.NoWait, LimitsValues: options.ReturnsValues})
+		Purpose: tables.ForWrite, Keyspace: options.Keyspace, LimitsValues: options.ReturnsValues})
 	if options.BypassesCache {
 		// A key without a lock shows that the command is a retry. If its client has timed out on
 		// the store reads, it will on every further retry that repeats them.

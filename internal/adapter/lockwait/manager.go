@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parvane/kvbridge/internal/adapter/deadlock"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
@@ -132,6 +133,9 @@ func (m *Manager) addEdge(queue *keyQueue, waiter *Waiter, lock *kvrpcpb.LockInf
 
 // Wait blocks until the wait of an enqueued waiter ends.
 func (m *Manager) Wait(ctx context.Context, waiter *Waiter) Outcome {
+	if time.Until(waiter.Deadline) > scheduler.MaxSuspension && waiter.ended.Suspend(ctx) {
+		return <-waiter.outcome
+	}
 	timer := time.NewTimer(time.Until(waiter.Deadline))
 	defer timer.Stop()
 	interruption := Outcome{Kind: TimedOut}
@@ -220,6 +224,7 @@ func (m *Manager) endWait(queue *keyQueue, waiter *Waiter, outcome Outcome) {
 	m.slots.Release(waiter.Share, 1)
 	waiterGauge.Dec()
 	waiter.outcome <- outcome
+	waiter.ended.Set()
 }
 
 // Acquisition is a new lock on a key with waiters, whose write is in progress.

@@ -6,6 +6,7 @@ import (
 	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
@@ -54,6 +55,8 @@ type Waiter struct {
 	Share *fairshare.Share
 
 	outcome chan Outcome
+	// ended is set after outcome has its element.
+	ended scheduler.Event
 
 	// Manager.mutex guards the remaining fields.
 

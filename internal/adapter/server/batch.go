@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
@@ -35,15 +35,14 @@ const (
 // batchStream is one BatchCommands stream. Its commands run concurrently, and
 // the goroutine that finds no send in progress sends the waiting responses.
 type batchStream struct {
-	service *service
-	stream  tikvpb.Tikv_BatchCommandsServer
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	replies *replybudget.Account
-	// signal announces the outcome of a pending call's write.
-	signal command.Signal
-	// pending belongs to the goroutine that set isFinishing.
-	pending []pendingCall
+	service  *service
+	stream   tikvpb.Tikv_BatchCommandsServer
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	replies  *replybudget.Account
+	commands *scheduler.Queue
+	// isFlushDeferred belongs to the loop.
+	isFlushDeferred bool
 
 	mutex sync.Mutex
 	// progress is signalled when responses have been sent.
@@ -55,17 +54,16 @@ type batchStream struct {
 	isSending        bool
 	isFeedbackDue    bool
 	lastFeedback     time.Time
-	newPending       []pendingCall
-	isFinishing      bool
 }
 
 // BatchCommands implements tikvpb.TikvServer.
 func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
-	b := &batchStream{service: s, stream: stream, signal: make(command.Signal, 1)}
+	b := &batchStream{service: s, stream: stream}
 	b.replies = getClient(stream.Context()).replies
 	b.waitingCharge.Account = b.replies
 	b.progress.L = &b.mutex
 	b.ctx, b.cancel = context.WithCancelCause(stream.Context())
+	b.commands = s.config.Loop.NewQueue(b.ctx)
 	go func() { b.cancel(b.receive()) }()
 	<-b.ctx.Done()
 	if err := context.Cause(b.ctx); !errors.Is(err, io.EOF) {
@@ -105,9 +103,8 @@ func (b *batchStream) receive() error {
 		// As in TiKV, a request without an id is dropped.
 		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {
 			b.reserve()
-			b.start(batchCall{stream: b, id: message.RequestIds[index], request: request, startTime: startTime})
+			b.commands.Submit(&batchCall{stream: b, id: message.RequestIds[index], request: request, startTime: startTime})
 		}
-		b.flush()
 	}
 }
 
@@ -126,7 +123,7 @@ func (b *batchStream) reserve() {
 	b.unansweredCount++
 }
 
-// complete queues the call's response, which the caller must flush. After a
+// complete queues the call's response. After a
 // failure the response has no command, which client-go takes as a transport
 // failure of this request alone.
 func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
@@ -189,12 +186,6 @@ func discardReadResult(response any, regionID uint64) {
 	}
 }
 
-func (b *batchStream) flush() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.sendWaiting()
-}
-
 // sendWaiting sends the waiting responses, unless there are none or another
 // goroutine is sending. The caller holds b.mutex, which is released meanwhile.
 func (b *batchStream) sendWaiting() (hasSent bool) {
@@ -203,7 +194,7 @@ func (b *batchStream) sendWaiting() (hasSent bool) {
 	}
 	b.isSending = true
 	if b.sendOnce() {
-		// On a full link responses never stop arriving, and the caller can be receive or finishPending.
+		// On a full link responses never stop arriving, and the caller is receive.
 		b.service.workers.start(b.sendRemaining)
 	}
 	return true

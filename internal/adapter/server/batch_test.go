@@ -34,7 +34,7 @@ func TestFlushReturnsWhileOtherResponsesKeepArriving(t *testing.T) {
 		for id := range uint64(4) {
 			go func() {
 				(&batchCall{stream: b, id: id}).complete(&tikvpb.BatchCommandsResponse_Response{})
-				b.flush()
+				b.startSending()
 				returned <- id
 			}()
 			if synctest.Wait(); id > 0 {
@@ -44,7 +44,7 @@ func TestFlushReturnsWhileOtherResponsesKeepArriving(t *testing.T) {
 			returnedCounts = append(returnedCounts, len(returned))
 		}
 		require.EqualValues(t, 3, <-stream.sentIDs)
-		require.Equal(t, []int{0, 2, 3, 4}, returnedCounts)
+		require.Equal(t, []int{1, 2, 3, 4}, returnedCounts)
 	})
 }
 

@@ -19,6 +19,9 @@ type batchCall struct {
 	// startTime is when its message was received.
 	startTime time.Time
 
+	// ctx is the argument of Run.
+	ctx context.Context
+
 	// dispatch sets these.
 	name     string
 	regionID uint64
@@ -31,7 +34,7 @@ func run[Request contextRequest, Response any](
 	c *batchCall, name string, request Request, handle func(context.Context, Request) (*Response, error),
 ) (response *Response) {
 	c.name, c.regionID = name, request.GetContext().GetRegionId()
-	response, c.err = invoke(c.stream.ctx, c.stream.service, name, request, handle)
+	response, c.err = invoke(c.ctx, c.stream.service, name, request, handle)
 	c.result = response
 	return response
 }
@@ -146,7 +149,7 @@ func (c *batchCall) dispatch() *tikvpb.BatchCommandsResponse_Response {
 		delayMilliseconds := min(command.Empty.GetDelayTime(), uint64(maxEmptyDelay.Milliseconds()))
 		select {
 		case <-time.After(time.Duration(delayMilliseconds) * time.Millisecond):
-		case <-c.stream.ctx.Done():
+		case <-c.ctx.Done():
 		}
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Empty{
 			Empty: &tikvpb.BatchCommandsEmptyResponse{TestId: command.Empty.GetTestId()}}

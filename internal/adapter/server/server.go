@@ -24,6 +24,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	Regions     *ownership.Manager
 	Commands    *command.Service
 	Coprocessor *coprocessor.Service
+	// Loop runs the commands of BatchCommands streams.
+	Loop *scheduler.Loop
 	// Dial opens a connection to another adapter.
 	Dial func(address string) (*grpc.ClientConn, error)
 }

@@ -23,8 +23,6 @@ var (
 	ErrUnavailable = errors.New("store is unavailable")
 	// ErrKeyOutOfRange means that a key lies outside the region.
 	ErrKeyOutOfRange = errors.New("key is outside the region")
-	// ErrWouldBlock means that a command with the NoWait option had to wait.
-	ErrWouldBlock = errors.New("command would block")
 	// ErrUnknownOutcome means that the command may be applied, now or later.
 	ErrUnknownOutcome = errors.New("outcome of the write is unknown")
 )
@@ -96,7 +94,7 @@ func (s *Store) CheckLease() error {
 
 // Wait returns nil once outcome is resolved, or an error when ctx ends or the lease is lost.
 func (s *Store) Wait(ctx context.Context, outcome *future.Future) error {
-	if outcome.IsResolved() {
+	if outcome.Suspend(ctx) {
 		return nil
 	}
 	select {

@@ -1,13 +1,19 @@
 // Package future holds the outcome of an operation that other goroutines can wait for.
 package future
 
-import "sync/atomic"
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+)
 
 // Future is resolved once. The zero value is unresolved, and allocates only if a goroutine waits for it.
 type Future struct {
 	// channel is nil, the waiters' chan struct{}, or closedChannel.
 	channel atomic.Value
 	err     error
+	event   scheduler.Event
 }
 
 var closedChannel = func() chan struct{} {
@@ -22,6 +28,12 @@ func (f *Future) Resolve(err error) {
 	if waiters := f.channel.Swap(closedChannel); waiters != nil {
 		close(waiters.(chan struct{}))
 	}
+	f.event.Set()
+}
+
+// Suspend is scheduler.Event.Suspend. After false, the caller may wait for Done.
+func (f *Future) Suspend(ctx context.Context) (isResolved bool) {
+	return f.event.Suspend(ctx) || f.IsResolved()
 }
 
 // IsResolved reports whether Resolve has been called.

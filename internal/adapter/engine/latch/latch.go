@@ -67,11 +67,6 @@ type Table struct {
 	exclusive *Request
 }
 
-// IsFree reports whether request would get its latches at once.
-func (t *Table) IsFree(request *Request) bool {
-	return t.exclusive == nil && !slices.ContainsFunc(request.keyHashes, func(keyHash uint64) bool { return t.latest[keyHash] != nil })
-}
-
 // Enqueue requests the latches of request's keys.
 func (t *Table) Enqueue(request *Request) {
 	if t.latest == nil {

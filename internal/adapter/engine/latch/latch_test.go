@@ -24,7 +24,6 @@ func enqueueRandomRequest(t *testing.T, random *rand.Rand, table *Table, queue [
 		request.AddKey([]byte{key})
 		request.keyMask |= 1 << key
 	}
-	require.Equal(t, !slices.ContainsFunc(queue, request.conflictsWith), table.IsFree(request.Request))
 	table.Enqueue(request.Request)
 	return request
 }

@@ -45,8 +45,6 @@ const (
 type ReaderOptions struct {
 	Purpose  Purpose
 	Keyspace mvcc.Keyspace
-	// NoWait ends a call with ErrWouldBlock where it would wait.
-	NoWait bool
 	// LimitsValues is unset for the writes that return no values, which must not be refused.
 	LimitsValues bool
 	// BypassesMemory reads each lock and its head from one store snapshot, and uses no cache.
@@ -148,9 +146,6 @@ func (r *Reader) addWaitTime(startTime time.Time) { r.waitTime += time.Since(sta
 
 // WaitFor blocks the command until outcome is resolved.
 func (r *Reader) WaitFor(outcome *future.Future) error {
-	if r.NoWait {
-		return fencedstore.ErrWouldBlock
-	}
 	defer r.addWaitTime(time.Now())
 	return r.tables.store.Wait(r.request, outcome)
 }
@@ -216,7 +211,7 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 				pageCacheHits.Inc()
 				return []kv.Result{page}, nil
 			}
-			if refusal = r.checkCanWait(); refusal == nil && !r.tryAcquirePermit(&permit) {
+			if refusal = r.request.Err(); refusal == nil && !r.tryAcquirePermit(&permit) {
 				refusal = errNoPermit
 			}
 			if refusal != nil {
@@ -251,13 +246,6 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 			store.Versions.Applied.Raise(store.Versions.Latest.Load())
 		}
 	}
-}
-
-func (r *Reader) checkCanWait() error {
-	if r.NoWait {
-		return fencedstore.ErrWouldBlock
-	}
-	return r.request.Err()
 }
 
 func (r *Reader) chooseVersion(queries []kv.Query) kv.Version {

@@ -2,10 +2,8 @@ package tables
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/cache"
-	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -129,11 +127,9 @@ func (r *Reader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query, expe
 	return nil
 }
 
-// CountLookups updates the metrics, unless err means that the command will run again.
-func (r *Reader) CountLookups(err error) {
-	if !errors.Is(err, fencedstore.ErrWouldBlock) {
-		addCount(filterHits, r.filterHitCount)
-		addCount(cacheHits, r.cacheHitCount)
-		addCount(cacheMisses, r.cacheMissCount)
-	}
+// CountLookups updates the metrics.
+func (r *Reader) CountLookups() {
+	addCount(filterHits, r.filterHitCount)
+	addCount(cacheHits, r.cacheHitCount)
+	addCount(cacheMisses, r.cacheMissCount)
 }

@@ -51,9 +51,9 @@ func (r *Reader) readWithPermit(ctx context.Context, permit *readPermit, version
 		readContext, cancel = context.WithTimeout(ctx, sharedPoolTimeout)
 		defer cancel()
 	} else if !r.tables.readBudget.isStalledPool(permit.pool) {
-		return r.tables.store.DB.Read(ctx, version, queries)
+		return r.callStore(ctx, version, queries)
 	}
-	results, err := r.tables.store.DB.Read(readContext, version, queries)
+	results, err := r.callStore(readContext, version, queries)
 	if err != nil && errors.Is(readContext.Err(), context.DeadlineExceeded) {
 		if r.region.lastStallTime.Store(new(time.Now())); ctx.Err() == nil {
 			return nil, errReadStalled

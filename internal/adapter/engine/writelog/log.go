@@ -146,12 +146,10 @@ func (l *Log) updateBackPressure() {
 }
 
 // WaitForSpace delays a write, before it takes its latches, while the log is full.
-func (l *Log) WaitForSpace(ctx context.Context, noWait bool) error {
+func (l *Log) WaitForSpace(ctx context.Context) error {
 	truncated := l.truncated.Load()
 	if truncated == nil {
 		return nil
-	} else if noWait {
-		return fencedstore.ErrWouldBlock
 	}
 	logFullWaits.Inc()
 	limited, cancel := context.WithTimeout(ctx, l.store.ReadTimeout)

@@ -26,10 +26,10 @@ func (f *fixture) newLock(key []byte, startTS uint64) *kvrpcpb.PessimisticLockRe
 		Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_PessimisticLock, Key: key}}}
 }
 
-func TestInlineReleaseGrantsLockInItsOwnCommit(t *testing.T) {
+func TestReleaseGrantsLockInItsOwnCommit(t *testing.T) {
 	for _, valueBytes := range []int{100, 20_000} {
-		for _, isInline := range []bool{false, true} {
-			t.Run(fmt.Sprintf("value_bytes=%d/inline=%t", valueBytes, isInline), func(t *testing.T) {
+		for _, isOnLoop := range []bool{false, true} {
+			t.Run(fmt.Sprintf("value_bytes=%d/on_loop=%t", valueBytes, isOnLoop), func(t *testing.T) {
 				f, key := startFixture(t), []byte("hot-row")
 				prewritten, err := f.client.KvPrewrite(t.Context(), f.newPrewrite(key, valueBytes, 10))
 				require.NoError(t, err)
@@ -52,7 +52,7 @@ func TestInlineReleaseGrantsLockInItsOwnCommit(t *testing.T) {
 					return false
 				}, faultkv.BeforeStore).Release()
 				commit := &kvrpcpb.CommitRequest{Context: f.region, Keys: [][]byte{key}, StartVersion: 10, CommitVersion: 20}
-				if isInline {
+				if isOnLoop {
 					_, _ = f.exchange(t, &batchMessage{RequestIds: []uint64{1},
 						Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_Commit{Commit: commit}}}})
 				} else {

@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+)
+
+// confirmations lets the commands of one iteration share a call of Config.StartConfirmation.
+type confirmations struct {
+	mutex sync.Mutex
+	// next has not started, so it follows the arrival of each command that joins it.
+	next *future.Future
+}
+
+// ConfirmFence returns nil if no other incarnation had served a region of this one when the call began.
+// Unlike the lease, it does not depend on the clock.
+func (e *Engine) ConfirmFence(ctx context.Context) error {
+	if e.config.OwnershipCheck != CheckLease {
+		return nil // Each read and write has checked the fence.
+	} else if e.config.StartConfirmation == nil {
+		return e.ReadFence(ctx)
+	}
+	c := &e.confirmations
+	c.mutex.Lock()
+	isFirst := c.next == nil
+	if isFirst {
+		c.next = &future.Future{}
+	}
+	outcome := c.next
+	c.mutex.Unlock()
+	if loop := scheduler.GetLoop(ctx); isFirst && loop != nil {
+		loop.Defer(e.startConfirmation)
+	} else if isFirst {
+		e.startConfirmation()
+	}
+	return e.store.WaitForResult(ctx, outcome)
+}
+
+func (e *Engine) startConfirmation() {
+	c := &e.confirmations
+	c.mutex.Lock()
+	outcome := c.next
+	c.next = nil
+	c.mutex.Unlock()
+	e.config.StartConfirmation(outcome.Resolve)
+}
+
+// ReadFence returns nil if the store had not revoked the fence when the call began. Concurrent calls share one store read.
+func (e *Engine) ReadFence(ctx context.Context) error {
+	return e.store.RefreshVersion(ctx)
+}
