@@ -46,6 +46,7 @@ A new entry needs one line here, under its subject.
 - [Coprocessor execution](coprocessor-execution.md): a row at a time, at about 300 ns a row. Vectors could gain a fifth at best.
 - [Coprocessor functions](coprocessor-functions.md): own regular expression, JSON and math packages, because the libraries' answers differ from TiKV's. 331 of 500 signatures were missing.
 - [Wide rows](wide-rows.md): an excerpt of the short columns beside the chunks' reference. A filter fell from 14 times TiKV's time to 0.6.
+- [The result cache](coprocessor-cache.md): a data version that the latch table draws at random, so that no write path can forget it.
 - [Decimals](coprocessor-decimal.md): a 128-bit coefficient, with `math/big` above 38 digits.
 - [Collations](collations.md): 136 KB of generated tables, compared with TiKV's for all 1,112,064 code points.
 

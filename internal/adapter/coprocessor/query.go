@@ -92,6 +92,9 @@ type task struct {
 	ranges     []*coprocessor.KeyRange
 	pagingSize uint64
 	isStreamed bool
+	// usesCache means that the client keeps results, and has one of cachedVersion unless that is 0.
+	usesCache     bool
+	cachedVersion uint64
 }
 
 func (t task) evaluate(source *scan.Source) ([]*coprocessor.Response, error) {

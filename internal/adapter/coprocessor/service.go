@@ -103,7 +103,8 @@ func (s *Service) Coprocessor(ctx context.Context, request *coprocessor.Request)
 	batchResponses := make([]*coprocessor.StoreBatchTaskResponse, len(request.Tasks))
 	var responses []*coprocessor.Response
 	runFirstTask := func() (err error) {
-		first := task{query: parsed, context: request.Context, ranges: request.Ranges, pagingSize: request.PagingSize}
+		first := task{query: parsed, context: request.Context, ranges: request.Ranges, pagingSize: request.PagingSize,
+			usesCache: request.IsCacheEnabled && parsed.kind == kindDAG, cachedVersion: request.CacheIfMatchVersion}
 		responses, err = s.runTask(ctx, first, budget)
 		return err
 	}
@@ -194,6 +195,11 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 		runAttempt := func(snapshot scan.Snapshot) (err error) {
 			responses = nil
 			limiter.releaseMemory()
+			dataVersion := t.getDataVersion(snapshot)
+			if dataVersion != 0 && dataVersion == t.cachedVersion {
+				responses, *source = []*coprocessor.Response{{IsCacheHit: true, CacheLastVersion: dataVersion}}, scan.Source{}
+				return nil
+			}
 			readAhead := &scan.ReadAhead{Snapshot: snapshot}
 			*source = scan.Source{Snapshot: readAhead, Limiter: limiter, Ranges: t.ranges}
 			attemptStart, earlierWaitTime := time.Now(), limiter.waitTime+getWaitTime(snapshot)
@@ -205,6 +211,9 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 				responses, err = endStreamAtKeyError(responses, err)
 			}
 			if region, isRegion := snapshot.(regionSnapshot); isRegion && err == nil {
+				if dataVersion != 0 {
+					responses[0].CanBeCached, responses[0].CacheLastVersion = !region.HasSeenNewerData, dataVersion
+				}
 				return region.reserveResponses(responses)
 			}
 			return err

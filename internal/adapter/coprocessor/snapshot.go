@@ -54,6 +54,14 @@ func getWaitTime(snapshot scan.Snapshot) time.Duration {
 	return 0
 }
 
+// getDataVersion returns 0 unless the task can use its client's cache. It must precede the task's reads.
+func (t task) getDataVersion(snapshot scan.Snapshot) uint64 {
+	if region, isRegion := snapshot.(regionSnapshot); isRegion && t.usesCache {
+		return region.GetDataVersion()
+	}
+	return 0
+}
+
 type regionIterator struct{ scanner *txn.Scanner }
 
 func (i regionIterator) Next() (scan.Pair, bool, error) {

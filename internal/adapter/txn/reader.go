@@ -35,6 +35,8 @@ type Reader struct {
 	usesExcerpt                   mvcc.ExcerptFilter
 	// ReadBytes is the size of the rows returned so far.
 	ReadBytes int
+	// HasSeenNewerData is set by a lock, or a record above the timestamp. A later read can then differ without a further write.
+	HasSeenNewerData bool
 	// GetStatistics describes the point reads so far.
 	GetStatistics GetStatistics
 }
@@ -101,6 +103,18 @@ func (r *Reader) GetWaitTime() time.Duration {
 	return 0
 }
 
+// GetDataVersion returns a number that changes with every write of the region, or 0 if there is none now.
+func (r *Reader) GetDataVersion() uint64 {
+	if versioned, isVersioned := r.snapshot.(interface{ GetDataVersion() uint64 }); isVersioned {
+		return versioned.GetDataVersion()
+	}
+	return 0
+}
+
+func (r *Reader) noteNewerData(lock *mvcc.Lock, newest *mvcc.Record) {
+	r.HasSeenNewerData = r.HasSeenNewerData || lock != nil || newest != nil && newest.CommitTS > r.ts
+}
+
 // Get returns the row of key, if it has one.
 func (r *Reader) Get(key []byte) (Pair, bool, error) {
 	return r.get(key, false)
@@ -127,7 +141,7 @@ func (r *Reader) findRow(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	if err != nil {
 		return Pair{}, false, err
 	}
-	if r.isBlockedBy(key, lock) {
+	if r.noteNewerData(lock, nil); r.isBlockedBy(key, lock) {
 		return r.readLock(key, lock, needsCommitTS, false)
 	}
 	if r.GetStatistics.SeekCount++; level == kvrpcpb.IsolationLevel_RCCheckTS {
@@ -149,6 +163,7 @@ func (r *Reader) findRow(key []byte, needsCommitTS bool) (Pair, bool, error) {
 	if err != nil {
 		return Pair{}, false, err
 	}
+	r.noteNewerData(nil, newest)
 	r.GetStatistics.SeekCount += countStepsToVersion(newest, r.ts)
 	return r.readVersion(key, version, false)
 }

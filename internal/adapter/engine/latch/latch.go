@@ -8,6 +8,7 @@ package latch
 import (
 	"hash/maphash"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -65,6 +66,8 @@ type Table struct {
 	requests  map[*Request]struct{}
 	latest    map[uint64]*Request
 	exclusive *Request
+	// idleID is 0, or the result of GetIdleID since the last request.
+	idleID uint64
 }
 
 // Enqueue requests the latches of request's keys.
@@ -96,7 +99,7 @@ func (t *Table) addRequest(request *Request) {
 	if t.requests == nil {
 		t.requests = map[*Request]struct{}{}
 	}
-	t.requests[request] = struct{}{}
+	t.requests[request], t.idleID = struct{}{}, 0
 }
 
 // Remove ends a request. One with keys must have no blocker, because later requests of its keys wait only for it.
@@ -117,6 +120,15 @@ func (t *Table) Remove(request *Request) {
 // IsEmpty reports whether no request is enqueued.
 func (t *Table) IsEmpty() bool {
 	return len(t.requests) == 0
+}
+
+// GetIdleID returns 0 while a request is enqueued. Otherwise it returns a random number that stays
+// the same until the next request, so two equal results prove that no write ran between them.
+func (t *Table) GetIdleID() uint64 {
+	for t.idleID == 0 && t.IsEmpty() {
+		t.idleID = rand.Uint64()
+	}
+	return t.idleID
 }
 
 // ListRequests returns the enqueued requests, or only those that are committing.
