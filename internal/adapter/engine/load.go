@@ -85,6 +85,10 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 	version := e.store.Versions.Latest.Load()
 	hasIntents, logs, firstPages, err := e.readFirstPages(loads)
 	for index, load := range loads {
+		err := err
+		if err == nil {
+			err = load.region.tables.LoadManifests(firstPages[len(loads)+index])
+		}
 		switch {
 		case err != nil:
 			load.installLocks(func(*lockTable) error { return err })
@@ -98,15 +102,18 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 }
 
 // readFirstPages reports whether any command is incomplete, and returns the revoked logs
-// and the first page of each range's locks. It also raises maxCollectedTS for the earlier owners.
+// and the first page of each range's locks and then of each range's manifests. It also raises maxCollectedTS for the earlier owners.
 // Commands wait for this, so it usually takes one round trip.
 func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*writelog.RevokedLog, firstPages []kv.Result, err error) {
 	intents, headerKeys := mvcc.IntentRange(), commitlog.HeaderRange()
-	queries := append(make([]kv.Query, 0, 3+len(loads)),
+	queries := append(make([]kv.Query, 0, 3+2*len(loads)),
 		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End}, mvcc.BuildSafePointQuery())
 	for _, load := range loads {
 		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
 		queries = append(queries, kv.Query{Begin: locks.Begin, End: locks.End, ByteLimit: max(mvcc.ScanPageBytes/len(loads), 1)})
+	}
+	for _, load := range loads {
+		queries = append(queries, load.region.tables.MakeManifestQuery())
 	}
 	results, err := e.tables.ReadStore(queries)
 	if err != nil {

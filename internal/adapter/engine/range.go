@@ -66,7 +66,9 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || !predecessor.latches.IsEmpty() {
 		return r
 	}
-	r.tables.InheritCaches(predecessor.tables)
+	if !r.tables.InheritCaches(predecessor.tables) {
+		return r
+	}
 	r.ownedTS, r.locks.IsSpilled = predecessor.ownedTS, predecessor.locks.IsSpilled
 	predecessor.locks.Visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
 		r.locks.SetLock(entry.Key, entry.Lock)

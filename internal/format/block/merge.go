@@ -45,6 +45,18 @@ func (m *Merger) AddTier(blocks []*Block) {
 	}
 }
 
+// CountMaxRows bounds the number of rows that Next will return.
+func (m *Merger) CountMaxRows() (rowCount int) {
+	for index := range m.cursors {
+		c := &m.cursors[index]
+		rowCount += m.direction * (c.endIndex - c.index)
+		for _, rows := range c.blocks[1:] {
+			rowCount += rows.GetRowCount()
+		}
+	}
+	return rowCount
+}
+
 // enterBlock moves c to the first row within the range of its first block that has one, or reports false.
 func (m *Merger) enterBlock(c *cursor) bool {
 	for ; len(c.blocks) > 0; c.blocks = c.blocks[1:] {

@@ -7,12 +7,17 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// Snapshot reads the tables at one version, with the live entries of all logs applied.
+// snapshotCacheBytes holds the indexes and the blocks that consecutive pages of a few dozen scans share.
+const snapshotCacheBytes = 64 << 20
+
+// Snapshot reads the tables at one version, with packed rows unpacked and the live entries of all logs applied.
 type Snapshot struct {
-	read ReadFunc
+	read  ReadFunc
+	cache *packed.Cache
 	// mutations are in key order.
 	mutations []kv.Mutation
 }
@@ -32,8 +37,11 @@ func (s *Snapshot) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 		}
 		ordered(func(_ int, mutation kv.Mutation) bool { return patches[index].Add(&query, mutation) })
 	}
-	return ReadPatched(s.read, queries, patches)
+	return ReadPatched(func(queries []kv.Query) ([]kv.Result, error) { return packed.Read(s.read, nil, s.cache, queries) }, queries, patches)
 }
+
+// ReadStored runs the queries on the pairs that the store has at the snapshot's version.
+func (s *Snapshot) ReadStored(queries []kv.Query) ([]kv.Result, error) { return s.read(queries) }
 
 func (s *Snapshot) seek(key []byte) int {
 	index, _ := slices.BinarySearchFunc(s.mutations, key, func(m kv.Mutation, key []byte) int { return bytes.Compare(m.Key, key) })
@@ -47,6 +55,7 @@ type SnapshotSource struct {
 
 	mutex  sync.Mutex
 	logs   map[uint64]*Log
+	cache  *packed.Cache
 	latest *Snapshot
 }
 
@@ -84,6 +93,9 @@ func (s *SnapshotSource) GetSnapshot(ctx context.Context, expired *Snapshot) (*S
 		}
 		live = append(live, streams...)
 	}
-	s.latest = &Snapshot{read: read, mutations: Resolve(live...)}
+	if s.cache == nil {
+		s.cache = packed.NewCache(snapshotCacheBytes)
+	}
+	s.latest = &Snapshot{read: read, cache: s.cache, mutations: Resolve(live...)}
 	return s.latest, nil
 }

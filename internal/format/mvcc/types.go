@@ -8,6 +8,8 @@ package mvcc
 import (
 	"errors"
 	"math"
+
+	"github.com/parvane/kvbridge/internal/format/block"
 )
 
 // MaxTimestamp is the timestamp that reads the newest committed version.
@@ -15,7 +17,7 @@ const MaxTimestamp uint64 = math.MaxUint64
 
 var (
 	// ErrCorrupt means that stored data violates the storage format.
-	ErrCorrupt = errors.New("stored data is corrupt")
+	ErrCorrupt = block.ErrCorrupt
 	// ErrKeyTooLarge means that a written key does not fit in a store key.
 	ErrKeyTooLarge = errors.New("key is too large for the store")
 	// ErrValueMissing means that a value's chunks are absent. A reader that holds

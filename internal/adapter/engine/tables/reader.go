@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -202,9 +204,9 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 		}
 		var refusal error
 		r.hasRead = true
-		results, err := commitlog.ReadPatched(func(queries []kv.Query) ([]kv.Result, error) {
+		readStored := func(queries []kv.Query) ([]kv.Result, error) {
 			var pageKey []byte
-			if len(queries) == 1 && queryCount == 1 {
+			if len(queries) == 1 && queryCount == 1 && mvcc.GetTableClass(queries[0].Begin) == mvcc.HeadClass {
 				pageKey = pages.MakeKey(cache.PageScope{Region: regionID, TableEpoch: view.TableEpoch}, &queries[0])
 			}
 			if page, isCached := pages.Get(pageKey); isCached {
@@ -222,6 +224,12 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 				pages.Put(pageKey, results[0])
 			}
 			return results, err
+		}
+		results, err := commitlog.ReadPatched(func(queries []kv.Query) ([]kv.Result, error) {
+			if r.region == nil {
+				return readStored(queries)
+			}
+			return packed.Read(readStored, r.region.directory.FindLayout(view.Version), r.tables.blocks, queries)
 		}, queries, view.Patches)
 		switch {
 		case errors.Is(refusal, errNoPermit):
@@ -236,6 +244,8 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 			return nil, refusal
 		case err == nil:
 			return results, nil
+		case errors.Is(err, mvcc.ErrCorrupt):
+			return nil, cmp.Or(store.CheckLease(), err)
 		case !kv.IsRetryable(err) || fencedstore.Backoff.Sleep(ctx, attempt) != nil:
 			return nil, store.TranslateReadError(err)
 		}

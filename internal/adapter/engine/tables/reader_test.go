@@ -65,7 +65,9 @@ func runWithRows(t *testing.T, rowCount, headBytes int, test func(t *testing.T, 
 		store.Versions.Applied.Raise(store.Versions.Latest.Load())
 		tables := New(store, Config{CacheBytes: 1})
 		defer tables.Close()
-		test(t, &fixture{Region: tables.OpenRegion(mvcc.Bounds{}, &overlay.Overlay{}), t: t, db: db})
+		region := tables.OpenRegion(mvcc.Bounds{}, &overlay.Overlay{})
+		require.NoError(t, region.LoadManifests(kv.Result{}))
+		test(t, &fixture{Region: region, t: t, db: db})
 	})
 }
 

@@ -1,8 +1,8 @@
 // Package tables reads the rows of a region: from the key filter and the caches, or from the
 // store's tables with the region's overlay applied.
 //
-// Its callers name rows by their keys, and get heads and locks. Only rows.go, pages.go and
-// keyfilter.go know which store keys hold those, so a new layout of rows changes only them.
+// Its callers name rows by their keys, and get heads and locks. Package packed finds the
+// heads that are stored in runs, below the overlay, so only segments.go knows of those.
 // Older versions and long values are loaded by package mvcc through Reader.ReadStore.
 package tables
 
@@ -17,11 +17,15 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// pageCacheDivisor sizes the cache of scans relative to that of heads.
-const pageCacheDivisor = 8
+// The divisors size the caches of blocks and of scans outside segments relative to that of heads.
+const (
+	blockCacheDivisor = 2
+	pageCacheDivisor  = 8
+)
 
 // Config has the settings of engine.Config with the same names.
 type Config struct {
@@ -35,6 +39,7 @@ type Tables struct {
 	hashSeed     maphash.Seed
 	heads        *cache.Heads
 	pages        *cache.Pages
+	blocks       *packed.Cache
 	filterBudget filterBudget
 	undoBudget   undolog.Budget
 	readBudget   *readBudget
@@ -48,6 +53,7 @@ type Tables struct {
 func New(store *fencedstore.Store, config Config) *Tables {
 	t := &Tables{store: store, config: config, hashSeed: maphash.MakeSeed(), readBudget: newReadBudget(),
 		heads: cache.New(config.CacheBytes), pages: cache.NewPages((config.CacheBytes + pageCacheDivisor - 1) / pageCacheDivisor)}
+	t.blocks = packed.NewCache(config.CacheBytes / blockCacheDivisor)
 	t.undoBudget.LimitBytes, t.filterBudget.limitBytes = maxUndoBytes, int64(config.CacheBytes/filterBudgetDivisor)
 	return t
 }
@@ -68,12 +74,12 @@ func (t *Tables) GetUsage() Usage {
 	return Usage{t.filterBudget.usedBytes.Load(), t.readBudget.heldBytes.Load(), t.undoBudget.GetUsedBytes()}
 }
 
-// NewBackgroundReader returns a reader that applies no overlay. Of its methods, only ReadStore may be called.
+// NewBackgroundReader returns a reader that applies no overlay and unpacks no rows. Of its methods, only ReadStore may be called.
 func (t *Tables) NewBackgroundReader(ctx context.Context) *Reader {
 	return &Reader{tables: t, request: ctx}
 }
 
-// ReadStore reads at the latest version, for no request and without an overlay. It is safe for concurrent use.
+// ReadStore reads at the latest version, for no request, without an overlay and without unpacking rows. It is safe for concurrent use.
 func (t *Tables) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 	return t.NewBackgroundReader(t.store.Lifetime).ReadStore(queries)
 }
@@ -84,12 +90,13 @@ func (t *Tables) hashKey(key []byte) uint64 {
 
 // Region is the tables of one region during one period in which its owner and bounds do not change.
 type Region struct {
-	tables  *Tables
-	id      uint64
-	bounds  mvcc.Bounds
-	overlay *overlay.Overlay
-	filter  keyFilter
-	undoLog undolog.Log
+	tables    *Tables
+	id        uint64
+	bounds    mvcc.Bounds
+	overlay   *overlay.Overlay
+	directory *packed.Directory
+	filter    keyFilter
+	undoLog   undolog.Log
 	// cacheEpoch is the cache.Scope.Epoch of the region's heads.
 	cacheEpoch atomic.Uint64
 	// hasSuccessor means that other regions use cacheEpoch, and log writes that overlay lacks.
@@ -102,22 +109,31 @@ type Region struct {
 // OpenRegion returns a region with nothing cached. logged holds its writes that the store's tables may lack.
 func (t *Tables) OpenRegion(bounds mvcc.Bounds, logged *overlay.Overlay) *Region {
 	r := &Region{tables: t, id: t.lastID.Add(1), bounds: bounds, overlay: logged}
+	r.directory = packed.NewDirectory(mvcc.HeadRange(mvcc.Transactional, bounds.GetSpan(mvcc.Transactional)), t.blocks)
 	r.filter.budget, r.undoLog.Budget = &t.filterBudget, &t.undoBudget
 	r.cacheEpoch.Store(r.id)
 	return r
 }
 
-// InheritCaches gives r, which is not yet shared, the cached heads and the key filter of a
-// region that contains its bounds and takes no more writes.
-func (r *Region) InheritCaches(predecessor *Region) {
+// InheritCaches gives r, which is not yet shared, the manifests, the cached heads and the key filter of a region
+// that contains its bounds and takes no more writes. If it reports false, r has none of them and must be loaded.
+func (r *Region) InheritCaches(predecessor *Region) bool {
+	if !r.directory.Inherit(predecessor.directory) {
+		return false
+	}
 	predecessor.hasSuccessor.Store(true)
 	r.cacheEpoch.Store(predecessor.cacheEpoch.Load())
 	r.filter.takeSegments(&predecessor.filter, r.bounds.GetSpan(mvcc.Transactional))
+	return true
 }
 
 // SetFinal records whether another region may write the keys. Such writes add no undo record to this one.
 func (r *Region) SetFinal(isFinal bool) {
-	r.isFinal.Store(isFinal)
+	if r.isFinal.Store(isFinal); isFinal {
+		r.directory.MarkFinal(r.tables.store.Versions.Latest.Load())
+	} else {
+		r.directory.Reopen()
+	}
 }
 
 // Close frees the key filter. Readers can continue.

@@ -1,0 +1,36 @@
+package tables
+
+import (
+	"github.com/parvane/kvbridge/internal/format/packed"
+	"github.com/parvane/kvbridge/internal/format/segment"
+	"github.com/parvane/kvbridge/internal/format/sortedrun"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// GetDirectory returns the region's manifests. Every commit that changes one must be announced to it.
+func (r *Region) GetDirectory() *packed.Directory { return r.directory }
+
+// MakeManifestQuery returns the query whose result LoadManifests takes.
+func (r *Region) MakeManifestQuery() kv.Query { return segment.MakeQuery(r.directory.GetKeys()) }
+
+// LoadManifests loads the directory, unless it is loaded. The manifests cannot change before that.
+func (r *Region) LoadManifests(firstPage kv.Result) (err error) {
+	if r.directory.IsLoaded() {
+		return nil
+	}
+	var manifests []*segment.Manifest
+	if firstPage.More {
+		manifests, err = segment.ReadManifests(r.tables.ReadStore, r.directory.GetKeys())
+	} else {
+		manifests, err = segment.DecodeManifests(firstPage.Pairs)
+	}
+	if err == nil {
+		r.directory.Load(manifests)
+	}
+	return err
+}
+
+// ScanRuns is packed.ScanRuns at the latest version. The rows stay valid after visit returns.
+func (r *Region) ScanRuns(runs []sortedrun.Run, keys kv.Range, visit func(key, value []byte) error) error {
+	return packed.ScanRuns(r.tables.ReadStore, r.tables.blocks, runs, keys, visit)
+}
