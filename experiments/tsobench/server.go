@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync/atomic"
 
@@ -85,18 +84,17 @@ func (h *tsoHandler) OnMessage(message []byte) {
 func (h *tsoHandler) OnHalfClose() { h.stream.Finish(nil) }
 func (h *tsoHandler) OnClose()     {}
 
-func runServer(o options) (err error) {
+func runServer(o options) error {
 	service := &counterServer{header: pdpb.ResponseHeader{ClusterId: 1}, url: o.security.URLScheme() + "://" + o.listen}
-	var listener net.Listener
-	if o.usesLoop {
-		listener, err = loopgrpc.Listen(o.security, o.listen, loopgrpc.Config{NewService: func(*loopgrpc.Loop) loopgrpc.Service { return service }})
-	} else {
-		listener, err = o.security.Listen(o.listen)
+	limits := transport.NewServerLimits()
+	listener, err := o.security.Listen(o.listen)
+	if err == nil && o.usesLoop {
+		listener, err = loopgrpc.Start(listener, loopgrpc.Config{Limits: limits, NewService: func(*loopgrpc.Loop) loopgrpc.Service { return service }})
 	}
 	if err != nil {
 		return err
 	}
-	server := grpc.NewServer(transport.GRPCServerOptions()...)
+	server := grpc.NewServer(limits.GetGRPCOptions()...)
 	pdpb.RegisterPDServer(server, service)
 	return server.Serve(listener)
 }

@@ -28,18 +28,27 @@ func NewDialOption(clusterID uint64) grpc.DialOption {
 	return grpc.WithPerRPCCredentials(callMetadata{metadataKey: strconv.FormatUint(clusterID, 10)})
 }
 
-// NewServerOptions refuses the calls that carry another ID than clusterID.
+// CheckMetadata returns a status error if a call carries another ID than clusterID.
 // Clients and nodes of releases of format 1 send none.
+func CheckMetadata(call metadata.MD, clusterID uint64) error {
+	return checkValues(call[metadataKey], strconv.FormatUint(clusterID, 10))
+}
+
+func checkValues(values []string, expected string) error {
+	for _, actual := range values {
+		if actual != expected {
+			// To the caller its own node is down. PD's text, "mismatch cluster id", would end a client that receives it.
+			return status.Errorf(codes.Unavailable, "node belongs to cluster %s, and the caller to cluster %.20q", expected, actual)
+		}
+	}
+	return nil
+}
+
+// NewServerOptions applies CheckMetadata to every call.
 func NewServerOptions(clusterID uint64) []grpc.ServerOption {
 	expected := strconv.FormatUint(clusterID, 10)
 	checkCall := func(ctx context.Context) error {
-		for _, actual := range metadata.ValueFromIncomingContext(ctx, metadataKey) {
-			if actual != expected {
-				// To the caller its own node is down. PD's text, "mismatch cluster id", would end a client that receives it.
-				return status.Errorf(codes.Unavailable, "node belongs to cluster %s, and the caller to cluster %.20q", expected, actual)
-			}
-		}
-		return nil
+		return checkValues(metadata.ValueFromIncomingContext(ctx, metadataKey), expected)
 	}
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

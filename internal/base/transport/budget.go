@@ -1,21 +1,14 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"log/slog"
-	"maps"
-	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/peer"
-
-	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
 const (
@@ -64,26 +57,6 @@ func newReceiveBudget(capacityBytes int64) *receiveBudget {
 	}
 }
 
-// ServerHandshake implements credentials.TransportCredentials.
-func (b *receiveBudget) ServerHandshake(connection net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	wrapped := &Connection{Conn: connection, budget: b, reservations: map[uint32]*reservation{}}
-	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
-	wrapped.scanner = newFrameScanner(wrapped)
-	return wrapped, connectionInfo{wrapped}, nil
-}
-
-// connectionInfo carries a Connection into the contexts of its RPCs.
-type connectionInfo struct{ connection *Connection }
-
-// AuthType implements credentials.AuthInfo. TLS ends below gRPC.
-func (connectionInfo) AuthType() string { return "insecure" }
-
-// GetConnection returns the connection of an RPC on a server with GRPCServerOptions.
-func GetConnection(ctx context.Context) *Connection {
-	client, _ := peer.FromContext(ctx)
-	return client.AuthInfo.(connectionInfo).connection
-}
-
 type reservation struct {
 	pool      *receivePool
 	byteCount int64
@@ -94,109 +67,45 @@ type reservation struct {
 	receivedBytes int64
 }
 
-// Connection is one client's connection to a gRPC server.
-type Connection struct {
-	net.Conn
-	budget  *receiveBudget
-	scanner *frameScanner
-	resets  resetScanner
-	ctx     context.Context
-	cancel  context.CancelFunc
-
-	receivedBytes, sentBytes atomic.Int64
-	streams, reservedStreams fairshare.Share
-	stateOnce                sync.Once
-	state                    any
-
-	mutex        sync.Mutex
-	reservations map[uint32]*reservation
-	// resetStreams holds streams that the server has ended, whose frames may still arrive.
-	resetStreams recentStreams
-}
-
-// GetState returns the server's own state of the connection. The first call creates it.
-func (c *Connection) GetState(create func() any) any {
-	c.stateOnce.Do(func() { c.state = create() })
-	return c.state
-}
-
-// GetReceivedBytes returns the count of bytes read so far.
-func (c *Connection) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
-
-// GetSentBytes returns the count of bytes written so far.
-func (c *Connection) GetSentBytes() int64 { return c.sentBytes.Load() }
-
-// Evict closes a connection that holds the named limit without making progress.
-func (c *Connection) Evict(limit string) {
-	if c.ctx.Err() == nil {
-		limitHits.WithLabelValues(limit).Inc()
-		slog.Warn("closing a stalled connection", "client", c.RemoteAddr().String(), "limit", limit)
-		_ = c.Close()
-	}
-}
-
-// Write implements net.Conn.
-func (c *Connection) Write(buffer []byte) (int, error) {
-	c.resets.scan(buffer, c.onStreamReset)
-	count, err := c.Conn.Write(buffer)
-	c.sentBytes.Add(int64(count))
-	return count, err
-}
-
-// Read implements net.Conn.
-func (c *Connection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	c.receivedBytes.Add(int64(count))
-	if scanErr := c.scanner.scan(buffer[:count]); scanErr != nil {
-		return 0, errors.Join(scanErr, c.Close())
-	}
-	if len(c.scanner.messages) > MaxConcurrentStreams {
-		c.dropAbandonedMessages()
-	}
-	return count, err
-}
-
-// dropAbandonedMessages removes the scanner's state of the streams that the server has ended.
-func (c *Connection) dropAbandonedMessages() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.scanner.messages, func(streamID uint32, message partialMessage) bool {
-		return c.resetStreams.contains(streamID) || message.isReported && c.reservations[streamID] == nil
-	})
-}
-
-func (c *Connection) onStreamReset(streamID uint32) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.resetStreams.add(streamID)
-	c.release(streamID)
-}
-
-// Close implements net.Conn.
-func (c *Connection) Close() error {
-	c.cancel()
-	c.mutex.Lock()
-	for streamID := range c.reservations {
-		c.release(streamID)
-	}
-	c.mutex.Unlock()
-	return c.Conn.Close()
-}
-
-func (c *Connection) onMessageStart(streamID uint32, length int64) error {
+// ReserveMessage reserves length bytes for an incomplete message until ReleaseMessage. If wait is
+// not nil, the reservation begins when it returns nil, and the connection must not be read before.
+// After an error the connection must be closed.
+func (c *Connection) ReserveMessage(streamID uint32, length int64) (wait func() error, err error) {
 	if length > c.budget.capacityBytes {
-		return nil // gRPC refuses the message by its length.
+		return nil, nil // The server refuses the message by its length.
 	}
-	pool := &c.budget.large
+	held := &reservation{pool: &c.budget.large, byteCount: length}
 	if length <= c.budget.capacityBytes/smallMessageDivisor {
-		pool = &c.budget.small
+		held.pool = &c.budget.small
 	}
-	if err := c.acquire(pool, length); err != nil {
-		return err
+	if held.pool.bytes.TryAcquire(length) {
+		c.addReservation(streamID, held)
+		return nil, nil
 	}
 	c.mutex.Lock()
+	canWait := len(c.reservations) == 0
+	c.mutex.Unlock()
+	if !canWait {
+		limitHits.WithLabelValues("receive_close").Inc()
+		slog.Warn("closing a connection", "client", c.remoteAddress.String(), "reason", errReceiveBudget, "budget_bytes", c.budget.capacityBytes)
+		return nil, errReceiveBudget
+	}
+	limitHits.WithLabelValues("receive_wait").Inc()
+	return func() error {
+		held.pool.waiterCount.Add(1)
+		defer held.pool.waiterCount.Add(-1)
+		err := held.pool.bytes.Acquire(c.ctx, length)
+		if err == nil {
+			c.addReservation(streamID, held)
+		}
+		return err
+	}, nil
+}
+
+func (c *Connection) addReservation(streamID uint32, held *reservation) {
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	held := &reservation{pool: pool, byteCount: length, receivedBytes: c.receivedBytes.Load()}
+	held.receivedBytes = c.receivedBytes.Load()
 	held.timer = time.AfterFunc(stallPeriod, func() {
 		if c.checkMessage(streamID, held) {
 			c.Evict("receive_close")
@@ -206,7 +115,6 @@ func (c *Connection) onMessageStart(streamID uint32, length int64) error {
 	if c.ctx.Err() != nil || c.resetStreams.contains(streamID) {
 		c.release(streamID)
 	}
-	return nil
 }
 
 // checkMessage reports whether the incomplete message must close the connection.
@@ -222,25 +130,8 @@ func (c *Connection) checkMessage(streamID uint32, held *reservation) (hasExpire
 	return held.age >= messageTimeout || progress < minProgressBytes && held.pool.waiterCount.Load() > 0
 }
 
-func (c *Connection) acquire(pool *receivePool, length int64) error {
-	if pool.bytes.TryAcquire(length) {
-		return nil
-	}
-	c.mutex.Lock()
-	canWait := len(c.reservations) == 0
-	c.mutex.Unlock()
-	if !canWait {
-		limitHits.WithLabelValues("receive_close").Inc()
-		slog.Warn("closing a connection", "client", c.RemoteAddr().String(), "reason", errReceiveBudget, "budget_bytes", c.budget.capacityBytes)
-		return errReceiveBudget
-	}
-	limitHits.WithLabelValues("receive_wait").Inc()
-	pool.waiterCount.Add(1)
-	defer pool.waiterCount.Add(-1)
-	return pool.bytes.Acquire(c.ctx, length)
-}
-
-func (c *Connection) onMessageEnd(streamID uint32) {
+// ReleaseMessage ends the reservation of a stream, if it has one.
+func (c *Connection) ReleaseMessage(streamID uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.release(streamID)

@@ -84,7 +84,7 @@ func FuzzScanFrames(f *testing.F) {
 type budgetClient struct {
 	*http2.Framer
 	readError  chan error
-	connection *Connection
+	connection *scannedSocket
 }
 
 func connectToBudget(t *testing.T, budget *receiveBudget) budgetClient {
@@ -92,7 +92,7 @@ func connectToBudget(t *testing.T, budget *receiveBudget) budgetClient {
 	connection, _, err := budget.ServerHandshake(serverSide)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	client := budgetClient{http2.NewFramer(clientSide, clientSide), make(chan error, 1), connection.(*Connection)}
+	client := budgetClient{http2.NewFramer(clientSide, clientSide), make(chan error, 1), connection.(*scannedSocket)}
 	go func() {
 		_, err := io.Copy(io.Discard, connection)
 		client.readError <- err
@@ -147,9 +147,10 @@ func TestStalledMessageDelaysOnlyLargeOnesAndOnlyBriefly(t *testing.T) {
 
 func TestStreamLimitLeavesRoomForAnotherConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := limitStreams(3)
+		limits := NewServerLimits()
+		limits.streams.Capacity = 3
 		admit := func(ctx context.Context, connection *Connection) codes.Code {
-			_, err := limit(peer.NewContext(ctx, &peer.Peer{AuthInfo: connectionInfo{connection}}), &tap.Info{})
+			_, err := limits.admitStream(peer.NewContext(ctx, &peer.Peer{AuthInfo: connectionInfo{connection}}), &tap.Info{})
 			return status.Code(err)
 		}
 		greedy := &Connection{}

@@ -2,79 +2,77 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
+	"log/slog"
 	"net"
-	"net/http"
-	"time"
+	"sync"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
-const (
-	// MaxConnections bounds the open connections of one listener. At the bound,
-	// further connections wait in the kernel's accept queue.
-	MaxConnections = 4096
+// Connection is one client connection's part of its server's limits. Its streams
+// share it, whether gRPC-Go or an event loop serves them.
+type Connection struct {
+	budget        *receiveBudget
+	remoteAddress net.Addr
+	closeSocket   func()
+	ctx           context.Context
+	cancel        context.CancelFunc
 
-	connectTimeout = 10 * time.Second
-)
+	receivedBytes, sentBytes atomic.Int64
+	streams, reservedStreams fairshare.Share
+	stateOnce                sync.Once
+	state                    any
 
-// Listen opens a TCP listener, with mutual TLS when it is configured. It refuses
-// a non-loopback address unless TLS or Insecure is set.
-func (s Security) Listen(address string) (net.Listener, error) {
-	config, err := s.ServerTLS()
-	if err != nil {
-		return nil, err
-	}
-	resolved, err := s.ResolveListenAddress(address)
-	if err != nil {
-		return nil, err
-	}
-	socket, err := net.ListenTCP("tcp", resolved)
-	if err != nil {
-		return nil, err
-	}
-	listener := newBoundedListener(socket, MaxConnections)
-	if config != nil {
-		listener = tls.NewListener(listener, config)
-	}
-	return listener, nil
+	mutex        sync.Mutex
+	reservations map[uint32]*reservation
+	// resetStreams holds streams that gRPC-Go has ended, whose frames may still arrive.
+	resetStreams recentStreams
 }
 
-// ResolveListenAddress applies the address rule of Listen, for libraries that
-// open their own listener.
-func (s Security) ResolveListenAddress(address string) (*net.TCPAddr, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("listen address %q is not a valid HOST:PORT: %w", address, err)
-	}
-	if !resolved.IP.IsLoopback() && !s.TLSEnabled() && !s.Insecure {
-		return nil, fmt.Errorf("listen address %q is not a loopback address: set --ca-path, --cert-path and --key-path, or --insecure", address)
-	}
-	return resolved, nil
+func (b *receiveBudget) newConnection(remoteAddress net.Addr, closeSocket func()) *Connection {
+	c := &Connection{budget: b, remoteAddress: remoteAddress, closeSocket: closeSocket, reservations: map[uint32]*reservation{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
 }
 
-// Dial connects to a listener opened by Listen and completes the TLS handshake.
-func (s Security) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return s.dialWithProtocols(ctx, address, nil)
+// Context returns a context that ends at Close.
+func (c *Connection) Context() context.Context { return c.ctx }
+
+// GetState returns the server's own state of the connection. The first call creates it.
+func (c *Connection) GetState(create func() any) any {
+	c.stateOnce.Do(func() { c.state = create() })
+	return c.state
 }
 
-func (s Security) dialWithProtocols(ctx context.Context, address string, protocols []string) (net.Conn, error) {
-	config, err := s.ClientTLS()
-	if err != nil {
-		return nil, err
+// AddReceivedBytes records a read of the socket.
+func (c *Connection) AddReceivedBytes(byteCount int) { c.receivedBytes.Add(int64(byteCount)) }
+
+// AddSentBytes records a write to the socket.
+func (c *Connection) AddSentBytes(byteCount int) { c.sentBytes.Add(int64(byteCount)) }
+
+// GetReceivedBytes returns the count of bytes read so far.
+func (c *Connection) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
+
+// GetSentBytes returns the count of bytes written so far.
+func (c *Connection) GetSentBytes() int64 { return c.sentBytes.Load() }
+
+// Evict closes a connection that holds the named limit without making progress.
+func (c *Connection) Evict(limit string) {
+	if c.ctx.Err() == nil {
+		limitHits.WithLabelValues(limit).Inc()
+		slog.Warn("closing a stalled connection", "client", c.remoteAddress.String(), "limit", limit)
+		c.Close()
 	}
-	dialer := &net.Dialer{Timeout: connectTimeout}
-	if config == nil {
-		return dialer.DialContext(ctx, "tcp", address)
-	}
-	config.NextProtos = protocols
-	return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, "tcp", address)
 }
 
-// NewHTTPClient returns a client for URLs whose scheme is URLScheme.
-func (s Security) NewHTTPClient(timeout time.Duration) *http.Client {
-	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return s.Dial(ctx, address) }
-	return &http.Client{
-		Timeout:   timeout,
-		Transport: &http.Transport{DialContext: dial, DialTLSContext: dial, IdleConnTimeout: 30 * time.Second},
+// Close ends the connection's reservations and closes its socket.
+func (c *Connection) Close() {
+	c.cancel()
+	c.mutex.Lock()
+	for streamID := range c.reservations {
+		c.release(streamID)
 	}
+	c.mutex.Unlock()
+	c.closeSocket()
 }

@@ -50,10 +50,19 @@ func AdmitMessage(message wirecheck.Message, data []byte) error {
 	return processDecodingBudget.admitMessage(message, data)
 }
 
+// IsOrdinaryMessage reports whether AdmitMessage would return nil without using the budget. It never waits.
+func IsOrdinaryMessage(message wirecheck.Message, data []byte) bool {
+	size, err := wirecheck.MeasureMessage(message, data)
+	return err == nil && !isCharged(size, int64(len(data)))
+}
+
+func isCharged(size wirecheck.Size, length int64) bool {
+	return size.OverheadBytes > max(min(minChargedBytes+maxUnchargedRatio*length, maxUnchargedBytes), minChargedRatio*length)
+}
+
 func (b *decodingBudget) admitMessage(message wirecheck.Message, data []byte) error {
 	size, err := wirecheck.MeasureMessage(message, data)
-	length := int64(len(data))
-	if err != nil || size.OverheadBytes <= max(min(minChargedBytes+maxUnchargedRatio*length, maxUnchargedBytes), minChargedRatio*length) {
+	if err != nil || !isCharged(size, int64(len(data))) {
 		return err
 	}
 	if size.OverheadBytes > b.capacityBytes || !b.acquireBytes(size.OverheadBytes) {

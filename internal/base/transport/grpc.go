@@ -39,15 +39,40 @@ const (
 	keepaliveTimeout  = 3 * time.Second
 )
 
-// GRPCServerOptions returns the options of a server on a listener from Listen.
-// Options appended to the result override these. The RPCs of reservedMethods, given
+// ServerLimits holds the budgets that the connections of one gRPC server share.
+type ServerLimits struct {
+	messages                 *receiveBudget
+	streams, reservedStreams fairshare.Budget
+	reservedMethods          []string
+}
+
+// NewServerLimits returns unused budgets. The RPCs of reservedMethods, given
 // by their full names, are never refused because of those of other methods.
+func NewServerLimits(reservedMethods ...string) *ServerLimits {
+	return &ServerLimits{
+		messages: newReceiveBudget(MaxReceivingBytes), reservedMethods: reservedMethods,
+		streams: fairshare.Budget{Capacity: MaxServerStreams}, reservedStreams: fairshare.Budget{Capacity: maxReservedStreams},
+	}
+}
+
+// NewConnection is for a transport in front of gRPC-Go. Any goroutine may call closeSocket.
+func (l *ServerLimits) NewConnection(remoteAddress net.Addr, closeSocket func()) *Connection {
+	return l.messages.newConnection(remoteAddress, closeSocket)
+}
+
+// GRPCServerOptions returns GetGRPCOptions for a server that shares its limits with no other transport.
 func GRPCServerOptions(reservedMethods ...string) []grpc.ServerOption {
+	return NewServerLimits(reservedMethods...).GetGRPCOptions()
+}
+
+// GetGRPCOptions returns the options of a server on a listener from Listen.
+// Options appended to the result override these.
+func (l *ServerLimits) GetGRPCOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ConnectionTimeout(connectTimeout),
-		grpc.Creds(newReceiveBudget(MaxReceivingBytes)),
+		grpc.Creds(l.messages),
 		grpc.ForceServerCodecV2(admittingCodec{encoding.GetCodecV2(proto.Name)}),
-		grpc.InTapHandle(limitStreams(MaxServerStreams, reservedMethods...)),
+		grpc.InTapHandle(l.admitStream),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(MaxConcurrentStreams),
 		grpc.InitialWindowSize(streamWindowSize),
@@ -58,23 +83,33 @@ func GRPCServerOptions(reservedMethods ...string) []grpc.ServerOption {
 	}
 }
 
-// limitStreams refuses an RPC, before its request is read, while its connection
-// holds its share of maxStreams, or for one of reservedMethods, of maxReservedStreams.
-func limitStreams(maxStreams int64, reservedMethods ...string) tap.ServerInHandle {
-	general, reserved := fairshare.Budget{Capacity: maxStreams}, fairshare.Budget{Capacity: maxReservedStreams}
-	return func(ctx context.Context, info *tap.Info) (context.Context, error) {
-		connection := GetConnection(ctx)
-		streams, share := &general, &connection.streams
-		if slices.Contains(reservedMethods, info.FullMethodName) {
-			streams, share = &reserved, &connection.reservedStreams
-		}
-		if !streams.TryAcquire(share, 1) {
-			limitHits.WithLabelValues("streams").Inc()
-			return nil, status.Errorf(codes.ResourceExhausted, "connection has %d RPCs in flight, its share of the server's limit of %d", share.GetUsed(), streams.Capacity)
-		}
-		context.AfterFunc(ctx, func() { streams.Release(share, 1) })
-		return ctx, nil
+func (l *ServerLimits) selectStreamBudget(connection *Connection, method string) (*fairshare.Budget, *fairshare.Share) {
+	if slices.Contains(l.reservedMethods, method) {
+		return &l.reservedStreams, &connection.reservedStreams
 	}
+	return &l.streams, &connection.streams
+}
+
+// AcquireStream counts an RPC until release is called. It returns nil while connection holds its share of the method's limit.
+func (l *ServerLimits) AcquireStream(connection *Connection, method string) (release func()) {
+	streams, share := l.selectStreamBudget(connection, method)
+	if !streams.TryAcquire(share, 1) {
+		return nil
+	}
+	return func() { streams.Release(share, 1) }
+}
+
+// admitStream refuses an RPC before its request is read.
+func (l *ServerLimits) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
+	connection := GetConnection(ctx)
+	release := l.AcquireStream(connection, info.FullMethodName)
+	if release == nil {
+		limitHits.WithLabelValues("streams").Inc()
+		streams, share := l.selectStreamBudget(connection, info.FullMethodName)
+		return nil, status.Errorf(codes.ResourceExhausted, "connection has %d RPCs in flight, its share of the server's limit of %d", share.GetUsed(), streams.Capacity)
+	}
+	context.AfterFunc(ctx, release)
+	return ctx, nil
 }
 
 // GRPCDialer returns the option that performs the TLS handshake below a

@@ -13,7 +13,7 @@ import (
 func TestListenerWaitsAtItsBound(t *testing.T) {
 	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	listener := newBoundedListener(socket, 1)
+	listener := newListener(socket, 1, nil)
 	accepted := make(chan net.Conn)
 	go func() {
 		defer close(accepted)
@@ -42,7 +42,7 @@ func TestListenerWaitsAtItsBound(t *testing.T) {
 }
 
 func TestOneHostLeavesConnectionsForAnother(t *testing.T) {
-	listener := newBoundedListener(nil, 3).(*boundedListener)
+	listener := newListener(nil, 3, nil)
 	greedy, other := netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")
 	require.Equal(t, []bool{true, true, false, true},
 		[]bool{listener.admitHost(greedy), listener.admitHost(greedy), listener.admitHost(greedy), listener.admitHost(other)})

@@ -25,7 +25,7 @@ type connection struct {
 
 // register runs on the loop.
 func (c *connection) register(peer Peer) {
-	c.session = newSession(&c.loop.environment, peer, c.schedule)
+	c.session = newSession(&c.loop.environment, c, peer, c.loop.limits.NewConnection(peer.RemoteAddress, func() { c.post(c.close) }))
 	c.loop.connections[int32(c.descriptor)] = c
 	c.interest = unix.EPOLLIN
 	if c.loop.poller.setInterest(unix.EPOLL_CTL_ADD, c.descriptor, c.interest) != nil {
@@ -46,6 +46,8 @@ func (c *connection) schedule() {
 	}
 }
 
+func (c *connection) post(function func()) { c.loop.Post(function) }
+
 func (c *connection) handleEvents(events uint32) {
 	c.schedule()
 	if events&unix.EPOLLOUT != 0 {
@@ -60,7 +62,11 @@ func (c *connection) handleEvents(events uint32) {
 
 func (c *connection) readSocket() {
 	c.loop.counters.Reads++
-	switch count, err := readDescriptor(c.descriptor, c.loop.readBuffer); {
+	count, err := readDescriptor(c.descriptor, c.loop.readBuffer)
+	if c.session.connection.AddReceivedBytes(count); count == len(c.loop.readBuffer) {
+		c.loop.ReportBacklog()
+	}
+	switch {
 	case errors.Is(err, errWouldBlock):
 	case count == 0:
 		c.close()
@@ -132,6 +138,9 @@ func (c *connection) writeSocket() error {
 				return err
 			}
 		}
+		if c.session.state == stateClosed {
+			_ = c.tls.CloseWrite() // It queues close_notify once, and fails only after another alert.
+		}
 		output = &c.records.output
 	}
 	if output.Len() > 0 {
@@ -141,6 +150,7 @@ func (c *connection) writeSocket() error {
 			return err
 		}
 		output.Next(count)
+		c.session.connection.AddSentBytes(count)
 	}
 	if c.tls != nil {
 		c.session.heldOutputBytes = output.Len()
@@ -171,5 +181,6 @@ func (c *connection) close() {
 	_ = c.loop.poller.setInterest(unix.EPOLL_CTL_DEL, c.descriptor, 0)
 	_ = unix.Close(c.descriptor)
 	c.session.close()
+	c.session.connection.Close()
 	c.onClose()
 }

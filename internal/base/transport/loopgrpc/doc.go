@@ -1,7 +1,7 @@
 // Package loopgrpc serves chosen bidirectional gRPC streams on epoll loops, and relays
 // all other streams of the same connections to an unchanged gRPC-Go server.
 //
-//	server, err := loopgrpc.Listen(security, address, loopgrpc.Config{NewService: newService})
+//	server, err := loopgrpc.Start(listener, loopgrpc.Config{NewService: newService, Limits: limits})
 //	go grpcServer.Serve(server)
 //
 // One iteration of a Loop reads each ready socket once, runs the posted functions, calls
@@ -15,5 +15,5 @@
 //   - session is the HTTP/2 state machine. It does no I/O and reads no clock.
 //   - Stream is one RPC that the loop serves, and relay carries the others to gRPC-Go.
 //
-// Server and Loop need Linux. See journal/loop-transport.md.
+// Start needs Linux. See journal/loop-transport.md.
 package loopgrpc

@@ -48,7 +48,7 @@ func runFuzzOperation(h *harness, script *bytes.Buffer) {
 	case 14:
 		if count := len(h.service.handlers); count > 0 {
 			stream := h.service.handlers[int(operands[1])%count].stream
-			[]func(){stream.Pause, stream.Resume, stream.Evict, func() { stream.Finish(nil) }}[value%4]()
+			[]func(){stream.Pause, stream.Resume, stream.GetConnection().Close, func() { stream.Finish(nil) }}[value%4]()
 		}
 	case 15:
 		if len(h.pipes) > 0 && h.pipes[0].replies.Len() < maxPipeBytes/2 {
@@ -87,9 +87,7 @@ func FuzzSession(f *testing.F) {
 			require.LessOrEqual(t, len(h.session.streams), maxLoopStreams)
 			require.GreaterOrEqual(t, h.session.sendWindow, 0)
 			for _, stream := range h.session.streams {
-				if stream.reservation == nil || !stream.reservation.isGranted {
-					require.LessOrEqual(t, stream.input.Len()+stream.receiveWindow, streamWindowBytes)
-				}
+				require.LessOrEqual(t, stream.input.Len()+stream.receiveWindow, max(streamWindowBytes, stream.reservedLength))
 			}
 		}
 		h.session.close()
@@ -100,6 +98,6 @@ func FuzzSession(f *testing.F) {
 		for _, p := range h.pipes {
 			require.True(t, p.isClosed.Load())
 		}
-		require.NoError(t, h.session.budget.bytes.Acquire(t.Context(), testMessageBytes))
+		h.requireUnusedBudget()
 	})
 }

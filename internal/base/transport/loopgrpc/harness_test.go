@@ -14,12 +14,14 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 const (
 	loopMethod    = "/test.Test/Loop"
 	relayedMethod = "/test.Test/Relayed"
-	// testMessageBytes is the message limit and the receive budget of a harness.
+	// testMessageBytes is the message limit of a harness.
 	testMessageBytes = 4 << 20
 )
 
@@ -59,7 +61,11 @@ func (h *echoHandler) OnMessage(message []byte) {
 	case "fail":
 		h.stream.Finish(status.Error(codes.NotFound, "100% absent: é\n"))
 	default:
-		h.stream.SendMessage(append(h.stream.BeginMessage(), message...))
+		if len(message) > MaxBorrowedBytes {
+			h.stream.SendLongMessage(message)
+		} else {
+			h.stream.SendMessage(append(h.stream.BeginMessage(), message...))
+		}
 	}
 }
 
@@ -90,6 +96,8 @@ type harness struct {
 	writer    *frameWriter
 	framer    *http2.Framer
 	isReading bool
+	// isBudgetFull means that runUntilIdle must not wait for the memory of a message.
+	isBudgetFull bool
 
 	streams                   map[uint32]*receivedStream
 	goAways                   []http2.GoAwayFrame
@@ -98,16 +106,16 @@ type harness struct {
 	sendWindow, receiveWindow int
 }
 
-func newSilentHarness(t testing.TB, budget *receiveBudget) *harness {
+func newSilentHarness(t testing.TB) *harness {
 	h := &harness{
 		t: t, service: &echoService{}, posted: make(chan func(), 1024), isReading: true,
 		streams: map[uint32]*receivedStream{}, sendWindow: defaultWindowBytes, receiveWindow: defaultWindowBytes,
 	}
+	limits := transport.NewServerLimits()
 	h.session = newSession(&environment{
-		service: h.service, budget: budget, maxMessageBytes: testMessageBytes,
-		post:      func(function func()) { h.posted <- function },
+		service: h.service, limits: limits, maxMessageBytes: testMessageBytes,
 		offerPipe: func(p *pipe) bool { h.pipes = append(h.pipes, p); return true },
-	}, Peer{RemoteAddress: &net.TCPAddr{}}, func() {})
+	}, h, Peer{RemoteAddress: &net.TCPAddr{}}, limits.NewConnection(&net.TCPAddr{}, func() { h.post(h.session.close) }))
 	h.writer = newFrameWriter(&h.unsent, headerTableBytes)
 	h.writer.framer.AllowIllegalWrites = true
 	h.framer = http2.NewFramer(nil, &h.session.output)
@@ -117,12 +125,27 @@ func newSilentHarness(t testing.TB, budget *receiveBudget) *harness {
 	return h
 }
 
-func newHarness(t testing.TB) *harness {
-	return newBudgetHarness(t, newReceiveBudget(testMessageBytes))
+func (h *harness) schedule()            {}
+func (h *harness) post(function func()) { h.posted <- function }
+
+// fillBudget lets another connection reserve messageCount messages of messageBytes, which must not have to wait.
+func (h *harness) fillBudget(messageCount, messageBytes int) *transport.Connection {
+	other := h.session.limits.NewConnection(&net.TCPAddr{}, func() {})
+	for index := range uint32(messageCount) {
+		wait, err := other.ReserveMessage(index, int64(messageBytes))
+		require.NoError(h.t, err)
+		require.Nil(h.t, wait)
+	}
+	return other
 }
 
-func newBudgetHarness(t testing.TB, budget *receiveBudget) *harness {
-	h := newSilentHarness(t, budget)
+func (h *harness) requireUnusedBudget() {
+	h.fillBudget(1, transport.MaxReceivingBytes).Close()
+	h.fillBudget(64, 1<<20).Close()
+}
+
+func newHarness(t testing.TB) *harness {
+	h := newSilentHarness(t)
 	h.writer.writeSettings()
 	h.runUntilIdle()
 	return h
@@ -174,6 +197,8 @@ func (h *harness) grantWindow(id uint32, byteCount int) {
 	h.writer.writeWindowUpdate(id, byteCount)
 }
 
+func (h *harness) isAllocating() bool { return h.session.waitingStreamCount > 0 && !h.isBudgetFull }
+
 func (h *harness) runUntilIdle() {
 	for {
 		if h.unsent.Len() > 0 && h.session.canReceive() {
@@ -185,7 +210,7 @@ func (h *harness) runUntilIdle() {
 			h.session.receive(chunk)
 			clear(chunk) // A loop reuses its read buffer.
 		}
-		for len(h.posted) > 0 {
+		for len(h.posted) > 0 || h.isAllocating() {
 			(<-h.posted)()
 		}
 		h.session.resumeInput()
@@ -193,7 +218,7 @@ func (h *harness) runUntilIdle() {
 		if h.isReading {
 			h.readOutput()
 		}
-		if (!isAtLimit || !h.isReading) && !h.session.canResumeInput() && (h.unsent.Len() == 0 || !h.session.canReceive()) {
+		if (!isAtLimit || !h.isReading) && !h.isAllocating() && !h.session.canResumeInput() && (h.unsent.Len() == 0 || !h.session.canReceive()) {
 			return
 		}
 	}

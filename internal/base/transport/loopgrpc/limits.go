@@ -11,8 +11,9 @@ const (
 	headerTableBytes   = 4096
 	maxWindowBytes     = 1<<31 - 1
 
-	// streamWindowBytes bounds the undelivered requests of a Stream. A longer message
-	// first reserves its length in the server's receive budget.
+	// MaxBorrowedBytes is the length above which a request belongs to its Handler.
+	MaxBorrowedBytes = streamWindowBytes - messageHeaderBytes
+	// streamWindowBytes bounds the undelivered requests of a Stream, unless its only one is longer.
 	streamWindowBytes = 1 << 20
 	// connectionWindowBytes is renewed on receipt, so that no stream can exhaust it.
 	connectionWindowBytes = 32 << 20
@@ -43,9 +44,4 @@ const (
 	drainTicks = 5
 	// lingerTicks bounds the wait for a client to read the last frames and close.
 	lingerTicks = 10
-	// messageTicks bounds the time for which an incomplete message holds a reservation. While
-	// others wait for the budget, it must also receive minProgressBytes in each stallTicks.
-	messageTicks     = 60
-	stallTicks       = 2
-	minProgressBytes = 256 << 10
 )

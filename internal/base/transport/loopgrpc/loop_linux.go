@@ -3,6 +3,7 @@ package loopgrpc
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,7 +29,9 @@ type Loop struct {
 	posted []func()
 	// isSleeping is set while the loop may wait for events and no wake-up is pending.
 	isSleeping, isStopped bool
-	wakeUpCount           int64
+	// isWoken means that Wake was called since the last runPosted.
+	isWoken     bool
+	wakeUpCount int64
 
 	connections map[int32]*connection
 	// scheduled holds the connections that the current iteration must resume and write.
@@ -37,11 +40,17 @@ type Loop struct {
 	readBuffer, plaintextBuffer []byte
 	counters                    Counters
 	isStopRequested             bool
+
+	pacer pacer
+	// startTime is that of the current iteration, and inputTime the earliest arrival of what it reads.
+	startTime, inputTime time.Time
+	deadline             time.Time
+	// hasBacklog starts the next iteration without a wait.
+	hasBacklog bool
 }
 
 func newLoop() (*Loop, error) {
-	l := &Loop{connections: map[int32]*connection{}, readBuffer: make([]byte, readBufferBytes), plaintextBuffer: make([]byte, maxRecordBytes)}
-	l.post = func(function func()) { l.Post(function) }
+	l := &Loop{startTime: time.Now(), connections: map[int32]*connection{}, readBuffer: make([]byte, readBufferBytes), plaintextBuffer: make([]byte, maxRecordBytes)}
 	var err error
 	l.poller, err = newPoller()
 	return l, err
@@ -56,15 +65,44 @@ func (l *Loop) Post(function func()) (isQueued bool) {
 	if l.isStopped {
 		return false
 	}
-	if l.posted = append(l.posted, function); l.isSleeping {
+	l.posted = append(l.posted, function)
+	l.endSleep()
+	return true
+}
+
+// Wake is Post without a function.
+func (l *Loop) Wake() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWoken = true
+	l.endSleep()
+}
+
+// endSleep requires l.mutex.
+func (l *Loop) endSleep() {
+	if l.isSleeping {
 		l.isSleeping = false
 		l.wakeUpCount++
 		l.poller.wake()
 	}
-	return true
 }
 
-// GetCounters may be called only on the loop.
+// The remaining methods may be called only on the loop.
+
+// SetDeadline makes the next iteration begin at deadline, or when a paced loop runs next. Zero means no deadline.
+func (l *Loop) SetDeadline(deadline time.Time) { l.deadline = deadline }
+
+// ReportBacklog makes the next iteration begin at once.
+func (l *Loop) ReportBacklog() { l.hasBacklog = true }
+
+// RecordLatency reports the time from a request to its reply. A loop on which many requests wait paces its iterations.
+func (l *Loop) RecordLatency(latency time.Duration) { l.pacer.recordLatency(latency) }
+
+// GetInputTime returns a time before which nothing that the current iteration reads had arrived,
+// unless back-pressure has held it.
+func (l *Loop) GetInputTime() time.Time { return l.inputTime }
+
+// GetCounters returns the totals so far.
 func (l *Loop) GetCounters() Counters {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -100,22 +138,45 @@ func (l *Loop) runIterations() {
 	l.poller.close()
 }
 
-func (l *Loop) waitForEvents() []unix.EpollEvent {
-	l.mutex.Lock()
-	canSleep := len(l.posted) == 0 && len(l.scheduled) == 0
-	l.isSleeping = canSleep
-	l.mutex.Unlock()
+func (l *Loop) waitForEvents() (events []unix.EpollEvent) {
 	l.counters.Iterations++
-	events := l.poller.getEvents(canSleep)
-	l.mutex.Lock()
-	l.isSleeping = false
-	l.mutex.Unlock()
+	hasWaited := false
+	switch {
+	case l.hasBacklog || len(l.scheduled) > 0:
+		events = l.poller.pollEvents()
+	case l.pacer.interval > 0:
+		l.poller.sleepUntil(l.startTime.Add(l.pacer.interval))
+		events = l.poller.pollEvents()
+	case l.beginSleep():
+		events, hasWaited = l.poller.waitForEvents(l.deadline)
+		l.mutex.Lock()
+		l.isSleeping = false
+		l.mutex.Unlock()
+	default:
+		events = l.poller.pollEvents()
+	}
+	now := time.Now()
+	if l.inputTime = l.startTime; hasWaited {
+		l.inputTime = now
+	}
+	l.startTime, l.deadline, l.hasBacklog = now, time.Time{}, false
+	l.pacer.updateInterval(now)
 	return events
+}
+
+func (l *Loop) beginSleep() (canSleep bool) {
+	if sleeper, isSleeper := l.service.(Sleeper); isSleeper && !sleeper.PrepareSleep() {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSleeping = len(l.posted) == 0 && !l.isWoken
+	return l.isSleeping
 }
 
 func (l *Loop) runPosted() {
 	l.mutex.Lock()
-	l.posted, l.running = l.running[:0], l.posted
+	l.posted, l.running, l.isWoken = l.running[:0], l.posted, false
 	l.mutex.Unlock()
 	for _, function := range l.running {
 		function()

@@ -2,18 +2,20 @@ package loopgrpc
 
 import (
 	"bytes"
-	"crypto/tls"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 // pipe is the in-memory connection that gRPC-Go serves in place of the client's socket.
 // Its net.Conn methods block, and the loop's methods never do.
 type pipe struct {
-	peer *Peer
+	peer       *Peer
+	connection *transport.Connection
 	// wakeLoop is called when there are new replies, when isFull is cleared, and at Close.
 	wakeLoop func()
 	// isFull is set while requests holds maxPipeBytes.
@@ -26,8 +28,8 @@ type pipe struct {
 	requests, replies  bytes.Buffer
 }
 
-func newPipe(peer *Peer, wakeLoop func()) *pipe {
-	p := &pipe{peer: peer, wakeLoop: wakeLoop}
+func newPipe(peer *Peer, connection *transport.Connection, wakeLoop func()) *pipe {
+	p := &pipe{peer: peer, connection: connection, wakeLoop: wakeLoop}
 	p.readable.L, p.writable.L = &p.mutex, &p.mutex
 	return p
 }
@@ -124,8 +126,8 @@ func (p *pipe) Close() error {
 	return nil
 }
 
-// ConnectionState returns the client's TLS identity, like the method of tls.Conn.
-func (p *pipe) ConnectionState() tls.ConnectionState { return p.peer.TLS }
+// GetConnection implements transport.RelayedSocket.
+func (p *pipe) GetConnection() *transport.Connection { return p.connection }
 
 // LocalAddr implements net.Conn.
 func (p *pipe) LocalAddr() net.Addr { return p.peer.LocalAddress }

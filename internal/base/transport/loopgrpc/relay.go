@@ -44,7 +44,7 @@ type relay struct {
 // startRelay returns nil if the server no longer accepts connections.
 func startRelay(session *session) *relay {
 	r := &relay{session: session, reader: newFrameReader(), streams: map[uint32]bool{}, extraWindowBytes: -1}
-	r.pipe = newPipe(&session.peer, func() { session.post(session.schedule) })
+	r.pipe = newPipe(&session.peer, session.connection, func() { session.post(session.schedule) })
 	r.writer = newFrameWriter(requestWriter{r.pipe}, headerTableBytes)
 	_, _ = io.WriteString(requestWriter{r.pipe}, http2.ClientPreface)
 	r.writeSettings()

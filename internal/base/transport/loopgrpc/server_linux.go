@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -28,25 +27,14 @@ const (
 	acceptRetryInterval = 100 * time.Millisecond
 )
 
-// Config holds the settings of a Server.
-type Config struct {
-	// NewService is called once for each loop, before Listen returns.
-	NewService func(*Loop) Service
-	// LoopCount is 1 by default. A new connection goes to the loop that has the fewest.
-	LoopCount int
-	// MaxMessageBytes bounds a request of a Stream. The default is transport.MaxMessageSize.
-	MaxMessageBytes int
-}
-
 // Server serves one port. As a net.Listener it returns what its loops do not serve: an
 // in-memory HTTP/2 connection for the other streams of each client connection, and
 // the connections of other protocols. The gRPC server on it needs a static stream
-// window of at least 1 MiB, which transport.GRPCServerOptions sets.
+// window of at least 1 MiB, which transport.ServerLimits sets.
 type Server struct {
-	listener  net.Listener
-	tlsConfig *tls.Config
-	loops     []*Loop
-	offered   chan net.Conn
+	listener *transport.Listener
+	loops    []*Loop
+	offered  chan net.Conn
 
 	// accepting ends at Close.
 	accepting     context.Context
@@ -56,37 +44,22 @@ type Server struct {
 	assignmentMutex           sync.Mutex
 }
 
-// detachableConnection is a connection of a listener from transport.Security.Listen.
-type detachableConnection interface {
-	net.Conn
-	syscall.Conn
-	CloseDescriptor() error
-}
-
-// Listen starts a server with the address rule, connection bounds and TLS of security.Listen.
-func Listen(security transport.Security, address string, config Config) (*Server, error) {
-	tlsConfig, err := security.ServerTLS()
-	if err != nil {
-		return nil, err
+// Start takes over a listener from transport.Security.Listen. For any other listener, and
+// on other systems than Linux, it returns errors.ErrUnsupported.
+func Start(listener net.Listener, config Config) (*Server, error) {
+	sockets, isSupported := listener.(*transport.Listener)
+	if !isSupported {
+		return nil, errors.ErrUnsupported
 	}
-	resolved, err := security.ResolveListenAddress(address)
-	if err != nil {
-		return nil, err
-	}
-	s := &Server{tlsConfig: tlsConfig, offered: make(chan net.Conn)}
+	s := &Server{listener: sockets, offered: make(chan net.Conn)}
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
-	// completeHandshake applies TLS.
-	if s.listener, err = (transport.Security{Insecure: true}).Listen(resolved.String()); err != nil {
-		return nil, err
-	}
-	maxMessageBytes := cmp.Or(config.MaxMessageBytes, transport.MaxMessageSize)
-	budget := newReceiveBudget(max(transport.MaxReceivingBytes, maxMessageBytes))
 	for range max(config.LoopCount, 1) {
 		loop, err := newLoop()
 		if err != nil {
-			return nil, errors.Join(err, s.Shutdown(context.Background()))
+			s.Stop()
+			return nil, err
 		}
-		loop.budget, loop.maxMessageBytes, loop.offerPipe = budget, maxMessageBytes, s.offerPipe
+		loop.limits, loop.maxMessageBytes, loop.offerPipe = config.Limits, cmp.Or(config.MaxMessageBytes, transport.MaxMessageSize), s.offerPipe
 		loop.service = config.NewService(loop)
 		s.loops = append(s.loops, loop)
 		s.runningLoops.Go(loop.runIterations)
@@ -107,7 +80,7 @@ func scheduleTick(loop *Loop) {
 
 func (s *Server) acceptConnections() {
 	for {
-		socket, err := s.listener.Accept()
+		socket, err := s.listener.AcceptSocket()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
@@ -116,7 +89,7 @@ func (s *Server) acceptConnections() {
 			continue
 		}
 		s.connections.Go(func() {
-			if err := s.completeHandshake(socket.(detachableConnection)); err != nil {
+			if err := s.completeHandshake(socket); err != nil {
 				slog.Debug("handshake failed", "client", socket.RemoteAddr().String(), "error", err)
 				_ = socket.Close()
 			}
@@ -125,11 +98,11 @@ func (s *Server) acceptConnections() {
 }
 
 // completeHandshake gives an HTTP/2 connection to a loop, and any other to Accept.
-func (s *Server) completeHandshake(socket detachableConnection) error {
+func (s *Server) completeHandshake(socket *transport.Socket) error {
 	c, stream := &connection{}, net.Conn(socket)
-	if s.tlsConfig != nil {
+	if config := s.listener.GetTLSConfig(); config != nil {
 		c.records = &recordBuffer{Conn: socket}
-		c.tls = tls.Server(c.records, s.tlsConfig)
+		c.tls = tls.Server(c.records, config)
 		stream = c.tls
 	}
 	ctx, cancel := context.WithTimeout(s.accepting, handshakeTimeout)
@@ -145,7 +118,7 @@ func (s *Server) completeHandshake(socket detachableConnection) error {
 	}
 	peer := Peer{LocalAddress: socket.LocalAddr(), RemoteAddress: socket.RemoteAddr()}
 	if c.tls != nil {
-		peer.TLS, c.records.isDetached = c.tls.ConnectionState(), true
+		c.records.isDetached = true
 	}
 	if c.descriptor, err = detachDescriptor(socket); err != nil {
 		return err
@@ -183,7 +156,7 @@ func readPreface(stream io.Reader) (string, error) {
 }
 
 // detachDescriptor takes the socket out of Go's own poller, which would wake a thread for each packet.
-func detachDescriptor(socket detachableConnection) (descriptor int, err error) {
+func detachDescriptor(socket *transport.Socket) (descriptor int, err error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return 0, err
@@ -252,18 +225,22 @@ func (s *Server) Close() error {
 	return s.listener.Close()
 }
 
-// Shutdown calls Close and waits until all connections have ended or ctx has. It then closes
-// the rest, stops the loops and returns ctx.Err(). It must not be called on a loop.
+// Shutdown calls Close and waits until all connections have ended or ctx has. It then calls
+// Stop and returns ctx.Err(). It must not be called on a loop.
 func (s *Server) Shutdown(ctx context.Context) error {
 	_ = s.Close() // The gRPC server may have closed the listener already.
-	stopLoops := func() {
-		for _, loop := range s.loops {
-			loop.Post(func() { loop.isStopRequested = true })
-		}
-	}
-	defer context.AfterFunc(ctx, stopLoops)()
+	defer context.AfterFunc(ctx, s.Stop)()
 	s.connections.Wait()
-	stopLoops()
-	s.runningLoops.Wait()
+	s.Stop()
 	return ctx.Err()
+}
+
+// Stop closes the port and all connections at once, and waits for the loops to end. It must not be called on a loop.
+func (s *Server) Stop() {
+	s.stopAccepting()
+	_ = s.listener.Close()
+	for _, loop := range s.loops {
+		loop.Post(func() { loop.isStopRequested = true })
+	}
+	s.runningLoops.Wait()
 }

@@ -63,14 +63,21 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, f *fixture)) {
 	t.Run("tls", func(t *testing.T) { test(t, newFixture(t, transporttest.NewAuthority(t).Issue(t, "node"))) })
 }
 
+func startServer(t testing.TB, security transport.Security, config Config) *Server {
+	listener, err := security.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	server, err := Start(listener, config)
+	require.NoError(t, err)
+	return server
+}
+
 func newFixture(t testing.TB, security transport.Security) *fixture {
 	ctx, cancel := context.WithCancel(t.Context())
 	time.AfterFunc(testTimeout, cancel) // A deadline would send every stream to gRPC-Go.
 	f := &fixture{t: t, ctx: ctx, security: security, service: &echoService{}, blocked: make(chan context.Context, 16)}
-	var err error
-	f.server, err = Listen(security, "127.0.0.1:0", Config{NewService: func(*Loop) Service { return f.service }})
-	require.NoError(t, err)
-	f.grpc = grpc.NewServer(append(transport.GRPCServerOptions(), grpc.ForceServerCodec(BytesCodec{}), grpc.UnknownServiceHandler(f.serveRelayed))...)
+	limits := transport.NewServerLimits()
+	f.server = startServer(t, security, Config{Limits: limits, NewService: func(*Loop) Service { return f.service }})
+	f.grpc = grpc.NewServer(append(limits.GetGRPCOptions(), grpc.ForceServerCodec(BytesCodec{}), grpc.UnknownServiceHandler(f.serveRelayed))...)
 	go func() { _ = f.grpc.Serve(f.server) }()
 	t.Cleanup(func() {
 		f.grpc.Stop()
@@ -89,11 +96,6 @@ func (f *fixture) serveRelayed(_ any, stream grpc.ServerStream) error {
 	}
 	client, _ := peer.FromContext(ctx)
 	description := metadata.MD{"address": {client.Addr.String()}, "copy-bin": metadata.ValueFromIncomingContext(ctx, "key-bin")}
-	if connection, hasState := transport.GetConnection(ctx).Conn.(interface{ ConnectionState() tls.ConnectionState }); hasState {
-		for _, certificate := range connection.ConnectionState().PeerCertificates {
-			description.Append("name", certificate.Subject.CommonName)
-		}
-	}
 	for stream.SetTrailer(description); ; {
 		var message []byte
 		if err := stream.RecvMsg(&message); errors.Is(err, io.EOF) {
@@ -210,10 +212,6 @@ func TestRelayedCallKeepsPeerMetadataAndCompression(t *testing.T) {
 		require.Equal(t, []string{local.LocalAddr.String()}, trailer["address"])
 		loopPeer := readOnLoop(f, func(*Loop) Peer { return *f.service.handlers[0].stream.GetPeer() })
 		require.Equal(t, local.LocalAddr.String(), loopPeer.RemoteAddress.String())
-		if f.security.TLSEnabled() {
-			require.Equal(t, []string{"node"}, trailer["name"])
-			require.Equal(t, "node", loopPeer.TLS.PeerCertificates[0].Subject.CommonName)
-		}
 	})
 }
 
@@ -442,7 +440,61 @@ func TestClosedSocketEndsBothKindsOfStream(t *testing.T) {
 		require.NoError(t, client.Close())
 		<-serverContext.Done()
 		f.waitOnLoop(func(l *Loop) bool { return len(l.connections) == 0 && f.service.handlers[0].closeCount == 1 })
+		require.Error(t, transport.GetConnection(serverContext).Context().Err())
 	})
+}
+
+func TestBothKindsOfStreamShareTheirConnectionsLimits(t *testing.T) {
+	f := newFixture(t, transport.Security{})
+	client := f.dial()
+	const messageBytes = 100_000
+	stream := f.openStream(client, loopMethod)
+	require.NoError(t, checkEcho(stream, make([]byte, messageBytes)))
+	require.NoError(t, checkEcho(f.openStream(client, relayedMethod), make([]byte, messageBytes)))
+	f.openStream(client, "/test.Test/Block")
+	connection := transport.GetConnection(<-f.blocked)
+	require.Same(t, connection, readOnLoop(f, func(*Loop) *transport.Connection { return f.service.handlers[0].stream.GetConnection() }))
+	require.InEpsilon(t, 2*messageBytes, connection.GetReceivedBytes(), 0.01)
+	require.InEpsilon(t, 2*messageBytes, connection.GetSentBytes(), 0.01)
+	connection.Evict("unread_replies")
+	require.Equal(t, codes.Unavailable, status.Code(stream.RecvMsg(new([]byte))))
+}
+
+// The tick would hide a lost wake-up, but not thousands within the test's timeout.
+func TestDeadlineAndWakeEndTheSleep(t *testing.T) {
+	f := newFixture(t, transport.Security{})
+	loop, iterations := f.server.loops[0], make(chan struct{})
+	for _, requestIteration := range []func(){
+		func() { loop.SetDeadline(time.Now().Add(50 * time.Microsecond)) }, func() { go loop.Wake() }, loop.Wake, loop.ReportBacklog,
+	} {
+		remainingCount := 2000
+		loop.Post(func() {
+			f.service.onBatchEnd = func() {
+				if remainingCount--; remainingCount > 0 {
+					requestIteration()
+				} else {
+					f.service.onBatchEnd = nil
+					iterations <- struct{}{}
+				}
+			}
+		})
+		select {
+		case <-iterations:
+		case <-f.ctx.Done():
+			t.Fatal("the loop has missed wake-ups")
+		}
+	}
+}
+
+func TestPacedLoopNeedsNoWakeUp(t *testing.T) {
+	f := newFixture(t, transport.Security{})
+	stream, loop := f.openStream(f.dial(), loopMethod), f.server.loops[0]
+	loop.Post(func() { loop.pacer = pacer{interval: maxPacingInterval, windowStart: time.Now().Add(time.Hour)} })
+	before := readOnLoop(f, (*Loop).GetCounters)
+	for range 20 {
+		require.NoError(t, checkEcho(stream, nil))
+		require.Equal(t, before.WakeUps, readOnLoop(f, (*Loop).GetCounters).WakeUps)
+	}
 }
 
 func TestHandshakeChecksNamesAndReadsRotatedFiles(t *testing.T) {
@@ -471,8 +523,7 @@ func TestHandshakeChecksNamesAndReadsRotatedFiles(t *testing.T) {
 }
 
 func TestOtherProtocolsReachAcceptUnchanged(t *testing.T) {
-	server, err := Listen(transport.Security{}, "127.0.0.1:0", Config{NewService: func(*Loop) Service { return &echoService{} }})
-	require.NoError(t, err)
+	server := startServer(t, transport.Security{}, Config{NewService: func(*Loop) Service { return &echoService{} }})
 	defer func() { require.NoError(t, server.Shutdown(t.Context())) }()
 	for _, request := range []string{"G", "PRI * HTTP/1.1\r\nHost: longer than the preface\r\n\r\n"} {
 		client, err := net.Dial("tcp", server.Addr().String())

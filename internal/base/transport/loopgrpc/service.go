@@ -1,10 +1,11 @@
 package loopgrpc
 
 import (
-	"crypto/tls"
 	"net"
 
 	"google.golang.org/grpc/metadata"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 // Service is the application's part of one loop.
@@ -19,7 +20,7 @@ type Service interface {
 // Handler receives the events of one Stream. A panic in OnMessage or OnHalfClose finishes
 // the stream with codes.Internal.
 type Handler interface {
-	// OnMessage receives one request. The bytes are valid until it returns.
+	// OnMessage receives one request. Up to MaxBorrowedBytes, its bytes are valid until it returns.
 	OnMessage(message []byte)
 	// OnHalfClose follows the client's last request. The stream stays open until Finish.
 	OnHalfClose()
@@ -27,11 +28,28 @@ type Handler interface {
 	OnClose()
 }
 
+// Sleeper is a Service that has sources of events other than Loop.Post.
+type Sleeper interface {
+	// PrepareSleep precedes a wait for events, which those sources must end with Loop.Wake.
+	// It returns false if one is ready. A paced loop does not call it.
+	PrepareSleep() (canSleep bool)
+}
+
+// Config holds the settings of a Server.
+type Config struct {
+	// NewService is called once for each loop, before Start returns.
+	NewService func(*Loop) Service
+	// Limits must be those of the gRPC server that accepts the Server's connections.
+	Limits *transport.ServerLimits
+	// LoopCount is 1 by default. A new connection goes to the loop that has the fewest.
+	LoopCount int
+	// MaxMessageBytes bounds a request of a Stream. The default is transport.MaxMessageSize.
+	MaxMessageBytes int
+}
+
 // Peer identifies the client of a connection.
 type Peer struct {
 	LocalAddress, RemoteAddress net.Addr
-	// TLS is the zero value in plain text.
-	TLS tls.ConnectionState
 }
 
 // Header is the header list of a request. It is valid until OpenStream returns.

@@ -15,17 +15,25 @@ import (
 var (
 	keepalivePing = [8]byte{'k'}
 	drainPing     = [8]byte{'d'}
+	// estimationPing is the payload with which gRPC-Go's client measures the window that it needs.
+	estimationPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 )
 
 // environment is what a session needs from its loop and its server.
 type environment struct {
 	service         Service
-	budget          *receiveBudget
+	limits          *transport.ServerLimits
 	maxMessageBytes int
-	// post runs a function on the loop. Any goroutine may call it.
-	post func(func())
 	// offerPipe gives a connection to gRPC-Go, unless the server no longer accepts any.
 	offerPipe func(*pipe) bool
+}
+
+// driver runs a session.
+type driver interface {
+	// schedule requests resumeInput and produceOutput.
+	schedule()
+	// post runs a function on the session's loop. Any goroutine may call it.
+	post(func())
 }
 
 type sessionState int
@@ -46,9 +54,10 @@ const (
 // of schedule, and writes output to the socket. A protocol violation closes the session.
 type session struct {
 	*environment
-	peer     Peer
-	schedule func()
-	state    sessionState
+	driver
+	peer       Peer
+	connection *transport.Connection
+	state      sessionState
 
 	// input holds an incomplete frame, or the frames that arrived while isInputBlocked.
 	input, output bytes.Buffer
@@ -68,16 +77,18 @@ type session struct {
 	// nextSender rotates over streams and relay, which share sendWindow.
 	nextSender int
 
-	sendWindow, initialStreamWindow int
-	clientHeaderListBytes           uint32
-	unacknowledgedBytes             int
-	idleTicks, stateTicks           int
-	isDrainRequested                bool
+	sendWindow, initialStreamWindow     int
+	clientHeaderListBytes               uint32
+	unacknowledgedBytes                 int
+	idleTicks, stateTicks               int
+	isDrainRequested, hasUnansweredPing bool
+	// waitingStreamCount counts the streams that wait for the memory of their next message.
+	waitingStreamCount int
 }
 
-func newSession(environment *environment, peer Peer, schedule func()) *session {
+func newSession(environment *environment, driver driver, peer Peer, connection *transport.Connection) *session {
 	s := &session{
-		environment: environment, peer: peer, schedule: schedule, reader: newFrameReader(), headers: newHeaderReader(),
+		environment: environment, driver: driver, peer: peer, connection: connection, reader: newFrameReader(), headers: newHeaderReader(),
 		sendWindow: defaultWindowBytes, initialStreamWindow: defaultWindowBytes, clientHeaderListBytes: math.MaxUint32,
 	}
 	s.writer = newFrameWriter(&s.output, 0)
@@ -93,10 +104,13 @@ func (s *session) getUnwrittenBytes() int { return s.output.Len() + s.heldOutput
 
 // isInputBlocked reports whether frames must wait, because what they produce has no room.
 func (s *session) isInputBlocked() bool {
-	return s.state != stateClosed && (s.getUnwrittenBytes() >= maxOutputBytes || s.isRelayFull())
+	return s.state != stateClosed && (s.getUnwrittenBytes() >= maxOutputBytes || s.isWaitingForServer())
 }
 
-func (s *session) isRelayFull() bool { return s.relay != nil && s.relay.pipe.isFull.Load() }
+// isWaitingForServer reports whether input is blocked for a reason that the client does not control.
+func (s *session) isWaitingForServer() bool {
+	return s.waitingStreamCount > 0 || s.relay != nil && s.relay.pipe.isFull.Load()
+}
 
 // receive takes the next bytes of the connection, and keeps no reference to them.
 func (s *session) receive(data []byte) {
@@ -177,15 +191,26 @@ func (s *session) handleFrame(encoded []byte) error {
 	case *http2.SettingsFrame:
 		return s.handleSettings(frame)
 	case *http2.PingFrame:
-		if !frame.IsAck() {
-			s.writer.writePing(true, frame.Data)
-		} else if frame.Data == drainPing && s.state == stateAnnounced {
-			s.stopAcceptingStreams()
-		}
+		s.handlePing(frame)
 	case *http2.PushPromiseFrame:
 		return newProtocolError(http2.ErrCodeProtocol, "a client cannot send PUSH_PROMISE")
 	}
 	return nil
+}
+
+// handlePing leaves an estimationPing unanswered until the next tick. Once it has the answer, the
+// client sends another after the next reply, which would double the packets of a stream of small messages.
+func (s *session) handlePing(frame *http2.PingFrame) {
+	switch {
+	case frame.IsAck():
+		if frame.Data == drainPing && s.state == stateAnnounced {
+			s.stopAcceptingStreams()
+		}
+	case frame.Data == estimationPing && len(s.streams) > 0 && !s.hasUnansweredPing:
+		s.hasUnansweredPing = true
+	default:
+		s.writer.writePing(true, frame.Data)
+	}
 }
 
 func growWindow(window *int, increment int) error {
@@ -274,8 +299,13 @@ func (s *session) openLoopStream(id uint32) (isOpened bool) {
 	if !isEligible || len(s.streams) == maxLoopStreams {
 		return false
 	}
-	stream := &Stream{session: s, id: id, sendWindow: s.initialStreamWindow, receiveWindow: streamWindowBytes, hasEndOfStream: s.headers.isEndOfStream}
+	release := s.limits.AcquireStream(s.connection, method)
+	if release == nil {
+		return false // gRPC-Go refuses it.
+	}
+	stream := &Stream{session: s, id: id, releaseCount: release, sendWindow: s.initialStreamWindow, receiveWindow: streamWindowBytes, hasEndOfStream: s.headers.isEndOfStream}
 	if stream.handler = s.service.OpenStream(stream, Header{Method: method, fields: s.headers.fields}); stream.handler == nil {
+		release()
 		return false
 	}
 	s.streams = append(s.streams, stream)
@@ -330,9 +360,12 @@ func (s *session) stopAcceptingStreams() {
 
 // advanceTick runs the timeouts, and reports whether the caller must close the socket.
 func (s *session) advanceTick() (hasExpired bool) {
-	s.stateTicks++
-	// While gRPC-Go does not read, the client's silence cannot be observed.
-	if !s.isRelayFull() && s.state != stateClosed {
+	if s.stateTicks++; s.hasUnansweredPing && s.state != stateClosed {
+		s.hasUnansweredPing = false
+		s.writer.writePing(true, estimationPing)
+	}
+	// While the socket is not read, the client's silence cannot be observed.
+	if !s.isWaitingForServer() && s.state != stateClosed {
 		if s.idleTicks++; s.idleTicks == keepaliveTicks {
 			s.writer.writePing(false, keepalivePing)
 		}
@@ -341,7 +374,8 @@ func (s *session) advanceTick() (hasExpired bool) {
 		s.stopAcceptingStreams()
 	}
 	for _, stream := range s.streams {
-		stream.advanceTick()
+		trimBuffer(&stream.input)
+		trimBuffer(&stream.output.tail)
 	}
 	if s.relay != nil {
 		trimBuffer(&s.relay.replies)

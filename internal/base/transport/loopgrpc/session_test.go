@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -34,7 +36,7 @@ func makeRandomBytes(random *rand.Rand, length int) []byte {
 func TestEchoIsExactUnderAnyCutsFramesWindowsAndPauses(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		h := newBudgetHarness(t, newReceiveBudget(maxLoopStreams*testMessageBytes))
+		h := newHarness(t)
 		h.random = random
 		sent, unsent := map[uint32][]byte{}, map[uint32][]byte{}
 		streamCount := 1 + random.IntN(maxLoopStreams)
@@ -78,7 +80,7 @@ func TestEchoIsExactUnderAnyCutsFramesWindowsAndPauses(t *testing.T) {
 				}
 			}
 			h.runUntilIdle()
-			if min(stream.receiveWindow, h.receiveWindow) < 0 || serverStream.reservation == nil && serverStream.input.Len() > streamWindowBytes {
+			if min(stream.receiveWindow, h.receiveWindow) < 0 || serverStream.input.Len() > max(streamWindowBytes, getMessageLength(serverStream.input.Bytes())) {
 				t.Fatalf("seed %d: stream window %d, connection window %d, buffered input %d", seed, stream.receiveWindow, h.receiveWindow, serverStream.input.Len())
 			}
 		}
@@ -89,7 +91,7 @@ func TestEchoIsExactUnderAnyCutsFramesWindowsAndPauses(t *testing.T) {
 			requireStatus(t, codes.OK, h.streams[id])
 			require.Equal(t, 1, handler.closeCount)
 		}
-		require.True(t, h.session.budget.bytes.TryAcquire(maxLoopStreams*testMessageBytes))
+		h.requireUnusedBudget()
 	}
 }
 
@@ -303,29 +305,82 @@ func TestStreamAndHeaderLimits(t *testing.T) {
 	require.Empty(t, h.openStream(100_003, relayedMethod).resets)
 }
 
-func TestLargeMessageWaitsForTheBudgetOfAStalledOne(t *testing.T) {
-	budget := newReceiveBudget(testMessageBytes)
-	holder, waiter := newBudgetHarness(t, budget), newBudgetHarness(t, budget)
-	message := encodeMessage(make([]byte, testMessageBytes))
-	stalled := holder.openStream(1, loopMethod)
-	holder.sendData(1, message[:100])
-	holder.advanceTicks(4 * stallTicks)
-	require.False(t, stalled.isEnded, "nobody waits yet")
+func TestIncompleteMessageStopsItsConnectionUntilTheBudgetHasRoom(t *testing.T) {
+	for _, test := range []struct{ messageBytes, heldCount, heldBytes int }{{2 * maxFrameBytes, 64, 1 << 20}, {testMessageBytes, 1, transport.MaxReceivingBytes}} {
+		h := newHarness(t)
+		h.openStream(1, loopMethod)
+		holder, message := h.fillBudget(test.heldCount, test.heldBytes), encodeMessage(make([]byte, test.messageBytes))
+		h.isBudgetFull = true
+		rest := h.sendData(1, message)
+		require.Equal(t, maxFrameBytes, h.session.streams[0].input.Len())
+		require.False(t, h.session.canReceive())
+		require.False(t, h.advanceTicks(3*keepaliveTicks), "the client is not silent")
 
-	waiter.openStream(1, loopMethod)
-	rest := waiter.sendData(1, message)
-	require.Equal(t, streamWindowBytes, len(message)-len(rest))
-	other := waiter.openStream(3, loopMethod)
-	waiter.sendData(3, encodeMessage(nil))
-	require.Len(t, other.data, messageHeaderBytes)
+		holder.Close()
+		h.isBudgetFull = false
+		h.runUntilIdle()
+		require.Empty(t, h.sendData(1, rest))
+		require.Equal(t, 1, h.service.handlers[0].messageCount)
+		h.requireUnusedBudget()
+	}
+}
 
-	holder.advanceTicks(stallTicks)
-	requireStatus(t, codes.ResourceExhausted, stalled)
-	(<-waiter.posted)()
-	waiter.runUntilIdle()
-	require.Empty(t, waiter.sendData(1, rest))
-	require.Equal(t, 1, waiter.service.handlers[0].messageCount)
-	require.NoError(t, budget.bytes.Acquire(t.Context(), testMessageBytes))
+func TestStreamThatEndsDuringItsWaitHoldsNoBudget(t *testing.T) {
+	h := newHarness(t)
+	h.openStream(1, loopMethod)
+	holder := h.fillBudget(1, transport.MaxReceivingBytes)
+	h.isBudgetFull = true
+	h.sendData(1, encodeMessage(make([]byte, testMessageBytes))[:100])
+	h.service.handlers[0].stream.Finish(nil)
+	h.runUntilIdle()
+	holder.Close()
+	h.isBudgetFull = false
+	h.runUntilIdle()
+	h.requireUnusedBudget()
+}
+
+func TestPausedStreamCompletesItsReservedMessage(t *testing.T) {
+	h := newHarness(t)
+	h.openStream(1, loopMethod)
+	holder, message := h.fillBudget(1, transport.MaxReceivingBytes), encodeMessage(make([]byte, testMessageBytes))
+	h.isBudgetFull = true
+	h.sendData(1, message[:100])
+	h.service.handlers[0].stream.Pause()
+	holder.Close()
+	h.isBudgetFull = false
+	h.runUntilIdle()
+	require.Empty(t, h.sendData(1, message[100:]))
+	require.Zero(t, h.service.handlers[0].messageCount)
+	h.requireUnusedBudget()
+}
+
+func TestLoopStreamsCountTowardsTheServersLimit(t *testing.T) {
+	h := newHarness(t)
+	h.openStream(1, loopMethod)
+	h.openStream(3, loopMethod, hpack.HeaderField{Name: "forwarded-host", Value: "a"})
+	h.openStream(5, loopMethod)
+	h.writer.writeReset(5, http2.ErrCodeCancel)
+	h.runUntilIdle()
+	count := 1
+	for h.session.limits.AcquireStream(h.session.connection, loopMethod) != nil {
+		count++
+	}
+	require.Equal(t, transport.MaxServerStreams*2/3+1, count)
+	h.openStream(7, loopMethod)
+	require.Contains(t, h.session.relay.streams, uint32(7), "gRPC-Go refuses it")
+}
+
+func TestWindowEstimationIsAnsweredOnceForEachTick(t *testing.T) {
+	h := newHarness(t)
+	h.writer.writePing(false, estimationPing)
+	h.openStream(1, loopMethod)
+	require.Len(t, h.pings, 1, "the connection had no loop stream")
+	h.writer.writePing(false, estimationPing)
+	h.runUntilIdle()
+	require.Len(t, h.pings, 1)
+	h.advanceTicks(2)
+	require.Len(t, h.pings, 2)
+	require.Equal(t, estimationPing, h.pings[1].Data)
 }
 
 func TestSmallMessageAllocatesNothing(t *testing.T) {
@@ -364,15 +419,16 @@ func TestOnlyPlainRequestsReachTheService(t *testing.T) {
 	}
 }
 
-func TestReservationExpiresWithoutWaiters(t *testing.T) {
-	h := newHarness(t)
-	stream := h.openStream(1, loopMethod)
-	h.sendData(1, encodeMessage(make([]byte, testMessageBytes))[:100])
-	h.advanceTicks(messageTicks - 1)
-	require.False(t, stream.isEnded)
-	h.advanceTicks(1)
-	requireStatus(t, codes.ResourceExhausted, stream)
-	require.Equal(t, []http2.ErrCode{http2.ErrCodeNo}, stream.resets, "the client must stop sending")
+func TestIncompleteMessageClosesItsConnectionAfterOneMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		h.openStream(1, loopMethod)
+		h.sendData(1, encodeMessage(make([]byte, 1000))[:100])
+		startTime := time.Now()
+		(<-h.posted)()
+		require.Equal(t, time.Minute, time.Since(startTime))
+		require.Equal(t, stateClosed, h.session.state)
+	})
 }
 
 func TestMessagesNearTheWindowAreDelivered(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 // Stream is one RPC that a loop serves. Only the loop's goroutine may use it. After
@@ -18,12 +20,18 @@ type Stream struct {
 	session *session
 	handler Handler
 	id      uint32
+	// releaseCount removes the stream from the server's count of RPCs.
+	releaseCount func()
+	onSent       func()
 
 	// input holds the undelivered requests and output the unsent replies, with their length prefixes.
-	input, output             bytes.Buffer
+	input                     bytes.Buffer
+	output                    outputQueue
 	sendWindow, receiveWindow int
-	// reservation belongs to the first message of input, if that exceeds streamWindowBytes.
-	reservation *reservation
+	// reservedLength is the length of input's only message while that is incomplete and in the receive budget.
+	reservedLength int
+	// isWaiting is set while a goroutine obtains the memory for that message.
+	isWaiting bool
 	// trailers is set by Finish.
 	trailers headerList
 
@@ -37,26 +45,40 @@ type Stream struct {
 // GetPeer returns the stream's client. The pointer is the same for all streams of a connection.
 func (s *Stream) GetPeer() *Peer { return &s.session.peer }
 
+// GetConnection returns the limits that the stream shares with all others of its connection.
+func (s *Stream) GetConnection() *transport.Connection { return s.session.connection }
+
 // BeginMessage returns a buffer to which the caller appends one encoded reply. The next
 // call on the stream must be SendMessage with the result.
 func (s *Stream) BeginMessage() []byte {
-	s.output.Grow(messageHeaderBytes)
-	return append(s.output.AvailableBuffer(), 0, 0, 0, 0, 0)
+	s.output.tail.Grow(messageHeaderBytes)
+	return append(s.output.tail.AvailableBuffer(), 0, 0, 0, 0, 0)
 }
 
 // SendMessage queues a buffer from BeginMessage for the iteration's write. It never blocks;
 // instead the stream delivers no request while maxUnsentBytes are queued.
 func (s *Stream) SendMessage(buffer []byte) {
-	if s.isEnded() {
-		return
+	if !s.isEnded() {
+		binary.BigEndian.PutUint32(buffer[1:], uint32(len(buffer)-messageHeaderBytes))
+		s.output.tail.Write(buffer)
+		s.session.schedule()
 	}
-	binary.BigEndian.PutUint32(buffer[1:], uint32(len(buffer)-messageHeaderBytes))
-	s.output.Write(buffer)
-	s.session.schedule()
 }
 
-// GetUnsentBytes returns the length of the replies that flow control or the socket holds back.
-func (s *Stream) GetUnsentBytes() int { return s.output.Len() }
+// SendLongMessage is SendMessage for a reply that another goroutine has encoded. It keeps message instead of copying it.
+func (s *Stream) SendLongMessage(message []byte) {
+	if !s.isEnded() {
+		s.output.tail.Write(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))))
+		s.output.addPart(message)
+		s.session.schedule()
+	}
+}
+
+// GetUnsentBytes returns the length of the replies, with their prefixes of 5 bytes, that flow control or the socket holds back.
+func (s *Stream) GetUnsentBytes() int { return s.output.getLength() }
+
+// SetSentCallback makes the loop call onSent whenever GetUnsentBytes has fallen.
+func (s *Stream) SetSentCallback(onSent func()) { s.onSent = onSent }
 
 // Pause stops the delivery of requests, and through flow control the client's sending on this stream.
 func (s *Stream) Pause() { s.isPaused = true }
@@ -76,18 +98,10 @@ func (s *Stream) Finish(err error) {
 	s.session.schedule()
 }
 
-// Evict closes the stream's connection, for a client that holds a budget and does not read.
-func (s *Stream) Evict() {
-	s.session.post(func() {
-		s.session.close()
-		s.session.schedule()
-	})
-}
-
 func (s *Stream) isEnded() bool { return s.trailers != nil || s.isClosed }
 
 func (s *Stream) canDeliver() bool {
-	return !s.isPaused && s.output.Len() < maxUnsentBytes && !s.isEnded()
+	return !s.isPaused && s.output.getLength() < maxUnsentBytes && !s.isEnded()
 }
 
 func (s *Stream) canResumeInput() bool { return s.isDeliveryDeferred && s.canDeliver() }
@@ -153,17 +167,19 @@ func (s *Stream) recoverPanic() {
 
 // deliverBuffered delivers the complete messages of input, and lets the client replace them.
 func (s *Stream) deliverBuffered() {
+	if s.input.Len() >= s.reservedLength {
+		s.releaseReservation()
+	}
 	consumedBytes := s.deliverMessages(s.input.Bytes())
 	s.input.Next(consumedBytes)
 	if s.isEnded() {
 		s.discardInput()
 		return
 	}
-	if consumedBytes > 0 && s.reservation != nil {
-		s.releaseReservation()
-		s.input = *bytes.NewBuffer(bytes.Clone(s.input.Bytes()))
+	if consumedBytes > streamWindowBytes {
+		s.input = bytes.Buffer{} // It held one message, which the handler keeps.
 	}
-	if s.isDeliveryDeferred = !s.canDeliver(); s.isDeliveryDeferred {
+	if s.isDeliveryDeferred = !s.canDeliver(); s.isDeliveryDeferred && s.reservedLength == 0 {
 		return
 	}
 	if !s.hasEndOfStream {
@@ -184,17 +200,14 @@ func (s *Stream) deliverHalfClose() {
 // renewWindow keeps input.Len() + receiveWindow at most streamWindowBytes, or the
 // reserved length. It requires that input holds no complete message.
 func (s *Stream) renewWindow() {
-	limit, length := streamWindowBytes, getMessageLength(s.input.Bytes())
-	if length > streamWindowBytes {
-		if s.reservation == nil {
-			s.reservation = s.session.budget.reserveBytes(length-messageHeaderBytes, s.session.post, s.session.schedule)
-		}
-		if !s.reservation.isGranted {
-			return
-		}
-		limit = length
-		s.input.Grow(length - s.input.Len())
+	length := getMessageLength(s.input.Bytes())
+	if s.input.Len() >= messageHeaderBytes && s.reservedLength == 0 && !s.isWaiting {
+		s.reserveMessage(length)
 	}
+	if s.isWaiting || s.isEnded() {
+		return
+	}
+	limit := max(streamWindowBytes, length)
 	allowedBytes := s.input.Len() + s.receiveWindow
 	if increment := limit - allowedBytes; increment >= streamWindowBytes/4 || allowedBytes < length {
 		s.receiveWindow += increment
@@ -202,18 +215,53 @@ func (s *Stream) renewWindow() {
 	}
 }
 
+// reserveMessage takes the length of input's message from the receive budget. A wait
+// stops the whole connection, whose other frames would otherwise have to be buffered.
+func (s *Stream) reserveMessage(length int) {
+	session := s.session
+	wait, err := session.connection.ReserveMessage(s.id, int64(length-messageHeaderBytes))
+	if err == nil && wait == nil && length <= streamWindowBytes {
+		s.reservedLength = length
+		s.input.Grow(length - s.input.Len())
+		return
+	}
+	s.isWaiting = true
+	session.waitingStreamCount++
+	go func() {
+		if wait != nil {
+			err = wait()
+		}
+		if err != nil {
+			session.connection.Close()
+			return
+		}
+		// Clearing this memory, and the collector's work for it, can take longer than many iterations.
+		buffer := make([]byte, 0, length)
+		session.post(func() {
+			s.isWaiting, s.reservedLength, s.input = false, length, *bytes.NewBuffer(append(buffer, s.input.Bytes()...))
+			if session.waitingStreamCount--; s.isEnded() {
+				s.discardInput()
+			}
+			session.schedule()
+		})
+	}()
+}
+
 // produceFrame writes the stream's next frame, if flow control allows one.
 func (s *Stream) produceFrame() (hasWritten bool) {
 	writer := s.session.writer
-	switch length := min(s.output.Len(), s.sendWindow, s.session.sendWindow, maxFrameBytes); {
-	case s.output.Len() > 0 && !s.hasSentHeaders:
+	switch length := min(s.output.getLength(), s.sendWindow, s.session.sendWindow, maxFrameBytes); {
+	case s.output.getLength() > 0 && !s.hasSentHeaders:
 		s.hasSentHeaders = true
 		writer.writeHeaders(s.id, responseHeaders, false)
 	case length > 0:
-		s.sendWindow -= length
-		s.session.sendWindow -= length
-		writer.writeData(s.id, s.output.Next(length), false)
-	case s.output.Len() == 0 && s.trailers != nil:
+		data := s.output.takeBytes(length)
+		s.sendWindow -= len(data)
+		s.session.sendWindow -= len(data)
+		if writer.writeData(s.id, data, false); s.onSent != nil {
+			s.onSent()
+		}
+	case s.output.getLength() == 0 && s.trailers != nil:
 		if !s.hasSentHeaders {
 			s.trailers = slices.Concat(responseHeaders, s.trailers)
 		}
@@ -228,19 +276,10 @@ func (s *Stream) produceFrame() (hasWritten bool) {
 	return true
 }
 
-func (s *Stream) advanceTick() {
-	if s.reservation != nil && !s.isPaused && s.reservation.advanceTick(s.input.Len()) {
-		s.Finish(status.Errorf(codes.ResourceExhausted, "message of %d bytes stalled after %d bytes while it held the receive budget", s.reservation.byteCount, s.input.Len()))
-		s.discardInput()
-	}
-	trimBuffer(&s.input)
-	trimBuffer(&s.output)
-}
-
 func (s *Stream) releaseReservation() {
-	if s.reservation != nil {
-		s.reservation.release()
-		s.reservation = nil
+	if s.reservedLength > 0 {
+		s.session.connection.ReleaseMessage(s.id)
+		s.reservedLength = 0
 	}
 }
 
@@ -250,7 +289,8 @@ func (s *Stream) discardInput() {
 }
 
 func (s *Stream) close() {
-	s.isClosed, s.output = true, bytes.Buffer{}
+	s.isClosed, s.output = true, outputQueue{}
+	s.releaseCount()
 	s.discardInput()
 	s.session.streams = slices.DeleteFunc(s.session.streams, func(other *Stream) bool { return other == s })
 	s.handler.OnClose()
