@@ -36,7 +36,8 @@ A new entry needs one line here, under its subject.
 - [Delayed lock requests](delayed-lock-requests.md): a lock that was taken with a conflict protects nothing until its client shows that it knows it.
 - [Lock waits](lock-waits.md): the releasing commit grants the lock to the next waiter, for 1 store commit instead of 2.
 - [Hot account](hot-account-on-foundationdb.md): without witnesses, FoundationDB gave 30 hand-overs a second where 2,000 waiters need 40.
-- [Lock expiry after an outage](lock-expiry-after-outage.md): rollbacks wait up to 20 s after an outage, so that live transactions keep their locks.
+- [Lock expiry after an outage](lock-expiry-after-outage.md): rollbacks wait after an outage, so that live transactions keep their locks.
+- [The expiry watermark](expiry-watermark.md): one timestamp that stops in an outage and never jumps replaces eight rules for that wait.
 
 ## Reads and queries
 

@@ -1,5 +1,7 @@
 # Lock expiry after a store outage
 
+[The expiry watermark](expiry-watermark.md) has since replaced these rules.
+
 ## Problem
 
 FoundationDB needs 17 to 19 s to recover from a frozen master or log. Afterwards, 22 of about 3,400 `freight` transactions failed with

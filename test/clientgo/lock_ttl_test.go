@@ -6,8 +6,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
-
-	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 func TestAdapterFindsLockTTLOnOtherAdapters(t *testing.T) {
@@ -19,13 +17,11 @@ func TestAdapterFindsLockTTLOnOtherAdapters(t *testing.T) {
 			Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}, PrimaryLock: []byte("a"), StartVersion: startTS, LockTtl: ttl,
 		}).(*kvrpcpb.PrewriteResponse).Errors)
 	}
-	findTTL := func(isPrimary bool) uint64 {
-		return f.Adapter(2).Regions().FindLockTTL(f.ctx, &topology.LockQuery{StartTS: startTS, IsPrimary: isPrimary})
-	}
+	findTTL := func() uint64 { return f.Adapter(2).Regions().FindLockTTL(f.ctx, startTS) }
 
+	require.Eventually(t, func() bool { return findTTL() == 0 }, timeout, pollInterval)
 	sendPrewrite("b", secondaryTTL)
-	require.Eventually(t, func() bool { return findTTL(false) == secondaryTTL }, timeout, pollInterval)
-	require.Zero(t, findTTL(true))
+	require.Eventually(t, func() bool { return findTTL() == secondaryTTL }, timeout, pollInterval)
 	sendPrewrite("a", primaryTTL)
-	require.Eventually(t, func() bool { return findTTL(true) == primaryTTL }, timeout, pollInterval)
+	require.Eventually(t, func() bool { return findTTL() == primaryTTL }, timeout, pollInterval)
 }

@@ -34,6 +34,7 @@ type directCluster struct {
 
 func newDirectCluster(t testing.TB) *directCluster {
 	cluster := &directCluster{fixture: newFixture(t), methods: map[reflect.Type]reflect.Value{}}
+	cluster.ignoreTimestampJumps()
 	for _, method := range reflect.ValueOf(cluster.Service).Methods() {
 		if method.Type().NumIn() == 2 {
 			cluster.methods[method.Type().In(1)] = method

@@ -8,28 +8,53 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
+	"github.com/parvane/kvbridge/internal/adapter/expiry"
 )
 
+// maxRollbackDelay is the longest that one outage may delay the checks of a crashed client's locks.
+const maxRollbackDelay = 20 * time.Second
+
 func TestLiveTransactionSurvivesPeerStallOfHalfAMinute(t *testing.T) {
-	var violation error
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
+	runWithClock(t, func(_ *testing.T, f *fixture) {
 		defer f.startPeerStall()()
 		time.Sleep(time.Minute)
 		key := []byte("key")
 		startTS := f.prewriteKeys("value", key)
 		time.Sleep(26 * time.Second)
-		defer time.AfterFunc(4*time.Second, func() { f.commitKeys(startTS, key) }).Stop()
-		if status := f.checkPrewriteStatus(key, startTS); status.CommitVersion == 0 {
-			violation = fmt.Errorf("the status check's action is %v", status.Action)
-		}
+		f.requireLateCommit(key, startTS, 4*time.Second)
 	})
-	knownbug.Expect(t, "a long write stall on another adapter expires a live transaction", violation)
+}
+
+func TestCrashedTransactionExpiresDuringEndlessPeerStall(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		defer f.startPeerStall()()
+		time.Sleep(5 * time.Minute)
+		key := []byte("key")
+		startTS := f.prewriteKeys("value", key)
+		time.Sleep(3*time.Second + 2*clockStep)
+		startTime := time.Now()
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
+		require.InDelta(t, expiry.MaxStallLag, time.Since(startTime), float64(time.Second))
+	})
+}
+
+// Placement answers for 0.4 s in every 5 s. The serial checks wait for one outage and its recovery period.
+func TestRepeatedLongTimestampGapsDelayRollbacksOnce(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		defer f.repeatFault((*fixture).runLongTimestampGap)()
+		time.Sleep(time.Minute)
+		keys, startTimestamps := f.abandonTransactions("key", 20, 1)
+		time.Sleep(5 * time.Second)
+		startTime := time.Now()
+		for index, key := range keys {
+			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTimestamps[index]).Action)
+		}
+		require.Less(t, time.Since(startTime), maxRollbackDelay+5*time.Second)
+	})
 }
 
 func TestTimestampGapsDelaySerialChecksOfMissingLocksOnlyOnce(t *testing.T) {
-	var violation error
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		defer f.repeatFault((*fixture).runLongTimestampGap)()
 		startTimestamps := make([]uint64, 20)
 		for index := range startTimestamps {
@@ -41,11 +66,7 @@ func TestTimestampGapsDelaySerialChecksOfMissingLocksOnlyOnce(t *testing.T) {
 			_, err := f.KvCheckSecondaryLocks(f.ctx, &kvrpcpb.CheckSecondaryLocksRequest{
 				Context: f.context, Keys: [][]byte{fmt.Append(nil, index)}, StartVersion: startTS})
 			require.NoError(t, err)
-			if duration := time.Since(startTime); duration > 2*maxTimestampRecovery {
-				violation = fmt.Errorf("%d checks took %v", index+1, duration)
-				return
-			}
 		}
+		require.Less(t, time.Since(startTime), maxRollbackDelay)
 	})
-	knownbug.Expect(t, "repeated outages delay each check of a missing lock", violation)
 }

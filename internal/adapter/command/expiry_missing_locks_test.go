@@ -53,7 +53,7 @@ func (p partialTransaction) checkMissingLock() (isRolledBack bool) {
 func TestPartiallyPrewrittenTransactionsShareOneDelay(t *testing.T) {
 	for name, missingIndex := range missingKeyIndexes {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runWithClock(t, func(t *testing.T, f *fixture) {
 				transactions := make([]partialTransaction, 20)
 				for index := range transactions {
 					transactions[index] = f.prewritePartially(f.allocateTS(), 3*time.Second, missingIndex)
@@ -64,7 +64,7 @@ func TestPartiallyPrewrittenTransactionsShareOneDelay(t *testing.T) {
 				startTime := time.Now()
 				for _, transaction := range transactions[1:] {
 					require.True(t, transaction.checkMissingLock())
-					require.Less(t, time.Since(startTime), maxTimestampRecovery)
+					require.Less(t, time.Since(startTime), maxRollbackDelay)
 				}
 			})
 		})
@@ -74,7 +74,7 @@ func TestPartiallyPrewrittenTransactionsShareOneDelay(t *testing.T) {
 func TestOldLiveTransactionSurvivesTimestampGapsAfterRollbackOfMissingLock(t *testing.T) {
 	for name, missingIndex := range missingKeyIndexes {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runWithClock(t, func(t *testing.T, f *fixture) {
 				liveTS, startTime := f.allocateTS(), time.Now()
 				crashed := f.prewritePartially(f.allocateTS(), 3*time.Second, missingIndex)
 				defer f.repeatFault((*fixture).runLongTimestampGap)()

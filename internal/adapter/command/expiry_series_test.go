@@ -2,7 +2,6 @@ package command
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -10,9 +9,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-
-	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 // repeatFault calls runFault until stop is called, or for five minutes.
@@ -37,23 +33,34 @@ func (f *fixture) runTimestampGap() {
 	f.advanceTime(3 * time.Second)
 }
 
-// announceHandOver commits the part of a hand-over after a write stall that other adapters observe.
-func (f *fixture) announceHandOver() {
-	_, err := topology.NewCatalog(f.store.DB, nil).Update(f.ctx, func(change *topology.Change) error {
-		change.UpdateAdapter(f.config.Regions.StoreID(), func(adapter *topology.Adapter) { adapter.HandOverRecovery += 5 * time.Second })
-		return nil
-	})
-	require.NoError(f.t, err)
-	f.advanceTime(time.Second)
+// runStallOfOtherAdapter needs the result of startPeer.
+func runStallOfOtherAdapter(peer *Service) {
+	group := peer.stalls.beginWrite()
+	time.Sleep(4 * time.Second)
+	group.endWrite()
+	time.Sleep(500 * time.Millisecond)
 }
 
-var repeatedFaults = map[string]func(*fixture){"timestamp gaps": (*fixture).runTimestampGap, "hand-overs": (*fixture).announceHandOver}
+// startPeer starts a second adapter, which owns no region.
+func (f *fixture) startPeer() *Service {
+	peer := f.startService(f.startSecondAdapter())
+	time.Sleep(time.Second)
+	return peer
+}
+
+var repeatedFaults = map[string]func(*fixture) (stop func()){
+	"timestamp gaps": func(f *fixture) func() { return f.repeatFault((*fixture).runTimestampGap) },
+	"stalls of another adapter": func(f *fixture) func() {
+		peer := f.startPeer()
+		return f.repeatFault(func(*fixture) { runStallOfOtherAdapter(peer) })
+	},
+}
 
 func TestRepeatedFaultsDelaySerialChecksOnlyOnce(t *testing.T) {
-	for name, runFault := range repeatedFaults {
+	for name, startFaults := range repeatedFaults {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				defer f.repeatFault(runFault)()
+			runWithClock(t, func(t *testing.T, f *fixture) {
+				defer startFaults(f)()
 				startTimestamps := make([]uint64, 20)
 				for index := range startTimestamps {
 					startTimestamps[index] = f.prewriteKeys("value", fmt.Append(nil, index))
@@ -63,17 +70,17 @@ func TestRepeatedFaultsDelaySerialChecksOnlyOnce(t *testing.T) {
 				for index, startTS := range startTimestamps {
 					require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(fmt.Append(nil, index), startTS).Action)
 				}
-				require.Less(t, time.Since(startTime), maxTimestampRecovery)
+				require.Less(t, time.Since(startTime), maxRollbackDelay)
 			})
 		})
 	}
 }
 
 func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.T) {
-	for name, runFault := range repeatedFaults {
+	for name, startFaults := range repeatedFaults {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				defer f.repeatFault(runFault)()
+			runWithClock(t, func(t *testing.T, f *fixture) {
+				defer startFaults(f)()
 				key := []byte("key")
 				startTS := f.prewriteKeys("value", key)
 				time.Sleep(5 * time.Second)
@@ -86,52 +93,27 @@ func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.
 	}
 }
 
-// controlRegistrar gives direct access to the service that ownership.Manager registers.
-type controlRegistrar struct{ topology.ControlServer }
-
-func (r *controlRegistrar) RegisterService(_ *grpc.ServiceDesc, service any) {
-	r.ControlServer = service.(topology.ControlServer)
-}
-
-func TestLiveTransactionSurvivesHandOverDuringASeriesOfChecks(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		liveKey, earlierKey, source, successor := []byte("a"), []byte("z"), f.config.Regions, f.startSecondAdapter()
-		liveTS, earlierTS := f.prewriteKeys("value", liveKey), f.prewriteKeys("value", earlierKey)
-		_, err := f.SplitRegion(f.ctx, &kvrpcpb.SplitRegionRequest{Context: f.context, SplitKeys: [][]byte{[]byte("m")}})
-		require.NoError(t, err)
-		f.Close()
-		refuseDial := func(string) (*grpc.ClientConn, error) { return nil, errors.ErrUnsupported }
-		f.Service, err = NewService(Config{Regions: successor, GetTimestamp: f.config.GetTimestamp, Dial: refuseDial})
-		require.NoError(t, err)
-		t.Cleanup(f.Close)
-		var control controlRegistrar
-		source.RegisterService(&control)
-		handOverKey := func(key []byte, recovery time.Duration) {
-			source.SetRecoverySource(func() time.Duration { return recovery })
-			id := source.Topology().FindRegion(topology.EncodeKey(key)).ID
-			_, err := control.Execute(f.ctx, &topology.Operation{Transfer: &topology.TransferOperation{Destinations: map[uint64]uint64{id: successor.StoreID()}}})
-			require.NoError(t, err)
-			view, err := successor.RefreshTopology(f.ctx, source.Topology().Sequence())
-			require.NoError(t, err)
-			f.context = &kvrpcpb.Context{RegionId: id, RegionEpoch: view.GetRegion(id).Epoch(), Peer: view.GetRegion(id).Leader()}
-		}
-		f.advanceTime(8 * time.Second)
-
-		handOverKey(earlierKey, 2*time.Second)
-		f.requireLateCommit(earlierKey, earlierTS, time.Second)
-		handOverKey(liveKey, 16*time.Second)
+func TestLiveTransactionSurvivesHandOverAfterAnEarlierRollback(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		liveKey, earlierKey, successor := []byte("a"), []byte("z"), f.startSecondAdapter()
+		earlierTS := f.prewriteKeys("value", earlierKey)
+		time.Sleep(4 * time.Second)
+		liveTS := f.prewriteKeys("value", liveKey)
+		f.stallCommits(8 * time.Second)
+		f.putKeys("value", []byte("other"))
+		f.handOverRegion(successor)
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(earlierKey, earlierTS).Action)
 		f.requireLateCommit(liveKey, liveTS, 10*time.Second)
 	})
 }
 
-// startPeerStall starts an adapter that announces a write stall. Timestamps advance until stop is called.
+// startPeerStall starts an adapter with a write that lasts until stop is called.
 func (f *fixture) startPeerStall() (stop func()) {
-	f.startSecondAdapter().SetStallSource(func() bool { return true })
-	return f.repeatFault(func(f *fixture) { f.advanceTime(gracePollInterval) })
+	return f.startPeer().stalls.beginWrite().endWrite
 }
 
 func TestLiveTransactionSurvivesLastingPeerStall(t *testing.T) {
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
+	runWithClock(t, func(_ *testing.T, f *fixture) {
 		defer f.startPeerStall()()
 		time.Sleep(time.Minute)
 		key := []byte("key")
@@ -142,9 +124,10 @@ func TestLiveTransactionSurvivesLastingPeerStall(t *testing.T) {
 }
 
 func TestPeerStallDelaysNoRollbackOfOldOrMissingLock(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
 		oldTS := f.prewriteKeys("value", key)
+		time.Sleep(3 * time.Second)
 		defer f.startPeerStall()()
 		recentTS := f.allocateTS()
 		time.Sleep(4 * time.Second)
@@ -159,6 +142,6 @@ func TestPeerStallDelaysNoRollbackOfOldOrMissingLock(t *testing.T) {
 			Context: f.context, Keys: [][]byte{[]byte("secondary")}, StartVersion: recentTS})
 		require.NoError(t, err)
 		require.Equal(t, &kvrpcpb.CheckSecondaryLocksResponse{}, secondaries)
-		require.Less(t, time.Since(startTime), gracePollInterval)
+		require.Less(t, time.Since(startTime), deferralPollInterval)
 	})
 }

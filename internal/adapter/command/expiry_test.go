@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/expiry"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -21,10 +23,46 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
+// clockStep is the resolution at which a fixture's timestamps follow the time. A jump of 1.2 s is an outage.
+const clockStep = 50 * time.Millisecond
+
 // advanceTime lets duration pass, also in the timestamps that the adapter knows.
 func (f *fixture) advanceTime(duration time.Duration) {
-	f.lastTS.Add(addDuration(0, duration))
-	time.Sleep(duration)
+	for ; duration > 0; duration -= clockStep {
+		if !f.isClockRunning {
+			f.advanceTS(min(duration, clockStep))
+		}
+		time.Sleep(min(duration, clockStep))
+	}
+}
+
+// startClock makes the timestamps follow the time until the test ends.
+func (f *fixture) startClock() *fixture {
+	f.isClockRunning = true
+	go func() {
+		for clock.Sleep(f.ctx, clockStep) == nil {
+			f.advanceTS(clockStep)
+		}
+	}()
+	// The adapter reports its progress for the first time.
+	time.Sleep(time.Second)
+	return f
+}
+
+func runWithClock(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithFixture(t, func(t *testing.T, f *fixture) { test(t, f.startClock()) })
+}
+
+// ignoreTimestampJumps stores a watermark that is never updated again.
+func (f *fixture) ignoreTimestampJumps() {
+	const distantTS = math.MaxInt64
+	for f.expiry.GetWatermark() != distantTS {
+		records, err := topology.ReadExpiryRecords(f.ctx, f.store.DB)
+		require.NoError(f.t, err)
+		// The loop repeats a commit that conflicts.
+		_ = records.Commit(f.ctx, f.store.DB, topology.ProgressReport{}, &topology.ExpiryWatermark{TS: distantTS, UpdateTS: distantTS})
+		time.Sleep(expiry.RoundInterval)
+	}
 }
 
 // endOtherAdapter registers a second adapter, and revokes or releases its fence.
@@ -36,6 +74,10 @@ func (f *fixture) endOtherAdapter(isFailure bool) {
 		return nil
 	})
 	require.NoError(f.t, err)
+	records, err := topology.ReadExpiryRecords(f.ctx, f.store.DB)
+	require.NoError(f.t, err)
+	report := topology.ProgressReport{StoreID: other.StoreID, Incarnation: other.Incarnation, TS: f.allocateTS()}
+	require.NoError(f.t, records.Commit(f.ctx, f.store.DB, report, nil))
 	_, err = catalog.Update(f.ctx, func(change *topology.Change) error {
 		if isFailure {
 			change.Revoke(other.StoreID, topology.HeartbeatValue(other.Incarnation, 0))
@@ -55,7 +97,7 @@ func (f *fixture) requireLateCommit(key []byte, startTS uint64, delay time.Durat
 }
 
 func TestLiveTransactionSurvivesFailoverOfAnyAdapter(t *testing.T) {
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
+	runWithClock(t, func(_ *testing.T, f *fixture) {
 		key := []byte("key")
 		startTS := f.prewriteKeys("value", key)
 		f.endOtherAdapter(true)
@@ -65,7 +107,7 @@ func TestLiveTransactionSurvivesFailoverOfAnyAdapter(t *testing.T) {
 }
 
 func TestCleanupAfterFailoverWaitsForLiveTransaction(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
 		startTS := f.prewriteKeys("value", key)
 		f.endOtherAdapter(true)
@@ -79,14 +121,14 @@ func TestCleanupAfterFailoverWaitsForLiveTransaction(t *testing.T) {
 }
 
 func TestShutdownOfAnotherAdapterDefersNoRollback(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
 		startTS := f.prewriteKeys("value", key)
 		f.endOtherAdapter(false)
 		f.advanceTime(4 * time.Second)
 		startTime := time.Now()
 		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
-		require.Less(t, time.Since(startTime), gracePollInterval)
+		require.Less(t, time.Since(startTime), deferralPollInterval)
 	})
 }
 
@@ -95,16 +137,17 @@ func TestLiveTransactionSurvivesRestartOfItsAdapter(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			key, startTime := []byte("key"), time.Now()
 			config := ownership.Config{DB: memkv.New(), ReadClock: func() time.Duration { return time.Since(startTime) }}
-			first := newFixtureWithOwnership(t, config)
-			// Each fixture starts at the same timestamp.
-			first.lastTS.Store(first.lastTS.Load() - addDuration(0, time.Minute))
+			first := newFixtureWithOwnership(t, config).startClock()
 			startTS := first.prewriteKeys("value", key)
 			if first.Close(); isCrash {
 				first.config.Regions.Close()
 			} else {
 				require.NoError(t, first.config.Regions.Shutdown(t.Context()))
 			}
-			newFixtureWithOwnership(t, config).requireLateCommit(key, startTS, 15*time.Second)
+			// The restart takes a minute.
+			second := newFixtureWithOwnership(t, config)
+			second.advanceTS(time.Minute)
+			second.startClock().requireLateCommit(key, startTS, 14*time.Second)
 		})
 	}
 }
@@ -119,7 +162,7 @@ func (f *fixture) stallCommits(duration time.Duration) {
 func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
 	const stall = 45 * time.Second
 	for _, checkDelay := range []time.Duration{4 * time.Second, stall + time.Second} {
-		runWithFixture(t, func(_ *testing.T, f *fixture) {
+		runWithClock(t, func(_ *testing.T, f *fixture) {
 			key := []byte("key")
 			startTS := f.prewriteKeys("value", key)
 			f.stallCommits(stall)
@@ -132,7 +175,7 @@ func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
 
 func TestWriteStallDefersRollbacksOnOtherAdapters(t *testing.T) {
 	const stall, shortestLockTTL, sampleInterval = 45 * time.Second, 3 * time.Second, 100 * time.Millisecond
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		stalled, stalledKey, key := f.Service, []byte("a"), []byte("key")
 		f.splitAt(key)
 		other := f.startSecondAdapter()
@@ -150,10 +193,9 @@ func TestWriteStallDefersRollbacksOnOtherAdapters(t *testing.T) {
 			return startTS
 		}
 		requireImmediateRollback := func() {
-			require.False(t, other.HasPeerStall())
 			startTS, startTime := prewriteExpiredLock(), time.Now()
 			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
-			require.Less(t, time.Since(startTime), gracePollInterval)
+			require.Less(t, time.Since(startTime), deferralPollInterval)
 		}
 
 		requireImmediateRollback()
@@ -162,12 +204,11 @@ func TestWriteStallDefersRollbacksOnOtherAdapters(t *testing.T) {
 		go func() { _, _ = stalled.KvPrewrite(f.ctx, stalledPrewrite) }()
 		f.advanceTime(shortestLockTTL - sampleInterval)
 		for time.Since(startTime) < stall+10*time.Second {
-			require.True(t, other.HasPeerStall(), "after %v", time.Since(startTime))
 			startTS := prewriteExpiredLock()
 			f.requireLateCommit(key, startTS, sampleInterval/2)
-			f.lastTS.Add(addDuration(0, sampleInterval))
 		}
-		f.advanceTime(11 * time.Second)
+		// The rest of the recovery period passes, and the watermark catches up.
+		f.advanceTime(2 * expiry.MaxRecovery)
 		requireImmediateRollback()
 	})
 }
@@ -196,12 +237,18 @@ func (f *fixture) handOverRegion(successor *ownership.Manager) {
 func (f *fixture) switchAdapter(successor *ownership.Manager, regionID uint64) {
 	view, err := successor.RefreshTopology(f.ctx, f.config.Regions.Topology().Sequence())
 	require.NoError(f.t, err)
-	f.Service, err = NewService(Config{Regions: successor, GetTimestamp: f.config.GetTimestamp,
-		Dial: func(string) (*grpc.ClientConn, error) { return nil, errors.ErrUnsupported }})
-	require.NoError(f.t, err)
-	f.t.Cleanup(f.Close)
+	f.Service = f.startService(successor)
 	record := view.GetRegion(regionID)
 	f.context = &kvrpcpb.Context{RegionId: record.ID, RegionEpoch: record.Epoch(), Peer: record.Leader()}
+}
+
+func (f *fixture) startService(regions *ownership.Manager) *Service {
+	service, err := NewService(Config{Regions: regions, GetTimestamp: f.config.GetTimestamp,
+		Dial: func(string) (*grpc.ClientConn, error) { return nil, errors.ErrUnsupported }})
+	require.NoError(f.t, err)
+	f.t.Cleanup(service.Close)
+	synctest.Wait() // It reads the watermark.
+	return service
 }
 
 func (f *fixture) startSecondAdapter() *ownership.Manager {
@@ -211,8 +258,6 @@ func (f *fixture) startSecondAdapter() *ownership.Manager {
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(regions.Close)
-	// The recovery period after its start ends.
-	f.advanceTime(time.Minute)
 	return regions
 }
 
@@ -230,7 +275,7 @@ func TestLiveTransactionSurvivesHandOverAfterOutage(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(_ *testing.T, f *fixture) {
+			runWithClock(t, func(_ *testing.T, f *fixture) {
 				key, successor := []byte("key"), f.startSecondAdapter()
 				startTS := f.prewriteKeys("value", key)
 				runOutage(f)
@@ -242,9 +287,11 @@ func TestLiveTransactionSurvivesHandOverAfterOutage(t *testing.T) {
 	}
 }
 
+// 2 s of the recovery period remain after a stall of 3 s, and the watermark then needs 1 s to reach the lock.
+// The stall is measured in rounds of 200 ms.
 func TestHandOverDefersRollbackOnlyForTheRemainingRecovery(t *testing.T) {
-	for stall, expectedDelay := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: 2 * time.Second} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
+	for stall, expectedDelay := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: 3 * time.Second} {
+		runWithClock(t, func(t *testing.T, f *fixture) {
 			key, successor := []byte("key"), f.startSecondAdapter()
 			f.stallCommits(stall)
 			startTS := f.prewriteKeys("value", key)
@@ -252,7 +299,7 @@ func TestHandOverDefersRollbackOnlyForTheRemainingRecovery(t *testing.T) {
 			f.handOverRegion(successor)
 			startTime := time.Now()
 			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
-			require.InDelta(t, expectedDelay, time.Since(startTime), float64(2*gracePollInterval))
+			require.InDelta(t, expectedDelay, time.Since(startTime), float64(expectedDelay/2))
 		})
 	}
 }
@@ -273,7 +320,7 @@ func (s *throttledStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Vers
 func TestIdleAdapterNoticesWriteStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key, store := []byte("key"), &throttledStore{DB: memkv.New()}
-		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour}).startClock()
 		startTS := f.prewriteKeys("value", key)
 		store.endTime.Store(new(time.Now().Add(10 * time.Second)))
 		f.advanceTime(4 * time.Second)
@@ -282,7 +329,7 @@ func TestIdleAdapterNoticesWriteStall(t *testing.T) {
 }
 
 func TestCrashedTransactionExpiresDuringRepeatedFailoversAndStalls(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
 		startTS := f.prewriteKeys("value", key)
 		ctx, cancel := context.WithCancel(f.ctx)

@@ -1,21 +1,17 @@
 package command
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // A live transaction has prewritten its primary key, and waits in the status check of a crashed one
-// that blocks its second key. The failover defers that check and a reader's until the same instant.
+// that blocks its second key. The failover defers that check and a reader's.
 func TestTransactionThatWaitsForDeferredRollbackDoesNotExpire(t *testing.T) {
-	var violation error
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		primaryKey, blockedKey := []byte("primary"), []byte("blocked")
 		crashedTS := f.prewriteKeys("crashed", blockedKey)
 		f.endOtherAdapter(true)
@@ -32,14 +28,46 @@ func TestTransactionThatWaitsForDeferredRollbackDoesNotExpire(t *testing.T) {
 		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, status.Action)
 
 		// The client resolves the lock, prewrites the key and gets a commit timestamp.
-		time.Sleep(2 * gracePollInterval)
+		time.Sleep(2 * deferralPollInterval)
 		committed, err := f.KvCommit(f.ctx, &kvrpcpb.CommitRequest{
 			Context: f.context, StartVersion: liveTS, CommitVersion: f.allocateTS(), Keys: [][]byte{primaryKey}})
 		require.NoError(t, err)
 		require.Nil(t, committed.RegionError)
-		if action := (<-readerStatus).Action; committed.Error != nil {
-			violation = fmt.Errorf("the live transaction's commit fails after the reader's %v", action)
-		}
+		require.Nil(t, committed.Error)
+		require.NotZero(t, (<-readerStatus).CommitVersion)
 	})
-	knownbug.Expect(t, "A failover can roll back a live transaction that waits for an expired lock", violation)
+}
+
+// The same for an async commit, whose reader finds the second lock missing.
+func TestAsyncCommitThatWaitsForDeferredRollbackDoesNotExpire(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		f.endOtherAdapter(true)
+		time.Sleep(3 * time.Second)
+		crashedTS := f.allocateTS()
+		time.Sleep(2 * time.Second)
+		live := f.prewritePartially(f.allocateTS(), 3*time.Second, missingKeyIndexes["secondary"])
+		blockedKey := live.missingPrewrite.Mutations[0].Key
+		f.requirePrewrite(f.buildPrewrite(crashedTS, nil, blockedKey))
+		isRolledBack := make(chan bool, 1)
+		time.AfterFunc(4*time.Second, func() { isRolledBack <- live.checkMissingLock() })
+		time.Sleep(time.Second + 3*clockStep)
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(blockedKey, crashedTS).Action)
+		time.Sleep(2 * deferralPollInterval)
+		f.requirePrewrite(live.missingPrewrite)
+		require.False(t, <-isRolledBack)
+	})
+}
+
+func TestLockWithVeryShortTTLExpiresDuringRecovery(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		f.endOtherAdapter(true)
+		time.Sleep(5 * time.Second)
+		prewrite := f.buildPrewrite(f.allocateTS(), nil, []byte("key"))
+		prewrite.LockTtl = 20
+		f.requirePrewrite(prewrite)
+		time.Sleep(2 * clockStep)
+		startTime := time.Now()
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(prewrite.PrimaryLock, prewrite.StartVersion).Action)
+		require.Zero(t, time.Since(startTime))
+	})
 }

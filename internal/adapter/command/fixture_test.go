@@ -56,6 +56,8 @@ type fixture struct {
 	lastTS  atomic.Uint64
 	// isPlacementFrozen makes the adapter's requests for a timestamp time out.
 	isPlacementFrozen atomic.Bool
+	// isClockRunning is set by startClock.
+	isClockRunning bool
 }
 
 func newFixture(t testing.TB) *fixture {

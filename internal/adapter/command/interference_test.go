@@ -37,16 +37,11 @@ func (s slowCommitStore) Commit(ctx context.Context, commit *kv.Commit) (kv.Vers
 // it in a loop. Clients and timestamps continue during test.
 func runWithWriters(t *testing.T, commitLatency time.Duration, keys [][]byte, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixtureWithOwnership(t, ownership.Config{DB: slowCommitStore{memkv.New(), commitLatency}, LeaseDuration: time.Hour})
+		f := newFixtureWithOwnership(t, ownership.Config{DB: slowCommitStore{memkv.New(), commitLatency}, LeaseDuration: time.Hour}).startClock()
 		var clients sync.WaitGroup
 		defer clients.Wait()
 		ctx, cancel := context.WithCancel(f.ctx)
 		defer cancel()
-		clients.Go(func() {
-			for ctx.Err() == nil {
-				f.advanceTime(100 * time.Millisecond)
-			}
-		})
 		for _, key := range keys {
 			clients.Go(func() {
 				for ctx.Err() == nil {
@@ -66,14 +61,14 @@ func runWithHotKey(t *testing.T, test func(*testing.T, *fixture)) {
 
 func TestLatchContentionDefersNoRollback(t *testing.T) {
 	runWithHotKey(t, func(t *testing.T, f *fixture) {
-		startTS := f.allocateTS()
+		startTS := f.prewriteKeys("value", []byte("key"))
 		time.Sleep(4 * time.Second)
-		ctx, cancel := context.WithTimeout(f.ctx, minOutage)
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 		defer cancel()
 		response, err := f.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
 			Context: f.context, PrimaryKey: []byte("key"), LockTs: startTS, CurrentTs: f.allocateTS(), RollbackIfNotExist: true})
 		require.NoError(t, err)
-		require.Equal(t, kvrpcpb.Action_LockNotExistRollback, response.Action)
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, response.Action)
 	})
 }
 
@@ -89,7 +84,7 @@ func TestLatchContentionThrottlesNoOtherKey(t *testing.T) {
 	})
 }
 
-func TestSlowStoreDefersSerialRollbacksOnce(t *testing.T) {
+func TestSlowStoreDefersNoRollbackOfLocksThatExpiredEarlier(t *testing.T) {
 	const stall = 1200 * time.Millisecond
 	runWithWriters(t, 0, nil, func(t *testing.T, f *fixture) {
 		keys, startTimestamps := buildKeys(20), []uint64(nil)
@@ -103,11 +98,11 @@ func TestSlowStoreDefersSerialRollbacksOnce(t *testing.T) {
 			f.putKeys("value", []byte("other"))
 			startTime := time.Now()
 			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTimestamps[index]).Action)
-			if time.Since(startTime) >= gracePollInterval {
+			if time.Since(startTime) >= deferralPollInterval {
 				deferredCount++
 			}
 		}
-		require.Equal(t, 1, deferredCount)
+		require.Zero(t, deferredCount)
 	})
 }
 
@@ -131,19 +126,21 @@ func TestBulkPrewriteOvertakesBacklogOfLargeTransaction(t *testing.T) {
 	})
 }
 
-func TestSerialRollbacksShareOneProbeOfSlowStore(t *testing.T) {
-	runWithWriters(t, 1200*time.Millisecond, nil, func(t *testing.T, f *fixture) {
+func TestSerialRollbacksShareOneDelayOnSlowStore(t *testing.T) {
+	const commitLatency = 1200 * time.Millisecond
+	runWithWriters(t, commitLatency, nil, func(t *testing.T, f *fixture) {
 		keys, startTimestamps := buildKeys(5), []uint64(nil)
 		for _, key := range keys {
 			startTimestamps = append(startTimestamps, f.prewriteKeys("value", key))
 		}
 		time.Sleep(4 * time.Second)
-		probes := map[*writeGroup]bool{}
-		for index, key := range keys {
+		// Each lock expired commitLatency after the one before it.
+		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(keys[4], startTimestamps[4]).Action)
+		startTime := time.Now()
+		for index, key := range keys[:4] {
 			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTimestamps[index]).Action)
-			probes[f.stalls.probed.Load()] = true
 		}
-		require.Len(t, probes, 1)
+		require.Less(t, time.Since(startTime), 5*commitLatency)
 	})
 }
 

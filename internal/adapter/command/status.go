@@ -10,7 +10,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
-	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
 // KvCheckTxnStatus reports, pushes or rolls back a transaction. Only a check that
@@ -80,9 +79,7 @@ func (s *Service) checkSecondaryLocks(
 ) (response *kvrpcpb.CheckSecondaryLocksResponse, err error) {
 	command := newFinishCommand(request.Context, request.Keys...)
 	command.lockTS = request.StartVersion
-	// Heartbeats extend only the primary lock.
-	query := topology.LockQuery{StartTS: request.StartVersion, IsPrimary: true}
-	err = s.checkStatusWithQuery(ctx, command, query, func(batch *txn.Batch) (_ bool, err error) {
+	err = s.checkStatus(ctx, command, request.StartVersion, func(batch *txn.Batch) (_ bool, err error) {
 		response, err = txn.CheckSecondaryLocks(batch, request)
 		return true, err
 	})

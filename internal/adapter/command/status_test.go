@@ -8,7 +8,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -21,13 +20,12 @@ func runAfterOutage(t *testing.T, test func(*testing.T, *fixture, *kvrpcpb.Pessi
 	const outage = 25 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		store, startTime := faultkv.Wrap(memkv.New()), time.Now()
-		f := newFixtureWithOwnership(t, ownership.Config{DB: store, ReadClock: func() time.Duration { return time.Since(startTime) }})
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, ReadClock: func() time.Duration { return time.Since(startTime) }}).startClock()
 		lock := f.buildLockRequest([]byte("key"), fairMode)
 		_, err := f.lockKey(lock)
 		require.NoError(t, err)
 		store.CutOff()
 		time.Sleep(outage)
-		f.lastTS.Add(oracle.ComposeTS(outage.Milliseconds(), 0))
 		store.Reconnect()
 		time.Sleep(time.Second)
 		test(t, f, lock)

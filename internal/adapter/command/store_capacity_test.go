@@ -118,7 +118,7 @@ func TestManyExpiredLocksDoNotStallReaderOfOtherKeys(t *testing.T) {
 		keys, _ := f.abandonTransactions("key", readerCount*transactionsPerReader, regionWideTxnSize)
 		controlKeys, _ := f.abandonTransactions("control", minClaimTransactionCount, regionWideTxnSize)
 		otherKeys, _ := f.abandonTransactions("other", minClaimTransactionCount, regionWideTxnSize)
-		f.advanceTS(4 * time.Second)
+		f.advanceTime(4 * time.Second)
 		store.isEnabled.Store(true)
 		measureRead := func(keys [][]byte) time.Duration {
 			startTime := time.Now()

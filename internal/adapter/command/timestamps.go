@@ -27,7 +27,7 @@ const (
 
 // timestampTracker follows placement's timestamps. It refuses those from the
 // future, since one of them in max_ts would give later async commits a timestamp
-// that no reader reaches, and it notices when placement issues none.
+// that no reader reaches.
 type timestampTracker struct {
 	getTimestamp func(ctx context.Context) (uint64, error)
 	// latest is the greatest timestamp fetched from placement. It is written under mutex.
@@ -38,16 +38,6 @@ type timestampTracker struct {
 	fetchTime time.Time
 	// hasFailed is set from a failed fetch until a successful one.
 	hasFailed bool
-	// recoveryEnd is when clients have had time to resume after the last outage.
-	recoveryEnd time.Time
-	// isRecoveryAssumed means that recoveryEnd was set during the present outage.
-	isRecoveryAssumed bool
-	// probedTimestamps holds latest after each of the last successful probes, oldest first.
-	probedTimestamps []uint64
-	// longestOutage is the longest of the last outages whose recovery periods overlap.
-	longestOutage time.Duration
-	// recoveryEnd does not apply to the locks that expired before minAffectedTS.
-	minAffectedTS uint64
 }
 
 // getAllowedDrift returns the drift for the commands that take their timestamps
@@ -66,34 +56,8 @@ func addDuration(ts uint64, duration time.Duration) uint64 {
 // runProbes fetches timestamps until ctx ends.
 func (t *timestampTracker) runProbes(ctx context.Context) {
 	for t.fetchLatest(ctx); clock.Sleep(ctx, timestampProbeInterval) == nil; {
-		if t.fetchLatest(ctx) {
-			t.recordProbe()
-		}
+		t.fetchLatest(ctx)
 	}
-}
-
-func countProbes(duration time.Duration) int { return int(duration/timestampProbeInterval) + 1 }
-
-func (t *timestampTracker) recordProbe() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.probedTimestamps = append(t.probedTimestamps, t.latest.Load())
-	if len(t.probedTimestamps) > countProbes(maxTimestampRecovery) {
-		t.probedTimestamps = t.probedTimestamps[1:]
-	}
-}
-
-// measureOutage returns longestOutage and minAffectedTS for an outage that began at fetchTime. A lock
-// is unaffected if placement has answered for a whole recovery period between its expiry and the
-// outage, so that a series of outages starves no check. It requires t.mutex.
-func (t *timestampTracker) measureOutage(outage time.Duration) (longestOutage time.Duration, minAffectedTS uint64) {
-	if t.fetchTime.Before(t.recoveryEnd) {
-		outage = max(outage, t.longestOutage)
-	}
-	if index := len(t.probedTimestamps) - countProbes(computeRecoveryDuration(outage)); index >= 0 {
-		return outage, t.probedTimestamps[index]
-	}
-	return outage, 0
 }
 
 // isKnownValid reports whether validate would accept ts without asking placement.
@@ -117,7 +81,8 @@ func (t *timestampTracker) validate(ctx context.Context, ts uint64, drift time.D
 				Message: "adapter has no timestamp from placement yet", MaxTimestampNotSynced: &errorpb.MaxTimestampNotSynced{},
 			}}
 		}
-		drift = maxTimestampDrift + t.getAge()
+		_, age := t.getLatest()
+		drift = maxTimestampDrift + age
 	}
 	if limit := addDuration(t.latest.Load(), drift); ts > limit {
 		return regionerror.NewMessage("invalid max_ts update: %d exceeds the limit %d", ts, limit)
@@ -152,48 +117,17 @@ func (t *timestampTracker) fetchLatest(ctx context.Context) bool {
 	if t.hasFailed = err != nil; t.hasFailed {
 		return false
 	}
-	now := time.Now()
-	if outage := now.Sub(t.fetchTime); outage >= minOutage && !t.fetchTime.IsZero() {
-		t.extendRecovery(outage)
-	}
 	t.latest.Store(max(t.latest.Load(), ts))
-	t.fetchTime, t.isRecoveryAssumed = now, false
+	t.fetchTime = time.Now()
 	return true
 }
 
-// getAge returns the time since the last successful fetch, or 0 before the first.
-func (t *timestampTracker) getAge() time.Duration {
+// getLatest returns latest and the time since the last successful fetch. Both are 0 before the first.
+func (t *timestampTracker) getLatest() (ts uint64, age time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.fetchTime.IsZero() {
-		return 0
+		return 0, 0
 	}
-	return time.Since(t.fetchTime)
-}
-
-// extendRecovery requires t.mutex.
-func (t *timestampTracker) extendRecovery(outage time.Duration) {
-	t.longestOutage, t.minAffectedTS = t.measureOutage(outage)
-	if end := time.Now().Add(computeRecoveryDuration(outage)); end.After(t.recoveryEnd) {
-		t.recoveryEnd = end
-	}
-}
-
-// isRecoveringFromOutage reports whether the client of a lock that expired at expiryTS
-// may still lack the timestamp that a commit or a heartbeat needs.
-func (t *timestampTracker) isRecoveringFromOutage(expiryTS uint64) bool {
-	outage := t.getAge()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if minOutage <= outage && outage < maxTimestampRecovery {
-		_, minAffectedTS := t.measureOutage(outage)
-		return expiryTS >= minAffectedTS
-	}
-	if outage >= maxTimestampRecovery && !t.isRecoveryAssumed {
-		// The caller has a timestamp, so the outage has just ended or concerns only
-		// this adapter. One recovery period covers the first case and ends the second.
-		t.isRecoveryAssumed = true
-		t.extendRecovery(outage)
-	}
-	return time.Now().Before(t.recoveryEnd) && expiryTS >= t.minAffectedTS
+	return t.latest.Load(), time.Since(t.fetchTime)
 }

@@ -20,8 +20,7 @@ func (f *fixture) getKey(key []byte, ts uint64, isStale bool) *kvrpcpb.GetRespon
 func (f *fixture) freezePlacement(duration time.Duration) {
 	time.Sleep(timestampProbeInterval)
 	f.isPlacementFrozen.Store(true)
-	time.Sleep(duration)
-	f.lastTS.Add(addDuration(0, duration))
+	f.advanceTime(duration)
 }
 
 func TestStaleReadsAgreeAroundDelayedOnePhaseCommit(t *testing.T) {
@@ -65,7 +64,7 @@ func TestLiveTransactionSurvivesTimestampOutage(t *testing.T) {
 	for _, outage := range []time.Duration{4 * time.Second, time.Minute} {
 		// The status check arrives before or after the adapter has found the new leader.
 		for _, checkDelay := range []time.Duration{0, timestampTimeout + timestampProbeInterval} {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runWithClock(t, func(t *testing.T, f *fixture) {
 				key := []byte("key")
 				startTS := f.prewriteKeys("value", key)
 				f.freezePlacement(outage)
@@ -79,13 +78,13 @@ func TestLiveTransactionSurvivesTimestampOutage(t *testing.T) {
 }
 
 func TestAdapterCutOffFromPlacementStillExpiresLocks(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
 		keys := buildKeys(2)
 		first, second := f.prewriteKeys("value", keys[0]), f.prewriteKeys("value", keys[1])
 		f.freezePlacement(time.Minute)
 		startTime := time.Now()
 		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(keys[0], first).Action)
 		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(keys[1], second).Action)
-		require.Equal(t, maxTimestampRecovery, time.Since(startTime))
+		require.LessOrEqual(t, time.Since(startTime), maxRollbackDelay)
 	})
 }

@@ -100,10 +100,9 @@ func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (lock
 	return s.region.listIndexedLocks(span, transactions)
 }
 
-// ListLocksInMemory returns the locks of the transaction startTS, or none if the range is spilled, closed or not loaded.
-func (r *Range) ListLocksInMemory(startTS uint64) []locktable.KeyLock {
-	locks, _ := r.listIndexedLocks(r.bounds.GetSpan(mvcc.Transactional), []uint64{startTS})
-	return locks
+// ListLocksInMemory returns the locks of the transaction startTS. isComplete is false if the range is spilled or closed.
+func (r *Range) ListLocksInMemory(startTS uint64) (locks []locktable.KeyLock, isComplete bool) {
+	return r.listIndexedLocks(r.bounds.GetSpan(mvcc.Transactional), []uint64{startTS})
 }
 
 func (r *Range) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []locktable.KeyLock, isIndexed bool) {

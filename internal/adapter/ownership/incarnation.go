@@ -69,7 +69,7 @@ func newIncarnation(ctx context.Context, manager *Manager, adapter *topology.Ada
 // run returns once the incarnation has ended and its engine is closed.
 func (i *incarnation) run() {
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { i.lease.runHeartbeats(i.getRemainingRecovery) })
+	goroutines.Go(i.lease.runHeartbeats)
 	goroutines.Go(i.runMaxTSSync)
 	goroutines.Go(i.runLogCollection)
 	// Background commits retry until the engine closes.
@@ -111,7 +111,6 @@ func (i *incarnation) runMaxTSSync() {
 		}
 		i.engine.RaiseMaxTS(timestamp)
 		i.inheritMaxCommitTS(view, timestamp)
-		i.manager.failovers.observeTimestamp(timestamp)
 		close(i.synced.Swap(&syncPoint{sequence: view.Sequence(), superseded: make(chan struct{})}).superseded)
 		select {
 		case <-view.Superseded():

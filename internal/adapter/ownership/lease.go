@@ -19,13 +19,8 @@ import (
 // heartbeatsPerLease is how many heartbeats are at least sent within one lease duration.
 const heartbeatsPerLease = 6
 
-// maxHeartbeatInterval keeps the heartbeats of a long lease well within minPeerOutage.
-const maxHeartbeatInterval = minPeerOutage / 3
-
-// maxOutageRecovery is two of client-go's heartbeat intervals. One is too short:
-// a lock that is granted as the outage ends has a TTL from before the outage, and
-// its first heartbeat leaves a full interval after the grant.
-const maxOutageRecovery = 20 * time.Second
+// maxHeartbeatInterval applies to long leases. It keeps the bound of IsCoveredByLease recent.
+const maxHeartbeatInterval = 500 * time.Millisecond
 
 // maxReadAge is how long heartbeats continue without a successful read at a fresh version.
 // It is the store's version window, beyond which a slow read would fail too.
@@ -49,9 +44,6 @@ type lease struct {
 	// expiry is a time of readClock. expiry and active are written under mutex.
 	expiry atomic.Int64
 	active atomic.Pointer[activePeriod]
-	// recoveryEnd is a time of readClock: the end of the last lapse plus its
-	// length, or plus maxOutageRecovery if that is less. It is written before expiry.
-	recoveryEnd atomic.Int64
 	// readTime is a time of readClock: the end of the last read at a fresh version, or of a slow one.
 	readTime atomic.Int64
 	// congestionEnd is a time of readClock: maxReadAge after the last call of recordSlowRead.
@@ -68,8 +60,6 @@ type lease struct {
 	// fencedVersion is a store version at which the fence was held. Heartbeats
 	// use it as their read version, so they need no storage node.
 	fencedVersion kv.Version
-	// isEstablished is set by the first heartbeat. Its usual latency is no outage.
-	isEstablished bool
 	// renewed is closed and replaced at each renewal, and when an active period ends.
 	renewed chan struct{}
 }
@@ -152,14 +142,14 @@ func (l *lease) startActivePeriod() {
 
 // runHeartbeats renews the lease until the incarnation ends. Heartbeats
 // overlap, so that one lost request does not delay the next.
-func (l *lease) runHeartbeats(getRemainingRecovery func() time.Duration) {
+func (l *lease) runHeartbeats() {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	ticker := clock.NewTicker(min(l.adapter.LeaseDuration/heartbeatsPerLease, maxHeartbeatInterval))
 	defer ticker.Stop()
 	for number := uint64(1); ; number++ {
 		heartbeats.Go(func() {
-			if err := l.sendHeartbeat(topology.ComposeHeartbeatNumber(number, getRemainingRecovery())); err != nil && l.lifetime.Err() == nil {
+			if err := l.sendHeartbeat(topology.ComposeHeartbeatNumber(number)); err != nil && l.lifetime.Err() == nil {
 				heartbeatFailures.Inc()
 			}
 		})
@@ -232,13 +222,9 @@ func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersio
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.fencedVersion = max(l.fencedVersion, version)
-	if now, expiry := l.readClock(), time.Duration(l.expiry.Load()); now > expiry && l.isEstablished || now > expiry+l.adapter.LeaseDuration {
-		l.recoveryEnd.Store(max(l.recoveryEnd.Load(), int64(now+min(now-expiry, maxOutageRecovery))))
-	}
 	if issuedTS != 0 {
 		l.maxCoveredTS.Raise(issuedTS + oracle.ComposeTS(l.adapter.LeaseDuration.Milliseconds(), 0))
 	}
-	l.isEstablished = true
 	l.expiry.Store(max(l.expiry.Load(), int64(sendTime+l.adapter.LeaseDuration)))
 	l.wasFoundExpired.Store(false)
 	if l.IsValid() && l.Context().Err() != nil {

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -9,12 +8,15 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
-	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
-// lockQueryTimeout bounds FindLockTTL.
-const lockQueryTimeout = 500 * time.Millisecond
+const (
+	// lockQueryTimeout bounds FindLockTTL.
+	lockQueryTimeout = 500 * time.Millisecond
+	// unknownTTLMillis is the age at which client-go stops the heartbeats of any transaction, 24 hours.
+	unknownTTLMillis = 24 * 3600 * 1000
+)
 
 // AdapterCaller runs call on a shared connection to the adapter storeID.
 type AdapterCaller func(ctx context.Context, storeID uint64, call func(context.Context, *grpc.ClientConn) error) error
@@ -24,42 +26,43 @@ func (m *Manager) SetAdapterCaller(callAdapter AdapterCaller) {
 	m.callAdapter = callAdapter
 }
 
-// FindLockTTL returns the TTL of a lock that matches query on any adapter, or 0 if it finds
-// none. It reads no store, so it misses the locks of a region that is spilled or not loaded.
-func (m *Manager) FindLockTTL(ctx context.Context, query *topology.LockQuery) uint64 {
-	if ttl := m.findLocalLockTTL(query); ttl != 0 || m.callAdapter == nil {
-		return ttl
-	}
+// FindLockTTL returns the longest TTL, in milliseconds, of the locks of the transaction startTS in the regions that
+// have been used, or 0 if there is none. It returns 24 hours if an adapter does not answer or has a spilled region.
+func (m *Manager) FindLockTTL(ctx context.Context, startTS uint64) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, lockQueryTimeout)
 	defer cancel()
 	var maxTTL atomicmax.Value[uint64]
+	maxTTL.Raise(m.findLocalLockTTL(startTS))
 	queryAdapter := func(ctx context.Context, connection *grpc.ClientConn) error {
-		ttl, err := topology.ControlClient{Connection: connection}.GetLockTTL(ctx, query)
-		if err == nil && *ttl != 0 {
+		ttl, err := topology.ControlClient{Connection: connection}.GetLockTTL(ctx, &topology.LockQuery{StartTS: startTS})
+		if err == nil {
 			maxTTL.Raise(*ttl)
-			cancel()
 		}
 		return err
 	}
 	var calls sync.WaitGroup
 	for _, adapter := range m.Topology().ListAdapters() {
-		if adapter.HoldsFence() && adapter.StoreID != m.StoreID() {
-			// A failed call finds no lock.
-			calls.Go(func() { _ = m.callAdapter(ctx, adapter.StoreID, queryAdapter) })
+		if adapter.HoldsFence() && adapter.StoreID != m.StoreID() && m.callAdapter != nil {
+			calls.Go(func() {
+				if m.callAdapter(ctx, adapter.StoreID, queryAdapter) != nil {
+					maxTTL.Raise(unknownTTLMillis)
+				}
+			})
 		}
 	}
 	calls.Wait()
 	return maxTTL.Load()
 }
 
-func (m *Manager) findLocalLockTTL(query *topology.LockQuery) uint64 {
+func (m *Manager) findLocalLockTTL(startTS uint64) (maxTTL uint64) {
 	for region := range m.current.Load().openRegions.all() {
-		for _, entry := range region.Range.ListLocksInMemory(query.StartTS) {
-			isPrewritten := entry.Lock.Type != mvcc.LockPessimistic && entry.Lock.Type != mvcc.LockShared
-			if isPrewritten && (!query.IsPrimary || bytes.Equal(entry.Key, entry.Lock.Primary)) {
-				return entry.Lock.TTL
-			}
+		entries, isComplete := region.Range.ListLocksInMemory(startTS)
+		if !isComplete {
+			return unknownTTLMillis
+		}
+		for _, entry := range entries {
+			maxTTL = max(maxTTL, entry.Lock.TTL)
 		}
 	}
-	return 0
+	return maxTTL
 }

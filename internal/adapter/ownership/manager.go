@@ -81,11 +81,10 @@ type Manager struct {
 	// callAdapter is nil until SetAdapterCaller.
 	callAdapter AdapterCaller
 
-	config    Config
-	catalog   *topology.Catalog
-	monitor   *monitor
-	suspects  topology.Suspects
-	failovers failoverTracker
+	config   Config
+	catalog  *topology.Catalog
+	monitor  *monitor
+	suspects topology.Suspects
 	// collectedSafePoint is the result of topology.ReadCollectedSafePoint.
 	collectedSafePoint uint64
 	// current is the newest incarnation, which may have ended.
@@ -123,10 +122,7 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	}
 	m := &Manager{config: config, collectedSafePoint: collectedSafePoint, stalledReads: make(chan []kv.Query, 1)}
 	m.monitor = newMonitor(m)
-	m.catalog = topology.NewCatalog(config.DB, func(view *topology.Topology, regionIDs []uint64) {
-		m.failovers.observeTopology(view)
-		m.monitor.onRegionsChanged(view, regionIDs)
-	})
+	m.catalog = topology.NewCatalog(config.DB, m.monitor.onRegionsChanged)
 	adapter, version, err := m.register(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("register adapter %s: %w", config.Address, err)
@@ -135,7 +131,6 @@ func Start(ctx context.Context, config Config) (*Manager, error) {
 	m.current.Store(newIncarnation(ctx, m, adapter, version))
 	m.goroutines.Go(func() { m.runIncarnations(ctx) })
 	m.goroutines.Go(func() { m.runRefreshes(ctx) })
-	m.goroutines.Go(func() { m.runPeerPolls(ctx) })
 	m.goroutines.Go(func() { m.monitor.runReports(ctx) })
 	m.goroutines.Go(func() { m.monitor.runWrittenEstimates(ctx) })
 	m.goroutines.Go(func() { m.monitor.runStaleEstimates(ctx) })
@@ -289,20 +284,13 @@ func (m *Manager) IsReady() bool {
 	return current.lease.IsValid() && current.synced.Load().sequence > 0 && !m.isStopping.Load()
 }
 
-// IsRecoveringFromOutage reports whether the lease has lapsed so recently that
-// clients may still be backing off. The period is as long as the lapse, up to 20 s.
-func (m *Manager) IsRecoveringFromOutage() bool {
-	lease := m.current.Load().lease
-	return !lease.IsValid() || int64(lease.readClock()) < lease.recoveryEnd.Load()
-}
+// DB returns Config.DB.
+func (m *Manager) DB() kv.DB { return m.config.DB }
 
-// ProbeCommit makes a store commit of default priority that changes no key.
-func (m *Manager) ProbeCommit(ctx context.Context) error {
-	_, err := kv.Transact(ctx, m.config.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
-		transaction.AddWriteConflict(kv.KeyRange(topology.HeartbeatKey(0))) // No adapter has this store id.
-		return nil
-	})
-	return err
+// GetIncarnation identifies the newest incarnation, which may have ended.
+func (m *Manager) GetIncarnation() (storeID, incarnation uint64) {
+	current := m.current.Load()
+	return current.storeID, current.lease.Incarnation()
 }
 
 // IsIncarnationRevoked reports whether the incarnation is known never to write again.

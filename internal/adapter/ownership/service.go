@@ -83,5 +83,5 @@ func (s controlService) ProbeQuery(ctx context.Context, query *kv.Query) (*struc
 }
 
 func (s controlService) GetLockTTL(_ context.Context, query *topology.LockQuery) (*uint64, error) {
-	return new(s.manager.findLocalLockTTL(query)), nil
+	return new(s.manager.findLocalLockTTL(query.StartTS)), nil
 }

@@ -265,7 +265,6 @@ func (i *incarnation) transferInBatches(ids []uint64, destinations map[uint64]ui
 		var handledCount int
 		err := i.runTransition("transfer", t, func() error {
 			return i.commitChange(func(change *topology.Change) error {
-				i.addHandOverRecovery(change)
 				for handledCount = 0; handledCount < len(batch) && !change.IsFull(); handledCount++ {
 					if id := batch[handledCount]; t.regionIDs[id] && isPossible(change.Base(), id) && change.Transfer(id, destinations[id]) {
 						i.passMaxCommitTS(change, destinations[id])

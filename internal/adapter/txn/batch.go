@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -140,14 +139,13 @@ func (b *Batch) HasRecordOrRelease() bool {
 	return len(b.records) > 0 || slices.ContainsFunc(b.locks, func(change LockChange) bool { return change.Lock == nil })
 }
 
-// GetExpiryTS returns the timestamp at which the TTL of the transaction startTS ends,
-// or mvcc.MaxTimestamp if key does not have its primary lock.
-func (b *Batch) GetExpiryTS(key []byte, startTS uint64) uint64 {
+// GetPrimaryLockTTL returns the TTL of the transaction startTS if key has its primary lock.
+func (b *Batch) GetPrimaryLockTTL(key []byte, startTS uint64) (ttlMillis uint64, isPrimary bool) {
 	lock := b.getLock(key)
 	if lock == nil || lock.StartTS != startTS || !bytes.Equal(lock.Primary, key) {
-		return mvcc.MaxTimestamp
+		return 0, false
 	}
-	return startTS + oracle.ComposeTS(int64(lock.TTL), 0)
+	return lock.TTL, true
 }
 
 func (b *Batch) applyLocks() {

@@ -38,10 +38,8 @@ type Adapter struct {
 	// IsRestart is set unless this is the store id's first incarnation.
 	IsRestart bool `json:"is_restart,omitempty"`
 	// FailureCount counts the store id's incarnations whose fence was revoked, not released.
+	// Adapters of 955d00c defer lock expiry when it rises.
 	FailureCount uint64 `json:"failure_count,omitempty"`
-	// HandOverRecovery is the sum of the recovery periods that remained at the incarnation's hand-overs.
-	// Each adapter defers lock expiry by each increase that it observes.
-	HandOverRecovery time.Duration `json:"hand_over_recovery,omitempty"`
 	// InheritedCommitTS covers the commits of the regions that were handed over to the incarnation.
 	InheritedCommitTS uint64 `json:"inherited_commit_ts,omitempty"`
 	// TakeoverCount grows whenever the incarnation receives a region that InheritedCommitTS does not cover.

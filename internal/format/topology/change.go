@@ -160,12 +160,19 @@ func (c *Change) Register(template Adapter) *Adapter {
 // if another heartbeat commits first.
 func (c *Change) Revoke(storeID uint64, heartbeat []byte) {
 	c.expectedHeartbeats = append(c.expectedHeartbeats, kv.Pair{Key: HeartbeatKey(storeID), Value: heartbeat})
-	c.ReleaseFence(storeID)
+	c.clearFence(storeID)
 	c.UpdateAdapter(storeID, func(adapter *Adapter) { adapter.FailureCount++ })
 }
 
 // ReleaseFence clears the fence of an incarnation that has ended its lease.
+// Unlike a revocation it removes the ProgressReport, so it does not stop lock expiry.
 func (c *Change) ReleaseFence(storeID uint64) {
+	report := ProgressReport{StoreID: storeID, Incarnation: c.GetAdapter(storeID).Incarnation}
+	c.fenceWrites = append(c.fenceWrites, kv.Mutation{Type: kv.Clear, Key: report.makeKey()})
+	c.clearFence(storeID)
+}
+
+func (c *Change) clearFence(storeID uint64) {
 	c.UpdateAdapter(storeID, func(adapter *Adapter) { adapter.State = AdapterRevoked })
 	c.fenceWrites = append(c.fenceWrites,
 		kv.Mutation{Type: kv.Clear, Key: FenceKey(storeID)}, kv.Mutation{Type: kv.Clear, Key: HeartbeatKey(storeID)})

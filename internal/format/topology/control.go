@@ -27,14 +27,13 @@ type ControlServer interface {
 	Execute(context.Context, *Operation) (*OperationResult, error)
 	// ProbeQuery succeeds if the adapter is healthy and can run the query promptly. It returns no data.
 	ProbeQuery(context.Context, *kv.Query) (*struct{}, error)
-	// GetLockTTL returns the TTL of a matching lock in the adapter's memory, or 0.
+	// GetLockTTL returns an upper bound of the TTLs of the matching locks in the adapter's memory.
 	GetLockTTL(context.Context, *LockQuery) (*uint64, error)
 }
 
-// LockQuery matches the prewrite locks of the transaction StartTS, or with IsPrimary only its primary lock.
+// LockQuery matches the locks of the transaction StartTS.
 type LockQuery struct {
-	StartTS   uint64
-	IsPrimary bool
+	StartTS uint64
 }
 
 // PollRequest carries what the placement leader already knows.

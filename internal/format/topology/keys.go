@@ -2,7 +2,6 @@ package topology
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -62,17 +61,13 @@ func HeartbeatValue(incarnation, number uint64) []byte {
 // heartbeatCounterBits is the width of the counter in a heartbeat's number.
 const heartbeatCounterBits = 48
 
-// ComposeHeartbeatNumber adds to counter the time, from 0 to one minute, for which the adapter
-// still defers lock expiry. The high bits hold its milliseconds plus 1; they are 0 at registration.
-func ComposeHeartbeatNumber(counter uint64, remainingRecovery time.Duration) uint64 {
-	return uint64(remainingRecovery.Milliseconds()+1)<<heartbeatCounterBits | counter
+// ComposeHeartbeatNumber marks counter as that of 955d00c or a later release. 955d00c reads
+// the high bits as 1 plus the milliseconds for which the adapter defers lock expiry.
+func ComposeHeartbeatNumber(counter uint64) uint64 {
+	return 1<<heartbeatCounterBits | counter
 }
 
-// ParseRemainingRecovery returns the duration that ComposeHeartbeatNumber put into a HeartbeatValue.
-func ParseRemainingRecovery(heartbeat []byte) (remainingRecovery time.Duration, isPresent bool) {
-	if len(heartbeat) != 16 {
-		return 0, false
-	}
-	field := binary.BigEndian.Uint64(heartbeat[8:]) >> heartbeatCounterBits
-	return time.Duration(field-1) * time.Millisecond, field != 0
+// IsMarkedHeartbeat reports whether the number in a HeartbeatValue is of 955d00c or a later release.
+func IsMarkedHeartbeat(heartbeat []byte) bool {
+	return len(heartbeat) == 16 && binary.BigEndian.Uint64(heartbeat[8:])>>heartbeatCounterBits != 0
 }

@@ -101,14 +101,14 @@ func (a *adoption) buildTransaction(ctx context.Context, transaction *kv.Transac
 }
 
 // revokeUnsupportedAdapters takes the fence from each stopped adapter that may be of a release before
-// 955d00c. Later ones announce their recovery period in every heartbeat after their registration.
+// 955d00c. Later ones mark every heartbeat after their registration.
 func (a *adoption) revokeUnsupportedAdapters(ctx context.Context, change *topology.Change) (err error) {
 	if a.heartbeats, err = topology.ReadHeartbeats(ctx, a.db); err != nil {
 		return err
 	}
 	for _, adapter := range change.Base().ListAdapters() {
 		heartbeat, expired := a.heartbeats[adapter.StoreID], a.expiredHeartbeats[adapter.StoreID]
-		if _, isSupported := topology.ParseRemainingRecovery(heartbeat); !adapter.HoldsFence() || isSupported && adapter.SupportedFormat >= minServedFormat {
+		if !adapter.HoldsFence() || topology.IsMarkedHeartbeat(heartbeat) && adapter.SupportedFormat >= minServedFormat {
 			continue
 		}
 		a.revocationDelay = max(a.revocationDelay, adapter.RevocationDelay())

@@ -81,7 +81,7 @@ func TestAdoptionIsRefusedUntilAnUnsupportedAdapterHasStopped(t *testing.T) {
 func TestAdoptionLeavesItsFenceToAnAdapterOfThePreviousRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := newOldStore(t, 1)
-		defer startHeartbeats(t, db, func(counter uint64) uint64 { return topology.ComposeHeartbeatNumber(counter, 0) })()
+		defer startHeartbeats(t, db, topology.ComposeHeartbeatNumber)()
 		require.NoError(t, adoptStore(t, db))
 		require.True(t, readTopology(t, db).FindAdapter("adapter").HoldsFence())
 		require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))

@@ -30,7 +30,7 @@ func TestUpgradeTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "store is adopted beside a running adapter of c28cc45", File: "adopt.go", Test: "TestAdoptionIsRefusedUntilAnUnsupportedAdapterHasStopped",
-			Original:    "isSupported && adapter.SupportedFormat",
+			Original:    "topology.IsMarkedHeartbeat(heartbeat) && adapter.SupportedFormat",
 			Replacement: "(isSupported || true) && adapter.SupportedFormat",
 		},
 		{
