@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -38,22 +39,47 @@ type stallDetector struct {
 	lease        *lease
 }
 
+var _ kv.AsyncDB = stallDetector{}
+
 // Read implements kv.DB.
 func (d stallDetector) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	finishRead := d.beginRead(queries)
+	return finishRead(d.DB.Read(ctx, version, queries))
+}
+
+// StartRead implements kv.AsyncDB.
+func (d stallDetector) StartRead(ctx context.Context, events *eventqueue.Queue, version kv.Version, queries []kv.Query, onDone func([]kv.Result, error)) {
+	finishRead := d.beginRead(queries)
+	kv.StartRead(ctx, d.DB, events, version, queries, func(results []kv.Result, err error) { onDone(finishRead(results, err)) })
+}
+
+// StartGetReadVersion implements kv.AsyncDB.
+func (d stallDetector) StartGetReadVersion(ctx context.Context, events *eventqueue.Queue, priority kv.Priority, onDone func(kv.Version, error)) {
+	kv.StartGetReadVersion(ctx, d.DB, events, priority, onDone)
+}
+
+// StartCommit implements kv.AsyncDB.
+func (d stallDetector) StartCommit(ctx context.Context, events *eventqueue.Queue, commit *kv.Commit, onDone func(kv.Version, error)) {
+	kv.StartCommit(ctx, d.DB, events, commit, onDone)
+}
+
+// beginRead returns the function that takes the read's outcome and returns it.
+func (d stallDetector) beginRead(queries []kv.Query) func([]kv.Result, error) ([]kv.Result, error) {
 	var copying sync.WaitGroup
 	copying.Add(1)
 	timer := time.AfterFunc(stalledReadDuration, func() {
 		defer copying.Done()
 		d.reportStall(queries)
 	})
-	results, err := d.DB.Read(ctx, version, queries)
-	if !timer.Stop() {
-		copying.Wait() // The caller can reuse queries.
-		if err == nil {
-			d.lease.recordSlowRead()
+	return func(results []kv.Result, err error) ([]kv.Result, error) {
+		if !timer.Stop() {
+			copying.Wait() // The caller can reuse queries.
+			if err == nil {
+				d.lease.recordSlowRead()
+			}
 		}
+		return results, err
 	}
-	return results, err
 }
 
 func (d stallDetector) reportStall(queries []kv.Query) {

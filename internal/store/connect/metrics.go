@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -90,20 +91,21 @@ type instrumentedDB struct {
 	kv.DB
 }
 
-func (db instrumentedDB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
-	readVersionCount.Inc()
-	startTime := time.Now()
-	version, err := db.DB.GetReadVersion(ctx, priority)
-	readVersionOperation.observeResult(startTime, err)
+var _ kv.AsyncDB = instrumentedDB{}
+
+// observation is one request.
+type observation struct {
+	operation *operation
+	startTime time.Time
+}
+
+func (o observation) observeVersion(version kv.Version, err error) (kv.Version, error) {
+	o.operation.observeResult(o.startTime, err)
 	return version, err
 }
 
-func (db instrumentedDB) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
-	readCount.Inc()
-	queryCount.Add(float64(len(queries)))
-	startTime := time.Now()
-	results, err := db.DB.Read(ctx, version, queries)
-	readOperation.observeResult(startTime, err)
+func (o observation) observeRead(results []kv.Result, err error) ([]kv.Result, error) {
+	o.operation.observeResult(o.startTime, err)
 	pairCount, byteCount := 0, 0
 	for _, result := range results {
 		pairCount += len(result.Pairs)
@@ -116,10 +118,18 @@ func (db instrumentedDB) Read(ctx context.Context, version kv.Version, queries [
 	return results, err
 }
 
-func (db instrumentedDB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
-	if commit.IsReadOnly() {
-		return commit.ReadVersion, nil
-	}
+func beginReadVersion() observation {
+	readVersionCount.Inc()
+	return observation{&readVersionOperation, time.Now()}
+}
+
+func beginRead(queries []kv.Query) observation {
+	readCount.Inc()
+	queryCount.Add(float64(len(queries)))
+	return observation{&readOperation, time.Now()}
+}
+
+func beginCommit(commit *kv.Commit) observation {
 	byteCount := 0
 	for _, mutation := range commit.Mutations {
 		byteCount += len(mutation.Key) + len(mutation.Value)
@@ -128,8 +138,42 @@ func (db instrumentedDB) Commit(ctx context.Context, commit *kv.Commit) (kv.Vers
 	mutationCount.Add(float64(len(commit.Mutations)))
 	writtenBytes.Add(float64(byteCount))
 	commitSize.Observe(float64(commit.Size()))
-	startTime := time.Now()
-	version, err := db.DB.Commit(ctx, commit)
-	commitOperation.observeResult(startTime, err)
-	return version, err
+	return observation{&commitOperation, time.Now()}
+}
+
+func (db instrumentedDB) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
+	request := beginReadVersion()
+	return request.observeVersion(db.DB.GetReadVersion(ctx, priority))
+}
+
+func (db instrumentedDB) StartGetReadVersion(ctx context.Context, events *eventqueue.Queue, priority kv.Priority, onDone func(kv.Version, error)) {
+	request := beginReadVersion()
+	kv.StartGetReadVersion(ctx, db.DB, events, priority, func(version kv.Version, err error) { onDone(request.observeVersion(version, err)) })
+}
+
+func (db instrumentedDB) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	request := beginRead(queries)
+	return request.observeRead(db.DB.Read(ctx, version, queries))
+}
+
+func (db instrumentedDB) StartRead(ctx context.Context, events *eventqueue.Queue, version kv.Version, queries []kv.Query, onDone func([]kv.Result, error)) {
+	request := beginRead(queries)
+	kv.StartRead(ctx, db.DB, events, version, queries, func(results []kv.Result, err error) { onDone(request.observeRead(results, err)) })
+}
+
+func (db instrumentedDB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	if commit.IsReadOnly() {
+		return commit.ReadVersion, nil
+	}
+	request := beginCommit(commit)
+	return request.observeVersion(db.DB.Commit(ctx, commit))
+}
+
+func (db instrumentedDB) StartCommit(ctx context.Context, events *eventqueue.Queue, commit *kv.Commit, onDone func(kv.Version, error)) {
+	if commit.IsReadOnly() {
+		kv.PostResult(events, commit.ReadVersion, nil, onDone)
+		return
+	}
+	request := beginCommit(commit)
+	kv.StartCommit(ctx, db.DB, events, commit, func(version kv.Version, err error) { onDone(request.observeVersion(version, err)) })
 }

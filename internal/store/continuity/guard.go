@@ -131,10 +131,19 @@ func (g *Guard) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Ve
 	if err := g.Err(); err != nil {
 		return 0, err
 	}
-	g.mutex.Lock()
-	lastCommitVersion := g.lastCommit.version
-	g.mutex.Unlock()
+	lastCommitVersion := g.getLastCommitVersion()
 	version, err := g.DB.GetReadVersion(ctx, priority)
+	return g.checkReadVersion(lastCommitVersion, version, err)
+}
+
+func (g *Guard) getLastCommitVersion() kv.Version {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.lastCommit.version
+}
+
+// checkReadVersion takes the result of a request that followed getLastCommitVersion.
+func (g *Guard) checkReadVersion(lastCommitVersion, version kv.Version, err error) (kv.Version, error) {
 	if err == nil && version < lastCommitVersion {
 		return 0, g.reportRollback(fmt.Sprintf("read version %d is below commit version %d", version, lastCommitVersion))
 	}
@@ -172,13 +181,8 @@ func (g *Guard) planVerification(ctx context.Context, version kv.Version) (*expe
 	if err := g.Err(); err != nil {
 		return nil, err
 	}
-	if version > g.verified.Load().version {
-		if expected, verifiedVersion := g.getExpectation(); version > verifiedVersion {
-			return expected, nil
-		}
-	}
-	if time.Since(g.verified.Load().sendTime) < verificationLifetime {
-		return nil, nil
+	if expected, isCurrent := g.findExpectation(version); isCurrent {
+		return expected, nil
 	}
 	expected, _ := g.getExpectation()
 	freshVersion, err := g.GetReadVersion(ctx, kv.PriorityImmediate)
@@ -188,18 +192,38 @@ func (g *Guard) planVerification(ctx context.Context, version kv.Version) (*expe
 	return nil, err
 }
 
+// findExpectation is planVerification without a request. Unless isCurrent, the verification has expired.
+func (g *Guard) findExpectation(version kv.Version) (_ *expectation, isCurrent bool) {
+	if version > g.verified.Load().version {
+		if expected, verifiedVersion := g.getExpectation(); version > verifiedVersion {
+			return expected, true
+		}
+	}
+	return nil, time.Since(g.verified.Load().sendTime) < verificationLifetime
+}
+
+func (e *expectation) extendQueries(queries []kv.Query) []kv.Query {
+	return append(slices.Clip(queries), kv.Query{Begin: e.slot})
+}
+
 func (g *Guard) readAndVerify(ctx context.Context, version kv.Version, queries []kv.Query, expected *expectation) ([]kv.Result, error) {
-	results, err := g.DB.Read(ctx, version, append(slices.Clip(queries), kv.Query{Begin: expected.slot}))
+	results, err := g.DB.Read(ctx, version, expected.extendQueries(queries))
+	return g.verifyResults(version, expected, results, err)
+}
+
+// verifyResults takes the results of extendQueries, and returns those of the caller's queries.
+func (g *Guard) verifyResults(version kv.Version, expected *expectation, results []kv.Result, err error) ([]kv.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if pairs := results[len(queries)].Pairs; len(pairs) == 0 || bytes.Compare(pairs[0].Value, encodeNumber(expected.number)) < 0 {
+	last := len(results) - 1
+	if pairs := results[last].Pairs; len(pairs) == 0 || bytes.Compare(pairs[0].Value, encodeNumber(expected.number)) < 0 {
 		return nil, g.reportRollback(fmt.Sprintf("version %d lacks what this process committed at version %d", version, expected.version))
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.raiseVerified(version, expected.sendTime)
-	return results[:len(queries)], nil
+	return results[:last], nil
 }
 
 // raiseVerified requires the mutex.
@@ -225,7 +249,10 @@ func (g *Guard) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, erro
 	}
 	sendTime, sent := time.Now(), g.beginCommit()
 	version, err := g.DB.Commit(ctx, g.addProgress(commit, sent))
+	return g.finishCommit(commit, sent, sendTime, version, err)
+}
 
+func (g *Guard) finishCommit(commit *kv.Commit, sent sentCommit, sendTime time.Time, version kv.Version, err error) (kv.Version, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err != nil && !kv.IsNotCommitted(err) {

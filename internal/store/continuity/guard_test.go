@@ -3,6 +3,7 @@ package continuity
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -57,6 +58,14 @@ func commitKey(db kv.DB, readVersion kv.Version, key string) (kv.Version, error)
 	return db.Commit(context.Background(), &kv.Commit{ReadVersion: readVersion, Mutations: []kv.Mutation{{Key: []byte(key)}}})
 }
 
+// makeView returns guard, or with isAsync a view that uses its asynchronous methods.
+func makeView(guard *Guard, isAsync bool) kv.DB {
+	if isAsync {
+		return kvtest.UseAsyncCalls(guard)
+	}
+	return guard
+}
+
 func TestContract(t *testing.T) {
 	store := newStore()
 	kvtest.Run(t, kvtest.Config{
@@ -96,6 +105,7 @@ func TestRestoreIsDetectedExactlyIfItLosesAnAcknowledgedCommit(t *testing.T) {
 		store := newStore()
 		db := &manualDB{DB: store}
 		guard := startGuard(t, db)
+		view := makeView(guard, rapid.Bool().Draw(t, "isAsync"))
 		db.commits = make(chan *manualCommit)
 		startVersion, returned := guard.lastCommit.version, make(chan struct{})
 		lastAcknowledged, versions := startVersion, []kv.Version{startVersion}
@@ -110,7 +120,7 @@ func TestRestoreIsDetectedExactlyIfItLosesAnAcknowledgedCommit(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(*rapid.T) {
 				go func() {
-					_, _ = commitKey(guard, startVersion, "key")
+					_, _ = commitKey(view, startVersion, "key")
 					returned <- struct{}{}
 				}()
 				commits = append(commits, <-db.commits)
@@ -136,12 +146,12 @@ func TestRestoreIsDetectedExactlyIfItLosesAnAcknowledgedCommit(t *testing.T) {
 			},
 			"read": func(t *rapid.T) {
 				store.AdvanceVersion(1)
-				takeBackup(t, guard)
+				takeBackup(t, view)
 			},
 		})
 		version := rapid.SampledFrom(versions).Draw(t, "restoredVersion")
 		restoreBackup(t, store, backups[version])
-		if _, err := readAll(guard); version < lastAcknowledged {
+		if _, err := readAll(view); version < lastAcknowledged {
 			require.ErrorIs(t, err, ErrRolledBack)
 		} else {
 			require.NoError(t, err)
@@ -156,18 +166,24 @@ func TestRestoreIsDetectedExactlyIfItLosesAnAcknowledgedCommit(t *testing.T) {
 }
 
 func TestNoCommitReachesARestoredStore(t *testing.T) {
+	testNoCommitReachesARestoredStore(t, false)
+	testNoCommitReachesARestoredStore(t, true)
+}
+
+func testNoCommitReachesARestoredStore(t *testing.T, isAsync bool) {
 	store := newStore()
 	guard := startGuard(t, store)
+	view := makeView(guard, isAsync)
 	backup := takeBackup(t, store)
-	version, err := commitKey(guard, guard.lastCommit.version, "lost")
+	version, err := commitKey(view, guard.lastCommit.version, "lost")
 	require.NoError(t, err)
 	restoreBackup(t, store, backup)
 
-	_, err = commitKey(guard, version, "reused version")
+	_, err = commitKey(view, version, "reused version")
 	require.ErrorIs(t, err, kv.ErrConflict)
 	version, err = guard.GetReadVersion(t.Context(), kv.PriorityDefault)
 	require.NoError(t, err)
-	_, err = commitKey(guard, version, "fresh version")
+	_, err = commitKey(view, version, "fresh version")
 	require.ErrorIs(t, err, ErrRolledBack)
 	require.True(t, kv.IsNotCommitted(err))
 	<-guard.Done()
@@ -176,7 +192,7 @@ func TestNoCommitReachesARestoredStore(t *testing.T) {
 
 func TestDiskSnapshotThatReusesVersionsIsDetected(t *testing.T) {
 	const commitDelay = 10 * kv.VersionsPerSecond
-	for _, snapshotAdvance := range []kv.Version{0, commitDelay + kv.VersionsPerSecond} {
+	for index, snapshotAdvance := range slices.Repeat([]kv.Version{0, commitDelay + kv.VersionsPerSecond}, 2) {
 		synctest.Test(t, func(t *testing.T) {
 			store, snapshot := newStore(), newStore()
 			db := &manualDB{DB: store}
@@ -191,7 +207,7 @@ func TestDiskSnapshotThatReusesVersionsIsDetected(t *testing.T) {
 			snapshot.AdvanceVersion(snapshotAdvance)
 			db.DB = snapshot
 			time.Sleep(verificationLifetime)
-			_, _, err = kv.ReadKey(t.Context(), guard, version, []byte("lost"))
+			_, _, err = kv.ReadKey(t.Context(), makeView(guard, index >= 2), version, []byte("lost"))
 			require.ErrorIs(t, err, ErrRolledBack)
 		})
 	}

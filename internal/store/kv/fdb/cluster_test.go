@@ -29,7 +29,7 @@ func openCluster(t testing.TB) *DB {
 }
 
 // reservePrefix returns an unused key prefix, which is cleared after the test.
-func reservePrefix(t testing.TB, db *DB) []byte {
+func reservePrefix(t testing.TB, db kv.DB) []byte {
 	prefix := []byte("test" + rand.Text()[:8])
 	t.Cleanup(func() {
 		_, err := kv.Transact(context.Background(), db, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
@@ -74,8 +74,17 @@ func TestLimitsMatchLibrary(t *testing.T) {
 	}
 }
 
+// runInBothForms calls test with a new connection, and with a view of another that uses its asynchronous calls.
+func runInBothForms(t *testing.T, test func(t *testing.T, db kv.DB)) {
+	t.Run("blocking", func(t *testing.T) { test(t, openCluster(t)) })
+	t.Run("asynchronous", func(t *testing.T) { test(t, kvtest.UseAsyncCalls(openCluster(t))) })
+}
+
 func TestCommitOutlivesItsContext(t *testing.T) {
-	db := openCluster(t)
+	runInBothForms(t, testCommitOutlivesItsContext)
+}
+
+func testCommitOutlivesItsContext(t *testing.T, db kv.DB) {
 	key := reservePrefix(t, db)
 	var commitErr error
 	// A commit takes more than 200 microseconds; a shorter timeout may prevent sending it.
@@ -100,7 +109,7 @@ func TestCommitOutlivesItsContext(t *testing.T) {
 }
 
 // startBlockedRead reads at a future version, for which storage waits a second.
-func startBlockedRead(ctx context.Context, db *DB) <-chan error {
+func startBlockedRead(ctx context.Context, db kv.DB) <-chan error {
 	result := make(chan error, 1)
 	go func() {
 		_, _, err := kv.ReadKey(ctx, db, 1<<60, []byte("key"))
@@ -110,13 +119,35 @@ func startBlockedRead(ctx context.Context, db *DB) <-chan error {
 }
 
 func TestContextAndCloseEndReads(t *testing.T) {
-	db := openCluster(t)
+	runInBothForms(t, testContextAndCloseEndReads)
+}
+
+func testContextAndCloseEndReads(t *testing.T, db kv.DB) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
 	second := startBlockedRead(t.Context(), db)
 	require.ErrorIs(t, <-startBlockedRead(ctx, db), context.DeadlineExceeded)
 	require.NoError(t, db.Close())
 	require.ErrorIs(t, <-second, kv.ErrClosed)
+}
+
+func TestRangeReadContinuesToItsByteLimit(t *testing.T) {
+	runInBothForms(t, func(t *testing.T, db kv.DB) {
+		client := &costClient{db: prefixkv.Wrap(db, reservePrefix(t, db))}
+		require.NoError(t, client.refreshVersion(t.Context()))
+		rows := newSequentialRows(0, 500, 1000)
+		require.NoError(t, client.commitMutations(t.Context(), rows))
+		results, err := client.db.Read(t.Context(), kv.Version(client.version.Load()), []kv.Query{
+			{End: []byte{0xff}, ByteLimit: 300_000}, {Begin: rows[7].Key}, {End: []byte{0xff}, ByteLimit: 1 << 20, Limit: 400, Reverse: true}})
+		require.NoError(t, err)
+		require.True(t, results[0].More)
+		require.InDelta(t, 295, len(results[0].Pairs), 10)
+		require.Equal(t, []kv.Pair{{Key: rows[7].Key, Value: rows[7].Value}}, results[1].Pairs)
+		require.Len(t, results[2].Pairs, 400)
+		for index, pair := range results[2].Pairs {
+			require.Equal(t, rows[499-index].Key, pair.Key)
+		}
+	})
 }
 
 func TestClusterReportsEveryHealthSignal(t *testing.T) {

@@ -1,7 +1,7 @@
-// Package fdb implements kv.DB on FoundationDB's official Go binding.
+// Package fdb implements kv.DB on FoundationDB's C library.
 //
 // Open exists only with the build tag fdb, which needs cgo and FoundationDB's
-// client package. The files that do not import the binding have no build tag, so
+// client package. The files that do not import libfdb have no build tag, so
 // that every build compiles and tests them.
 package fdb
 

@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	binding "github.com/apple/foundationdb/bindings/go/src/fdb"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/fdb/libfdb"
 )
 
 const (
@@ -27,10 +28,12 @@ const (
 
 // DB is a connection to a FoundationDB cluster.
 type DB struct {
-	// handles and threadLoads have one element for each network thread.
-	handles     []*handle
-	threadLoads threadLoads
-	throttle    throttle
+	// connections and threadLoads have one element for each network thread.
+	// connectionMutex orders the replacement of the connections and Close.
+	connectionMutex sync.Mutex
+	connections     []atomic.Pointer[connection]
+	threadLoads     threadLoads
+	throttle        throttle
 	// bytesInFlight bounds the commits of each priority inside the client library.
 	bytesInFlight [kv.PriorityImmediate + 1]*semaphore.Weighted
 	// instanceID is the first result of GetLocation.
@@ -40,7 +43,7 @@ type DB struct {
 	cancel   context.CancelFunc
 }
 
-var _ kv.DB = (*DB)(nil)
+var _ kv.AsyncDB = (*DB)(nil)
 
 // Open connects to the cluster. It fails if the cluster does not supply a read
 // version within config.ConnectTimeout.
@@ -53,7 +56,7 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err := connectHandles(ctx, config, connectionString)
+	db, err := openConnections(ctx, config, connectionString)
 	if err != nil {
 		return nil, err
 	}
@@ -63,18 +66,18 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	return db, nil
 }
 
-func connectHandles(ctx context.Context, config Config, connectionString string) (*DB, error) {
+func openConnections(ctx context.Context, config Config, connectionString string) (*DB, error) {
 	databases, err := openDatabases(connectionString, config.ThreadCount)
 	if err != nil {
 		return nil, fmt.Errorf("open the FoundationDB cluster of %s: %w", config.ClusterFile, err)
 	}
-	db := &DB{threadLoads: make(threadLoads, len(databases)), throttle: newThrottle()}
+	db := &DB{connections: make([]atomic.Pointer[connection], len(databases)), threadLoads: make(threadLoads, len(databases)), throttle: newThrottle()}
 	db.lifetime, db.cancel = context.WithCancel(context.Background())
 	for index := range db.bytesInFlight {
 		db.bytesInFlight[index] = semaphore.NewWeighted(maxBytesInFlight)
 	}
-	for _, database := range databases {
-		db.handles = append(db.handles, newHandle(database))
+	for index, database := range databases {
+		db.connections[index].Store(newConnection(database))
 	}
 	if err := db.waitUntilConnected(ctx, config); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -82,14 +85,17 @@ func connectHandles(ctx context.Context, config Config, connectionString string)
 	return db, nil
 }
 
-// waitUntilConnected probes every handle, because Cancel has no effect on a
-// handle that has never reached the cluster.
+func (db *DB) getConnection(threadIndex int) *connection {
+	return db.connections[threadIndex].Load()
+}
+
+// waitUntilConnected probes every connection, so that no later request gets the errors of a first one.
 func (db *DB) waitUntilConnected(ctx context.Context, config Config) error {
-	results := make(chan error, len(db.handles))
-	for _, current := range db.handles {
-		go func() { results <- probeHandle(current, config) }()
+	results := make(chan error, len(db.connections))
+	for index := range db.connections {
+		go func() { results <- db.getConnection(index).probeCluster(ctx, config) }()
 	}
-	for range db.handles {
+	for range db.connections {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -102,29 +108,33 @@ func (db *DB) waitUntilConnected(ctx context.Context, config Config) error {
 	return nil
 }
 
-func probeHandle(current *handle, config Config) error {
-	transaction, err := current.acquireTransaction()
+func (c *connection) probeCluster(ctx context.Context, config Config) error {
+	t, err := c.acquireTransaction()
 	if err != nil {
 		return err
 	}
-	defer current.releaseTransaction(transaction)
-	options := transaction.Options()
-	if err := options.SetTimeout(max(config.ConnectTimeout.Milliseconds(), 1)); err != nil {
+	defer t.release()
+	return retryProbe(func() error {
+		return t.runCall(ctx, func(batch *libfdb.Batch) {
+			// The timeout counts from the creation of the transaction.
+			batch.SetIntegerOption(libfdb.TimeoutMilliseconds, max(config.ConnectTimeout.Milliseconds(), 1))
+			if batch.SetOption(libfdb.PriorityImmediate); config.AcceptsLockedDatabase {
+				batch.SetOption(libfdb.ReadLockAware)
+			}
+			batch.GetReadVersion()
+		}, nil)
+	}, getErrorCode, func(code int) error {
+		// A first connection always reports cluster_version_changed.
+		return t.backOff(ctx, code)
+	})
+}
+
+// backOff returns nil, after a delay and a reset of t, if the error code allows a retry.
+func (t *transaction) backOff(ctx context.Context, code int) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return retryProbe(func() error {
-		err := options.SetPrioritySystemImmediate()
-		if err == nil && config.AcceptsLockedDatabase {
-			err = options.SetReadLockAware()
-		}
-		if err == nil {
-			_, err = transaction.GetReadVersion().Get()
-		}
-		return err
-	}, getErrorCode, func(code int) error {
-		// A first connection always reports cluster_version_changed. OnError keeps the timeout running.
-		return transaction.OnError(binding.Error{Code: code}).Get()
-	})
+	return t.runCall(ctx, func(batch *libfdb.Batch) { batch.OnError(code) }, nil)
 }
 
 func describeConnectError(config Config, err error) error {
@@ -162,10 +172,9 @@ func (db *DB) readKeyWithTimeout(key string, timeout time.Duration) ([]byte, err
 
 // readSpecialKey reads a key that starts with "\xff\xff", which needs no read version.
 func (db *DB) readSpecialKey(ctx context.Context, key string) (value []byte, err error) {
-	err = db.runReadOnly(ctx, 1, func(transaction binding.Transaction) (err error) {
-		value, err = transaction.Get(binding.Key(key)).Get()
-		return err
-	})
+	err = db.runReadOnly(ctx, singleCall{
+		func(batch *libfdb.Batch) { batch.Get([]byte(key)) },
+		func(call libfdb.Call) { value = call.GetResult(0).CopyValue() }})
 	return value, err
 }
 
@@ -185,9 +194,11 @@ func (db *DB) Limits() kv.Limits {
 
 // Close implements kv.DB. Commits in flight get an unknown result.
 func (db *DB) Close() error {
+	db.connectionMutex.Lock()
+	defer db.connectionMutex.Unlock()
 	db.cancel()
-	for _, current := range db.handles {
-		current.closeDatabase()
+	for index := range db.connections {
+		db.getConnection(index).close()
 	}
 	return nil
 }

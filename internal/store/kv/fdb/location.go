@@ -4,11 +4,10 @@ package fdb
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
-	binding "github.com/apple/foundationdb/bindings/go/src/fdb"
+	"github.com/parvane/kvbridge/internal/store/kv/fdb/libfdb"
 )
 
 // Neither a backup nor disaster recovery copies these keys. A copy of the disks
@@ -21,16 +20,14 @@ const (
 // GetLocation returns the ID of the FoundationDB cluster and the HOST:PORT of its coordinators.
 func (db *DB) GetLocation(ctx context.Context) (instanceID string, addresses []string, err error) {
 	var clusterID, connectionString []byte
-	err = db.runReadOnly(ctx, 1, func(transaction binding.Transaction) (err error) {
-		options := transaction.Options()
-		if err := errors.Join(options.SetReadSystemKeys(), options.SetPrioritySystemImmediate()); err != nil {
-			return err
-		}
-		if connectionString, err = transaction.Get(binding.Key(coordinatorsKey)).Get(); err == nil {
-			clusterID, err = transaction.Get(binding.Key(clusterIDKey)).Get()
-		}
-		return err
-	})
+	err = db.runReadOnly(ctx, singleCall{func(batch *libfdb.Batch) {
+		batch.SetOption(libfdb.ReadSystemKeys)
+		batch.SetOption(libfdb.PriorityImmediate)
+		batch.Get([]byte(coordinatorsKey))
+		batch.Get([]byte(clusterIDKey))
+	}, func(call libfdb.Call) {
+		connectionString, clusterID = call.GetResult(0).CopyValue(), call.GetResult(1).CopyValue()
+	}})
 	if err != nil {
 		return "", nil, err
 	}

@@ -8,39 +8,38 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
+	"slices"
 	"sync"
 
-	binding "github.com/apple/foundationdb/bindings/go/src/fdb"
+	"github.com/parvane/kvbridge/internal/store/kv/fdb/libfdb"
 )
-
-// apiVersion is served by the client libraries of FoundationDB 7.3 and later.
-const apiVersion = 730
 
 // network is the client library's state, of which a process has one.
 var network struct {
-	// mutex also protects the binding's unsynchronized cache of handles.
 	mutex       sync.Mutex
 	threadCount int
 	err         error
+	// trackedFiles holds the arguments of trackClusterFile.
+	trackedFiles []string
 }
 
 // openDatabases returns one handle for each network thread. The library assigns
 // handles to threads in turn.
-func openDatabases(connectionString string, threadCount int) ([]binding.Database, error) {
+func openDatabases(connectionString string, threadCount int) ([]libfdb.Database, error) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	if network.threadCount == 0 {
-		network.threadCount, network.err = threadCount, configureNetwork(threadCount)
+		network.threadCount, network.err = threadCount, startNetwork(threadCount)
 	}
 	if network.err != nil {
 		return nil, fmt.Errorf("initialize the FoundationDB client library (7.3 or later is required): %w", network.err)
 	}
-	var databases []binding.Database
+	var databases []libfdb.Database
 	for range network.threadCount {
-		database, err := binding.OpenWithConnectionString(connectionString)
+		database, err := libfdb.OpenDatabase(connectionString)
 		if err != nil {
 			for _, opened := range databases {
-				opened.Close()
+				opened.Destroy()
 			}
 			return nil, err
 		}
@@ -49,25 +48,12 @@ func openDatabases(connectionString string, threadCount int) ([]binding.Database
 	return databases, nil
 }
 
-func configureNetwork(threadCount int) error {
-	if err := binding.APIVersion(apiVersion); err != nil {
-		return err
-	}
-	options := binding.Options()
-	// Without these, requests to a cluster of another version wait for ever and
-	// cannot be canceled.
-	if err := errors.Join(options.SetFailIncompatibleClient(), options.SetDisableClientBypass()); err != nil {
-		return err
-	}
-	if threadCount == 1 {
-		return nil
-	}
-	// Each thread runs its own copy of the library.
+func startNetwork(threadCount int) error {
 	libraryPath, err := findLibraryPath()
-	if err != nil {
+	if err != nil && threadCount > 1 {
 		return err
 	}
-	return errors.Join(options.SetExternalClientLibrary(libraryPath), options.SetClientThreadsPerVersion(int64(threadCount)))
+	return libfdb.StartNetwork(threadCount, libraryPath)
 }
 
 var libraryPathPattern = regexp.MustCompile(`(?m)/.*/libfdb_c[^/\n]*$`)
@@ -83,18 +69,22 @@ func findLibraryPath() (string, error) {
 
 // trackClusterFile lets the library rewrite the cluster file when the
 // coordinators change, which handles opened from a connection string do not do.
-// The binding keeps one such handle for each path until the process ends.
+// One such handle for each path stays open until the process ends.
 func trackClusterFile(path string) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
-	if _, err := binding.OpenDatabase(path); err != nil {
+	if slices.Contains(network.trackedFiles, path) {
+		return
+	}
+	network.trackedFiles = append(network.trackedFiles, path)
+	if _, err := libfdb.OpenClusterFile(path); err != nil {
 		slog.Warn("the FoundationDB cluster file will not follow a change of coordinators", "path", path, "error", err)
 	}
 }
 
 // getErrorCode returns 0 if err is not a FoundationDB error.
 func getErrorCode(err error) int {
-	var libraryError binding.Error
+	var libraryError libfdb.Error
 	errors.As(err, &libraryError)
-	return libraryError.Code
+	return int(libraryError)
 }

@@ -15,7 +15,7 @@ func (db *DB) isConnected(ctx context.Context, config Config) bool {
 }
 
 func (db *DB) reconnect(ctx context.Context, config Config, connectionString string) error {
-	replacement, err := connectHandles(ctx, config, connectionString)
+	replacement, err := openConnections(ctx, config, connectionString)
 	if err != nil {
 		return err
 	}
@@ -29,8 +29,13 @@ func (db *DB) reconnect(ctx context.Context, config Config, connectionString str
 	if err := checkInstanceID(actualID, db.instanceID.Load()); err != nil {
 		return err
 	}
-	for index, current := range db.handles {
-		current.swapDatabase(replacement.handles[index])
+	db.connectionMutex.Lock()
+	defer db.connectionMutex.Unlock()
+	// The closing of replacement ends the requests on the previous connections.
+	for index := range db.connections {
+		if db.lifetime.Err() == nil {
+			replacement.connections[index].Store(db.connections[index].Swap(replacement.getConnection(index)))
+		}
 	}
 	return nil
 }

@@ -134,10 +134,16 @@ func (t throttle) setHealth(state health) {
 // admitCommit waits until a commit of size bytes may be sent. It fails with
 // kv.ErrThrottled after maxAdmissionDelay or when ctx ends.
 func (t throttle) admitCommit(ctx context.Context, priority kv.Priority, size int) error {
-	if priority == kv.PriorityImmediate {
+	if t.tryAdmitCommit(priority, size) {
 		return nil
 	}
 	return t.getLimiter(priority).waitForBytes(ctx, size)
+}
+
+// tryAdmitCommit is admitCommit without the wait.
+func (t throttle) tryAdmitCommit(priority kv.Priority, size int) bool {
+	l := t.getLimiter(priority)
+	return priority == kv.PriorityImmediate || len(l.turn) == 0 && l.takeBytes(size) == 0
 }
 
 // getLibraryPriority returns the priority that FoundationDB is told. The
@@ -223,9 +229,6 @@ func (l *limiter) takeBytes(size int) time.Duration {
 }
 
 func (l *limiter) waitForBytes(ctx context.Context, size int) error {
-	if len(l.turn) == 0 && l.takeBytes(size) == 0 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeoutCause(ctx, maxAdmissionDelay, errQueuesTooLong)
 	defer cancel()
 	select {

@@ -16,7 +16,7 @@ func TestContract(t *testing.T) {
 	t.Skip("needs -tags fdb and FDB_CLUSTER_FILE")
 }
 
-// TestTaggedCodeTypeChecks needs neither libfdb_c nor its header: the binding's
+// TestTaggedCodeTypeChecks needs neither libfdb_c nor its header: package libfdb's
 // exported declarations use no C type, so its own errors do not matter.
 func TestTaggedCodeTypeChecks(t *testing.T) {
 	loaded, err := packages.Load(&packages.Config{

@@ -4,6 +4,7 @@ package kvtest
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,16 +55,26 @@ var contractCases = []contractCase{
 	{"TransactionLimit", testTransactionLimit},
 	{"InvalidKeys", testInvalidKeys},
 	{"StrictSerializability", testStrictSerializability},
+	{"CallsInFlight", testCallsInFlight},
 	{"Close", testClose},
 }
 
-// Run runs the suite as subtests of t. A case starts again after a transient
+// blockingOnlyCases gain nothing from UseAsyncCalls.
+var blockingOnlyCases = []string{"SizeEstimates", "VersionWindow", "CallsInFlight"}
+
+// Run runs the suite as subtests of t, with blocking and with asynchronous calls.
+// A case starts again after a transient
 // store error, so the store may recover or report spurious conflicts meanwhile.
 func Run(t *testing.T, config Config) {
 	for _, current := range contractCases {
 		t.Run(current.name, func(t *testing.T) {
 			runCase(t, config.Open(t), config.AdvanceVersion, current.run)
 		})
+		if !slices.Contains(blockingOnlyCases, current.name) {
+			t.Run("Async"+current.name, func(t *testing.T) {
+				runCase(t, UseAsyncCalls(config.Open(t)), config.AdvanceVersion, current.run)
+			})
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -13,6 +14,8 @@ type prefixDB struct {
 	prefix []byte
 	limits kv.Limits
 }
+
+var _ kv.AsyncDB = (*prefixDB)(nil)
 
 // Wrap returns a view of inner that adds prefix to every key that it sends and
 // removes it from every key that it returns. Its limits are reduced so that
@@ -51,7 +54,27 @@ func (a *keyArena) prefixRanges(ranges []kv.Range) []kv.Range {
 	return prefixed
 }
 
+func (db *prefixDB) StartGetReadVersion(ctx context.Context, events *eventqueue.Queue, priority kv.Priority, onDone func(kv.Version, error)) {
+	kv.StartGetReadVersion(ctx, db.DB, events, priority, onDone)
+}
+
 func (db *prefixDB) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	prefixed, err := db.prefixQueries(queries)
+	if err != nil {
+		return nil, err
+	}
+	return db.removePrefixes(db.DB.Read(ctx, version, prefixed))
+}
+
+func (db *prefixDB) StartRead(ctx context.Context, events *eventqueue.Queue, version kv.Version, queries []kv.Query, onDone func([]kv.Result, error)) {
+	if prefixed, err := db.prefixQueries(queries); err != nil {
+		kv.PostResult(events, nil, err, onDone)
+	} else {
+		kv.StartRead(ctx, db.DB, events, version, prefixed, func(results []kv.Result, err error) { onDone(db.removePrefixes(results, err)) })
+	}
+}
+
+func (db *prefixDB) prefixQueries(queries []kv.Query) ([]kv.Query, error) {
 	keyBytes := 0
 	for _, query := range queries {
 		if err := kv.ValidateQuery(query); err != nil {
@@ -68,7 +91,10 @@ func (db *prefixDB) Read(ctx context.Context, version kv.Version, queries []kv.Q
 		}
 		prefixed[index] = query
 	}
-	results, err := db.DB.Read(ctx, version, prefixed)
+	return prefixed, nil
+}
+
+func (db *prefixDB) removePrefixes(results []kv.Result, err error) ([]kv.Result, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +107,27 @@ func (db *prefixDB) Read(ctx context.Context, version kv.Version, queries []kv.Q
 }
 
 func (db *prefixDB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	prefixed, err := db.prefixCommit(commit)
+	if err != nil {
+		return 0, err
+	}
+	return db.DB.Commit(ctx, prefixed)
+}
+
+func (db *prefixDB) StartCommit(ctx context.Context, events *eventqueue.Queue, commit *kv.Commit, onDone func(kv.Version, error)) {
+	if prefixed, err := db.prefixCommit(commit); err != nil {
+		kv.PostResult(events, 0, err, onDone)
+	} else {
+		kv.StartCommit(ctx, db.DB, events, prefixed, onDone)
+	}
+}
+
+func (db *prefixDB) prefixCommit(commit *kv.Commit) (*kv.Commit, error) {
 	if commit.IsReadOnly() {
-		return commit.ReadVersion, nil
+		return &kv.Commit{ReadVersion: commit.ReadVersion}, nil
 	}
 	if err := db.limits.ValidateCommit(commit); err != nil {
-		return 0, err
+		return nil, err
 	}
 	arena := db.newArena(countKeys(commit))
 	prefixed := *commit
@@ -99,7 +141,7 @@ func (db *prefixDB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, 
 		}
 		prefixed.Mutations[index] = mutation
 	}
-	return db.DB.Commit(ctx, &prefixed)
+	return &prefixed, nil
 }
 
 func countKeys(commit *kv.Commit) (keyCount, keyBytes int) {
