@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/ops/admin"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
@@ -123,10 +124,17 @@ func runCheck(ctx context.Context, options checkOptions) error {
 	if err != nil {
 		return fmt.Errorf("read the data: %w", err)
 	}
-	problemCount := len(view.Problems) + data.ProblemCount
+	uploads, err := upload.Check(ctx, db)
+	for _, problem := range uploads.Problems {
+		fmt.Println("import:", problem)
+	}
+	if err != nil {
+		return fmt.Errorf("read the staged import files: %w", err)
+	}
+	problemCount := len(view.Problems) + data.ProblemCount + len(uploads.Problems)
 	fmt.Printf("regions=%d adapters=%d keys=%d records=%d locks=%d chunks=%d staged_chunks=%d intents=%d problems=%d\n",
 		view.RegionCount, view.AdapterCount, data.KeyCount, data.RecordCount, data.LockCount, data.ChunkCount,
-		data.StagedChunkCount, data.IntentCount, problemCount)
+		data.StagedChunkCount, data.IntentCount+uploads.IngestCount, problemCount)
 	if problemCount > 0 {
 		return errReported
 	}

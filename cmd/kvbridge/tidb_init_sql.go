@@ -6,12 +6,13 @@ import (
 	"github.com/spf13/cobra"
 )
 
-const tidbInitScript = `-- Prepares TiDB for kvbridge. Running it again is harmless.
+const tidbInitScript = `-- Reverts what earlier versions of this script changed. A new cluster needs none
+-- of it, and running it again is harmless.
 
--- These features write through the ImportSST service, which kvbridge lacks.
+-- These are TiDB's defaults. They need the ImportSST service, and so storage format 3.
 -- TiDB accepts the second statement only after the first.
-SET GLOBAL tidb_enable_dist_task = OFF;
-SET GLOBAL tidb_ddl_enable_fast_reorg = OFF;
+SET GLOBAL tidb_ddl_enable_fast_reorg = ON;
+SET GLOBAL tidb_enable_dist_task = ON;
 
 -- Earlier versions of this script kept some functions in TiDB. If this deletes
 -- rows, repeat the last statement on every other running TiDB server.
@@ -22,10 +23,9 @@ ADMIN RELOAD expr_pushdown_blacklist;
 func init() {
 	rootCommand.AddCommand(&cobra.Command{
 		Use:   "tidb-init-sql",
-		Short: "Print the SQL that prepares TiDB for this cluster",
-		Long: `Print the SQL that turns off the TiDB features that need services which
-kvbridge lacks. Pass it to a new TiDB cluster as its initialize-sql-file, or run
-it once on an existing one.`,
+		Short: "Print the SQL that gives TiDB its default settings back",
+		Long: `Print the SQL that turns on the TiDB features that earlier releases of kvbridge
+turned off. Run it once, after upgrade-format. A new TiDB cluster does not need it.`,
 		Example: `  kvbridge tidb-init-sql > kvbridge.sql
   kvbridge tidb-init-sql | mysql --host 127.0.0.1 --port 4000 --user root`,
 		Args: cobra.NoArgs,

@@ -57,7 +57,7 @@ func (n *Node) startMaintenance(ctx context.Context) {
 	})
 	n.repeat(ctx, "restore spilled lock tables", interval, n.restoreLockTables)
 	n.repeat(ctx, "collect garbage", interval, collector.collect)
-	n.repeat(ctx, "collect abandoned chunks", abandonedIntervalCount*interval, n.collectAbandoned)
+	n.repeat(ctx, "collect abandoned chunks and files", abandonedIntervalCount*interval, n.collectAbandoned)
 }
 
 // repeat runs task until ctx ends. A failed run is simply repeated.
@@ -101,7 +101,7 @@ func (n *Node) collectAbandoned(ctx context.Context) error {
 	if owner, _ := n.regions.GetOwnerByKey(nil); !owner.IsLocal || engine == nil {
 		return nil
 	}
-	return engine.CollectAbandoned(ctx, n.regions.IsIncarnationRevoked)
+	return errors.Join(engine.CollectAbandoned(ctx, n.regions.IsIncarnationRevoked), n.imports.CollectAbandoned(ctx))
 }
 
 // garbageCollector collects each owned region once for each safe point.

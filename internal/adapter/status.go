@@ -50,6 +50,10 @@ func (n *Node) serveConfig(response http.ResponseWriter, _ *http.Request) {
 		"storage":         section{"engine": engineType, "api-version": 1, "enable-ttl": false},
 		"raftstore":       section{"raft-entry-max-size": fmt.Sprintf("%dKiB", maxEntryBytes>>10)},
 		"pessimistic-txn": section{"in-memory": n.config.Engine.KeepPessimisticLocksInMemory, "pipelined": false},
-		"pd":              section{"endpoints": n.config.PlacementAddresses},
+		// Import tools size their files by these, which are placement's defaults.
+		"coprocessor": section{"region-split-size": "256MiB", "region-split-keys": 2_560_000},
+		"import":      section{"num-threads": 8},
+		"log-backup":  section{"enable": false},
+		"pd":          section{"endpoints": n.config.PlacementAddresses},
 	})
 }

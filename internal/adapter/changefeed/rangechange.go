@@ -22,7 +22,7 @@ const (
 	recordTimeout = 10 * time.Second
 )
 
-// RunRangeChange calls apply, which deletes span or, if flashbackCommitTS is not 0,
+// RunRangeChange calls apply, which deletes span, ingests rows into it or, if flashbackCommitTS is not 0,
 // restores it at that timestamp. It first ends the overlapping subscriptions and
 // stores a record, from which their successors on any adapter report the change.
 func (r *Registry) RunRangeChange(ctx context.Context, span mvcc.Span, flashbackCommitTS uint64, apply func(context.Context) error) error {
@@ -45,6 +45,15 @@ func (r *Registry) RunRangeChange(ctx context.Context, span mvcc.Span, flashback
 	// After a failure the pending record stays, which only causes repeated reports.
 	_ = r.callWithTimestamp(ctx, func(ctx context.Context, now uint64) error { return r.completeRecord(ctx, pending, now) })
 	return nil
+}
+
+// ReadChangedSpans returns the spans of the range changes that had not ended at sinceTS.
+func (r *Registry) ReadChangedSpans(ctx context.Context, sinceTS uint64) (spans []mvcc.Span, err error) {
+	records, err := topology.ReadRangeChanges(ctx, r.DB, sinceTS)
+	for _, record := range records {
+		spans = append(spans, mvcc.Span{Start: record.StartKey, End: record.EndKey})
+	}
+	return spans, err
 }
 
 // completeRecord lowers the EndTS of pending to endTS. For a flashback it also replaces the records

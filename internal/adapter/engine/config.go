@@ -7,6 +7,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // Config selects the engine's mechanisms and bounds. No setting changes an
@@ -55,6 +56,8 @@ type Config struct {
 	StartConfirmation func(onDone func(error))
 	// Loop, unless nil, runs the completions of store calls.
 	Loop *scheduler.Loop
+	// ReadChangedSpans, unless nil, returns spans that cover every transactional ingest that began after sinceTS was issued.
+	ReadChangedSpans func(ctx context.Context, sinceTS uint64) ([]mvcc.Span, error)
 	// StoreTimeout is how long a read waits for the store before ErrUnavailable.
 	StoreTimeout time.Duration
 }

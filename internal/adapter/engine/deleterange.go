@@ -33,6 +33,13 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 	if err != nil {
 		return err
 	}
+	if gate := r.findSpanGate(keyspace, span); gate != nil {
+		r.abandonLatches(request)
+		if err := r.waitForGate(ctx, gate); err != nil {
+			return err
+		}
+		return r.DeleteRange(ctx, keyspace, start, end)
+	}
 	if err := r.waitForLatches(ctx, request); err != nil {
 		r.abandonLatches(request)
 		return err

@@ -36,11 +36,15 @@ func (s *snapshot) addScannedSpan(span mvcc.Span) {
 // overlapsDeletionAfter reports whether a deletion that follows previous covers a key that the read has used.
 func (s *snapshot) overlapsDeletionAfter(previous *deletion) bool {
 	for d := previous.next.Load(); d != nil; d = d.next.Load() {
-		if d.keyspace == s.keyspace && (slices.ContainsFunc(s.earlierKeys, d.span.Contains) ||
-			slices.ContainsFunc(s.states, func(state *mvcc.KeyState) bool { return d.span.Contains(state.Key) }) ||
-			slices.ContainsFunc(s.scannedSpans, func(span mvcc.Span) bool { return !span.Intersect(d.span).IsEmpty() })) {
+		if d.keyspace == s.keyspace && s.usesKeysIn(d.span) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *snapshot) usesKeysIn(span mvcc.Span) bool {
+	return slices.ContainsFunc(s.earlierKeys, span.Contains) ||
+		slices.ContainsFunc(s.states, func(state *mvcc.KeyState) bool { return span.Contains(state.Key) }) ||
+		slices.ContainsFunc(s.scannedSpans, func(scanned mvcc.Span) bool { return !scanned.Intersect(span).IsEmpty() })
 }

@@ -18,6 +18,8 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
@@ -43,6 +45,8 @@ type Engine struct {
 
 	lockBudget    locktable.Budget
 	confirmations confirmations
+	// ingestSteps has maxIngestStepBytes.
+	ingestSteps *semaphore.Weighted
 
 	maxTS atomicmax.Value[uint64]
 	// maxCommitTS covers every Put and Delete that has begun to commit, also under an earlier owner.
@@ -54,7 +58,7 @@ type Engine struct {
 
 // NewEngine starts the engine of the incarnation that lease belongs to.
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
-	e := &Engine{store: fencedstore.Open(db, lease, config.StoreTimeout), config: config}
+	e := &Engine{store: fencedstore.Open(db, lease, config.StoreTimeout), config: config, ingestSteps: semaphore.NewWeighted(maxIngestStepBytes)}
 	if config.Loop != nil {
 		context.AfterFunc(e.store.Lifetime, config.Loop.DriveQueue(e.store.Events))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -20,6 +21,8 @@ const maxLoadedTransactionBytes = 8 << 20
 type rangeLoad struct {
 	region  *Range
 	request *latch.Request
+	// ingests are the stored records of all regions.
+	ingests []*upload.Ingest
 }
 
 // Load adopts the log and finishes the commands that an earlier owner left, and reads
@@ -102,11 +105,12 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 }
 
 // readFirstPages reports whether any command is incomplete, and returns the revoked logs
-// and the first page of each range's locks and then of each range's manifests. It also raises maxCollectedTS for the earlier owners.
+// and the first page of each range's locks and then of each range's manifests. It also sets the loads'
+// ingests, and raises maxCollectedTS for the earlier owners.
 // Commands wait for this, so it usually takes one round trip.
 func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*writelog.RevokedLog, firstPages []kv.Result, err error) {
 	intents, headerKeys := mvcc.IntentRange(), commitlog.HeaderRange()
-	queries := append(make([]kv.Query, 0, 3+2*len(loads)),
+	queries := append(make([]kv.Query, 0, 4+2*len(loads)),
 		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End}, mvcc.BuildSafePointQuery())
 	for _, load := range loads {
 		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
@@ -115,9 +119,17 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*wri
 	for _, load := range loads {
 		queries = append(queries, load.region.tables.MakeManifestQuery())
 	}
-	results, err := e.tables.ReadStore(queries)
+	ingestKeys := upload.IngestRange()
+	results, err := e.tables.ReadStore(append(queries, kv.Query{Begin: ingestKeys.Begin, End: ingestKeys.End}))
 	if err != nil {
 		return false, nil, nil, err
+	}
+	ingests, err := upload.ReadIngests(e.tables, results[len(queries)])
+	if err != nil {
+		return false, nil, nil, err
+	}
+	for index := range loads {
+		loads[index].ingests = ingests
 	}
 	safePoint, err := mvcc.DecodeSafePoint(results[2])
 	if err != nil {
@@ -154,6 +166,9 @@ func (l rangeLoad) installLocks(fill func(*lockTable) error) {
 		if err == nil {
 			r.locks.Spill()
 			r.locks = table
+			if !r.isLoaded.Load() {
+				r.resumeIngests(l.ingests)
+			}
 			r.isLoaded.Store(true)
 		}
 	})

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type Range struct {
 	firstGeneration atomic.Uint32
 	// lastDeletion is the last finished range deletion, or a placeholder.
 	lastDeletion atomic.Pointer[deletion]
+	// gates belong to the ingests in progress. The pointer changes under mutex.
+	gates atomic.Pointer[gateSet]
 	// ownedTS is above the start timestamp of each transaction that an earlier owner has prewritten.
 	ownedTS uint64
 	// final is set before any other range can write the keys.
@@ -58,12 +61,14 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	r.log = e.log.OpenRegion(bounds)
 	r.tables = e.tables.OpenRegion(bounds, r.log.GetOverlay())
 	r.lastDeletion.Store(&deletion{})
+	r.gates.Store(&gateSet{})
 	if predecessor == nil || predecessor.engine != e {
 		return r
 	}
 	predecessor.mutex.Lock()
 	defer predecessor.mutex.Unlock()
-	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || !predecessor.latches.IsEmpty() {
+	if !predecessor.isLoaded.Load() || !predecessor.isClosed || predecessor.hasUnknownOutcome || !predecessor.latches.IsEmpty() ||
+		len(predecessor.gates.Load().gates) > 0 {
 		return r
 	}
 	if !r.tables.InheritCaches(predecessor.tables) {
@@ -93,8 +98,11 @@ func (r *Range) Checkpoint(ctx context.Context) error {
 	return r.log.Checkpoint(ctx)
 }
 
-// PrepareClose is writelog.RegionLog.PrepareClose.
+// PrepareClose waits for the ingests while the range still serves, and then is writelog.RegionLog.PrepareClose.
 func (r *Range) PrepareClose(ctx context.Context) time.Duration {
+	if r.runWithoutIngests(ctx, func() {}) != nil {
+		return math.MaxInt64
+	}
 	return r.log.PrepareClose(ctx)
 }
 
@@ -103,12 +111,12 @@ func (r *Range) GetLoggedBytes() int64 {
 	return int64(r.log.GetOverlay().GetHeadBytes())
 }
 
-// Close refuses new commands and waits until every write is in the tables. After an
+// Close waits for the ingests, refuses new commands and waits until every write is in the tables. After an
 // error the region must not be transferred; Close can be called again.
 func (r *Range) Close(ctx context.Context) error {
-	r.mutex.Lock()
-	r.isClosed = true
-	r.mutex.Unlock()
+	if err := r.runWithoutIngests(ctx, func() { r.isClosed = true }); err != nil {
+		return err
+	}
 	if err := r.WaitForAdmittedWrites(ctx); err != nil {
 		return err
 	}

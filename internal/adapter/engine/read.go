@@ -40,6 +40,8 @@ type snapshot struct {
 	keyReader
 	// hasScanned means that a scan has read a page while the range was open.
 	hasScanned bool
+	// hasScannedRecords means that a scan has read more than locks.
+	hasScannedRecords bool
 	// scannedSpans, earlierKeys and states cover the keys that the read has used.
 	scannedSpans []mvcc.Span
 	earlierKeys  [][]byte
@@ -52,7 +54,7 @@ type snapshot struct {
 	final *finalState
 }
 
-// Read runs read on the range. It runs it again if it overlaps a range deletion of its keys, or if a value
+// Read runs read on the range. It runs it again if it overlaps a range deletion or an ingest of its keys, or if a value
 // is removed between the reading of its record and of its content, so read must reset its outputs.
 // An error from read is returned only if the engine still holds its lease.
 func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Snapshot) error) error {
@@ -77,7 +79,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 			// This covers all present marks, and cannot starve behind later ones.
 			s.waitTS = e.GetMaxTS() + 1
 		}
-		lastDeletion := r.lastDeletion.Load()
+		lastDeletion, gates := r.lastDeletion.Load(), r.gates.Load()
 		err := s.run(options.Atomic, read)
 		isValueMissing := errors.Is(err, mvcc.ErrValueMissing)
 		if (err == nil || isValueMissing) && s.store.HasRead() && s.overlapsDeletionAfter(lastDeletion) {
@@ -88,6 +90,9 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 			}
 		} else if isValueMissing {
 			readerOptions.BypassesMemory = true
+		}
+		if ingestErr := s.checkIngests(gates); ingestErr != nil {
+			err = ingestErr
 		}
 		if err == nil && options.RequiresOpenRange {
 			return r.verifyOpen()

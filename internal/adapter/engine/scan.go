@@ -154,7 +154,7 @@ func (it *iterator) decodeOpenHead() bool {
 		newest.Value.GetExcerptRow(it.openPage.Heads[0].Key, it.snapshot.usesExcerpt) == nil {
 		return false
 	}
-	it.row = mvcc.Row{Key: it.openPage.Heads[0].Key, Newest: newest, Version: newest}
+	it.row = mvcc.Row{Key: it.openPage.Heads[0].Key, Newest: newest, Version: newest, HasOlderRecords: it.state.HasOlderRecords()}
 	it.openPage.Heads = it.openPage.Heads[1:]
 	it.snapshot.batch.rowCount++
 	return true
@@ -270,6 +270,7 @@ func (it *iterator) loadPage() error {
 // acceptPage follows the store read of a page.
 func (s *snapshot) acceptPage(p *tables.Page) error {
 	scheduler.AddRows(s.store.Context(), len(p.Heads)+len(p.Locks))
+	s.hasScannedRecords = s.hasScannedRecords || p.NeedsHeads
 	if s.addScannedSpan(p.Span); s.store.HasUndoSnapshot() {
 		return s.undoPage(p)
 	}
@@ -386,7 +387,7 @@ func (it *iterator) buildRows(p *page, states []*mvcc.KeyState) error {
 		if err != nil {
 			return err
 		}
-		it.rows[index] = mvcc.Row{Key: state.Key, Lock: state.GetLock(), Newest: state.GetStoredNewest(), Version: version}
+		it.rows[index] = mvcc.Row{Key: state.Key, Lock: state.GetLock(), Newest: state.GetStoredNewest(), Version: version, HasOlderRecords: state.HasOlderRecords()}
 	}
 	return nil
 }

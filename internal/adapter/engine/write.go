@@ -24,6 +24,8 @@ type WriteOptions struct {
 	BypassesCache bool
 	// ReturnsValues makes the values that the command loads count against the reply budget.
 	ReturnsValues bool
+	// gate is set in the steps of an ingest, which pass it.
+	gate *ingestGate
 }
 
 // Completion receives stage 5 of a PendingWrite that has changes. It is called
@@ -92,6 +94,13 @@ func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingW
 	}
 	if err := r.requestLatches(&w.batch.latches); err != nil {
 		return nil, err
+	}
+	if gate := r.findWriteGate(&options); gate != nil {
+		w.Discard()
+		if err := r.waitForGate(ctx, gate); err != nil {
+			return nil, err
+		}
+		return r.BeginWrite(ctx, options)
 	}
 	return w, nil
 }

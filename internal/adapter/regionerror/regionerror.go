@@ -103,7 +103,7 @@ func NewEpochNotMatch(record *topology.Region, request *metapb.RegionEpoch, sibl
 	}
 	return &Error{&errorpb.Error{
 		Message: fmt.Sprintf("EpochNotMatch current epoch of region %d is %s, but you sent %s",
-			record.ID, formatEpoch(record.Epoch()), formatEpoch(request)),
+			record.ID, FormatEpoch(record.Epoch()), FormatEpoch(request)),
 		EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: currentRegions},
 	}}
 }
@@ -114,14 +114,15 @@ func SetSplitMessage(err *errorpb.Error, storeID uint64, request *metapb.RegionE
 		for _, peer := range region.Peers {
 			if peer.StoreId == storeID {
 				err.Message = fmt.Sprintf("EpochNotMatch [region %d] %d epoch changed %s != %s, retry later",
-					region.Id, peer.Id, formatEpoch(region.RegionEpoch), formatEpoch(request))
+					region.Id, peer.Id, FormatEpoch(region.RegionEpoch), FormatEpoch(request))
 			}
 		}
 	}
 }
 
-// formatEpoch omits zero fields, as the protobuf text format does.
-func formatEpoch(epoch *metapb.RegionEpoch) string {
+// FormatEpoch omits zero fields, as the protobuf text format does.
+// FormatEpoch returns the text of epoch in TiKV's messages.
+func FormatEpoch(epoch *metapb.RegionEpoch) string {
 	var fields []string
 	if epoch.GetConfVer() != 0 {
 		fields = append(fields, fmt.Sprintf("conf_ver: %d", epoch.ConfVer))

@@ -112,6 +112,8 @@ type Row struct {
 	Newest *Record
 	// Version is the newest Put or Delete at or before ScanOptions.Timestamp, or nil.
 	Version *Record
+	// HasOlderRecords is false if Newest is the key's only record.
+	HasOlderRecords bool
 }
 
 // Iterator returns the rows of a scan. It holds no resource that needs release.

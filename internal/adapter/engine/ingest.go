@@ -1,0 +1,211 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
+	"github.com/parvane/kvbridge/internal/base/retry"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/upload"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// maxIngestStepBytes bounds the frames that all ingests of an engine apply at a time.
+const maxIngestStepBytes = 8 << 20
+
+var ingestBackoff = retry.Backoff{InitialDelay: 5 * time.Millisecond, MaxDelay: time.Second}
+
+// ErrFilesChanged means that an ingest was not applied because one of its files was ingested, replaced or removed after it was read.
+var ErrFilesChanged = errors.New("a file of the ingest has changed")
+
+// BulkRunner calls run, which writes about byteCount bytes, when foreground work leaves room for that.
+type BulkRunner func(ctx context.Context, byteCount int, run func() error) error
+
+// ingestion is an ingest in progress. It passes these stages:
+//
+//  1. Its gate closes.
+//  2. One fenced transaction stores its record. From then on it counts as applied.
+//  3. Idempotent steps write its rows.
+//  4. The last step deletes the record and the staged rows, and the gate opens.
+//
+// The next owner closes the gate of each record before it serves, and repeats stages 3 and 4.
+// See journal/import.md.
+type ingestion struct {
+	region  *Range
+	record  *upload.Ingest
+	gate    ingestGate
+	runBulk BulkRunner
+}
+
+func (r *Range) newIngestion(record *upload.Ingest, runBulk BulkRunner) *ingestion {
+	return &ingestion{region: r, record: record, gate: ingestGate{keyspace: record.Keyspace, span: record.Span}, runBulk: runBulk}
+}
+
+// NewAttemptID returns an identifier that was never returned before.
+func (e *Engine) NewAttemptID() upload.AttemptID {
+	return upload.AttemptID(e.format.Load().NewChunkID())
+}
+
+// Ingest atomically adds the rows of files, with their own timestamps and regardless of locks. A row replaces a record
+// with the same key and timestamp. record is upload.NewIngest of files, which were staged for this region's bounds.
+// ctx bounds the waits before stage 2.
+func (r *Range) Ingest(ctx context.Context, record *upload.Ingest, files []*upload.File, runBulk BulkRunner) error {
+	if err := r.Load(ctx); err != nil {
+		return err
+	}
+	in := r.newIngestion(record, runBulk)
+	if err := r.closeGate(ctx, &in.gate); err != nil {
+		return err
+	}
+	go func() {
+		err := in.publish(files)
+		if err == nil {
+			err = in.rollForward()
+		}
+		r.endIngest(&in.gate, err)
+	}()
+	return r.engine.store.WaitForCommit(&in.gate.outcome)
+}
+
+// resumeIngests takes all stored records, when the range's first load ends. The caller holds r.mutex.
+func (r *Range) resumeIngests(records []*upload.Ingest) {
+	for _, record := range records {
+		if r.bounds.Contains(record.Keyspace, record.Span.Start) {
+			// The span is unavailable, so its steps do not yield to foreground work.
+			in := r.newIngestion(record, func(_ context.Context, _ int, run func() error) error { return run() })
+			r.addGate(&in.gate)
+			go func() { r.endIngest(&in.gate, in.rollForward()) }()
+		}
+	}
+}
+
+func (in *ingestion) publish(files []*upload.File) error {
+	store, isPublished := in.region.engine.store, false
+	_, err := kv.Transact(store.Lifetime, store.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
+		fence, err := transaction.GetRange(store.Lifetime, kv.KeyRange(store.Lease.Fence().Key), 1)
+		if err == nil {
+			err = store.VerifyFence(transaction.ReadVersion(), kv.Result{Pairs: fence})
+		}
+		if err == nil {
+			isPublished, err = in.record.Publish(store.Lifetime, transaction, files)
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, kv.ErrUnknownResult):
+		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+	case errors.Is(err, mvcc.ErrCorrupt):
+		return err
+	case err != nil:
+		return store.TranslateReadError(err)
+	case !isPublished:
+		return ErrFilesChanged
+	}
+	return nil
+}
+
+// rollForward returns nil, or ErrUnknownOutcome once the range can take no more writes.
+func (in *ingestion) rollForward() error {
+	store := in.region.engine.store
+	var files []*upload.File
+	err := in.repeatStep(store.Lifetime, func() (err error) {
+		files, err = upload.ReadFiles(store.Lifetime, store.DB, in.record.FileIDs)
+		return err
+	})
+	for index := 0; index < len(files) && err == nil; index++ {
+		err = in.applyFile(files[index])
+	}
+	if err == nil {
+		err = in.repeatStep(store.Lifetime, func() error { return in.commitFinalStep(in.record.MakeFinalStep(files)) })
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+	}
+	return nil
+}
+
+// repeatStep calls step until it succeeds, ctx ends or the range is released. An outage, a lapsed lease and an abandoned transition all pass.
+func (in *ingestion) repeatStep(ctx context.Context, step func() error) error {
+	r := in.region
+	for attempt, hasLogged := 0, false; ; attempt++ {
+		err := step()
+		if err == nil {
+			return nil
+		}
+		r.mutex.Lock()
+		isEnded := r.hasUnknownOutcome || r.isClosed && !r.isLoaded.Load()
+		if r.mutex.Unlock(); isEnded || ingestBackoff.Sleep(ctx, attempt) != nil {
+			return err
+		}
+		// A successor that has finished the ingest also explains missing data.
+		if !hasLogged && (errors.Is(err, mvcc.ErrCorrupt) || errors.Is(err, upload.ErrMissing)) && r.engine.store.RefreshVersion(ctx) == nil {
+			hasLogged = true
+			slog.Error("ingest cannot be completed, and its keys stay unavailable", "region_id", in.record.FileIDs[0].RegionID, "error", err)
+		}
+	}
+}
+
+// applyFile writes the frames concurrently. A file has each pair of key and timestamp once, so their order does not matter.
+func (in *ingestion) applyFile(file *upload.File) error {
+	e := in.region.engine
+	steps, ctx := errgroup.WithContext(e.store.Lifetime)
+	weight := int64(min(max(file.MaxFrameBytes, 1), maxIngestStepBytes))
+	steps.SetLimit(int(maxIngestStepBytes / weight))
+	for frameIndex := range file.FrameCount {
+		steps.Go(func() error {
+			return in.repeatStep(ctx, func() error {
+				if err := e.ingestSteps.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				defer e.ingestSteps.Release(weight)
+				rows, err := file.ReadFrame(ctx, e.store.DB, frameIndex)
+				if err != nil {
+					return err
+				}
+				return in.writeRows(ctx, rows)
+			})
+		})
+	}
+	return steps.Wait()
+}
+
+func (in *ingestion) writeRows(ctx context.Context, rows []upload.Row) error {
+	options := WriteOptions{Keyspace: in.record.Keyspace, Keys: make([][]byte, len(rows)), IsBulk: true, BypassesCache: true, gate: &in.gate}
+	byteCount := 0
+	for index := range rows {
+		options.Keys[index] = rows[index].Key
+		byteCount += rows[index].GetBytes()
+	}
+	return in.runBulk(ctx, byteCount, func() error {
+		return in.region.Write(ctx, options, func(writer mvcc.Writer) error {
+			records := make([]mvcc.Record, len(rows))
+			for index, row := range rows {
+				if records[index] = row.MakeRecord(); row.IsDelete && options.Keyspace != mvcc.Transactional {
+					writer.DeleteRecord(row.Key, mvcc.RawTimestamp)
+				} else {
+					writer.PutRecord(row.Key, &records[index])
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func (in *ingestion) commitFinalStep(step mvcc.Step) error {
+	r := in.region
+	// The request has no keys. It makes a region transfer wait.
+	request := &latch.Request{}
+	if err := r.requestLatches(request); err != nil {
+		return err
+	}
+	err := r.log.CommitStep(writelog.Foreground, step, true)
+	r.releaseLatches(request, err, nil)
+	return err
+}

@@ -1,0 +1,136 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/base/binaryreader"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// CheckReport is the result of Check.
+type CheckReport struct {
+	// FileCount counts the files that hold staged data, and IngestCount the ingests in progress.
+	FileCount, IngestCount int
+	Problems               []string
+}
+
+// Check verifies that each ingest has its files, each complete file its rows, and all staged data a file. It can run beside a live cluster.
+func Check(ctx context.Context, db kv.DB) (report CheckReport, err error) {
+	// Data that exists before and after the scan of the files had a record during it.
+	unlisted, err := listAttemptsWithData(ctx, db)
+	if err != nil {
+		return report, err
+	}
+	err = ScanFiles(ctx, db, func(files []*File) error {
+		for _, file := range files {
+			if file.State == Ingested {
+				continue
+			}
+			report.FileCount++
+			unlisted = slices.DeleteFunc(unlisted, func(attempt AttemptID) bool { return attempt == file.Attempt })
+			if err := report.addIfCorrupt(file.checkRows(ctx, db)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return report, report.addIfCorrupt(err)
+	}
+	remaining, err := listAttemptsWithData(ctx, db)
+	for _, attempt := range unlisted {
+		if slices.Contains(remaining, attempt) {
+			report.Problems = append(report.Problems, fmt.Sprintf("staged data of attempt %v has no file", attempt))
+		}
+	}
+	if err != nil {
+		return report, err
+	}
+	err = report.addIfCorrupt(transact(ctx, db, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		report.IngestCount, err = checkIngests(ctx, transaction)
+		return err
+	}))
+	return report, err
+}
+
+// addIfCorrupt returns err unless that describes a problem.
+func (r *CheckReport) addIfCorrupt(err error) error {
+	if errors.Is(err, mvcc.ErrCorrupt) {
+		r.Problems = append(r.Problems, err.Error())
+		return nil
+	}
+	return err
+}
+
+func listAttemptsWithData(ctx context.Context, db kv.DB) (attempts []AttemptID, _ error) {
+	for keys := kv.PrefixRange([]byte(dataPrefix)); ; {
+		results, err := freshReader{ctx, db}.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: 1}})
+		if err != nil || len(results[0].Pairs) == 0 {
+			return attempts, err
+		}
+		key := results[0].Pairs[0].Key
+		reader := binaryreader.Reader{Rest: key[len(dataPrefix):]}
+		attempts = append(attempts, readAttemptID(&reader))
+		keys.Begin = kv.PrefixEnd(key[:len(key)-len(reader.Rest)])
+	}
+}
+
+// checkRows ignores a file that has changed meanwhile.
+func (f *File) checkRows(ctx context.Context, db kv.DB) error {
+	if f.State == Writing {
+		return nil
+	}
+	problem := f.verifyFrames(ctx, db)
+	if !errors.Is(problem, mvcc.ErrCorrupt) {
+		return problem
+	}
+	switch stored, err := ReadFiles(ctx, db, []FileID{f.ID}); {
+	case errors.Is(err, ErrMissing):
+		return nil
+	case err != nil || stored[0].Attempt != f.Attempt || stored[0].State == Ingested:
+		return err
+	}
+	return problem
+}
+
+func (f *File) verifyFrames(ctx context.Context, db kv.DB) error {
+	var rowCount uint64
+	for frameIndex := range f.FrameCount {
+		rows, err := f.ReadFrame(ctx, db, frameIndex)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(rows, func(row Row) bool { return !f.Span.Contains(row.Key) }) {
+			return fmt.Errorf("%w: file %x has a row outside its span", mvcc.ErrCorrupt, f.ID.UUID)
+		}
+		rowCount += uint64(len(rows))
+	}
+	if rowCount != f.RowCount {
+		return fmt.Errorf("%w: file %x has %d rows, expected %d", mvcc.ErrCorrupt, f.ID.UUID, rowCount, f.RowCount)
+	}
+	return nil
+}
+
+func checkIngests(ctx context.Context, transaction *kv.Transaction) (ingestCount int, _ error) {
+	pairs, err := transaction.GetRange(ctx, IngestRange(), 0)
+	if err != nil {
+		return 0, err
+	}
+	for _, pair := range pairs {
+		ingest, err := decodeIngest(pair)
+		if err != nil {
+			return 0, err
+		}
+		files, err := getFiles(ctx, transaction, ingest.FileIDs)
+		if errors.Is(err, ErrMissing) || slices.ContainsFunc(files, func(file *File) bool { return file.State != Published }) {
+			return 0, fmt.Errorf("%w: ingest %x lists a file that is not published", mvcc.ErrCorrupt, pair.Key)
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return len(pairs), nil
+}

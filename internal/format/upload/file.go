@@ -1,0 +1,194 @@
+package upload
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/parvane/kvbridge/internal/base/binaryreader"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+var (
+	// ErrMissing means that a file was never staged completely, or has been removed or replaced.
+	ErrMissing = errors.New("file is not staged")
+	// ErrPublished means that a file cannot be written because its ingest is in progress.
+	ErrPublished = errors.New("file is being ingested")
+)
+
+// State is the stage of a file's life.
+type State uint8
+
+const (
+	// Writing means that an adapter has claimed the file and is staging its rows.
+	Writing State = iota
+	// Staged means that all rows are durable.
+	Staged
+	// Published means that an Ingest record lists the file. Only the region's owner may change it.
+	Published
+	// Ingested marks a file whose rows were applied, so that a repeated request succeeds. It has no data.
+	Ingested
+)
+
+// File is the record of an uploaded file.
+type File struct {
+	ID      FileID
+	Attempt AttemptID
+	State   State
+	// StoreID is the adapter that claimed the file.
+	StoreID uint64
+	// Timestamp is the SQL timestamp of the claim or, once the file is Ingested, of its publication.
+	Timestamp uint64
+	Keyspace  mvcc.Keyspace
+
+	// The remaining fields are set from Staged on. Span runs from the first key to just after the last.
+	Span                            mvcc.Span
+	RowCount, RowBytes, MaxCommitTS uint64
+	// MaxFrameBytes is the largest result of Frame.GetBytes.
+	FrameCount, MaxFrameBytes int
+}
+
+func (f *File) encode() []byte {
+	buffer := appendNumbers([]byte{byte(f.State), byte(f.Keyspace)}, f.Attempt.Incarnation, f.Attempt.Sequence)
+	for _, number := range []uint64{f.StoreID, f.Timestamp, f.RowCount, f.RowBytes, f.MaxCommitTS, uint64(f.FrameCount), uint64(f.MaxFrameBytes)} {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, f.Span.Start), f.Span.End)
+}
+
+func decodeFile(pair kv.Pair) (*File, error) {
+	key, value := binaryreader.Reader{Rest: pair.Key[len(filePrefix):]}, binaryreader.Reader{Rest: pair.Value}
+	f := &File{
+		ID: readFileID(&key), State: State(value.ReadUint8()), Keyspace: mvcc.Keyspace(value.ReadUint8()), Attempt: readAttemptID(&value),
+		StoreID: value.ReadUvarint(), Timestamp: value.ReadUvarint(), RowCount: value.ReadUvarint(), RowBytes: value.ReadUvarint(),
+		MaxCommitTS: value.ReadUvarint(), FrameCount: int(value.ReadUvarint()), MaxFrameBytes: int(value.ReadUvarint()),
+		Span: mvcc.Span{Start: value.ReadPrefixed(), End: value.ReadPrefixed()},
+	}
+	if key.IsInvalid || value.IsInvalid || len(key.Rest)+len(value.Rest) > 0 || f.State > Ingested || f.Keyspace > mvcc.Raw || f.FrameCount < 0 || f.MaxFrameBytes < 0 {
+		return nil, fmt.Errorf("%w: invalid record of the uploaded file %x", mvcc.ErrCorrupt, f.ID.UUID)
+	}
+	return f, nil
+}
+
+// getFile returns nil if id has no record.
+func getFile(ctx context.Context, transaction *kv.Transaction, id FileID) (*File, error) {
+	key := id.makeKey()
+	value, isFound, err := transaction.Get(ctx, key)
+	if !isFound {
+		return nil, err
+	}
+	return decodeFile(kv.Pair{Key: key, Value: value})
+}
+
+// listDataRanges returns the store keys of the file's staged rows.
+func (f *File) listDataRanges() []kv.Range {
+	return []kv.Range{kv.PrefixRange(f.Attempt.makeKey(dataPrefix))}
+}
+
+func (f *File) clearData(transaction *kv.Transaction) {
+	for _, keys := range f.listDataRanges() {
+		transaction.ClearRange(keys)
+	}
+}
+
+// transact runs an idempotent transaction.
+func transact(ctx context.Context, db kv.DB, priority kv.Priority, run func(*kv.Transaction) error) error {
+	_, err := kv.Transact(ctx, db, kv.TransactOptions{Priority: priority, RetryUnknown: true}, run)
+	return err
+}
+
+// Claim stores f, in the state Writing, and reports whether its adapter must stage the rows. It leaves
+// the file to another adapter that has staged it or still can. An adapter replaces its own earlier upload.
+func (f *File) Claim(ctx context.Context, db kv.DB, isRevoked func(incarnation uint64) bool) (isClaimed bool, err error) {
+	err = transact(ctx, db, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		stored, err := getFile(ctx, transaction, f.ID)
+		isClaimed = false
+		switch {
+		case err != nil:
+			return err
+		case stored == nil:
+		case stored.State == Published:
+			return ErrPublished
+		case stored.StoreID == f.StoreID || stored.State == Ingested || stored.State == Writing && isRevoked(stored.Attempt.Incarnation):
+			stored.clearData(transaction)
+		default:
+			return nil
+		}
+		isClaimed = true
+		transaction.Set(f.ID.makeKey(), f.encode())
+		return nil
+	})
+	return isClaimed, err
+}
+
+// Stage commits mutations, which add data to the claimed file, as bulk work. It fails with ErrMissing if the claim is lost.
+func (f *File) Stage(ctx context.Context, db kv.DB, mutations []kv.Mutation) error {
+	return transact(ctx, db, kv.PriorityBatch, func(transaction *kv.Transaction) error {
+		if stored, err := getFile(ctx, transaction, f.ID); err != nil {
+			return err
+		} else if stored == nil || stored.Attempt != f.Attempt {
+			return ErrMissing
+		}
+		for _, mutation := range mutations {
+			transaction.Set(mutation.Key, mutation.Value)
+		}
+		return nil
+	})
+}
+
+// Complete follows the last Stage, and stores f in the state Staged.
+func (f *File) Complete(ctx context.Context, db kv.DB) error {
+	staged := *f
+	staged.State = Staged
+	return transact(ctx, db, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		switch stored, err := getFile(ctx, transaction, f.ID); {
+		case err != nil:
+			return err
+		case stored == nil || stored.Attempt != f.Attempt:
+			return ErrMissing
+		case stored.State == Writing:
+			transaction.Set(f.ID.makeKey(), staged.encode())
+		}
+		return nil
+	})
+}
+
+// Remove deletes the file and its data, unless its attempt or its state has changed. The state must not be Published.
+func (f *File) Remove(ctx context.Context, db kv.DB) error {
+	return transact(ctx, db, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		stored, err := getFile(ctx, transaction, f.ID)
+		if stored != nil && stored.Attempt == f.Attempt && stored.State == f.State {
+			stored.clearData(transaction)
+			transaction.Clear(f.ID.makeKey())
+		}
+		return err
+	})
+}
+
+// ScanFiles calls visit for each page of file records. The pages have different store versions.
+func ScanFiles(ctx context.Context, db kv.DB, visit func([]*File) error) error {
+	const pageFileCount = 256
+	for keys, hasMore := kv.PrefixRange([]byte(filePrefix)), true; hasMore; {
+		var pairs []kv.Pair
+		err := transact(ctx, db, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+			pairs, err = transaction.GetRange(ctx, keys, pageFileCount)
+			return err
+		})
+		if err != nil || len(pairs) == 0 {
+			return err
+		}
+		files := make([]*File, len(pairs))
+		for index, pair := range pairs {
+			if files[index], err = decodeFile(pair); err != nil {
+				return err
+			}
+		}
+		if err := visit(files); err != nil {
+			return err
+		}
+		keys.Begin, hasMore = kv.KeyAfter(pairs[len(pairs)-1].Key), len(pairs) == pageFileCount
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package upload
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/minio/minlz"
+
+	"github.com/parvane/kvbridge/internal/base/binaryreader"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	// rowOverheadBytes is about what the store counts for a row's mutation, besides its key and value.
+	rowOverheadBytes = 64
+	// maxPartBytes is the length of the store values that hold a frame.
+	maxPartBytes = 64 << 10
+
+	framePlain, frameMinLZ = 1, 2
+)
+
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Row is one version of a key. Its start timestamp equals CommitTS.
+type Row struct {
+	Key, Value []byte
+	CommitTS   uint64
+	IsDelete   bool
+}
+
+// GetBytes returns about the size of the store mutations that write the row.
+func (r *Row) GetBytes() int {
+	return len(r.Key) + len(r.Value) + rowOverheadBytes
+}
+
+// MakeRecord returns the record of a transactional row, or of a raw Put.
+func (r *Row) MakeRecord() mvcc.Record {
+	if r.IsDelete {
+		return mvcc.Record{Type: mvcc.RecordDelete, StartTS: r.CommitTS, CommitTS: r.CommitTS}
+	}
+	return mvcc.Record{Type: mvcc.RecordPut, StartTS: r.CommitTS, CommitTS: r.CommitTS, Value: mvcc.NewValue(r.Value)}
+}
+
+// Frame collects rows that the owner applies in one write. The zero value is empty.
+type Frame struct {
+	payload   []byte
+	byteCount int
+}
+
+// AddRow copies row into the frame.
+func (f *Frame) AddRow(row *Row) {
+	f.byteCount += row.GetBytes()
+	f.payload = binary.BigEndian.AppendUint64(binaryreader.AppendPrefixed(f.payload, row.Key), row.CommitTS)
+	if row.IsDelete {
+		f.payload = append(f.payload, 0)
+	} else {
+		f.payload = append(binary.AppendUvarint(f.payload, uint64(len(row.Value))+1), row.Value...)
+	}
+}
+
+// GetBytes returns the sum of Row.GetBytes.
+func (f *Frame) GetBytes() int {
+	return f.byteCount
+}
+
+// Encode returns the mutations that store the frame as number frameIndex of attempt.
+func (f *Frame) Encode(attempt AttemptID, frameIndex int, limits kv.Limits) (mutations []kv.Mutation) {
+	data, encoding := f.payload, byte(framePlain)
+	// MinLZ refuses a block above 8 MiB.
+	if compressed, err := minlz.Encode(nil, data, minlz.LevelFastest); err == nil && len(compressed) < len(data) {
+		data, encoding = compressed, frameMinLZ
+	}
+	prefix := attempt.makeFramePrefix(frameIndex)
+	data = append(data, encoding)
+	data = binary.BigEndian.AppendUint32(data, computeChecksum(prefix, data))
+	for part := range slices.Chunk(data, min(maxPartBytes, limits.ValueBytes)) {
+		key := binary.BigEndian.AppendUint32(slices.Clip(prefix), uint32(len(mutations)))
+		mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: key, Value: part})
+	}
+	return mutations
+}
+
+func computeChecksum(prefix, data []byte) uint32 {
+	return crc32.Update(crc32.Checksum(prefix, crcTable), crcTable, data)
+}
+
+// decodeFrame takes the concatenated values under prefix.
+func decodeFrame(prefix, data []byte) (rows []Row, err error) {
+	const trailerBytes = 1 + crc32.Size
+	if len(data) < trailerBytes || computeChecksum(prefix, data[:len(data)-crc32.Size]) != binary.BigEndian.Uint32(data[len(data)-crc32.Size:]) {
+		return nil, fmt.Errorf("%w: staged frame %x is missing or fails its checksum", mvcc.ErrCorrupt, prefix)
+	}
+	reader, encoding := binaryreader.Reader{Rest: data[:len(data)-trailerBytes]}, data[len(data)-trailerBytes]
+	if encoding == frameMinLZ {
+		reader.Rest, err = minlz.Decode(nil, reader.Rest)
+	}
+	for err == nil && len(reader.Rest) > 0 {
+		row := Row{Key: reader.ReadPrefixed(), CommitTS: reader.ReadBigEndian()}
+		if length := reader.ReadUvarint(); length > 0 {
+			row.Value = reader.ReadBytes(length - 1)
+		} else {
+			row.IsDelete = true
+		}
+		rows = append(rows, row)
+	}
+	if err != nil || reader.IsInvalid || encoding != framePlain && encoding != frameMinLZ {
+		return nil, fmt.Errorf("%w: staged frame %x has an invalid encoding", mvcc.ErrCorrupt, prefix)
+	}
+	return rows, nil
+}
+
+// ReadFrame returns the rows of one of the file's frames.
+func (f *File) ReadFrame(ctx context.Context, db kv.DB, frameIndex int) ([]Row, error) {
+	prefix := f.Attempt.makeFramePrefix(frameIndex)
+	var data []byte
+	// The data is immutable, so each page can have its own version.
+	err := mvcc.ScanStore(freshReader{ctx, db}, kv.PrefixRange(prefix), func(pair kv.Pair) (bool, error) {
+		data = append(data, pair.Value...)
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return decodeFrame(prefix, data)
+}
+
+// freshReader implements mvcc.StoreReader with a new read version for each call.
+type freshReader struct {
+	ctx context.Context
+	db  kv.DB
+}
+
+// ReadStore implements mvcc.StoreReader.
+func (r freshReader) ReadStore(queries []kv.Query) (results []kv.Result, err error) {
+	err = transact(r.ctx, r.db, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		results, err = r.db.Read(r.ctx, transaction.ReadVersion(), queries)
+		return err
+	})
+	return results, err
+}
