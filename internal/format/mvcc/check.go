@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -58,8 +59,8 @@ type checkPart struct {
 	span     Span
 }
 
-// Check verifies the locks, heads, histories and chunks of all keys, in bounded
-// memory for each key, with the commit logs applied. It can run beside a live cluster.
+// Check verifies the segments, and the locks, heads, histories and chunks of all keys, in bounded
+// memory for each segment and key, with the commit logs applied. It can run beside a live cluster.
 func Check(ctx context.Context, db kv.DB) (CheckReport, error) {
 	return CheckSpan(ctx, db, CheckOptions{})
 }
@@ -105,7 +106,7 @@ func CheckSpan(ctx context.Context, db kv.DB, options CheckOptions) (total Check
 // different keys: the chunks of documents among few, and the heads among all.
 func findPartKeys(ctx context.Context, db kv.DB, keyspace Keyspace, span Span, concurrency int) (keys [][]byte, err error) {
 	const partsPerWorker, minPartBytes, maxPartBytes = 8, 4 << 20, 1 << 30
-	for _, table := range DataRanges(keyspace, span) {
+	for _, table := range append(DataRanges(keyspace, span), segment.GetTableRange(segment.RunTable, HeadRange(keyspace, span))) {
 		size, err := db.EstimateSize(ctx, table)
 		if err != nil {
 			return nil, err
@@ -121,13 +122,12 @@ func findPartKeys(ctx context.Context, db kv.DB, keyspace Keyspace, span Span, c
 	return slices.CompactFunc(keys, bytes.Equal), nil
 }
 
-// check reads the part in passes, each of which has its own store version.
-func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSource, options *CheckOptions) (total CheckReport, err error) {
+// checkInPasses reads the part in passes, each of which has its own store version. After an error, p is what remains.
+func (p *checkPart) checkInPasses(store *checkReader, options *CheckOptions) (total CheckReport, err error) {
 	// The first pass can start on a version that is about to expire.
 	const maxSingleVersionPassCount = 2
-	store := &checkReader{ctx: ctx, source: snapshots, pageBytes: options.PageBytes}
 	for failedCount := 0; ; {
-		pass := checker{store: store, checkPart: p, getSafePoint: options.GetSafePoint, maxProblemCount: maxReportedProblems}
+		pass := checker{store: store, checkPart: *p, getSafePoint: options.GetSafePoint, maxProblemCount: maxReportedProblems}
 		if err = store.renewSnapshot(); err == nil && failedCount < maxSingleVersionPassCount {
 			err = pass.run()
 		} else if err == nil {
@@ -135,7 +135,7 @@ func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSourc
 			var hasMore bool
 			if hasMore, err = pass.checkFirstKey(); hasMore {
 				total.add(pass.report)
-				p, failedCount = pass.checkPart, 0
+				*p, failedCount = pass.checkPart, 0
 				continue
 			}
 		}
@@ -143,7 +143,7 @@ func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSourc
 			return total, nil
 		}
 		if failedCount++; !bytes.Equal(pass.span.Start, p.span.Start) {
-			p, failedCount = pass.checkPart, 0
+			*p, failedCount = pass.checkPart, 0
 		}
 		if !kv.IsRetryable(err) || failedCount == maxFailedPassCount {
 			return total, err

@@ -186,15 +186,19 @@ func (c *checker) addProblem(key []byte, format string, arguments ...any) {
 	}
 }
 
-// readIncompleteCommands finds the chunks that are staged, and those that a
-// published intent has yet to refer to.
-func (c *checker) readIncompleteCommands() error {
+// readStagedPrefixes finds the chunks and runs that are staged.
+func (c *checker) readStagedPrefixes() error {
 	c.pending = map[string]bool{}
-	err := ScanStore(c.store, kv.PrefixRange([]byte{stagingTable}), func(pair kv.Pair) (bool, error) {
+	return ScanStore(c.store, kv.PrefixRange([]byte{stagingTable}), func(pair kv.Pair) (bool, error) {
 		c.pending[string(getStagedChunkPrefix(pair))] = true
 		return true, nil
 	})
-	if err != nil {
+}
+
+// readIncompleteCommands finds the chunks that are staged, and those that a
+// published intent has yet to refer to.
+func (c *checker) readIncompleteCommands() error {
+	if err := c.readStagedPrefixes(); err != nil {
 		return err
 	}
 	return ScanStore(c.store, IntentRange(), func(pair kv.Pair) (bool, error) {

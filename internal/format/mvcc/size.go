@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -18,23 +19,30 @@ type tableSize struct {
 	byteCount int64
 }
 
+// regionSize is the estimated size of a region's data.
+type regionSize struct {
+	totalBytes int64
+	tables     []tableSize
+	packedRows packedRows
+}
+
 // EstimateSize returns the approximate bytes of the region's transactional and raw data.
 func EstimateSize(ctx context.Context, db kv.DB, bounds Bounds) (int64, error) {
-	total, _, err := estimateTables(ctx, db, bounds)
-	return total, err
+	size, err := estimateRegion(ctx, db, bounds)
+	return size.totalBytes, err
 }
 
 // FindSplitKeys returns at most partCount-1 ascending keys strictly inside the region
 // that divide its data into about equal parts, and none if one key has nearly all data.
 func FindSplitKeys(ctx context.Context, db kv.DB, bounds Bounds, partCount int) ([][]byte, error) {
-	total, tables, err := estimateTables(ctx, db, bounds)
+	size, err := estimateRegion(ctx, db, bounds)
 	if err != nil || partCount < 2 {
 		return nil, err
 	}
 	// FoundationDB divides each shard by itself and adds the shard boundaries, so its
 	// points are evenly spaced only if they are much closer together than the shards.
 	const pointsPerPart = 16
-	points, err := sampleSplitKeys(ctx, db, tables, max(total/int64(partCount*pointsPerPart), 1))
+	points, err := size.sampleSplitKeys(ctx, db, max(size.totalBytes/int64(partCount*pointsPerPart), 1))
 	span := bounds.GetSpan(Transactional)
 	first := sort.Search(len(points), func(index int) bool { return bytes.Compare(points[index], span.Start) > 0 })
 	insideCount := sort.Search(len(points)-first, func(index int) bool { return !span.Contains(points[first+index]) })
@@ -48,9 +56,15 @@ func FindSplitKeys(ctx context.Context, db kv.DB, bounds Bounds, partCount int) 
 	return slices.CompactFunc(keys, bytes.Equal), nil
 }
 
-// sampleSplitKeys returns, in order, one split key for about every spacingBytes of tables.
-func sampleSplitKeys(ctx context.Context, db kv.DB, tables []tableSize, spacingBytes int64) (keys [][]byte, _ error) {
-	for _, table := range tables {
+// sampleSplitKeys returns, in order, one split key for about every spacingBytes.
+func (s *regionSize) sampleSplitKeys(ctx context.Context, db kv.DB, spacingBytes int64) ([][]byte, error) {
+	// A split key may be off by this many points in order to fall between two segments.
+	const maxSegmentPointCount = 3
+	keys, err := s.packedRows.sampleKeys(spacingBytes, maxSegmentPointCount*spacingBytes)
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range s.tables {
 		if table.byteCount < spacingBytes {
 			continue
 		}
@@ -90,7 +104,7 @@ func ComputeRawSplitKey(rawKey []byte) (key []byte) {
 }
 
 // findUserSplitKeys returns ordered user keys strictly inside span that divide table,
-// which is one of its DataRanges, into parts of about partBytes. A key whose data
+// which is one of its DataRanges or holds its runs, into parts of about partBytes. A key whose data
 // exceeds partBytes is repeated.
 func findUserSplitKeys(ctx context.Context, db kv.DB, table kv.Range, span Span, partBytes int64) (keys [][]byte, err error) {
 	points, err := db.GetSplitPoints(ctx, table, partBytes)
@@ -110,12 +124,14 @@ func findUserSplitKeys(ctx context.Context, db kv.DB, table kv.Range, span Span,
 // a stored key: FoundationDB's shard boundaries are the shortest prefixes that separate two keys.
 func parseSplitPoint(point []byte) []byte {
 	key, _, err := parseDataKey(point)
-	if err == nil {
-		return key
+	if err != nil {
+		// The encoding follows each group of 8 bytes with a marker.
+		for group := range slices.Chunk(point[1:], 9) {
+			key = append(key, group[:min(len(group), 8)]...)
+		}
 	}
-	// The encoding follows each group of 8 bytes with a marker.
-	for group := range slices.Chunk(point[1:], 9) {
-		key = append(key, group[:min(len(group), 8)]...)
+	if point[0] == segment.RunTable && len(key) > 0 {
+		return UserKey(key)
 	}
 	return key
 }
@@ -128,15 +144,19 @@ func parseDataKey(storeKey []byte) (key, suffix []byte, err error) {
 	return parseEncodedKey(storeKey)
 }
 
-func estimateTables(ctx context.Context, db kv.DB, bounds Bounds) (total int64, tables []tableSize, _ error) {
+func estimateRegion(ctx context.Context, db kv.DB, bounds Bounds) (size regionSize, err error) {
+	if size.packedRows, err = readPackedRows(ctx, db, bounds); err != nil {
+		return size, err
+	}
+	size.totalBytes = countDecodedBytes(size.packedRows.manifests...)
 	for keyspace := range KeyspaceCount {
 		for _, keys := range DataRanges(keyspace, bounds.GetSpan(keyspace)) {
 			byteCount, err := db.EstimateSize(ctx, keys)
 			if err != nil {
-				return 0, nil, fmt.Errorf("estimate size: %w", err)
+				return regionSize{}, fmt.Errorf("estimate size: %w", err)
 			}
-			total, tables = total+byteCount, append(tables, tableSize{keyspace, keys, byteCount})
+			size.totalBytes, size.tables = size.totalBytes+byteCount, append(size.tables, tableSize{keyspace, keys, byteCount})
 		}
 	}
-	return total, tables, nil
+	return size, nil
 }

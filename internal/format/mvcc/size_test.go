@@ -11,6 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 // shardedTable answers size queries as FoundationDB does, for a table of rows of rowBytes each.
@@ -63,7 +64,7 @@ func TestSplitKeysAreEvenAtAnyShardSize(t *testing.T) {
 		for _, shardRowCount := range []int{3, 50, 170, 500, rowCount} {
 			for _, partCount := range []int{2, 5} {
 				description := fmt.Sprintf("%s, shards of %d rows, %d parts", name, shardRowCount, partCount)
-				keys, err := FindSplitKeys(t.Context(), shardedTable{storeKeys: storeKeys, shardRowCount: shardRowCount}, Bounds{}, partCount)
+				keys, err := FindSplitKeys(t.Context(), shardedTable{DB: memkv.New(), storeKeys: storeKeys, shardRowCount: shardRowCount}, Bounds{}, partCount)
 				require.NoError(t, err)
 				require.Len(t, keys, partCount-1, description)
 				for index, key := range keys {
@@ -88,7 +89,7 @@ func FuzzParseSplitPoint(f *testing.F) {
 // countRowsBeforeRawSplit halves a region of 1,000 raw rows, and returns the row count of the left part.
 func countRowsBeforeRawSplit(t *testing.T, keyspace Keyspace, makeKey func(index int) []byte) int {
 	var rawKeys [][]byte
-	table := shardedTable{shardRowCount: 170}
+	table := shardedTable{DB: memkv.New(), shardRowCount: 170}
 	for index := range 1000 {
 		rawKeys, table.storeKeys = append(rawKeys, makeKey(index)), append(table.storeKeys, HeadKey(keyspace, makeKey(index)))
 	}

@@ -23,6 +23,9 @@ const (
 	// Each further window of a query is 1<<growthShift times as large as its missing rows need, because many are deleted.
 	growthShift    = 2
 	maxGrowthShift = 16
+	// A window starts anywhere in a run's first block. It counts on 1/firstBlockDivisor
+	// of that block, because another round trip costs far more than another block.
+	firstBlockDivisor = 8
 	// A result is copied if it would keep more than maxPinnedRatio times its size in memory.
 	maxPinnedRatio = 4
 )
@@ -148,8 +151,7 @@ func (t *task) planWindow() {
 		if nearest.blockCount > 0 {
 			info := nearest.run.index.GetInfo(nearest.firstIndex + (nearest.blockCount-1)*t.getDirection())
 			if nearest.blockCount == 1 {
-				// On average, half of the first block precedes the window.
-				info.RowCount, info.DecodedBytes = (info.RowCount+1)/2, info.DecodedBytes/2
+				info.RowCount, info.DecodedBytes = 1+info.RowCount/firstBlockDivisor, info.DecodedBytes/firstBlockDivisor
 			}
 			if rowCount, byteCount = rowCount-info.RowCount, byteCount-info.DecodedBytes; rowCount <= 0 || byteCount <= 0 {
 				if t.query.Reverse {
@@ -183,11 +185,10 @@ func (t *task) startTier(tier *tier) {
 	}
 }
 
-// findNearestTier returns nil if no tier has a bound. Of equal bounds, one without blocks comes first.
+// findNearestTier returns nil if no tier has a bound. Of equal bounds it returns the newest run's, whose row overrides the others.
 func (t *task) findNearestTier() (nearest *tier) {
 	for index := range t.tiers {
-		if tier := &t.tiers[index]; tier.bound != nil && (nearest == nil ||
-			cmp.Or(t.getDirection()*bytes.Compare(tier.bound, nearest.bound), tier.blockCount-nearest.blockCount) < 0) {
+		if tier := &t.tiers[index]; tier.bound != nil && (nearest == nil || t.getDirection()*bytes.Compare(tier.bound, nearest.bound) < 0) {
 			nearest = tier
 		}
 	}

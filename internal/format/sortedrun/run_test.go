@@ -2,6 +2,7 @@ package sortedrun
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -76,7 +77,7 @@ func TestRunHoldsItsRowsWithinTheValueLimit(t *testing.T) {
 		run := ReadRun(&reader, written.Run.Prefix)
 		require.Equal(t, written.Run, run)
 		require.False(t, reader.IsInvalid)
-		require.Len(t, stored, run.ValueCount)
+		require.NoError(t, run.Check(stored))
 		actual, err := readRows(&run, stored)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
@@ -95,9 +96,31 @@ func TestDamagedMissingOrMisplacedValueIsAnError(t *testing.T) {
 		for _, replacement := range [][]kv.Pair{
 			nil, {{Key: pair.Key}}, {{Key: pair.Key, Value: pair.Value[1:]}}, {{Key: pair.Key, Value: stored[(index+1)%len(stored)].Value}},
 		} {
-			_, err := readRows(&written.Run, slices.Replace(slices.Clone(stored), index, index+1, replacement...))
+			damaged := slices.Replace(slices.Clone(stored), index, index+1, replacement...)
+			_, err := readRows(&written.Run, damaged)
 			require.ErrorIs(t, err, block.ErrCorrupt, "value %d", index)
+			require.ErrorIs(t, written.Run.Check(damaged), block.ErrCorrupt, "value %d", index)
 		}
+	}
+}
+
+// A faulty writer produces these, with valid checksums.
+func TestCheckFindsIndexThatContradictsTheRows(t *testing.T) {
+	for expected, damage := range map[string]func(run *Run, lastKey []byte, info *BlockInfo){
+		"wrong filter":         func(_ *Run, _ []byte, info *BlockInfo) { clear(info.Filter) },
+		"not describe block 0": func(_ *Run, lastKey []byte, _ *BlockInfo) { lastKey[len(lastKey)-1]++ },
+		"does not describe":    func(_ *Run, _ []byte, info *BlockInfo) { info.RowCount++ },
+		"does not match":       func(_ *Run, _ []byte, info *BlockInfo) { info.Extent.End++ },
+		"wrong first key":      func(run *Run, _ []byte, _ *BlockInfo) { run.FirstKey = kv.KeyAfter(run.FirstKey) },
+		"expected 3,":          func(run *Run, _ []byte, _ *BlockInfo) { run.RowCount++ },
+	} {
+		written, stored := writeRun(t, makeRows(2, 8, 100), Options{BlockBytes: 1, HasFilters: true, Limits: kv.DefaultLimits()})
+		run, index, info := &written.Run, &Index{}, written.Index.GetInfo(0)
+		damage(run, written.Index.GetLastKey(0), &info)
+		index.entries.Append(written.Index.GetLastKey(0), info.encode())
+		index.entries.Append(run.LastKey, written.Index.GetInfo(1).encode())
+		stored[2].Value = run.encodeIndex(index)
+		require.ErrorContains(t, run.Check(stored), expected)
 	}
 }
 
@@ -127,8 +150,9 @@ func FuzzDecodeIndex(f *testing.F) {
 		}
 		index.entries.Append(written.Index.GetLastKey(0), firstEntry)
 		index.entries.Append(written.Index.GetLastKey(1), secondEntry)
-		if _, err := readRows(&run, append(stored[:2:2], kv.Pair{Key: stored[2].Key, Value: run.encodeIndex(index)})); err != nil {
-			require.ErrorIs(t, err, block.ErrCorrupt)
-		}
+		values := append(stored[:2:2], kv.Pair{Key: stored[2].Key, Value: run.encodeIndex(index)})
+		rows, err := readRows(&run, values)
+		require.True(t, err == nil || errors.Is(err, block.ErrCorrupt))
+		require.True(t, run.Check(values) != nil || len(rows) == 2)
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/verify/workload/dataset"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
@@ -172,16 +173,19 @@ func (r *runner) forEachPart(ctx context.Context, parts []mvcc.Span, read func(c
 }
 
 // scanStore fetches the rows' store records in pages of the size that the
-// adapters use, and decodes nothing.
+// adapters use. It unpacks them, and decodes no record.
 func (r *runner) scanStore(ctx context.Context, parts []mvcc.Span) error {
+	const cacheBytes = 64 << 20
 	var rowCount atomic.Int64
+	cache := packed.NewCache(cacheBytes)
 	err := r.forEachPart(ctx, parts, func(ctx context.Context, part mvcc.Span) error {
 		keys := mvcc.HeadRange(mvcc.Transactional, part)
 		query := kv.Query{Begin: keys.Begin, End: keys.End, ByteLimit: mvcc.ScanPageBytes}
 		version, err := r.Store.GetReadVersion(ctx, kv.PriorityDefault)
 		for hasMore := true; hasMore && err == nil; {
 			var results []kv.Result
-			if results, err = r.Store.Read(ctx, version, []kv.Query{query}); err == nil {
+			read := func(queries []kv.Query) ([]kv.Result, error) { return r.Store.Read(ctx, version, queries) }
+			if results, err = packed.Read(read, nil, cache, []kv.Query{query}); err == nil {
 				rowCount.Add(int64(len(results[0].Pairs)))
 				query, hasMore = query.Resume(results[0])
 			} else if kv.IsRetryable(err) {

@@ -1,0 +1,73 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+
+	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/format/packed"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// check verifies how the part's rows are packed, and then its keys.
+func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSource, options *CheckOptions) (total CheckReport, err error) {
+	store := &checkReader{ctx: ctx, source: snapshots, pageBytes: options.PageBytes}
+	if p.keyspace == Transactional {
+		if total, err = p.checkSegments(new(*store)); err != nil {
+			return total, err
+		}
+	}
+	report, err := p.checkReadableKeys(store, options)
+	total.add(report)
+	return total, err
+}
+
+// checkSegments verifies each segment that starts in the part at one store version.
+func (p checkPart) checkSegments(store *checkReader) (CheckReport, error) {
+	c, rest := checker{checkPart: p, store: store, maxProblemCount: maxReportedProblems}, HeadRange(p.keyspace, p.span)
+	for failedCount := 0; !rest.IsEmpty(); {
+		err := store.renewSnapshot()
+		if err == nil {
+			err = c.readStagedPrefixes()
+		}
+		for err == nil && !rest.IsEmpty() {
+			var problems []packed.Problem
+			if rest, problems, err = packed.CheckFirstSegment(store.snapshot.ReadStored, rest, func(prefix []byte) bool { return c.pending[string(prefix)] }); err == nil {
+				failedCount = 0
+			}
+			for _, problem := range problems {
+				c.addProblem(UserKey(problem.Begin), "segment: %s", problem.Description)
+			}
+		}
+		if failedCount++; err != nil && (!kv.IsRetryable(err) || failedCount == maxFailedPassCount) {
+			return c.report, err
+		}
+	}
+	return c.report, nil
+}
+
+// checkReadableKeys skips, with a problem, the keys of each segment that cannot be read.
+func (p checkPart) checkReadableKeys(store *checkReader, options *CheckOptions) (total CheckReport, err error) {
+	for {
+		report, err := p.checkInPasses(store, options)
+		total.add(report)
+		damage, isDamaged := errors.AsType[*packed.DamageError](err)
+		if !isDamaged {
+			return total, err
+		}
+		skipped := p.span.Intersect(Span{Start: UserKey(damage.Keys.Begin), End: UserKey(damage.Keys.End)})
+		if before := (checkPart{p.keyspace, Span{p.span.Start, skipped.Start}}); len(skipped.Start) > 0 && !before.span.IsEmpty() {
+			report, err := before.checkReadableKeys(store, options)
+			if total.add(report); err != nil {
+				return total, err
+			}
+		}
+		c := checker{checkPart: p, maxProblemCount: 1}
+		c.addProblem(skipped.Start, "keys up to %x were not checked: %v", skipped.End, damage)
+		if total.add(c.report); len(skipped.End) == 0 {
+			return total, nil
+		} else if p.span.Start = skipped.End; p.span.IsEmpty() {
+			return total, nil
+		}
+	}
+}
