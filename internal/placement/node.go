@@ -104,13 +104,21 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		peer.close()
 		return nil, errors.Join(err, member.Etcd.Abort(), config.Listener.Close())
 	}
+	clientPort, err := servePorts(config, member, lockWitness)
+	if err != nil {
+		peer.close()
+		if lockWitness != nil {
+			err = errors.Join(err, lockWitness.Close())
+		}
+		return nil, errors.Join(err, member.Etcd.Abort(), config.Listener.Close())
+	}
 	taskCtx, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	node := &Node{
 		address:     config.AdvertiseAddress,
 		hasPeers:    len(config.MemberNames) > 1,
 		coordinator: member,
 		witness:     lockWitness,
-		ports:       servePorts(config, member, lockWitness),
+		ports:       clientPort,
 		peerPort:    peer,
 		stopTasks:   stopTasks,
 		done:        make(chan struct{}),
@@ -226,7 +234,7 @@ func newCoordinator(ctx context.Context, config Config, peer *peerPort) (*coordi
 		Clock:       election.Clock{GetMonotonicTime: clock.Now, GetWallTime: config.GetWallTime},
 		Routing:     config.Routing,
 		HTTPClient:  security.NewHTTPClient(0),
-		DialMember:  security.Dial,
+		DialMember:  security.DialRaw,
 		MemberCount: len(config.MemberNames),
 		TrustsClock: config.TrustsClock,
 		Logger:      config.Logger,

@@ -35,6 +35,7 @@ const (
 // ports serves the client port, split by protocol.
 type ports struct {
 	listener          net.Listener
+	stopLoop          func()
 	splitter          cmux.CMux
 	grpcServer        *grpc.Server
 	forwarder         *pdgrpc.Forwarder
@@ -42,13 +43,19 @@ type ports struct {
 	stopConfirmations context.CancelFunc
 }
 
-func servePorts(config Config, member *coordinator.Coordinator, lockWitness *witness.Witness) *ports {
+func servePorts(config Config, member *coordinator.Coordinator, lockWitness *witness.Witness) (*ports, error) {
+	limits := transport.NewServerLimits()
+	listener, stopLoop, err := startLoop(config.Listener, limits, member, lockWitness)
+	if err != nil {
+		return nil, err
+	}
 	forwarder := pdgrpc.NewForwarder(member, config.Security)
 	served := &ports{
 		forwarder: forwarder,
-		listener:  config.Listener,
-		splitter:  cmux.New(config.Listener),
-		grpcServer: grpc.NewServer(append(slices.Concat(transport.GRPCServerOptions(), forwarder.GetServerOptions()),
+		listener:  listener,
+		stopLoop:  stopLoop,
+		splitter:  cmux.New(listener),
+		grpcServer: grpc.NewServer(append(slices.Concat(limits.GetGRPCOptions(), forwarder.GetServerOptions()),
 			grpc.MaxRecvMsgSize(maxMessageBytes), grpc.UnknownServiceHandler(member.Etcd.ForwardStream))...),
 		httpServer: newHTTPServer(pdhttp.NewHandler(member, config.Security), config.Logger),
 	}
@@ -69,7 +76,7 @@ func servePorts(config Config, member *coordinator.Coordinator, lockWitness *wit
 	go func() { _ = served.grpcServer.Serve(grpcListener) }()
 	go func() { _ = served.httpServer.Serve(httpListener) }()
 	go func() { _ = served.splitter.Serve() }()
-	return served
+	return served, nil
 }
 
 func acceptConfirmations(ctx context.Context, listener net.Listener, member *coordinator.Coordinator) {
@@ -93,6 +100,7 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 
 // closeClientPort ignores errors, since the servers close the shared listener too.
 func (p *ports) closeClientPort() {
+	p.stopLoop()
 	_ = p.listener.Close()
 	p.splitter.Close()
 	p.stopConfirmations()

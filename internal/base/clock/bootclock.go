@@ -12,7 +12,7 @@ import (
 // Now returns the time since an arbitrary instant. It never goes back.
 func Now() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(clockID, &now); err != nil {
+	if err := readClock(&now); err != nil {
 		panic("clock_gettime: " + err.Error())
 	}
 	return time.Duration(now.Nano())

@@ -4,5 +4,5 @@ package clock
 
 import "golang.org/x/sys/unix"
 
-// On macOS, CLOCK_MONOTONIC counts suspension.
-const clockID = unix.CLOCK_MONOTONIC
+// readClock uses CLOCK_MONOTONIC, which counts suspension on macOS.
+func readClock(now *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, now) }

@@ -15,6 +15,7 @@ import (
 type Listener struct {
 	socket    *net.TCPListener
 	tlsConfig *tls.Config
+	usesRawIO bool
 	slots     chan struct{}
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -59,7 +60,11 @@ func (l *Listener) AcceptSocket() (*Socket, error) {
 			return nil, err
 		}
 		if host := connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(); l.admitHost(host) {
-			return &Socket{TCPConn: connection, releaseSlot: sync.OnceFunc(func() { l.releaseHost(host) })}, nil
+			socket := &Socket{TCPConn: connection, releaseSlot: sync.OnceFunc(func() { l.releaseHost(host) })}
+			if l.usesRawIO {
+				socket.enableRawIO()
+			}
+			return socket, nil
 		}
 		limitHits.WithLabelValues("host_connections").Inc()
 		_ = connection.Close()
@@ -97,6 +102,8 @@ func (l *Listener) Close() error {
 type Socket struct {
 	*net.TCPConn
 	releaseSlot func()
+	// rawReader and rawWriter are nil without raw I/O.
+	rawReader, rawWriter *rawCall
 }
 
 // Close implements net.Conn.

@@ -2,12 +2,18 @@ package witnessproto
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-const serviceName = "kvbridge.witness.v1.Witness"
+const (
+	serviceName = "kvbridge.witness.v1.Witness"
+	// envelopeField is the number of wrapperspb.BytesValue.Value.
+	envelopeField = 1
+)
 
 // Method names a method of Server.
 type Method string
@@ -17,6 +23,9 @@ const (
 	AppendMethod Method = "Append"
 	SealMethod   Method = "Seal"
 )
+
+// GetFullName returns the method's HTTP/2 path.
+func (m Method) GetFullName() string { return "/" + serviceName + "/" + string(m) }
 
 // Server is the service that a placement member offers to adapters.
 type Server interface {
@@ -54,6 +63,21 @@ func (s Stream) Receive() (Message, error) {
 	return DecodeMessage(envelope.Value)
 }
 
+// AppendEnvelope appends the gRPC message that Send would send.
+func (m *Message) AppendEnvelope(buffer []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(buffer, envelopeField, protowire.BytesType), m.Encode())
+}
+
+// DecodeEnvelope decodes a gRPC message from Send. The result aliases data.
+func DecodeEnvelope(data []byte) (Message, error) {
+	if field, wireType, tagBytes := protowire.ConsumeTag(data); field == envelopeField && wireType == protowire.BytesType {
+		if value, valueBytes := protowire.ConsumeBytes(data[tagBytes:]); tagBytes+valueBytes == len(data) {
+			return DecodeMessage(value)
+		}
+	}
+	return Message{}, fmt.Errorf("%w: envelope of %d bytes", ErrInvalidEncoding, len(data))
+}
+
 // RegisterServer adds the service to registrar.
 func RegisterServer(registrar grpc.ServiceRegistrar, server Server) {
 	describe := func(method Method, handle func(Stream) error) grpc.StreamDesc {
@@ -66,6 +90,6 @@ func RegisterServer(registrar grpc.ServiceRegistrar, server Server) {
 
 // OpenStream starts a call, which lasts until ctx ends.
 func OpenStream(ctx context.Context, connection grpc.ClientConnInterface, method Method) (Stream, error) {
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/"+serviceName+"/"+string(method))
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method.GetFullName())
 	return Stream{stream}, err
 }

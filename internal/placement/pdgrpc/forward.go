@@ -120,7 +120,7 @@ func (f *Forwarder) interceptStream(server any, downstream grpc.ServerStream, in
 	if err != nil {
 		return err
 	} else if connection == nil {
-		if info.FullMethod == "/pdpb.PD/Tso" {
+		if info.FullMethod == tsoMethod {
 			downstream = timestampStream{downstream, f.node, cmp.Or(metadata.ValueFromIncomingContext(ctx, forwarderNameKey)...)}
 		}
 		return handler(server, downstream)

@@ -23,7 +23,7 @@ var errNotLeader = status.Error(codes.Unavailable, "not leader")
 
 // Register adds PD's services to server.
 func Register(server *grpc.Server, node *coordinator.Coordinator) {
-	pdpb.RegisterPDServer(server, &pdService{node: node, header: &pdpb.ResponseHeader{ClusterId: node.ClusterID}})
+	pdpb.RegisterPDServer(server, newPDService(node))
 	deadlockpb.RegisterDeadlockServer(server, &lockWaitService{node: node})
 	rmpb.RegisterResourceManagerServer(server, &resourceManagerService{node: node})
 	meta_storagepb.RegisterMetaStorageServer(server, &metaStorageService{node: node})
@@ -35,6 +35,10 @@ type pdService struct {
 	node *coordinator.Coordinator
 	// header is shared by all successful responses.
 	header *pdpb.ResponseHeader
+}
+
+func newPDService(node *coordinator.Coordinator) *pdService {
+	return &pdService{node: node, header: &pdpb.ResponseHeader{ClusterId: node.ClusterID}}
 }
 
 // convertError gives the errors of a term their gRPC status.

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
 )
@@ -25,7 +26,12 @@ var (
 	})
 )
 
-// Tso answers each request on the stream's own goroutine.
+func countTimestamps(count uint32) {
+	tsoRequestCounter.Inc()
+	timestampCounter.Add(float64(count))
+}
+
+// Tso serves the streams that TimestampLoop does not.
 func (s *pdService) Tso(stream pdpb.PD_TsoServer) error {
 	ctx := stream.Context()
 	var request pdpb.TsoRequest
@@ -37,10 +43,9 @@ func (s *pdService) Tso(stream pdpb.PD_TsoServer) error {
 		}
 		timestamp, err := s.serveTsoRequest(ctx, &request)
 		if err != nil {
-			return err
+			return convertTsoError(err)
 		}
-		tsoRequestCounter.Inc()
-		timestampCounter.Add(float64(request.Count))
+		countTimestamps(request.Count)
 		response := &pdpb.TsoResponse{Header: s.header, Count: request.Count, Timestamp: convertTimestamp(timestamp)}
 		if err := stream.Send(response); err != nil {
 			return err
@@ -48,29 +53,40 @@ func (s *pdService) Tso(stream pdpb.PD_TsoServer) error {
 	}
 }
 
-// serveTsoRequest makes PD's checks of a stream, whose order and errors differ from a unary call's.
-func (s *pdService) serveTsoRequest(ctx context.Context, request *pdpb.TsoRequest) (timestamp election.Timestamp, err error) {
-	const errorPrefix = "[PD:tso:ErrGenerateTimestamp]generate timestamp failed, "
+const tsoErrorPrefix = "[PD:tso:ErrGenerateTimestamp]generate timestamp failed, "
+
+// checkTsoRequest makes PD's checks of a stream, whose order and errors differ from a unary call's.
+func (s *pdService) checkTsoRequest(request *pdpb.TsoRequest) (*coordinator.Leadership, error) {
 	if err := s.checkClusterID(request.Header); err != nil {
-		return timestamp, err
+		return nil, err
 	}
 	if location := request.DcLocation; location != "" && location != "global" {
-		return timestamp, fmt.Errorf("[PD:tso:ErrGetAllocator]get allocator failed, %.256s allocator not found, generate timestamp failed", location)
+		return nil, fmt.Errorf("[PD:tso:ErrGetAllocator]get allocator failed, %.256s allocator not found, generate timestamp failed", location)
 	}
 	leadership, err := s.node.GetLeadership()
 	switch {
 	case err != nil:
 	case request.Count == 0:
-		err = errors.New(errorPrefix + "tso count should be positive")
+		err = errors.New(tsoErrorPrefix + "tso count should be positive")
 	case request.Count > election.MaxCount:
-		err = errors.New(errorPrefix + "generate global tso maximum number of retries exceeded")
-	default:
-		timestamp, err = leadership.Allocate(ctx, request.Count)
+		err = errors.New(tsoErrorPrefix + "generate global tso maximum number of retries exceeded")
 	}
+	return leadership, err
+}
+
+func (s *pdService) serveTsoRequest(ctx context.Context, request *pdpb.TsoRequest) (election.Timestamp, error) {
+	leadership, err := s.checkTsoRequest(request)
+	if err != nil {
+		return election.Timestamp{}, err
+	}
+	return leadership.Allocate(ctx, request.Count)
+}
+
+func convertTsoError(err error) error {
 	if errors.Is(err, election.ErrNotLeader) {
-		err = errors.New(errorPrefix + "requested pd is not leader of cluster")
+		return errors.New(tsoErrorPrefix + "requested pd is not leader of cluster")
 	}
-	return timestamp, convertError(err)
+	return convertError(err)
 }
 
 func (s *pdService) allocateTimestamp(ctx context.Context, header *pdpb.RequestHeader) (election.Timestamp, error) {

@@ -88,7 +88,7 @@ func TestLogIgnoresOtherClusterAndRefusesNewerFormat(t *testing.T) {
 func addEntry(t testing.TB, entries *table, incarnation, floor, index uint64) {
 	state, err := entries.getState(incarnation)
 	require.NoError(t, err)
-	require.NoError(t, entries.add(state, witnessproto.Batch{Floor: floor, Entries: []witnessproto.Entry{{Index: index, Data: []byte("lock")}}}))
+	require.NoError(t, entries.add(state, witnessproto.Batch{Incarnation: state.Incarnation, Floor: floor, Entries: []witnessproto.Entry{{Index: index, Data: []byte("lock")}}}))
 }
 
 func TestAdaptersShareOneSync(t *testing.T) {

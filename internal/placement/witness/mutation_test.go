@@ -28,5 +28,20 @@ func TestIdentityAndStartTestsCatchBugs(t *testing.T) {
 			Original:    "file.Sync()",
 			Replacement: "error(nil)",
 		},
+		{
+			Name: "loop acknowledges a batch that arrived during the sync", File: "append_loop.go", Test: "TestLoopAcknowledgesOnlyTheBatchesThatPrecededASync",
+			Original:    "SyncedCount: handler.coveredCount",
+			Replacement: "SyncedCount: handler.addedCount",
+		},
+		{
+			Name: "loop acknowledges a failed sync", File: "append_loop.go", Test: "TestLoopAcknowledgesNoFailedSync",
+			Original:    "err := l.witness.table.sync(context.Background())",
+			Replacement: "var err error; _ = l.witness.table.sync(context.Background())",
+		},
+		{
+			Name: "loop ignores the fences", File: "append_loop.go", Test: "TestLoopRefusesRevokedSealedAndForeignBatches",
+			Original:    "openAppend(h.ctx, request)",
+			Replacement: "findState(request)",
+		},
 	})
 }

@@ -10,27 +10,35 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// receiveFirst returns the first request of a call, and the state of its incarnation.
-func (w *Witness) receiveFirst(stream witnessproto.Stream) (witnessproto.Batch, *incarnationState, error) {
-	request, err := stream.Receive()
-	if err != nil {
-		return request.Batch, nil, err
-	}
+// findState takes the first request of a call, and returns the state of its incarnation.
+func (w *Witness) findState(request witnessproto.Message) (*incarnationState, error) {
 	if request.ClusterID != w.config.ClusterID || request.BootID != w.bootID {
-		return request.Batch, nil, fmt.Errorf("request is for boot %d in cluster %d, but this witness is boot %d in cluster %d",
+		return nil, fmt.Errorf("request is for boot %d in cluster %d, but this witness is boot %d in cluster %d",
 			request.BootID, request.ClusterID, w.bootID, w.config.ClusterID)
 	}
-	state, err := w.table.getState(request.Batch.Incarnation)
-	return request.Batch, state, err
+	return w.table.getState(request.Batch.Incarnation)
 }
 
 // Seal implements witnessproto.Server.
 func (w *Witness) Seal(stream witnessproto.Stream) error {
-	_, state, err := w.receiveFirst(stream)
+	request, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	state, err := w.findState(request)
 	if err != nil {
 		return err
 	}
 	return stream.Send(w.table.seal(state))
+}
+
+// openAppend is findState for the first request of Append.
+func (w *Witness) openAppend(ctx context.Context, request witnessproto.Message) (*incarnationState, error) {
+	state, err := w.findState(request)
+	if err != nil {
+		return nil, err
+	}
+	return state, w.checkFence(ctx, request.Batch.Incarnation)
 }
 
 // checkFence covers the seals that this process does not know: those sent to an earlier
@@ -45,20 +53,21 @@ func (w *Witness) checkFence(ctx context.Context, incarnation uint64) error {
 	})
 }
 
-// Append implements witnessproto.Server.
+// Append implements witnessproto.Server, for the streams that AppendLoop does not serve.
 func (w *Witness) Append(stream witnessproto.Stream) error {
-	first, state, err := w.receiveFirst(stream)
+	first, err := stream.Receive()
 	if err != nil {
 		return err
 	}
-	if err := w.checkFence(stream.Context(), first.Incarnation); err != nil {
+	state, err := w.openAppend(stream.Context(), first)
+	if err != nil {
 		return err
 	}
 	// Batches are received during a sync, so that the next sync covers all of them.
 	var addedCount atomic.Uint64
 	added, failed := make(chan struct{}, 1), make(chan error, 1)
 	go func() {
-		failed <- w.addBatches(stream, state, first, func() {
+		failed <- w.addBatches(stream, state, first.Batch, func() {
 			addedCount.Add(1)
 			select {
 			case added <- struct{}{}:
@@ -84,7 +93,7 @@ func (w *Witness) Append(stream witnessproto.Stream) error {
 
 // addBatches adds batch and the stream's later ones, until an error.
 func (w *Witness) addBatches(stream witnessproto.Stream, state *incarnationState, batch witnessproto.Batch, onAdded func()) error {
-	for batch.Incarnation == state.Incarnation {
+	for {
 		if err := w.table.add(state, batch); err != nil {
 			return err
 		}
@@ -95,5 +104,4 @@ func (w *Witness) addBatches(stream witnessproto.Stream, state *incarnationState
 		}
 		batch = request.Batch
 	}
-	return fmt.Errorf("batch of incarnation %d is on a stream of incarnation %d", batch.Incarnation, state.Incarnation)
 }

@@ -136,6 +136,9 @@ func (t *table) appendEntries(state *incarnationState, entries []witnessproto.En
 
 // add takes all of a batch's entries or none. After an error its stream must end, so that no entry is skipped.
 func (t *table) add(state *incarnationState, batch witnessproto.Batch) error {
+	if batch.Incarnation != state.Incarnation {
+		return fmt.Errorf("batch of incarnation %d is on a stream of incarnation %d", batch.Incarnation, state.Incarnation)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if state.isSealed {

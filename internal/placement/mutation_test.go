@@ -1,0 +1,22 @@
+package placement_test
+
+import (
+	"testing"
+
+	"github.com/parvane/kvbridge/internal/verify/mutation"
+)
+
+func TestTimestampLoopTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "loop ignores a failed confirmation", File: "pdgrpc/timestamp_loop.go", Test: "TestStreamGetsNoTimestampWithoutAConfirmation",
+			Original:    "if b.err == nil {",
+			Replacement: "if b.leadership != nil {",
+		},
+		{
+			Name: "loop takes a request before the previous response", File: "pdgrpc/timestamp_loop.go", Test: "TestPipelinedTimestampRequestsAreAnsweredInOrder",
+			Original:    "h.stream.Pause()",
+			Replacement: "",
+		},
+	})
+}
