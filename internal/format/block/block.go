@@ -14,8 +14,6 @@ import (
 	"hash/crc32"
 
 	"github.com/minio/minlz"
-
-	"github.com/parvane/kvbridge/internal/base/binaryreader"
 )
 
 const (
@@ -129,22 +127,26 @@ func Decode(storeKey, stored []byte) (*Block, error) {
 }
 
 // readOffsets returns nil unless the lengths at the start of data describe its rest.
+// It avoids binaryreader.Reader, whose pointer store for each length took a third of a decode's time.
 func readOffsets(data []byte) []uint32 {
-	reader := binaryreader.Reader{Rest: data}
-	rowCount := reader.ReadCount()
-	if rowCount == 0 || 2*rowCount > len(reader.Rest) {
+	rowCount, position := binary.Uvarint(data)
+	if rowCount == 0 || rowCount > uint64(len(data)-position)/2 {
 		return nil
 	}
 	offsets, rowBytes := make([]uint32, 2*rowCount+1), uint64(0)
 	for index := 1; index < len(offsets); index++ {
-		rowBytes += min(reader.ReadUvarint(), MaxDecodedBytes)
+		length, varintBytes := binary.Uvarint(data[position:])
+		if varintBytes <= 0 || length > MaxDecodedBytes {
+			return nil
+		}
+		position, rowBytes = position+varintBytes, rowBytes+length
 		offsets[index] = uint32(rowBytes)
 	}
-	if reader.IsInvalid || rowBytes != uint64(len(reader.Rest)) {
+	if rowBytes != uint64(len(data)-position) {
 		return nil
 	}
 	for index := range offsets {
-		offsets[index] += uint32(len(data) - len(reader.Rest))
+		offsets[index] += uint32(position)
 	}
 	return offsets
 }

@@ -1,6 +1,10 @@
 package tables
 
 import (
+	"bytes"
+	"fmt"
+
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
@@ -24,10 +28,13 @@ func (r *Region) LoadManifests(firstPage kv.Result) (err error) {
 	} else {
 		manifests, err = segment.DecodeManifests(firstPage.Pairs)
 	}
-	if err == nil {
-		r.directory.Load(manifests)
+	if err != nil {
+		return err
+	} else if count := len(manifests); count > 0 && bytes.Compare(manifests[count-1].Keys.End, r.directory.GetKeys().End) > 0 {
+		return fmt.Errorf("%w: the segment at %x extends past its region", mvcc.ErrCorrupt, manifests[count-1].Keys.Begin)
 	}
-	return err
+	r.directory.Load(manifests)
+	return nil
 }
 
 // ScanRuns is packed.ScanRuns at the latest version. The rows stay valid after visit returns.
