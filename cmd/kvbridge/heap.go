@@ -9,6 +9,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/hugepages"
 	"github.com/parvane/kvbridge/internal/verify/workload/measure"
 )
 
@@ -38,6 +39,12 @@ func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
 			return
 		}
 	}
+}
+
+// enableHugePages covers an adapter's usual heap, within the memory that the kernel lets a process reserve.
+func enableHugePages() {
+	systemBytes, _ := memlimit.FromSystem() // It is 0 if unknown.
+	hugepages.Enable(int(min(4096*mebibyte, systemBytes/4)))
 }
 
 // limitHeapToCgroup gives the Go runtime three quarters of the cgroup's memory

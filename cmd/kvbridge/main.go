@@ -66,6 +66,9 @@ func newRootCommand() *cobra.Command {
 					return err
 				}
 			}
+			if command.Name() == "adapter" {
+				enableHugePages()
+			}
 			limitHeapToCgroup()
 			go keepHeapHeadroom(command.Context(), heapHeadroom[command.Name()])
 			if maxProcs > 0 {
