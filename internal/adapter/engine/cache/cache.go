@@ -5,14 +5,12 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/VictoriaMetrics/fastcache"
-
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 const (
 	stripeCount = 1 << 14
-	// maxCacheEntryBytes is below the size at which fastcache ignores a Set.
+	// maxCacheEntryBytes keeps the lengths in a ring within 16 bits.
 	maxCacheEntryBytes = 60 << 10
 	// cacheKeyBufferBytes covers the usual row and index keys without an allocation.
 	cacheKeyBufferBytes = 96
@@ -21,7 +19,7 @@ const (
 // Heads is a write-through cache of encoded heads, absent ones included.
 // A nil Heads holds nothing. A position is a count of the writes published so far.
 type Heads struct {
-	entries *fastcache.Cache
+	entries *ring
 	stripes [stripeCount]stripe
 }
 
@@ -47,13 +45,13 @@ func New(capacityBytes int) *Heads {
 	if capacityBytes == 0 {
 		return nil
 	}
-	return &Heads{entries: fastcache.New(capacityBytes)}
+	return &Heads{entries: newRing(capacityBytes)}
 }
 
 // Close frees the entries.
 func (c *Heads) Close() {
 	if c != nil {
-		c.entries.Reset()
+		c.entries.close()
 	}
 }
 
@@ -63,7 +61,7 @@ func (c *Heads) Get(scope Scope, key []byte) (head []byte, isCached bool) {
 		return nil, false
 	}
 	var buffer [cacheKeyBufferBytes]byte
-	return c.entries.HasGet(nil, scope.appendKey(buffer[:0], key))
+	return c.entries.get(scope.appendKey(buffer[:0], key))
 }
 
 // Fill caches a head that was read after position, unless a later write to its
@@ -109,7 +107,7 @@ func (c *Heads) RunIfUnchanged(keyHash, position uint64, run func()) {
 func (c *Heads) set(scope Scope, key, head []byte) {
 	var buffer [cacheKeyBufferBytes]byte
 	if cacheKey := scope.appendKey(buffer[:0], key); len(cacheKey)+len(head) <= maxCacheEntryBytes {
-		c.entries.Set(cacheKey, head)
+		c.entries.set(cacheKey, head)
 	} else {
 		c.remove(scope, key)
 	}
@@ -117,5 +115,5 @@ func (c *Heads) set(scope Scope, key, head []byte) {
 
 func (c *Heads) remove(scope Scope, key []byte) {
 	var buffer [cacheKeyBufferBytes]byte
-	c.entries.Del(scope.appendKey(buffer[:0], key))
+	c.entries.remove(scope.appendKey(buffer[:0], key))
 }

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/VictoriaMetrics/fastcache"
-
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -15,7 +13,7 @@ const maxPageRows = 255
 
 // Pages caches the store's answers to short range reads. A nil Pages holds nothing.
 type Pages struct {
-	entries *fastcache.Cache
+	entries *ring
 }
 
 // PageScope names a period in which the overlay of one region holds every change of its tables.
@@ -28,13 +26,13 @@ func NewPages(capacityBytes int) *Pages {
 	if capacityBytes == 0 {
 		return nil
 	}
-	return &Pages{entries: fastcache.New(capacityBytes)}
+	return &Pages{entries: newRing(capacityBytes)}
 }
 
 // Close frees the entries.
 func (c *Pages) Close() {
 	if c != nil {
-		c.entries.Reset()
+		c.entries.close()
 	}
 }
 
@@ -60,7 +58,7 @@ func (c *Pages) Get(key []byte) (result kv.Result, isCached bool) {
 	if key == nil {
 		return result, false
 	}
-	data, isCached := c.entries.HasGet(nil, key)
+	data, isCached := c.entries.get(key)
 	reader := binaryreader.Reader{Rest: data}
 	result = kv.Result{More: reader.ReadUint8() != 0, Pairs: make([]kv.Pair, reader.ReadUint8())}
 	for index := range result.Pairs {
@@ -85,5 +83,5 @@ func (c *Pages) Put(key []byte, result kv.Result) {
 		}
 		data = binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(data, pair.Key), pair.Value)
 	}
-	c.entries.Set(key, data)
+	c.entries.set(key, data)
 }
