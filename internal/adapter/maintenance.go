@@ -23,6 +23,8 @@ const (
 	aggregatedRegionsPerInterval = 20_000
 	// garbageConcurrency is how many regions are collected at a time.
 	garbageConcurrency = 2
+	// packingPauseFactor is the pause after the conversion of a segment, as a multiple of its duration.
+	packingPauseFactor = 3
 	// abandonedIntervalCount is the period of the search for abandoned chunks, in intervals.
 	abandonedIntervalCount = 5
 )
@@ -58,6 +60,7 @@ func (n *Node) startMaintenance(ctx context.Context) {
 	n.repeat(ctx, "restore spilled lock tables", interval, n.restoreLockTables)
 	n.repeat(ctx, "collect garbage", interval, collector.collect)
 	n.repeat(ctx, "collect abandoned chunks and files", abandonedIntervalCount*interval, n.collectAbandoned)
+	n.repeat(ctx, "pack rows of format 2", interval, n.packPlainHeads)
 }
 
 // repeat runs task until ctx ends. A failed run is simply repeated.
@@ -93,6 +96,21 @@ func (n *Node) restoreLockTables(ctx context.Context) (err error) {
 		err = cmp.Or(err, open.Range.RestoreLockTable(ctx))
 	}
 	return err
+}
+
+// packPlainHeads converts one segment at a time, and is idle for most of the time.
+func (n *Node) packPlainHeads(ctx context.Context) (firstErr error) {
+	for _, open := range n.regions.ListOpenRegions() {
+		for hasPacked := open.Range.IsLoaded(); hasPacked; {
+			startTime := time.Now()
+			var err error
+			if hasPacked, err = open.Range.PackPlainHeads(ctx); hasPacked {
+				err = clock.Sleep(ctx, packingPauseFactor*time.Since(startTime))
+			}
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return firstErr
 }
 
 // collectAbandoned runs on one adapter only, the owner of the first region.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -25,6 +26,10 @@ type Config struct {
 	LogBytes int
 	// CheckpointDelay is about the longest that a write stays only in the log.
 	CheckpointDelay time.Duration
+	// Packing sets the sizes of blocks, runs and segments. Only tests change it.
+	Packing PackingConfig
+	// PacksHeads is off until reads of sorted runs are complete. See journal/packed-rows.md.
+	PacksHeads bool
 	// CacheBytes bounds the cache of head records, which evicts the oldest
 	// entries; 0 turns it off.
 	CacheBytes int
@@ -62,6 +67,9 @@ type Config struct {
 	StoreTimeout time.Duration
 }
 
+// PackingConfig is the type of Config.Packing.
+type PackingConfig = packer.Config
+
 // OwnershipCheck is a way to prove ownership for an answer that needs no commit.
 type OwnershipCheck string
 
@@ -83,6 +91,7 @@ func DefaultConfig() Config {
 		BulkCommitsInFlight: 8,
 		LogBytes:            128 << 20,
 		CheckpointDelay:     20 * time.Second,
+		Packing:             packer.DefaultConfig(),
 		CacheBytes:          1 << 30,
 		LockTableBytes:      512 << 20,
 		InlineValueBytes:    4 << 10,

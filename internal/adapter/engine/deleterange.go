@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
-	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -25,6 +24,11 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return nil
 	}
 	if err := r.Checkpoint(ctx); err != nil {
+		return err
+	}
+	// The segments at the bounds are rewritten while the other commands still run.
+	heads := mvcc.HeadRange(keyspace, span)
+	if err := r.runWithoutLatches(ctx, func() error { return r.log.CutSegments(heads.Begin, heads.End) }); err != nil {
 		return err
 	}
 	r.mutex.Lock()
@@ -57,7 +61,7 @@ func (r *Range) commitDeletion(request *latch.Request, keyspace mvcc.Keyspace, s
 	err := cmp.Or(r.log.WaitUntilSettled(e.store.Lifetime), r.log.Flush())
 	if err == nil {
 		finished = r.announceDeletion(keyspace, span)
-		err = r.log.CommitStep(writelog.Foreground, mvcc.ClearSpan(keyspace, span), true)
+		err = r.log.ClearSpan(keyspace, span)
 	}
 	r.releaseLatches(request, err, func() {
 		if err == nil {

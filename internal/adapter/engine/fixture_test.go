@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,9 +118,7 @@ func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {
 
 func (o *owner) startUnloaded(config Config) {
 	o.startEngine(o.faults, config)
-	for !o.engine.log.IsStarted() {
-		runtime.Gosched()
-	}
+	require.NoError(o.t, o.engine.log.WaitUntilStarted())
 	o.initialCommitCount = o.faults.GetStats().CommitCount
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -110,19 +109,12 @@ func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
 			return err
 		}
 	}
-	// The request has no keys. It makes a region transfer wait.
-	request := &latch.Request{}
-	if err := r.requestLatches(request); err != nil {
-		return err
-	}
-	go func() {
-		var err error
+	return r.runWithoutLatches(ctx, func() error {
 		for _, step := range mvcc.PackSteps(mutations, r.engine.log.GetStepBytes()) {
-			if err = r.log.CommitStep(writelog.Bulk, step, true); err != nil {
-				break
+			if err := r.log.CommitStep(writelog.Bulk, step, true); err != nil {
+				return err
 			}
 		}
-		r.releaseLatches(request, err, nil)
-	}()
-	return r.engine.store.WaitForCommit(&request.Outcome)
+		return nil
+	})
 }

@@ -87,6 +87,9 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 	// The shared read sees no overlay.
 	version := e.store.Versions.Latest.Load()
 	hasIntents, logs, firstPages, err := e.readFirstPages(loads)
+	if err == nil {
+		err = e.log.WaitUntilStarted()
+	}
 	for index, load := range loads {
 		err := err
 		if err == nil {

@@ -30,6 +30,8 @@ type Range struct {
 	tables   *tables.Region
 	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
 	firstGeneration atomic.Uint32
+	// isPacked means that the range has no plain heads, and gets none.
+	isPacked atomic.Bool
 	// lastDeletion is the last finished range deletion, or a placeholder.
 	lastDeletion atomic.Pointer[deletion]
 	// gates belong to the ingests in progress. The pointer changes under mutex.
@@ -60,6 +62,7 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	r := &Range{engine: e, bounds: bounds, ownedTS: e.getIssuedMaxTS(), locks: lockTable{Budget: &e.lockBudget}}
 	r.log = e.log.OpenRegion(bounds)
 	r.tables = e.tables.OpenRegion(bounds, r.log.GetOverlay())
+	r.log.SetDirectory(r.tables.GetDirectory(), r.tables.ScanRuns)
 	r.lastDeletion.Store(&deletion{})
 	r.gates.Store(&gateSet{})
 	if predecessor == nil || predecessor.engine != e {

@@ -144,13 +144,13 @@ func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, che
 	if found.Record.IsInFlashback {
 		return nil, newFlashbackInProgressError(found.Record)
 	}
-	var encodedKeys [][]byte
+	var splitKeys, encodedKeys [][]byte
 	for index, key := range keys {
 		if !found.Contains(key) {
 			return nil, newKeyNotInRegionError(found.Record, key)
 		}
 		if !bytes.Equal(key, found.Start) && (index == 0 || !bytes.Equal(key, keys[index-1])) {
-			encodedKeys = append(encodedKeys, topology.EncodeKey(key))
+			splitKeys, encodedKeys = append(splitKeys, key), append(encodedKeys, topology.EncodeKey(key))
 		}
 	}
 	if len(encodedKeys) == 0 {
@@ -163,10 +163,16 @@ func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, che
 	if err := found.Range.Load(ctx); err != nil {
 		return nil, err
 	}
+	if err := found.Range.PrepareSplit(ctx, splitKeys); err != nil {
+		return nil, err
+	}
 	t := newTransition(id)
 	t.splitting = found.Record
 	var parts []*topology.Region
 	err = current.runTransition("split", t, func() error {
+		if err := found.Range.CutForSplit(splitKeys); err != nil {
+			return err
+		}
 		return current.commitChange(func(change *topology.Change) (err error) {
 			parts, err = change.Split(id, encodedKeys)
 			return err

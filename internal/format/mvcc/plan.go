@@ -67,6 +67,16 @@ func (b *Batch) MakePlan(keyspace Keyspace, stepBytes int) Plan {
 	return plan
 }
 
+// MakeStagedSteps returns the steps that store values and commit publication. The keys of values have the form of
+// chunk keys: a prefix that ends in a ChunkID, and an index. Until the last step, CollectAbandoned can remove them.
+func (f *Format) MakeStagedSteps(values []kv.Mutation, publication Step, stepBytes int) []Step {
+	if len(values) == 0 {
+		return []Step{publication}
+	}
+	batch := Batch{Format: f, chunks: values, mutations: publication}
+	return batch.MakePlan(Transactional, stepBytes).Steps
+}
+
 // selectIntentKey returns the batch's first key. A key of format 2
 // can be too long for a chunk key, and is truncated if it stays in the region.
 func (b *Batch) selectIntentKey() []byte {

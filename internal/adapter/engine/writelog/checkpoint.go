@@ -7,13 +7,18 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// floorEntryBytes bounds what an entry without mutations adds to a commit.
-const floorEntryBytes = 64
+const (
+	// floorEntryBytes bounds what an entry without mutations adds to a commit.
+	floorEntryBytes = 64
+	// maxFlushMergeBytes leaves larger merges to the checkpointer, because a transition waits for a flush.
+	maxFlushMergeBytes = 64 << 10
+)
 
 // checkpointState is the progress of a region's checkpoints.
 //
@@ -30,48 +35,65 @@ type checkpointState struct {
 	remaining []kv.Mutation
 }
 
-// takeCheckpointStep returns the next step of at most maxBytes, but of at least one
-// mutation, or false if the region is clean. The caller holds checkpointMutex until
-// it has called completeCheckpointStep.
-func (r *RegionLog) takeCheckpointStep(maxBytes int) (request groupcommit.Request, hasStep bool) {
+// beginCheckpoint takes a snapshot of the overlay, unless a checkpoint is in progress. It returns false
+// if the region is clean. The caller holds checkpointMutex until the step that follows is completed.
+func (r *RegionLog) beginCheckpoint() (hasStep bool) {
 	state, log := &r.checkpoint, r.log
-	if state.nextFloor == 0 {
-		log.mutex.Lock()
-		isDirty, settled := r.dirtyElement != nil, r.getSettledSequence()
-		log.mutex.Unlock()
-		if !isDirty {
-			return request, false
-		}
-		// An entry is published before it is settled, so the snapshot has all below the floor.
-		state.nextFloor, state.startTime, state.remaining = settled, time.Now(), r.overlay.ListFrom(state.floor)
-		r.waitForLockGrants()
-		r.remainingBytes.Store(int64(mvcc.Step(state.remaining).Size()))
-		r.snapshotFloor.Store(settled)
+	if state.nextFloor != 0 {
+		return true
 	}
-	count := 0
-	for request.Bytes = floorEntryBytes; count < len(state.remaining); count++ {
-		size := state.remaining[count].Size()
-		if count > 0 && request.Bytes+size > maxBytes {
-			break
-		}
-		request.Bytes += size
+	log.mutex.Lock()
+	isDirty, settled := r.dirtyElement != nil, r.getSettledSequence()
+	log.mutex.Unlock()
+	if !isDirty {
+		return false
 	}
-	if request.Step = state.remaining[:count]; count == len(state.remaining) {
-		request.Entry = commitlog.Entry{Stream: r.id, StreamFloor: state.nextFloor}
-		r.assignSequence(&request.Entry, floorEntryBytes)
-	}
-	return request, true
+	// An entry is published before it is settled, so the snapshot has all below the floor.
+	state.nextFloor, state.startTime, state.remaining = settled, time.Now(), r.overlay.ListFrom(state.floor)
+	r.waitForLockGrants()
+	r.remainingBytes.Store(int64(mvcc.Step(state.remaining).Size()))
+	r.snapshotFloor.Store(settled)
+	return true
 }
 
-func (r *RegionLog) completeCheckpointStep(request *groupcommit.Request, version kv.Version, err error) {
-	if r.markResolved(&request.Entry); err != nil {
+// checkpointStep is a step of a checkpoint, of which only request is not committed yet.
+type checkpointStep struct {
+	request groupcommit.Request
+	change  *packer.Change
+	// mutations are the first of checkpointState.remaining, which the step writes.
+	mutations mvcc.Step
+}
+
+// prepareCheckpointStep follows beginCheckpoint. The step takes about maxBytes of the
+// snapshot. Unless it fails, its request must be committed and passed to completeCheckpointStep.
+func (r *RegionLog) prepareCheckpointStep(maxBytes int, maxMergeBytes int64) (*checkpointStep, error) {
+	state, step := &r.checkpoint, &checkpointStep{change: r.newChange()}
+	count, err := step.change.AddCheckpoint(state.remaining,
+		packer.Budget{MutationBytes: maxBytes - floorEntryBytes, CommitBytes: r.log.stepBytes - floorEntryBytes, MergeBytes: maxMergeBytes})
+	if err == nil {
+		step.request, err = r.stageChange(step.change, background)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if step.mutations = state.remaining[:count]; count == len(state.remaining) {
+		step.request.Entry = commitlog.Entry{Stream: r.id, StreamFloor: state.nextFloor}
+		step.request.Bytes += floorEntryBytes
+		r.assignSequence(&step.request.Entry, floorEntryBytes)
+	}
+	return step, nil
+}
+
+func (r *RegionLog) completeCheckpointStep(step *checkpointStep, version kv.Version, err error) {
+	r.completeChange(step.change, version, err)
+	if r.markResolved(&step.request.Entry); err != nil {
 		return
 	}
-	checkpointedKeys.Add(float64(len(request.Step)))
-	r.remainingBytes.Add(-int64(request.Step.Size()))
+	checkpointedKeys.Add(float64(len(step.mutations)))
+	r.remainingBytes.Add(-int64(step.mutations.Size()))
 	r.checkpointStepCount.Add(1)
 	state, log := &r.checkpoint, r.log
-	if state.remaining = state.remaining[len(request.Step):]; request.Entry.Sequence == 0 {
+	if state.remaining = state.remaining[len(step.mutations):]; step.request.Entry.Sequence == 0 {
 		return
 	}
 	log.mutex.Lock()
@@ -113,13 +135,16 @@ func (r *RegionLog) Flush() error {
 	// A checkpoint in progress has an older snapshot, so another follows it.
 	for isCurrent := false; !isCurrent || r.checkpoint.nextFloor != 0; {
 		isCurrent = isCurrent || r.checkpoint.nextFloor == 0
-		request, hasStep := r.takeCheckpointStep(l.getFlushStepBytes())
-		if !hasStep {
+		if !r.beginCheckpoint() {
 			break
 		}
-		request.SkipsCommitInterval = true
-		version, err := l.queues[background].CommitRequest(request)
-		if r.completeCheckpointStep(&request, version, err); err != nil {
+		step, err := r.prepareCheckpointStep(l.getFlushStepBytes(), maxFlushMergeBytes)
+		if err != nil {
+			return fencedstore.ErrNotOwner
+		}
+		step.request.SkipsCommitInterval = true
+		version, err := l.queues[background].CommitRequest(step.request)
+		if r.completeCheckpointStep(step, version, err); err != nil {
 			return fencedstore.ErrNotOwner
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -20,6 +22,8 @@ const (
 	maxCheckpointStepBytes = 256 << 10
 	// minSweepBytes is the least size that the checkpointer assumes for a sweep.
 	minSweepBytes = 1 << 20
+	// maxConcurrentPreparations bounds the regions that read and merge their runs at once.
+	maxConcurrentPreparations = 8
 )
 
 // checkpointer sweeps over the dirty regions, oldest first, at an even rate. One sweep
@@ -62,7 +66,7 @@ func (l *Log) runCheckpoints() {
 		c.expireOverlays()
 		isIdle := !isDirty && len(c.expiries) == 0
 		if isIdle || now.Sub(lastTruncation) >= truncationInterval || l.truncated.Load() != nil {
-			if lastTruncation = now; c.mustStop(l.truncateLog()) {
+			if lastTruncation = now; c.mustStop(l.truncateLog(background)) {
 				return
 			}
 		}
@@ -126,34 +130,46 @@ func (c *checkpointer) runRound() error {
 	var requests []groupcommit.Request
 	var commits sync.WaitGroup
 	var mutex sync.Mutex
+	var preparations errgroup.Group
 	var firstErr error
+	preparations.SetLimit(maxConcurrentPreparations)
 	for _, r := range c.listOldestRegions(budgetBytes / floorEntryBytes) {
 		if budgetBytes <= 0 {
 			break
 		} else if !r.checkpointMutex.TryAcquire(1) {
 			continue
-		}
-		request, hasStep := r.takeCheckpointStep(budgetBytes)
-		if !hasStep {
+		} else if !r.beginCheckpoint() {
 			r.checkpointMutex.Release(1)
 			continue
 		}
-		request.Completion = groupcommit.CompletionFunc(func(version kv.Version, err error) {
-			defer commits.Done()
-			r.completeCheckpointStep(&request, version, err)
-			r.checkpointMutex.Release(1)
+		maxBytes := budgetBytes
+		budgetBytes -= floorEntryBytes + int(r.remainingBytes.Load())
+		preparations.Go(func() error {
+			step, err := r.prepareCheckpointStep(maxBytes, math.MaxInt64)
+			if err != nil {
+				r.checkpointMutex.Release(1)
+				return err
+			}
+			step.request.Completion = groupcommit.CompletionFunc(func(version kv.Version, err error) {
+				defer commits.Done()
+				r.completeCheckpointStep(step, version, err)
+				r.checkpointMutex.Release(1)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if firstErr = cmp.Or(firstErr, err); err == nil && step.request.Entry.Sequence != 0 {
+					c.expiries = append(c.expiries, overlayExpiry{r, step.request.Entry.StreamFloor, version})
+				}
+			})
 			mutex.Lock()
 			defer mutex.Unlock()
-			if firstErr = cmp.Or(firstErr, err); err == nil && request.Entry.Sequence != 0 {
-				c.expiries = append(c.expiries, overlayExpiry{r, request.Entry.StreamFloor, version})
-			}
+			requests, c.creditBytes = append(requests, step.request), c.creditBytes-float64(floorEntryBytes+step.mutations.Size())
+			return nil
 		})
-		requests, budgetBytes = append(requests, request), budgetBytes-request.Bytes
-		c.creditBytes -= float64(request.Bytes)
 	}
-	if budgetBytes >= floorEntryBytes {
+	// A preparation fails if the store cannot be read now, and is repeated after the next tick.
+	if preparations.Wait() != nil || budgetBytes >= floorEntryBytes {
 		// Nothing more can be written now.
-		c.creditBytes = 0
+		c.creditBytes = min(c.creditBytes, 0)
 	}
 	commits.Add(len(requests))
 	l.queues[background].Submit(requests...)

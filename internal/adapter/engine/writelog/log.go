@@ -21,6 +21,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
+	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
 	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -61,6 +62,10 @@ type Config struct {
 	LogBytes                             int
 	CheckpointDelay                      time.Duration
 	Witnesses                            Witnesses
+	Packing                              packer.Config
+	PacksHeads                           bool
+	// GetFormat returns the format of new writes.
+	GetFormat func() *mvcc.Format
 	// ReadStore reads at the latest version, without an overlay.
 	ReadStore commitlog.ReadFunc
 }
@@ -78,8 +83,8 @@ type Log struct {
 	lastRegionID          atomic.Uint64
 	// expeditesCheckpoints is set by ExpediteCheckpoints.
 	expeditesCheckpoints atomic.Bool
-	// isStarted means that the store has the log's header.
-	isStarted atomic.Bool
+	// started is resolved with the commit of the log's first header.
+	started future.Future
 	// truncated is set while the log is full, and resolved when it no longer is.
 	truncated atomic.Pointer[future.Future]
 	// hasWork wakes the idle checkpointer.
@@ -94,8 +99,7 @@ type Log struct {
 	witnesses    witnessState
 }
 
-// Start returns a log that runs until store is closed. It stores its header in the
-// background, and until then writes go directly to the tables.
+// Start returns a log that runs until store is closed. It stores its header in the background.
 func Start(store *fencedstore.Store, config Config) *Log {
 	limits := store.DB.Limits()
 	l := &Log{store: store, config: config, stepBytes: min(maxStepBytes, limits.TransactionBytes/2), valueBytes: limits.ValueBytes,
@@ -110,17 +114,21 @@ func Start(store *fencedstore.Store, config Config) *Log {
 	l.queues[background] = l.newCommitQueue(events, kv.PriorityDefault, backgroundSlotCount)
 	l.queues[Recovery] = l.newCommitQueue(events, kv.PriorityImmediate, recoverySlotCount)
 	go func() {
-		if l.truncateLog() == nil {
-			l.isStarted.Store(true)
+		// Reads wait for this commit too, so a store with a nearly full disk must accept it.
+		err := l.truncateLog(Recovery)
+		if l.started.Resolve(err); err == nil {
 			l.runCheckpoints()
 		}
 	}()
 	return l
 }
 
-// IsStarted reports whether the store has the log's header.
-func (l *Log) IsStarted() bool {
-	return l.isStarted.Load()
+// WaitUntilStarted returns nil once the store has the log's header. It must precede the first write.
+func (l *Log) WaitUntilStarted() error {
+	if l.store.WaitForResult(l.store.Lifetime, &l.started) != nil {
+		return fencedstore.ErrNotOwner
+	}
+	return nil
 }
 
 // GetStepBytes returns the bound on the mutations of one store commit.
@@ -180,12 +188,12 @@ func (l *Log) computeHeader() commitlog.Header {
 }
 
 // truncateLog removes the records that no replay needs. One goroutine calls it at a time.
-func (l *Log) truncateLog() error {
+func (l *Log) truncateLog(queue Queue) error {
 	header := l.computeHeader()
 	if header.Floor == l.floor && header.NeedsWitnesses == l.witnesses.isAnnounced {
 		return nil
 	}
-	if _, err := l.queues[background].Commit(commitlog.Truncate(header, l.floor)); err != nil {
+	if _, err := l.queues[queue].Commit(commitlog.Truncate(header, l.floor)); err != nil {
 		return err
 	}
 	l.mutex.Lock()

@@ -27,6 +27,8 @@ var (
 	earlyAnswers         = newCounter("early_answers_total", "Locks answered before the store had them.")
 	logFullWaits         = newCounter("log_full_waits_total", "Writes that waited because checkpoints were behind.")
 	checkpointedKeys     = newCounter("checkpointed_keys_total", "Store keys that checkpoints wrote.")
+	packedRows           = newCounter("packed_rows_total", "Rows that checkpoints and merges wrote to sorted runs.")
+	packedBytes          = newCounter("packed_bytes_total", "Stored size of the sorted runs that checkpoints and merges wrote.")
 	adoptedKeys          = newCounter("adopted_keys_total", "Store keys taken over from the logs of crashed adapters.")
 	unknownCommitResults = newCounter("unknown_commit_results_total", "Store commits whose result had to be settled.")
 	multiStepCommands    = newCounter("multi_step_commands_total", "Commands that took several store transactions.")

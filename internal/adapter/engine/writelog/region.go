@@ -12,8 +12,10 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
+	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -44,6 +46,10 @@ type RegionLog struct {
 	// is settled, so no checkpoint of a key can land over a newer one.
 	checkpointMutex *semaphore.Weighted
 	checkpoint      checkpointState
+	directory       *packed.Directory
+	scanRuns        packer.ScanFunc
+	// hasUnknownChange means that directory may differ from the store, so that no change can follow.
+	hasUnknownChange bool
 	// remainingBytes is the size of checkpoint.remaining, and snapshotFloor the latest
 	// checkpoint.nextFloor. They can be read without checkpointMutex.
 	remainingBytes      atomic.Int64
@@ -63,20 +69,17 @@ func (r *RegionLog) GetOverlay() *overlay.Overlay {
 	return &r.overlay
 }
 
-// route turns step into a request. Its table mutations become a log entry, unless the
-// log has not started, or prefersTables is set and nothing in the log can overwrite them later.
+// route turns step into a request. Its table mutations become a log entry, unless prefersTables
+// is set, none of them is packed, and nothing in the log can overwrite them later.
 // The caller holds the latches of the keys, and must call markResolved with the outcome.
 func (r *RegionLog) route(step mvcc.Step, prefersTables bool) groupcommit.Request {
 	request := groupcommit.Request{Step: step, Bytes: step.Size()}
-	if !r.log.isStarted.Load() {
-		return request
-	}
 	var direct, logged mvcc.Step = nil, step
 	if slices.ContainsFunc(step, isDirect) {
 		direct = slices.DeleteFunc(slices.Clone(step), isLoggable)
 		logged = slices.DeleteFunc(slices.Clone(step), isDirect)
 	}
-	if len(logged) == 0 || prefersTables && !r.overlay.HasAnyKey(logged) {
+	if len(logged) == 0 || prefersTables && (!r.log.config.PacksHeads || !slices.ContainsFunc(logged, isPacked)) && !r.overlay.HasAnyKey(logged) {
 		return request
 	}
 	request.Step, request.Entry = direct, commitlog.Entry{Stream: r.id, Mutations: logged}
@@ -87,6 +90,10 @@ func (r *RegionLog) route(step mvcc.Step, prefersTables bool) groupcommit.Reques
 
 func isDirect(mutation kv.Mutation) bool {
 	return mvcc.GetTableClass(mutation.Key) == mvcc.DirectClass || mutation.Type == kv.ClearRange
+}
+
+func isPacked(mutation kv.Mutation) bool {
+	return mutation.Key[0] == packed.HeadTable
 }
 
 func isLoggable(mutation kv.Mutation) bool {
@@ -166,6 +173,11 @@ func (r *RegionLog) WaitUntilSettled(ctx context.Context) error {
 // CommitStep commits step and adds it to the overlay, or with prefersTables to the tables if possible.
 // The caller holds the latches of its keys.
 func (r *RegionLog) CommitStep(queue Queue, step mvcc.Step, prefersTables bool) error {
+	if prefersTables {
+		if isAppended, err := r.tryAppend(queue, step); isAppended || err != nil {
+			return err
+		}
+	}
 	request := r.route(step, prefersTables)
 	version, err := r.log.queues[queue].CommitRequest(request)
 	if err == nil {

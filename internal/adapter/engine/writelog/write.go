@@ -78,11 +78,11 @@ type Write struct {
 // Submit starts to commit plan, and does not block. The caller holds the latches of its keys
 // until publisher.Publish. The result is nil unless the write has become a LockGrant.
 func (w *Write) Submit(region *RegionLog, plan *mvcc.Plan, options WriteOptions, publisher Publisher) *LockGrant {
-	if len(plan.Steps) > 1 {
+	isBulk := options.IsBulk || plan.Steps[0].Size() > maxForegroundBytes
+	if len(plan.Steps) > 1 || isBulk && region.canBeAppend(plan.Steps[0]) {
 		go region.runPlan(plan, !options.PrefersLog, publisher)
 		return nil
 	}
-	isBulk := options.IsBulk || plan.Steps[0].Size() > maxForegroundBytes
 	w.region, w.publisher, w.request = region, publisher, region.route(plan.Steps[0], isBulk && !options.PrefersLog)
 	if w.request.Completion = w; isBulk {
 		region.log.queues[Bulk].Submit(w.request)
@@ -98,7 +98,9 @@ func (w *Write) Submit(region *RegionLog, plan *mvcc.Plan, options WriteOptions,
 // runPlan commits the steps of a large command in order. mvcc.Plan describes
 // what a crash between two of them leaves.
 func (r *RegionLog) runPlan(plan *mvcc.Plan, prefersTables bool, publisher Publisher) {
-	multiStepCommands.Inc()
+	if len(plan.Steps) > 1 {
+		multiStepCommands.Inc()
+	}
 	var err error
 	for index, step := range plan.Steps {
 		if err = r.CommitStep(Bulk, step, prefersTables); err != nil {

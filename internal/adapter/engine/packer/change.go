@@ -1,0 +1,201 @@
+// Package packer plans the changes of a region's segments: checkpoints, merges, cuts and deletions.
+//
+// Each of them writes new runs and then replaces manifests in one commit, so a crash needs no
+// recovery. The package commits nothing. Its caller runs one Change of a region at a time, from
+// NewChange until the commit is settled. See journal/packed-rows.md.
+package packer
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/format/block"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
+	"github.com/parvane/kvbridge/internal/format/sortedrun"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// Config sets the sizes of what is written. Readers need none of them.
+type Config struct {
+	// BlockBytes bounds a stored block of several rows.
+	BlockBytes int
+	// SegmentBytes is the decoded size above which a merge of all runs divides a segment.
+	SegmentBytes int
+	// TailBytes is the decoded size from which rows above a segment's last are appended without a merge.
+	TailBytes int
+	// FanOut is how many runs of equal size are merged into one.
+	FanOut int
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{BlockBytes: block.DefaultStoredBytes, SegmentBytes: 8 << 20, TailBytes: 64 << 10, FanOut: 4}
+}
+
+// ScanFunc visits the merged rows of runs, which are ordered newest first, with tombstones. The rows stay valid.
+type ScanFunc func(runs []sortedrun.Run, keys kv.Range, visit func(key, value []byte) error) error
+
+// Region is the state from which a Change starts.
+type Region struct {
+	// Keys are the logical store keys that the region can pack.
+	Keys kv.Range
+	// Manifests are the region's segments, in order.
+	Manifests []*segment.Manifest
+	// Store reads the plain keys, with every earlier Change applied and without the overlay.
+	Store    mvcc.StoreReader
+	ScanRuns ScanFunc
+}
+
+// Change is one atomic change of a region's tables. It may change each segment only once.
+type Change struct {
+	// Removed has the first keys of the segments that it removes or replaces, and Added their successors.
+	Removed [][]byte
+	Added   []*segment.Manifest
+	// Runs are the new runs.
+	Runs []sortedrun.Written
+
+	config Config
+	format *mvcc.Format
+	region Region
+	// values belong to Runs, and are invisible until publication is committed.
+	values      []kv.Mutation
+	publication mvcc.Step
+	// byteCount is the size of both.
+	byteCount int
+}
+
+// NewChange returns a change without effect.
+func NewChange(config Config, format *mvcc.Format, region Region) *Change {
+	return &Change{config: config, format: format, region: region}
+}
+
+// ChangesManifests reports whether the change has more than plain mutations.
+func (c *Change) ChangesManifests() bool {
+	return len(c.Removed)+len(c.Added) > 0
+}
+
+// IsEmpty reports whether the change has no mutation.
+func (c *Change) IsEmpty() bool {
+	return len(c.publication) == 0
+}
+
+// AddMutations adds plain mutations to the last step.
+func (c *Change) AddMutations(mutations ...kv.Mutation) {
+	c.publication, c.byteCount = append(c.publication, mutations...), c.byteCount+mvcc.Step(mutations).Size()
+}
+
+// MakeSteps returns the commits of the change, in order. Only the last has a visible effect,
+// and only the last can exceed stepBytes.
+func (c *Change) MakeSteps(stepBytes int) []mvcc.Step {
+	return c.format.MakeStagedSteps(c.values, c.publication, stepBytes)
+}
+
+// findSegment returns the segment that contains key and its keys, or nil and the whole gap between two segments.
+func (c *Change) findSegment(key []byte) (m *segment.Manifest, keys kv.Range) {
+	manifests := c.region.Manifests
+	m, index := segment.Find(manifests, key)
+	if keys = c.region.Keys; m != nil {
+		return m, m.Keys
+	}
+	if index > 0 {
+		keys.Begin = manifests[index-1].Keys.End
+	}
+	if index < len(manifests) {
+		keys.End = manifests[index].Keys.Begin
+	}
+	return nil, keys
+}
+
+// writeRun takes at least one row, for the segment that starts at begin.
+func (c *Change) writeRun(begin []byte, rows []kv.Pair, isBase bool) (sortedrun.Run, error) {
+	writer := sortedrun.NewWriter(segment.MakeRunPrefix(begin, segment.RunID(c.format.NewChunkID())),
+		sortedrun.Options{BlockBytes: c.config.BlockBytes, HasFilters: !isBase, KeepsBlocks: !isBase, Limits: c.format.Limits})
+	for _, row := range rows {
+		if err := writer.Add(row.Key, row.Value); err != nil {
+			return sortedrun.Run{}, err
+		}
+	}
+	written, values := writer.Finish()
+	c.Runs, c.values, c.byteCount = append(c.Runs, written), append(c.values, values...), c.byteCount+mvcc.Step(values).Size()
+	return written.Run, nil
+}
+
+// writeSegments packs rows into new segments that cover keys. It modifies rows. Without a live row it leaves a gap.
+func (c *Change) writeSegments(keys kv.Range, rows []kv.Pair) error {
+	if rows = slices.DeleteFunc(rows, isTombstone); len(rows) > 0 && !segment.CanBeginAt(c.format.Limits, keys.Begin) {
+		keys.Begin = rows[0].Key
+	}
+	for restBytes := countBytes(rows); len(rows) > 0; {
+		partCount := (restBytes + c.config.SegmentBytes - 1) / c.config.SegmentBytes
+		count, partKeys := 0, keys
+		for endBytes := restBytes - max(restBytes/partCount, 1); restBytes > endBytes; count++ {
+			restBytes -= countBytes(rows[count : count+1])
+		}
+		if count < len(rows) {
+			partKeys.End = makeSeparator(rows[count-1].Key, rows[count].Key)
+		}
+		run, err := c.writeRun(partKeys.Begin, rows[:count], true)
+		if err != nil {
+			return err
+		}
+		c.addManifest(&segment.Manifest{Keys: partKeys, Runs: []sortedrun.Run{run}})
+		keys.Begin, rows = partKeys.End, rows[count:]
+	}
+	return nil
+}
+
+// makeSeparator returns the shortest prefix of next that exceeds previous.
+func makeSeparator(previous, next []byte) []byte {
+	length := 0
+	for length < len(previous) && previous[length] == next[length] {
+		length++
+	}
+	return next[:length+1]
+}
+
+// addManifest copies the bounds, which can alias rows.
+func (c *Change) addManifest(m *segment.Manifest) {
+	m.Keys = kv.Range{Begin: bytes.Clone(m.Keys.Begin), End: bytes.Clone(m.Keys.End)}
+	c.Added = append(c.Added, m)
+	c.AddMutations(m.Encode(c.format.Limits.ValueBytes)...)
+}
+
+// replaceManifest gives m's segment the bounds and runs of successor, and clears the runs of m that it lacks.
+// successor may be nil. A new segment at the same first key must be added afterwards.
+func (c *Change) replaceManifest(m, successor *segment.Manifest) {
+	valueBytes := c.format.Limits.ValueBytes
+	var keptRuns []sortedrun.Run
+	keptPartCount := 0
+	if c.Removed = append(c.Removed, m.Keys.Begin); successor != nil {
+		keptRuns, keptPartCount = successor.Runs, len(successor.Encode(valueBytes))
+		c.addManifest(successor)
+	}
+	if parts := m.Encode(valueBytes); len(parts) > keptPartCount {
+		c.clearRange(kv.Range{Begin: parts[keptPartCount].Key, End: kv.KeyAfter(parts[len(parts)-1].Key)})
+	}
+	for _, run := range m.Runs {
+		if !slices.ContainsFunc(keptRuns, func(kept sortedrun.Run) bool { return bytes.Equal(kept.Prefix, run.Prefix) }) {
+			c.clearRange(kv.PrefixRange(run.Prefix))
+		}
+	}
+}
+
+func (c *Change) clearRange(keys kv.Range) {
+	c.AddMutations(kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End})
+}
+
+func isTombstone(row kv.Pair) bool { return len(row.Value) == 0 }
+
+func countBytes(rows []kv.Pair) (byteCount int) {
+	for _, row := range rows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	return byteCount
+}
+
+// seekRow returns the index of the first row at or above key.
+func seekRow(rows []kv.Pair, key []byte) int {
+	index, _ := slices.BinarySearchFunc(rows, key, func(row kv.Pair, key []byte) int { return bytes.Compare(row.Key, key) })
+	return index
+}

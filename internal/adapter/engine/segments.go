@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
+)
+
+// runWithoutLatches runs work that commits and needs no latch. It continues if the caller leaves, and makes a region transfer wait.
+func (r *Range) runWithoutLatches(ctx context.Context, work func() error) error {
+	request := &latch.Request{}
+	if err := r.requestLatches(request); err != nil {
+		return err
+	}
+	go func() { r.releaseLatches(request, work(), nil) }()
+	return r.engine.store.WaitForResult(ctx, &request.Outcome)
+}
+
+// PrepareSplit does most of the work of CutForSplit while the loaded range serves.
+func (r *Range) PrepareSplit(ctx context.Context, keys [][]byte) error {
+	return r.runWithoutLatches(ctx, func() error { return r.CutForSplit(keys) })
+}
+
+// CutForSplit divides the segments at the ascending, distinct keys. A split requires it after Close.
+func (r *Range) CutForSplit(keys [][]byte) error {
+	storeKeys := make([][]byte, len(keys))
+	for index, key := range keys {
+		storeKeys[index] = mvcc.HeadKey(mvcc.Transactional, key)
+	}
+	return r.log.CutSegments(storeKeys...)
+}
+
+// PackPlainHeads converts some of the heads that were written in format 2, and reports whether there were any.
+func (r *Range) PackPlainHeads(ctx context.Context) (hasPacked bool, err error) {
+	if r.isPacked.Load() || r.engine.format.Load().Version < mvcc.FormatVersion3 {
+		return false, nil
+	}
+	if err := r.Load(ctx); err != nil {
+		return false, err
+	}
+	err = r.runWithoutLatches(ctx, func() error {
+		hasPacked, err := r.log.PackPlainHeads()
+		// In format 3 a checkpoint writes plain heads only beside others.
+		r.isPacked.Store(!hasPacked && err == nil)
+		return err
+	})
+	return err == nil && !r.isPacked.Load(), err
+}
