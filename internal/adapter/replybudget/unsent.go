@@ -24,9 +24,25 @@ func (u *Unsent) Add(byteCount int) {
 	if byteCount >= MinChargedBytes {
 		u.chargeBytes(byteCount)
 	} else if u.unchargedBytes += byteCount; u.unchargedBytes >= MinChargedBytes {
+		u.ChargeRemainder()
+	}
+}
+
+// ChargeRemainder charges the small replies that Add has only summed.
+func (u *Unsent) ChargeRemainder() {
+	if u.unchargedBytes > 0 {
 		u.chargeBytes(u.unchargedBytes)
 		u.unchargedBytes = 0
 	}
+}
+
+// Merge moves the reservation of other, which has the same Account, to u.
+func (u *Unsent) Merge(other *Unsent) {
+	for pool, byteCount := range other.poolBytes {
+		u.poolBytes[pool] += byteCount
+	}
+	u.Add(other.unchargedBytes)
+	*other = Unsent{Account: other.Account}
 }
 
 func (u *Unsent) chargeBytes(byteCount int) {

@@ -2,242 +2,163 @@ package server
 
 import (
 	"context"
-	"errors"
-	"io"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/coprocessor"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
-	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
 const (
-	// maxResponsesPerMessage is TiKV's limit.
-	maxResponsesPerMessage = 128
 	// A stream reads no further request while it has this many unanswered
 	// commands or this many bytes of unsent responses, or while its connection
 	// holds its whole share of the reply budget.
 	maxUnansweredCommands = 8192
 	maxUnsentBytes        = 32 << 20
+	// The same holds while these commands wait for the loop, since admission has not counted them yet.
+	maxUnstartedCommands = 128
+	maxUnstartedBytes    = 256 << 10
 
-	healthFeedbackInterval = time.Second
+	// delaySamplingPeriod is the count of messages for each delay that admission is told.
+	delaySamplingPeriod = 4
 )
 
-// batchStream is one BatchCommands stream. Its commands run concurrently, and
-// the goroutine that finds no send in progress sends the waiting responses.
-type batchStream struct {
-	service  *service
-	stream   tikvpb.Tikv_BatchCommandsServer
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	replies  *replybudget.Account
-	commands *scheduler.Queue
-	// isFlushDeferred belongs to the loop.
-	isFlushDeferred bool
-
-	mutex sync.Mutex
-	// progress is signalled when responses have been sent.
-	progress         sync.Cond
-	unansweredCount  int
-	unsentBytes      int
-	waitingCharge    replybudget.Unsent
-	waiting, sending tikvpb.BatchCommandsResponse
-	isSending        bool
-	isFeedbackDue    bool
-	lastFeedback     time.Time
+// batchTransport is the part of *loopgrpc.Stream that a batchStream uses.
+type batchTransport interface {
+	Pause()
+	Resume()
+	BeginMessage() []byte
+	SendMessage(buffer []byte)
+	SendLongMessage(message []byte)
+	GetUnsentBytes() int
+	Finish(err error)
 }
 
-// BatchCommands implements tikvpb.TikvServer.
-func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
-	b := &batchStream{service: s, stream: stream}
-	b.replies = getClient(stream.Context()).replies
-	b.waitingCharge.Account = b.replies
-	b.progress.L = &b.mutex
-	b.ctx, b.cancel = context.WithCancelCause(stream.Context())
-	b.commands = s.config.Loop.NewQueue(b.ctx)
-	go func() { b.cancel(b.receive()) }()
-	<-b.ctx.Done()
-	if err := context.Cause(b.ctx); !errors.Is(err, io.EOF) {
-		return err
+// batchStream is one BatchCommands stream. It belongs to an event loop, and never blocks.
+type batchStream struct {
+	service   *service
+	transport batchTransport
+	loop      *commandLoop
+	replies   *replybudget.Account
+	commands  *scheduler.Queue
+	cancel    context.CancelFunc
+
+	// received holds the commands of the last message that have not been submitted.
+	received                       receivedMessage
+	messageCount                   int
+	unansweredCount                int
+	unstartedCount, unstartedBytes int
+	output                         batchOutput
+	// isDecoding is set while another goroutine decodes the next message.
+	isDecoding, isPaused, isHalfClosed, isEnded bool
+}
+
+type receivedMessage struct {
+	*tikvpb.BatchCommandsRequest
+	nextIndex, commandCount, byteCount int
+	// arrivalTime is the earliest time at which it can have reached the adapter.
+	arrivalTime, decodingTime time.Time
+}
+
+func (s *service) newBatchStream(ctx context.Context, loop *commandLoop, transport batchTransport, replies *replybudget.Account) *batchStream {
+	b := &batchStream{service: s, transport: transport, loop: loop, replies: replies}
+	ctx, b.cancel = context.WithCancel(ctx)
+	b.commands = loop.NewQueue(ctx)
+	b.output.waitingCharge.Account, b.output.flush = replies, b.flushResponses
+	return b
+}
+
+// addMessage takes a request of byteCount bytes. The stream must not be paused.
+func (b *batchStream) addMessage(message *tikvpb.BatchCommandsRequest, byteCount int, arrivalTime time.Time) {
+	if b.messageCount++; b.loop.HasBacklog() {
+		throttledMessages.Inc()
+	}
+	// As in TiKV, a request without an id is dropped.
+	b.received = receivedMessage{BatchCommandsRequest: message, commandCount: min(len(message.Requests), len(message.RequestIds)),
+		byteCount: byteCount, arrivalTime: arrivalTime, decodingTime: time.Now()}
+	b.submitCommands()
+}
+
+// checkEnums returns the status with which TiKV ends the stream at a message that it cannot decode.
+func checkEnums(message *tikvpb.BatchCommandsRequest) error {
+	if slices.ContainsFunc(message.Requests, isCommandUndecodable) {
+		return status.Error(codes.Canceled, errUnknownEnum.Error())
 	}
 	return nil
 }
 
-// receive starts the stream's commands. At the end of the requests it waits for
-// their responses and returns io.EOF.
-func (b *batchStream) receive() error {
-	var turnStart time.Time
-	backlog := backlogMeter{connection: transport.GetConnection(b.ctx), recordDelay: b.service.RecordIntakeDelay}
-	for {
-		var message tikvpb.BatchCommandsRequest
-		backlog.beginReceive()
-		err := b.stream.RecvMsg(&message)
-		if err == nil && slices.ContainsFunc(message.Requests, isCommandUndecodable) {
-			// TiKV cancels the stream at a message that it cannot decode.
-			err = status.Error(codes.Canceled, errUnknownEnum.Error())
+func (b *batchStream) isAtLimit() bool {
+	unsentBytes := b.output.getUnsentBytes()
+	return b.unansweredCount >= maxUnansweredCommands || b.unstartedCount >= maxUnstartedCommands || b.unstartedBytes >= maxUnstartedBytes ||
+		unsentBytes >= maxUnsentBytes || unsentBytes > 0 && b.replies.IsOverShare(replybudget.MinChargedBytes)
+}
+
+// submitCommands passes the received commands to the loop as far as the limits
+// allow, and pauses, resumes or finishes the transport. It runs whenever a limit has eased.
+func (b *batchStream) submitCommands() {
+	if b.isEnded {
+		return
+	}
+	m := &b.received
+	for ; m.nextIndex < m.commandCount && !b.isAtLimit(); m.nextIndex++ {
+		call := &batchCall{stream: b, loop: b.loop, id: m.RequestIds[m.nextIndex], request: m.Requests[m.nextIndex], startTime: m.decodingTime,
+			messageBytes: m.byteCount, meanRequestBytes: m.byteCount / m.commandCount}
+		if m.nextIndex == 0 && b.messageCount%delaySamplingPeriod == 0 {
+			call.arrivalTime = m.arrivalTime
 		}
-		if err != nil {
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			for errors.Is(err, io.EOF) && b.unansweredCount > 0 {
-				b.progress.Wait()
-			}
-			return err
-		}
-		startTime := time.Now()
-		backlog.endReceive(startTime)
-		if startTime.Sub(turnStart) >= throttleQuantum {
-			b.service.throttle.wait(startTime)
-			turnStart = time.Now()
-		}
-		backlog.recordStart()
-		// As in TiKV, a request without an id is dropped.
-		for index, request := range message.Requests[:min(len(message.Requests), len(message.RequestIds))] {
-			b.reserve()
-			b.commands.Submit(&batchCall{stream: b, id: message.RequestIds[index], request: request, startTime: startTime})
-		}
+		m.Requests[m.nextIndex] = nil
+		b.unansweredCount++
+		b.unstartedCount++
+		b.unstartedBytes += call.meanRequestBytes
+		b.commands.Submit(call)
+	}
+	isSubmitted := m.nextIndex == m.commandCount
+	if isSubmitted {
+		*m = receivedMessage{}
+	}
+	switch needsPause := !isSubmitted || b.isDecoding || b.isAtLimit(); {
+	case needsPause && !b.isPaused:
+		b.isPaused = true
+		b.transport.Pause()
+	case !needsPause && b.isPaused:
+		b.isPaused = false
+		b.transport.Resume()
+	}
+	if b.isHalfClosed && b.unansweredCount == 0 {
+		b.end(nil)
 	}
 }
 
-func (b *batchStream) reserve() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.waiting.Responses) >= maxResponsesPerMessage {
-		b.sendWaiting()
-	}
-	for b.unansweredCount >= maxUnansweredCommands || b.unsentBytes >= maxUnsentBytes ||
-		b.unsentBytes > 0 && b.replies.IsOverShare(replybudget.MinChargedBytes) {
-		if !b.sendWaiting() {
-			b.progress.Wait()
-		}
-	}
-	b.unansweredCount++
-}
-
-// complete queues the call's response. After a
-// failure the response has no command, which client-go takes as a transport
-// failure of this request alone.
-func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
-	b := c.stream
-	if c.name != "" {
-		elapsed := time.Since(c.startTime)
-		if observeCommand(c.name, elapsed); c.err == nil {
-			completeDetails(c.result, batchTime, elapsed)
-		}
-	}
-	if convertError(c.name, c.err) != nil {
-		response.Cmd = nil
-		if mismatch, isMismatch := errors.AsType[clusterMismatchError](c.err); isMismatch {
-			// TiKV cancels the stream for a wrong cluster id.
-			b.cancel(status.Error(codes.Canceled, mismatch.Error()))
-		}
-	}
-	size := response.Size()
-	if c.err == nil && (b.replies.IsOverShare(size) || b.replies.IsOverHardLimit()) {
-		discardReadResult(c.result, c.regionID)
-		size = response.Size()
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.waiting.RequestIds = append(b.waiting.RequestIds, c.id)
-	b.waiting.Responses = append(b.waiting.Responses, response)
-	b.unsentBytes += size
-	b.waitingCharge.Add(size)
-	b.isFeedbackDue = b.isFeedbackDue || response.GetGetHealthFeedback() != nil
-}
-
-// discardReadResult turns the response of a read into a retryable refusal. The
-// commands that were in progress when a client stopped reading thus hold no memory.
-func discardReadResult(response any, regionID uint64) {
-	refusal := regionerror.NewUnavailable(regionID, "the connection's unread replies hold its share of the reply budget").Wire
-	switch response := response.(type) {
-	case *kvrpcpb.GetResponse:
-		*response = kvrpcpb.GetResponse{RegionError: refusal}
-	case *kvrpcpb.BatchGetResponse:
-		*response = kvrpcpb.BatchGetResponse{RegionError: refusal}
-	case *kvrpcpb.ScanResponse:
-		*response = kvrpcpb.ScanResponse{RegionError: refusal}
-	case *kvrpcpb.RawGetResponse:
-		*response = kvrpcpb.RawGetResponse{RegionError: refusal}
-	case *kvrpcpb.RawBatchGetResponse:
-		*response = kvrpcpb.RawBatchGetResponse{RegionError: refusal}
-	case *kvrpcpb.RawScanResponse:
-		*response = kvrpcpb.RawScanResponse{RegionError: refusal}
-	case *kvrpcpb.RawBatchScanResponse:
-		*response = kvrpcpb.RawBatchScanResponse{RegionError: refusal}
-	case *kvrpcpb.BufferBatchGetResponse:
-		*response = kvrpcpb.BufferBatchGetResponse{RegionError: refusal}
-	case *kvrpcpb.ScanLockResponse:
-		*response = kvrpcpb.ScanLockResponse{RegionError: refusal}
-	case *coprocessor.Response:
-		for _, task := range response.BatchResponses {
-			*task = coprocessor.StoreBatchTaskResponse{TaskId: task.TaskId, RegionError: refusal}
-		}
-		*response = coprocessor.Response{RegionError: refusal, BatchResponses: response.BatchResponses}
+// recordStart follows the submission of call.
+func (b *batchStream) recordStart(call *batchCall) {
+	b.unstartedCount--
+	if b.unstartedBytes -= call.meanRequestBytes; b.isPaused {
+		b.submitCommands()
 	}
 }
 
-// sendWaiting sends the waiting responses, unless there are none or another
-// goroutine is sending. The caller holds b.mutex, which is released meanwhile.
-func (b *batchStream) sendWaiting() (hasSent bool) {
-	if b.isSending || len(b.waiting.Responses) == 0 {
-		return false
-	}
-	b.isSending = true
-	if b.sendOnce() {
-		// On a full link responses never stop arriving, and the caller is receive.
-		b.service.workers.start(b.sendRemaining)
-	}
-	return true
+// OnHalfClose implements loopgrpc.Handler. The stream ends when all responses have been sent.
+func (b *batchStream) OnHalfClose() {
+	b.isHalfClosed = true
+	b.submitCommands()
 }
 
-func (b *batchStream) sendRemaining() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for hasMore := true; hasMore; {
-		hasMore = b.sendOnce()
+// end drops the responses that the transport does not have yet.
+func (b *batchStream) end(err error) {
+	if !b.isEnded {
+		b.isEnded = true
+		b.cancel()
+		b.transport.Finish(err)
 	}
 }
 
-// sendOnce sends the responses that wait now, and clears b.isSending unless more have
-// arrived. The caller holds b.mutex, which is released meanwhile.
-func (b *batchStream) sendOnce() (hasMore bool) {
-	b.waiting, b.sending = b.sending, b.waiting
-	sentBytes, isFeedbackDue := b.unsentBytes, b.isFeedbackDue
-	sendingCharge := b.waitingCharge
-	b.isFeedbackDue, b.waitingCharge = false, replybudget.Unsent{Account: b.replies}
-	b.mutex.Unlock()
-	b.send(isFeedbackDue)
-	sendingCharge.Release()
-	b.mutex.Lock()
-	b.unansweredCount -= len(b.sending.Responses)
-	b.unsentBytes -= sentBytes
-	clear(b.sending.Responses)
-	b.sending.Responses, b.sending.RequestIds = b.sending.Responses[:0], b.sending.RequestIds[:0]
-	b.progress.Signal()
-	b.isSending = len(b.waiting.Responses) > 0
-	return b.isSending
-}
-
-// send writes b.sending to the stream, or drops it if the stream has ended.
-func (b *batchStream) send(isFeedbackDue bool) {
-	for start := 0; start < len(b.sending.Responses) && b.ctx.Err() == nil; start += maxResponsesPerMessage {
-		end := min(start+maxResponsesPerMessage, len(b.sending.Responses))
-		message := tikvpb.BatchCommandsResponse{Responses: b.sending.Responses[start:end], RequestIds: b.sending.RequestIds[start:end]}
-		if isFeedbackDue || time.Since(b.lastFeedback) >= healthFeedbackInterval {
-			message.HealthFeedback, b.lastFeedback, isFeedbackDue = b.service.makeHealthFeedback(), time.Now(), false
-		}
-		if err := b.stream.Send(&message); err != nil {
-			b.cancel(err)
-		}
-	}
+// OnClose implements loopgrpc.Handler. Writes that have started go on.
+func (b *batchStream) OnClose() {
+	b.isEnded, b.received = true, receivedMessage{}
+	b.cancel()
+	b.output.discard()
 }

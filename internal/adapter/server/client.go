@@ -22,8 +22,9 @@ type client struct {
 }
 
 // getClient returns the client of an RPC's context.
-func getClient(ctx context.Context) *client {
-	connection := transport.GetConnection(ctx)
+func getClient(ctx context.Context) *client { return getConnectionClient(transport.GetConnection(ctx)) }
+
+func getConnectionClient(connection *transport.Connection) *client {
 	return connection.GetState(func() any { return &client{replies: replybudget.NewAccount(connection)} }).(*client)
 }
 

@@ -11,25 +11,6 @@ import (
 // maxEmptyDelay bounds the delay that an Empty command may ask for.
 const maxEmptyDelay = time.Minute
 
-// batchCall is one command of a BatchCommands stream.
-type batchCall struct {
-	stream  *batchStream
-	id      uint64
-	request *tikvpb.BatchCommandsRequest_Request
-	// startTime is when its message was received.
-	startTime time.Time
-
-	// ctx is the argument of Run.
-	ctx context.Context
-
-	// dispatch sets these.
-	name     string
-	regionID uint64
-	// result is the response inside its BatchCommands wrapper.
-	result any
-	err    error
-}
-
 func run[Request contextRequest, Response any](
 	c *batchCall, name string, request Request, handle func(context.Context, Request) (*Response, error),
 ) (response *Response) {

@@ -2,19 +2,60 @@ package server
 
 import (
 	"context"
+	"errors"
+	"time"
 
+	"github.com/pingcap/kvproto/pkg/coprocessor"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 // maxLoopRequestBytes bounds the validation and the encoding that one request costs the event loop.
 const maxLoopRequestBytes = 64 << 10
 
-// canStayOnLoop reports whether all waits of the request's command follow the rules of package scheduler.
-func canStayOnLoop(request *tikvpb.BatchCommandsRequest_Request) bool {
+// maxReportedDelay keeps a minority of slow streams from dominating admission's mean delay.
+const maxReportedDelay = 100 * time.Millisecond
+
+// batchCall is one command of a BatchCommands stream.
+type batchCall struct {
+	stream  *batchStream
+	loop    *commandLoop
+	id      uint64
+	request *tikvpb.BatchCommandsRequest_Request
+	// These describe its message. arrivalTime is zero unless the call reports its delay.
+	startTime, arrivalTime         time.Time
+	messageBytes, meanRequestBytes int
+
+	// ctx is the argument of Run.
+	ctx context.Context
+
+	// dispatch sets these.
+	name     string
+	regionID uint64
+	// result is the response inside its BatchCommands wrapper.
+	result any
+	err    error
+
+	// complete sets these. A long response is in encoded instead, as a whole message.
+	response      *tikvpb.BatchCommandsResponse_Response
+	responseBytes int
+	encoded       []byte
+	charge        replybudget.Unsent
+	latency       time.Duration
+	// streamErr ends the stream.
+	streamErr error
+}
+
+// canStayOnLoop reports whether all waits of the command follow the rules of package scheduler.
+func (c *batchCall) canStayOnLoop() bool {
 	var inner contextRequest
-	switch command := request.GetCmd().(type) {
+	switch command := c.request.GetCmd().(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Get:
 		inner = command.Get
 	case *tikvpb.BatchCommandsRequest_Request_BatchGet:
@@ -38,31 +79,85 @@ func canStayOnLoop(request *tikvpb.BatchCommandsRequest_Request) bool {
 	default:
 		return false
 	}
-	return !allowsFollower(inner.GetContext()) && request.Size() <= maxLoopRequestBytes
+	return !allowsFollower(inner.GetContext()) && (c.messageBytes <= maxLoopRequestBytes || c.request.Size() <= maxLoopRequestBytes)
 }
 
 // Run implements scheduler.Job.
 func (c *batchCall) Run(ctx context.Context) {
-	if c.ctx = ctx; !canStayOnLoop(c.request) {
+	if c.stream.recordStart(c); !c.arrivalTime.IsZero() {
+		c.stream.service.RecordIntakeDelay(min(time.Since(c.arrivalTime), maxReportedDelay))
+	}
+	if c.ctx = ctx; !c.canStayOnLoop() {
 		scheduler.Detach(ctx)
 	}
 	c.complete(c.dispatch())
 }
 
-// Finish implements scheduler.Job. The responses of one iteration share a message.
-func (c *batchCall) Finish() {
-	if b := c.stream; !b.isFlushDeferred {
-		b.isFlushDeferred = true
-		b.service.config.Loop.Defer(b.startSending)
+// complete prepares and charges the call's response. After a failure the response has
+// no command, which client-go takes as a transport failure of this request alone.
+func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
+	if c.latency = time.Since(c.startTime); c.name != "" {
+		if observeCommand(c.name, c.latency); c.err == nil {
+			completeDetails(c.result, batchTime, c.latency)
+		}
 	}
+	if convertError(c.name, c.err) != nil {
+		response.Cmd = nil
+		if mismatch, isMismatch := errors.AsType[clusterMismatchError](c.err); isMismatch {
+			// TiKV cancels the stream for a wrong cluster id.
+			c.streamErr = status.Error(codes.Canceled, mismatch.Error())
+		}
+	}
+	replies, size := c.stream.replies, response.Size()
+	if c.err == nil && (replies.IsOverShare(size) || replies.IsOverHardLimit()) {
+		discardReadResult(c.result, c.regionID)
+		size = response.Size()
+	}
+	c.charge.Account, c.request, c.result = replies, nil, nil
+	if c.charge.Add(size); size <= maxLoopEncodingBytes {
+		c.response, c.responseBytes = response, size
+		return
+	}
+	scheduler.Detach(c.ctx)
+	// The response and its encoding exist together.
+	encoding := replybudget.Unsent{Account: replies}
+	encoding.Add(size)
+	defer encoding.Release()
+	defer replies.BeginEncoding(size)()
+	c.encoded = appendMessage(nil, &tikvpb.BatchCommandsResponse{
+		Responses: []*tikvpb.BatchCommandsResponse_Response{response}, RequestIds: []uint64{c.id}, HealthFeedback: c.stream.service.makeHealthFeedback()})
 }
 
-// startSending runs on the loop, which must not wait for the client.
-func (b *batchStream) startSending() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.isFlushDeferred = false; !b.isSending && len(b.waiting.Responses) > 0 {
-		b.isSending = true
-		b.service.workers.start(b.sendRemaining)
+// Finish implements scheduler.Job.
+func (c *batchCall) Finish() { c.stream.addResponse(c) }
+
+// discardReadResult turns the response of a read into a retryable refusal. The
+// commands that were in progress when a client stopped reading thus hold no memory.
+func discardReadResult(response any, regionID uint64) {
+	refusal := regionerror.NewUnavailable(regionID, "the connection's unread replies hold its share of the reply budget").Wire
+	switch response := response.(type) {
+	case *kvrpcpb.GetResponse:
+		*response = kvrpcpb.GetResponse{RegionError: refusal}
+	case *kvrpcpb.BatchGetResponse:
+		*response = kvrpcpb.BatchGetResponse{RegionError: refusal}
+	case *kvrpcpb.ScanResponse:
+		*response = kvrpcpb.ScanResponse{RegionError: refusal}
+	case *kvrpcpb.RawGetResponse:
+		*response = kvrpcpb.RawGetResponse{RegionError: refusal}
+	case *kvrpcpb.RawBatchGetResponse:
+		*response = kvrpcpb.RawBatchGetResponse{RegionError: refusal}
+	case *kvrpcpb.RawScanResponse:
+		*response = kvrpcpb.RawScanResponse{RegionError: refusal}
+	case *kvrpcpb.RawBatchScanResponse:
+		*response = kvrpcpb.RawBatchScanResponse{RegionError: refusal}
+	case *kvrpcpb.BufferBatchGetResponse:
+		*response = kvrpcpb.BufferBatchGetResponse{RegionError: refusal}
+	case *kvrpcpb.ScanLockResponse:
+		*response = kvrpcpb.ScanLockResponse{RegionError: refusal}
+	case *coprocessor.Response:
+		for _, task := range response.BatchResponses {
+			*task = coprocessor.StoreBatchTaskResponse{TaskId: task.TaskId, RegionError: refusal}
+		}
+		*response = coprocessor.Response{RegionError: refusal, BatchResponses: response.BatchResponses}
 	}
 }

@@ -11,7 +11,7 @@ import (
 var (
 	throttledMessages = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "kvbridge_server_throttled_messages_total",
-		Help: "Batch messages that waited because the adapter's run queue was long.",
+		Help: "Batch messages that waited because their event loop had more commands than it runs in one iteration.",
 	})
 	commandSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "kvbridge_server_command_seconds",

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"path"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/loopgrpc"
 )
 
 // Config holds the dependencies of a Server.
@@ -45,6 +48,12 @@ type Config struct {
 type Server struct {
 	*grpc.Server
 	service *service
+	limits  *transport.ServerLimits
+
+	// mutex orders Serve and Close.
+	mutex    sync.Mutex
+	sockets  *loopgrpc.Server
+	isClosed bool
 }
 
 // service implements tikvpb.TikvServer. The RPCs that TiKV leaves to its
@@ -53,10 +62,10 @@ type service struct {
 	*command.Service
 	unimplemented
 
-	config           Config
-	peers            peerConnections
-	workers          workerPool
-	throttle         *intakeThrottle
+	config Config
+	peers  peerConnections
+	// firstLoop also serves the streams of gRPC-Go.
+	firstLoop        *commandLoop
 	feedbackSequence atomic.Uint64
 	isRefusing       atomic.Bool
 }
@@ -69,12 +78,13 @@ type unimplemented struct {
 
 // New returns a server with all of an adapter's services registered.
 func New(config Config) *Server {
-	s := &service{Service: config.Commands, config: config, peers: peerConnections{dial: config.Dial}, throttle: newIntakeThrottle()}
+	s := &service{Service: config.Commands, config: config, peers: peerConnections{dial: config.Dial}}
+	s.firstLoop = &commandLoop{Loop: config.Loop, service: s}
 	// Clients ignore feedback with a lower number, so it must rise across restarts.
 	s.feedbackSequence.Store(uint64(time.Now().UnixMicro()))
-	options := transport.GRPCServerOptions("/tikvpb.Tikv/KvCommit", "/tikvpb.Tikv/KvTxnHeartBeat",
+	limits := transport.NewServerLimits("/tikvpb.Tikv/KvCommit", "/tikvpb.Tikv/KvTxnHeartBeat",
 		"/tikvpb.Tikv/KvBatchRollback", "/tikvpb.Tikv/KVPessimisticRollback")
-	server := grpc.NewServer(append(append(options, clusterid.NewServerOptions(config.ClusterID)...),
+	server := grpc.NewServer(append(append(limits.GetGRPCOptions(), clusterid.NewServerOptions(config.ClusterID)...),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ChainUnaryInterceptor(s.interceptUnary),
 		grpc.ChainStreamInterceptor(s.interceptStream))...)
@@ -83,7 +93,33 @@ func New(config Config) *Server {
 	config.Regions.RegisterService(server)
 	config.Regions.SetAdapterCaller(s.callAdapter)
 	config.Commands.RegisterDeadlockService(server)
-	return &Server{Server: server, service: s}
+	return &Server{Server: server, service: s, limits: limits}
+}
+
+// Serve returns nil after Close. Socket loops serve BatchCommands, unless the system or listener does not support them.
+func (s *Server) Serve(listener net.Listener) error {
+	if sockets, err := s.startSocketLoops(listener); err == nil {
+		listener = sockets
+	} else if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	err := s.Server.Serve(listener)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	return err
+}
+
+func (s *Server) startSocketLoops(listener net.Listener) (_ *loopgrpc.Server, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil, grpc.ErrServerStopped
+	}
+	s.sockets, err = loopgrpc.Start(listener, loopgrpc.Config{Limits: s.limits, NewService: s.service.firstLoop.attach})
+	return s.sockets, err
 }
 
 // RefuseCommands makes every later command fail its transport. client-go then
@@ -95,9 +131,14 @@ func (s *Server) RefuseCommands() {
 
 // Close closes all connections at once.
 func (s *Server) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed = true; s.sockets != nil {
+		s.sockets.Stop()
+		s.service.firstLoop.detach()
+	}
 	s.Stop()
 	s.service.peers.close()
-	s.service.workers.close()
 }
 
 // contextRequest is a request that names its region.

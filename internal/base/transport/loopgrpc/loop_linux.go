@@ -50,7 +50,7 @@ type Loop struct {
 }
 
 func newLoop() (*Loop, error) {
-	l := &Loop{startTime: time.Now(), connections: map[int32]*connection{}, readBuffer: make([]byte, readBufferBytes), plaintextBuffer: make([]byte, maxRecordBytes)}
+	l := &Loop{startTime: time.Now(), hasBacklog: true, connections: map[int32]*connection{}, readBuffer: make([]byte, readBufferBytes), plaintextBuffer: make([]byte, maxRecordBytes)}
 	var err error
 	l.poller, err = newPoller()
 	return l, err

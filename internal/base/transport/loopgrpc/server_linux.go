@@ -82,6 +82,7 @@ func (s *Server) acceptConnections() {
 	for {
 		socket, err := s.listener.AcceptSocket()
 		if errors.Is(err, net.ErrClosed) {
+			s.stopAccepting()
 			return
 		} else if err != nil {
 			slog.Warn("accept failed", "address", s.Addr().String(), "error", err)

@@ -1,0 +1,152 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/parvane/kvbridge/internal/adapter/admission"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/base/clusterid"
+	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/loopgrpc"
+)
+
+const batchMethod = tikvMethodPrefix + "BatchCommands"
+
+// commandLoop runs commands between the reads and the writes of a socket loop. It implements loopgrpc.Service.
+type commandLoop struct {
+	*scheduler.Loop
+	service *service
+	// sockets is nil if the scheduler's loop drives itself.
+	sockets *loopgrpc.Loop
+}
+
+func (l *commandLoop) attach(sockets *loopgrpc.Loop) loopgrpc.Service {
+	l.Events.Attach(sockets.Wake)
+	l.sockets = sockets
+	return l
+}
+
+// detach follows the end of the socket loop. The remaining commands finish without it.
+func (l *commandLoop) detach() {
+	l.sockets = nil
+	l.Events.Detach()
+}
+
+func (l *commandLoop) recordLatency(latency time.Duration) {
+	if l.sockets != nil {
+		l.sockets.RecordLatency(latency)
+	}
+}
+
+// OnBatchEnd implements loopgrpc.Service.
+func (l *commandLoop) OnBatchEnd() {
+	if l.HasBacklog() {
+		// Goroutines have no priorities. By passing through the run queue, the loop detaches commands no faster than
+		// they get a processor, so that lease heartbeats do not wait behind them. See journal/failure-detection.md.
+		runtime.Gosched()
+	}
+	now := time.Now()
+	l.Events.Poll(now)
+	if l.sockets.SetDeadline(l.Events.Flush(now)); l.HasBacklog() {
+		l.sockets.ReportBacklog()
+	}
+}
+
+// PrepareSleep implements loopgrpc.Sleeper.
+func (l *commandLoop) PrepareSleep() bool { return l.Events.Park() }
+
+// OpenStream implements loopgrpc.Service. gRPC-Go forwards a stream, or refuses that of another cluster.
+func (l *commandLoop) OpenStream(stream *loopgrpc.Stream, header loopgrpc.Header) loopgrpc.Handler {
+	if header.Method != batchMethod {
+		return nil
+	}
+	call := header.GetMetadata()
+	if slices.ContainsFunc(call[forwardedHostKey], func(host string) bool { return host != "" }) || clusterid.CheckMetadata(call, l.service.config.ClusterID) != nil {
+		return nil
+	}
+	client, h := getConnectionClient(stream.GetConnection()), &loopHandler{}
+	h.transport.Stream = stream
+	h.batchStream = l.service.newBatchStream(admission.WithClient(context.Background(), &client.commands), l, &h.transport, client.replies)
+	stream.SetSentCallback(h.releaseSentMessages)
+	return h
+}
+
+// loopHandler decodes the messages of a stream that a socket loop serves. It implements loopgrpc.Handler.
+type loopHandler struct {
+	*batchStream
+	transport loopTransport
+	// message is reused, and inputTime is its earliest arrival.
+	message   tikvpb.BatchCommandsRequest
+	inputTime time.Time
+}
+
+// loopTransport records the end of the last pause.
+type loopTransport struct {
+	*loopgrpc.Stream
+	resumeTime time.Time
+}
+
+// Resume implements batchTransport.
+func (t *loopTransport) Resume() {
+	t.resumeTime = time.Now()
+	t.Stream.Resume()
+}
+
+// OnMessage implements loopgrpc.Handler. A message that is long, invalid or subject to the decoding budget goes to a goroutine.
+func (h *loopHandler) OnMessage(data []byte) {
+	// Until an iteration has passed without a pause, the messages may be as old as the one before the pause.
+	if inputTime := h.loop.sockets.GetInputTime(); inputTime.After(h.transport.resumeTime) {
+		h.inputTime = inputTime
+	}
+	if len(data) <= maxLoopEncodingBytes && transport.IsOrdinaryMessage(&h.message, data) {
+		clear(h.message.Requests)
+		h.message = tikvpb.BatchCommandsRequest{Requests: h.message.Requests[:0]}
+		h.addDecoded(&h.message, len(data), decodeBatch(&h.message, data, nil))
+		return
+	}
+	if len(data) <= loopgrpc.MaxBorrowedBytes {
+		data = bytes.Clone(data)
+	}
+	h.isDecoding = true
+	h.submitCommands()
+	go h.decodeOutsideLoop(h.loop, data)
+}
+
+func (h *loopHandler) decodeOutsideLoop(loop *commandLoop, data []byte) {
+	message, byteCount := &tikvpb.BatchCommandsRequest{}, len(data)
+	var err error
+	defer loop.Events.Post(func() {
+		h.isDecoding = false
+		h.addDecoded(message, byteCount, err)
+	})
+	defer recoverPanic(batchMethod, &err)
+	err = decodeBatch(message, data, transport.AdmitMessage(message, data))
+}
+
+// decodeBatch returns the same statuses as gRPC-Go's handler.
+func decodeBatch(message *tikvpb.BatchCommandsRequest, data []byte, admissionErr error) error {
+	err := admissionErr
+	if err == nil {
+		err = message.Unmarshal(data)
+	}
+	if err != nil {
+		return status.Errorf(codes.Internal, "grpc: failed to unmarshal the received message: %v", err)
+	}
+	return checkEnums(message)
+}
+
+func (h *loopHandler) addDecoded(message *tikvpb.BatchCommandsRequest, byteCount int, err error) {
+	if err != nil {
+		h.end(err)
+	} else if !h.isEnded {
+		h.addMessage(message, byteCount, h.inputTime)
+	}
+}
