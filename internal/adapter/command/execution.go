@@ -44,6 +44,8 @@ type writeCommand struct {
 	bypassesCache bool
 	// skipsCommitInterval is the result of isLateInTransaction.
 	skipsCommitInterval bool
+	// commitsTransaction is engine.WriteOptions.CommitsTransaction.
+	commitsTransaction bool
 }
 
 // writeRule adds a command's writes to batch. A lock request that is blocked also
@@ -192,7 +194,7 @@ func (e *execution) start(rule writeRule) error {
 	}
 	keys := e.region.SelectKeys(command.keys)
 	write, err := e.owned.Range.BeginWrite(e.ctx, engine.WriteOptions{
-		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval,
+		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval, CommitsTransaction: command.commitsTransaction,
 		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues,
 	})
 	if err != nil {

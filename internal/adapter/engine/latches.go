@@ -9,11 +9,14 @@ import (
 
 func (r *Range) requestLatches(request *latch.Request) error {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if r.isClosed {
+		r.mutex.Unlock()
 		return ErrRangeClosed
 	}
 	r.latches.Enqueue(request)
+	if r.mutex.Unlock(); request.FindBlocker() != nil {
+		r.engine.log.ExpediteWrites()
+	}
 	return nil
 }
 

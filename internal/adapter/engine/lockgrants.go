@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -35,6 +36,14 @@ func (b *writeBatch) changesOnlyPessimisticLocks() bool {
 	isOtherLock := func(lock *mvcc.Lock) bool { return lock != nil && lock.Type != mvcc.LockPessimistic }
 	return !slices.ContainsFunc(b.encoded.Updates, func(update mvcc.KeyUpdate) bool {
 		return update.HasRecordChange || isOtherLock(update.Lock) || isOtherLock(b.findState(update.Key).GetStoredLock())
+	})
+}
+
+// commitsPrimary reports whether a commit command decides its transaction. Clients send every other one in the background.
+func (b *writeBatch) commitsPrimary() bool {
+	return slices.ContainsFunc(b.encoded.Updates, func(update mvcc.KeyUpdate) bool {
+		stored := b.findState(update.Key).GetStoredLock()
+		return stored == nil || !stored.UseAsyncCommit && bytes.Equal(stored.Primary, update.Key)
 	})
 }
 

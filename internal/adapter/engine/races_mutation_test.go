@@ -44,6 +44,16 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 			Replacement: "maxTS = r.engine.GetMaxTS()\n\tr.mutex.Lock()\n\tdefer r.mutex.Unlock()",
 		},
 		{
+			Name: "group with an unknown result is not settled", File: "writelog/commit.go", Test: "TestLaterGroupsPassOneWithAnUnknownResult",
+			Original:    "if err == nil {\n\t\t\tfinish(",
+			Replacement: "if !kv.IsNotCommitted(err) {\n\t\t\tfinish(",
+		},
+		{
+			Name: "latch waits for a deferred commit", File: "latches.go", Test: "TestOnlyBackgroundCommitsWaitForAnotherWrite",
+			Original:    "r.engine.log.ExpediteWrites()",
+			Replacement: "",
+		},
+		{
 			Name: "commit does not conflict on its marker", File: "writelog/commit.go", Test: "TestLateCommitCannotOverwriteNewerWrite",
 			Original:    "[]kv.Range{fence, marker}",
 			Replacement: "[]kv.Range{fence}",

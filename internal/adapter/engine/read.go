@@ -147,6 +147,7 @@ func (s *snapshot) GetWaitTime() time.Duration { return s.store.GetWaitTime() }
 func (s *snapshot) waitForCommits() error {
 	r := s.region
 	for _, w := range r.listWrites(true) {
+		s.region.engine.log.ExpediteWrites()
 		if err := s.store.WaitFor(&w.Outcome); err != nil {
 			return err
 		}

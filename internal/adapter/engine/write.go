@@ -19,6 +19,8 @@ type WriteOptions struct {
 	IsBulk bool
 	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
 	SkipsCommitInterval bool
+	// CommitsTransaction marks a client's commit command, which can share a later store commit unless it decides its transaction.
+	CommitsTransaction bool
 	// BypassesCache removes the written heads from the cache instead of storing
 	// them, so that a large transaction does not evict other traffic's entries.
 	BypassesCache bool
@@ -56,7 +58,7 @@ type PendingWrite struct {
 	// answer is what Wait waits for, or nil.
 	answer *future.Future
 
-	isBulk, skipsCommitInterval, bypassesCache bool
+	isBulk, skipsCommitInterval, commitsTransaction, bypassesCache bool
 	// hasEnded is set by Commit and Discard.
 	hasEnded bool
 }
@@ -88,7 +90,8 @@ func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingW
 	if err := r.engine.log.WaitForSpace(ctx); err != nil {
 		return nil, err
 	}
-	w := &PendingWrite{isBulk: options.IsBulk, skipsCommitInterval: options.SkipsCommitInterval, bypassesCache: options.BypassesCache}
+	w := &PendingWrite{isBulk: options.IsBulk, skipsCommitInterval: options.SkipsCommitInterval,
+		commitsTransaction: options.CommitsTransaction, bypassesCache: options.BypassesCache}
 	if err := w.batch.initialize(ctx, r, &options); err != nil {
 		return nil, err
 	}
@@ -168,6 +171,7 @@ func (w *PendingWrite) Commit(completion Completion, grantsLock bool) {
 	}
 	options := writelog.WriteOptions{IsBulk: w.isBulk, PrefersLog: b.prefersLog, SkipsCommitInterval: w.skipsCommitInterval,
 		Dependencies: dependencies, Updates: b.encoded.Updates, GrantsLock: grantsLock}
+	options.IsDeferrable = w.commitsTransaction && !grantsLock && !b.commitsPrimary()
 	options.Acknowledgement = b.chooseAcknowledgement(len(dependencies) > 0, grantsLock)
 	if grant := w.logged.Submit(b.region.log, &b.plan, options, (*publisher)(w)); grant != nil {
 		w.answer = &grant.Outcome
@@ -216,6 +220,3 @@ func (p *publisher) reportOutcome(err error) {
 		p.completion.OnOutcome(err)
 	}
 }
-
-// Finish implements writelog.Publisher.
-func (p *publisher) Finish() {}

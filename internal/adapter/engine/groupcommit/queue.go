@@ -28,22 +28,17 @@ type Request struct {
 	Completion   Completion
 }
 
-// Completion receives the result of a Request. Its methods run where the StartFunc reports the outcome, and must not block.
+// Completion receives the result of a Request. It runs where the StartFunc reports the outcome, and must not block.
 type Completion interface {
 	// OnCommitted takes the outcome. After a success, version is at or above the commit's version.
 	OnCommitted(version kv.Version, err error)
-	// OnGroupCommitted follows OnCommitted of every request in the group.
-	OnGroupCommitted()
 }
 
-// CompletionFunc is a Completion that has only OnCommitted.
+// CompletionFunc is a function that implements Completion.
 type CompletionFunc func(version kv.Version, err error)
 
 // OnCommitted implements Completion.
 func (f CompletionFunc) OnCommitted(version kv.Version, err error) { f(version, err) }
-
-// OnGroupCommitted implements Completion.
-func (CompletionFunc) OnGroupCommitted() {}
 
 // StartFunc starts to commit a group, and does not block. Any goroutine then calls onSettled, once.
 type StartFunc func(group []Request, onSettled func(kv.Version, error))
@@ -185,9 +180,6 @@ func (q *Queue) finishGroup(s *slot, version kv.Version, err error) {
 	duration := time.Since(s.flight.startTime)
 	for index := range s.group {
 		s.group[index].Completion.OnCommitted(version, err)
-	}
-	for index := range s.group {
-		s.group[index].Completion.OnGroupCommitted()
 	}
 	clear(s.group)
 	q.mutex.Lock()

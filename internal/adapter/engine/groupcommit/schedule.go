@@ -3,18 +3,19 @@ package groupcommit
 import "time"
 
 const (
-	// maxIntervalFactor bounds every wait, in intervals.
+	// maxIntervalFactor bounds the time between overlapping commits, in intervals.
 	maxIntervalFactor = 3
 	// rateWindow is the least time over which the request rate is measured.
 	rateWindow = 50 * time.Millisecond
-	// Above minPacedRate, in requests a second, commits start one more interval apart for each rateStep.
-	minPacedRate, rateStep = 2000, 2000
+	// From factor times minPacedRate, in requests a second, commits start factor intervals apart.
+	minPacedRate, maxPacedFactor = 2000, 2
 )
 
 // schedule decides when the queued requests leave. Most of a commit's cost is fixed, so:
 //
 //   - Commits that clients wait for overlap only if they start an interval apart, or a third of their duration.
-//   - At a request rate that a few serial clients cannot reach, all commits start a time apart that grows with the rate.
+//   - At a request rate that a few serial clients cannot reach, commits start only at the multiples, on the
+//     wall clock, of a time that grows with the rate. The store then batches those of all adapters.
 //   - Deferrable requests wait an interval for another one.
 //   - Once in each interval, a request with SkipsCommitInterval is exempt.
 //
@@ -50,20 +51,29 @@ func (s *schedule) addRequest(request *Request) {
 	s.skipsInterval = s.skipsInterval || request.SkipsCommitInterval
 }
 
+// choosePacedInterval returns a power of two times the interval, so that the times of two adapters coincide.
+func (s *schedule) choosePacedInterval(requestRate float64) (paced time.Duration) {
+	for factor := 1; factor <= maxPacedFactor && requestRate >= float64(factor*minPacedRate); factor *= 2 {
+		paced = time.Duration(factor) * s.interval
+	}
+	return paced
+}
+
 // getDueTime requires a queued request and a free slot. The caller starts the group unless the result is after now.
 func (s *schedule) getDueTime(now time.Time) time.Time {
 	if elapsed := now.Sub(s.windowStart); elapsed >= rateWindow {
-		factor := (float64(s.requestCount)/elapsed.Seconds() - minPacedRate) / rateStep
-		s.pacedInterval = time.Duration(min(max(factor, 0), maxIntervalFactor) * float64(s.interval))
+		s.pacedInterval = s.choosePacedInterval(float64(s.requestCount) / elapsed.Seconds())
 		s.requestCount, s.windowStart = 0, now
 	}
 	if s.queueTime.IsZero() {
 		s.queueTime = now
 	}
 	overlapInterval := min(max(s.interval, s.meanDuration/3), maxIntervalFactor*s.interval)
-	dueTime := s.lastStart.Add(s.pacedInterval)
-	if s.awaitedInFlightCount > 0 {
-		dueTime = s.lastStart.Add(max(s.pacedInterval, overlapInterval))
+	dueTime := now
+	if s.pacedInterval > 0 {
+		dueTime = s.queueTime.Add(s.pacedInterval - time.Duration(s.queueTime.UnixNano())%s.pacedInterval)
+	} else if s.awaitedInFlightCount > 0 {
+		dueTime = s.lastStart.Add(overlapInterval)
 	}
 	if deferredTime := s.queueTime.Add(s.interval); !s.isAwaited && deferredTime.After(dueTime) {
 		dueTime = deferredTime

@@ -136,6 +136,11 @@ func (l *Log) GetStepBytes() int {
 	return l.stepBytes
 }
 
+// ExpediteWrites reports that a command waits for a write, which may have WriteOptions.IsDeferrable.
+func (l *Log) ExpediteWrites() {
+	l.queues[Foreground].Expedite()
+}
+
 // CommitUnlogged commits step as bulk work, past the log and the overlays.
 func (l *Log) CommitUnlogged(step mvcc.Step) error {
 	_, err := l.queues[Bulk].Commit(step)

@@ -53,9 +53,6 @@ type Publisher interface {
 	WasUnlocked(storeKey []byte) bool
 	// Publish is called once. With nil, the overlay or the tables have the write.
 	Publish(err error)
-	// Finish is called once: after Publish, after the resolution of the write's LockGrant,
-	// and after both of those for every write of the same group commit.
-	Finish()
 }
 
 // Write is one command's changes on their way to the store. It must not be copied.
@@ -71,8 +68,6 @@ type Write struct {
 	// mutex guards the fields below. The store and the witnesses race to set isPublished.
 	mutex       sync.Mutex
 	isPublished bool
-	// finishesEarly means that Publisher.Finish does not wait for the store commit.
-	finishesEarly bool
 }
 
 // Submit starts to commit plan, and does not block. The caller holds the latches of its keys
@@ -112,7 +107,6 @@ func (r *RegionLog) runPlan(plan *mvcc.Plan, prefersTables bool, publisher Publi
 		}
 	}
 	publisher.Publish(err)
-	publisher.Finish()
 }
 
 func (w *Write) addDependencies(grants LockGrants) {
@@ -145,8 +139,8 @@ func (w *Write) acknowledgeBeforeCommit(options *WriteOptions) {
 	if options.Acknowledgement == AsLockGrant {
 		w.grant = &LockGrant{updates: options.Updates, write: w}
 	} else {
-		// Reserve the once-per-interval immediate flush for the prewrite.
-		request.SkipsCommitInterval = false
+		// The prewrite needs the interval's one early commit, and takes this entry with it.
+		request.SkipsCommitInterval, request.IsDeferrable = false, true
 	}
 	log.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), w.onWitnessed)
 }
@@ -170,15 +164,12 @@ func (w *Write) publishEarly() {
 	if w.isPublished {
 		return
 	}
-	w.isPublished, w.finishesEarly = true, w.grant == nil
-	if w.grant != nil {
+	if w.isPublished = true; w.grant != nil {
 		w.region.addLockGrant(w.grant)
 	}
 	w.region.publish(&w.request, 0, w.publisher.WasUnlocked)
 	w.publisher.Publish(nil)
-	if earlyAnswers.Inc(); w.finishesEarly {
-		w.publisher.Finish()
-	}
+	earlyAnswers.Inc()
 }
 
 // OnCommitted implements groupcommit.Completion.
@@ -197,12 +188,5 @@ func (w *Write) OnCommitted(version kv.Version, err error) {
 	}
 	if w.grant != nil {
 		w.region.endLockGrant(w.grant, err)
-	}
-}
-
-// OnGroupCommitted implements groupcommit.Completion. finishesEarly is final after OnCommitted.
-func (w *Write) OnGroupCommitted() {
-	if !w.finishesEarly {
-		w.publisher.Finish()
 	}
 }
