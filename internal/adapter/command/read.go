@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -33,12 +34,30 @@ type readCommand struct {
 	skipsFenceCheck bool
 }
 
+// readState is the working state of one call of Service.read.
+type readState struct {
+	timeout scheduler.Timeout
+	reader  txn.Reader
+}
+
+var readStatePool = sync.Pool{New: func() any { return new(readState) }}
+
+// recycle reuses the state of a command that is still on its loop. No other goroutine has seen its context.
+func (r *readState) recycle(ctx context.Context) {
+	if scheduler.GetLoop(ctx) != nil {
+		*r = readState{}
+		readStatePool.Put(r)
+	}
+}
+
 // read runs rule on a snapshot of the request's region. It can run rule more
 // than once; only the last run's outputs count, and only without an error.
 func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.Reader) error) (err error) {
+	state := readStatePool.Get().(*readState)
+	defer state.recycle(ctx)
 	// A client of BatchCommands cannot cancel, so only this limit drops a read that it has given up.
 	if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && limit <= math.MaxInt32 {
-		parent, timeout := ctx, new(scheduler.Timeout)
+		parent, timeout := ctx, &state.timeout
 		timeout.Start(parent, time.Duration(limit)*time.Millisecond)
 		ctx = timeout
 		defer func() {
@@ -63,9 +82,9 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 			}
 		}
 		return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
-			reader := txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
-			err := rule(&reader)
-			region.RecordRead(reader.ReadBytes)
+			state.reader = txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
+			err := rule(&state.reader)
+			region.RecordRead(state.reader.ReadBytes)
 			return err
 		})
 	})

@@ -13,6 +13,9 @@ import (
 // maxUnindexedKeys is the key count up to which a linear search beats a map.
 const maxUnindexedKeys = 16
 
+// maxStoredStates is the key count up to which a keyReader allocates no state.
+const maxStoredStates = 4
+
 var errKeyNotLatched = errors.New("write uses a key that it did not latch")
 
 // keyReader implements mvcc.KeyReader for reads and for writes.
@@ -37,9 +40,11 @@ type keyReader struct {
 	usesLockValue mvcc.LockFilter
 	// usesExcerpt selects the versions whose values are not loaded ahead.
 	usesExcerpt mvcc.ExcerptFilter
-	// firstState and stateBuffer spare small commands two allocations.
-	firstState  mvcc.KeyState
-	stateBuffer [4]*mvcc.KeyState
+	// storage spares small commands the allocation of their states. Each element is used once.
+	storage          [maxStoredStates]mvcc.KeyState
+	usedStorageCount int
+	stateBuffer      [maxStoredStates]*mvcc.KeyState
+	changeBuffers    [maxStoredStates][2]mvcc.Change
 }
 
 // checkOwnership starts the check that Config.OwnershipCheck selects. Store.CheckLease ends it.
@@ -113,9 +118,13 @@ func (k *keyReader) addStates(keys ...[]byte) error {
 		case !k.region.bounds.Contains(k.keyspace, key):
 			return ErrKeyOutOfRange
 		}
-		state := &k.firstState
+		var state *mvcc.KeyState
 		if len(k.states) == 0 {
 			k.states = k.stateBuffer[:0]
+		}
+		if index := k.usedStorageCount; index < maxStoredStates {
+			state, k.usedStorageCount = &k.storage[index], index+1
+			state.SetChangeBuffer(k.changeBuffers[index][:0])
 		} else {
 			if len(unused) == 0 {
 				unused = make([]mvcc.KeyState, len(keys)-position)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
@@ -54,8 +55,16 @@ type snapshot struct {
 	final *finalState
 }
 
+var snapshotPool = sync.Pool{New: func() any { return new(snapshot) }}
+
+func (s *snapshot) recycle() {
+	*s = snapshot{}
+	snapshotPool.Put(s)
+}
+
 // Read runs read on the range. It runs it again if it overlaps a range deletion or an ingest of its keys, or if a value
 // is removed between the reading of its record and of its content, so read must reset its outputs.
+// The snapshot and the records that it returns are valid only during read. Their byte slices stay valid.
 // An error from read is returned only if the engine still holds its lease.
 func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Snapshot) error) error {
 	if err := r.Load(ctx); err != nil {
@@ -67,14 +76,15 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 	}
 	readerOptions := tables.ReaderOptions{
 		Purpose: tables.ForRead, Keyspace: options.Keyspace, LimitsValues: true, BypassesMemory: options.Atomic}
+	s := snapshotPool.Get().(*snapshot)
+	defer s.recycle()
 	for attempt := 1; ; attempt++ {
-		s := &snapshot{canOutliveRange: options.CanOutliveRange && e.config.GetSafePoint != nil, keyReader: keyReader{
-			store:     r.tables.NewReader(ctx, readerOptions),
-			region:    r,
-			keyspace:  options.Keyspace,
-			timestamp: options.Timestamp,
-			waitTS:    options.Timestamp,
-		}}
+		if attempt > 1 {
+			*s = snapshot{}
+		}
+		s.store, s.region, s.keyspace = r.tables.NewReader(ctx, readerOptions), r, options.Keyspace
+		s.timestamp, s.waitTS = options.Timestamp, options.Timestamp
+		s.canOutliveRange = options.CanOutliveRange && e.config.GetSafePoint != nil
 		if s.waitTS == mvcc.MaxTimestamp {
 			// This covers all present marks, and cannot starve behind later ones.
 			s.waitTS = e.GetMaxTS() + 1

@@ -23,7 +23,7 @@ func (k *keyReader) preparePrefetch(keyCount int) error {
 	}
 	if len(k.states) > 0 {
 		// A query that prefetches in steps has finished with the earlier keys.
-		k.states, k.index, k.firstState, k.values = nil, nil, mvcc.KeyState{}, mvcc.ValueWindow{}
+		k.states, k.index, k.values = nil, nil, mvcc.ValueWindow{}
 		k.store.ForgetResults()
 	}
 	if keyCount <= maxUnchargedKeys {

@@ -32,6 +32,11 @@ type Change struct {
 	Record   *Record
 }
 
+// SetChangeBuffer supplies the memory for the first changes. It precedes PushChange.
+func (k *KeyState) SetChangeBuffer(buffer []Change) {
+	k.changes = buffer
+}
+
 // SetLock supplies the stored lock, or nil.
 func (k *KeyState) SetLock(lock *Lock) {
 	k.lock, k.HasLockLoaded = lock, true

@@ -7,7 +7,6 @@ package latch
 
 import (
 	"hash/maphash"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -15,7 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 )
 
-// maxRetainedLatches is the request size after which an idle table frees its
+// maxRetainedLatches is the count of keys or of requests after which an idle table frees its
 // map, because a map never shrinks.
 const maxRetainedLatches = 64
 
@@ -32,6 +31,8 @@ type Request struct {
 	keyHashes    []uint64
 	hashBuffer   [4]uint64
 	predecessors []*Request
+	// index is the index in Table.requests.
+	index int
 }
 
 // AddKey precedes Table.Enqueue. Keys may repeat.
@@ -63,7 +64,7 @@ func (r *Request) MarkCommitting() {
 type Table struct {
 	// requests holds every enqueued request, latest the last one for each key
 	// hash, and exclusive the last one that covers all keys.
-	requests  map[*Request]struct{}
+	requests  []*Request
 	latest    map[uint64]*Request
 	exclusive *Request
 	// idleID is 0, or the result of GetIdleID since the last request.
@@ -90,16 +91,13 @@ func (t *Table) Enqueue(request *Request) {
 
 // EnqueueExclusive requests the latches of all keys.
 func (t *Table) EnqueueExclusive() *Request {
-	t.exclusive = &Request{predecessors: slices.Collect(maps.Keys(t.requests))}
+	t.exclusive = &Request{predecessors: slices.Clone(t.requests)}
 	t.addRequest(t.exclusive)
 	return t.exclusive
 }
 
 func (t *Table) addRequest(request *Request) {
-	if t.requests == nil {
-		t.requests = map[*Request]struct{}{}
-	}
-	t.requests[request], t.idleID = struct{}{}, 0
+	request.index, t.requests, t.idleID = len(t.requests), append(t.requests, request), 0
 }
 
 // Remove ends a request. One with keys must have no blocker, because later requests of its keys wait only for it.
@@ -112,8 +110,11 @@ func (t *Table) Remove(request *Request) {
 	if t.exclusive == request {
 		t.exclusive = nil
 	}
-	if delete(t.requests, request); t.IsEmpty() && len(request.keyHashes) > maxRetainedLatches {
-		t.latest = nil
+	last := len(t.requests) - 1
+	t.requests[request.index], t.requests[last].index = t.requests[last], request.index
+	t.requests[last], t.requests = nil, t.requests[:last]
+	if t.IsEmpty() && max(len(request.keyHashes), cap(t.requests)) > maxRetainedLatches {
+		t.latest, t.requests = nil, nil
 	}
 }
 
@@ -133,7 +134,7 @@ func (t *Table) GetIdleID() uint64 {
 
 // ListRequests returns the enqueued requests, or only those that are committing.
 func (t *Table) ListRequests(onlyCommitting bool) (requests []*Request) {
-	for request := range t.requests {
+	for _, request := range t.requests {
 		if !onlyCommitting || request.isCommitting.Load() {
 			requests = append(requests, request)
 		}

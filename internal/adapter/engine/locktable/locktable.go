@@ -33,8 +33,8 @@ const (
 
 	lockEntryOverheadBytes = 144
 	lockTreeDegree         = 16
-	// maxUnorderedCount bounds the work of a table's first scan.
-	maxUnorderedCount = 256
+	// maxUnorderedCount is the size up to which a scan examines all entries. A tree would cost the writes more.
+	maxUnorderedCount = 64
 	// sharedSetGroup is the transaction under which shared sets are indexed.
 	sharedSetGroup = 0
 )
@@ -263,7 +263,9 @@ func (t *Table[Write]) Visit(span mvcc.Span, isReverse bool, visitor func(*Entry
 	if len(t.entries) == 0 {
 		return
 	}
-	switch t.ensureOrdered(); {
+	switch {
+	case !t.isOrdered:
+		t.visitUnordered(span, isReverse, visitor)
 	case !isReverse:
 		t.tree.AscendGreaterOrEqual(lockItem[Write]{key: span.Start}, func(item lockItem[Write]) bool {
 			return span.Contains(item.key) && visitor(item.entry)
@@ -274,6 +276,24 @@ func (t *Table[Write]) Visit(span mvcc.Span, isReverse bool, visitor func(*Entry
 		t.tree.DescendLessOrEqual(lockItem[Write]{key: span.End}, func(item lockItem[Write]) bool {
 			return bytes.Equal(item.key, span.End) || span.Contains(item.key) && visitor(item.entry)
 		})
+	}
+}
+
+func (t *Table[Write]) visitUnordered(span mvcc.Span, isReverse bool, visitor func(*Entry[Write]) bool) {
+	entries := make([]*Entry[Write], 0, 8)
+	for _, entry := range t.entries {
+		if span.Contains(entry.Key) {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b *Entry[Write]) int { return bytes.Compare(a.Key, b.Key) })
+	if isReverse {
+		slices.Reverse(entries)
+	}
+	for _, entry := range entries {
+		if !visitor(entry) {
+			return
+		}
 	}
 }
 

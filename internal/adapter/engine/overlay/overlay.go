@@ -44,8 +44,16 @@ func (o *Overlay) Publish(entry *commitlog.Entry, tableVersion kv.Version, wasUn
 	}
 	for _, mutation := range entry.Mutations {
 		class := mvcc.GetTableClass(mutation.Key)
+		wasAbsent := class == mvcc.LockClass && wasUnlocked != nil && wasUnlocked(mutation.Key)
+		if class == mvcc.LockClass && !wasAbsent {
+			// Most locks end within their batch, and so never enter the tree.
+			if previous := o.tables[class].findPending(mutation.Key); previous != nil {
+				previous.Mutation, previous.sequence = mutation, entry.Sequence
+				continue
+			}
+		}
 		next := &record{Mutation: mutation, sequence: entry.Sequence}
-		if class == mvcc.LockClass && wasUnlocked != nil && wasUnlocked(mutation.Key) {
+		if wasAbsent {
 			next.absentEpoch = o.epoch + 1
 		}
 		if o.tables[class].addPending(next); len(o.tables[class].pending) == maxPendingCount {
@@ -83,13 +91,17 @@ func (o *Overlay) raiseTableVersion(version kv.Version) {
 // putLock drops a lock that is released before any checkpoint has taken it.
 func (o *Overlay) putLock(next item) {
 	locks := o.tables[mvcc.LockClass].items
-	if previous, isFound := locks.ReplaceOrInsert(next); isFound {
+	previous, isFound := locks.Get(next)
+	if isFound {
 		next.absentEpoch = previous.absentEpoch
 	}
-	if next.Type != kv.Set && next.absentEpoch == o.epoch+1 {
+	if next.Type == kv.Set || next.absentEpoch != o.epoch+1 {
+		locks.ReplaceOrInsert(next)
+		return
+	} else if isFound {
 		locks.Delete(next)
-		o.releasedLocks.addRecord(next.record)
 	}
+	o.releasedLocks.addRecord(next.record)
 }
 
 // HasAnyKey reports whether a checkpoint or a replay may still write a key of mutations.

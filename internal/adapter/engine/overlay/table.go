@@ -88,16 +88,21 @@ func (t *table) addPending(r *record) {
 	t.pending, t.pendingHashes = append(t.pending, makeItem(r)), append(t.pendingHashes, uint32(hashKey(r.Key)))
 }
 
-// findRecord returns the latest mutation of key, or nil.
-func (t *table) findRecord(key []byte) *record {
+// findPending returns the latest mutation of key in t.pending, or nil.
+func (t *table) findPending(key []byte) *record {
 	keyHash := uint32(hashKey(key))
 	for index, pendingHash := range slices.Backward(t.pendingHashes) {
 		if pendingHash == keyHash && bytes.Equal(t.pending[index].Key, key) {
 			return t.pending[index].record
 		}
 	}
-	if t.items == nil {
-		return nil
+	return nil
+}
+
+// findRecord returns the latest mutation of key, or nil.
+func (t *table) findRecord(key []byte) *record {
+	if pending := t.findPending(key); pending != nil || t.items == nil {
+		return pending
 	}
 	found, _ := t.items.Get(makeProbe(key))
 	return found.record
