@@ -50,3 +50,47 @@ func (f *fixture) KvBatchRollback(ctx context.Context, request *kvrpcpb.BatchRol
 func (f *fixture) KvTxnHeartBeat(ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest) (*kvrpcpb.TxnHeartBeatResponse, error) {
 	return runOnLoop(ctx, f, f.Service.KvTxnHeartBeat, request)
 }
+
+func (f *fixture) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	return runOnLoop(ctx, f, f.Service.KvCheckTxnStatus, request)
+}
+
+func (f *fixture) KvCheckSecondaryLocks(ctx context.Context, request *kvrpcpb.CheckSecondaryLocksRequest) (*kvrpcpb.CheckSecondaryLocksResponse, error) {
+	return runOnLoop(ctx, f, f.Service.KvCheckSecondaryLocks, request)
+}
+
+func (f *fixture) KvResolveLock(ctx context.Context, request *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
+	return runOnLoop(ctx, f, f.Service.KvResolveLock, request)
+}
+
+func (f *fixture) KvCleanup(ctx context.Context, request *kvrpcpb.CleanupRequest) (*kvrpcpb.CleanupResponse, error) {
+	return runOnLoop(ctx, f, f.Service.KvCleanup, request)
+}
+
+func (f *fixture) RawGet(ctx context.Context, request *kvrpcpb.RawGetRequest) (*kvrpcpb.RawGetResponse, error) {
+	return runOnLoop(ctx, f, f.Service.RawGet, request)
+}
+
+func (f *fixture) RawBatchGet(ctx context.Context, request *kvrpcpb.RawBatchGetRequest) (*kvrpcpb.RawBatchGetResponse, error) {
+	return runOnLoop(ctx, f, f.Service.RawBatchGet, request)
+}
+
+func (f *fixture) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) (*kvrpcpb.RawScanResponse, error) {
+	return runOnLoop(ctx, f, f.Service.RawScan, request)
+}
+
+func (f *fixture) RawPut(ctx context.Context, request *kvrpcpb.RawPutRequest) (*kvrpcpb.RawPutResponse, error) {
+	return runOnLoop(ctx, f, f.Service.RawPut, request)
+}
+
+func (f *fixture) RawBatchPut(ctx context.Context, request *kvrpcpb.RawBatchPutRequest) (*kvrpcpb.RawBatchPutResponse, error) {
+	return runOnLoop(ctx, f, f.Service.RawBatchPut, request)
+}
+
+func (f *fixture) RawDelete(ctx context.Context, request *kvrpcpb.RawDeleteRequest) (*kvrpcpb.RawDeleteResponse, error) {
+	return runOnLoop(ctx, f, f.Service.RawDelete, request)
+}
+
+func (f *fixture) RawBatchDelete(ctx context.Context, request *kvrpcpb.RawBatchDeleteRequest) (*kvrpcpb.RawBatchDeleteResponse, error) {
+	return runOnLoop(ctx, f, f.Service.RawBatchDelete, request)
+}

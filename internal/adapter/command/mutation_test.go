@@ -129,3 +129,33 @@ func TestAsyncResolutionTestsCatchBugs(t *testing.T) {
 		},
 	})
 }
+
+func TestSuspensionTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "late result fills the cache", File: "../engine/cache/cache.go", Test: "TestSuspendedReadNeitherSeesNorHidesLaterWrite",
+			Original:    "stripe.published <= position",
+			Replacement: "true",
+		},
+		{
+			Name: "resumed read ignores a range deletion", File: "../engine/read.go", Test: "TestSuspendedReadRunsAgainAfterRangeDeletion",
+			Original:    "&& s.overlapsDeletionAfter(lastDeletion)",
+			Replacement: "&& lastDeletion == nil",
+		},
+		{
+			Name: "resumed read ignores the lease", File: "../engine/read.go", Test: "TestSuspendedReadIsNotAnsweredAfterItsLease",
+			Original:    "s.region.engine.store.CheckLease()",
+			Replacement: "error(nil)",
+		},
+		{
+			Name: "closed stream ends a write", File: "execution.go", Test: "TestClosedStreamEndsItsReadsAndWaitsButNotItsWrites",
+			Original:    "scheduler.WithoutCancel(ctx)",
+			Replacement: "func() context.Context { _ = scheduler.MaxSuspension; return ctx }()",
+		},
+		{
+			Name: "scanned rows are not counted", File: "../scheduler/task.go", Test: "TestScanOverManyDeletedRowsLeavesLoop",
+			Original:    "t.cost > maxTaskCost",
+			Replacement: "false",
+		},
+	})
+}

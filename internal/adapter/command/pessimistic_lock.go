@@ -10,7 +10,6 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
-	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
@@ -44,22 +43,11 @@ func (s *Service) KvPessimisticLock(ctx context.Context, request *kvrpcpb.Pessim
 	l := lockRequest{service: s, request: request}
 	response, err := l.buildResponse(l.run(ctx))
 	blocked := blockedRequest{startTS: request.StartVersion, forUpdateTS: request.ForUpdateTs}
-	if s.checkBlockingLocks(ctx, request.Context, blocked, l.getWaitTimeout(), response.GetErrors()) {
+	if s.removeStaleLocks(ctx, request.Context, blocked, l.getWaitTimeout(), response.GetErrors()) {
 		l = lockRequest{service: s, request: request, deadline: l.deadline}
 		return l.buildResponse(l.run(ctx))
 	}
 	return response, err
-}
-
-// checkBlockingLocks is removeStaleLocks for a command that may be on a loop, where a status check must not run.
-func (s *Service) checkBlockingLocks(
-	ctx context.Context, routing *kvrpcpb.Context, request blockedRequest, waitTimeout time.Duration, keyErrors []*kvrpcpb.KeyError,
-) (hasRemovedLock bool) {
-	if len(listPessimisticLocks(keyErrors)) == 0 {
-		return false
-	}
-	scheduler.Detach(ctx)
-	return s.removeStaleLocks(ctx, routing, request, waitTimeout, keyErrors)
 }
 
 // buildResponse converts the result of run.

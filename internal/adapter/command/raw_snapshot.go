@@ -33,8 +33,10 @@ func newRawWriteTable() *rawWriteTable {
 // runWrite calls write unless a read of the region excludes it until ctx ends.
 func (t *rawWriteTable) runWrite(ctx context.Context, regionID uint64, write func() error) error {
 	stripe := &t[regionID%rawStripeCount]
-	if err := stripe.exclusion.Acquire(ctx, 1); err != nil {
-		return err
+	if !stripe.exclusion.TryAcquire(1) { // Acquire would detach the command from its loop.
+		if err := stripe.exclusion.Acquire(ctx, 1); err != nil {
+			return err
+		}
 	}
 	defer stripe.exclusion.Release(1)
 	return write()

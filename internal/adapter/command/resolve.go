@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -44,7 +43,7 @@ func (s *Service) resolveRegion(ctx context.Context, id resolverID, request *kvr
 		if err != nil {
 			return err
 		} else if isLeader {
-			defer s.resolvers.releaseResolver(id)
+			defer s.resolvers.release(id)
 		}
 	}
 	resolutions := txn.NewResolutions(request)
@@ -101,41 +100,4 @@ func (s *Service) sweepLocks(ctx context.Context, sweep lockSweep) error {
 
 type resolverID struct {
 	regionID, startTS uint64
-}
-
-// resolverTable coalesces concurrent resolutions of one transaction in one region.
-// Followers wait for the leader and then run their own scan, which finds nothing.
-// They never take over its answer, which could predate their own request. The
-// table has one entry for each leader in progress.
-type resolverTable struct {
-	mutex   sync.Mutex
-	leaders map[resolverID]chan struct{}
-}
-
-// join makes the caller the leader, which must call releaseResolver, or waits for the leader.
-func (t *resolverTable) join(ctx context.Context, id resolverID) (isLeader bool, err error) {
-	t.mutex.Lock()
-	done, found := t.leaders[id]
-	if !found {
-		if t.leaders == nil {
-			t.leaders = make(map[resolverID]chan struct{})
-		}
-		t.leaders[id] = make(chan struct{})
-		t.mutex.Unlock()
-		return true, nil
-	}
-	t.mutex.Unlock()
-	select {
-	case <-done:
-		return false, nil
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
-}
-
-func (t *resolverTable) releaseResolver(id resolverID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	close(t.leaders[id])
-	delete(t.leaders, id)
 }

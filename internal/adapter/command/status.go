@@ -3,12 +3,12 @@ package command
 import (
 	"cmp"
 	"context"
-	"strconv"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
@@ -19,7 +19,7 @@ func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTx
 	command := newFinishCommand(request.Context, request.PrimaryKey)
 	command.lockTS = txn.GetStatusCheckTS(request)
 	incarnation := s.config.Regions.Engine()
-	response, err := s.readStatusAfterConcurrent(context.WithoutCancel(ctx), command, request)
+	response, err := s.readStatusAfterConcurrent(scheduler.WithoutCancel(ctx), command, request)
 	if isKeyError(err) || err == nil && response != nil && response.CommitVersion == 0 {
 		err = cmp.Or(confirmFence(ctx, incarnation, request.Context), err)
 	} else if response == nil && err == nil {
@@ -41,14 +41,8 @@ func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTx
 func (s *Service) readStatusAfterConcurrent(
 	ctx context.Context, command writeCommand, request *kvrpcpb.CheckTxnStatusRequest,
 ) (response *kvrpcpb.CheckTxnStatusResponse, err error) {
-	isFirst := false
-	_, _, _ = s.statusReads.Do(strconv.FormatUint(request.LockTs, 10), func() (any, error) {
-		isFirst = true
-		response, err = s.readStatus(ctx, command, request)
-		return response, err
-	})
-	if isFirst {
-		return response, err
+	if isFirst, _ := s.statusReads.join(ctx, request.LockTs); isFirst { // ctx is never canceled.
+		defer s.statusReads.release(request.LockTs)
 	}
 	return s.readStatus(ctx, command, request)
 }

@@ -27,6 +27,7 @@ type steppedCommand struct {
 // applied, and a repeat continues from there. Each step is admitted separately,
 // and the client's departure stops none.
 func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
+	scheduler.Detach(ctx)
 	ctx = scheduler.WithoutCancel(ctx)
 	for hasMore := true; hasMore; {
 		var keys [][]byte
