@@ -11,6 +11,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/confirmation"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -31,6 +32,8 @@ type incarnation struct {
 	coveredTakeoverCount atomic.Uint64
 	// closeWitnesses may be called repeatedly.
 	closeWitnesses func()
+	// confirmations is nil unless the placement members confirm the lease.
+	confirmations *confirmation.Client
 
 	// transitionLock admits one transition at a time.
 	transitionLock *semaphore.Weighted
@@ -56,11 +59,9 @@ func newIncarnation(ctx context.Context, manager *Manager, adapter *topology.Ada
 		client := witnessclient.Start(*config, adapter.Incarnation)
 		engineConfig.Witnesses, closeWitnesses = client, client.Close
 	}
-	i := &incarnation{
-		manager: manager, storeID: adapter.StoreID, lease: lease, closeWitnesses: closeWitnesses,
-		engine:         engine.NewEngine(stallDetector{manager.config.DB, manager.stalledReads, lease}, engineLease{lease, manager}, engineConfig),
-		transitionLock: semaphore.NewWeighted(1),
-	}
+	i := &incarnation{manager: manager, storeID: adapter.StoreID, lease: lease, closeWitnesses: closeWitnesses, transitionLock: semaphore.NewWeighted(1)}
+	engineConfig.StartConfirmation = i.prepareConfirmations()
+	i.engine = engine.NewEngine(stallDetector{manager.config.DB, manager.stalledReads, lease}, engineLease{lease, manager}, engineConfig)
 	i.engine.SetClusterFormat(manager.Topology().ClusterFormat())
 	i.synced.Store(&syncPoint{superseded: make(chan struct{})})
 	return i
@@ -72,6 +73,9 @@ func (i *incarnation) run() {
 	goroutines.Go(i.lease.runHeartbeats)
 	goroutines.Go(i.runMaxTSSync)
 	goroutines.Go(i.runLogCollection)
+	if i.confirmations != nil {
+		goroutines.Go(func() { i.confirmations.Run(i.lease.lifetime) })
+	}
 	// Background commits retry until the engine closes.
 	context.AfterFunc(i.lease.lifetime, i.engine.Close)
 	goroutines.Wait()

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tikv/client-go/v2/oracle"
-
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -223,7 +221,7 @@ func (l *lease) commitHeartbeat(ctx context.Context, number uint64, fencedVersio
 	defer l.mutex.Unlock()
 	l.fencedVersion = max(l.fencedVersion, version)
 	if issuedTS != 0 {
-		l.maxCoveredTS.Raise(issuedTS + oracle.ComposeTS(l.adapter.LeaseDuration.Milliseconds(), 0))
+		l.maxCoveredTS.Raise(l.adapter.ComputeLeaseBound(issuedTS))
 	}
 	l.expiry.Store(max(l.expiry.Load(), int64(sendTime+l.adapter.LeaseDuration)))
 	l.wasFoundExpired.Store(false)

@@ -3,10 +3,12 @@ package ownership
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/confirmation"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -39,4 +41,15 @@ func TestHeartbeatAfterRevocationRenewsNothing(t *testing.T) {
 			require.Error(t, l.Context().Err())
 		})
 	}
+}
+
+// A successor does not wait for the timestamp bound of a fence that was released.
+func TestReportConfirmsNoLeaseThatHasEnded(t *testing.T) {
+	l := newLease(t.Context(), &Config{ReadClock: func() time.Duration { return 0 }}, &topology.Adapter{}, 0)
+	l.expiry.Store(1)
+	l.maxCoveredTS.Raise(10)
+	report := confirmation.Report{TermID: 1, LastTimestamp: 10}
+	require.True(t, l.acceptsReport(report))
+	l.endLifetime()
+	require.False(t, l.acceptsReport(report))
 }

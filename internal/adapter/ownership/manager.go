@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,14 @@ type Config struct {
 	Labels        map[string]string
 	// GetTimestamp returns a timestamp allocated by placement after the call began.
 	GetTimestamp func(context.Context) (uint64, error)
+	// HasAdvancingTimestamps is false only in tests whose timestamps do not follow time.
+	HasAdvancingTimestamps bool
+	// DialMember connects to a placement member's client port. With nil, only the store confirms the lease.
+	DialMember func(ctx context.Context, address string) (net.Conn, error)
+	// TrustsClock answers on the lease alone, as TiKV does, which saves a round trip for each read at the maximum
+	// timestamp, raw read and key error. It is off because a deposed adapter then gives stale answers after a pause that
+	// its clock has missed. Turn it on where no hypervisor hides pauses. See journal/reads-at-the-maximum-timestamp.md.
+	TrustsClock bool
 	// Engine configures the engine of every incarnation.
 	Engine engine.Config
 	// Witnesses, unless nil, configures the client that becomes each incarnation's Engine.Witnesses.
@@ -193,7 +202,7 @@ func (m *Manager) waitForPredecessor(ctx context.Context) (*topology.Adapter, []
 	if err != nil {
 		return nil, nil, err
 	}
-	return predecessor, heartbeats[predecessor.StoreID], clock.Sleep(ctx, predecessor.RevocationDelay())
+	return predecessor, heartbeats[predecessor.StoreID], m.waitForLeaseEnd(ctx, predecessor)
 }
 
 // runIncarnations runs the current incarnation, and replaces it when it is fenced.

@@ -49,3 +49,29 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 		},
 	})
 }
+
+func TestConfirmationTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "any timestamp of the leader confirms", File: "confirmation.go", Test: "TestMembersConfirmNoDeposedAdapterAfterHiddenPause",
+			Original: "report.LastTimestamp <= l.maxCoveredTS.Load() && ",
+		},
+		{
+			Name: "followers confirm without their leader", File: "confirmation.go", Test: "TestMembersConfirmNoDeposedAdapterAfterHiddenPause",
+			Original: "report.LastTimestamp != 0 && ",
+		},
+		{
+			Name: "members confirm a released fence", File: "confirmation.go", Test: "TestReportConfirmsNoLeaseThatHasEnded",
+			Original: " && l.IsValid()",
+		},
+		{
+			Name: "restart takes the fence below the lease's bound", File: "readbound.go", Test: "TestFenceIsRevokedOnlyAboveTheLeasesTimestampBound",
+			Original:    "predecessor.ComputeLeaseBound(firstTS)",
+			Replacement: "firstTS",
+		},
+		{
+			Name: "failover takes the fence below the lease's bound", File: "../../placement/routing/failover.go", Test: "TestFenceIsRevokedOnlyAboveTheLeasesTimestampBound",
+			Original: " && d.isPastLeaseBound(observed)",
+		},
+	})
+}

@@ -59,8 +59,13 @@ func (l *Leadership) runRouter(ctx context.Context) {
 }
 
 func (l *Leadership) loadRouter(ctx context.Context) bool {
+	config := l.coordinator.Routing
+	config.GetTimestamp = func(ctx context.Context) (uint64, error) {
+		timestamp, err := l.Allocate(ctx, 1)
+		return timestamp.ToUint64(), err
+	}
 	for {
-		router, err := routing.Start(ctx, l.coordinator.Routing)
+		router, err := routing.Start(ctx, config)
 		if err == nil {
 			l.router = router
 			close(l.routerLoaded)

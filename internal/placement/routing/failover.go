@@ -24,6 +24,8 @@ type failureDetector struct {
 	router       *Router
 	observations map[uint64]observation
 	lastRoundEnd time.Time
+	// issuedTS was issued after the last read of the heartbeats. It is 0 without Config.GetTimestamp.
+	issuedTS uint64
 	// isMajoritySuspect is set while most adapters are suspect.
 	isMajoritySuspect bool
 }
@@ -37,6 +39,8 @@ type observation struct {
 	adapter      *topology.Adapter
 	heartbeat    []byte
 	heartbeatAge time.Duration
+	// leaseBound is at least the timestamp bound of the lease that heartbeat renewed.
+	leaseBound uint64
 	// hasSeenOutage is set once the adapter was given time to reconnect.
 	hasSeenOutage bool
 }
@@ -77,13 +81,18 @@ func (d *failureDetector) runRound(ctx context.Context) error {
 	}
 	var errs []error
 	for _, adapter := range d.router.Topology().ListAdapters() {
-		if observed, found := d.observations[adapter.StoreID]; found && observed.heartbeatAge >= time.Duration(delayFactor)*observed.adapter.RevocationDelay() {
+		if observed, found := d.observations[adapter.StoreID]; found && observed.heartbeatAge >= time.Duration(delayFactor)*observed.adapter.RevocationDelay() && d.isPastLeaseBound(observed) {
 			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, &observed, healthy))
 		} else if !adapter.HoldsFence() && d.router.Topology().GetCounts(adapter.StoreID).Owned > 0 {
 			errs = append(errs, d.router.failOver(ctx, adapter.StoreID, nil, healthy))
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// isPastLeaseBound reports whether a successor's timestamps are beyond the reach of a paused adapter.
+func (d *failureDetector) isPastLeaseBound(observed observation) bool {
+	return d.router.config.GetTimestamp == nil || d.issuedTS > observed.leaseBound
 }
 
 // listSuccessors returns the healthy adapters that accept regions or, if there
@@ -144,6 +153,11 @@ func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if getTimestamp := d.router.config.GetTimestamp; getTimestamp != nil {
+		if d.issuedTS, err = getTimestamp(ctx); err != nil {
+			return err
+		}
+	}
 	now := time.Now()
 	observations := make(map[uint64]observation, len(heartbeats))
 	for storeID, heartbeat := range heartbeats {
@@ -155,7 +169,7 @@ func (d *failureDetector) observeHeartbeats(ctx context.Context) error {
 		if observed.adapter = adapter; bytes.Equal(observed.heartbeat, heartbeat) {
 			observed.addHeartbeatAge(now.Sub(d.lastRoundEnd))
 		} else {
-			observed = observation{adapter: adapter, heartbeat: heartbeat}
+			observed = observation{adapter: adapter, heartbeat: heartbeat, leaseBound: adapter.ComputeLeaseBound(d.issuedTS)}
 			d.router.stats.updateStore(storeID, func(store *storeStatistics) { store.heartbeatTime = now })
 		}
 		observations[storeID] = observed

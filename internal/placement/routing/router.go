@@ -33,6 +33,8 @@ type Config struct {
 	DB kv.DB
 	// Dial returns a connection to the adapter at address, without blocking.
 	Dial func(address string) (*grpc.ClientConn, error)
+	// GetTimestamp allocates a timestamp in the router's term. It is nil only in tests.
+	GetTimestamp func(context.Context) (uint64, error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

@@ -44,6 +44,8 @@ type Options struct {
 	StoreLatency time.Duration
 	// LeaseDuration defaults to ownership.DefaultLeaseDuration.
 	LeaseDuration time.Duration
+	// ConfigureAdapter, if set, adjusts the configuration before each start of an adapter.
+	ConfigureAdapter func(*ownership.Config)
 }
 
 // Cluster is a set of adapters with a router.
@@ -181,8 +183,7 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 	engineConfig.GetSafePoint = func(context.Context) (uint64, error) { return 0, nil }
 	engineConfig.OwnershipCheck, engineConfig.CacheBytes, engineConfig.LockTableBytes = engine.CheckLease, 1<<20, 1<<20
 	startTime := time.Now()
-	var err error
-	adapter.Manager, err = ownership.Start(c.t.Context(), ownership.Config{
+	config := ownership.Config{
 		DB: db, Address: address, Labels: map[string]string{"zone": "a"}, Engine: engineConfig, Dial: c.DialAdapter,
 		LeaseDuration: c.options.LeaseDuration,
 		GetTimestamp: func(ctx context.Context) (uint64, error) {
@@ -195,8 +196,12 @@ func (c *Cluster) StartAdapter(address string) (*Adapter, error) {
 		ReadBusyTime: func() time.Duration { return time.Duration(adapter.BusyTime.Load()) },
 		Logger:       slog.New(slog.DiscardHandler),
 		ReadClock:    func() time.Duration { return time.Since(startTime) + time.Duration(adapter.ClockOffset.Load()) },
-	})
-	if err != nil {
+	}
+	if c.options.ConfigureAdapter != nil {
+		c.options.ConfigureAdapter(&config)
+	}
+	var err error
+	if adapter.Manager, err = ownership.Start(c.t.Context(), config); err != nil {
 		return nil, errors.Join(err, adapter.DB.Close())
 	}
 	adapter.server, adapter.listener = grpc.NewServer(), transporttest.NewPipeListener()
