@@ -36,7 +36,7 @@ import (
 const (
 	keyBytes    = 19
 	batchBytes  = 256 << 10
-	maxAttempts = 20
+	maxAttempts = 3
 )
 
 var (
@@ -122,8 +122,11 @@ func (b *benchmark) prepareRegions(ctx context.Context) error {
 	for fileIndex := range b.fileCount + 1 {
 		bounds = append(bounds, b.makeKey(fileIndex, 0))
 	}
-	_, err = b.client.SplitRegions(ctx, bounds, true, nil)
-	// The peers and PD learn of the splits.
+	if _, err := b.client.SplitRegions(ctx, bounds, true, nil); err != nil {
+		return err
+	}
+	// A read waits until each region has a leader, and PD learns of it meanwhile.
+	_, err = b.client.GetSnapshot(1).BatchGet(ctx, bounds)
 	time.Sleep(time.Second)
 	return err
 }

@@ -32,7 +32,7 @@ type BulkRunner func(ctx context.Context, byteCount int, run func() error) error
 //
 //  1. Its gate closes.
 //  2. One fenced transaction stores its record. From then on it counts as applied.
-//  3. Idempotent steps write its rows.
+//  3. Idempotent steps attach its runs and write its other rows.
 //  4. The last step deletes the record and the staged rows, and the gate opens.
 //
 // The next owner closes the gate of each record before it serves, and repeats stages 3 and 4.
@@ -46,11 +46,6 @@ type ingestion struct {
 
 func (r *Range) newIngestion(record *upload.Ingest, runBulk BulkRunner) *ingestion {
 	return &ingestion{region: r, record: record, gate: ingestGate{keyspace: record.Keyspace, span: record.Span}, runBulk: runBulk}
-}
-
-// NewAttemptID returns an identifier that was never returned before.
-func (e *Engine) NewAttemptID() upload.AttemptID {
-	return upload.AttemptID(e.format.Load().NewChunkID())
 }
 
 // Ingest atomically adds the rows of files, with their own timestamps and regardless of locks. A row replaces a record
@@ -88,6 +83,14 @@ func (r *Range) resumeIngests(records []*upload.Ingest) {
 
 func (in *ingestion) publish(files []*upload.File) error {
 	store, isPublished := in.region.engine.store, false
+	for _, file := range files {
+		if hasRuns, err := file.HasAllRuns(store.Lifetime, store.DB); err != nil {
+			return store.TranslateReadError(err)
+		} else if !hasRuns {
+			_ = file.Remove(store.Lifetime, store.DB) // After a failure the next attempt repeats it.
+			return ErrFilesChanged
+		}
+	}
 	_, err := kv.Transact(store.Lifetime, store.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
 		fence, err := transaction.GetRange(store.Lifetime, kv.KeyRange(store.Lease.Fence().Key), 1)
 		if err == nil {
@@ -120,10 +123,24 @@ func (in *ingestion) rollForward() error {
 		return err
 	})
 	for index := 0; index < len(files) && err == nil; index++ {
-		err = in.applyFile(files[index])
+		file := files[index]
+		err = in.repeatStep(store.Lifetime, func() error {
+			runs, err := file.ReadRuns(store.Lifetime, store.DB)
+			if err != nil {
+				return err
+			}
+			return in.applyRuns(store.Lifetime, file, runs)
+		})
+		if err == nil {
+			err = in.applyFrames(file)
+		}
 	}
 	if err == nil {
-		err = in.repeatStep(store.Lifetime, func() error { return in.commitFinalStep(in.record.MakeFinalStep(files)) })
+		err = in.repeatStep(store.Lifetime, func() error {
+			return in.runCommit(func() error {
+				return in.region.log.CommitStep(writelog.Foreground, in.record.MakeFinalStep(files), true)
+			})
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
@@ -152,8 +169,8 @@ func (in *ingestion) repeatStep(ctx context.Context, step func() error) error {
 	}
 }
 
-// applyFile writes the frames concurrently. A file has each pair of key and timestamp once, so their order does not matter.
-func (in *ingestion) applyFile(file *upload.File) error {
+// applyFrames writes the frames concurrently. A file has each pair of key and timestamp once, so their order does not matter.
+func (in *ingestion) applyFrames(file *upload.File) error {
 	e := in.region.engine
 	steps, ctx := errgroup.WithContext(e.store.Lifetime)
 	weight := int64(min(max(file.MaxFrameBytes, 1), maxIngestStepBytes))
@@ -198,14 +215,14 @@ func (in *ingestion) writeRows(ctx context.Context, rows []upload.Row) error {
 	})
 }
 
-func (in *ingestion) commitFinalStep(step mvcc.Step) error {
+// runCommit runs commit under a latch request without keys, which makes a region transfer wait and ends the range's data version.
+func (in *ingestion) runCommit(commit func() error) error {
 	r := in.region
-	// The request has no keys. It makes a region transfer wait.
 	request := &latch.Request{}
 	if err := r.requestLatches(request); err != nil {
 		return err
 	}
-	err := r.log.CommitStep(writelog.Foreground, step, true)
+	err := commit()
 	r.releaseLatches(request, err, nil)
 	return err
 }

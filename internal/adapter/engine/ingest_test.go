@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,23 +39,27 @@ func makeIngestRows(first, end int, value string) (rows []upload.Row) {
 	return rows
 }
 
-// stageFile stages rows, three to a frame, as any adapter can.
+// newIngestConfig gives runs of four of those rows, which are attached unless a head lies between their bounds.
+func newIngestConfig() Config {
+	config := newTestConfig()
+	config.PacksHeads, config.Packing = true, PackingConfig{BlockBytes: 60, SegmentBytes: 60, TailBytes: 30, FanOut: 2}
+	return config
+}
+
+// stageFile stages rows as any adapter can.
 func (o *owner) stageFile(rows []upload.Row) *upload.File {
-	ctx := o.t.Context()
-	file := &upload.File{Attempt: o.engine.NewAttemptID()}
-	file.ID.RegionID, file.ID.Version = file.Attempt.Incarnation, file.Attempt.Sequence
+	ctx, options := o.t.Context(), o.engine.GetUploadOptions()
+	file := &upload.File{Attempt: upload.AttemptID(options.Format.NewChunkID())}
+	file.ID.RegionID, file.ID.Version, options.PartBytes = file.Attempt.Incarnation, file.Attempt.Sequence, 200
 	isClaimed, err := file.Claim(ctx, o.store, o.lease.IsRevoked)
 	require.NoError(o.t, err)
 	require.True(o.t, isClaimed)
 	file.Span, file.RowCount = mvcc.Span{Start: rows[0].Key, End: kv.KeyAfter(rows[len(rows)-1].Key)}, uint64(len(rows))
-	for chunk := range slices.Chunk(rows, 3) {
-		var frame upload.Frame
-		for index := range chunk {
-			frame.AddRow(&chunk[index])
-		}
-		require.NoError(o.t, file.Stage(ctx, o.store, frame.Encode(file.Attempt, file.FrameCount, o.store.Limits())))
-		file.FrameCount, file.MaxFrameBytes = file.FrameCount+1, max(file.MaxFrameBytes, frame.GetBytes())
+	writer := file.NewWriter(options, func(part upload.Part) error { return file.Stage(ctx, o.store, part.Encode()) })
+	for index := range rows {
+		require.NoError(o.t, writer.AddRow(&rows[index]))
 	}
+	require.NoError(o.t, writer.Flush())
 	require.NoError(o.t, file.Complete(ctx, o.store))
 	file.State = upload.Staged
 	return file
@@ -104,10 +109,10 @@ func (o *owner) checkUploads() upload.CheckReport {
 	return report
 }
 
-// holdIngest starts an ingest of "i" under all keys, and stops it at the step that writes the last one.
+// holdIngest starts an ingest of "i" under all keys, and stops it at the step that writes the chunks of the last one.
 func (o *owner) holdIngest() (file *upload.File, hold *faultkv.Hold, result <-chan error) {
 	file = o.stageFile(makeIngestRows(0, ingestRowCount, "i"))
-	hold = o.faults.HoldCommit(faultkv.MatchWrittenKey(mvcc.HeadKey(mvcc.Transactional, file.Span.End[:len(file.Span.End)-1])), faultkv.BeforeStore)
+	hold = o.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("c"+formatIngestKey(ingestRowCount-1))), faultkv.BeforeStore)
 	result = startAsync(func() error { return o.ingest(file) })
 	receive(o.t, hold.Reached())
 	return file, hold, result
@@ -137,7 +142,7 @@ func TestIngestIsAtomicThroughAFaultAtEachCommit(t *testing.T) {
 		for _, oldValues := range []string{"", "oo"} {
 			outcomes := map[string]bool{}
 			for number, isComplete := int32(1), false; !isComplete; number++ {
-				o := startOwner(t, newSmallStore(), newTestConfig())
+				o := startOwner(t, newSmallStore(), newIngestConfig())
 				for index := range oldValues {
 					require.NoError(t, o.put(formatIngestKey(1+8*index), 10, "o"))
 				}
@@ -176,7 +181,7 @@ func TestIngestSettlesAnUnknownResultOfEachCommit(t *testing.T) {
 	t.Parallel()
 	for number, commitCount := 1, 1; number <= commitCount; number++ {
 		for _, isApplied := range []bool{true, false} {
-			o := startOwner(t, newSmallStore(), newTestConfig())
+			o := startOwner(t, newSmallStore(), newIngestConfig())
 			file := o.stageFile(makeIngestRows(0, ingestRowCount, "i"))
 			var late *faultkv.Hold
 			if isApplied {
@@ -202,9 +207,22 @@ func TestIngestSettlesAnUnknownResultOfEachCommit(t *testing.T) {
 	}
 }
 
+func TestDeposedOwnerPublishesNoIngest(t *testing.T) {
+	t.Parallel()
+	o := startOwner(t, memkv.New(), newIngestConfig())
+	file := o.stageFile(makeIngestRows(0, ingestRowCount, "i"))
+	hold := o.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("uf")), faultkv.BeforeStore)
+	result := startAsync(func() error { return o.ingest(file) })
+	receive(t, hold.Reached())
+	o.revoke()
+	require.ErrorIs(t, hold.ReleaseCommit(), kv.ErrConflict)
+	require.ErrorIs(t, receive(t, result), ErrNotOwner)
+	require.NoError(t, startOwner(t, o.store, newIngestConfig()).ingest(file))
+}
+
 func TestIngestBlocksOnlyTheRecordsOfItsSpan(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	_, hold, result := o.holdIngest()
 	require.NoError(t, o.put("a", 30, "a"))
 	require.NoError(t, o.put(formatIngestKey(ingestRowCount), 30, "z"))
@@ -224,11 +242,11 @@ func TestIngestBlocksOnlyTheRecordsOfItsSpan(t *testing.T) {
 
 func TestSuccessorBlocksTheSpanOfAnIngestUntilItHasFinishedIt(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	o.holdIngest()
 	o.stop()
 	o.revoke()
-	successor := startUnloadedOwner(t, o.store, newTestConfig())
+	successor := startUnloadedOwner(t, o.store, newIngestConfig())
 	hold := successor.faults.HoldRead(faultkv.MatchReadKey([]byte("uf")), faultkv.BeforeStore)
 	require.NoError(t, successor.put("a", 30, "a"))
 	receive(t, hold.Reached())
@@ -240,7 +258,7 @@ func TestSuccessorBlocksTheSpanOfAnIngestUntilItHasFinishedIt(t *testing.T) {
 
 func TestReadThatAnIngestOverlapsSeesAllOfItsRows(t *testing.T) {
 	t.Parallel()
-	config := newTestConfig()
+	config := newIngestConfig()
 	config.CacheBytes = 1 << 20
 	o := startOwner(t, memkv.New(), config)
 	for index := 0; index < ingestRowCount; index += 2 {
@@ -275,7 +293,7 @@ func TestReadThatAnIngestOverlapsSeesAllOfItsRows(t *testing.T) {
 func TestScanThatOutlivesItsRangeFailsIfALaterRangeIngestsItsKeys(t *testing.T) {
 	t.Parallel()
 	for _, isOverlapping := range []bool{true, false} {
-		config, changedSpan := newTestConfig(), mvcc.Span{Start: []byte("x"), End: []byte("y")}
+		config, changedSpan := newIngestConfig(), mvcc.Span{Start: []byte("x"), End: []byte("y")}
 		config.ReadChangedSpans = func(context.Context, uint64) ([]mvcc.Span, error) { return []mvcc.Span{changedSpan}, nil }
 		o := startOwner(t, memkv.New(), config).reopen("", "n", false)
 		for index := range ingestRowCount {
@@ -301,7 +319,7 @@ func TestScanThatOutlivesItsRangeFailsIfALaterRangeIngestsItsKeys(t *testing.T) 
 
 func TestNoRowOfAnIngestReturnsAfterARangeDeletion(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	file := o.stageFile(makeIngestRows(0, ingestRowCount, "i"))
 	hold := o.faults.HoldRead(faultkv.MatchReadKey([]byte("ud")), faultkv.BeforeStore)
 	result := startAsync(func() error { return o.ingest(file) })
@@ -322,7 +340,7 @@ func TestNoRowOfAnIngestReturnsAfterARangeDeletion(t *testing.T) {
 
 func TestRangeServesWhileItsCloseWaitsForAnIngest(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	_, hold, result := o.holdIngest()
 	ctx, cancel := context.WithTimeout(t.Context(), blockedPeriod)
 	defer cancel()
@@ -339,11 +357,11 @@ func TestRangeServesWhileItsCloseWaitsForAnIngest(t *testing.T) {
 
 func TestIngestThatALoadResumesInAClosingRangePassesToTheNext(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	o.holdIngest()
 	o.stop()
 	o.revoke()
-	second := startUnloadedOwner(t, o.store, newTestConfig())
+	second := startUnloadedOwner(t, o.store, newIngestConfig())
 	hold := second.faults.HoldRead(faultkv.MatchReadKey([]byte("ui")), faultkv.BeforeStore)
 	second.engine.StartLoads([]*Range{second.Range})
 	receive(t, hold.Reached())
@@ -356,7 +374,7 @@ func TestIngestThatALoadResumesInAClosingRangePassesToTheNext(t *testing.T) {
 
 func TestOverlappingAndDuplicateIngestsRunInTurn(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	file, hold, result := o.holdIngest()
 	overlapping := o.stageFile(makeIngestRows(8, 14, "j"))
 	results := []<-chan error{startAsync(func() error { return o.ingest(file) }), startAsync(func() error { return o.ingest(overlapping) })}
@@ -373,7 +391,7 @@ func TestOverlappingAndDuplicateIngestsRunInTurn(t *testing.T) {
 
 func TestRemovalOfAFileAbortsItsPublication(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	files := []*upload.File{o.stageFile(makeIngestRows(0, 6, "i")), o.stageFile(makeIngestRows(6, 9, "i"))}
 	hold := o.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("uf")), faultkv.BeforeStore)
 	result := startAsync(func() error { return o.ingest(files...) })
@@ -387,7 +405,7 @@ func TestRemovalOfAFileAbortsItsPublication(t *testing.T) {
 
 func TestIngestWithADamagedFrameShowsNoRow(t *testing.T) {
 	t.Parallel()
-	o := startOwner(t, memkv.New(), newTestConfig())
+	o := startOwner(t, memkv.New(), newIngestConfig())
 	file := o.stageFile(makeIngestRows(0, ingestRowCount, "i"))
 	o.changeFence(func(tx *kv.Transaction) {
 		pairs, err := tx.GetRangeReverse(t.Context(), kv.PrefixRange([]byte("ud")), 1)
@@ -404,13 +422,100 @@ func TestIngestWithADamagedFrameShowsNoRow(t *testing.T) {
 	require.ErrorIs(t, receive(t, result), ErrUnknownOutcome)
 }
 
+func TestIngestIntoAnEmptySpanWritesNoRowAgain(t *testing.T) {
+	t.Parallel()
+	config := newIngestConfig()
+	config.Packing = PackingConfig{BlockBytes: 1000, SegmentBytes: 20_000, TailBytes: 1000, FanOut: 2}
+	o, random := startOwner(t, memkv.New(), config), rand.New(rand.NewPCG(1, 1))
+	var rows []upload.Row
+	var expected strings.Builder
+	for index := range 4000 {
+		rows = append(rows, upload.Row{Key: fmt.Appendf(nil, "k%05d", 2*index), CommitTS: ingestTS, Value: fmt.Appendf(nil, "%x%x", random.Uint64(), random.Uint64())})
+		expected.Write(rows[index].Value)
+	}
+	var writtenBytes atomic.Int64
+	o.faults.HoldCommit(func(commit *kv.Commit) bool {
+		writtenBytes.Add(int64(mvcc.Step(commit.Mutations).Size()))
+		return false
+	}, faultkv.BeforeStore)
+	file := o.stageFile(rows[:2000])
+	require.Equal(t, upload.CheckReport{FileCount: 1}, o.checkUploads())
+	require.NoError(t, o.ingest(file))
+	require.Equal(t, 3, o.countCommits(), "the publication, the manifests and the final step")
+	require.Less(t, writtenBytes.Load(), int64(3000))
+
+	// Only the run around this row is copied.
+	require.NoError(t, o.put("k06001", 10, ""))
+	writtenBytes.Store(0)
+	require.NoError(t, o.ingest(o.stageFile(rows[2000:])))
+	require.InDelta(t, 40_000, writtenBytes.Load(), 25_000)
+	require.Equal(t, expected.String(), o.requireValues(ingestTS))
+	require.Equal(t, expected.String(), o.failOver().requireValues(ingestTS))
+	require.Equal(t, upload.CheckReport{}, o.checkUploads())
+}
+
+func TestRangeDeletionOfAStagedRunRemovesItsFile(t *testing.T) {
+	t.Parallel()
+	o := startOwner(t, memkv.New(), newIngestConfig())
+	require.NoError(t, o.ingest(o.stageFile(makeIngestRows(4, 7, "o"))))
+	file := o.stageFile(makeIngestRows(0, ingestRowCount, "i"))
+	require.NoError(t, o.DeleteRange(t.Context(), mvcc.Transactional, []byte(formatIngestKey(2)), nil))
+	// A published ingest would wait for its missing run without end.
+	o.faults.FailCommit(faultkv.MatchWrittenKey([]byte("ui")), kv.ErrTransactionTooLarge)
+	require.ErrorIs(t, o.ingest(file), ErrFilesChanged)
+	require.Empty(t, o.requireValues(ingestTS))
+	require.Equal(t, upload.CheckReport{}, o.checkUploads())
+}
+
+func TestAttachedRunWaitsForAnEarlierWriteAndOutlastsALoggedRemoval(t *testing.T) {
+	t.Parallel()
+	o := startOwner(t, memkv.New(), newIngestConfig())
+	require.NoError(t, o.put(formatIngestKey(0), 10, "o"))
+	require.NoError(t, o.write(formatIngestKey(0), func(w mvcc.Writer, key []byte) { w.DeleteRecord(key, 10) }))
+	require.NoError(t, o.ingest(o.stageFile(makeIngestRows(0, 3, "i"))))
+	require.Equal(t, "iii", o.requireValues(ingestTS))
+
+	hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
+	write := startAsync(func() error { return o.put(formatIngestKey(5), 10, "o") })
+	receive(t, hold.Reached())
+	file := o.stageFile(makeIngestRows(4, 7, "j"))
+	result := startAsync(func() error { return o.ingest(file) })
+	requireBlocked(t, result)
+	hold.Release()
+	require.NoError(t, receive(t, write))
+	require.NoError(t, receive(t, result))
+	successor := o.failOver()
+	require.Equal(t, []string{"o", "iiijjj"}, []string{successor.requireValues(10), successor.requireValues(ingestTS)})
+}
+
+func TestAttachedRunIsNotHiddenByTheCacheOrTheKeyFilter(t *testing.T) {
+	t.Parallel()
+	config := newIngestConfig()
+	config.CacheBytes = 1 << 20
+	for _, isFilterLoading := range []bool{true, false} {
+		o := startOwner(t, memkv.New(), config)
+		hold := o.faults.HoldRead(func(queries []kv.Query) bool { return queries[0].Reverse }, faultkv.AfterStore)
+		for index := range 3 {
+			require.Equal(t, "absent", o.getAt(formatIngestKey(index), ingestTS))
+		}
+		if receive(t, hold.Reached()); !isFilterLoading {
+			hold.Release()
+			require.Eventually(t, func() bool { return o.engine.tables.GetUsage().FilterBytes > 0 }, testTimeout, time.Millisecond)
+		}
+		require.NoError(t, o.ingest(o.stageFile(makeIngestRows(0, 3, "i"))))
+		hold.Release()
+		time.Sleep(blockedPeriod)
+		require.Equal(t, "i", o.getAt(formatIngestKey(0), ingestTS))
+	}
+}
+
 // Ingested versions land above, between, below and on the archived ones, also under the safe point.
 func TestIngestedVersionsAgreeWithAMapBesideGarbageCollection(t *testing.T) {
 	t.Parallel()
 	const keyCount, generationTS = 6, 1 << 33
 	for seed := range uint64(60) {
-		random, config := rand.New(rand.NewPCG(seed, 0)), newTestConfig()
-		config.CacheBytes = 1 + random.IntN(2)<<20
+		random, config := rand.New(rand.NewPCG(seed, 0)), newIngestConfig()
+		config.CacheBytes, config.Packing.TailBytes = 1+random.IntN(2)<<20, 1+random.IntN(40)
 		o := startOwner(t, memkv.New(), config)
 		// versions maps a commit timestamp to a value, or to "" for a Delete.
 		var versions [keyCount]map[uint64]string

@@ -58,7 +58,7 @@ type Service struct {
 	config Config
 
 	streams streamTable
-	// stagingBytes bounds the frames on their way to the store, and ingests the ingests whose gates are closed.
+	// stagingBytes bounds the parts on their way to the store, and ingests the ingests whose gates are closed.
 	stagingBytes, ingests *semaphore.Weighted
 	// suspensionEnd is nil or the time until which ingests are refused.
 	suspensionEnd atomic.Pointer[time.Time]

@@ -48,7 +48,6 @@ func TestThreePeersStoreOneCopyAndAnyOwnerIngestsIt(t *testing.T) {
 		writer.SendPairs(timestamp, batch...)
 	}
 	files := f.closeFile(writer)
-	require.InEpsilon(t, rowCount*valueBytes, writtenBytes.Load(), 0.1)
 	f.requireRows("t", nil)
 
 	stager := slices.Index(f.storeIDs[:], f.listFiles()[0].StoreID)
@@ -56,6 +55,7 @@ func TestThreePeersStoreOneCopyAndAnyOwnerIngestsIt(t *testing.T) {
 	f.KillAdapter(stager)
 	require.Empty(t, f.ingest("t", files))
 	f.requireRows("t", pairs)
+	require.InEpsilon(t, rowCount*valueBytes, writtenBytes.Load(), 0.1)
 	changes, err := topology.ReadRangeChanges(t.Context(), f.DB, timestamp)
 	require.NoError(t, err)
 	require.Len(t, changes, 1)
@@ -159,15 +159,16 @@ func TestFileOfAnEarlierEpochIsRefusedAndAllFilesExpire(t *testing.T) {
 	f.checkStore()
 }
 
-func TestRangeDeletionSparesAStagedFile(t *testing.T) {
+func TestFileThatARangeDeletionHasDamagedIsNotIngested(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, nil)
 	require.Empty(t, f.ingest("t", f.writeFile(makePairs("t", 3000, 500, "old"))))
 	pairs := append(makePairs("t", 2000, 500, "new"), makePairs("tw", 2, 50_000, "new")...)
 	files := f.writeFile(pairs)
 	require.NoError(t, f.client.UnsafeDestroyRange(t.Context(), []byte("a"), []byte("z")))
+	require.Contains(t, f.ingest("t", files), "stale_command")
 	f.requireRows("t", nil)
-	require.Empty(t, f.ingest("t", files))
+	require.Empty(t, f.ingest("t", f.writeFile(pairs)))
 	f.requireRows("t", pairs)
 	f.checkStore()
 }

@@ -18,12 +18,10 @@ import (
 )
 
 const (
-	// maxStagingBytes bounds the frames of all streams that are on their way to the store.
+	// maxStagingBytes bounds the parts of all streams that are on their way to the store.
 	maxStagingBytes = 64 << 20
-	// maxFramesInFlight is the same bound for one stream.
-	maxFramesInFlight = 8
-	// maxStepBytes keeps a frame's rows, and what they displace, within one store commit.
-	maxStepBytes = 512 << 10
+	// maxPartsInFlight is the same bound for one stream.
+	maxPartsInFlight = 8
 	// removalTimeout bounds the removal of a failed upload, which CollectAbandoned would repeat.
 	removalTimeout = 10 * time.Second
 )
@@ -37,8 +35,8 @@ type stager struct {
 	service *Service
 	// claim is a copy of file that does not change.
 	file, claim *upload.File
-	stepBytes   int
-	frame       *upload.Frame
+	*upload.Writer
+	stepBytes int
 
 	stream context.Context
 	// ctx ends with stream, or when one of commits fails.
@@ -52,7 +50,8 @@ func (s *Service) claimFile(ctx context.Context, file *upload.File) (_ *stager, 
 	if incarnation == nil {
 		return nil, engine.ErrNotOwner
 	}
-	file.Attempt, file.StoreID = incarnation.NewAttemptID(), s.config.Regions.StoreID()
+	options := incarnation.GetUploadOptions()
+	file.Attempt, file.StoreID = upload.AttemptID(options.Format.NewChunkID()), s.config.Regions.StoreID()
 	if file.Timestamp, err = s.config.GetTimestamp(ctx); err != nil {
 		return nil, err
 	}
@@ -63,48 +62,32 @@ func (s *Service) claimFile(ctx context.Context, file *upload.File) (_ *stager, 
 		return nil, err
 	}
 	claim := *file
-	st := &stager{service: s, file: file, claim: &claim, stream: ctx, frame: &upload.Frame{}, stepBytes: min(maxStepBytes, s.config.DB.Limits().TransactionBytes/4)}
+	st := &stager{service: s, file: file, claim: &claim, stream: ctx, stepBytes: 3 * options.PartBytes / 2}
+	st.Writer = file.NewWriter(options, st.stagePart)
 	st.commits, st.ctx = errgroup.WithContext(ctx)
-	st.commits.SetLimit(maxFramesInFlight)
+	st.commits.SetLimit(maxPartsInFlight)
 	return st, nil
 }
 
-func (s *stager) addRow(row *upload.Row) error {
-	if s.frame.AddRow(row); s.frame.GetBytes() < s.stepBytes {
-		return nil
-	}
-	return s.flushFrame()
-}
-
-// flushFrame waits only for commits, which end regardless of any client.
-func (s *stager) flushFrame() error {
-	frame, frameIndex, db := s.frame, s.file.FrameCount, s.service.config.DB
-	if frame.GetBytes() == 0 {
-		return nil
-	}
-	s.frame = &upload.Frame{}
-	s.file.FrameCount++
-	s.file.MaxFrameBytes = max(s.file.MaxFrameBytes, frame.GetBytes())
-	return s.startCommits(frame.GetBytes(), func() []mvcc.Step {
-		return mvcc.PackSteps(frame.Encode(s.claim.Attempt, frameIndex, db.Limits()), 2*s.stepBytes)
-	})
-}
-
-// startCommits stages, in the background, the steps that encode makes from byteCount bytes.
-func (s *stager) startCommits(byteCount int, encode func() []mvcc.Step) error {
-	config, weight := &s.service.config, int64(min(byteCount, maxStagingBytes))
+// stagePart waits only for commits, which end regardless of any client.
+func (s *stager) stagePart(part upload.Part) error {
+	config, weight := &s.service.config, int64(min(part.Bytes, maxStagingBytes))
 	if s.service.stagingBytes.Acquire(s.ctx, weight) != nil {
 		return context.Cause(s.ctx)
 	}
-	s.commits.Go(func() error {
+	commit := func() error {
 		defer s.service.stagingBytes.Release(weight)
-		for _, step := range encode() {
+		for _, step := range mvcc.PackSteps(part.Encode(), s.stepBytes) {
 			if err := config.Commands.RunBulk(s.ctx, step.Size(), func() error { return s.claim.Stage(s.ctx, config.DB, step) }); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
+	}
+	if part.IsBarrier {
+		return commit()
+	}
+	s.commits.Go(commit)
 	return nil
 }
 
@@ -112,7 +95,7 @@ func (s *stager) startCommits(byteCount int, encode func() []mvcc.Step) error {
 func (s *stager) finish(err error, isNeeded bool) error {
 	db := s.service.config.DB
 	if err == nil {
-		err = s.flushFrame()
+		err = s.Flush()
 	}
 	if err = cmp.Or(err, s.commits.Wait()); err == nil && isNeeded {
 		if err = s.file.Complete(s.stream, db); err == nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
 
-// maxStreamCount bounds the Write and RawWrite streams, each of which holds up to one incomplete frame.
+// maxStreamCount bounds the Write and RawWrite streams, each of which holds up to two incomplete parts.
 const maxStreamCount = 512
 
 // streamTable divides maxStreamCount among the connections. It refuses a stream and never delays one: a

@@ -214,7 +214,7 @@ func (w *fileWriter) addPair(pair *import_sstpb.Pair, commitTS uint64) error {
 	if w.stager == nil {
 		return nil
 	}
-	return w.stager.addRow(&row)
+	return w.stager.AddRow(&row)
 }
 
 func newRowError(file *upload.File, format string, arguments ...any) error {

@@ -18,7 +18,7 @@ type CheckReport struct {
 	Problems               []string
 }
 
-// Check verifies that each ingest has its files, each complete file its rows, and all staged data a file. It can run beside a live cluster.
+// Check verifies that each ingest has its files, each complete file its frames, and all staged data a file. It can run beside a live cluster.
 func Check(ctx context.Context, db kv.DB) (report CheckReport, err error) {
 	// Data that exists before and after the scan of the files had a record during it.
 	unlisted, err := listAttemptsWithData(ctx, db)
@@ -67,16 +67,21 @@ func (r *CheckReport) addIfCorrupt(err error) error {
 }
 
 func listAttemptsWithData(ctx context.Context, db kv.DB) (attempts []AttemptID, _ error) {
-	for keys := kv.PrefixRange([]byte(dataPrefix)); ; {
-		results, err := freshReader{ctx, db}.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: 1}})
-		if err != nil || len(results[0].Pairs) == 0 {
-			return attempts, err
+	for _, keys := range []kv.Range{kv.PrefixRange([]byte(dataPrefix)), mvcc.StagedRunRange()} {
+		for prefixBytes := len(keys.Begin); ; {
+			results, err := freshReader{ctx, db}.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: 1}})
+			if err != nil {
+				return nil, err
+			} else if len(results[0].Pairs) == 0 {
+				break
+			}
+			key := results[0].Pairs[0].Key
+			reader := binaryreader.Reader{Rest: key[prefixBytes:]}
+			attempts = append(attempts, readAttemptID(&reader))
+			keys.Begin = kv.PrefixEnd(key[:len(key)-len(reader.Rest)])
 		}
-		key := results[0].Pairs[0].Key
-		reader := binaryreader.Reader{Rest: key[len(dataPrefix):]}
-		attempts = append(attempts, readAttemptID(&reader))
-		keys.Begin = kv.PrefixEnd(key[:len(key)-len(reader.Rest)])
 	}
+	return attempts, nil
 }
 
 // checkRows ignores a file that has changed meanwhile.
@@ -98,7 +103,7 @@ func (f *File) checkRows(ctx context.Context, db kv.DB) error {
 }
 
 func (f *File) verifyFrames(ctx context.Context, db kv.DB) error {
-	var rowCount uint64
+	rowCount := 0
 	for frameIndex := range f.FrameCount {
 		rows, err := f.ReadFrame(ctx, db, frameIndex)
 		if err != nil {
@@ -107,10 +112,10 @@ func (f *File) verifyFrames(ctx context.Context, db kv.DB) error {
 		if slices.ContainsFunc(rows, func(row Row) bool { return !f.Span.Contains(row.Key) }) {
 			return fmt.Errorf("%w: file %x has a row outside its span", mvcc.ErrCorrupt, f.ID.UUID)
 		}
-		rowCount += uint64(len(rows))
+		rowCount += len(rows)
 	}
-	if rowCount != f.RowCount {
-		return fmt.Errorf("%w: file %x has %d rows, expected %d", mvcc.ErrCorrupt, f.ID.UUID, rowCount, f.RowCount)
+	if rowCount != f.FrameRowCount {
+		return fmt.Errorf("%w: file %x has %d rows in frames, expected %d", mvcc.ErrCorrupt, f.ID.UUID, rowCount, f.FrameRowCount)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -48,11 +49,14 @@ type File struct {
 	RowCount, RowBytes, MaxCommitTS uint64
 	// MaxFrameBytes is the largest result of Frame.GetBytes.
 	FrameCount, MaxFrameBytes int
+	// FrameRowCount is the part of RowCount that is not in runs.
+	FrameRowCount, RunCount int
 }
 
 func (f *File) encode() []byte {
 	buffer := appendNumbers([]byte{byte(f.State), byte(f.Keyspace)}, f.Attempt.Incarnation, f.Attempt.Sequence)
-	for _, number := range []uint64{f.StoreID, f.Timestamp, f.RowCount, f.RowBytes, f.MaxCommitTS, uint64(f.FrameCount), uint64(f.MaxFrameBytes)} {
+	for _, number := range []uint64{f.StoreID, f.Timestamp, f.RowCount, f.RowBytes, f.MaxCommitTS,
+		uint64(f.FrameCount), uint64(f.MaxFrameBytes), uint64(f.FrameRowCount), uint64(f.RunCount)} {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
 	return binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, f.Span.Start), f.Span.End)
@@ -64,6 +68,7 @@ func decodeFile(pair kv.Pair) (*File, error) {
 		ID: readFileID(&key), State: State(value.ReadUint8()), Keyspace: mvcc.Keyspace(value.ReadUint8()), Attempt: readAttemptID(&value),
 		StoreID: value.ReadUvarint(), Timestamp: value.ReadUvarint(), RowCount: value.ReadUvarint(), RowBytes: value.ReadUvarint(),
 		MaxCommitTS: value.ReadUvarint(), FrameCount: int(value.ReadUvarint()), MaxFrameBytes: int(value.ReadUvarint()),
+		FrameRowCount: int(value.ReadUvarint()), RunCount: int(value.ReadUvarint()),
 		Span: mvcc.Span{Start: value.ReadPrefixed(), End: value.ReadPrefixed()},
 	}
 	if key.IsInvalid || value.IsInvalid || len(key.Rest)+len(value.Rest) > 0 || f.State > Ingested || f.Keyspace > mvcc.Raw || f.FrameCount < 0 || f.MaxFrameBytes < 0 {
@@ -82,15 +87,23 @@ func getFile(ctx context.Context, transaction *kv.Transaction, id FileID) (*File
 	return decodeFile(kv.Pair{Key: key, Value: value})
 }
 
-// listDataRanges returns the store keys of the file's staged rows.
-func (f *File) listDataRanges() []kv.Range {
-	return []kv.Range{kv.PrefixRange(f.Attempt.makeKey(dataPrefix))}
+func (f *File) getFrameRange() kv.Range {
+	return kv.PrefixRange(f.Attempt.makeKey(dataPrefix))
 }
 
-func (f *File) clearData(transaction *kv.Transaction) {
-	for _, keys := range f.listDataRanges() {
-		transaction.ClearRange(keys)
+func (f *File) clearData(ctx context.Context, transaction *kv.Transaction) error {
+	runKeys := kv.PrefixRange(f.makeRunKey(nil))
+	runs, err := transaction.GetRange(ctx, runKeys, 0)
+	for _, run := range runs {
+		prefix := mvcc.GetStagedRunPrefix(run.Key)
+		if len(prefix) == 0 || prefix[0] != segment.RunTable {
+			return fmt.Errorf("%w: file %x lists an invalid run", mvcc.ErrCorrupt, f.ID.UUID)
+		}
+		transaction.ClearRange(kv.PrefixRange(prefix))
 	}
+	transaction.ClearRange(runKeys)
+	transaction.ClearRange(f.getFrameRange())
+	return err
 }
 
 // transact runs an idempotent transaction.
@@ -112,7 +125,9 @@ func (f *File) Claim(ctx context.Context, db kv.DB, isRevoked func(incarnation u
 		case stored.State == Published:
 			return ErrPublished
 		case stored.StoreID == f.StoreID || stored.State == Ingested || stored.State == Writing && isRevoked(stored.Attempt.Incarnation):
-			stored.clearData(transaction)
+			if err := stored.clearData(ctx, transaction); err != nil {
+				return err
+			}
 		default:
 			return nil
 		}
@@ -155,15 +170,15 @@ func (f *File) Complete(ctx context.Context, db kv.DB) error {
 	})
 }
 
-// Remove deletes the file and its data, unless its attempt or its state has changed. The state must not be Published.
+// Remove deletes the file and its data, unless it is Published or its attempt or its state has changed.
 func (f *File) Remove(ctx context.Context, db kv.DB) error {
 	return transact(ctx, db, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		stored, err := getFile(ctx, transaction, f.ID)
-		if stored != nil && stored.Attempt == f.Attempt && stored.State == f.State {
-			stored.clearData(transaction)
-			transaction.Clear(f.ID.makeKey())
+		if stored == nil || stored.Attempt != f.Attempt || stored.State != f.State || stored.State == Published {
+			return err
 		}
-		return err
+		transaction.Clear(f.ID.makeKey())
+		return stored.clearData(ctx, transaction)
 	})
 }
 

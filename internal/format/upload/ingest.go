@@ -97,13 +97,12 @@ func (i *Ingest) Publish(ctx context.Context, transaction *kv.Transaction, files
 	return true, nil
 }
 
-// MakeFinalStep returns the mutations that end the ingest, once the rows of its files are applied.
+// MakeFinalStep returns the mutations that end the ingest, once their frames are applied and their runs unlisted.
 func (i *Ingest) MakeFinalStep(files []*File) mvcc.Step {
 	step := mvcc.Step{{Type: kv.Clear, Key: i.attempt.makeKey(ingestPrefix)}}
 	for _, file := range files {
-		for _, keys := range file.listDataRanges() {
-			step = append(step, kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End})
-		}
+		frames := file.getFrameRange()
+		step = append(step, kv.Mutation{Type: kv.ClearRange, Key: frames.Begin, Value: frames.End})
 		marker := File{Attempt: file.Attempt, State: Ingested, StoreID: file.StoreID, Timestamp: i.Timestamp, Keyspace: file.Keyspace}
 		step = append(step, kv.Mutation{Type: kv.Set, Key: file.ID.makeKey(), Value: marker.encode()})
 	}

@@ -19,6 +19,7 @@ const (
 	filePrefix   = "uf" // FileID
 	dataPrefix   = "ud" // AttemptID, frame index, part index
 	ingestPrefix = "ui" // AttemptID of the first file
+	// mvcc.MakeStagedRunKey has the remaining prefix, because the check of segments reads it.
 
 	// UUIDBytes is the length of FileID.UUID.
 	UUIDBytes = 16

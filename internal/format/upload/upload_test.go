@@ -28,7 +28,7 @@ func encodeRows(file *File, rows ...Row) []kv.Mutation {
 	for index := range rows {
 		frame.AddRow(&rows[index])
 	}
-	file.FrameCount, file.RowCount = file.FrameCount+1, file.RowCount+uint64(len(rows))
+	file.FrameCount, file.FrameRowCount = file.FrameCount+1, file.FrameRowCount+len(rows)
 	return frame.Encode(file.Attempt, file.FrameCount-1, kv.DefaultLimits())
 }
 

@@ -53,6 +53,8 @@ type keyFilter struct {
 	doublingCount int
 	isLoading     bool
 	isClosed      bool
+	// isLoadStale means that the load in progress may have missed heads that are not in publishedHashes.
+	isLoadStale bool
 	// publishedHashes are the heads that the load in progress may not have read.
 	publishedHashes []uint64
 }
@@ -154,7 +156,7 @@ func (f *keyFilter) beginLoad(key []byte, bounds mvcc.Span) (gap mvcc.Span, shif
 func (f *keyFilter) endLoad(segment *filterSegment) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if segment != nil && !f.isClosed {
+	if segment != nil && !f.isClosed && !f.isLoadStale {
 		for _, keyHash := range f.publishedHashes {
 			segment.add(keyHash)
 		}
@@ -162,7 +164,7 @@ func (f *keyFilter) endLoad(segment *filterSegment) {
 		f.segments = slices.Insert(f.segments, index, *segment)
 		f.budget.usedBytes.Add(segment.computeBytes())
 	}
-	f.isLoading, f.publishedHashes = false, nil
+	f.isLoading, f.isLoadStale, f.publishedHashes = false, false, nil
 	f.budget.loadCount.Add(-1)
 }
 
