@@ -3,6 +3,7 @@ package commitlog
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -17,6 +18,11 @@ type Patch struct {
 
 // Add appends the next mutation within query, and reports whether the query needs more.
 func (p *Patch) Add(query *kv.Query, mutation kv.Mutation) bool {
+	// append would copy a long scan's mutations several times, under the overlay's mutex.
+	const minLongCount = 256
+	if count := len(p.mutations); count == cap(p.mutations) && count >= minLongCount {
+		p.mutations = slices.Grow(p.mutations, min(7*count, max(query.Limit-count, count)))
+	}
 	if p.mutations = append(p.mutations, mutation); mutation.Type == kv.Set {
 		p.setCount, p.byteCount = p.setCount+1, p.byteCount+len(mutation.Key)+len(mutation.Value)
 		p.isTruncated = p.setCount == query.Limit || p.byteCount >= cmp.Or(query.ByteLimit, pageBytes)

@@ -16,8 +16,8 @@ const snapshotCacheBytes = 64 << 20
 
 // Snapshot reads the tables at one version, with packed rows unpacked and the live entries of all logs applied.
 type Snapshot struct {
-	read  ReadFunc
-	cache *packed.Cache
+	read   ReadFunc
+	source packed.Source
 	// mutations are in key order.
 	mutations []kv.Mutation
 }
@@ -37,7 +37,7 @@ func (s *Snapshot) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 		}
 		ordered(func(_ int, mutation kv.Mutation) bool { return patches[index].Add(&query, mutation) })
 	}
-	return ReadPatched(func(queries []kv.Query) ([]kv.Result, error) { return packed.Read(s.read, nil, s.cache, queries) }, queries, patches)
+	return ReadPatched(func(queries []kv.Query) ([]kv.Result, error) { return s.source.Read(s.read, queries) }, queries, patches)
 }
 
 // ReadStored runs the queries on the pairs that the store has at the snapshot's version.
@@ -96,6 +96,6 @@ func (s *SnapshotSource) GetSnapshot(ctx context.Context, expired *Snapshot) (*S
 	if s.cache == nil {
 		s.cache = packed.NewCache(snapshotCacheBytes)
 	}
-	s.latest = &Snapshot{read: read, cache: s.cache, mutations: Resolve(live...)}
+	s.latest = &Snapshot{read: read, source: packed.Source{Cache: s.cache}, mutations: Resolve(live...)}
 	return s.latest, nil
 }

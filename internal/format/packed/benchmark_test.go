@@ -31,7 +31,7 @@ func BenchmarkReads(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
-				if _, err := Read(f.read, layout, cache, []kv.Query{makeQuery(keys[index%rowCount])}); err != nil {
+				if _, err := (Source{layout, cache, f}).Read(f.read, []kv.Query{makeQuery(keys[index%rowCount])}); err != nil {
 					require.NoError(b, err)
 				}
 			}

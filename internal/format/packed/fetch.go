@@ -16,7 +16,6 @@ const maxQueryValueCount = 16
 
 // fetcher collects what the queries of one read lack, and fetches all of it in one round trip.
 type fetcher struct {
-	read  ReadFunc
 	cache *Cache
 	// isBackground leaves the cached blocks as they are.
 	isBackground bool
@@ -93,7 +92,7 @@ func (f *fetcher) requestBlock(manifest *segment.Manifest, stored *sortedrun.Run
 func (f *fetcher) hasRequests() bool { return len(f.plainQueries)+len(f.requests) > 0 }
 
 // runRound fetches all that was requested since the last round.
-func (f *fetcher) runRound() error {
+func (f *fetcher) runRound(read ReadFunc) error {
 	slices.SortFunc(f.requests, func(a, b request) int {
 		return cmp.Or(bytes.Compare(a.stored.Prefix, b.stored.Prefix), a.extent.Start-b.extent.Start)
 	})
@@ -106,9 +105,9 @@ func (f *fetcher) runRound() error {
 		count := countAdjacent(rest)
 		queries, rest = append(queries, rest[0].stored.MakeQuery(sortedrun.Extent{Start: rest[0].extent.Start, End: rest[count-1].extent.End})), rest[count:]
 	}
-	results, err := f.read(queries)
+	results, err := read(queries)
 	if err == nil {
-		err = completeResults(f.read, queries[plainCount:], results[plainCount:])
+		err = completeResults(read, queries[plainCount:], results[plainCount:])
 	}
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ type fixture struct {
 	maxPairCount int
 	// The counts are of the calls of read, their queries, and the pairs returned.
 	roundCount, queryCount, pairCount int
+	announcedRowCount                 int
 }
 
 func newFixture(t require.TestingT) *fixture {
@@ -134,8 +135,10 @@ func (f *fixture) requireContract(query kv.Query, result kv.Result) {
 		"query %+v: expected %q, got %q", query, expected, result.Pairs)
 }
 
+func (f *fixture) BeforeLongMerge(rowCount int) { f.announcedRowCount += rowCount }
+
 func (f *fixture) requireRead(layout *Layout, cache *Cache, queries ...kv.Query) []kv.Result {
-	results, err := Read(f.read, layout, cache, queries)
+	results, err := Source{layout, cache, f}.Read(f.read, queries)
 	require.NoError(f.t, err)
 	require.Len(f.t, results, len(queries))
 	for index, query := range queries {

@@ -9,25 +9,36 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
+// Source is what a reader has in memory. Each field may be nil.
+type Source struct {
+	// Layout is valid at the version of the read, which loads the manifests that it lacks from the store.
+	Layout   *Layout
+	Cache    *Cache
+	Observer Observer
+}
+
+// Observer learns of work that can far exceed a read's results, because it includes deleted rows.
+type Observer interface {
+	BeforeLongMerge(rowCount int)
+}
+
 // Read answers logical queries as kv.DB.Read would if no row were packed. Each query must lie within one table, and all
-// calls of read must use one version. layout is valid at that version, or nil. Read loads what it lacks from the store.
-//
-// The keys and values of the results must not be modified. Damage gives a *DamageError.
-func Read(read ReadFunc, layout *Layout, cache *Cache, queries []kv.Query) ([]kv.Result, error) {
-	if !slices.ContainsFunc(queries, func(query kv.Query) bool { return !layout.isPlain(&query) }) {
+// calls of read must use one version. The keys and values of the results must not be modified. Damage gives a *DamageError.
+func (s Source) Read(read ReadFunc, queries []kv.Query) ([]kv.Result, error) {
+	if !slices.ContainsFunc(queries, func(query kv.Query) bool { return !s.Layout.isPlain(&query) }) {
 		return read(queries)
 	}
-	r := reader{fetcher: fetcher{read: read, cache: cache}, layout: layout}
-	return r.answerQueries(queries)
+	r := reader{fetcher: fetcher{cache: s.Cache}, layout: s.Layout, observer: s.Observer}
+	return r.answerQueries(read, queries)
 }
 
 // ScanRuns calls visit for each row of runs within keys, in ascending order. Of equal keys it gets the first
 // run's row, even if that is a tombstone. read may change its version while the runs exist. No block is added to cache.
 func ScanRuns(read ReadFunc, cache *Cache, runs []sortedrun.Run, keys kv.Range, visit func(key, value []byte) error) error {
-	r := reader{fetcher: fetcher{read: read, cache: cache, isBackground: true}, keepsTombstones: true,
+	r := reader{fetcher: fetcher{cache: cache, isBackground: true}, keepsTombstones: true,
 		layout: &Layout{Keys: keys, Manifests: []*segment.Manifest{{Keys: keys, Runs: runs}}}}
 	for query, hasMore := (kv.Query{Begin: keys.Begin, End: keys.End, ByteLimit: maxWindowBytes}), !keys.IsEmpty(); hasMore; {
-		results, err := r.answerQueries([]kv.Query{query})
+		results, err := r.answerQueries(read, []kv.Query{query})
 		if err != nil {
 			return err
 		}
@@ -42,10 +53,12 @@ func ScanRuns(read ReadFunc, cache *Cache, runs []sortedrun.Run, keys kv.Range, 
 }
 
 // reader advances all queries as far as memory allows, fetches what they lack, and repeats.
+// The read function is no field, so that it does not escape to the heap.
 type reader struct {
 	fetcher
 	layout          *Layout
 	keepsTombstones bool
+	observer        Observer
 }
 
 // task is the progress of one query.
@@ -74,7 +87,7 @@ func (t *task) getKeys() kv.Range {
 	return kv.Range{Begin: t.query.Begin, End: t.query.End}
 }
 
-func (r *reader) answerQueries(queries []kv.Query) ([]kv.Result, error) {
+func (r *reader) answerQueries(read ReadFunc, queries []kv.Query) ([]kv.Result, error) {
 	var storage [1]task
 	tasks := append(storage[:0], make([]task, len(queries))...)
 	for index, query := range queries {
@@ -84,7 +97,7 @@ func (r *reader) answerQueries(queries []kv.Query) ([]kv.Result, error) {
 		for index := range tasks {
 			for t := &tasks[index]; !t.isDone; {
 				if !t.hasPart {
-					if err := r.locatePart(t, tasks); err != nil {
+					if err := r.locatePart(read, t, tasks); err != nil {
 						return nil, err
 					}
 				}
@@ -95,7 +108,7 @@ func (r *reader) answerQueries(queries []kv.Query) ([]kv.Result, error) {
 		}
 		if !r.hasRequests() {
 			break
-		} else if err := r.runRound(); err != nil {
+		} else if err := r.runRound(read); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +120,7 @@ func (r *reader) answerQueries(queries []kv.Query) ([]kv.Result, error) {
 }
 
 // locatePart sets the next part of t, which is one of tasks.
-func (r *reader) locatePart(t *task, tasks []task) error {
+func (r *reader) locatePart(read ReadFunc, t *task, tasks []task) error {
 	if t.query.End == nil && r.layout != nil && r.layout.Keys.Contains(t.query.Begin) {
 		t.manifest, _ = segment.Find(r.layout.Manifests, t.query.Begin)
 		t.hasPart = true
@@ -129,7 +142,7 @@ func (r *reader) locatePart(t *task, tasks []task) error {
 				keys.End = other.End
 			}
 		}
-		layout, err := readLayout(r.read, keys, t.query.Reverse)
+		layout, err := readLayout(read, keys, t.query.Reverse)
 		if err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func TestQueriesOfOneReadShareTheirBlocksAndTheirRound(t *testing.T) {
 	for index := range 100 {
 		queries = append(queries, kv.Query{Begin: formatKey(index)})
 	}
-	results, err := Read(f.read, layout, cache, queries)
+	results, err := Source{layout, cache, f}.Read(f.read, queries)
 	require.NoError(t, err)
 	require.Equal(t, "lock", string(results[0].Pairs[0].Value))
 	counts := f.takeCounts()
@@ -57,6 +57,7 @@ func TestShortScanFetchesFewBlocksInOneRound(t *testing.T) {
 		counts := f.takeCounts()
 		require.Equal(t, 1, counts[0])
 		require.LessOrEqual(t, counts[2], 5)
+		require.Zero(t, f.announcedRowCount)
 	}
 }
 
@@ -99,6 +100,7 @@ func TestScanPassesDeletedRowsInFewRounds(t *testing.T) {
 	f.writeSegment(allKeys, makeRows(0, 20_001, 1, 100), makeRows(0, 20_000, 1, 0))
 	require.Len(t, f.requireRead(f.readLayout(), nil, makeScan(0, 30_000, 1, false))[0].Pairs, 1)
 	require.LessOrEqual(t, f.takeCounts()[0], 12)
+	require.Greater(t, f.announcedRowCount, 20_000)
 }
 
 func TestReadWithoutLayoutLoadsABoundedPartOfTheManifests(t *testing.T) {
@@ -138,7 +140,7 @@ func TestDamagedMissingOrMisplacedValueFailsEveryReadOfIt(t *testing.T) {
 
 func requireDamageIsDetected(t *testing.T, f *fixture, manifest *segment.Manifest) {
 	for _, isReverse := range []bool{false, true} {
-		_, err := Read(f.read, nil, nil, []kv.Query{makeScan(0, 12, 0, isReverse)})
+		_, err := Source{nil, nil, f}.Read(f.read, []kv.Query{makeScan(0, 12, 0, isReverse)})
 		require.ErrorIs(t, err, block.ErrCorrupt)
 		var damage *DamageError
 		require.ErrorAs(t, err, &damage)
@@ -146,7 +148,7 @@ func requireDamageIsDetected(t *testing.T, f *fixture, manifest *segment.Manifes
 	}
 	for index := range 12 {
 		query := kv.Query{Begin: formatKey(index)}
-		if results, err := Read(f.read, nil, nil, []kv.Query{query}); err != nil {
+		if results, err := (Source{nil, nil, f}).Read(f.read, []kv.Query{query}); err != nil {
 			require.ErrorIs(t, err, block.ErrCorrupt)
 		} else {
 			f.requireContract(query, results[0])

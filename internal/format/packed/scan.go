@@ -26,6 +26,8 @@ const (
 	// A window starts anywhere in a run's first block. It counts on 1/firstBlockDivisor
 	// of that block, because another round trip costs far more than another block.
 	firstBlockDivisor = 8
+	// largeRowCount distinguishes the pages of long scans.
+	largeRowCount = 256
 	// A result is copied if it would keep more than maxPinnedRatio times its size in memory.
 	maxPinnedRatio = 4
 )
@@ -33,6 +35,8 @@ const (
 // scanState is the progress of a range query.
 type scanState struct {
 	resultBytes, windowCount int
+	// plannedRowCount is the number of rows that the window is meant to have.
+	plannedRowCount int
 	// tiers are the runs of the window in task.part, or nil before it is planned.
 	tiers []tier
 }
@@ -89,9 +93,8 @@ func (t *task) finishPart() {
 		t.query.Begin = t.part.End
 	}
 	// A large result that is mostly complete is not worth another round trip.
-	const minLargeRowCount = 256
 	missingRowCount, missingBytes := t.getMissing()
-	isEnough := t.isFull() || missingBytes < t.resultBytes || minLargeRowCount <= len(t.result.Pairs) && missingRowCount < len(t.result.Pairs)
+	isEnough := t.isFull() || missingBytes < t.resultBytes || largeRowCount <= len(t.result.Pairs) && missingRowCount < len(t.result.Pairs)
 	if t.isDone = t.getKeys().IsEmpty(); !t.isDone && isEnough {
 		t.isDone, t.result.More = true, true
 	}
@@ -143,7 +146,7 @@ func (t *task) planWindow() {
 	rowCount, byteCount := t.getMissing()
 	shift := min(growthShift*t.windowCount, maxGrowthShift)
 	rowCount, byteCount = min(rowCount, maxWindowBytes)<<shift, min(min(byteCount, maxWindowBytes)<<shift, maxWindowBytes)
-	t.windowCount++
+	t.windowCount, t.plannedRowCount = t.windowCount+1, rowCount
 	for index := range t.tiers {
 		t.startTier(&t.tiers[index])
 	}
@@ -230,8 +233,12 @@ func (r *reader) mergeWindow(t *task) {
 			pinnedBytes += rows.GetRowBytes()
 		}
 	}
+	maxRowCount := merger.CountMaxRows()
+	if rowCount := min(maxRowCount, t.plannedRowCount); rowCount > largeRowCount && r.observer != nil {
+		r.observer.BeforeLongMerge(rowCount)
+	}
 	missingRowCount, missingBytes := t.getMissing()
-	pairs, addedBytes := slices.Grow(t.result.Pairs, min(merger.CountMaxRows(), missingRowCount)), 0
+	pairs, addedBytes := slices.Grow(t.result.Pairs, min(maxRowCount, missingRowCount)), 0
 	firstIndex := len(pairs)
 	row, hasRow := merger.Next()
 	for ; hasRow && len(pairs)-firstIndex < missingRowCount && addedBytes < missingBytes; row, hasRow = merger.Next() {

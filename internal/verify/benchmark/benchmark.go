@@ -185,7 +185,7 @@ func (r *runner) scanStore(ctx context.Context, parts []mvcc.Span) error {
 		for hasMore := true; hasMore && err == nil; {
 			var results []kv.Result
 			read := func(queries []kv.Query) ([]kv.Result, error) { return r.Store.Read(ctx, version, queries) }
-			if results, err = packed.Read(read, nil, cache, []kv.Query{query}); err == nil {
+			if results, err = (packed.Source{Cache: cache}).Read(read, []kv.Query{query}); err == nil {
 				rowCount.Add(int64(len(results[0].Pairs)))
 				query, hasMore = query.Resume(results[0])
 			} else if kv.IsRetryable(err) {

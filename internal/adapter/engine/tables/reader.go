@@ -229,7 +229,7 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 			if r.region == nil {
 				return readStored(queries)
 			}
-			return packed.Read(readStored, r.region.directory.FindLayout(view.Version), r.tables.blocks, queries)
+			return packed.Source{Layout: r.region.directory.FindLayout(view.Version), Cache: r.tables.blocks, Observer: r}.Read(readStored, queries)
 		}, queries, view.Patches)
 		switch {
 		case errors.Is(refusal, errNoPermit):

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/format/segment"
@@ -36,6 +37,9 @@ func (r *Region) LoadManifests(firstPage kv.Result) (err error) {
 	r.directory.Load(manifests)
 	return nil
 }
+
+// BeforeLongMerge implements packed.Observer. It keeps such work off the event loop.
+func (r *Reader) BeforeLongMerge(rowCount int) { scheduler.AddRows(r.request, rowCount) }
 
 // ScanRuns is packed.ScanRuns at the latest version. The rows stay valid after visit returns.
 func (r *Region) ScanRuns(runs []sortedrun.Run, keys kv.Range, visit func(key, value []byte) error) error {
