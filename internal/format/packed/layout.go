@@ -122,3 +122,14 @@ func intersect(a, b kv.Range) kv.Range {
 	}
 	return a
 }
+
+// enclose returns the least range that contains a and b.
+func enclose(a, b kv.Range) kv.Range {
+	if bytes.Compare(b.Begin, a.Begin) < 0 {
+		a.Begin = b.Begin
+	}
+	if bytes.Compare(b.End, a.End) > 0 {
+		a.End = b.End
+	}
+	return a
+}

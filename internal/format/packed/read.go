@@ -127,19 +127,15 @@ func (r *reader) locatePart(read ReadFunc, t *task, tasks []task) error {
 	} else if r.layout.isPlain(&t.query) {
 		t.manifest, t.part, t.hasPart = nil, kv.Range{Begin: t.query.Begin, End: t.query.End}, true
 	}
-	for !t.hasPart {
+	for isFirstLoad := true; !t.hasPart; isFirstLoad = false {
 		keys := t.getKeys()
 		if t.manifest, t.part, t.hasPart = r.layout.findFirstPart(keys, t.query.Reverse); t.hasPart {
 			break
 		}
-		// The other queries are usually near, and follow in the same direction.
-		for index := range tasks {
-			switch other := tasks[index].getKeys(); {
-			case len(other.Begin) == 0 || other.Begin[0] != HeadTable:
-			case t.query.Reverse && bytes.Compare(other.Begin, keys.Begin) < 0:
-				keys.Begin = other.Begin
-			case !t.query.Reverse && bytes.Compare(other.End, keys.End) > 0:
-				keys.End = other.End
+		// The queries are usually near each other, so one layout serves all.
+		for index := 0; isFirstLoad && index < len(tasks); index++ {
+			if other := tasks[index].getKeys(); !tasks[index].isDone && bytes.HasPrefix(other.Begin, keys.Begin[:1]) {
+				keys = enclose(keys, other)
 			}
 		}
 		layout, err := readLayout(read, keys, t.query.Reverse)

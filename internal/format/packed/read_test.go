@@ -181,3 +181,13 @@ func TestWindowIncludesARunThatStartsAtItsBound(t *testing.T) {
 	f.writeSegment(allKeys, makeRows(0, 3, 1, 10), makeRows(1, 3, 1, 20))
 	f.requireRead(f.readLayout(), nil, makeScan(0, 3, 2, false))
 }
+
+func TestUnorderedQueriesShareOneLoadOfTheManifests(t *testing.T) {
+	f, _, cache := newTable(t)
+	var queries []kv.Query
+	for index := 100; index > 0; index-- {
+		queries = append(queries, kv.Query{Begin: formatKey(index)})
+	}
+	f.requireRead(nil, cache, queries...)
+	require.Equal(t, 3, f.takeCounts()[0], "the bound of the manifests, the manifests, and the blocks")
+}
