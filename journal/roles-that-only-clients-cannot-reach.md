@@ -15,6 +15,8 @@
 
 ## Open: a cut from SQL clients alone
 
+For an adapter, [a relay](unreachable-adapter.md) has since made the question unnecessary.
+
 Adapters still reach such a placement leader, and placement still reaches such an adapter. The protocols give a client no way to report the cut. What other nodes see also happens without one: the PD client calls `GetMembers` at followers after any timeout, and client-go tries a region's other peers after a stale route, a timeout or `ServerIsBusy`. A rule built on those would depose a healthy but slow node, and then its successor. A forwarded request proves a cut, but only for a client that is being served, and not that the other clients reach the successor.
 
 No rule can both end such a cut and keep one badly connected client from deposing a healthy node N. Take two runs in which client A cannot reach N, and client B is idle:
@@ -32,4 +34,4 @@ PD's leader likewise steps down only when its lease expires or etcd's leader cha
 
 ## Tests
 
-`TestLeaderThatOnlyClientsCannotReachHandsOver`, `TestHandOverMustGainAClientAndLoseNone`, `TestPlacementLeaderThatNoAdapterOrClientReachesResigns`, `TestLeaderResignsOnlyIfAllRequestsAreForwarded`. `TestPlacementLeaderThatOnlySQLClientsCannotReachResigns` and `TestAdapterThatOnlySQLClientsCannotReachLosesItsRegions` are expected failures.
+`TestLeaderThatOnlyClientsCannotReachHandsOver`, `TestHandOverMustGainAClientAndLoseNone`, `TestPlacementLeaderThatNoAdapterOrClientReachesResigns`, `TestLeaderResignsOnlyIfAllRequestsAreForwarded`. `TestPlacementLeaderThatOnlySQLClientsCannotReachResigns` is an expected failure.

@@ -7,20 +7,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/tikvrpc"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 
+	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/verify/knownbug"
 	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
-const clientPartitionBug = "node that only SQL clients cannot reach"
+const clientPartitionBug = "placement leader that only SQL clients cannot reach"
 
 var errPartitioned = errors.New("the client cannot reach this address")
 
@@ -61,31 +63,51 @@ func TestPlacementLeaderThatOnlySQLClientsCannotReachResigns(t *testing.T) {
 	}))
 }
 
-// partitionedClient fails every request to blockedAddress.
-type partitionedClient struct {
-	tikv.Client
-	blockedAddress string
+// partitionedRoutes gives its client an address at which nothing listens in place of blockedAddress.
+type partitionedRoutes struct {
+	pd.Client
+	blockedAddress, closedAddress string
 }
 
-func (c partitionedClient) SendRequest(ctx context.Context, address string, request *tikvrpc.Request, timeout time.Duration) (*tikvrpc.Response, error) {
-	if address == c.blockedAddress {
-		return nil, errPartitioned
+func (r partitionedRoutes) GetStore(ctx context.Context, storeID uint64) (*metapb.Store, error) {
+	store, err := r.Client.GetStore(ctx, storeID)
+	if store.GetAddress() == r.blockedAddress {
+		store.Address = r.closedAddress
 	}
-	return c.Client.SendRequest(ctx, address, request, timeout)
+	return store, err
 }
 
-func TestAdapterThatOnlySQLClientsCannotReachLosesItsRegions(t *testing.T) {
-	cluster, key := testcluster.Start(t, testcluster.Options{AdapterCount: 3}), []byte("key")
-	readKey := func(ctx context.Context, blockedAddress string) error {
-		client := cluster.NewClient()
-		client.SetTiKVClient(partitionedClient{client.GetTiKVClient(), blockedAddress})
+func newPartitionedClient(t *testing.T, cluster *testcluster.Cluster, blockedAddress string) *tikv.KVStore {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, errors.Join(err, listener.Close()))
+	placement, err := pd.NewClient(cluster.PlacementAddresses(), pd.SecurityOption{})
+	require.NoError(t, err)
+	routes := tikv.NewCodecPDClient(tikv.ModeTxn, partitionedRoutes{placement, blockedAddress, listener.Addr().String()})
+	client, err := tikv.NewKVStore("partitioned", routes, tikv.NewMockSafePointKV(), tikv.NewRPCClient(tikv.WithCodec(routes.GetCodec())))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	return client
+}
+
+func TestClientThatCannotReachAnAdapterIsServedByItsPeers(t *testing.T) {
+	const transactionCount = 20
+	// The lease outlasts a stall of the test process, so that the owner stays.
+	cluster, key := testcluster.Start(t, testcluster.Options{
+		AdapterCount: 3, ConfigureAdapter: func(_ int, config *adapter.Config) { config.LeaseDuration = time.Minute }}), []byte("key")
+	owner := cluster.FindOwner(key)
+	client := newPartitionedClient(t, cluster, cluster.Adapter(owner).Address())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for count := range byte(transactionCount) {
 		transaction, err := client.Begin()
 		require.NoError(t, err)
-		_, err = transaction.BatchGet(ctx, [][]byte{key})
-		return err
+		transaction.SetPessimistic(true)
+		require.NoError(t, transaction.LockKeysWithWaitTime(ctx, kv.LockAlwaysWait, key))
+		values, err := transaction.BatchGet(ctx, [][]byte{key})
+		require.NoError(t, err)
+		require.Len(t, values[string(key)].Value, int(count))
+		require.NoError(t, transaction.Set(key, make([]byte, count+1)))
+		require.NoError(t, transaction.Commit(ctx))
 	}
-	require.NoError(t, readKey(t.Context(), ""))
-	knownbug.Expect(t, clientPartitionBug, findPartitionError(t, func(ctx context.Context) error {
-		return readKey(ctx, cluster.Adapter(cluster.FindOwner(key)).Address())
-	}))
+	require.Equal(t, owner, cluster.FindOwner(key))
 }

@@ -67,6 +67,7 @@ type service struct {
 	// firstLoop also serves the streams of gRPC-Go.
 	firstLoop        *commandLoop
 	feedbackSequence atomic.Uint64
+	redirects        redirectTracker
 	isRefusing       atomic.Bool
 }
 
@@ -170,7 +171,10 @@ func invoke[Request contextRequest, Response any](
 		return response, status.Error(codes.Unavailable, "adapter is shutting down")
 	}
 	defer recoverPanic(name, &err)
-	return handle(ctx, request)
+	if response, err = handle(ctx, request); err == nil && request.GetContext().GetIsRetryRequest() {
+		return relayRetry(ctx, s, name, request, response)
+	}
+	return response, err
 }
 
 // failureLog logs one failure a second, since a lost lease fails every write in flight.
