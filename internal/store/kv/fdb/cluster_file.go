@@ -16,21 +16,24 @@ const clusterFilePollInterval = time.Second
 type reconnector interface {
 	// isConnected reports whether every handle gets a read version.
 	isConnected(ctx context.Context, config Config) bool
-	// reconnect replaces the handles, or fails and keeps them.
-	reconnect(ctx context.Context, config Config, connectionString string) error
+	// reconnect opens new handles, and then replaces the present ones if isLost. After an error it keeps them.
+	reconnect(ctx context.Context, config Config, connectionString string, isLost func() bool) error
 }
 
 // followClusterFile reconnects db, which was opened with connectionString, if it has lost the
 // cluster and the file has changed. A handle learns of new coordinators only from the old ones.
 func followClusterFile(ctx context.Context, db reconnector, config Config, connectionString string) {
+	// An ordinary recovery also fails the first probe. It has ended once the new handles have connected, and
+	// replacing healthy handles would cancel their commits.
+	isLost := func() bool { return !db.isConnected(ctx, config) }
 	for clock.Sleep(ctx, clusterFilePollInterval) == nil {
 		current, err := config.readConnectionString()
-		if err != nil || current == connectionString || db.isConnected(ctx, config) {
+		if err != nil || current == connectionString || !isLost() {
 			continue
 		}
-		if err := db.reconnect(ctx, config, current); err == nil {
+		if err := db.reconnect(ctx, config, current, isLost); err == nil {
 			connectionString = current
-			slog.Info("reconnected to the coordinators in the FoundationDB cluster file", "path", config.ClusterFile)
+			slog.Info("connected to the coordinators in the FoundationDB cluster file", "path", config.ClusterFile)
 		} else if ctx.Err() == nil {
 			slog.Warn("cannot reconnect to the coordinators in the FoundationDB cluster file", "path", config.ClusterFile, "error", err)
 		}

@@ -25,7 +25,7 @@ func (r *recordingReconnector) isConnected(context.Context, Config) bool {
 	return r.hasConnection.Load()
 }
 
-func (r *recordingReconnector) reconnect(_ context.Context, _ Config, connectionString string) error {
+func (r *recordingReconnector) reconnect(_ context.Context, _ Config, connectionString string, _ func() bool) error {
 	if r.attempts <- connectionString; len(r.attempts) == 1 {
 		return errors.New("not available")
 	}
@@ -48,6 +48,32 @@ func TestOnlyALostConnectionFollowsAChangedClusterFile(t *testing.T) {
 			require.Len(t, db.attempts, step.expectedAttemptCount, "step %d", index)
 		}
 		require.Equal(t, "test:b@new:1", <-db.attempts)
+	})
+}
+
+// recoveringReconnector has lost its cluster only until new handles have connected.
+type recoveringReconnector struct {
+	hasRecovered, isReplaced atomic.Bool
+}
+
+func (r *recoveringReconnector) isConnected(context.Context, Config) bool {
+	return r.hasRecovered.Load()
+}
+
+func (r *recoveringReconnector) reconnect(_ context.Context, _ Config, _ string, isLost func() bool) error {
+	r.hasRecovered.Store(true)
+	r.isReplaced.Store(isLost())
+	return nil
+}
+
+func TestRecoveryAfterAChangeOfCoordinatorsKeepsTheHandles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, db := Config{ClusterFile: filepath.Join(t.TempDir(), "fdb.cluster")}, &recoveringReconnector{}
+		require.NoError(t, os.WriteFile(config.ClusterFile, []byte("test:b@new:1"), 0o600))
+		go followClusterFile(t.Context(), db, config, "test:a@old:1")
+		time.Sleep(5 * clusterFilePollInterval)
+		require.True(t, db.hasRecovered.Load())
+		require.False(t, db.isReplaced.Load())
 	})
 }
 

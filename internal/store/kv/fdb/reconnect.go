@@ -14,7 +14,7 @@ func (db *DB) isConnected(ctx context.Context, config Config) bool {
 	return db.waitUntilConnected(ctx, config) == nil
 }
 
-func (db *DB) reconnect(ctx context.Context, config Config, connectionString string) error {
+func (db *DB) reconnect(ctx context.Context, config Config, connectionString string, isLost func() bool) error {
 	replacement, err := openConnections(ctx, config, connectionString)
 	if err != nil {
 		return err
@@ -26,7 +26,7 @@ func (db *DB) reconnect(ctx context.Context, config Config, connectionString str
 	if err != nil {
 		return err
 	}
-	if err := checkInstanceID(actualID, db.instanceID.Load()); err != nil {
+	if err := checkInstanceID(actualID, db.instanceID.Load()); err != nil || !isLost() {
 		return err
 	}
 	db.connectionMutex.Lock()
