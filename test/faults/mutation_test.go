@@ -58,9 +58,9 @@ var bugs = []mutation.Bug{
 		Test:        "TestCommitArrivesAfterDeposition",
 	},
 	{
-		Name: "unknown outcome is reported as success", File: "adapter/command/completion.go",
-		Original:    "c.revertWaits(err) // After a lost lease",
-		Replacement: "c.revertWaits(err); err = nil // After a lost lease",
+		Name: "unknown outcome is reported as success", File: "adapter/command/execution.go",
+		Original:    "err = e.write.Wait()",
+		Replacement: "_ = e.write.Wait()",
 		Test:        "TestCommitArrivesAfterDeposition",
 	},
 	{

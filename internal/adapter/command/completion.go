@@ -11,12 +11,9 @@ import (
 
 var errDiscarded = errors.New("the write was discarded")
 
-// completion is a write whose rule has run. It implements engine.Completion, and
-// applies the rule's effects on other commands.
+// completion applies a write's effects on lock waits. It implements engine.Completion. A nil completion has no effect.
 type completion struct {
-	service *Service
-	write   *engine.PendingWrite
-
+	waits *lockwait.Manager
 	// waiter is the command's own entry in a lock wait queue, or nil.
 	waiter *lockwait.Waiter
 	// wakeUps and acquisitions concern other commands' waiters. notifyWaiters ends them.
@@ -25,17 +22,7 @@ type completion struct {
 	notifyOnce   sync.Once
 }
 
-// Wait returns nil once the write is durable, and the command's response then
-// holds. Every error but engine.ErrUnknownOutcome means that nothing was applied.
-func (c *completion) Wait() error {
-	err := c.write.Wait()
-	if err != nil {
-		c.revertWaits(err) // After a lost lease, OnOutcome comes late.
-	} else {
-		c.notifyWaiters(nil) // A write without a commit has no OnOutcome.
-	}
-	return err
-}
+func (c *completion) hasWaiter() bool { return c != nil && c.waiter != nil }
 
 // notifyWaiters tells the lock waiters the outcome of the write. Only the first
 // call counts. It is independent of the command's own reply.
@@ -62,28 +49,24 @@ func (c *completion) notifyWaiters(err error) {
 	})
 }
 
-// revertWaits must run under the latches. Otherwise the next release could miss
-// the waiters that this write took, or grant the lock to this failed command.
-func (c *completion) revertWaits(err error) {
-	c.notifyWaiters(err)
-	if c.waiter != nil {
-		c.service.waits.Cancel(c.waiter)
-	}
-}
-
 // grantsLock reports whether every waiter that the write answers gets a lock. Any other answer to a waiter must wait for the store.
 func (c *completion) grantsLock() bool {
-	return len(c.wakeUps) > 0 && !slices.ContainsFunc(c.wakeUps, func(wakeUp *lockwait.WakeUp) bool {
+	return c != nil && len(c.wakeUps) > 0 && !slices.ContainsFunc(c.wakeUps, func(wakeUp *lockwait.WakeUp) bool {
 		// LockOnlyIfExists can succeed without a lock, and no prewrite of the key then carries the release.
 		return !wakeUp.IsGrant() || wakeUp.GetFairWaiter().Request.LockOnlyIfExists
 	})
 }
 
-// OnOutcome implements engine.Completion.
+// OnOutcome implements engine.Completion. The command calls it too, because the engine's call is
+// missing for a write without a commit, and late after a lost lease.
+//
+// After an error it must first run under the latches. Otherwise the next release could miss
+// the waiters that this write took, or grant the lock to this failed command.
 func (c *completion) OnOutcome(err error) {
-	if err != nil {
-		c.revertWaits(err)
-	} else {
-		c.notifyWaiters(nil)
+	if c == nil {
+		return
+	}
+	if c.notifyWaiters(err); err != nil && c.waiter != nil {
+		c.waits.Cancel(c.waiter)
 	}
 }

@@ -96,7 +96,7 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
 		e.owned, e.region = region, viewRegion(region, mvcc.Transactional)
 		for {
-			e.completion = &completion{service: s}
+			e.completion = nil
 			err := e.start(rule)
 			if span, needsSpan := errors.AsType[*txn.SpanUnknownError](err); needsSpan {
 				if err = e.scanSpan(span); err == nil {
@@ -108,7 +108,8 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 			} else if err != nil {
 				return err
 			}
-			if err := e.completion.Wait(); err != nil || e.completion.write.DependsOnCommit() || e.completion.waiter != nil {
+			err = e.write.Wait()
+			if e.completion.OnOutcome(err); err != nil || e.write.DependsOnCommit() || e.completion.hasWaiter() {
 				return err
 			}
 			return region.Range.Engine().ConfirmFence(ctx)
@@ -128,10 +129,12 @@ type execution struct {
 	group *writeGroup
 
 	// The remaining fields belong to the current run of the rule.
-	owned      *ownership.Region
-	region     txn.Region
-	writer     changefeed.Writer
-	batch      txn.Batch
+	owned  *ownership.Region
+	region txn.Region
+	writer changefeed.Writer
+	batch  txn.Batch
+	write  *engine.PendingWrite
+	// completion is nil unless the write concerns a lock wait.
 	completion *completion
 }
 
@@ -185,7 +188,7 @@ func (e *execution) Resume() {
 
 // start runs rule once and begins the commit of its writes.
 func (e *execution) start(rule writeRule) error {
-	command, completion := &e.command, e.completion
+	command := &e.command
 	if command.isFlashback && !e.region.Record.IsInFlashback {
 		return regionerror.NewFlashbackNotPrepared(e.owned.ID)
 	}
@@ -222,7 +225,7 @@ func (e *execution) start(rule writeRule) error {
 			if e.service.waits.Enqueue(wait.waiter, wait.holder) != nil {
 				return regionerror.NewBusy()
 			}
-			completion.waiter = wait.waiter
+			e.getCompletion().waiter = wait.waiter
 		}
 		if !command.isFlashback && e.service.waits.HasWaiters() {
 			e.takeWaiters(effects.LockChanges)
@@ -230,16 +233,23 @@ func (e *execution) start(rule writeRule) error {
 		return nil
 	})
 	if err != nil {
-		completion.revertWaits(errDiscarded)
+		e.completion.OnOutcome(errDiscarded)
 		return err
 	}
 	// An earlier note would make the second run of a one-phase prewrite pass for a retry.
 	for _, startTS := range committed {
 		e.service.statusCache.add(startTS, true)
 	}
-	completion.write = write
-	write.Commit(completion, completion.grantsLock())
+	e.write = write
+	write.Commit(e.completion, e.completion.grantsLock())
 	return nil
+}
+
+func (e *execution) getCompletion() *completion {
+	if e.completion == nil {
+		e.completion = &completion{waits: e.service.waits}
+	}
+	return e.completion
 }
 
 // applyBatch raises max_ts for a rule that returned ruleErr, and passes its writes to the engine.
@@ -279,16 +289,18 @@ func (e *execution) scanSpan(span *txn.SpanUnknownError) error {
 
 // takeWaiters adds the waiters that changes concern to e.completion. It runs under the latches.
 func (e *execution) takeWaiters(changes []txn.LockChange) {
-	waits, completion := e.service.waits, e.completion
+	waits := e.service.waits
 	for _, change := range changes {
 		if change.IsAcquisition {
 			buildLock := func() *kvrpcpb.LockInfo { return txn.BuildLockInfo(change.Key, change.Lock) }
 			if acquisition := waits.BeginAcquisition(change.Key, buildLock); acquisition != nil {
+				completion := e.getCompletion()
 				completion.acquisitions = append(completion.acquisitions, acquisition)
 			}
 		} else if change.Lock == nil {
 			release := lockwait.Release{StartTS: change.StartTS, CommitTS: change.CommitTS}
 			if wakeUp := waits.BeginWakeUp(change.Key, release); wakeUp != nil {
+				completion := e.getCompletion()
 				completion.wakeUps = append(completion.wakeUps, wakeUp)
 				e.grantLock(wakeUp)
 			}

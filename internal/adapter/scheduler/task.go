@@ -4,6 +4,9 @@ import (
 	"context"
 	"iter"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 const (
@@ -12,6 +15,10 @@ const (
 	// maxTaskCost is the work, in rows, after which a command is detached.
 	maxTaskCost = 1024
 )
+
+var detachedCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "kvbridge_scheduler_detached_commands_total", Help: "Commands that left an event loop for a goroutine, because they were large or waited long.",
+})
 
 // task is a running job, and its context. Only a task that was never detached is reused,
 // because no other goroutine has seen it.
@@ -102,6 +109,7 @@ func (l *Loop) releaseCoroutine(c *coroutine) {
 }
 
 func (t *task) runDetached() {
+	detachedCounter.Inc()
 	c, job := t.coroutine, t.job
 	c.next()
 	c.task, t.job = nil, nil
