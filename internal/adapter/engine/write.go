@@ -2,8 +2,11 @@ package engine
 
 import (
 	"context"
+	"sync"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
+	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -50,8 +53,12 @@ type Completion interface {
 //
 // The caller drives stages 1 to 4 from one goroutine. The log drives the others, even if the caller has left.
 type PendingWrite struct {
-	batch  writeBatch
-	logged writelog.Write
+	store *fencedstore.Store
+	ctx   context.Context
+	// batch is reused by another write after Discard or publisher.Publish.
+	batch   *writeBatch
+	latches latch.Request
+	logged  writelog.Write
 	// dependencies holds the lock grants that the write has seen and has not waited for.
 	dependencies writelog.LockGrants
 	completion   Completion
@@ -63,11 +70,18 @@ type PendingWrite struct {
 	hasEnded bool
 }
 
+var batchPool = sync.Pool{New: func() any { return new(writeBatch) }}
+
+func (b *writeBatch) recycle() {
+	*b = writeBatch{}
+	batchPool.Put(b)
+}
+
 // Write runs rule once under the latches of its keys and applies its writes
 // atomically. It returns nil when they are durable and visible. An error from
 // rule discards them, and is returned only if the engine still holds its lease.
 //
-// The engine keeps the keys, locks and values that rule writes.
+// The engine keeps the keys, locks and values that rule writes. The records that it reads are valid only during rule.
 func (r *Range) Write(ctx context.Context, options WriteOptions, rule func(mvcc.Writer) error) error {
 	w, err := r.BeginWrite(ctx, options)
 	if err != nil {
@@ -90,12 +104,14 @@ func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingW
 	if err := r.engine.log.WaitForSpace(ctx); err != nil {
 		return nil, err
 	}
-	w := &PendingWrite{isBulk: options.IsBulk, skipsCommitInterval: options.SkipsCommitInterval,
+	w := &PendingWrite{store: r.engine.store, ctx: ctx, batch: batchPool.Get().(*writeBatch),
+		isBulk: options.IsBulk, skipsCommitInterval: options.SkipsCommitInterval,
 		commitsTransaction: options.CommitsTransaction, bypassesCache: options.BypassesCache}
+	w.batch.latches = &w.latches
 	if err := w.batch.initialize(ctx, r, &options); err != nil {
 		return nil, err
 	}
-	if err := r.requestLatches(&w.batch.latches); err != nil {
+	if err := r.requestLatches(&w.latches); err != nil {
 		return nil, err
 	}
 	if gate := r.findWriteGate(&options); gate != nil {
@@ -111,14 +127,14 @@ func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingW
 // CheckLatches reports whether the write must wait for another one, and whether neither
 // of the two is bulk work. Such a wait is contention for a key and says nothing about load.
 func (w *PendingWrite) CheckLatches() (isBlocked, isContended bool) {
-	blocker := w.batch.latches.FindBlocker()
-	return blocker != nil, blocker != nil && blocker.IsForeground && w.batch.latches.IsForeground
+	blocker := w.latches.FindBlocker()
+	return blocker != nil, blocker != nil && blocker.IsForeground && w.latches.IsForeground
 }
 
 // WaitForLatch waits for the one write that CheckLatches describes.
 func (w *PendingWrite) WaitForLatch() error {
-	if blocker := w.batch.latches.FindBlocker(); blocker != nil {
-		return w.batch.region.engine.store.Wait(w.batch.store.Context(), &blocker.Outcome)
+	if blocker := w.latches.FindBlocker(); blocker != nil {
+		return w.store.Wait(w.ctx, &blocker.Outcome)
 	}
 	return nil
 }
@@ -126,9 +142,9 @@ func (w *PendingWrite) WaitForLatch() error {
 // Prepare waits for the remaining latches, and runs rule as Write does. After an error
 // the latches stay held until Discard, so that the caller can revert the rule's other effects.
 func (w *PendingWrite) Prepare(rule func(mvcc.Writer) error) error {
-	b := &w.batch
+	b := w.batch
 	defer b.store.Close()
-	if err := b.region.waitForLatches(b.store.Context(), &b.latches); err != nil {
+	if err := b.region.waitForLatches(b.store.Context(), b.latches); err != nil {
 		return err
 	}
 	err := w.orderAfterLockGrants(b.runRule(rule))
@@ -145,17 +161,18 @@ func (w *PendingWrite) Discard() {
 		return
 	}
 	w.hasEnded = true
-	if b := &w.batch; b.latches.FindBlocker() != nil {
-		b.region.abandonLatches(&b.latches)
+	defer w.batch.recycle()
+	if b := w.batch; b.latches.FindBlocker() != nil {
+		b.region.abandonLatches(b.latches)
 	} else {
-		b.region.releaseLatches(&b.latches, nil, b.clearMarks)
+		b.region.releaseLatches(b.latches, nil, b.clearMarks)
 	}
 }
 
 // Commit follows a successful Prepare, and does not block. completion may be nil.
 // grantsLock means that the write releases a lock and grants it to a waiter.
 func (w *PendingWrite) Commit(completion Completion, grantsLock bool) {
-	b, dependencies := &w.batch, w.dependencies
+	b, dependencies := w.batch, w.dependencies
 	w.dependencies = nil // Otherwise each lock grant of a hot key would keep all earlier ones in memory.
 	if !b.hasUpdates() {
 		if w.Discard(); len(dependencies) > 0 {
@@ -163,7 +180,7 @@ func (w *PendingWrite) Commit(completion Completion, grantsLock bool) {
 		}
 		return
 	}
-	w.hasEnded, w.completion, w.answer = true, completion, &b.latches.Outcome
+	w.hasEnded, w.completion, w.answer = true, completion, &w.latches.Outcome
 	b.latches.MarkCommitting()
 	b.addUndoRecords()
 	if b.plan.HasIntent {
@@ -189,8 +206,8 @@ func (w *PendingWrite) Wait() error {
 	if w.answer == nil {
 		return nil
 	}
-	w.answer.Suspend(w.batch.store.Context())
-	return w.batch.region.engine.store.WaitForCommit(w.answer)
+	w.answer.Suspend(w.ctx)
+	return w.store.WaitForCommit(w.answer)
 }
 
 // publisher is the side of a PendingWrite that the log calls. It implements writelog.Publisher.
@@ -204,14 +221,15 @@ func (p *publisher) WasUnlocked(storeKey []byte) bool {
 // Publish implements writelog.Publisher. Every change of a key but a range deletion becomes
 // visible here, with its values and under its latch, so in the order of that key's writes.
 func (p *publisher) Publish(err error) {
-	b := &p.batch
+	b := p.batch
+	defer b.recycle()
 	if err != nil {
 		p.reportOutcome(err)
-		b.region.releaseLatches(&b.latches, err, b.clearMarks)
+		b.region.releaseLatches(b.latches, err, b.clearMarks)
 		return
 	}
 	b.region.tables.Publish(b.keyspace, b.encoded.Updates, p.bypassesCache)
-	b.region.releaseLatches(&b.latches, nil, b.publishLocks)
+	b.region.releaseLatches(b.latches, nil, b.publishLocks)
 	p.reportOutcome(nil)
 }
 

@@ -15,7 +15,7 @@ import (
 // writeBatch collects and encodes the changes of one rule. It implements mvcc.Writer.
 type writeBatch struct {
 	keyReader
-	latches latch.Request
+	latches *latch.Request
 	// marks are the entries of the lock table that the write has marked as pending.
 	marks []*lockEntry
 	// undoLog has an element for each buffered change, in order.
@@ -156,7 +156,7 @@ func (b *writeBatch) MarkPending(key []byte) (maxTS uint64) {
 
 // markPending makes reads of key at or above ts wait for the write. The caller holds the range's mutex.
 func (b *writeBatch) markPending(key []byte, ts uint64) {
-	if entry := b.region.locks.MarkPending(key, &b.latches, ts); entry != nil {
+	if entry := b.region.locks.MarkPending(key, b.latches, ts); entry != nil {
 		b.marks = append(b.marks, entry)
 	}
 }
