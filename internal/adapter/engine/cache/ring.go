@@ -27,8 +27,9 @@ const (
 // ring maps keys to values outside the Go heap, and evicts the oldest. A lookup misses the
 // processor's cache twice, in the index and in the entry. It is safe for concurrent use.
 type ring struct {
-	seed   maphash.Seed
-	memory []byte
+	seed maphash.Seed
+	// unmap takes effect once. Afterwards another ring can have the same addresses.
+	unmap  func() error
 	shards [shardCount]shard
 }
 
@@ -57,14 +58,14 @@ func newRing(capacityBytes int) *ring {
 		panic(fmt.Sprintf("map a cache of %d bytes: %v", shardCount*shardBytes, err))
 	}
 	hugepages.Advise(memory)
-	r := &ring{seed: maphash.MakeSeed(), memory: memory}
+	r := &ring{seed: maphash.MakeSeed(), unmap: sync.OnceValue(func() error { return unix.Munmap(memory) })}
 	for index := range r.shards {
 		r.shards[index].data, r.shards[index].index = memory[index*shardBytes:][:shardBytes], make([]bucket, 1)
 	}
 	return r
 }
 
-// close frees the memory. The ring then holds nothing. Calls of close must not overlap.
+// close frees the memory. The ring then holds nothing.
 func (r *ring) close() {
 	for index := range r.shards {
 		s := &r.shards[index]
@@ -72,8 +73,7 @@ func (r *ring) close() {
 		s.data, s.index = nil, make([]bucket, 1)
 		s.mutex.Unlock()
 	}
-	_ = unix.Munmap(r.memory) // It fails only at a second call.
-	r.memory = nil
+	_ = r.unmap() // It fails only for invalid arguments.
 }
 
 // lockShard returns the locked shard of key, and the tag of key.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -82,4 +84,24 @@ func TestClosedRingHoldsNothing(t *testing.T) {
 	_, isCached := r.get(key)
 	require.False(t, isCached)
 	r.close()
+}
+
+func TestConcurrentClosesUnmapNoOtherRing(t *testing.T) {
+	key := []byte("key")
+	var workers sync.WaitGroup
+	for range 8 {
+		workers.Go(func() {
+			for range 500 {
+				r := newRing(1)
+				var closes sync.WaitGroup
+				r.set(key, key)
+				value, _ := r.get(key)
+				assert.Equal(t, key, value)
+				closes.Go(r.close)
+				closes.Go(r.close)
+				closes.Wait()
+			}
+		})
+	}
+	workers.Wait()
 }
