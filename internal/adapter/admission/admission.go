@@ -107,6 +107,8 @@ type Controller struct {
 	gate         *gate
 	writeLatency writeSamples
 	intakeDelay  latencySamples
+	// lastIntakeDelay is the mean of the last tick.
+	lastIntakeDelay atomic.Int64
 	// suspendedBytes is the budget of the permits between Suspend and Resume.
 	suspendedBytes atomic.Int64
 	// runningFinishCount counts the permits of the class Finish that are not suspended.

@@ -230,8 +230,15 @@ func (c *Controller) RunOverloadControl(ctx context.Context) {
 	control := overloadControl{gate: c.gate}
 	defer control.deactivate()
 	for clock.Sleep(ctx, tickInterval) == nil {
-		control.tick(time.Now(), c.takeLoadSample())
+		sample := c.takeLoadSample()
+		c.lastIntakeDelay.Store(int64(sample.intakeDelay))
+		control.tick(time.Now(), sample)
 	}
+}
+
+// GetBacklog returns the commands that wait at the gate, and the recent wait of commands for their start.
+func (c *Controller) GetBacklog() (queuedCount int, intakeDelay time.Duration) {
+	return c.gate.getQueuedCount(), time.Duration(c.lastIntakeDelay.Load())
 }
 
 func (c *Controller) takeLoadSample() loadSample {

@@ -32,6 +32,7 @@ type monitor struct {
 	activeRegions atomic.Pointer[Region]
 	// redirectCount counts the NotLeader answers since the last report.
 	redirectCount atomic.Int64
+	getBacklog    atomic.Pointer[BacklogSource]
 
 	mutex sync.Mutex
 	// changed is closed and replaced whenever a waiter's condition may have changed.
@@ -46,6 +47,7 @@ type monitor struct {
 	totalLoad    topology.Load
 	utilization  float64
 	redirectRate float64
+	queueDelay   time.Duration
 	isReportDue  bool
 	lastReportID uint64
 	sizes        sizeTable
@@ -148,7 +150,7 @@ func (m *monitor) buildReport(acknowledgedID uint64) *topology.Report {
 	m.lastReportID++
 	m.isReportDue = false
 	report := &topology.Report{
-		ID: m.lastReportID, TotalLoad: m.totalLoad, Utilization: m.utilization, RedirectRate: m.redirectRate,
+		ID: m.lastReportID, TotalLoad: m.totalLoad, Utilization: m.utilization, RedirectRate: m.redirectRate, QueueDelay: m.queueDelay,
 		RegionLoads: make(map[uint64]topology.Load, len(m.busiest)), RegionSizes: m.sizes.takeUnreported(maxReportedRegions),
 	}
 	for _, entry := range m.busiest {
@@ -194,13 +196,31 @@ func (m *monitor) measureLoads(seconds, utilization float64) {
 		}
 	}
 	slices.SortFunc(busiest, func(a, b regionLoad) int { return cmp.Compare(b.load.Cost(), a.load.Cost()) })
+	queueDelay := m.measureQueueDelay(total.Requests)
 	m.update(func() {
+		m.queueDelay = queueDelay
 		for _, entry := range loads {
 			m.sizes.addWrittenBytes(entry.region.ID, int64(entry.load.WrittenBytes*seconds))
 		}
 		m.busiest, m.totalLoad, m.isReportDue = busiest[:min(len(busiest), maxReportedRegions)], total, true
 		m.utilization, m.redirectRate = utilization, float64(m.redirectCount.Swap(0))/seconds
 	})
+}
+
+// BacklogSource returns the commands that wait for admission, and how long commands have recently waited before that.
+type BacklogSource func() (queuedCount int, intakeDelay time.Duration)
+
+// SetBacklogSource adds the adapter's backlog to its load reports.
+func (m *Manager) SetBacklogSource(getBacklog BacklogSource) { m.monitor.getBacklog.Store(&getBacklog) }
+
+// measureQueueDelay returns Report.QueueDelay of an adapter that starts requestRate commands a second.
+func (m *monitor) measureQueueDelay(requestRate float64) time.Duration {
+	getBacklog := m.getBacklog.Load()
+	if getBacklog == nil {
+		return 0
+	}
+	queuedCount, intakeDelay := (*getBacklog)()
+	return intakeDelay + time.Duration(float64(queuedCount)/max(requestRate, 1)*float64(time.Second))
 }
 
 // getRegionCosts returns the costs of the busiest regions by id, and the total cost.

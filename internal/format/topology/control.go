@@ -3,6 +3,7 @@ package topology
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"github.com/gogo/protobuf/types"
 	"google.golang.org/grpc"
@@ -83,6 +84,8 @@ type Report struct {
 	TotalLoad Load
 	// Utilization is the share of its cores that the adapter used, or 0 if unknown.
 	Utilization float64 `json:",omitempty"`
+	// QueueDelay is how long a new command waits for its start. TotalLoad excludes the waiting ones.
+	QueueDelay time.Duration `json:",omitempty"`
 	// RedirectRate is the number of NotLeader answers a second. TotalLoad excludes them.
 	RedirectRate float64 `json:",omitempty"`
 	// RegionLoads holds the busiest regions, by region id.

@@ -35,6 +35,9 @@ const (
 	minMeasuredUtilization = 0.3
 	// maxCapacityRatio bounds an adapter's capacity relative to the mean.
 	maxCapacityRatio = 2
+	// maxQueueDelay halves an adapter's capacity. Saturated adapters all serve what they can, so only
+	// their queues show which of them is offered the most. See journal/failover-load.md.
+	maxQueueDelay = 200 * time.Millisecond
 )
 
 // loadBalancer is the state of balancing between rounds. Router.operationLock guards it.
@@ -53,7 +56,12 @@ type adapterLoad struct {
 	storeID uint64
 	// target is the adapter's share of the total cost, in proportion to its capacity.
 	cost, target float64
-	utilization  float64
+	// weight is the capacity, and about 1 on average.
+	weight, utilization, queueShare float64
+}
+
+func newAdapterLoad(storeID uint64, measured storeLoads) *adapterLoad {
+	return &adapterLoad{storeID: storeID, cost: measured.total.Cost(), utilization: measured.utilization, queueShare: measured.queueShare}
 }
 
 func (l *adapterLoad) getExcess() float64 { return l.cost - l.target }
@@ -70,7 +78,7 @@ func (l *adapterLoad) getDeviation() float64 {
 }
 
 // setTargets divides the total cost among the adapters. Capacity is cost per
-// CPU utilization, so a slower machine or a costlier mix of requests gets less.
+// CPU utilization, so a slower machine or a costlier mix of requests gets less. So does an adapter with a queue.
 func setTargets(loads []*adapterLoad) {
 	capacities := map[uint64]float64{}
 	var totalCost, measuredCapacity float64
@@ -82,14 +90,15 @@ func setTargets(loads []*adapterLoad) {
 	}
 	var totalWeight float64
 	for _, load := range loads {
-		load.target = 1
+		load.weight = 1
 		if capacity, isMeasured := capacities[load.storeID]; isMeasured {
-			load.target = min(max(capacity*float64(len(capacities))/measuredCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
+			load.weight = min(max(capacity*float64(len(capacities))/measuredCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
 		}
-		totalWeight += load.target
+		load.weight /= 1 + load.queueShare
+		totalWeight += load.weight
 	}
 	for _, load := range loads {
-		load.target *= totalCost / totalWeight
+		load.target = load.weight * totalCost / totalWeight
 	}
 }
 
@@ -149,7 +158,7 @@ func (r *Router) balanceLoads(ctx context.Context) error {
 		if measured.reportCount < 1 {
 			return nil
 		}
-		loads = append(loads, &adapterLoad{storeID: adapter.StoreID, cost: measured.total.Cost(), utilization: measured.utilization})
+		loads = append(loads, newAdapterLoad(adapter.StoreID, measured))
 	}
 	setTargets(loads)
 	if !r.balancer.isStepDue(loads, time.Now(), r.config.ScheduleInterval) {

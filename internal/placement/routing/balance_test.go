@@ -128,6 +128,40 @@ func TestSlowAdapterGetsLessLoad(t *testing.T) {
 	})
 }
 
+func setBacklog(adapter *ownershiptest.Adapter, queuedCount int) {
+	adapter.SetBacklogSource(func() (int, time.Duration) { return queuedCount, 0 })
+}
+
+func TestAdapterWithQueueIsRelievedAlthoughAllServeTheSameRate(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		const requestRate = 6000
+		startLoad(t, c, requestRate, func(random *rand.Rand) int { return random.IntN(1_000_000) })
+		time.Sleep(20 * time.Second)
+		require.True(t, isBalanced(c, requestRate))
+		queueing := c.ListAdapters()[0]
+		setBacklog(queueing, 1000)
+		time.Sleep(5 * time.Second)
+		status, _ := c.Router().GetStore(queueing.StoreID())
+		require.InDelta(t, requestRate/5, status.RequestsPerSecond, 300)
+	})
+}
+
+func TestBusyAdaptersRegionsFailOverToAllSurvivorsByTheirQueues(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 5}, func(t *testing.T, c *cluster) {
+		const regionCount = 700
+		c.SplitEvenly(regionCount)
+		adapters := c.ListAdapters()
+		setBacklog(adapters[1], 1000)
+		startLoad(t, c, 7000, func(random *rand.Rand) int { return random.IntN(regionCount) })
+		time.Sleep(3 * time.Second)
+		adapters[0].Kill()
+		c.WaitUntil(1600*time.Millisecond, "the regions fail over", func() bool { return countOwned(c, adapters[0]) == 0 })
+		for index, expectedCount := range []int{100, 200, 200, 200} {
+			require.InEpsilon(t, expectedCount, countOwned(c, adapters[index+1]), 0.2, "adapter %d", index+1)
+		}
+	})
+}
+
 func TestShutdownDividesLoadEvenly(t *testing.T) {
 	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
 		c.SplitEvenly(16)

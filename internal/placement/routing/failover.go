@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -251,8 +252,8 @@ func sortBusiestFirst(regions []*topology.Region, loads map[uint64]topology.Load
 	return append(busy, idle...)
 }
 
-// planSuccessors returns a destination among candidates for each region. It
-// evens out a cost made half of load and half of region count.
+// planSuccessors returns a destination among candidates for each region. It evens out a cost made half of load and
+// half of region count, relative to each candidate's capacity. A busy adapter's regions go to all candidates.
 func (r *Router) planSuccessors(regions []*topology.Region, candidates []*topology.Adapter) map[uint64]uint64 {
 	view := r.Topology()
 	costs, totalCost := topology.NewSuccessorCosts(candidates), 1.0
@@ -262,20 +263,31 @@ func (r *Router) planSuccessors(regions []*topology.Region, candidates []*topolo
 			costs[adapter.StoreID] = 0
 		}
 	}
+	loads := map[uint64]*adapterLoad{}
 	for storeID := range costs {
-		costs[storeID] = r.stats.getLoads(storeID).total.Cost()
-		totalCost += costs[storeID]
+		loads[storeID] = newAdapterLoad(storeID, r.stats.getLoads(storeID))
+		totalCost += loads[storeID].cost
 	}
+	setTargets(slices.Collect(maps.Values(loads)))
 	baseCost := totalCost / float64(view.RegionCount())
-	for storeID := range costs {
-		costs[storeID] += baseCost * float64(view.GetCounts(storeID).Owned)
+	for storeID, load := range loads {
+		costs[storeID] = (load.cost + baseCost*float64(view.GetCounts(storeID).Owned)) / load.weight
 	}
 	destinations := make(map[uint64]uint64, len(regions))
 	for _, record := range regions {
-		if successor := topology.ChooseSuccessor(record, costs); successor != 0 {
-			destinations[record.ID] = successor
-			costs[successor] += baseCost + r.stats.getLoads(record.OwnerStoreID).regions[record.ID].Cost()
+		successor, source := topology.ChooseSuccessor(record, costs), r.stats.getLoads(record.OwnerStoreID)
+		if successor == 0 {
+			continue
 		}
+		// A successor that is no peer costs each client a request to placement.
+		if source.total.Cost() >= r.config.MinBalancedLoad {
+			cheapest := topology.ChooseSuccessor(&topology.Region{OwnerStoreID: record.OwnerStoreID}, costs)
+			if costs[successor] > costs[cheapest]*(1+loadTolerance) {
+				successor = cheapest
+			}
+		}
+		destinations[record.ID] = successor
+		costs[successor] += (baseCost + source.regions[record.ID].Cost()) / loads[successor].weight
 	}
 	return destinations
 }

@@ -52,7 +52,9 @@ func (s storeStatistics) isFailing(adapter *topology.Adapter) bool {
 type storeLoads struct {
 	total       topology.Load
 	utilization float64
-	regions     map[uint64]topology.Load
+	// queueShare is Report.QueueDelay as a share of maxQueueDelay, at most 1.
+	queueShare float64
+	regions    map[uint64]topology.Load
 	// lastReported and lastRedirectRate come from the last report alone.
 	lastReported     map[uint64]topology.Load
 	lastRedirectRate float64
@@ -168,6 +170,7 @@ func (s *statistics) addReport(storeID uint64, report *topology.Report) {
 	}
 	loads.total, loads.regions = loads.total.Scale(1-weight).Add(report.TotalLoad.Scale(weight)), averaged
 	loads.utilization, loads.lastReported = loads.utilization*(1-weight)+report.Utilization*weight, report.RegionLoads
+	loads.queueShare = loads.queueShare*(1-weight) + min(report.QueueDelay.Seconds()/maxQueueDelay.Seconds(), 1)*weight
 	loads.lastRedirectRate = report.RedirectRate
 }
 
