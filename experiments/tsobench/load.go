@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,6 @@ import (
 	"github.com/tikv/pd/client/opt"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 )
 
@@ -35,11 +35,22 @@ type frontEndResult struct {
 	Latencies    []time.Duration
 }
 
-// getCPUTime reads the process's CPU-time clock, whose ID clock_getcpuclockid(3) derives from pid.
-func getCPUTime(pid int) (time.Duration, error) {
-	var value unix.Timespec
-	err := unix.ClockGettime(int32(^pid<<3|2), &value)
-	return time.Duration(value.Nano()), err
+// readUsage returns the total CPU time and context switches of the processes' present threads.
+func readUsage(pids []int) (cpuTime time.Duration, switchCount int64, _ error) {
+	for _, pid := range pids {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+		if len(paths) == 0 {
+			return 0, 0, fmt.Errorf("process %d of --pid has no scheduler statistics", pid)
+		}
+		for _, path := range paths {
+			var runTime, waitTime, count int64
+			if content, err := os.ReadFile(path); err == nil { // A thread can end meanwhile.
+				_, _ = fmt.Sscan(string(content), &runTime, &waitTime, &count)
+			}
+			cpuTime, switchCount = cpuTime+time.Duration(runTime), switchCount+count
+		}
+	}
+	return cpuTime, switchCount, nil
 }
 
 func runLoad(o options) error {
@@ -55,9 +66,9 @@ func runLoad(o options) error {
 		})
 	}
 	time.Sleep(time.Until(start))
-	before, beforeErr := getCPUTime(o.pid)
+	before, switchesBefore, beforeErr := readUsage(o.pids)
 	time.Sleep(time.Until(start.Add(o.duration)))
-	after, afterErr := getCPUTime(o.pid)
+	after, switchesAfter, afterErr := readUsage(o.pids)
 	if err := errors.Join(beforeErr, afterErr, group.Wait()); err != nil {
 		return err
 	}
@@ -71,9 +82,9 @@ func runLoad(o options) error {
 	if count == 0 {
 		return errors.New("no request completed within --duration")
 	}
-	fmt.Printf("ts/s=%.0f msg/s=%.0f cpu_us/msg=%.1f p50_us=%d p99_us=%d\n", float64(count)/o.duration.Seconds(),
+	fmt.Printf("ts/s=%.0f msg/s=%.0f cpu_us/msg=%.1f switches/msg=%.1f p50_us=%d p99_us=%d\n", float64(count)/o.duration.Seconds(),
 		float64(total.MessageCount)/o.duration.Seconds(), float64((after-before).Microseconds())/float64(total.MessageCount),
-		total.Latencies[count/2].Microseconds(), total.Latencies[count*99/100].Microseconds())
+		float64(switchesAfter-switchesBefore)/float64(total.MessageCount), total.Latencies[count/2].Microseconds(), total.Latencies[count*99/100].Microseconds())
 	return nil
 }
 
@@ -123,11 +134,16 @@ func runFrontEnd(o options) error {
 		}
 	}
 	latencies := make([][]time.Duration, max(sessionCount/o.frontEnds, 1))
+	if o.rate == 0 {
+		latencies = latencies[:1]
+	}
 	var group errgroup.Group
 	for index := range latencies {
 		group.Go(func() error {
 			for time.Since(start) < o.duration {
-				time.Sleep(time.Duration(rand.ExpFloat64() * sessionCount / float64(o.rate) * float64(time.Second)))
+				if o.rate > 0 {
+					time.Sleep(time.Duration(rand.ExpFloat64() * sessionCount / float64(o.rate) * float64(time.Second)))
+				}
 				lowerBound, sendTime := highest.Load(), time.Now()
 				physical, logical, err := getTimestamp(ctx)
 				timestamp := physical<<logicalBits + logical

@@ -5,7 +5,7 @@
 //	tsobench serve --listen ADDRESS [--loop]    a server that only counts timestamps
 //	tsobench load --pd ADDRESS --pid PID        front-end processes on PD's client
 //
-// compare.sh runs all cases.
+// compare.sh compares the two transports, and members.sh builds of placement with the PD double.
 package main
 
 import (
@@ -23,7 +23,8 @@ type options struct {
 	listen, pd            string
 	usesLoop, isUnary     bool
 	hasStaticWindow       bool
-	pid, frontEnds, rate  int
+	pids                  []int
+	frontEnds, rate       int
 	duration              time.Duration
 	startUnixMilliseconds int64
 }
@@ -34,11 +35,11 @@ func main() {
 	pflag.StringVar(&o.listen, "listen", "127.0.0.1:0", "serve: address")
 	pflag.BoolVar(&o.usesLoop, "loop", false, "serve: put an event loop in front of gRPC-Go")
 	pflag.StringVar(&o.pd, "pd", "", "load: address of the server")
-	pflag.IntVar(&o.pid, "pid", 0, "load: process whose CPU time is reported")
+	pflag.IntSliceVar(&o.pids, "pid", nil, "load: processes whose total CPU time is reported")
 	pflag.BoolVar(&o.isUnary, "unary", false, "load: call GetMinTS in place of Tso")
 	pflag.BoolVar(&o.hasStaticWindow, "static", false, "load: fix the flow-control window, so that gRPC-Go sends no PING after each reply")
 	pflag.IntVar(&o.frontEnds, "frontends", 2, "load: number of client processes")
-	pflag.IntVar(&o.rate, "rate", 20000, "load: timestamps a second, in total")
+	pflag.IntVar(&o.rate, "rate", 20000, "load: timestamps a second, in total; with 0, each front end asks serially")
 	pflag.DurationVar(&o.duration, "duration", 3*time.Second, "load: measured time")
 	pflag.Int64Var(&o.startUnixMilliseconds, "start", 0, "frontend: start of the measured time")
 	pflag.Parse()

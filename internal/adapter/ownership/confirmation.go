@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
@@ -43,6 +44,9 @@ func (l *lease) confirmByClock(onDone func(error)) {
 
 // listPlacementMembers finds none in a cluster that is too small for witnesses.
 func (m *Manager) listPlacementMembers(ctx context.Context) (members []confirmation.Member, _ error) {
+	if !m.Topology().HasFormat3() {
+		return nil, errors.New("before format 3, a node of 955d00c can revoke a fence below the lease's timestamp bound")
+	}
 	registry, err := witnessproto.LoadRegistry(ctx, m.config.DB)
 	for _, member := range registry.Members {
 		if member.BootID == 0 {

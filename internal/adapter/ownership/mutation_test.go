@@ -65,6 +65,11 @@ func TestConfirmationTestsCatchBugs(t *testing.T) {
 			Original: " && l.IsValid()",
 		},
 		{
+			Name: "members confirm beside 955d00c", File: "confirmation.go", Test: "TestMembersConfirmOnlyInFormat3AndOnceAllHaveStarted",
+			Original:    "!m.Topology().HasFormat3()",
+			Replacement: "false",
+		},
+		{
 			Name: "restart takes the fence below the lease's bound", File: "readbound.go", Test: "TestFenceIsRevokedOnlyAboveTheLeasesTimestampBound",
 			Original:    "predecessor.ComputeLeaseBound(firstTS)",
 			Replacement: "firstTS",
