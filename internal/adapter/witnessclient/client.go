@@ -58,6 +58,8 @@ type Client struct {
 	// hasUnsentEntries means that entries wait for nextBatchTime.
 	hasUnsentEntries bool
 	nextBatchTime    time.Time
+	// isSerial means that the last lock was the only write that a client waited for, so no other can share its batch.
+	isSerial bool
 }
 
 // pendingEntry is zero once it is released.
@@ -172,11 +174,13 @@ func (c *Client) IsAvailable() bool {
 }
 
 // ShouldAppend implements engine.Witnesses.
-func (c *Client) ShouldAppend(grantsLock bool) bool {
+func (c *Client) ShouldAppend(grantsLock, isOnlyWrite bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	latency, hasQuorum := c.getQuorumLatency()
-	return hasQuorum && len(c.pending) < maxPendingCount && (c.policy.admitEntry(time.Now(), latency, grantsLock) || c.config.Mode == ModeAlways)
+	// An entry is acknowledged no earlier than those before it.
+	c.isSerial = isOnlyWrite && (len(c.pending) == 0 || c.pending[len(c.pending)-1].onDurable == nil)
+	return hasQuorum && len(c.pending) < maxPendingCount && (c.policy.admitEntry(time.Now(), latency, grantsLock, c.isSerial) || c.config.Mode == ModeAlways)
 }
 
 // Append implements engine.Witnesses.
@@ -201,15 +205,18 @@ func (c *Client) Flush(now time.Time) (deadline time.Time) {
 	defer c.mutex.Unlock()
 	if !c.hasUnsentEntries {
 		return deadline
-	} else if c.nextBatchTime.After(now) {
-		return c.nextBatchTime
+	}
+	if !c.isSerial {
+		if c.nextBatchTime.After(now) {
+			return c.nextBatchTime
+		}
+		interval := c.policy.getBatchInterval()
+		if earliest := now.Add(-(maxBurstCount - 1) * interval); c.nextBatchTime.Before(earliest) {
+			c.nextBatchTime = earliest
+		}
+		c.nextBatchTime = c.nextBatchTime.Add(interval)
 	}
 	c.hasUnsentEntries = false
-	interval := c.policy.getBatchInterval()
-	if earliest := now.Add(-(maxBurstCount - 1) * interval); c.nextBatchTime.Before(earliest) {
-		c.nextBatchTime = earliest
-	}
-	c.nextBatchTime = c.nextBatchTime.Add(interval)
 	for _, s := range c.sessions {
 		if s != nil {
 			s.wakeSender()

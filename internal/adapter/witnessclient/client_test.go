@@ -1,6 +1,8 @@
 package witnessclient
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -84,7 +86,7 @@ func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
 						durableCount.Store(0)
 						syncCount.Store(0)
 					}
-					if client.ShouldAppend(test.grantsLock) {
+					if client.ShouldAppend(test.grantsLock, false) {
 						client.Append(sequence, []byte("lock"), func() { durableCount.Add(1) })
 						time.AfterFunc(test.storeLatency, func() { client.Release(sequence) })
 					}
@@ -107,4 +109,28 @@ func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSerialLocksWaitOnlyForTheirSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := startClient(t, Config{}, 3)
+		durable, latencies := make(chan struct{}, 1), map[time.Duration]bool{}
+		for sequence := range uint64(5 * highLockRate) {
+			startTime := time.Now()
+			require.True(t, client.ShouldAppend(false, true))
+			client.Append(sequence, []byte("lock"), func() { durable <- struct{}{} })
+			require.Zero(t, client.Flush(startTime))
+			<-durable
+			latencies[time.Since(startTime)] = true
+			if sequence == 0 {
+				time.Sleep(3 * ms) // The policy has no store latency before the first release.
+				client.Release(sequence)
+			} else {
+				time.AfterFunc(3*ms-time.Since(startTime), func() { client.Release(sequence) })
+			}
+		}
+		require.Len(t, latencies, 1)
+		require.Less(t, slices.Collect(maps.Keys(latencies))[0], batchInterval)
+		time.Sleep(time.Second)
+	})
 }

@@ -30,7 +30,7 @@ func (m Mode) Validate() error {
 const (
 	// The cost of witnesses follows the number of batches, which these intervals bound.
 	batchInterval, highRateBatchInterval = time.Millisecond, 3 * time.Millisecond
-	// highLockRate, in locks a second, selects highRateBatchInterval.
+	// highLockRate, in overlapping locks a second, selects highRateBatchInterval.
 	highLockRate = 1000
 	// maxUtilization is the share of its cores above which an adapter sends only grants. Above
 	// highLockRate it also applies to the whole machine, which may run the store and the witnesses.
@@ -59,7 +59,7 @@ type policy struct {
 	lastAdmitTime time.Time
 
 	isHighRate, isSaturated bool
-	// lockCount counts the calls of admitEntry since measureTime, when busyTimes was read.
+	// lockCount counts the locks that overlapped another write since measureTime, when busyTimes was read.
 	lockCount   int
 	measureTime time.Time
 	busyTimes   BusyTimes
@@ -83,8 +83,10 @@ func (p *policy) getBatchInterval() time.Duration {
 }
 
 // admitEntry reports whether the witnesses' gain for an entry is worth their CPU time.
-func (p *policy) admitEntry(now time.Time, witnessLatency time.Duration, grantsLock bool) (isAdmitted bool) {
-	p.lockCount++
+func (p *policy) admitEntry(now time.Time, witnessLatency time.Duration, grantsLock, isSerial bool) (isAdmitted bool) {
+	if !isSerial {
+		p.lockCount++
+	}
 	switch {
 	case now.Sub(p.lastAdmitTime) >= probeInterval:
 		isAdmitted = true

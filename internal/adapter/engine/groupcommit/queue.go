@@ -98,8 +98,15 @@ func (q *Queue) Submit(requests ...Request) {
 // Expedite treats the queued requests as if a client waited for them.
 func (q *Queue) Expedite() {
 	q.mutex.Lock()
-	q.schedule.isAwaited = len(q.requests) > 0
+	q.schedule.queuedCount = max(q.schedule.queuedCount, min(len(q.requests), 1))
 	q.unlockAndWake()
+}
+
+// HasAwaitedRequests reports whether a request that is not deferrable lacks its outcome.
+func (q *Queue) HasAwaitedRequests() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.schedule.queuedCount+q.schedule.inFlightCount > 0
 }
 
 func (q *Queue) unlockAndWake() {
@@ -177,13 +184,15 @@ func (q *Queue) takeDueGroup(now time.Time) (_ *slot, deadline time.Time) {
 }
 
 func (q *Queue) finishGroup(s *slot, version kv.Version, err error) {
-	duration := time.Since(s.flight.startTime)
+	// This precedes the answers, so that a client is not counted twice.
+	q.mutex.Lock()
+	q.schedule.finishGroup(s.flight, time.Now())
+	q.mutex.Unlock()
 	for index := range s.group {
 		s.group[index].Completion.OnCommitted(version, err)
 	}
 	clear(s.group)
 	q.mutex.Lock()
-	q.schedule.finishGroup(s.flight, duration)
 	q.idleSlots = append(q.idleSlots, s)
 	q.unlockAndWake()
 }

@@ -102,6 +102,24 @@ func TestBusyQueuesCommitAtTheSameTimesUntilTheLoadEnds(t *testing.T) {
 	})
 }
 
+func TestPacingDoesNotDelayAClosedLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, roundCount = 16, 300
+		q, startTime := newTimedQueue(), time.Now()
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() {
+				for range roundCount {
+					q.measureCommit(Request{})
+				}
+			})
+		}
+		clients.Wait()
+		require.NotZero(t, q.schedule.pacedInterval)
+		require.Less(t, time.Since(startTime), roundCount*commitDuration*5/4)
+	})
+}
+
 // The test is the driver, so it fixes the order of every arrival, completion and Park.
 func TestUnsettledGroupHoldsOnlyItsSlot(t *testing.T) {
 	events, wakeCount := eventqueue.New(), 0

@@ -29,7 +29,8 @@ type Witnesses interface {
 	// IsAvailable reports whether a majority is likely to acknowledge an entry.
 	IsAvailable() bool
 	// ShouldAppend reports whether the next entry's earlier answer is worth the witnesses' cost.
-	ShouldAppend(grantsLock bool) bool
+	// isOnlyWrite means that no client waits for a store commit.
+	ShouldAppend(grantsLock, isOnlyWrite bool) bool
 	// Append queues an entry for Flush. onDurable is called at most once, when any
 	// later Recover is certain to return the entry. It does not block.
 	Append(sequence uint64, entry []byte, onDurable func())
@@ -64,7 +65,7 @@ type witnessState struct {
 
 // reserveWitnesses reports whether an entry of byteCount may be sent to the witnesses.
 func (l *Log) reserveWitnesses(byteCount int, grantsLock bool) bool {
-	if l.config.Witnesses == nil || byteCount > maxWitnessedEntryBytes || !l.config.Witnesses.ShouldAppend(grantsLock) {
+	if l.config.Witnesses == nil || byteCount > maxWitnessedEntryBytes || !l.config.Witnesses.ShouldAppend(grantsLock, !l.queues[Foreground].HasAwaitedRequests()) {
 		return false
 	}
 	l.mutex.Lock()
