@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -36,16 +37,21 @@ type batchTransport interface {
 	SendLongMessage(message []byte)
 	GetUnsentBytes() int
 	Finish(err error)
+	// Post runs function on the stream's loop. Any goroutine may call it.
+	Post(function func()) (isQueued bool)
 }
 
 // batchStream is one BatchCommands stream. It belongs to an event loop, and never blocks.
 type batchStream struct {
 	service   *service
 	transport batchTransport
-	loop      *commandLoop
 	replies   *replybudget.Account
-	commands  *scheduler.Queue
+	ctx       context.Context
 	cancel    context.CancelFunc
+	// loop is nil while the stream moves to another. Calls that were submitted before then finish on their own loop.
+	loop     atomic.Pointer[commandLoop]
+	queues   map[*commandLoop]*scheduler.Queue
+	commands *scheduler.Queue
 
 	// received holds the commands of the last message that have not been submitted.
 	received                       receivedMessage
@@ -65,16 +71,24 @@ type receivedMessage struct {
 }
 
 func (s *service) newBatchStream(ctx context.Context, loop *commandLoop, transport batchTransport, replies *replybudget.Account) *batchStream {
-	b := &batchStream{service: s, transport: transport, loop: loop, replies: replies}
-	ctx, b.cancel = context.WithCancel(ctx)
-	b.commands = loop.NewQueue(ctx)
+	b := &batchStream{service: s, transport: transport, replies: replies, queues: map[*commandLoop]*scheduler.Queue{}}
+	b.ctx, b.cancel = context.WithCancel(ctx)
+	b.setLoop(loop)
 	b.output.waitingCharge.Account, b.output.flush = replies, b.flushResponses
 	return b
 }
 
+func (b *batchStream) setLoop(loop *commandLoop) {
+	if b.queues[loop] == nil {
+		b.queues[loop] = loop.NewQueue(b.ctx)
+	}
+	b.commands = b.queues[loop]
+	b.loop.Store(loop)
+}
+
 // addMessage takes a request of byteCount bytes. The stream must not be paused.
 func (b *batchStream) addMessage(message *tikvpb.BatchCommandsRequest, byteCount int, arrivalTime time.Time) {
-	if b.messageCount++; b.loop.HasBacklog() {
+	if b.messageCount++; b.loop.Load().HasBacklog() {
 		throttledMessages.Inc()
 	}
 	// As in TiKV, a request without an id is dropped.
@@ -105,7 +119,7 @@ func (b *batchStream) submitCommands() {
 	}
 	m := &b.received
 	for ; m.nextIndex < m.commandCount && !b.isAtLimit(); m.nextIndex++ {
-		call := &batchCall{stream: b, loop: b.loop, id: m.RequestIds[m.nextIndex], request: m.Requests[m.nextIndex], startTime: m.decodingTime,
+		call := &batchCall{stream: b, loop: b.loop.Load(), id: m.RequestIds[m.nextIndex], request: m.Requests[m.nextIndex], startTime: m.decodingTime,
 			messageBytes: m.byteCount, meanRequestBytes: m.byteCount / m.commandCount}
 		if m.nextIndex == 0 && b.messageCount%delaySamplingPeriod == 0 {
 			call.arrivalTime = m.arrivalTime
@@ -133,10 +147,10 @@ func (b *batchStream) submitCommands() {
 	}
 }
 
-// recordStart follows the submission of call.
-func (b *batchStream) recordStart(call *batchCall) {
+// recordStart follows the submission of a call of requestBytes.
+func (b *batchStream) recordStart(requestBytes int) {
 	b.unstartedCount--
-	if b.unstartedBytes -= call.meanRequestBytes; b.isPaused {
+	if b.unstartedBytes -= requestBytes; b.isPaused {
 		b.submitCommands()
 	}
 }

@@ -32,7 +32,7 @@ func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 	ctx := stream.Context()
 	t := &grpcTransport{stream: stream, canReceive: make(chan struct{}, 1), result: make(chan error, 1)}
 	t.batch = s.newBatchStream(ctx, s.firstLoop, t, getClient(ctx).replies)
-	defer t.post(t.batch.OnClose)
+	defer t.Post(t.batch.OnClose)
 	go t.receiveMessages()
 	select {
 	case err := <-t.result:
@@ -42,7 +42,11 @@ func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 	}
 }
 
-func (t *grpcTransport) post(task func()) { t.batch.loop.Events.Post(task) }
+// Post implements batchTransport.
+func (t *grpcTransport) Post(function func()) (isQueued bool) {
+	t.batch.loop.Load().Events.Post(function)
+	return true
+}
 
 func (t *grpcTransport) receiveMessages() {
 	ctx := t.stream.Context()
@@ -51,7 +55,7 @@ func (t *grpcTransport) receiveMessages() {
 		message, receivedBytes := &tikvpb.BatchCommandsRequest{}, connection.GetReceivedBytes()
 		err := t.stream.RecvMsg(message)
 		if errors.Is(err, io.EOF) {
-			t.post(t.batch.OnHalfClose)
+			t.Post(t.batch.OnHalfClose)
 			return
 		} else if err == nil {
 			err = checkEnums(message)
@@ -65,7 +69,7 @@ func (t *grpcTransport) receiveMessages() {
 			lastEmptyTime = time.Now()
 		}
 		byteCount, arrivalTime := message.Size(), lastEmptyTime
-		t.post(func() {
+		t.Post(func() {
 			t.isReceiverWaiting = true
 			if t.batch.addMessage(message, byteCount, arrivalTime); !t.batch.isPaused {
 				t.Resume()
@@ -131,7 +135,7 @@ func (t *grpcTransport) continueSending() {
 			}
 			messages[index] = nil
 		}
-		t.post(func() {
+		t.Post(func() {
 			t.unsentBytes, t.isSending = t.unsentBytes-byteCount, false
 			t.batch.releaseSentMessages()
 			t.continueSending()

@@ -84,7 +84,12 @@ func (c *batchCall) canStayOnLoop() bool {
 
 // Run implements scheduler.Job.
 func (c *batchCall) Run(ctx context.Context) {
-	if c.stream.recordStart(c); !c.arrivalTime.IsZero() {
+	if b, requestBytes := c.stream, c.meanRequestBytes; c.isOnLoopOfStream() {
+		b.recordStart(requestBytes)
+	} else {
+		b.transport.Post(func() { b.recordStart(requestBytes) })
+	}
+	if !c.arrivalTime.IsZero() {
 		c.stream.service.RecordIntakeDelay(min(time.Since(c.arrivalTime), maxReportedDelay))
 	}
 	if c.ctx = ctx; !c.canStayOnLoop() {
@@ -129,7 +134,15 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 }
 
 // Finish implements scheduler.Job.
-func (c *batchCall) Finish() { c.stream.addResponse(c) }
+func (c *batchCall) Finish() {
+	if c.isOnLoopOfStream() {
+		c.stream.addResponse(c)
+	} else if !c.stream.transport.Post(func() { c.stream.addResponse(c) }) {
+		c.charge.Release()
+	}
+}
+
+func (c *batchCall) isOnLoopOfStream() bool { return c.stream.loop.Load() == c.loop }
 
 // discardReadResult turns the response of a read into a retryable refusal. The
 // commands that were in progress when a client stopped reading thus hold no memory.

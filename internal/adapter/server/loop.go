@@ -18,7 +18,11 @@ import (
 	"github.com/parvane/kvbridge/internal/base/transport/loopgrpc"
 )
 
-const batchMethod = tikvMethodPrefix + "BatchCommands"
+const (
+	batchMethod = tikvMethodPrefix + "BatchCommands"
+	// maxLoopCount bounds the loops that share the engine's mutexes.
+	maxLoopCount = 4
+)
 
 // commandLoop runs commands between the reads and the writes of a socket loop. It implements loopgrpc.Service.
 type commandLoop struct {
@@ -28,16 +32,30 @@ type commandLoop struct {
 	sockets *loopgrpc.Loop
 }
 
-func (l *commandLoop) attach(sockets *loopgrpc.Loop) loopgrpc.Service {
+// getMaxLoopCount leaves processors for detached commands, background work and the collector.
+func getMaxLoopCount() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), maxLoopCount) }
+
+// addLoop makes sockets the driver of the first scheduler's loop, or of a new one.
+func (s *Server) addLoop(sockets *loopgrpc.Loop) loopgrpc.Service {
+	l := s.service.firstLoop
+	if len(s.loops) > 0 {
+		l = &commandLoop{Loop: scheduler.NewLoop(), service: s.service}
+	}
 	l.Events.Attach(sockets.Wake)
-	l.sockets = sockets
+	l.sockets, s.loops = sockets, append(s.loops, l)
 	return l
 }
 
-// detach follows the end of the socket loop. The remaining commands finish without it.
-func (l *commandLoop) detach() {
-	l.sockets = nil
-	l.Events.Detach()
+// stopLoops closes all connections. The remaining commands finish without the socket loops.
+func (s *Server) stopLoops() {
+	s.sockets.Stop()
+	for index, l := range s.loops {
+		l.sockets = nil
+		if l.Events.Detach(); index > 0 {
+			l.Close()
+		}
+	}
+	s.sockets, s.loops = nil, nil
 }
 
 func (l *commandLoop) recordLatency(latency time.Duration) {
@@ -100,10 +118,16 @@ func (t *loopTransport) Resume() {
 	t.Stream.Resume()
 }
 
+// OnLeave implements loopgrpc.Movable.
+func (h *loopHandler) OnLeave() { h.loop.Store(nil) }
+
+// OnArrive implements loopgrpc.Movable.
+func (h *loopHandler) OnArrive(service loopgrpc.Service) { h.setLoop(service.(*commandLoop)) }
+
 // OnMessage implements loopgrpc.Handler. A message that is long, invalid or subject to the decoding budget goes to a goroutine.
 func (h *loopHandler) OnMessage(data []byte) {
 	// Until an iteration has passed without a pause, the messages may be as old as the one before the pause.
-	if inputTime := h.loop.sockets.GetInputTime(); inputTime.After(h.transport.resumeTime) {
+	if inputTime := h.loop.Load().sockets.GetInputTime(); inputTime.After(h.transport.resumeTime) {
 		h.inputTime = inputTime
 	}
 	if len(data) <= maxLoopEncodingBytes && transport.IsOrdinaryMessage(&h.message, data) {
@@ -117,13 +141,13 @@ func (h *loopHandler) OnMessage(data []byte) {
 	}
 	h.isDecoding = true
 	h.submitCommands()
-	go h.decodeOutsideLoop(h.loop, data)
+	go h.decodeOutsideLoop(data)
 }
 
-func (h *loopHandler) decodeOutsideLoop(loop *commandLoop, data []byte) {
+func (h *loopHandler) decodeOutsideLoop(data []byte) {
 	message, byteCount := &tikvpb.BatchCommandsRequest{}, len(data)
 	var err error
-	defer loop.Events.Post(func() {
+	defer h.transport.Post(func() {
 		h.isDecoding = false
 		h.addDecoded(message, byteCount, err)
 	})

@@ -58,7 +58,7 @@ func (b *batchStream) addResponse(call *batchCall) {
 		call.charge.Release()
 		return
 	}
-	b.loop.recordLatency(call.latency)
+	b.loop.Load().recordLatency(call.latency)
 	if call.encoded != nil {
 		b.transport.SendLongMessage(call.encoded)
 		b.recordMessage(1, call.charge)
@@ -73,7 +73,7 @@ func (b *batchStream) addResponse(call *batchCall) {
 		b.sendWaiting()
 	} else if !o.isFlushDeferred {
 		o.isFlushDeferred = true
-		b.loop.Defer(o.flush)
+		b.loop.Load().Defer(o.flush)
 	}
 }
 

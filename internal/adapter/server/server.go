@@ -53,6 +53,7 @@ type Server struct {
 	// mutex orders Serve and Close.
 	mutex    sync.Mutex
 	sockets  *loopgrpc.Server
+	loops    []*commandLoop
 	isClosed bool
 }
 
@@ -119,7 +120,7 @@ func (s *Server) startSocketLoops(listener net.Listener) (_ *loopgrpc.Server, er
 	if s.isClosed {
 		return nil, grpc.ErrServerStopped
 	}
-	s.sockets, err = loopgrpc.Start(listener, loopgrpc.Config{Limits: s.limits, NewService: s.service.firstLoop.attach})
+	s.sockets, err = loopgrpc.Start(listener, loopgrpc.Config{Limits: s.limits, NewService: s.addLoop, LoopCount: getMaxLoopCount()})
 	return s.sockets, err
 }
 
@@ -135,8 +136,7 @@ func (s *Server) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed = true; s.sockets != nil {
-		s.sockets.Stop()
-		s.service.firstLoop.detach()
+		s.stopLoops()
 	}
 	s.Stop()
 	s.service.peers.close()

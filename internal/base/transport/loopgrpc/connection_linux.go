@@ -3,11 +3,12 @@ package loopgrpc
 import (
 	"crypto/tls"
 	"errors"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// connection joins a non-blocking socket to its session. It belongs to one loop.
+// connection joins a non-blocking socket to its session. It belongs to one loop at a time.
 type connection struct {
 	loop       *Loop
 	descriptor int
@@ -16,6 +17,9 @@ type connection struct {
 	tls     *tls.Conn
 	records *recordBuffer
 	onClose func()
+	// owner is loop for other goroutines. While isInTransit is set, it is the loop that has yet to run arriveAt.
+	owner       atomic.Pointer[Loop]
+	isInTransit atomic.Bool
 
 	interest                           uint32
 	isScheduled, isWriteShut, isClosed bool
@@ -26,16 +30,19 @@ type connection struct {
 // register runs on the loop.
 func (c *connection) register(peer Peer) {
 	c.session = newSession(&c.loop.environment, c, peer, c.loop.limits.NewConnection(peer.RemoteAddress, func() { c.post(c.close) }))
-	c.loop.connections[int32(c.descriptor)] = c
 	c.interest = unix.EPOLLIN
-	if c.loop.poller.setInterest(unix.EPOLL_CTL_ADD, c.descriptor, c.interest) != nil {
-		c.close()
-		return
-	}
-	c.schedule()
-	if c.tls != nil {
+	if c.joinLoop(); c.tls != nil && !c.isClosed {
 		// The handshake's reads may have taken later records, for which there will be no event.
 		c.decryptRecords(nil)
+	}
+}
+
+func (c *connection) joinLoop() {
+	c.loop.connections[int32(c.descriptor)] = c
+	if c.loop.poller.setInterest(unix.EPOLL_CTL_ADD, c.descriptor, c.interest) != nil {
+		c.close()
+	} else if c.schedule(); c.loop.isDraining {
+		c.session.startDrain()
 	}
 }
 
@@ -46,7 +53,16 @@ func (c *connection) schedule() {
 	}
 }
 
-func (c *connection) post(function func()) { c.loop.Post(function) }
+func (c *connection) post(function func()) (isQueued bool) {
+	loop := c.owner.Load()
+	return loop.Post(func() {
+		if c.owner.Load() == loop && !c.isInTransit.Load() {
+			function()
+		} else {
+			c.post(function)
+		}
+	})
+}
 
 func (c *connection) handleEvents(events uint32) {
 	c.schedule()

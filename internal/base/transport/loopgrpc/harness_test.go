@@ -47,8 +47,8 @@ func (s *echoService) OnBatchEnd() {
 
 // echoHandler returns each request, except for a few that are commands.
 type echoHandler struct {
-	stream                   *Stream
-	messageCount, closeCount int
+	stream                                 *Stream
+	messageCount, closeCount, arrivalCount int
 }
 
 func (h *echoHandler) OnMessage(message []byte) {
@@ -69,8 +69,10 @@ func (h *echoHandler) OnMessage(message []byte) {
 	}
 }
 
-func (h *echoHandler) OnHalfClose() { h.stream.Finish(nil) }
-func (h *echoHandler) OnClose()     { h.closeCount++ }
+func (h *echoHandler) OnLeave()         {}
+func (h *echoHandler) OnArrive(Service) { h.arrivalCount++ }
+func (h *echoHandler) OnHalfClose()     { h.stream.Finish(nil) }
+func (h *echoHandler) OnClose()         { h.closeCount++ }
 
 // receivedStream is what the client of a harness has received on one stream.
 type receivedStream struct {
@@ -125,8 +127,8 @@ func newSilentHarness(t testing.TB) *harness {
 	return h
 }
 
-func (h *harness) schedule()            {}
-func (h *harness) post(function func()) { h.posted <- function }
+func (h *harness) schedule()                 {}
+func (h *harness) post(function func()) bool { h.posted <- function; return true }
 
 // fillBudget lets another connection reserve messageCount messages of messageBytes, which must not have to wait.
 func (h *harness) fillBudget(messageCount, messageBytes int) *transport.Connection {

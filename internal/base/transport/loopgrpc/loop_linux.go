@@ -24,6 +24,8 @@ type Loop struct {
 	environment
 	poller          *poller
 	connectionCount atomic.Int64
+	// busyTime is the duration of the iterations since the balancer has taken it.
+	busyTime atomic.Int64
 
 	mutex  sync.Mutex
 	posted []func()
@@ -39,7 +41,12 @@ type Loop struct {
 	running                     []func()
 	readBuffer, plaintextBuffer []byte
 	counters                    Counters
-	isStopRequested             bool
+	isDraining, isStopRequested bool
+
+	// balancer is set on the first loop. moveTarget and movePart are its order for this loop.
+	balancer   *balancer
+	moveTarget *Loop
+	movePart   float64
 
 	pacer pacer
 	// startTime is that of the current iteration, and inputTime the earliest arrival of what it reads.
@@ -89,7 +96,7 @@ func (l *Loop) endSleep() {
 
 // The remaining methods may be called only on the loop.
 
-// SetDeadline makes the next iteration begin at deadline, or when a paced loop runs next. Zero means no deadline.
+// SetDeadline makes the next iteration begin by deadline, also in a paced loop. Zero means no deadline.
 func (l *Loop) SetDeadline(deadline time.Time) { l.deadline = deadline }
 
 // ReportBacklog makes the next iteration begin at once.
@@ -127,6 +134,7 @@ func (l *Loop) runIterations() {
 			c.flushOutput()
 		}
 		clear(l.flushing)
+		l.endIteration()
 	}
 	l.mutex.Lock()
 	l.isStopped = true
@@ -138,6 +146,17 @@ func (l *Loop) runIterations() {
 	l.poller.close()
 }
 
+func (l *Loop) endIteration() {
+	now := time.Now()
+	if l.busyTime.Add(int64(now.Sub(l.startTime))); l.balancer != nil {
+		l.balancer.balanceLoops(now)
+	}
+	if l.moveTarget != nil {
+		l.moveConnections(l.moveTarget, l.movePart)
+		l.moveTarget = nil
+	}
+}
+
 func (l *Loop) waitForEvents() (events []unix.EpollEvent) {
 	l.counters.Iterations++
 	hasWaited := false
@@ -145,7 +164,10 @@ func (l *Loop) waitForEvents() (events []unix.EpollEvent) {
 	case l.hasBacklog || len(l.scheduled) > 0:
 		events = l.poller.pollEvents()
 	case l.pacer.interval > 0:
-		l.poller.sleepUntil(l.startTime.Add(l.pacer.interval))
+		if next := l.startTime.Add(l.pacer.interval); l.deadline.IsZero() || next.Before(l.deadline) {
+			l.deadline = next
+		}
+		l.poller.sleepUntil(l.deadline)
 		events = l.poller.pollEvents()
 	case l.beginSleep():
 		events, hasWaited = l.poller.waitForEvents(l.deadline)
@@ -191,6 +213,7 @@ func (l *Loop) advanceTick() {
 }
 
 func (l *Loop) startDrain() {
+	l.isDraining = true
 	for _, c := range l.connections {
 		c.session.startDrain()
 		c.schedule()

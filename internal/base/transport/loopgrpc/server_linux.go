@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,7 +40,6 @@ type Server struct {
 	stopAccepting context.CancelFunc
 	// connections counts acceptConnections, the handshakes and the loops' connections.
 	connections, runningLoops sync.WaitGroup
-	assignmentMutex           sync.Mutex
 }
 
 // Start takes over a listener from transport.Security.Listen. For any other listener, and
@@ -56,12 +54,17 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 	for range max(config.LoopCount, 1) {
 		loop, err := newLoop()
 		if err != nil {
-			s.Stop()
+			for _, earlier := range s.loops {
+				earlier.poller.close()
+			}
 			return nil, err
 		}
 		loop.limits, loop.maxMessageBytes, loop.offerPipe = config.Limits, cmp.Or(config.MaxMessageBytes, transport.MaxMessageSize), s.offerPipe
-		loop.service = config.NewService(loop)
 		s.loops = append(s.loops, loop)
+	}
+	s.loops[0].balancer = &balancer{loops: s.loops, windowStart: time.Now()}
+	for _, loop := range s.loops {
+		loop.service = config.NewService(loop)
 		s.runningLoops.Go(loop.runIterations)
 		scheduleTick(loop)
 	}
@@ -124,19 +127,16 @@ func (s *Server) completeHandshake(socket *transport.Socket) error {
 	if c.descriptor, err = detachDescriptor(socket); err != nil {
 		return err
 	}
-	c.loop = s.assignLoop()
+	c.loop = s.loops[0]
+	c.owner.Store(c.loop)
+	c.loop.connectionCount.Add(1)
 	s.connections.Add(1)
 	c.onClose = func() {
 		_ = socket.Close()
 		c.loop.connectionCount.Add(-1)
 		s.connections.Done()
 	}
-	isQueued := c.loop.Post(func() {
-		if c.register(peer); s.accepting.Err() != nil {
-			c.session.startDrain()
-		}
-	})
-	if !isQueued {
+	if !c.loop.Post(func() { c.register(peer) }) {
 		_ = unix.Close(c.descriptor)
 		c.onClose()
 	}
@@ -168,14 +168,6 @@ func detachDescriptor(socket *transport.Socket) (descriptor int, err error) {
 	}
 	_ = socket.CloseDescriptor()
 	return descriptor, nil
-}
-
-func (s *Server) assignLoop() *Loop {
-	s.assignmentMutex.Lock()
-	defer s.assignmentMutex.Unlock()
-	loop := slices.MinFunc(s.loops, func(a, b *Loop) int { return cmp.Compare(a.connectionCount.Load(), b.connectionCount.Load()) })
-	loop.connectionCount.Add(1)
-	return loop
 }
 
 // prefixedConnection returns the bytes of readPreface again.

@@ -46,7 +46,7 @@ func (BytesCodec) Unmarshal(data []byte, message any) error {
 	return nil
 }
 
-// fixture is a server with one loop of echoService, and a gRPC-Go server behind it.
+// fixture is a server whose first loop has service, and a gRPC-Go server behind it.
 type fixture struct {
 	t        testing.TB
 	ctx      context.Context
@@ -76,7 +76,13 @@ func newFixture(t testing.TB, security transport.Security) *fixture {
 	time.AfterFunc(testTimeout, cancel) // A deadline would send every stream to gRPC-Go.
 	f := &fixture{t: t, ctx: ctx, security: security, service: &echoService{}, blocked: make(chan context.Context, 16)}
 	limits := transport.NewServerLimits()
-	f.server = startServer(t, security, Config{Limits: limits, NewService: func(*Loop) Service { return f.service }})
+	f.server = startServer(t, security, Config{Limits: limits, LoopCount: 2, NewService: func(loop *Loop) Service {
+		if loop.balancer == nil {
+			return &echoService{}
+		}
+		loop.balancer = nil // Only a test moves connections.
+		return f.service
+	}})
 	f.grpc = grpc.NewServer(append(limits.GetGRPCOptions(), grpc.ForceServerCodec(BytesCodec{}), grpc.UnknownServiceHandler(f.serveRelayed))...)
 	go func() { _ = f.grpc.Serve(f.server) }()
 	t.Cleanup(func() {

@@ -28,6 +28,14 @@ type Handler interface {
 	OnClose()
 }
 
+// Movable is a Handler whose connection may change loops between two iterations.
+type Movable interface {
+	// OnLeave is the last call on the old loop.
+	OnLeave()
+	// OnArrive is the first call on the new loop, whose Service it receives.
+	OnArrive(service Service)
+}
+
 // Sleeper is a Service that has sources of events other than Loop.Post.
 type Sleeper interface {
 	// PrepareSleep precedes a wait for events, which those sources must end with Loop.Wake.
@@ -41,7 +49,7 @@ type Config struct {
 	NewService func(*Loop) Service
 	// Limits must be those of the gRPC server that accepts the Server's connections.
 	Limits *transport.ServerLimits
-	// LoopCount is 1 by default. A new connection goes to the loop that has the fewest.
+	// LoopCount is 1 by default. The further loops take connections with Movable handlers while the first is saturated.
 	LoopCount int
 	// MaxMessageBytes bounds a request of a Stream. The default is transport.MaxMessageSize.
 	MaxMessageBytes int

@@ -33,7 +33,7 @@ type driver interface {
 	// schedule requests resumeInput and produceOutput.
 	schedule()
 	// post runs a function on the session's loop. Any goroutine may call it.
-	post(func())
+	post(func()) (isQueued bool)
 }
 
 type sessionState int

@@ -48,6 +48,9 @@ func (s *Stream) GetPeer() *Peer { return &s.session.peer }
 // GetConnection returns the limits that the stream shares with all others of its connection.
 func (s *Stream) GetConnection() *transport.Connection { return s.session.connection }
 
+// Post is Loop.Post for the loop that serves the stream when function runs. Any goroutine may call it.
+func (s *Stream) Post(function func()) (isQueued bool) { return s.session.post(function) }
+
 // BeginMessage returns a buffer to which the caller appends one encoded reply. The next
 // call on the stream must be SendMessage with the result.
 func (s *Stream) BeginMessage() []byte {
