@@ -76,6 +76,28 @@ func (c *batchCall) canStayOnLoop() bool {
 		inner = command.BatchRollback
 	case *tikvpb.BatchCommandsRequest_Request_TxnHeartBeat:
 		inner = command.TxnHeartBeat
+	case *tikvpb.BatchCommandsRequest_Request_CheckTxnStatus:
+		inner = command.CheckTxnStatus
+	case *tikvpb.BatchCommandsRequest_Request_CheckSecondaryLocks:
+		inner = command.CheckSecondaryLocks
+	case *tikvpb.BatchCommandsRequest_Request_ResolveLock:
+		inner = command.ResolveLock
+	case *tikvpb.BatchCommandsRequest_Request_Cleanup:
+		inner = command.Cleanup
+	case *tikvpb.BatchCommandsRequest_Request_RawGet:
+		inner = command.RawGet
+	case *tikvpb.BatchCommandsRequest_Request_RawBatchGet:
+		inner = command.RawBatchGet
+	case *tikvpb.BatchCommandsRequest_Request_RawScan:
+		inner = command.RawScan
+	case *tikvpb.BatchCommandsRequest_Request_RawPut:
+		inner = command.RawPut
+	case *tikvpb.BatchCommandsRequest_Request_RawBatchPut:
+		inner = command.RawBatchPut
+	case *tikvpb.BatchCommandsRequest_Request_RawDelete:
+		inner = command.RawDelete
+	case *tikvpb.BatchCommandsRequest_Request_RawBatchDelete:
+		inner = command.RawBatchDelete
 	default:
 		return false
 	}
