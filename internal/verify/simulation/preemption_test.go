@@ -16,7 +16,7 @@ import (
 var (
 	// replacedFilePattern must cover every mutex that is held during a call into the adapter.
 	// A goroutine that waits for a sync.Mutex with a paused holder stops virtual time.
-	replacedFilePattern  = regexp.MustCompile(`^/(adapter|format/topology)/.*\.go$`)
+	replacedFilePattern  = regexp.MustCompile(`^/(adapter|base/eventqueue|format/topology)/.*\.go$`)
 	replacedTypePattern  = regexp.MustCompile(`\bsync\.(Mutex|RWMutex|Once)\b`)
 	packageClausePattern = regexp.MustCompile(`(?m)^package \w+$`)
 )
