@@ -116,7 +116,7 @@ func (l *ServerLimits) admitStream(ctx context.Context, info *tap.Info) (context
 // plain-text gRPC client, with the PEM files as they are at that time.
 func (s Security) GRPCDialer() grpc.DialOption {
 	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return s.dialWithProtocols(ctx, address, []string{"h2"})
+		return s.dial(ctx, &net.Dialer{Timeout: connectTimeout, Control: setUserTimeout}, address, []string{"h2"})
 	})
 }
 

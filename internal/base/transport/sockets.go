@@ -50,15 +50,14 @@ func (s Security) ResolveListenAddress(address string) (*net.TCPAddr, error) {
 
 // Dial connects to a listener opened by Listen and completes the TLS handshake.
 func (s Security) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return s.dialWithProtocols(ctx, address, nil)
+	return s.dial(ctx, &net.Dialer{Timeout: connectTimeout}, address, nil)
 }
 
-func (s Security) dialWithProtocols(ctx context.Context, address string, protocols []string) (net.Conn, error) {
+func (s Security) dial(ctx context.Context, dialer *net.Dialer, address string, protocols []string) (net.Conn, error) {
 	config, err := s.ClientTLS()
 	if err != nil {
 		return nil, err
 	}
-	dialer := &net.Dialer{Timeout: connectTimeout}
 	if config == nil {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
