@@ -27,15 +27,15 @@ import (
 // with the stand-in store's client. The counts vary by about 3.
 // Lower a limit when a change lowers the logged count.
 var allocationLimits = map[string]float64{
-	nameGet:             18,
-	nameGetLatest:       33,
-	nameBatchGet:        46,
-	nameReverseScan:     40,
-	nameKeyError:        51,
-	namePessimisticLock: 37,
-	namePrewrite:        37,
-	nameCommit:          39,
-	nameOnePhaseCommit:  44,
+	nameGet:             14,
+	nameGetLatest:       15,
+	nameBatchGet:        42,
+	nameReverseScan:     28,
+	nameKeyError:        23,
+	namePessimisticLock: 30,
+	namePrewrite:        29,
+	nameCommit:          30,
+	nameOnePhaseCommit:  36,
 }
 
 func TestMain(m *testing.M) {

@@ -119,8 +119,9 @@ func (b *batchStream) submitCommands() {
 	}
 	m := &b.received
 	for ; m.nextIndex < m.commandCount && !b.isAtLimit(); m.nextIndex++ {
-		call := &batchCall{stream: b, loop: b.loop.Load(), id: m.RequestIds[m.nextIndex], request: m.Requests[m.nextIndex], startTime: m.decodingTime,
-			messageBytes: m.byteCount, meanRequestBytes: m.byteCount / m.commandCount}
+		call := callPool.Get().(*batchCall)
+		call.stream, call.loop, call.id, call.request = b, b.loop.Load(), m.RequestIds[m.nextIndex], m.Requests[m.nextIndex]
+		call.startTime, call.messageBytes, call.meanRequestBytes = m.decodingTime, m.byteCount, m.byteCount/m.commandCount
 		if m.nextIndex == 0 && b.messageCount%delaySamplingPeriod == 0 {
 			call.arrivalTime = m.arrivalTime
 		}

@@ -61,10 +61,17 @@ func findDetails(response any) (**kvrpcpb.ExecDetailsV2, detailSet) {
 	return nil, 0
 }
 
+// detailBlock is the memory for the details that a command has not set itself.
+type detailBlock struct {
+	details kvrpcpb.ExecDetailsV2
+	time    kvrpcpb.TimeDetail
+	timeV2  kvrpcpb.TimeDetailV2
+}
+
 // completeDetails adds the execution details that do not depend on the command's
 // result. transport is unaryTime or batchTime. client-go derives the time that a
 // request spent in the network from total_rpc_wall_time_ns.
-func completeDetails(response any, transport detailSet, elapsed time.Duration) {
+func completeDetails(response any, transport detailSet, elapsed time.Duration, block *detailBlock) {
 	field, parts := findDetails(response)
 	hasTotalTime := parts&transport != 0
 	hasWriteDetails := parts&writeDetails != 0 && response.(interface{ GetRegionError() *errorpb.Error }).GetRegionError() == nil
@@ -72,21 +79,14 @@ func completeDetails(response any, transport detailSet, elapsed time.Duration) {
 		return
 	}
 	details := *field
-	if details.GetTimeDetail() == nil || details.TimeDetailV2 == nil {
-		block := &struct {
-			details kvrpcpb.ExecDetailsV2
-			time    kvrpcpb.TimeDetail
-			timeV2  kvrpcpb.TimeDetailV2
-		}{}
-		if details == nil {
-			details, *field = &block.details, &block.details
-		}
-		if details.TimeDetailV2 == nil {
-			details.TimeDetailV2 = &block.timeV2
-		}
-		if details.TimeDetail == nil && hasTotalTime {
-			details.TimeDetail = &block.time
-		}
+	if details == nil {
+		details, *field = &block.details, &block.details
+	}
+	if details.TimeDetailV2 == nil {
+		details.TimeDetailV2 = &block.timeV2
+	}
+	if details.TimeDetail == nil && hasTotalTime {
+		details.TimeDetail = &block.time
 	}
 	if hasTotalTime {
 		details.TimeDetail.TotalRpcWallTimeNs, details.TimeDetailV2.TotalRpcWallTimeNs = uint64(elapsed), uint64(elapsed)

@@ -21,8 +21,8 @@ func run[Request contextRequest, Response any](
 }
 
 // dispatch runs the call's command. The response has no command if the request had none.
-func (c *batchCall) dispatch() *tikvpb.BatchCommandsResponse_Response {
-	s, response := c.stream.service, &tikvpb.BatchCommandsResponse_Response{}
+func (c *batchCall) dispatch() {
+	s, response := c.stream.service, &c.response
 	switch command := c.request.GetCmd().(type) {
 	case *tikvpb.BatchCommandsRequest_Request_Get:
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Get{
@@ -135,5 +135,4 @@ func (c *batchCall) dispatch() *tikvpb.BatchCommandsResponse_Response {
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Empty{
 			Empty: &tikvpb.BatchCommandsEmptyResponse{TestId: command.Empty.GetTestId()}}
 	}
-	return response
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
@@ -39,17 +40,26 @@ type batchCall struct {
 	name     string
 	regionID uint64
 	// result is the response inside its BatchCommands wrapper.
-	result any
-	err    error
+	result   any
+	response tikvpb.BatchCommandsResponse_Response
+	err      error
 
-	// complete sets these. A long response is in encoded instead, as a whole message.
-	response      *tikvpb.BatchCommandsResponse_Response
+	// complete sets these. encoded is the whole message of a long response.
+	details       detailBlock
 	responseBytes int
 	encoded       []byte
 	charge        replybudget.Unsent
 	latency       time.Duration
 	// streamErr ends the stream.
 	streamErr error
+}
+
+var callPool = sync.Pool{New: func() any { return new(batchCall) }}
+
+// recycle follows the encoding of the call's response.
+func (c *batchCall) recycle() {
+	*c = batchCall{}
+	callPool.Put(c)
 }
 
 // canStayOnLoop reports whether all waits of the command follow the rules of package scheduler.
@@ -117,15 +127,17 @@ func (c *batchCall) Run(ctx context.Context) {
 	if c.ctx = ctx; !c.canStayOnLoop() {
 		scheduler.Detach(ctx)
 	}
-	c.complete(c.dispatch())
+	c.dispatch()
+	c.complete()
 }
 
 // complete prepares and charges the call's response. After a failure the response has
 // no command, which client-go takes as a transport failure of this request alone.
-func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
+func (c *batchCall) complete() {
+	response := &c.response
 	if c.latency = time.Since(c.startTime); c.name != "" {
 		if observeCommand(c.name, c.latency); c.err == nil {
-			completeDetails(c.result, batchTime, c.latency)
+			completeDetails(c.result, batchTime, c.latency, &c.details)
 		}
 	}
 	if convertError(c.name, c.err) != nil {
@@ -142,7 +154,7 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 	}
 	c.charge.Account, c.request, c.result = replies, nil, nil
 	if c.charge.Add(size); size <= maxLoopEncodingBytes {
-		c.response, c.responseBytes = response, size
+		c.responseBytes = size
 		return
 	}
 	scheduler.Detach(c.ctx)
@@ -153,6 +165,7 @@ func (c *batchCall) complete(response *tikvpb.BatchCommandsResponse_Response) {
 	defer replies.BeginEncoding(size)()
 	c.encoded = appendMessage(nil, &tikvpb.BatchCommandsResponse{
 		Responses: []*tikvpb.BatchCommandsResponse_Response{response}, RequestIds: []uint64{c.id}, HealthFeedback: c.stream.service.makeHealthFeedback()})
+	response.Cmd = nil
 }
 
 // Finish implements scheduler.Job.

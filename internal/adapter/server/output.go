@@ -22,6 +22,7 @@ const (
 type batchOutput struct {
 	// waiting is the next message, and waitingBytes the length of its responses.
 	waiting       tikvpb.BatchCommandsResponse
+	waitingCalls  []*batchCall
 	waitingBytes  int
 	waitingCharge replybudget.Unsent
 	lastFeedback  time.Time
@@ -64,8 +65,8 @@ func (b *batchStream) addResponse(call *batchCall) {
 		b.recordMessage(1, call.charge)
 		return
 	}
-	o.waiting.RequestIds, o.waiting.Responses = append(o.waiting.RequestIds, call.id), append(o.waiting.Responses, call.response)
-	o.waitingBytes += call.responseBytes
+	o.waiting.RequestIds, o.waiting.Responses = append(o.waiting.RequestIds, call.id), append(o.waiting.Responses, &call.response)
+	o.waitingCalls, o.waitingBytes = append(o.waitingCalls, call), o.waitingBytes+call.responseBytes
 	if o.waitingCharge.Merge(&call.charge); call.response.GetGetHealthFeedback() != nil {
 		o.lastFeedback = time.Time{}
 	}
@@ -91,9 +92,13 @@ func (b *batchStream) sendWaiting() {
 	b.transport.SendMessage(appendMessage(b.transport.BeginMessage(), &o.waiting))
 	o.waitingCharge.ChargeRemainder()
 	b.recordMessage(len(o.waiting.Responses), o.waitingCharge)
+	for _, call := range o.waitingCalls {
+		call.recycle()
+	}
+	clear(o.waitingCalls)
 	clear(o.waiting.Responses)
 	o.waiting = tikvpb.BatchCommandsResponse{Responses: o.waiting.Responses[:0], RequestIds: o.waiting.RequestIds[:0]}
-	o.waitingBytes, o.waitingCharge = 0, replybudget.Unsent{Account: b.replies}
+	o.waitingCalls, o.waitingBytes, o.waitingCharge = o.waitingCalls[:0], 0, replybudget.Unsent{Account: b.replies}
 }
 
 func appendMessage(buffer []byte, message *tikvpb.BatchCommandsResponse) []byte {

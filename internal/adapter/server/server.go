@@ -155,7 +155,7 @@ func serve[Request contextRequest, Response any](
 	response, err := invoke(ctx, s, name, request, handle)
 	elapsed := time.Since(start)
 	if observeCommand(name, elapsed); err == nil {
-		completeDetails(response, unaryTime, elapsed)
+		completeDetails(response, unaryTime, elapsed, &detailBlock{})
 	}
 	return response, convertError(name, err)
 }
