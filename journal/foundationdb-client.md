@@ -32,3 +32,5 @@ waking threads, and 31% the library. A mutation costs 10 µs either way, much of
 The pipe also added about 0.2 ms to a get. Five percent of the client does not pay for replacing the official binding with our own C.
 
 Setting the library's `min_coalesce_delay` and `max_coalesce_delay` to 0 gained nothing: 1.36, 1.37, 1.25 cores against 1.33, 1.29, 1.31.
+
+That held for callers on goroutines. For an event loop, [direct calls](asynchronous-store-calls.md) later halved the cost and replaced the binding.

@@ -18,8 +18,9 @@ type Config struct {
 	CommitsInFlight int
 	// BulkCommitsInFlight is the same for bulk work, and so bounds its share.
 	BulkCommitsInFlight int
-	// CommitInterval is the least time between two small commits that overlap.
-	// Much of a commit's cost is fixed, so overlapping pays only on a slow store.
+	// CommitInterval is the unit of the times between small commits, which package groupcommit
+	// describes. A longer one saves CPU in the store, and adds latency.
+	// See journal/asynchronous-store-calls.md.
 	CommitInterval time.Duration
 	// LogBytes is the length that checkpoints let the commit log reach, before compression.
 	// Writes wait at twice that. It bounds the overlays and the replay after a crash.
