@@ -2,7 +2,7 @@ package scheduler
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -55,10 +55,12 @@ func (c *uncanceledContext) Value(key any) any {
 type Timeout struct {
 	context.Context
 	deadline time.Time
+	// timed is set by the first Done.
+	timed atomic.Pointer[timedContext]
+}
 
-	mutex sync.Mutex
-	// timed and cancel are set by the first Done.
-	timed  context.Context
+type timedContext struct {
+	context.Context
 	cancel context.CancelFunc
 }
 
@@ -71,10 +73,8 @@ func (c *Timeout) Start(parent context.Context, duration time.Duration) {
 
 // Stop releases the timer.
 func (c *Timeout) Stop() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.cancel != nil {
-		c.cancel()
+	if timed := c.timed.Load(); timed != nil {
+		timed.cancel()
 	}
 }
 
@@ -91,24 +91,18 @@ func (c *Timeout) Deadline() (time.Time, bool) {
 
 // Done implements context.Context.
 func (c *Timeout) Done() <-chan struct{} {
-	Detach(c.Context)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.timed == nil {
-		c.timed, c.cancel = context.WithDeadline(c.Context, c.deadline)
+	if Detach(c.Context); c.timed.Load() == nil {
+		timed, cancel := context.WithDeadline(c.Context, c.deadline)
+		if !c.timed.CompareAndSwap(nil, &timedContext{timed, cancel}) {
+			cancel()
+		}
 	}
-	return c.timed.Done()
-}
-
-func (c *Timeout) getTimed() context.Context {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.timed
+	return c.timed.Load().Done()
 }
 
 // Err implements context.Context.
 func (c *Timeout) Err() error {
-	if timed := c.getTimed(); timed != nil {
+	if timed := c.timed.Load(); timed != nil {
 		return timed.Err()
 	} else if err := c.Context.Err(); err != nil || !c.HasExpired() {
 		return err
@@ -119,7 +113,7 @@ func (c *Timeout) Err() error {
 // Value implements context.Context. Through it, a child finds the timer's context and needs no goroutine.
 func (c *Timeout) Value(key any) any {
 	if key != (taskKey{}) {
-		if timed := c.getTimed(); timed != nil {
+		if timed := c.timed.Load(); timed != nil {
 			return timed.Value(key)
 		}
 	}
