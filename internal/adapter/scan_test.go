@@ -1,8 +1,8 @@
 package adapter_test
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -12,6 +12,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -62,8 +63,10 @@ func scanAcrossSplit(t *testing.T, futureCommitTS uint64) (rows []*kvrpcpb.Mutat
 	// This read raises max_ts above the timestamp of the next commit.
 	testcluster.SendRequest(ctx, t, client, firstKey, tikvrpc.CmdGet, &kvrpcpb.GetRequest{Key: firstKey, Version: getTimestamp() + oracle.ComposeTS(30_000, 0)})
 
-	firstStoreKey := mvcc.HeadKey(mvcc.Transactional, firstKey)
-	hold := db.HoldRead(func(queries []kv.Query) bool { return bytes.Equal(queries[0].Begin, firstStoreKey) }, faultkv.AfterStore)
+	isRowRead := func(queries []kv.Query) bool {
+		return slices.ContainsFunc(queries, func(query kv.Query) bool { return query.Begin[0] == segment.RunTable })
+	}
+	hold := db.HoldRead(isRowRead, faultkv.AfterStore)
 	var scan sync.WaitGroup
 	scan.Go(func() {
 		request := &kvrpcpb.ScanRequest{StartKey: firstKey, Limit: uint32(len(rows)), Version: mvcc.MaxTimestamp}
@@ -77,10 +80,9 @@ func scanAcrossSplit(t *testing.T, futureCommitTS uint64) (rows []*kvrpcpb.Mutat
 	_, err = client.SplitRegions(ctx, [][]byte{lastRow.Key}, false, nil)
 	require.NoError(t, err)
 	// The scan's store version has expired, so its next page reads a current one.
-	db.FailRead(func(queries []kv.Query) bool {
-		return queries[0].End != nil && bytes.HasPrefix(queries[0].Begin, firstStoreKey)
-	}, kv.ErrTooOld)
+	db.FailRead(isRowRead, kv.ErrTooOld)
 	hold.Release()
 	scan.Wait()
+	require.Equal(t, 1, db.GetStats().ErrorCount)
 	return rows, pairs
 }

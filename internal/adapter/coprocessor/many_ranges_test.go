@@ -1,12 +1,15 @@
 package coprocessor_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -16,7 +19,8 @@ import (
 func TestRangesOfAQueryShareStoreReads(t *testing.T) {
 	const rangeCount = 1000
 	db := faultkv.Wrap(memkv.New())
-	client := clusterClient{testcluster.Start(t, testcluster.Options{DB: db, AdapterCount: 1}).NewClient(), t}
+	disableCaches := func(_ int, config *adapter.Config) { config.Engine.CacheBytes = 0 }
+	client := clusterClient{testcluster.Start(t, testcluster.Options{DB: db, AdapterCount: 1, ConfigureAdapter: disableCaches}).NewClient(), t}
 	writes := map[string][]byte{}
 	for _, pair := range newNumberTable(3 * rangeCount).Pairs {
 		writes[string(pair.Key)] = pair.Value
@@ -28,9 +32,9 @@ func TestRangesOfAQueryShareStoreReads(t *testing.T) {
 		request.Ranges = append(request.Ranges, getRowRange(3*index+1, 3*index+3)...)
 	}
 	var readCount atomic.Int64
-	isRowRead := faultkv.MatchReadKey(getRowKey(0)[:len(getRowKey(0))-8])
+	isHeadRead := faultkv.MatchReadKey(getRowKey(0)[:len(getRowKey(0))-8])
 	db.FailRead(func(queries []kv.Query) bool {
-		if isRowRead(queries) {
+		if isHeadRead(queries) || slices.ContainsFunc(queries, func(query kv.Query) bool { return query.Begin[0] == segment.RunTable }) {
 			readCount.Add(1)
 		}
 		return false

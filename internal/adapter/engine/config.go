@@ -29,8 +29,6 @@ type Config struct {
 	CheckpointDelay time.Duration
 	// Packing sets the sizes of blocks, runs and segments. Only tests change it.
 	Packing PackingConfig
-	// PacksHeads is off until reads of sorted runs are complete. See journal/packed-rows.md.
-	PacksHeads bool
 	// CacheBytes bounds the cache of head records, which evicts the oldest
 	// entries; 0 turns it off.
 	CacheBytes int

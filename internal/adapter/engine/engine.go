@@ -66,7 +66,7 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 	e.log = writelog.Start(e.store, writelog.Config{
 		CommitsInFlight: config.CommitsInFlight, BulkCommitsInFlight: config.BulkCommitsInFlight, CommitInterval: config.CommitInterval,
 		LogBytes: config.LogBytes, CheckpointDelay: config.CheckpointDelay, Witnesses: config.Witnesses, ReadStore: e.tables.ReadStore,
-		Packing: config.Packing, PacksHeads: config.PacksHeads, GetFormat: e.format.Load})
+		Packing: config.Packing, GetFormat: e.format.Load})
 	e.format.Store(&mvcc.Format{Limits: db.Limits(), InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
 		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastChunkID.Add(1)}
 	}})

@@ -42,7 +42,7 @@ func makeIngestRows(first, end int, value string) (rows []upload.Row) {
 // newIngestConfig gives runs of four of those rows, which are attached unless a head lies between their bounds.
 func newIngestConfig() Config {
 	config := newTestConfig()
-	config.PacksHeads, config.Packing = true, PackingConfig{BlockBytes: 60, SegmentBytes: 60, TailBytes: 30, FanOut: 2}
+	config.Packing = PackingConfig{BlockBytes: 60, SegmentBytes: 60, TailBytes: 30, FanOut: 2}
 	return config
 }
 

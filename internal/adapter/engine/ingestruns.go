@@ -17,11 +17,8 @@ import (
 // GetUploadOptions returns the sizes with which files are staged for any engine of the cluster.
 func (e *Engine) GetUploadOptions() upload.WriterOptions {
 	// A frame's rows, and what they displace, then fit in one step.
-	options := upload.WriterOptions{Format: e.format.Load(), PartBytes: e.log.GetStepBytes() / 2, BlockBytes: e.config.Packing.BlockBytes}
-	if e.config.PacksHeads {
-		options.RunBytes = e.config.Packing.SegmentBytes
-	}
-	return options
+	return upload.WriterOptions{Format: e.format.Load(), PartBytes: e.log.GetStepBytes() / 2,
+		BlockBytes: e.config.Packing.BlockBytes, RunBytes: e.config.Packing.SegmentBytes}
 }
 
 // applyRuns makes segments of the runs whose keys have no head, and copies the rows of the others.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -97,7 +98,15 @@ func TestReturningRegionStartsWithoutFilter(t *testing.T) {
 
 // The values are long enough for many partial segments, and the inserts for full ones.
 func TestFilterNeverHidesKey(t *testing.T) {
+	t.Run("plain heads", func(t *testing.T) { testFilterNeverHidesKey(t, true) })
+	t.Run("packed heads", func(t *testing.T) { testFilterNeverHidesKey(t, false) })
+}
+
+func testFilterNeverHidesKey(t *testing.T, isPlain bool) {
 	runWithFilter(t, func(t *testing.T, o *owner) {
+		if isPlain {
+			o.setFormat2()
+		}
 		const keyCount, stepCount = 40_000, 30_000
 		var partialLoadCount atomic.Int64
 		o.faults.FailRead(func(queries []kv.Query) bool {
@@ -122,8 +131,10 @@ func TestFilterNeverHidesKey(t *testing.T) {
 			}
 		}
 		synctest.Wait()
-		require.Greater(t, partialLoadCount.Load(), int64(3))
+		// The store sees a load of packed heads only as reads of blocks.
+		require.True(t, !isPlain || partialLoadCount.Load() > 3, "%d partial loads", partialLoadCount.Load())
 
+		require.NoError(t, errors.Join(o.Close(t.Context()), o.CutForSplit([][]byte{[]byte("25000")})))
 		o = o.reopen("25000", "", true)
 		require.Positive(t, o.engine.tables.GetUsage().FilterBytes)
 		for key, value := range values {

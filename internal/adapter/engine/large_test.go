@@ -77,10 +77,7 @@ func TestLargeCommandIsAtomicAtEveryCrashPoint(t *testing.T) {
 func TestLargeCommandIsInvisibleUntilComplete(t *testing.T) {
 	o := startOwner(t, newSmallStore(), newTestConfig())
 	keys := makeKeys(200)
-	isLastStep := func(commit *kv.Commit) bool {
-		return commit.Mutations[0].Type == kv.Set && string(commit.Mutations[len(commit.Mutations)-2].Key) == "hkey000199"
-	}
-	hold := o.faults.HoldCommit(isLastStep, faultkv.BeforeStore)
+	hold := o.faults.HoldCommit(matchLoggedHead("key000199"), faultkv.BeforeStore)
 	written := startAsync(func() error { return o.putAll(keys, 10, "value") })
 	receive(t, hold.Reached())
 

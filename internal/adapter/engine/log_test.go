@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,8 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/packed"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -30,6 +33,44 @@ func (o *owner) listStoredKeys(table byte) (keys []string) {
 		keys = append(keys, string(pair.Key))
 	}
 	return keys
+}
+
+// listTableHeads returns the store keys of the heads in the tables, plain or packed, without the log applied.
+func (o *owner) listTableHeads() []string {
+	version, keys := o.getReadVersion(), o.listStoredKeys('h')
+	read := func(queries []kv.Query) ([]kv.Result, error) { return o.store.Read(o.t.Context(), version, queries) }
+	for _, m := range o.readManifests() {
+		require.NoError(o.t, packed.ScanRuns(read, nil, m.Runs, m.Keys, func(key, value []byte) error {
+			if len(value) > 0 {
+				keys = append(keys, string(key))
+			}
+			return nil
+		}))
+	}
+	return keys
+}
+
+// matchTableWrite selects a commit that writes table, past the log.
+func matchTableWrite(table byte) faultkv.CommitMatcher {
+	return func(commit *kv.Commit) bool {
+		return slices.ContainsFunc(commit.Mutations, func(mutation kv.Mutation) bool { return mutation.Key[0] == table })
+	}
+}
+
+// matchLoggedHead selects a commit whose log record writes the head of key.
+func matchLoggedHead(key string) faultkv.CommitMatcher {
+	return func(commit *kv.Commit) bool {
+		var record []byte
+		for _, mutation := range commit.Mutations {
+			if mutation.Key[0] == 'w' && mutation.Type == kv.Set {
+				record = append(record, mutation.Value...)
+			}
+		}
+		entries, _ := commitlog.DecodeRecord(record)
+		return slices.ContainsFunc(entries, func(entry commitlog.Entry) bool {
+			return faultkv.MatchWrittenKey(mvcc.HeadKey(mvcc.Transactional, []byte(key)))(&kv.Commit{Mutations: entry.Mutations})
+		})
+	}
 }
 
 func (o *owner) checkpointAndTruncate() {
@@ -46,17 +87,26 @@ func runWithOwner(t *testing.T, newStore func() kv.DB, test func(t *testing.T, o
 	})
 }
 
+// runWithAppendingOwner is runWithOwner with an owner whose bulk write of a single new last row bypasses the log.
+func runWithAppendingOwner(t *testing.T, test func(t *testing.T, o *owner)) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.CacheBytes, config.Packing.TailBytes = 0, 1
+		test(t, startOwner(t, memkv.New(), config))
+	})
+}
+
 func newDefaultStore() kv.DB { return memkv.New() }
 
 func TestOnlyCheckpointWritesTablesAndSkipsReleasedLocks(t *testing.T) {
 	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
 		require.NoError(t, errors.Join(o.lockPessimistically("released"), o.write("released", mvcc.Writer.DeleteLock),
 			o.lockPessimistically("held"), o.put("key", 10, "value")))
-		require.Empty(t, slices.Concat(o.listStoredKeys('h'), o.listStoredKeys('l')))
+		require.Empty(t, slices.Concat(o.listTableHeads(), o.listStoredKeys('l')))
 		o.faults.FailCommit(faultkv.MatchWrittenKey([]byte("released")), kv.ErrClosed)
 		o.checkpointAndTruncate()
 		require.Zero(t, o.faults.GetStats().ErrorCount)
-		require.Equal(t, []string{"hkey", "lheld"}, slices.Concat(o.listStoredKeys('h'), o.listStoredKeys('l'), o.listStoredKeys('w')))
+		require.Equal(t, []string{"hkey", "lheld"}, slices.Concat(o.listTableHeads(), o.listStoredKeys('l'), o.listStoredKeys('w')))
 	})
 }
 
@@ -99,7 +149,7 @@ func TestStagingRecordIsClearedWithTheLogRecord(t *testing.T) {
 	runWithOwner(t, newSmallStore, func(t *testing.T, o *owner) {
 		value := strings.Repeat("v", 10_000)
 		require.NoError(t, errors.Join(o.put("key", 10, "puts the key in the overlay"), o.put("key", 20, value)))
-		require.Empty(t, o.listStoredKeys('h'))
+		require.Empty(t, o.listTableHeads())
 		collector := startUnloadedOwner(t, o.store, newTestConfig())
 		o.stop()
 		o.revoke()
@@ -220,10 +270,10 @@ func TestDirectWriteIsNotOverwrittenFromTheLog(t *testing.T) {
 	for name, recoverOwner := range map[string]func(*owner) *owner{
 		"replay": (*owner).failOver, "checkpoint": func(o *owner) *owner { return o.reopen("", "", false) },
 	} {
-		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		runWithAppendingOwner(t, func(t *testing.T, o *owner) {
 			require.NoError(t, errors.Join(o.put("deleted", 10, "old"), o.DeleteRange(t.Context(), mvcc.Transactional, nil, nil)))
 			require.NoError(t, errors.Join(o.put("key", 10, "old"), o.putInBulk("key", 20, "new"), o.putInBulk("direct", 20, "new")))
-			require.Equal(t, []string{"hdirect"}, o.listStoredKeys('h'))
+			require.Equal(t, []string{"hdirect"}, o.listTableHeads())
 			require.NoError(t, errors.Join(o.lockPessimistically("locked"), o.write("locked", mvcc.Writer.DeleteLock)))
 			require.NoError(t, o.Write(t.Context(), WriteOptions{Keys: [][]byte{[]byte("locked")}, IsBulk: true}, func(w mvcc.Writer) error {
 				w.PutLock([]byte("locked"), &mvcc.Lock{StartTS: 25})
@@ -262,7 +312,7 @@ func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
 		config := newTestConfig()
 		config.LogBytes, config.CheckpointDelay = 10_000, 20*time.Second
 		o := startOwner(t, memkv.New(), config)
-		hold := o.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("hkey")), faultkv.BeforeStore)
+		hold := o.faults.HoldCommit(matchTableWrite(segment.ManifestTable), faultkv.BeforeStore)
 		keys, value := makeKeys(30), strings.Repeat("v", 1000)
 		index := slices.IndexFunc(keys, func(key []byte) bool { return errors.Is(o.put(string(key), 10, value), ErrUnavailable) })
 		require.InDelta(t, maxLogOverrun*config.LogBytes/len(value), index, 2)
@@ -271,10 +321,23 @@ func TestFullLogDelaysWritesAndCheckpointerEmptiesIt(t *testing.T) {
 			require.NoError(t, o.put(string(key), 10, value))
 		}
 		time.Sleep(2 * config.CheckpointDelay)
-		require.Len(t, o.listStoredKeys('h'), len(keys))
+		require.Len(t, o.listTableHeads(), len(keys))
 		require.Empty(t, o.listStoredKeys('w'))
 		patches := o.log.GetOverlay().Capture([]kv.Query{{Begin: []byte("h"), End: []byte("i")}}, 0).Patches
 		require.Nil(t, patches)
+	})
+}
+
+func TestBulkWritesLeaveLogSpaceForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.LogBytes, config.CheckpointDelay = 20_000, 20*time.Second
+		o := startOwner(t, memkv.New(), config)
+		defer o.faults.HoldCommit(matchTableWrite(segment.ManifestTable), faultkv.BeforeStore).Release()
+		keys, value := makeKeys(50), strings.Repeat("v", 1000)
+		index := slices.IndexFunc(keys, func(key []byte) bool { return errors.Is(o.putInBulk(string(key), 10, value), ErrUnavailable) })
+		require.InDelta(t, 1.5*float64(config.LogBytes/len(value)), index, 2)
+		require.NoError(t, o.put("foreground", 10, value))
 	})
 }
 
@@ -287,13 +350,16 @@ func TestCheckpointTakesFullStepsWhileLogExceedsItsTarget(t *testing.T) {
 			config := newTestConfig()
 			config.LogBytes = logBytes
 			o := startOwner(t, memkv.New(), config)
+			value, random := make([]byte, valueBytes), rand.NewChaCha8([32]byte{})
 			for _, key := range makeKeys(rowCount) {
-				require.NoError(t, o.put(string(key), 10, strings.Repeat("v", valueBytes)))
+				_, _ = random.Read(value)
+				require.NoError(t, o.put(string(key), 10, string(value)))
 			}
 			writeCount := o.countCommits()
 			require.NoError(t, o.Checkpoint(t.Context()))
-			require.InDelta(t, rowCount*valueBytes/stepBytes+1, o.countCommits()-writeCount, 1)
-			require.Len(t, o.listStoredKeys('h'), rowCount)
+			// The keys of blocks add a little, and the manifest has a commit of its own.
+			require.InDelta(t, rowCount*valueBytes/stepBytes+2, o.countCommits()-writeCount, 1)
+			require.Len(t, o.listTableHeads(), rowCount)
 		})
 	}
 }
@@ -303,12 +369,12 @@ func TestCheckpointerContinuesAfterRefusedCommit(t *testing.T) {
 		config := newTestConfig()
 		config.CheckpointDelay = time.Second
 		o := startOwner(t, memkv.New(), config)
-		o.faults.FailCommit(faultkv.MatchWrittenKey([]byte("hkey")), kv.ErrTransactionTooLarge)
+		o.faults.FailCommit(matchTableWrite(segment.ManifestTable), kv.ErrTransactionTooLarge)
 		o.faults.FailCommit(faultkv.MatchWrittenKey(commitlog.HeaderKey(o.lease.incarnation)), kv.ErrInvalidKey)
 		require.NoError(t, o.put("key", 10, "value"))
 		time.Sleep(time.Minute)
 		require.Equal(t, 2, o.faults.GetStats().ErrorCount)
-		require.Equal(t, []string{"hkey"}, slices.Concat(o.listStoredKeys('h'), o.listStoredKeys('w')))
+		require.Equal(t, []string{"hkey"}, slices.Concat(o.listTableHeads(), o.listStoredKeys('w')))
 	})
 }
 
@@ -319,7 +385,9 @@ func TestOldGenerationIsCollectedByRangeClear(t *testing.T) {
 		for _, commitTS := range []uint64{10, 20, 2 * generation} {
 			require.NoError(t, o.putAll(keys, commitTS, fmt.Sprint(commitTS)))
 		}
-		o.faults.FailRead(faultkv.MatchReadKey([]byte("hkey")), kv.ErrThrottled)
+		o.faults.FailRead(func(queries []kv.Query) bool {
+			return slices.ContainsFunc(queries, func(query kv.Query) bool { return query.Begin[0] == segment.RunTable })
+		}, kv.ErrThrottled)
 		require.NoError(t, o.CollectGarbage(t.Context(), generation))
 		require.Zero(t, o.faults.GetStats().ErrorCount, "a head was read")
 		o = o.failOver().reopen("", "", false)
@@ -362,11 +430,16 @@ func TestRangeDeletionCoversWriteInFlight(t *testing.T) {
 }
 
 func TestReadThatSawUnpublishedHeadFindsItsHistory(t *testing.T) {
-	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
-		require.NoError(t, o.putInBulk("key", 10, "old"))
+	runWithAppendingOwner(t, func(t *testing.T, o *owner) {
 		hold := o.faults.HoldCommit(nil, faultkv.AfterStore)
 		defer hold.Release()
-		written := startAsync(func() error { return o.putInBulk("key", 20, "new") })
+		written := startAsync(func() error {
+			return o.Write(t.Context(), WriteOptions{Keys: [][]byte{[]byte("key")}, IsBulk: true}, func(w mvcc.Writer) error {
+				w.PutRecord([]byte("key"), makePut(10, "old"))
+				w.PutRecord([]byte("key"), makePut(20, "new"))
+				return nil
+			})
+		})
 		receive(t, hold.Reached())
 		require.NoError(t, o.engine.ConfirmFence(t.Context()))
 

@@ -115,7 +115,7 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "adoption ignores the log's bound", File: "writelog/recovery.go", Test: "TestAdoptionWaitsForLogSpace",
-			Original:    "r.log.WaitForSpace(r.log.store.Lifetime)",
+			Original:    "r.log.WaitForSpace(r.log.store.Lifetime, false)",
 			Replacement: "error(nil)",
 		},
 		{

@@ -34,7 +34,6 @@ type packedCluster struct {
 }
 
 func newPackedCluster(t *testing.T, store kv.DB, config Config, seed uint64) *packedCluster {
-	config.PacksHeads = true
 	return &packedCluster{t: t, store: store, config: config, random: rand.New(rand.NewPCG(seed, 2)), bounds: []string{"", ""},
 		regions: []*owner{startOwner(t, store, config)}, snapshots: map[uint64]map[string]string{0: {}}}
 }

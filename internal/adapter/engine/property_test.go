@@ -245,6 +245,8 @@ func TestEngineMatchesPlainMaps(t *testing.T) {
 		for seed := range uint64(6) {
 			t.Run(fmt.Sprintf("%s/seed %d", name, seed), func(t *testing.T) {
 				t.Parallel()
+				config := config
+				config.Packing = PackingConfig{BlockBytes: 60, SegmentBytes: []int{150, 1000, 8000}[seed%3], TailBytes: 50, FanOut: 2}
 				s := simulation{startOwner(t, newSmallStore(), config), rand.New(rand.NewPCG(seed, 1)), map[string]expectedKey{}}
 				if seed%2 == 1 {
 					s.faults.SetFaults(faultkv.NewErrorFaults(seed))

@@ -193,7 +193,7 @@ func TestCollectionSparesValuePublishedJustBeforeRevocation(t *testing.T) {
 	o := startOwner(t, newSmallStore(), newTestConfig())
 	collector := startOwner(t, o.store, newTestConfig())
 	value := strings.Repeat("v", 10_000)
-	publication := o.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("hkey")), faultkv.BeforeStore)
+	publication := o.faults.HoldCommit(matchLoggedHead("key"), faultkv.BeforeStore)
 	written := startAsync(func() error { return o.put("key", 10, value) })
 	receive(t, publication.Reached())
 	require.Positive(t, o.checkStore().StagedChunkCount)

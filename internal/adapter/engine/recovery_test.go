@@ -13,12 +13,14 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
 // splitInThree divides the first owner's range at "m" and "t". Each part has a logged row.
 func (c *witnessedCluster) splitInThree() (left, middle, right *owner) {
+	require.NoError(c.t, errors.Join(c.Close(c.t.Context()), c.CutForSplit([][]byte{[]byte("m"), []byte("t")})))
 	left, middle, right = c.reopen("", "m", false), c.openRange("m", "t", nil), c.openRange("t", "", nil)
 	require.NoError(c.t, errors.Join(left.put("a", 10, "value"), middle.put("n", 10, "value"), right.put("z", 10, "value")))
 	time.Sleep(settlePeriod)
@@ -95,7 +97,7 @@ func TestAdoptionWaitsForLogSpace(t *testing.T) {
 		config := newTestConfig()
 		config.LogBytes, config.CheckpointDelay = 10_000, 20*time.Second
 		successor := startUnloadedOwner(t, o.store, config)
-		checkpoint := successor.faults.HoldCommit(faultkv.MatchWrittenKey([]byte("hkey")), faultkv.BeforeStore)
+		checkpoint := successor.faults.HoldCommit(matchTableWrite(segment.ManifestTable), faultkv.BeforeStore)
 		t.Cleanup(checkpoint.Release)
 		require.ErrorIs(t, successor.Load(t.Context()), ErrUnavailable)
 		require.Less(t, int(successor.GetLoggedBytes()), maxLogOverrun*config.LogBytes+successor.engine.log.GetStepBytes())

@@ -101,7 +101,7 @@ func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingW
 	if err := r.Load(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.engine.log.WaitForSpace(ctx); err != nil {
+	if err := r.engine.log.WaitForSpace(ctx, options.IsBulk); err != nil {
 		return nil, err
 	}
 	w := &PendingWrite{store: r.engine.store, ctx: ctx, batch: batchPool.Get().(*writeBatch),

@@ -2,7 +2,7 @@ package ownership_test
 
 import (
 	"context"
-	"strings"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -17,15 +17,18 @@ import (
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
-// runWithCheckpointBacklog logs rowCount rows on a store with slow commits of few rows.
+// runWithCheckpointBacklog logs rowCount rows that do not compress on a store with slow commits of few rows.
 func runWithCheckpointBacklog(t *testing.T, rowCount int, test func(*testing.T, *ownershiptest.Cluster)) {
 	options := ownershiptest.Options{AdapterCount: 1, StoreLatency: 500 * time.Millisecond, LeaseDuration: 10 * time.Second}
 	options.Limits.TransactionBytes = 512 << 10
 	ownershiptest.Run(t, options, func(t *testing.T, c *ownershiptest.Cluster) {
 		c.Put("a", "1")
 		var writes sync.WaitGroup
+		random := rand.NewChaCha8([32]byte{})
 		for index := range rowCount {
-			writes.Go(func() { c.Put(ownershiptest.FormatKey(index), strings.Repeat("v", 4000)) })
+			value := make([]byte, 4000)
+			_, _ = random.Read(value)
+			writes.Go(func() { c.Put(ownershiptest.FormatKey(index), string(value)) })
 		}
 		writes.Wait()
 		test(t, c)

@@ -9,6 +9,11 @@ import (
 func TestRaceTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
+			Name: "split relies on the cut before its drain", File: "split.go", Test: "TestSplitCutsTheSegmentOfItsLastCheckpoint",
+			Original:    "found.Range.CutForSplit(splitKeys)",
+			Replacement: "found.Range.CutForSplit(nil)",
+		},
+		{
 			Name: "lease runs from the heartbeat's reply", File: "lease.go", Test: "TestLeaseRunsFromBeforeItsHeartbeatWasSent",
 			Original:    "int64(sendTime+l.adapter",
 			Replacement: "int64(l.readClock()+l.adapter",

@@ -69,3 +69,14 @@ func TestHandOverOfLoadingRegionDelaysNoOther(t *testing.T) {
 		require.NotSame(t, other, c.GetOwner("waiting"))
 	})
 }
+
+// The rows are only in the log when the split starts, so its own checkpoint packs them into one segment.
+func TestSplitCutsTheSegmentOfItsLastCheckpoint(t *testing.T) {
+	runWithThreeAdapters(t, func(t *testing.T, c *cluster, _, other *ownershiptest.Adapter) {
+		c.Put("a", "left")
+		c.Put("z", "right")
+		c.Split("m")
+		c.Transfer("z", other)
+		require.Equal(t, "left right", c.Get("a")+" "+c.Get("z"))
+	})
+}

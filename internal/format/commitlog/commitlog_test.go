@@ -100,7 +100,7 @@ func FuzzDecode(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, header, again)
 		}
-		entries, _ := decodeRecord(data)
+		entries, _ := DecodeRecord(data)
 		for _, entry := range entries {
 			again, err := DecodeEntries(entry.Append(nil))
 			require.NoError(t, err)

@@ -135,8 +135,8 @@ func (b *RecordBuilder) Finish(mutations []kv.Mutation, incarnation uint64, part
 	return mutations
 }
 
-// decodeRecord decodes the concatenated parts of a record.
-func decodeRecord(data []byte) ([]Entry, error) {
+// DecodeRecord decodes the concatenated parts of a record.
+func DecodeRecord(data []byte) ([]Entry, error) {
 	reader := binaryreader.Reader{Rest: data}
 	format, payload := reader.ReadUint8(), reader.ReadPrefixed()
 	switch {

@@ -84,7 +84,7 @@ func (l *Log) readStripe(read ReadFunc, header Header, stripe int) error {
 		if record == nil {
 			return nil
 		}
-		entries, err := decodeRecord(record)
+		entries, err := DecodeRecord(record)
 		if err != nil {
 			return fmt.Errorf("incarnation %d, sequence number %d: %w", header.Incarnation, sequence, err)
 		}

@@ -13,6 +13,8 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/minio/minlz"
+
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/format/block"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
@@ -50,10 +52,12 @@ func computeChecksum(prefix, body []byte) uint32 {
 
 // Encode returns the mutations that store m, in parts of at most valueBytes.
 func (m *Manifest) Encode(valueBytes int) (mutations []kv.Mutation) {
-	data := binary.AppendUvarint(binaryreader.AppendPrefixed([]byte{manifestFormat}, m.Keys.End), uint64(len(m.Runs)))
+	data := binary.AppendUvarint(binaryreader.AppendPrefixed(nil, m.Keys.End), uint64(len(m.Runs)))
 	for _, run := range m.Runs {
 		data = run.AppendEncoded(append(data, run.Prefix[len(run.Prefix)-runIDBytes:]...))
 	}
+	// The keys of the runs share long prefixes. The encoder fails only far above the size of any manifest.
+	data, _ = minlz.AppendEncoded([]byte{manifestFormat}, data, minlz.LevelFastest)
 	prefix := makePrefix(ManifestTable, m.Keys.Begin)
 	for part := range slices.Chunk(binary.BigEndian.AppendUint32(data, computeChecksum(prefix, data)), valueBytes) {
 		mutations = append(mutations, kv.Mutation{Key: makePartKey(prefix, len(mutations)), Value: part})
@@ -61,18 +65,19 @@ func (m *Manifest) Encode(valueBytes int) (mutations []kv.Mutation) {
 	return mutations
 }
 
-// decodeManifest takes the joined parts of the manifest under prefix, which the result aliases.
+// decodeManifest takes the joined parts of the manifest under prefix.
 func decodeManifest(prefix, data []byte) (*Manifest, error) {
 	begin, suffix, err := ParseKey(prefix)
 	if err != nil {
 		return nil, err
 	}
 	bodyBytes := len(data) - crc32.Size
-	if len(suffix) > 0 || bodyBytes < 0 || computeChecksum(prefix, data[:bodyBytes]) != binary.BigEndian.Uint32(data[bodyBytes:]) {
+	if len(suffix) > 0 || bodyBytes < 1 || computeChecksum(prefix, data[:bodyBytes]) != binary.BigEndian.Uint32(data[bodyBytes:]) {
 		return nil, fmt.Errorf("%w: manifest %x does not match its checksum", block.ErrCorrupt, prefix)
 	}
-	reader := binaryreader.Reader{Rest: data[:bodyBytes]}
-	if reader.ReadUint8() != manifestFormat {
+	fields, err := minlz.Decode(nil, data[1:bodyBytes])
+	reader := binaryreader.Reader{Rest: fields}
+	if data[0] != manifestFormat || err != nil {
 		reader.Fail()
 	}
 	m := &Manifest{Keys: kv.Range{Begin: begin, End: reader.ReadPrefixed()}}

@@ -63,7 +63,8 @@ func TestReadManifestsReturnsExactlyTheOverlappingSegments(t *testing.T) {
 }
 
 func TestDamagedManifestIsAnError(t *testing.T) {
-	pairs := encodePairs(50, makeManifest("hb", "hd", 4))
+	pairs := encodePairs(50, makeManifest("hb", "hd", 30))
+	require.Greater(t, len(pairs), 2)
 	cases := map[string][]kv.Pair{
 		"overlap":   encodePairs(50, makeManifest("hb", "hd", 1), makeManifest("hc", "he", 1)),
 		"misplaced": {{Key: encodePairs(1000, makeManifest("ha", "hd", 1))[0].Key, Value: encodePairs(1000, makeManifest("hb", "hd", 1))[0].Value}},

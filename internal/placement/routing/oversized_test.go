@@ -69,6 +69,9 @@ func TestRecordAtValueLimitBlocksNoOtherRegion(t *testing.T) {
 		ownershiptest.Run(t, options, func(t *testing.T, c *cluster) {
 			regionID, _ := createLongBound(t, c, false)
 			owner, successor := c.ListAdapters()[0], c.AddAdapter()
+			// The split has bypassed the owner, which must not write with the earlier bounds.
+			_, err := owner.RefreshTopology(t.Context(), c.ReadTopology().Sequence())
+			require.NoError(t, err)
 			c.Put("a", "1")
 			lengthenOwnerSequence(t, c)
 			if isGraceful {

@@ -110,6 +110,9 @@ func drawSettings(random *rand.Rand) settings {
 	}
 	s.preemption = choose(random,
 		preempt.Schedule{Period: 4, MaxPause: 2 * ms}, preempt.Schedule{Period: 16, MaxPause: 20 * ms}, preempt.Schedule{Period: 64, MaxPause: 200 * ms})
+	// Blocks of a few rows make the small workloads merge runs and divide segments.
+	s.engine.Packing = choose(random, s.engine.Packing, engine.PackingConfig{BlockBytes: 100, SegmentBytes: 1000, TailBytes: 100, FanOut: 2},
+		engine.PackingConfig{BlockBytes: 200, SegmentBytes: 8000, TailBytes: 500, FanOut: 2}, engine.PackingConfig{BlockBytes: 500, SegmentBytes: 50_000, TailBytes: 2000, FanOut: 3})
 	s.preemption.SiteSalt = random.Uint64()
 	return s
 }

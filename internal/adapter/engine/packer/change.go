@@ -2,7 +2,7 @@
 //
 // Each of them writes new runs and then replaces manifests in one commit, so a crash needs no
 // recovery. The package commits nothing. Its caller runs one Change of a region at a time, from
-// NewChange until the commit is settled. See journal/packed-rows.md.
+// NewChange until the commit is settled. See journal/packed-rows-writes.md.
 package packer
 
 import (
@@ -15,6 +15,9 @@ import (
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
+
+// maxIndexRowBytes is the mean size up to which rows are taken for the entries of an index.
+const maxIndexRowBytes = 128
 
 // Config sets the sizes of what is written. Readers need none of them.
 type Config struct {
@@ -61,8 +64,8 @@ type Change struct {
 	// values belong to Runs, and are invisible until publication is committed.
 	values      []kv.Mutation
 	publication mvcc.Step
-	// byteCount is the size of both.
-	byteCount int
+	// byteCount is the size of both, and valueBytes that of values.
+	byteCount, valueBytes int
 }
 
 // NewChange returns a change without effect.
@@ -109,15 +112,19 @@ func (c *Change) findSegment(key []byte) (m *segment.Manifest, keys kv.Range) {
 
 // writeRun takes at least one row, for the segment that starts at begin.
 func (c *Change) writeRun(begin []byte, rows []kv.Pair, isBase bool) (sortedrun.Run, error) {
+	// Short scans of an index would otherwise miss the cache after each merge of its base.
+	keepsBlocks := !isBase || countBytes(rows) <= maxIndexRowBytes*len(rows)
 	writer := sortedrun.NewWriter(segment.MakeRunPrefix(begin, segment.RunID(c.format.NewChunkID())),
-		sortedrun.Options{BlockBytes: c.config.BlockBytes, HasFilters: !isBase, KeepsBlocks: !isBase, Limits: c.format.Limits})
+		sortedrun.Options{BlockBytes: c.config.BlockBytes, HasFilters: !isBase, KeepsBlocks: keepsBlocks, Limits: c.format.Limits})
 	for _, row := range rows {
 		if err := writer.Add(row.Key, row.Value); err != nil {
 			return sortedrun.Run{}, err
 		}
 	}
 	written, values := writer.Finish()
-	c.Runs, c.values, c.byteCount = append(c.Runs, written), append(c.values, values...), c.byteCount+mvcc.Step(values).Size()
+	valueBytes := mvcc.Step(values).Size()
+	c.Runs, c.values = append(c.Runs, written), append(c.values, values...)
+	c.byteCount, c.valueBytes = c.byteCount+valueBytes, c.valueBytes+valueBytes
 	return written.Run, nil
 }
 

@@ -8,40 +8,46 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// CutFirstSegment divides the first segment that spans any of the ascending keys, at up to maxCutCount of them.
-// It changes nothing if there is no such segment.
-func (c *Change) CutFirstSegment(keys [][]byte, maxCutCount int) error {
-	for index, key := range keys {
-		m, _ := segment.Find(c.region.Manifests, key)
-		if m == nil || bytes.Equal(key, m.Keys.Begin) {
+// CutSegments divides the segments that span any of the ascending, distinct keys. It leaves the rest to a later
+// change once it writes maxBytes, and changes nothing if there is no such segment.
+func (c *Change) CutSegments(keys [][]byte, maxBytes int) error {
+	for len(keys) > 0 && c.byteCount < maxBytes {
+		m, _ := segment.Find(c.region.Manifests, keys[0])
+		if m == nil || bytes.Equal(keys[0], m.Keys.Begin) {
+			keys = keys[1:]
 			continue
 		}
-		if bytes.Compare(m.GetRowKeys().End, key) <= 0 {
-			c.replaceManifest(m, &segment.Manifest{Keys: kv.Range{Begin: m.Keys.Begin, End: key}, Runs: m.Runs})
-			return nil
-		}
-		rows, err := c.mergeRows(m, len(m.Runs), nil)
-		if err != nil {
+		count, _ := slices.BinarySearchFunc(keys, m.Keys.End, bytes.Compare)
+		if err := c.cutSegment(m, keys[:count], maxBytes); err != nil {
 			return err
 		}
-		c.replaceManifest(m, nil)
-		count, _ := slices.BinarySearchFunc(keys[index:], m.Keys.End, bytes.Compare)
-		// The keys are spread evenly, so each row is rewritten a logarithmic number of times.
-		begin, cutCount := m.Keys.Begin, min(count, maxCutCount)
-		for cutIndex := range cutCount + 1 {
-			end := m.Keys.End
-			if cutIndex < cutCount {
-				end = keys[index+(2*cutIndex+1)*count/(2*cutCount)]
-			}
-			rowCount := seekRow(rows, end)
-			if err := c.writeSegments(kv.Range{Begin: begin, End: end}, rows[:rowCount]); err != nil {
-				return err
-			}
-			begin, rows = end, rows[rowCount:]
-		}
-		return nil
+		keys = keys[count:]
 	}
 	return nil
+}
+
+// cutSegment cuts m at the first of keys, and at the others while the last step is below maxBytes.
+func (c *Change) cutSegment(m *segment.Manifest, keys [][]byte, maxBytes int) error {
+	if bytes.Compare(m.GetRowKeys().End, keys[0]) <= 0 {
+		c.replaceManifest(m, &segment.Manifest{Keys: kv.Range{Begin: m.Keys.Begin, End: keys[0]}, Runs: m.Runs})
+		return nil
+	}
+	rows, err := c.mergeRows(m, len(m.Runs), nil)
+	if err != nil {
+		return err
+	}
+	c.replaceManifest(m, nil)
+	rest := m.Keys
+	for _, key := range keys {
+		rowCount := seekRow(rows, key)
+		if err := c.writeSegments(kv.Range{Begin: rest.Begin, End: key}, rows[:rowCount]); err != nil {
+			return err
+		}
+		if rest.Begin, rows = key, rows[rowCount:]; c.byteCount-c.valueBytes >= maxBytes {
+			break
+		}
+	}
+	return c.writeSegments(rest, rows)
 }
 
 // ClearSegments removes the segments in keys, whose bounds no segment may span. Its mutations do not depend on their number.

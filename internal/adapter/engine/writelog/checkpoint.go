@@ -168,7 +168,7 @@ func (r *RegionLog) PrepareClose(ctx context.Context) time.Duration {
 	_ = r.Checkpoint(ctx) // The checkpoint after the close writes what is left, and reports the error.
 	stepDuration := time.Since(startTime) / time.Duration(max(1, r.checkpointStepCount.Load()-firstStepCount))
 	// The overlay has only the last write of each key, so it can be far smaller than the log.
-	backlogBytes := r.remainingBytes.Load() + int64(r.overlay.CountBytesFrom(r.snapshotFloor.Load()))
+	backlogBytes := max(r.remainingBytes.Load()-r.stagedBytes.Load(), 0) + int64(r.overlay.CountBytesFrom(r.snapshotFloor.Load()))
 	// A truncation of the log can end the larger steps of getFlushStepBytes at any time.
 	return stepDuration * time.Duration(backlogBytes/int64(min(r.log.stepBytes, maxCheckpointStepBytes)))
 }

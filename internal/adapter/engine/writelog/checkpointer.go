@@ -65,7 +65,7 @@ func (l *Log) runCheckpoints() {
 		}
 		c.expireOverlays()
 		isIdle := !isDirty && len(c.expiries) == 0
-		if isIdle || now.Sub(lastTruncation) >= truncationInterval || l.truncated.Load() != nil {
+		if isIdle || now.Sub(lastTruncation) >= truncationInterval || l.truncatedForBulk.Load() != nil {
 			if lastTruncation = now; c.mustStop(l.truncateLog(background)) {
 				return
 			}
@@ -106,7 +106,7 @@ func (c *checkpointer) addCredit(now time.Time, elapsed time.Duration) (isDirty 
 	length, delay := float64(l.nextSequence-oldest.dirtySequence), l.config.CheckpointDelay.Seconds()
 	fill := max(length/float64(l.config.LogBytes), now.Sub(oldest.dirtyTime).Seconds()/delay)
 	c.creditBytes += max(loggedBytes, max(length, minSweepBytes)*elapsed.Seconds()/delay) * math.Pow(fill, 4)
-	if c.creditBytes = min(c.creditBytes, 2*float64(l.stepBytes)); l.truncated.Load() != nil {
+	if c.creditBytes = min(c.creditBytes, 2*float64(l.stepBytes)); l.truncatedForBulk.Load() != nil {
 		c.creditBytes = max(c.creditBytes, float64(l.stepBytes))
 	}
 	return true

@@ -29,7 +29,8 @@ import (
 )
 
 // maxLogOverrun is the multiple of Config.LogBytes at which writes wait for checkpoints.
-const maxLogOverrun = 2
+// Bulk writes wait from maxBulkOverrun, so that they cannot make the others wait.
+const maxLogOverrun, maxBulkOverrun = 2, 1.5
 
 // maxStepBytes keeps commits at the size that FoundationDB recommends.
 const maxStepBytes = 1 << 20
@@ -63,7 +64,6 @@ type Config struct {
 	CheckpointDelay                      time.Duration
 	Witnesses                            Witnesses
 	Packing                              packer.Config
-	PacksHeads                           bool
 	// GetFormat returns the format of new writes.
 	GetFormat func() *mvcc.Format
 	// ReadStore reads at the latest version, without an overlay.
@@ -86,7 +86,8 @@ type Log struct {
 	// started is resolved with the commit of the log's first header.
 	started future.Future
 	// truncated is set while the log is full, and resolved when it no longer is.
-	truncated atomic.Pointer[future.Future]
+	// truncatedForBulk is the same for maxBulkOverrun.
+	truncated, truncatedForBulk atomic.Pointer[future.Future]
 	// hasWork wakes the idle checkpointer.
 	hasWork chan struct{}
 
@@ -149,18 +150,26 @@ func (l *Log) CommitUnlogged(step mvcc.Step) error {
 
 // updateBackPressure requires Log.mutex.
 func (l *Log) updateBackPressure() {
-	isFull := l.nextSequence-l.floor > maxLogOverrun*uint64(l.config.LogBytes)
-	if truncated := l.truncated.Load(); isFull && truncated == nil {
-		l.truncated.Store(&future.Future{})
+	fill := float64(l.nextSequence-l.floor) / float64(l.config.LogBytes)
+	setFull(&l.truncated, fill > maxLogOverrun)
+	setFull(&l.truncatedForBulk, fill > maxBulkOverrun)
+}
+
+func setFull(state *atomic.Pointer[future.Future], isFull bool) {
+	if truncated := state.Load(); isFull && truncated == nil {
+		state.Store(&future.Future{})
 	} else if !isFull && truncated != nil {
-		l.truncated.Store(nil)
+		state.Store(nil)
 		truncated.Resolve(nil)
 	}
 }
 
 // WaitForSpace delays a write, before it takes its latches, while the log is full.
-func (l *Log) WaitForSpace(ctx context.Context) error {
+func (l *Log) WaitForSpace(ctx context.Context, isBulk bool) error {
 	truncated := l.truncated.Load()
+	if isBulk {
+		truncated = l.truncatedForBulk.Load()
+	}
 	if truncated == nil {
 		return nil
 	}

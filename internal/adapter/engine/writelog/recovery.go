@@ -272,7 +272,7 @@ func (r *RegionLog) waitForAdoptionSpace() error {
 		l.revoked.blockedTruncation.Store(truncated)
 		return nil
 	}
-	return r.log.WaitForSpace(r.log.store.Lifetime)
+	return r.log.WaitForSpace(r.log.store.Lifetime, false)
 }
 
 // dropAbsentLocks removes the clears of locks that storedLocks proves absent.

@@ -55,6 +55,8 @@ type RegionLog struct {
 	remainingBytes      atomic.Int64
 	snapshotFloor       atomic.Uint64
 	checkpointStepCount atomic.Int64
+	// stagedBytes is what the change in progress has written.
+	stagedBytes atomic.Int64
 }
 
 // OpenRegion returns the empty log of a region. The tables hold all its earlier writes at the store's latest version.
@@ -79,7 +81,7 @@ func (r *RegionLog) route(step mvcc.Step, prefersTables bool) groupcommit.Reques
 		direct = slices.DeleteFunc(slices.Clone(step), isLoggable)
 		logged = slices.DeleteFunc(slices.Clone(step), isDirect)
 	}
-	if len(logged) == 0 || prefersTables && (!r.log.config.PacksHeads || !slices.ContainsFunc(logged, isPacked)) && !r.overlay.HasAnyKey(logged) {
+	if len(logged) == 0 || prefersTables && !slices.ContainsFunc(logged, isPacked) && !r.overlay.HasAnyKey(logged) {
 		return request
 	}
 	request.Step, request.Entry = direct, commitlog.Entry{Stream: r.id, Mutations: logged}

@@ -17,9 +17,6 @@ import (
 // A region's transactional heads reach the store's tables only through a packer.Change, under
 // checkpointMutex. So no write can fall between a change's reads and its commit.
 
-// cutBytes is the part of a commit that is reserved for the manifests of one cut.
-const cutBytes = 32 << 10
-
 // SetDirectory must precede the region's first write, and directory must be loaded by then.
 func (r *RegionLog) SetDirectory(directory *packed.Directory, scanRuns packer.ScanFunc) {
 	r.directory, r.scanRuns = directory, scanRuns
@@ -32,10 +29,7 @@ func (read storeReader) ReadStore(queries []kv.Query) ([]kv.Result, error) { ret
 // newChange requires checkpointMutex until completeChange.
 func (r *RegionLog) newChange() *packer.Change {
 	config := &r.log.config
-	region := packer.Region{Manifests: r.directory.GetManifests(), Store: storeReader(config.ReadStore), ScanRuns: r.scanRuns}
-	if config.PacksHeads {
-		region.Keys = r.directory.GetKeys()
-	}
+	region := packer.Region{Keys: r.directory.GetKeys(), Manifests: r.directory.GetManifests(), Store: storeReader(config.ReadStore), ScanRuns: r.scanRuns}
 	return packer.NewChange(config.Packing, config.GetFormat(), region)
 }
 
@@ -51,11 +45,14 @@ func (r *RegionLog) stageChange(change *packer.Change, queue Queue) (groupcommit
 		stepBytes = l.getFlushStepBytes()
 	}
 	steps := change.MakeSteps(stepBytes)
+	defer r.stagedBytes.Store(0)
 	for _, step := range steps[:len(steps)-1] {
 		if _, err := l.queues[queue].CommitRequest(groupcommit.Request{Step: step, Bytes: step.Size(), SkipsCommitInterval: true}); err != nil {
 			// Whatever became of the step, it is invisible.
 			return groupcommit.Request{}, fencedstore.ErrNotOwner
 		}
+		r.checkpointStepCount.Add(1)
+		r.stagedBytes.Add(int64(step.Size()))
 	}
 	if change.ChangesManifests() {
 		r.directory.BeginChange(l.store.Versions.Latest.Load())
@@ -65,11 +62,11 @@ func (r *RegionLog) stageChange(change *packer.Change, queue Queue) (groupcommit
 }
 
 func (r *RegionLog) completeChange(change *packer.Change, version kv.Version, err error) {
+	// The next change reads at that version. The marker can prove a commit at one that has not passed the fence check.
+	r.log.store.Versions.Latest.Raise(version)
 	switch {
 	case !change.ChangesManifests():
 	case err == nil:
-		// The marker can prove a commit at a version that has not passed the fence check.
-		r.log.store.Versions.Latest.Raise(version)
 		r.directory.EndChange(version, change.Removed, change.Added, change.Runs...)
 		for _, written := range change.Runs {
 			packedRows.Add(float64(written.Run.RowCount))
@@ -116,7 +113,7 @@ func (r *RegionLog) canBeAppend(step mvcc.Step) bool {
 			byteCount += len(mutation.Key) + len(mutation.Value)
 		}
 	}
-	return r.log.config.PacksHeads && byteCount >= r.log.config.Packing.TailBytes
+	return byteCount >= r.log.config.Packing.TailBytes
 }
 
 // tryAppend commits step past the log, if it appends many rows to a table and the region has no other change
@@ -142,7 +139,7 @@ func (r *RegionLog) tryAppend(queue Queue, step mvcc.Step) (isAppended bool, err
 func (r *RegionLog) CutSegments(keys ...[]byte) (err error) {
 	for hasChanged := true; hasChanged; {
 		hasChanged, err = r.changeTables(background, func(change *packer.Change) error {
-			return change.CutFirstSegment(keys, max(r.log.stepBytes/cutBytes, 1))
+			return change.CutSegments(keys, r.log.stepBytes/2)
 		})
 	}
 	if errors.Is(err, fencedstore.ErrUnknownOutcome) {
@@ -154,9 +151,6 @@ func (r *RegionLog) CutSegments(keys ...[]byte) (err error) {
 
 // PackPlainHeads converts some of the heads that format 2 has left, and reports whether there were any.
 func (r *RegionLog) PackPlainHeads() (hasPacked bool, err error) {
-	if !r.log.config.PacksHeads {
-		return false, nil
-	}
 	return r.changeTables(background, (*packer.Change).PackPlainKeys)
 }
 
@@ -183,7 +177,7 @@ func (r *RegionLog) AddSegments(keys kv.Range, manifests []*segment.Manifest, ex
 func (r *RegionLog) replaceKeys(keys kv.Range, build func(*packer.Change)) error {
 	for isReplaced := false; !isReplaced; {
 		_, err := r.changeTables(Foreground, func(change *packer.Change) error {
-			err := change.CutFirstSegment([][]byte{keys.Begin, keys.End}, 2)
+			err := change.CutSegments([][]byte{keys.Begin, keys.End}, r.log.stepBytes/2)
 			if isReplaced = err == nil && change.IsEmpty(); isReplaced {
 				build(change)
 			}

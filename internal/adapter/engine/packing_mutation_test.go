@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/parvane/kvbridge/internal/verify/mutation"
+)
+
+func TestPackingTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "bulk head bypasses the log and the segments", File: "writelog/region.go", Test: "TestConversionLosesNoWriteBetweenItsReadAndItsClear",
+			Original:    " && !slices.ContainsFunc(logged, isPacked)",
+			Replacement: "",
+		},
+		{
+			Name: "checkpoint runs during a conversion", File: "writelog/segments.go", Test: "TestConversionLosesNoWriteBetweenItsReadAndItsClear",
+			Original:    "defer r.checkpointMutex.Release(1)\n\treturn r.commitChange(queue, build)",
+			Replacement: "r.checkpointMutex.Release(1)\n\treturn r.commitChange(queue, build)",
+		},
+		{
+			Name: "segment covers plain heads", File: "packer/checkpoint.go", Test: "TestPlainHeadsAreServedAndPackedOverTime",
+			Original:    "len(results[0].Pairs) > 0, err",
+			Replacement: "len(results[0].Pairs) < 0, err",
+		},
+		{
+			Name: "conversion clears heads that it has not read", File: "packer/plainkeys.go", Test: "TestPlainHeadsAreServedAndPackedOverTime",
+			Original:    "keys.End = makeSeparator(rows[len(rows)-1].Key, pair.Key)",
+			Replacement: "",
+		},
+		{
+			Name: "format 2 gets a segment", File: "packer/checkpoint.go", Test: "TestPlainHeadsAreServedAndPackedOverTime",
+			Original:    "c.format.Version < mvcc.FormatVersion3",
+			Replacement: "false",
+		},
+		{
+			Name: "owner of format 2 writes a head inside a segment", File: "packer/checkpoint.go", Test: "TestOwnerThatAssumesFormat2WritesExistingSegments",
+			Original:    "return m == nil, nil",
+			Replacement: "return c.format.Version < mvcc.FormatVersion3, nil",
+		},
+		{
+			Name: "reader keeps the old manifests during their commit", File: "writelog/segments.go", Test: "TestRowsSurviveDisturbanceDuringEveryCommitOfPacking",
+			Original:    "BeginChange(l.store.Versions.Latest.Load())",
+			Replacement: "BeginChange(1 << 62)",
+		},
+		{
+			Name: "run id is reused", File: "packer/change.go", Test: "TestCachedBlocksStayRightAcrossMergesCutsAndMoves",
+			Original:    "segment.RunID(c.format.NewChunkID())",
+			Replacement: "segment.RunID{Sequence: c.format.NewChunkID().Sequence % 2}",
+		},
+		{
+			Name: "delta drops its tombstones", File: "packer/merge.go", Test: "TestTombstoneOutlivesMergesOfDeltas",
+			Original:    "c.writeRun(keys.Begin, merged, false)",
+			Replacement: "c.writeRun(keys.Begin, slices.DeleteFunc(merged, func(row kv.Pair) bool { return runCount > 0 && isTombstone(row) }), false)",
+		},
+		{
+			Name: "tombstones start no merge", File: "packer/merge.go", Test: "TestCollectedRowsLeaveNothingInTheStore",
+			Original:    "case runCount == len(m.Runs):",
+			Replacement: "case runCount == len(m.Runs) && !slices.ContainsFunc(merged, isTombstone):",
+		},
+		{
+			Name: "merged run is not cleared", File: "packer/change.go", Test: "TestPackingOperationsHaveTheirEffect",
+			Original:    "c.clearRange(kv.PrefixRange(run.Prefix))",
+			Replacement: "",
+		},
+		{
+			Name: "manifest keeps a stale part", File: "packer/change.go", Test: "TestPackedRegionsMatchTheirModel",
+			Original:    "len(parts) > keptPartCount",
+			Replacement: "len(parts) > 0 && keptPartCount == 0",
+		},
+		{
+			Name: "run is not staged", File: "packer/change.go", Test: "TestRowsSurviveCrashAfterEveryCommitOfPacking",
+			Original:    "c.format.MakeStagedSteps(c.values, c.publication, stepBytes)",
+			Replacement: "append(mvcc.PackSteps(c.values, stepBytes), c.publication)",
+		},
+		{
+			Name: "step changes a segment twice", File: "packer/checkpoint.go", Test: "TestLargeCheckpointChangesEachSegmentOnceInAStep",
+			Original:    "err != nil || !isComplete",
+			Replacement: "err != nil || !isComplete && false",
+		},
+		{
+			Name: "append of a logged key", File: "writelog/segments.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
+			Original:    "r.overlay.HasAnyKey(slices.DeleteFunc(slices.Clone(step), isDirect))",
+			Replacement: "slices.ContainsFunc(step[:0], isDirect)",
+		},
+		{
+			Name: "read precedes an append", File: "writelog/segments.go", Test: "TestPackedRegionsMatchTheirModel",
+			Original:    "r.overlay.Publish(&commitlog.Entry{}, version, nil)",
+			Replacement: "",
+		},
+		{
+			Name: "range deletion leaves the segments", File: "writelog/segments.go", Test: "TestRangeDeletionOfPackedRowsIsAtomicAtEveryCrashPoint",
+			Original:    "change.ClearSegments(keys)",
+			Replacement: "",
+		},
+		{
+			Name: "range deletion relies on its earlier cuts", File: "writelog/segments.go", Test: "TestRangeDeletionCutsASegmentThatSpansItsBoundAgain",
+			Original:    "change.CutSegments([][]byte{keys.Begin, keys.End}, r.log.stepBytes/2)",
+			Replacement: "error(nil)",
+		},
+		{
+			Name: "segment starts at a bound that is too long", File: "packer/change.go", Test: "TestLongestKeysAndLargestHeadsArePacked",
+			Original:    "!segment.CanBeginAt(c.format.Limits, keys.Begin)",
+			Replacement: "false",
+		},
+		{
+			Name: "damaged run stops the checkpoints", File: "packer/merge.go", Test: "TestDamagedBaseFailsItsReadsAndNotTheCheckpoints",
+			Original:    "errors.Is(err, block.ErrCorrupt)",
+			Replacement: "errors.Is(block.ErrCorrupt, errors.ErrUnsupported)",
+		},
+		{
+			Name: "bulk writes fill the log", File: "writelog/log.go", Test: "TestBulkWritesLeaveLogSpaceForOthers",
+			Original:    "truncated = l.truncatedForBulk.Load()",
+			Replacement: "",
+		},
+	})
+}
