@@ -15,6 +15,7 @@ A new entry needs one line here, under its subject.
 - [Restores need proof](restore-needs-proof.md): `restore` and `promote-standby` tie the data to one completed run, in place of inference from FoundationDB's records.
 - [Undetectable restores](restores-that-look-like-a-restart.md): why a rollback of all disks equals a restart.
 - [SST codec](sst-codec.md): our own reader and writer of TiKV's backup and import files, because Pebble's crash TiKV. It drops the `gc_fence` that hides a restored row.
+- [Import](import.md): one peer stages a file as sorted runs, and the owner attaches them behind a gate over their span. With the races and the speed beside TiKV.
 - [Packed rows](packed-rows.md): in a model, sorted runs of one-page blocks cost 0.58 times today's storage CPU, and beat blocks with deltas. With the build plan.
 - [Writes of packed rows](packed-rows-writes.md): every change is new runs and one commit of manifests; what the plan lost, and the real gains.
 - [Reads of packed rows](packed-rows-reads.md): one translation below the overlay, immutable runs, and manifests that are cached by store version.
