@@ -475,7 +475,7 @@ func TestAttachedRunWaitsForAnEarlierWriteAndOutlastsALoggedRemoval(t *testing.T
 	require.NoError(t, o.ingest(o.stageFile(makeIngestRows(0, 3, "i"))))
 	require.Equal(t, "iii", o.requireValues(ingestTS))
 
-	hold := o.faults.HoldCommit(nil, faultkv.BeforeStore)
+	hold := o.faults.HoldCommit(faultkv.MatchWrittenData(mvcc.HeadKey(mvcc.Transactional, []byte(formatIngestKey(5)))), faultkv.BeforeStore)
 	write := startAsync(func() error { return o.put(formatIngestKey(5), 10, "o") })
 	receive(t, hold.Reached())
 	file := o.stageFile(makeIngestRows(4, 7, "j"))
