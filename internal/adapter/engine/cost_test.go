@@ -167,6 +167,7 @@ func TestGarbageCollectionReadsEachHistoryOnce(t *testing.T) {
 
 func TestRepeatedScanCostsNoReadAndSeesEveryWrite(t *testing.T) {
 	o := startOwner(t, memkv.New(), newTestConfig())
+	o.setFormat2() // The scan cache holds only plain heads.
 	scan := func() []string {
 		keys, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 10, ExpectedRowCount: 10}, func() {})
 		require.NoError(t, err)

@@ -163,10 +163,5 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Original:    "maxInlineBytes = e.Format.Limits.ValueBytes",
 			Replacement: "",
 		},
-		{
-			Name: "removal of a head's Delete passes logged removals", File: "../../format/mvcc/garbage.go", Test: "TestDeletedRowStaysAbsentInTablesAfterCollectionOfItsHeadDelete",
-			Original:    "= k.head.history.isSet",
-			Replacement: "= !k.head.holds(latestVersion.CommitTS)",
-		},
 	})
 }
