@@ -17,12 +17,16 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/prefixkv"
 )
 
-func openCluster(t testing.TB) *DB {
+func getClusterFile(t testing.TB) string {
 	clusterFile := os.Getenv("FDB_CLUSTER_FILE")
 	if clusterFile == "" {
 		t.Skip("FDB_CLUSTER_FILE is not set")
 	}
-	db, err := Open(t.Context(), Config{ClusterFile: clusterFile, ThreadCount: *threadCountFlag, ConnectTimeout: time.Minute})
+	return clusterFile
+}
+
+func openCluster(t testing.TB) *DB {
+	db, err := Open(t.Context(), Config{ClusterFile: getClusterFile(t), ThreadCount: *threadCountFlag, ConnectTimeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	return db
