@@ -4,6 +4,8 @@
 //
 //	tsobench serve --listen ADDRESS [--loop]    a server that only counts timestamps
 //	tsobench load --pd ADDRESS --pid PID        front-end processes on PD's client
+//	tsobench witness --listen ADDRESS [--loop]  a lock witness in the working directory
+//	tsobench append --pd ADDRESS --pid PID      serial batches for that witness
 //
 // compare.sh compares the two transports, and members.sh builds of placement with the PD double.
 package main
@@ -43,9 +45,9 @@ func main() {
 	pflag.DurationVar(&o.duration, "duration", 3*time.Second, "load: measured time")
 	pflag.Int64Var(&o.startUnixMilliseconds, "start", 0, "frontend: start of the measured time")
 	pflag.Parse()
-	run := map[string]func(options) error{"serve": runServer, "load": runLoad, "frontend": runFrontEnd}[pflag.Arg(0)]
+	run := map[string]func(options) error{"serve": runServer, "load": runLoad, "frontend": runFrontEnd, "witness": runWitness, "append": runAppends}[pflag.Arg(0)]
 	if run == nil {
-		fmt.Fprintf(os.Stderr, "usage: tsobench serve|load [flags]\n%s", pflag.CommandLine.FlagUsages())
+		fmt.Fprintf(os.Stderr, "usage: tsobench serve|load|witness|append [flags]\n%s", pflag.CommandLine.FlagUsages())
 		os.Exit(2)
 	}
 	if err := run(o); err != nil {
