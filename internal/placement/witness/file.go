@@ -49,5 +49,5 @@ func OpenFile(directory string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return diskFile{file}, nil
+	return wrapFile(diskFile{file}), nil
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package witness
+
+func wrapFile(file diskFile) File { return file }
