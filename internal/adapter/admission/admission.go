@@ -239,7 +239,11 @@ func (c *Controller) passGate(ctx context.Context, command Command, size int64) 
 		return slot{}, err
 	}
 	defer p.Release()
-	waiter, timeout := c.gate.enqueue(command.NewWorkTS), time.NewTimer(maxGateWait)
+	waiter, deadline := c.gate.enqueue(command.NewWorkTS), time.Now().Add(maxGateWait)
+	if waiter.isGranted.Suspend(ctx) {
+		return <-waiter.granted, nil
+	}
+	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
 	select {
 	case held := <-waiter.granted:

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/google/btree"
+
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 // minNewCommandCount commands of new work may always run, so other work cannot starve them.
@@ -42,6 +44,8 @@ type slot struct {
 type gateWaiter struct {
 	startTS, sequence uint64
 	granted           chan slot
+	// isGranted is set after granted has its element.
+	isGranted scheduler.Event
 }
 
 func newGate() *gate {
@@ -141,5 +145,6 @@ func (g *gate) grantSlots() {
 	for g.queue.Len() > 0 && g.hasRoom() {
 		waiter, _ := g.queue.DeleteMin()
 		waiter.granted <- g.takeSlot(true)
+		waiter.isGranted.Set()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 // loadModel is sessions that lock, prewrite and commit through several adapters, on
@@ -214,5 +215,28 @@ func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
 		c.gate.update(0, true)
 		_, err = c.Admit(canceled, Command{NewWorkTS: 30})
 		require.NoError(t, err)
+	})
+}
+
+func TestNewWorkWaitsForGateOnItsLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, loop := NewController(), scheduler.NewLoop()
+		defer loop.Close()
+		c.gate.isActive.Store(true)
+		var running Permit
+		for range minNewCommandCount {
+			running, _ = c.Admit(t.Context(), Command{NewWorkTS: 1})
+		}
+		time.AfterFunc(time.Millisecond, running.Release)
+		var err error
+		var isOnLoop bool
+		startTime := time.Now()
+		loop.Do(t.Context(), func(ctx context.Context) {
+			_, err = c.Admit(ctx, Command{NewWorkTS: 2})
+			isOnLoop = scheduler.GetLoop(ctx) != nil
+		})
+		require.NoError(t, err)
+		require.True(t, isOnLoop)
+		require.Equal(t, time.Millisecond, time.Since(startTime))
 	})
 }

@@ -242,7 +242,25 @@ func TestWaiterWhoseGrantIsCommittingIgnoresTimeoutAndDeadlock(t *testing.T) {
 		require.NotZero(t, commit.waitForResponse(t).CommitVersion)
 		require.Empty(t, waiter.waitForResponse(t).Errors)
 		require.Equal(t, "new", string(waiter.response.Results[0].Value))
-		require.False(t, f.waits.HasWaiters())
+		require.True(t, waiter.hasStayedOnLoop && !f.waits.HasWaiters())
+	})
+}
+
+func TestLockWaitTimesOutOnLoopAtItsDeadline(t *testing.T) {
+	runWithUncachedRow(t, func(t *testing.T, f *suspensionFixture) {
+		f.prewriteKeys("new", f.key)
+		for _, timeout := range []time.Duration{5 * time.Millisecond, 900 * time.Millisecond} {
+			request := f.buildLockRequest(f.key, fairMode)
+			request.WaitTimeout = timeout.Milliseconds()
+			waiter := startOnLoop(f.ctx, f.fixture, f.Service.KvPessimisticLock, request)
+			time.Sleep(timeout - 1)
+			require.True(t, f.waits.HasWaiters())
+			time.Sleep(1)
+			synctest.Wait()
+			require.False(t, f.waits.HasWaiters())
+			require.NotNil(t, waiter.waitForResponse(t).Errors[0].Locked)
+			require.True(t, waiter.hasStayedOnLoop)
+		}
 	})
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parvane/kvbridge/internal/adapter/deadlock"
-	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
@@ -133,29 +132,26 @@ func (m *Manager) addEdge(queue *keyQueue, waiter *Waiter, lock *kvrpcpb.LockInf
 
 // Wait blocks until the wait of an enqueued waiter ends.
 func (m *Manager) Wait(ctx context.Context, waiter *Waiter) Outcome {
-	if time.Until(waiter.Deadline) > scheduler.MaxSuspension && waiter.ended.Suspend(ctx) {
+	timer := time.AfterFunc(time.Until(waiter.Deadline), func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		// A waiter whose grant is being committed is not told that it timed out.
+		m.interrupt(waiter, Outcome{Kind: TimedOut})
+	})
+	defer timer.Stop()
+	if waiter.ended.SuspendWithoutLimit(ctx) {
 		return <-waiter.outcome
 	}
-	timer := time.NewTimer(time.Until(waiter.Deadline))
-	defer timer.Stop()
-	interruption := Outcome{Kind: TimedOut}
 	select {
 	case outcome := <-waiter.outcome:
 		return outcome
-	case <-timer.C:
 	case <-ctx.Done():
-		interruption = Outcome{Kind: Canceled, Err: ctx.Err()}
 	}
+	canceled := Outcome{Kind: Canceled, Err: ctx.Err()}
 	m.mutex.Lock()
-	m.interrupt(waiter, interruption)
-	m.mutex.Unlock()
-	// A waiter whose grant is being committed must not be told that it timed out.
-	select {
-	case outcome := <-waiter.outcome:
-		return outcome
-	case <-ctx.Done():
-		return Outcome{Kind: Canceled, Err: ctx.Err()}
-	}
+	defer m.mutex.Unlock()
+	m.interrupt(waiter, canceled)
+	return canceled
 }
 
 // Cancel removes an enqueued waiter for which Wait will not be called.

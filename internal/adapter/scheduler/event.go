@@ -35,7 +35,12 @@ func (e *Event) Set() {
 
 // Suspend waits for the event while the command of ctx is on its loop, and reports whether the event
 // is set. After false the command is on a goroutine, where it must wait by other means.
-func (e *Event) Suspend(ctx context.Context) bool {
+func (e *Event) Suspend(ctx context.Context) bool { return e.suspend(ctx, true) }
+
+// SuspendWithoutLimit is Suspend for an event that the caller's own timer sets. Only the end of its queue's context detaches the command.
+func (e *Event) SuspendWithoutLimit(ctx context.Context) bool { return e.suspend(ctx, false) }
+
+func (e *Event) suspend(ctx context.Context, isLimited bool) bool {
 	if e.IsSet() {
 		return true
 	}
@@ -46,7 +51,7 @@ func (e *Event) Suspend(ctx context.Context) bool {
 		t.detach()
 		return false
 	}
-	for {
+	for t.isLimited = isLimited; ; {
 		if t.next = e.waiters.Load(); t.next == eventSet {
 			return true
 		} else if e.waiters.CompareAndSwap(t.next, t) {

@@ -32,7 +32,9 @@ type task struct {
 	isDetached bool
 	// isReady is set while a suspended task is in Loop.ready.
 	isReady bool
-	cost    int
+	// isLimited means that the present suspension ends after MaxSuspension.
+	isLimited bool
+	cost      int
 	// index is the task's index in Loop.suspended, and sweepCount that of the loop at its suspension.
 	index, sweepCount int
 	// next links the waiters of an Event.
@@ -148,7 +150,7 @@ func (l *Loop) armSweep() {
 
 // sweep detaches the tasks that were suspended before the previous sweep and still wait.
 func (l *Loop) sweep() {
-	l.detachWaiting(func(t *task) bool { return t.sweepCount < l.sweepCount })
+	l.detachWaiting(func(t *task) bool { return t.isLimited && t.sweepCount < l.sweepCount })
 	l.sweepCount++
 	l.isSweepArmed = false
 }
