@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -64,7 +65,7 @@ func newFixture(t testing.TB) *fixture {
 	return newFixtureWithOwnership(t, ownership.Config{DB: memkv.New(), LeaseDuration: time.Hour})
 }
 
-// newFixtureWithOwnership takes the store, the lease duration and the clock from config.
+// newFixtureWithOwnership takes the store, the lease duration, the clock and the cache size from config.
 func newFixtureWithOwnership(t testing.TB, config ownership.Config) *fixture {
 	f := startFixture(t, config, func() {})
 	// Until a heartbeat has followed the first timestamp, every read also reads the fence.
@@ -87,7 +88,7 @@ func startFixture(t testing.TB, config ownership.Config, beforeService func()) *
 	f := &fixture{t: t, ctx: t.Context(), loop: scheduler.NewLoop(), store: &countingStore{DB: config.DB}}
 	t.Cleanup(f.loop.Close)
 	engineConfig := engine.DefaultConfig()
-	engineConfig.Loop = f.loop
+	engineConfig.Loop, engineConfig.CacheBytes = f.loop, cmp.Or(config.Engine.CacheBytes, engineConfig.CacheBytes)
 	f.lastTS.Store(oracle.ComposeTS(1_000_000, 0))
 	getTimestamp := func(ctx context.Context) (uint64, error) {
 		if f.isPlacementFrozen.Load() {

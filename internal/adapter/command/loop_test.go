@@ -15,8 +15,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -70,6 +72,7 @@ func runWithUncachedRow(t *testing.T, test func(*testing.T, *suspensionFixture))
 		keys, startTime := buildKeys(bulkKeyCount), time.Now()
 		f := &suspensionFixture{faults: faultkv.Wrap(memkv.New()), key: keys[1]}
 		f.fixture = newFixtureWithOwnership(t, ownership.Config{DB: f.faults, LeaseDuration: time.Hour,
+			Engine:    engine.Config{CacheBytes: 1}, // The cache of heads has a minimum size, but that of blocks has none.
 			ReadClock: func() time.Duration { return time.Since(startTime) + time.Duration(f.clockOffset.Load()) }})
 		f.putKeys("old", keys...) // A bulk commit bypasses the cache.
 		f.checkpoint()
@@ -81,9 +84,15 @@ func (f *suspensionFixture) checkpoint() {
 	require.NoError(f.t, f.config.Regions.FindOpenRegion(f.context).Range.Checkpoint(f.ctx))
 }
 
+// holdNextRead needs no matcher, because no background read starts while virtual time stands still.
+func (f *suspensionFixture) holdNextRead() *faultkv.Hold {
+	synctest.Wait()
+	return f.faults.HoldRead(nil, faultkv.AfterStore)
+}
+
 // startHeldGet returns a get whose store read has its result, but has not returned it.
 func (f *suspensionFixture) startHeldGet() (*loopCall[*kvrpcpb.GetResponse], *faultkv.Hold) {
-	hold := f.faults.HoldRead(faultkv.MatchReadKey(f.key), faultkv.AfterStore)
+	hold := f.holdNextRead()
 	f.t.Cleanup(hold.Release)
 	call := startOnLoop(f.ctx, f.fixture, f.Service.KvGet, &kvrpcpb.GetRequest{Context: f.context, Key: f.key, Version: f.allocateTS()})
 	require.True(f.t, isClosed(hold.Reached()) && !call.isFinished)
@@ -119,7 +128,7 @@ func TestSuspendedReadRunsAgainAfterRangeDeletion(t *testing.T) {
 
 func TestSplitWaitsForSuspendedWrite(t *testing.T) {
 	runWithUncachedRow(t, func(t *testing.T, f *suspensionFixture) {
-		hold := f.faults.HoldRead(faultkv.MatchReadKey(f.key), faultkv.AfterStore)
+		hold := f.holdNextRead()
 		prewrite := startOnLoop(f.ctx, f.fixture, f.Service.KvPrewrite, f.buildPrewrite(f.allocateTS(), []byte("new"), f.key))
 		split := startOnLoop(f.ctx, f.fixture, func(ctx context.Context, key []byte) (_ any, _ error) {
 			scheduler.Detach(ctx)
@@ -170,7 +179,7 @@ func TestWriteThatFailsAfterSuspensionLeavesNoMark(t *testing.T) {
 	runWithUncachedRow(t, func(t *testing.T, f *suspensionFixture) {
 		request := f.buildPrewrite(f.allocateTS(), make([]byte, 1000), f.key)
 		request.TryOnePc = true
-		hold := f.faults.HoldRead(faultkv.MatchReadKey(f.key), faultkv.AfterStore)
+		hold := f.holdNextRead()
 		prewrite := startOnLoop(f.ctx, f.fixture, f.Service.KvPrewrite, request)
 		f.config.MaxEntryBytes = 500 // It is checked after the rule has marked the key and noted the commit.
 		hold.Release()
@@ -187,7 +196,7 @@ func TestClosedStreamEndsItsReadsAndWaitsButNotItsWrites(t *testing.T) {
 		ctx, closeStream := context.WithCancel(f.ctx)
 		lockedKey, writtenKey := []byte("locked"), []byte("written")
 		f.prewriteKeys("value", lockedKey)
-		commitHold, readHold := f.faults.HoldCommit(faultkv.MatchWrittenData(writtenKey), faultkv.BeforeStore), f.faults.HoldRead(faultkv.MatchReadKey(f.key), faultkv.AfterStore)
+		commitHold, readHold := f.faults.HoldCommit(faultkv.MatchWrittenData(writtenKey), faultkv.BeforeStore), f.holdNextRead()
 		request := f.buildAsyncPrewrite(f.allocateTS(), writtenKey, writtenKey)
 		makePessimistic(request)
 		committing := startOnLoop(ctx, f.fixture, f.Service.KvPrewrite, request)
@@ -284,7 +293,7 @@ func TestScanOverManyDeletedRowsLeavesLoop(t *testing.T) {
 
 func TestConcurrentStatusChecksStayOnLoop(t *testing.T) {
 	runWithUncachedRow(t, func(t *testing.T, f *suspensionFixture) {
-		hold := f.faults.HoldRead(faultkv.MatchReadKey(f.key), faultkv.AfterStore)
+		hold := f.holdNextRead()
 		request := &kvrpcpb.CheckTxnStatusRequest{Context: f.context, PrimaryKey: f.key, LockTs: f.timestamps.latest.Load()}
 		first, second := startOnLoop(f.ctx, f.fixture, f.Service.KvCheckTxnStatus, request), startOnLoop(f.ctx, f.fixture, f.Service.KvCheckTxnStatus, request)
 		f.putKeys("value", []byte("other"))
@@ -292,6 +301,25 @@ func TestConcurrentStatusChecksStayOnLoop(t *testing.T) {
 		hold.Release()
 		require.Equal(t, first.waitForResponse(t), second.waitForResponse(t))
 		require.True(t, first.hasStayedOnLoop && second.hasStayedOnLoop)
+	})
+}
+
+// A server recovers the panic on the command's coroutine, as this test does.
+func TestPanicInRuleFreesLatchAndLeavesLoopRunning(t *testing.T) {
+	runWithUncachedRow(t, func(t *testing.T, f *suspensionFixture) {
+		hold, request := f.holdNextRead(), f.buildPrewrite(f.allocateTS(), nil, f.key)
+		panicking := startOnLoop(f.ctx, f.fixture, func(ctx context.Context, key []byte) (reason any, _ error) {
+			defer func() { reason = recover() }()
+			return nil, f.write(ctx, newFinishCommand(f.context, key), func(batch *txn.Batch) error {
+				_, _, _ = txn.Prewrite(batch, request)
+				panic("defect")
+			})
+		}, f.key)
+		next := startOnLoop(f.ctx, f.fixture, f.Service.KvPrewrite, f.buildPrewrite(f.allocateTS(), nil, f.key))
+		require.False(t, panicking.isFinished || next.isFinished)
+		hold.Release()
+		require.Equal(t, "defect", panicking.waitForResponse(t))
+		require.Equal(t, &kvrpcpb.PrewriteResponse{}, next.waitForResponse(t))
 	})
 }
 
