@@ -76,17 +76,24 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 	}
 	defer permit.Release()
 	return s.runInRegion(ctx, command.context, command.lookup, func(region *ownership.Region) error {
-		if !command.skipsFenceCheck {
-			if err := region.Range.Engine().ConfirmFence(ctx); err != nil {
+		read := func() error {
+			return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
+				state.reader = txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
+				err := rule(&state.reader)
+				region.RecordRead(state.reader.ReadBytes)
 				return err
-			}
+			})
 		}
-		return region.Range.Read(ctx, command.options, func(snapshot mvcc.Snapshot) error {
-			state.reader = txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
-			err := rule(&state.reader)
-			region.RecordRead(state.reader.ReadBytes)
+		if command.skipsFenceCheck {
+			return read()
+		} else if len(command.keys) > 0 {
+			return region.Range.Engine().RunDuringConfirmation(ctx, read)
+		}
+		// A range read can stream its results.
+		if err := region.Range.Engine().ConfirmFence(ctx); err != nil {
 			return err
-		})
+		}
+		return read()
 	})
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -23,6 +24,24 @@ func (e *Engine) ConfirmFence(ctx context.Context) error {
 	} else if e.config.StartConfirmation == nil {
 		return e.ReadFence(ctx)
 	}
+	return e.store.WaitForResult(ctx, e.joinConfirmation(ctx))
+}
+
+// RunDuringConfirmation is ConfirmFence followed by read, but the store round trip of read can overlap the
+// confirmation's. So read must send nothing to a client, and its results are void after an error.
+func (e *Engine) RunDuringConfirmation(ctx context.Context, read func() error) error {
+	if e.config.OwnershipCheck != CheckLease || e.config.StartConfirmation == nil {
+		if err := e.ConfirmFence(ctx); err != nil {
+			return err
+		}
+		return read()
+	}
+	outcome := e.joinConfirmation(ctx)
+	err := read()
+	return cmp.Or(e.store.WaitForResult(ctx, outcome), err)
+}
+
+func (e *Engine) joinConfirmation(ctx context.Context) *future.Future {
 	c := &e.confirmations
 	c.mutex.Lock()
 	isFirst := c.next == nil
@@ -36,7 +55,7 @@ func (e *Engine) ConfirmFence(ctx context.Context) error {
 	} else if isFirst {
 		e.startConfirmation()
 	}
-	return e.store.WaitForResult(ctx, outcome)
+	return outcome
 }
 
 func (e *Engine) startConfirmation() {
