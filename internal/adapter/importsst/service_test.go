@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/import_sstpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -165,7 +167,10 @@ func TestFileThatARangeDeletionHasDamagedIsNotIngested(t *testing.T) {
 	require.Empty(t, f.ingest("t", f.writeFile(makePairs("t", 3000, 500, "old"))))
 	pairs := append(makePairs("t", 2000, 500, "new"), makePairs("tw", 2, 50_000, "new")...)
 	files := f.writeFile(pairs)
-	require.NoError(t, f.client.UnsafeDestroyRange(t.Context(), []byte("a"), []byte("z")))
+	// The goroutines of client-go's own call race on one request.
+	response, err := tikvpb.NewTikvClient(f.connections[0]).UnsafeDestroyRange(t.Context(), &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte("a"), EndKey: []byte("z")})
+	require.NoError(t, err)
+	require.Empty(t, response.Error)
 	require.Contains(t, f.ingest("t", files), "stale_command")
 	f.requireRows("t", nil)
 	require.Empty(t, f.ingest("t", f.writeFile(pairs)))
