@@ -84,7 +84,10 @@ func sendInBatch(ctx context.Context, connection *grpc.ClientConn, method rpcMet
 	wrapper, wrapped := reflect.New(method.batchWrapper), &tikvpb.BatchCommandsRequest_Request{}
 	wrapper.Elem().Field(0).Set(request)
 	reflect.ValueOf(wrapped).Elem().FieldByName("Cmd").Set(wrapper)
-	stream, err := tikvpb.NewTikvClient(connection).BatchCommands(ctx)
+	// gRPC-Go would serve a stream that has a deadline.
+	streamContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, cancel)
+	stream, err := tikvpb.NewTikvClient(connection).BatchCommands(streamContext)
 	if err == nil && stream.Send(&tikvpb.BatchCommandsRequest{Requests: []*tikvpb.BatchCommandsRequest_Request{wrapped}, RequestIds: []uint64{1}}) == nil {
 		_, _ = stream.Recv()
 	}

@@ -89,7 +89,9 @@ func (b *batchStream) sendWaiting() {
 	if time.Since(o.lastFeedback) >= healthFeedbackInterval {
 		o.waiting.HealthFeedback, o.lastFeedback = b.service.makeHealthFeedback(), time.Now()
 	}
-	b.transport.SendMessage(appendMessage(b.transport.BeginMessage(), &o.waiting))
+	buffer := appendMessage(b.transport.BeginMessage(), &o.waiting)
+	b.transport.SendMessage(buffer)
+	o.waitingCharge.Add(len(buffer) - o.waitingBytes)
 	o.waitingCharge.ChargeRemainder()
 	b.recordMessage(len(o.waiting.Responses), o.waitingCharge)
 	for _, call := range o.waitingCalls {
