@@ -15,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -91,7 +92,9 @@ func TestRawBatchGetOfLongValuesFinishesBesideOverwrites(t *testing.T) {
 
 func holdRawRead(faults *faultkv.DB, point faultkv.HoldPoint) *faultkv.Hold {
 	table := mvcc.HeadKey(mvcc.Raw, nil)
-	return faults.HoldRead(func(queries []kv.Query) bool { return bytes.HasPrefix(queries[0].Begin, table) }, point)
+	return faults.HoldRead(func(queries []kv.Query) bool {
+		return bytes.HasPrefix(bytes.TrimPrefix(queries[0].Begin, []byte{segment.RunTable}), table)
+	}, point)
 }
 
 // The get finds no write in progress. Its store read is then repeated between two steps of the put.
@@ -101,9 +104,15 @@ func TestRawBatchGetSeesNoPartOfLargePut(t *testing.T) {
 		faults, lastKey := faultkv.Wrap(store), keys[len(keys)-1]
 		f := newFixtureWithOwnership(t, ownership.Config{DB: faults, LeaseDuration: time.Hour})
 		require.NoError(t, f.putRawKeys(0, keys...))
+		require.NoError(t, f.config.Regions.FindOpenRegion(f.context).Range.Checkpoint(f.ctx))
 		firstRead := holdRawRead(faults, faultkv.BeforeStore)
-		lastStep := faults.HoldCommit(func(commit *kv.Commit) bool {
-			return slices.ContainsFunc(commit.Mutations, func(m kv.Mutation) bool { return bytes.Equal(m.Key, mvcc.HeadKey(mvcc.Raw, lastKey)) })
+		// The commits from the intent on are that, the step with the first key, and a later one.
+		stepCount := 0
+		laterStep := faults.HoldCommit(func(commit *kv.Commit) bool {
+			if stepCount > 0 || slices.ContainsFunc(commit.Mutations, func(m kv.Mutation) bool { return mvcc.IntentRange().Contains(m.Key) }) {
+				stepCount++
+			}
+			return stepCount == 3
 		}, faultkv.BeforeStore)
 		var commands errgroup.Group
 		var response *kvrpcpb.RawBatchGetResponse
@@ -113,11 +122,11 @@ func TestRawBatchGetSeesNoPartOfLargePut(t *testing.T) {
 		})
 		<-firstRead.Reached()
 		commands.Go(func() error { return f.putRawKeys(1, keys...) })
-		<-lastStep.Reached()
+		<-laterStep.Reached()
 		store.AdvanceVersion(6 * kv.VersionsPerSecond)
 		firstRead.Release()
 		time.Sleep(time.Second)
-		lastStep.Release()
+		laterStep.Release()
 		require.NoError(t, commands.Wait())
 		require.Len(t, response.Pairs, 2)
 		require.Equal(t, response.Pairs[0].Value[0], response.Pairs[1].Value[0])

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -27,8 +28,8 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return err
 	}
 	// The segments at the bounds are rewritten while the other commands still run.
-	heads := mvcc.HeadRange(keyspace, span)
-	if err := r.runWithoutLatches(ctx, func() error { return r.log.CutSegments(heads.Begin, heads.End) }); err != nil {
+	cutKeys := writelog.ListBounds(mvcc.PackableRanges(keyspace, span))
+	if err := r.runWithoutLatches(ctx, func() error { return r.log.CutSegments(cutKeys...) }); err != nil {
 		return err
 	}
 	r.mutex.Lock()

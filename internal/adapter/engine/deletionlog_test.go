@@ -30,7 +30,7 @@ func TestRangeDeletionBySuccessorRevivesNoDeletedRow(t *testing.T) {
 				o := startOwner(t, store, newTestConfig())
 				o.writeDeletedRow("key")
 				require.NoError(t, o.Checkpoint(t.Context()))
-				hold := o.faults.HoldRead(func(queries []kv.Query) bool { return mvcc.GetTableClass(queries[0].Begin) == mvcc.HistoryClass }, faultkv.BeforeStore)
+				hold := o.faults.HoldRead(readsOldVersions, faultkv.BeforeStore)
 				isFound := startAsync(func() bool { return findsRow(o) })
 				receive(t, hold.Reached())
 				require.NoError(t, replaceRange(o).DeleteRange(t.Context(), mvcc.Transactional, nil, nil))

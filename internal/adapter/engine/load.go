@@ -93,7 +93,8 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 	for index, load := range loads {
 		err := err
 		if err == nil {
-			err = load.region.tables.LoadManifests(firstPages[len(loads)+index])
+			rangeCount := len(load.region.tables.GetDirectory().GetRanges())
+			err = load.region.tables.LoadManifests(firstPages[len(loads)+index*rangeCount:][:rangeCount])
 		}
 		switch {
 		case err != nil:
@@ -113,14 +114,14 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 // Commands wait for this, so it usually takes one round trip.
 func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*writelog.RevokedLog, firstPages []kv.Result, err error) {
 	intents, headerKeys := mvcc.IntentRange(), commitlog.HeaderRange()
-	queries := append(make([]kv.Query, 0, 4+2*len(loads)),
+	queries := append(make([]kv.Query, 0, 4+6*len(loads)),
 		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End}, mvcc.BuildSafePointQuery())
 	for _, load := range loads {
 		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
 		queries = append(queries, kv.Query{Begin: locks.Begin, End: locks.End, ByteLimit: max(mvcc.ScanPageBytes/len(loads), 1)})
 	}
 	for _, load := range loads {
-		queries = append(queries, load.region.tables.MakeManifestQuery())
+		queries = load.region.tables.AppendManifestQueries(queries)
 	}
 	ingestKeys := upload.IngestRange()
 	results, err := e.tables.ReadStore(append(queries, kv.Query{Begin: ingestKeys.Begin, End: ingestKeys.End}))

@@ -34,8 +34,15 @@ func readsRuns(queries []kv.Query) bool {
 	return slices.ContainsFunc(queries, func(query kv.Query) bool { return query.Begin[0] == segment.RunTable })
 }
 
+func readsOldVersions(queries []kv.Query) bool {
+	key := queries[0].Begin
+	return mvcc.GetTableClass(key) == mvcc.HistoryClass || key[0] == segment.RunTable && key[1] == segment.HistoryTable
+}
+
 func TestReadWithOldManifestOutlastsAMerge(t *testing.T) {
 	c := startPackedRows(t, 0)
+	// The new owner reads an index first, and then a block.
+	c.move()
 	o, key, ts := c.regions[0], formatRowKey(100), c.latestTS
 	hold := o.faults.HoldRead(readsRuns, faultkv.BeforeStore)
 	value := startAsync(func() string { return o.getAt(key, ts) })

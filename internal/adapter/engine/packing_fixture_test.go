@@ -223,8 +223,11 @@ func (c *packedCluster) verifyRows() {
 	}
 }
 
-func (o *owner) readManifests() []*segment.Manifest {
-	pairs, err := kv.ReadRange(o.t.Context(), o.store, o.getReadVersion(), segment.MakeQuery(mvcc.HeadRange(mvcc.Transactional, mvcc.Span{})))
+// readManifests returns the segments of the transactional heads.
+func (o *owner) readManifests() []*segment.Manifest { return o.readTableManifests("h", "i") }
+
+func (o *owner) readTableManifests(begin, end string) []*segment.Manifest {
+	pairs, err := kv.ReadRange(o.t.Context(), o.store, o.getReadVersion(), segment.MakeQuery(kv.Range{Begin: []byte(begin), End: []byte(end)}))
 	require.NoError(o.t, err)
 	manifests, err := segment.DecodeManifests(pairs)
 	require.NoError(o.t, err)
@@ -246,11 +249,12 @@ func (c *packedCluster) verifyStore() {
 	require.NoError(c.t, o.engine.CollectAbandoned(c.t.Context(), o.lease.IsRevoked))
 	o.checkStore()
 	var listedKeys []string
-	for _, m := range o.readManifests() {
+	for _, m := range o.readTableManifests("0", "z") {
 		require.True(c.t, m.Keys.Contains(m.Keys.Begin))
-		for _, bound := range c.bounds {
-			key := mvcc.HeadKey(mvcc.Transactional, []byte(bound))
-			require.False(c.t, m.Keys.Contains(key) && !slices.Equal(m.Keys.Begin, key), "segment %q spans the region bound %q", m.Keys, bound)
+		for _, bound := range c.bounds[1:len(c.regions)] {
+			for _, key := range mvcc.ListCutKeys([][]byte{[]byte(bound)}) {
+				require.False(c.t, m.Keys.Contains(key) && !slices.Equal(m.Keys.Begin, key), "segment %q spans the region bound %q", m.Keys, bound)
+			}
 		}
 		for _, run := range m.Runs {
 			for index := range run.ValueCount {

@@ -25,7 +25,7 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "conversion clears heads that it has not read", File: "packer/plainkeys.go", Test: "TestPlainHeadsAreServedAndPackedOverTime",
-			Original:    "keys.End = makeSeparator(rows[len(rows)-1].Key, pair.Key)",
+			Original:    "keys.End = segment.MakeSeparator(rows[len(rows)-1].Key, pair.Key)",
 			Replacement: "",
 		},
 		{
@@ -95,7 +95,7 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "range deletion relies on its earlier cuts", File: "writelog/segments.go", Test: "TestRangeDeletionCutsASegmentThatSpansItsBoundAgain",
-			Original:    "change.CutSegments([][]byte{keys.Begin, keys.End}, r.log.stepBytes/2)",
+			Original:    "change.CutSegments(ListBounds(ranges), r.log.stepBytes/2)",
 			Replacement: "error(nil)",
 		},
 		{

@@ -24,11 +24,7 @@ func (r *Range) PrepareSplit(ctx context.Context, keys [][]byte) error {
 
 // CutForSplit divides the segments at the ascending, distinct keys. A split requires it after Close.
 func (r *Range) CutForSplit(keys [][]byte) error {
-	storeKeys := make([][]byte, len(keys))
-	for index, key := range keys {
-		storeKeys[index] = mvcc.HeadKey(mvcc.Transactional, key)
-	}
-	return r.log.CutSegments(storeKeys...)
+	return r.log.CutSegments(mvcc.ListCutKeys(keys)...)
 }
 
 // PackPlainHeads converts some of the heads that were written in format 2, and reports whether there were any.

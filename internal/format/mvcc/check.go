@@ -106,7 +106,11 @@ func CheckSpan(ctx context.Context, db kv.DB, options CheckOptions) (total Check
 // different keys: the chunks of documents among few, and the heads among all.
 func findPartKeys(ctx context.Context, db kv.DB, keyspace Keyspace, span Span, concurrency int) (keys [][]byte, err error) {
 	const partsPerWorker, minPartBytes, maxPartBytes = 8, 4 << 20, 1 << 30
-	for _, table := range append(DataRanges(keyspace, span), segment.GetTableRange(segment.RunTable, HeadRange(keyspace, span))) {
+	tables := DataRanges(keyspace, span)
+	for _, keys := range PackableRanges(keyspace, span) {
+		tables = append(tables, segment.GetTableRange(segment.RunTable, keys))
+	}
+	for _, table := range tables {
 		size, err := db.EstimateSize(ctx, table)
 		if err != nil {
 			return nil, err

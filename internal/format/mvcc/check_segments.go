@@ -12,8 +12,10 @@ import (
 // check verifies how the part's rows are packed, and then its keys.
 func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSource, options *CheckOptions) (total CheckReport, err error) {
 	store := &checkReader{ctx: ctx, source: snapshots, pageBytes: options.PageBytes}
-	if p.keyspace == Transactional {
-		if total, err = p.checkSegments(new(*store)); err != nil {
+	segmentStore := *store
+	for _, keys := range PackableRanges(p.keyspace, p.span) {
+		report, err := p.checkSegments(&segmentStore, keys)
+		if total.add(report); err != nil {
 			return total, err
 		}
 	}
@@ -22,9 +24,10 @@ func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSourc
 	return total, err
 }
 
-// checkSegments verifies each segment that starts in the part at one store version.
-func (p checkPart) checkSegments(store *checkReader) (CheckReport, error) {
-	c, rest := checker{checkPart: p, store: store, maxProblemCount: maxReportedProblems}, HeadRange(p.keyspace, p.span)
+// checkSegments verifies each segment that starts in rest at one store version.
+func (p checkPart) checkSegments(store *checkReader, rest kv.Range) (CheckReport, error) {
+	c := checker{checkPart: p, store: store, maxProblemCount: maxReportedProblems}
+	store.snapshot = nil
 	for failedCount := 0; !rest.IsEmpty(); {
 		err := store.renewSnapshot()
 		if err == nil {
@@ -36,7 +39,7 @@ func (p checkPart) checkSegments(store *checkReader) (CheckReport, error) {
 				failedCount = 0
 			}
 			for _, problem := range problems {
-				c.addProblem(UserKey(problem.Begin), "segment: %s", problem.Description)
+				c.addProblem(parseSplitPoint(problem.Begin), "segment: %s", problem.Description)
 			}
 		}
 		if failedCount++; err != nil && (!kv.IsRetryable(err) || failedCount == maxFailedPassCount) {
@@ -55,7 +58,7 @@ func (p checkPart) checkReadableKeys(store *checkReader, options *CheckOptions) 
 		if !isDamaged {
 			return total, err
 		}
-		skipped := p.span.Intersect(Span{Start: UserKey(damage.Keys.Begin), End: UserKey(damage.Keys.End)})
+		skipped := p.span.Intersect(coverStoreKeys(damage.Keys))
 		if before := (checkPart{p.keyspace, Span{p.span.Start, skipped.Start}}); len(skipped.Start) > 0 && !before.span.IsEmpty() {
 			report, err := before.checkReadableKeys(store, options)
 			if total.add(report); err != nil {

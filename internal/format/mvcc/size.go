@@ -73,15 +73,20 @@ func (s *regionSize) sampleSplitKeys(ctx context.Context, db kv.DB, spacingBytes
 			return nil, fmt.Errorf("get split points: %w", err)
 		}
 		for _, point := range points {
-			key := parseSplitPoint(point)
-			if table.keyspace != Transactional {
-				key = ComputeRawSplitKey(key)
-			}
-			keys = append(keys, TruncateSplitKey(key))
+			keys = append(keys, makeSplitKey(table.keyspace, point))
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	return keys, nil
+}
+
+// makeSplitKey returns a split key next to the store key point, which it can alias.
+func makeSplitKey(keyspace Keyspace, point []byte) []byte {
+	key := parseSplitPoint(point)
+	if keyspace != Transactional {
+		key = ComputeRawSplitKey(key)
+	}
+	return TruncateSplitKey(key)
 }
 
 // ComputeRawSplitKey returns a split key whose memcomparable form is just below rawKey.
@@ -123,15 +128,20 @@ func findUserSplitKeys(ctx context.Context, db kv.DB, table kv.Range, span Span,
 // parseSplitPoint returns a user key whose data is next to point. A point need not be
 // a stored key: FoundationDB's shard boundaries are the shortest prefixes that separate two keys.
 func parseSplitPoint(point []byte) []byte {
-	key, _, err := parseDataKey(point)
-	if err != nil {
-		// The encoding follows each group of 8 bytes with a marker.
-		for group := range slices.Chunk(point[1:], 9) {
-			key = append(key, group[:min(len(group), 8)]...)
+	if point[0] == segment.RunTable {
+		begin, _, err := segment.ParseKey(point)
+		if err != nil || !segment.IsPackable(begin) {
+			return nil
 		}
+		point = begin
 	}
-	if point[0] == segment.RunTable && len(key) > 0 {
-		return UserKey(key)
+	key, _, err := parseDataKey(point)
+	if err == nil {
+		return key
+	}
+	// The encoding follows each group of 8 bytes with a marker.
+	for group := range slices.Chunk(point[1:], 9) {
+		key = append(key, group[:min(len(group), 8)]...)
 	}
 	return key
 }

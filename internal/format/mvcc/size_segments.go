@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -20,7 +21,7 @@ func readPackedRows(ctx context.Context, db kv.DB, bounds Bounds) (rows packedRo
 	version, err := db.GetReadVersion(ctx, kv.PriorityDefault)
 	if err == nil {
 		rows.read = func(queries []kv.Query) ([]kv.Result, error) { return db.Read(ctx, version, queries) }
-		rows.manifests, err = segment.ReadManifests(rows.read, HeadRange(Transactional, bounds.GetSpan(Transactional)))
+		rows.manifests, err = packed.ReadRegionManifests(rows.read, bounds.ListPackableRanges(), nil)
 	}
 	if err != nil {
 		return rows, fmt.Errorf("read manifests: %w", err)
@@ -42,12 +43,14 @@ func countDecodedBytes(manifests ...*segment.Manifest) (byteCount int64) {
 // first key, as often as its size requires, because a split anywhere else would have to rewrite it.
 func (p packedRows) sampleKeys(spacingBytes, maxWholeBytes int64) (keys [][]byte, _ error) {
 	var unsampledBytes int64
+	var keyspace Keyspace
 	addBytes := func(storeKey []byte, byteCount int64) {
 		for unsampledBytes += byteCount; unsampledBytes > spacingBytes; unsampledBytes -= spacingBytes {
-			keys = append(keys, append([]byte{}, TruncateSplitKey(UserKey(storeKey))...))
+			keys = append(keys, append([]byte{}, makeSplitKey(keyspace, storeKey)...))
 		}
 	}
 	for _, manifest := range p.manifests {
+		keyspace = Keyspace(max(bytes.IndexByte(headTables[:], manifest.Keys.Begin[0]), int(Transactional)))
 		if byteCount := countDecodedBytes(manifest); byteCount <= maxWholeBytes {
 			addBytes(manifest.Keys.Begin, byteCount)
 			continue

@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ const (
 	slotBytes          = 8
 	// Rows up to maxNarrowRowBytes on average are probably index entries, which short scans read from every run.
 	maxNarrowRowBytes = 128
+	indexOnlyBytes    = 16 << 20
 )
 
 // Cache holds the indexes and decoded blocks of runs. It is safe for concurrent use. A nil Cache holds nothing.
@@ -25,6 +27,7 @@ const (
 // used again. So a long scan evicts no block that is in repeated use. A hit only sets a flag, as in S3-FIFO.
 type Cache struct {
 	capacityBytes int
+	omitsBlocks   bool
 
 	mutex                sync.RWMutex
 	runs                 map[string]*cachedRun
@@ -63,12 +66,10 @@ func (e *entry) markUsed() {
 	}
 }
 
-// NewCache returns a cache of capacityBytes, or nil if that is 0.
+// NewCache returns a cache of capacityBytes. With 0 it holds no blocks, but still
+// indexOnlyBytes of indexes, without which every read takes two round trips.
 func NewCache(capacityBytes int) *Cache {
-	if capacityBytes == 0 {
-		return nil
-	}
-	return &Cache{capacityBytes: capacityBytes, runs: map[string]*cachedRun{}}
+	return &Cache{capacityBytes: cmp.Or(capacityBytes, indexOnlyBytes), omitsBlocks: capacityBytes == 0, runs: map[string]*cachedRun{}}
 }
 
 // GetUsedBytes returns the memory of the entries.
@@ -122,7 +123,7 @@ func (c *Cache) addIndex(prefix []byte, index *sortedrun.Index) *cachedRun {
 }
 
 func (c *Cache) addBlock(run *cachedRun, blockIndex int, rows *block.Block, isProtected bool) {
-	if c == nil {
+	if c == nil || c.omitsBlocks {
 		return
 	}
 	added, destination := &entry{run: run, rows: rows, blockIndex: blockIndex, memoryBytes: entryOverheadBytes + rows.GetMemoryBytes()}, &c.probation

@@ -32,7 +32,7 @@ func TestLongScanEvictsNoBlockInRepeatedUse(t *testing.T) {
 
 func TestWrittenRunsOfNarrowRowsOutlastScansAndReplacedRuns(t *testing.T) {
 	f, cache := newFixture(t), NewCache(smallCacheBytes)
-	directory := NewDirectory(allKeys, cache)
+	directory := NewDirectory([]kv.Range{allKeys}, cache)
 	directory.Load(nil)
 	replaceSegment := func(keys kv.Range, rows rowMap) {
 		directory.BeginChange(f.version)

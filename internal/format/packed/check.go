@@ -95,7 +95,7 @@ func (c *segmentCheck) checkManifest() (*segment.Manifest, error) {
 		c.addProblem("manifest %x starts inside the segment", pairs[0].Key)
 	}
 	if pairs := results[1].Pairs; len(pairs) > 0 {
-		c.addProblem("head %x is stored inside the segment, where no read finds it", pairs[0].Key)
+		c.addProblem("key %x is stored inside the segment, where no read finds it", pairs[0].Key)
 	}
 	return manifests[0], nil
 }

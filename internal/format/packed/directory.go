@@ -28,8 +28,8 @@ type period struct {
 // A commit gets a version above every version that was known before it was sent. So the manifests
 // are certain up to the version that was latest at BeginChange, and again from that of EndChange.
 type Directory struct {
-	keys  kv.Range
-	cache *Cache
+	ranges []kv.Range
+	cache  *Cache
 	// periods are ordered newest first.
 	periods atomic.Pointer[[]period]
 	// finalVersion bounds the newest period once another region may change the manifests.
@@ -44,16 +44,16 @@ type Directory struct {
 	lastVersion kv.Version
 }
 
-// NewDirectory returns a directory of keys that is not loaded. cache may be nil.
-func NewDirectory(keys kv.Range, cache *Cache) *Directory {
-	d := &Directory{keys: keys, cache: cache}
+// NewDirectory returns a directory that is not loaded. ranges are ordered and in different tables, and cache may be nil.
+func NewDirectory(ranges []kv.Range, cache *Cache) *Directory {
+	d := &Directory{ranges: ranges, cache: cache}
 	d.periods.Store(new([]period))
 	d.finalVersion.Store(int64(unboundedVersion))
 	return d
 }
 
-// GetKeys returns the logical store keys of the region.
-func (d *Directory) GetKeys() kv.Range { return d.keys }
+// GetRanges returns the logical store keys that the region can pack.
+func (d *Directory) GetRanges() []kv.Range { return d.ranges }
 
 // IsLoaded reports whether Load or Inherit has supplied the manifests.
 func (d *Directory) IsLoaded() bool { return len(*d.periods.Load()) > 0 }
@@ -63,7 +63,10 @@ func (d *Directory) Load(manifests []*segment.Manifest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.newest == nil {
-		d.newest = &Layout{Keys: d.keys, Manifests: segment.Select(manifests, d.keys)}
+		d.newest = &Layout{Ranges: d.ranges}
+		for _, keys := range d.ranges {
+			d.newest.Manifests = append(d.newest.Manifests, segment.Select(manifests, keys)...)
+		}
 		d.periods.Store(&[]period{{d.newest, 0, unboundedVersion}})
 	}
 }
@@ -160,7 +163,7 @@ func (d *Directory) EndChange(commitVersion kv.Version, clearedBegins [][]byte, 
 		}
 	}
 	slices.SortFunc(manifests, func(a, b *segment.Manifest) int { return bytes.Compare(a.Keys.Begin, b.Keys.Begin) })
-	d.newest = &Layout{Keys: d.keys, Manifests: manifests}
+	d.newest = &Layout{Ranges: d.ranges, Manifests: manifests}
 	d.lastVersion = max(d.lastVersion, commitVersion)
 	d.finishChange()
 }
@@ -176,4 +179,30 @@ func (d *Directory) finishChange() {
 		periods = slices.Insert(periods[:min(len(periods), maxPeriodCount-1)], 0, period{d.newest, d.lastVersion, unboundedVersion})
 	}
 	d.periods.Store(&periods)
+}
+
+// AppendManifestQueries appends one query for each of ranges.
+func AppendManifestQueries(queries []kv.Query, ranges []kv.Range) []kv.Query {
+	for _, keys := range ranges {
+		queries = append(queries, segment.MakeQuery(keys))
+	}
+	return queries
+}
+
+// ReadRegionManifests returns the segments that start in ranges, in order. firstPages is nil, or has
+// the results of AppendManifestQueries. The manifests must not change between those and the calls of read.
+func ReadRegionManifests(read ReadFunc, ranges []kv.Range, firstPages []kv.Result) (manifests []*segment.Manifest, err error) {
+	queries := AppendManifestQueries(nil, ranges)
+	if firstPages == nil {
+		firstPages, err = read(queries)
+	}
+	if err == nil {
+		err = completeResults(read, queries, firstPages)
+	}
+	for index := 0; err == nil && index < len(ranges); index++ {
+		var decoded []*segment.Manifest
+		decoded, err = segment.DecodeManifests(firstPages[index].Pairs)
+		manifests = append(manifests, decoded...)
+	}
+	return manifests, err
 }

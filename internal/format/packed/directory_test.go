@@ -21,7 +21,7 @@ var (
 )
 
 func newOwner(t *testing.T) *owner {
-	o := &owner{fixture: newFixture(t), directory: NewDirectory(allKeys, NewCache(1<<20))}
+	o := &owner{fixture: newFixture(t), directory: NewDirectory([]kv.Range{allKeys}, NewCache(1<<20))}
 	o.writeSegment(leftKeys, makeRows(0, 50, 1, 20), makeRows(0, 50, 5, 20))
 	o.writeHeads(makeRows(50, 100, 1, 20))
 	o.directory.Load(o.readLayout().Manifests)
@@ -98,10 +98,10 @@ func TestCancelledChangeRestoresCertainty(t *testing.T) {
 	o := newOwner(t)
 	o.directory.BeginChange(o.version)
 	require.Nil(t, o.directory.FindLayout(o.version+1))
-	require.False(t, NewDirectory(leftKeys, nil).Inherit(o.directory))
+	require.False(t, NewDirectory([]kv.Range{leftKeys}, nil).Inherit(o.directory))
 	o.directory.CancelChange()
 	require.NotNil(t, o.directory.FindLayout(o.version+1))
-	successor := NewDirectory(rightKeys, nil)
+	successor := NewDirectory([]kv.Range{rightKeys}, nil)
 	require.True(t, successor.Inherit(o.directory))
 	require.Empty(t, successor.GetManifests())
 }

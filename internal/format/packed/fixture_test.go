@@ -15,7 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
-var allKeys = kv.PrefixRange([]byte{HeadTable})
+var allKeys = kv.PrefixRange([]byte("h"))
 
 // rowMap maps keys to values. An empty value is a tombstone.
 type rowMap map[string]string
@@ -106,7 +106,7 @@ func (f *fixture) readLayout() *Layout {
 	manifests, err := segment.ReadManifests(f.read, allKeys)
 	require.NoError(f.t, err)
 	f.takeCounts()
-	return &Layout{Keys: allKeys, Manifests: manifests}
+	return &Layout{Ranges: []kv.Range{allKeys}, Manifests: manifests}
 }
 
 // listExpected returns all rows of query, whatever its limits.

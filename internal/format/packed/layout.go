@@ -17,16 +17,24 @@ import (
 // ReadFunc runs queries on the store.
 type ReadFunc = func(queries []kv.Query) ([]kv.Result, error)
 
-// HeadTable is the first byte of the store key of a transactional head. No other table has segments.
-const HeadTable = 'h'
-
 // maxLayoutPartCount bounds the parts of manifests that one readLayout covers.
 const maxLayoutPartCount = 64
 
-// Layout lists all segments that overlap Keys at some version. It is not modified once it is shared.
+// Layout lists, in order, all segments that overlap Ranges at some version. It is not modified once it is shared.
 type Layout struct {
-	Keys      kv.Range
+	// Ranges has at most one element for each table.
+	Ranges    []kv.Range
 	Manifests []*segment.Manifest
+}
+
+// FindRange returns the element of Ranges in the table of key, or an empty range. The layout may be nil.
+func (l *Layout) FindRange(key []byte) kv.Range {
+	for index := 0; l != nil && index < len(l.Ranges); index++ {
+		if l.Ranges[index].Begin[0] == key[0] {
+			return l.Ranges[index]
+		}
+	}
+	return kv.Range{}
 }
 
 // DamageError is a block.ErrCorrupt that prevents a read of some of Keys.
@@ -70,16 +78,17 @@ func readLayout(read ReadFunc, keys kv.Range, isReverse bool) (*Layout, error) {
 	if err != nil {
 		return nil, locateDamage(keys, err)
 	}
-	return &Layout{Keys: keys, Manifests: manifests}, nil
+	return &Layout{Ranges: []kv.Range{keys}, Manifests: manifests}, nil
 }
 
 // findFirstPart returns the first part of keys, in the given direction, that lies in one segment or in none.
 // It reports false if the layout, which may be nil, does not cover that end of keys.
 func (l *Layout) findFirstPart(keys kv.Range, isReverse bool) (manifest *segment.Manifest, part kv.Range, isCovered bool) {
-	if l == nil || !l.Keys.Overlaps(keys) {
+	covered := l.FindRange(keys.Begin)
+	if !covered.Overlaps(keys) {
 		return nil, part, false
 	}
-	if part = intersect(keys, l.Keys); isReverse && !bytes.Equal(part.End, keys.End) || !isReverse && !bytes.Equal(part.Begin, keys.Begin) {
+	if part = intersect(keys, covered); isReverse && !bytes.Equal(part.End, keys.End) || !isReverse && !bytes.Equal(part.Begin, keys.Begin) {
 		return nil, part, false
 	}
 	overlapping := segment.Select(l.Manifests, part)
@@ -101,16 +110,18 @@ func (l *Layout) findFirstPart(keys kv.Range, isReverse bool) (manifest *segment
 // isPlain reports whether the store answers query as it is. The layout may be nil.
 func (l *Layout) isPlain(query *kv.Query) bool {
 	keys := kv.Range{Begin: query.Begin, End: query.End}
-	switch {
-	case len(query.Begin) == 0 || query.Begin[0] != HeadTable || query.End != nil && keys.IsEmpty():
+	if !segment.IsPackable(query.Begin) || query.End != nil && keys.IsEmpty() {
 		return true
-	case l == nil || !l.Keys.Contains(query.Begin):
+	}
+	covered := l.FindRange(query.Begin)
+	switch {
+	case !covered.Contains(query.Begin):
 		return false
 	case query.End == nil:
 		manifest, _ := segment.Find(l.Manifests, query.Begin)
 		return manifest == nil
 	}
-	return bytes.Compare(query.End, l.Keys.End) <= 0 && len(segment.Select(l.Manifests, keys)) == 0
+	return bytes.Compare(query.End, covered.End) <= 0 && len(segment.Select(l.Manifests, keys)) == 0
 }
 
 func intersect(a, b kv.Range) kv.Range {

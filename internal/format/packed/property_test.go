@@ -68,7 +68,7 @@ func TestReadsEqualSortedMap(t *testing.T) {
 		layouts := []*Layout{nil, f.readLayout(), partial}
 		for range 30 {
 			f.requireRead(rapid.SampledFrom(layouts).Draw(t, "layout"), cache, rapid.SliceOfN(queryGenerator, 1, 5).Draw(t, "queries")...)
-			require.True(t, cache == nil || cache.GetUsedBytes() <= cache.capacityBytes)
+			require.True(t, cache.GetUsedBytes() <= cache.capacityBytes)
 		}
 		for _, isReverse := range []bool{false, true} {
 			for query, hasMore := (kv.Query{Begin: allKeys.Begin, End: allKeys.End, ByteLimit: 20, Reverse: isReverse}), true; hasMore; {

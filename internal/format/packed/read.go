@@ -36,7 +36,7 @@ func (s Source) Read(read ReadFunc, queries []kv.Query) ([]kv.Result, error) {
 // run's row, even if that is a tombstone. read may change its version while the runs exist. No block is added to cache.
 func ScanRuns(read ReadFunc, cache *Cache, runs []sortedrun.Run, keys kv.Range, visit func(key, value []byte) error) error {
 	r := reader{fetcher: fetcher{cache: cache, isBackground: true}, keepsTombstones: true,
-		layout: &Layout{Keys: keys, Manifests: []*segment.Manifest{{Keys: keys, Runs: runs}}}}
+		layout: &Layout{Ranges: []kv.Range{keys}, Manifests: []*segment.Manifest{{Keys: keys, Runs: runs}}}}
 	for query, hasMore := (kv.Query{Begin: keys.Begin, End: keys.End, ByteLimit: maxWindowBytes}), !keys.IsEmpty(); hasMore; {
 		results, err := r.answerQueries(read, []kv.Query{query})
 		if err != nil {
@@ -121,7 +121,7 @@ func (r *reader) answerQueries(read ReadFunc, queries []kv.Query) ([]kv.Result, 
 
 // locatePart sets the next part of t, which is one of tasks.
 func (r *reader) locatePart(read ReadFunc, t *task, tasks []task) error {
-	if t.query.End == nil && r.layout != nil && r.layout.Keys.Contains(t.query.Begin) {
+	if t.query.End == nil && len(t.query.Begin) > 0 && r.layout.FindRange(t.query.Begin).Contains(t.query.Begin) {
 		t.manifest, _ = segment.Find(r.layout.Manifests, t.query.Begin)
 		t.hasPart = true
 	} else if r.layout.isPlain(&t.query) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tikv/client-go/v2/util/codec"
 
@@ -15,7 +17,7 @@ import (
 // The first byte of a store key selects its table. Both tables are in the order of the
 // segments, so one range clear in each removes any number of adjacent segments.
 const (
-	// ManifestTable is followed by the memcomparable form of a segment's first key, and a part's index.
+	// ManifestTable is followed by an order-preserving form of a segment's first key, and a part's index.
 	ManifestTable = 'e'
 	// RunTable is followed by the same form, a RunID and a value's index.
 	RunTable = 'r'
@@ -26,13 +28,61 @@ const (
 	runIDBytes     = 16
 )
 
+const (
+	// packableTables are the heads of all keyspaces and the history table of package mvcc.
+	packableTables = "135hv"
+	// HistoryTable is followed by a memcomparable key, and a suffix of up to historySuffixBytes.
+	HistoryTable       = 'v'
+	historySuffixBytes = 8
+)
+
+// IsPackable reports whether the table of storeKey can have segments.
+func IsPackable(storeKey []byte) bool {
+	return len(storeKey) > 0 && strings.IndexByte(packableTables, storeKey[0]) >= 0
+}
+
+// cutHistoryKey divides a key of HistoryTable after its memcomparable key. It reports false if that is incomplete.
+func cutHistoryKey(storeKey []byte) (prefix, suffix []byte, isComplete bool) {
+	const groupBytes, fullGroupMarker = 9, 0xff
+	for length := 1 + groupBytes; length <= len(storeKey); length += groupBytes {
+		if storeKey[length-1] != fullGroupMarker {
+			return storeKey[:length], storeKey[length:], true
+		}
+	}
+	return storeKey, nil, false
+}
+
 // RunID is never reused.
 type RunID struct {
 	Incarnation, Sequence uint64
 }
 
+// makePrefix preserves the order of begin. A history key is not encoded a second time, which the
+// longest would not survive. Its suffix is padded and followed by its length instead.
 func makePrefix(table byte, begin []byte) []byte {
-	return codec.EncodeBytes([]byte{table}, begin)
+	if len(begin) == 0 || begin[0] != HistoryTable {
+		return codec.EncodeBytes([]byte{table}, begin)
+	}
+	prefix, suffix, isComplete := cutHistoryKey(begin)
+	if !isComplete {
+		// No segment starts here, and the key differs from all that do within its own bytes.
+		return append([]byte{table}, begin...)
+	}
+	padded := [historySuffixBytes + 1]byte{historySuffixBytes: byte(min(len(suffix), historySuffixBytes+1))}
+	copy(padded[:historySuffixBytes], suffix)
+	return slices.Concat([]byte{table}, prefix, padded[:])
+}
+
+// MakeSeparator returns the shortest prefix of the stored key next that exceeds previous and at which a segment can start.
+func MakeSeparator(previous, next []byte) []byte {
+	length := 0
+	for length < len(previous) && previous[length] == next[length] {
+		length++
+	}
+	if prefix, _, _ := cutHistoryKey(next); next[0] == HistoryTable && len(prefix) > length {
+		return prefix
+	}
+	return next[:length+1]
 }
 
 // MakeRunPrefix returns sortedrun.Run.Prefix for a run of the segment that starts at begin.
@@ -59,7 +109,14 @@ func ListClears(keys kv.Range) []kv.Mutation {
 
 // ParseKey returns the first key of the segment that storeKey belongs to, and what follows it.
 func ParseKey(storeKey []byte) (begin, suffix []byte, err error) {
-	if suffix, begin, err = codec.DecodeBytes(storeKey[1:], nil); err != nil || len(begin) == 0 {
+	if len(storeKey) > 1 && storeKey[1] == HistoryTable {
+		if prefix, rest, _ := cutHistoryKey(storeKey[1:]); len(rest) > historySuffixBytes && rest[historySuffixBytes] <= historySuffixBytes {
+			begin, suffix = slices.Concat(prefix, rest[:rest[historySuffixBytes]]), rest[historySuffixBytes+1:]
+		}
+	} else {
+		suffix, begin, err = codec.DecodeBytes(storeKey[1:], nil)
+	}
+	if err != nil || len(begin) == 0 {
 		return nil, nil, fmt.Errorf("%w: invalid key encoding in table %q", block.ErrCorrupt, storeKey[0])
 	}
 	return begin, suffix, nil

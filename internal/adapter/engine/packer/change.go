@@ -11,6 +11,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/block"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -41,10 +42,8 @@ type ScanFunc func(runs []sortedrun.Run, keys kv.Range, visit func(key, value []
 
 // Region is the state from which a Change starts.
 type Region struct {
-	// Keys are the logical store keys that the region can pack.
-	Keys kv.Range
-	// Manifests are the region's segments, in order.
-	Manifests []*segment.Manifest
+	// Layout has the logical store keys that the region can pack, and its segments.
+	packed.Layout
 	// Store reads the plain keys, with every earlier Change applied and without the overlay.
 	Store    mvcc.StoreReader
 	ScanRuns ScanFunc
@@ -94,17 +93,19 @@ func (c *Change) MakeSteps(stepBytes int) []mvcc.Step {
 	return c.format.MakeStagedSteps(c.values, c.publication, stepBytes)
 }
 
+func (c *Change) canPack(key []byte) bool { return c.region.FindRange(key).Contains(key) }
+
 // findSegment returns the segment that contains key and its keys, or nil and the whole gap between two segments.
 func (c *Change) findSegment(key []byte) (m *segment.Manifest, keys kv.Range) {
 	manifests := c.region.Manifests
 	m, index := segment.Find(manifests, key)
-	if keys = c.region.Keys; m != nil {
+	if keys = c.region.FindRange(key); m != nil {
 		return m, m.Keys
 	}
-	if index > 0 {
+	if index > 0 && keys.Contains(manifests[index-1].Keys.Begin) {
 		keys.Begin = manifests[index-1].Keys.End
 	}
-	if index < len(manifests) {
+	if index < len(manifests) && keys.Contains(manifests[index].Keys.Begin) {
 		keys.End = manifests[index].Keys.Begin
 	}
 	return nil, keys
@@ -114,8 +115,10 @@ func (c *Change) findSegment(key []byte) (m *segment.Manifest, keys kv.Range) {
 func (c *Change) writeRun(begin []byte, rows []kv.Pair, isBase bool) (sortedrun.Run, error) {
 	// Short scans of an index would otherwise miss the cache after each merge of its base.
 	keepsBlocks := !isBase || countBytes(rows) <= maxIndexRowBytes*len(rows)
+	// The history table gets no point reads.
+	hasFilters := !isBase && begin[0] != segment.HistoryTable
 	writer := sortedrun.NewWriter(segment.MakeRunPrefix(begin, segment.RunID(c.format.NewChunkID())),
-		sortedrun.Options{BlockBytes: c.config.BlockBytes, HasFilters: !isBase, KeepsBlocks: keepsBlocks, Limits: c.format.Limits})
+		sortedrun.Options{BlockBytes: c.config.BlockBytes, HasFilters: hasFilters, KeepsBlocks: keepsBlocks, Limits: c.format.Limits})
 	for _, row := range rows {
 		if err := writer.Add(row.Key, row.Value); err != nil {
 			return sortedrun.Run{}, err
@@ -140,7 +143,7 @@ func (c *Change) writeSegments(keys kv.Range, rows []kv.Pair) error {
 			restBytes -= countBytes(rows[count : count+1])
 		}
 		if count < len(rows) {
-			partKeys.End = makeSeparator(rows[count-1].Key, rows[count].Key)
+			partKeys.End = segment.MakeSeparator(rows[count-1].Key, rows[count].Key)
 		}
 		run, err := c.writeRun(partKeys.Begin, rows[:count], true)
 		if err != nil {
@@ -150,15 +153,6 @@ func (c *Change) writeSegments(keys kv.Range, rows []kv.Pair) error {
 		keys.Begin, rows = partKeys.End, rows[count:]
 	}
 	return nil
-}
-
-// makeSeparator returns the shortest prefix of next that exceeds previous.
-func makeSeparator(previous, next []byte) []byte {
-	length := 0
-	for length < len(previous) && previous[length] == next[length] {
-		length++
-	}
-	return next[:length+1]
 }
 
 // addManifest copies the bounds, which can alias rows.
@@ -190,6 +184,17 @@ func (c *Change) replaceManifest(m, successor *segment.Manifest) {
 
 func (c *Change) clearRange(keys kv.Range) {
 	c.AddMutations(kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End})
+}
+
+// markerValue stands for the empty value of a garbage marker, which in a run would be a tombstone. Nothing reads it.
+var markerValue = []byte{0}
+
+// makeRow converts a Set or a Clear.
+func makeRow(mutation kv.Mutation) kv.Pair {
+	if mutation.Type == kv.Set && len(mutation.Value) == 0 {
+		return kv.Pair{Key: mutation.Key, Value: markerValue}
+	}
+	return kv.Pair{Key: mutation.Key, Value: mutation.Value}
 }
 
 func isTombstone(row kv.Pair) bool { return len(row.Value) == 0 }

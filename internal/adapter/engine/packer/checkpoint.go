@@ -2,6 +2,9 @@ package packer
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"math"
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
@@ -21,13 +24,18 @@ type Budget struct {
 func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count int, err error) {
 	// plainKeys is the last gap that was found to have plain keys.
 	var plainKeys kv.Range
+	var changedKeys []kv.Range
 	for count < len(mutations) {
 		next := mutations[count]
 		if size := next.Size(); count > 0 && (size > budget.MutationBytes || c.byteCount+size > budget.CommitBytes) {
 			break
 		}
-		if c.region.Keys.Contains(next.Key) && !plainKeys.Contains(next.Key) {
+		if c.canPack(next.Key) && !plainKeys.Contains(next.Key) {
 			m, keys := c.findSegment(next.Key)
+			// The removals from the history table follow its additions, and can meet the same segment.
+			if next.Key[0] == segment.HistoryTable && slices.ContainsFunc(changedKeys, keys.Overlaps) {
+				break
+			}
 			isPlain, err := c.isPlain(m, keys)
 			if err != nil {
 				return 0, err
@@ -37,7 +45,7 @@ func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count in
 			}
 			rows, isComplete := c.takeRows(mutations[count:], keys)
 			budget.MutationBytes -= mvcc.Step(mutations[count : count+len(rows)]).Size()
-			count += len(rows)
+			count, changedKeys = count+len(rows), append(changedKeys, keys)
 			if err := c.addRows(m, keys, rows, budget.MergeBytes); err != nil || !isComplete {
 				return count, err
 			}
@@ -58,29 +66,42 @@ func (c *Change) isPlain(m *segment.Manifest, keys kv.Range) (bool, error) {
 	return err == nil && len(results[0].Pairs) > 0, err
 }
 
-// takeRows returns the first mutations in keys as rows, up to about Config.SegmentBytes, and whether those are all.
+// takeRows returns the first mutations in keys that are in one order as ascending rows, up to about Config.SegmentBytes, and whether those are all.
 func (c *Change) takeRows(mutations []kv.Mutation, keys kv.Range) (rows []kv.Pair, isComplete bool) {
 	count := 0
 	for byteCount := 0; count < len(mutations) && keys.Contains(mutations[count].Key); count++ {
-		if byteCount += len(mutations[count].Key) + len(mutations[count].Value); count > 0 && byteCount > c.config.SegmentBytes {
+		byteCount += len(mutations[count].Key) + len(mutations[count].Value)
+		if count > 0 && (byteCount > c.config.SegmentBytes || isDescending(mutations[count]) != isDescending(mutations[0])) {
 			break
 		}
 	}
 	rows = make([]kv.Pair, count)
 	for index, mutation := range mutations[:count] {
-		rows[index] = kv.Pair{Key: mutation.Key, Value: mutation.Value}
+		rows[index] = makeRow(mutation)
+	}
+	if isDescending(mutations[0]) {
+		slices.Reverse(rows)
 	}
 	return rows, count == len(mutations) || !keys.Contains(mutations[count].Key)
 }
 
-// AddAppend adds all of step if its packed keys are a tail: many rows, which follow all rows of one
-// segment or lie in one empty gap. Otherwise it changes nothing, since checkpoints combine other writes into fewer runs.
+// isDescending reports whether mvcc.SortForCheckpoint reverses the order of such mutations.
+func isDescending(mutation kv.Mutation) bool {
+	return mutation.Key[0] == segment.HistoryTable && mutation.Type == kv.Clear
+}
+
+var errHistoryNeedsSteps = errors.New("the history of an append changes a segment twice")
+
+// AddAppend adds all of step if its heads are a tail: many rows, which follow all rows of one segment or lie in one empty gap.
+// Otherwise it changes nothing, since checkpoints combine other writes into fewer runs. After an error the change is unusable.
 func (c *Change) AddAppend(step mvcc.Step) error {
 	var rows []kv.Pair
-	var others mvcc.Step
+	var history, others mvcc.Step
 	for _, mutation := range step {
-		if c.region.Keys.Contains(mutation.Key) {
-			rows = append(rows, kv.Pair{Key: mutation.Key, Value: mutation.Value})
+		if c.canPack(mutation.Key) && mutation.Key[0] == segment.HistoryTable {
+			history = append(history, mutation)
+		} else if c.canPack(mutation.Key) {
+			rows = append(rows, makeRow(mutation))
 		} else {
 			others = append(others, mutation)
 		}
@@ -95,6 +116,10 @@ func (c *Change) AddAppend(step mvcc.Step) error {
 	}
 	if isPlain, err := c.isPlain(m, keys); isPlain || err != nil {
 		return err
+	}
+	mvcc.SortForCheckpoint(history)
+	if count, err := c.AddCheckpoint(history, Budget{MutationBytes: math.MaxInt, CommitBytes: math.MaxInt}); err != nil || count < len(history) {
+		return cmp.Or(err, errHistoryNeedsSteps)
 	}
 	c.AddMutations(others...)
 	return c.addRows(m, keys, rows, 0)

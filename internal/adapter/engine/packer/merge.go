@@ -76,7 +76,7 @@ func (c *Change) appendTail(m *segment.Manifest, rows []kv.Pair) error {
 	baseCount := c.countBaseRuns(m)
 	if baseCount == maxBaseRunCount || sumRuns(m.Runs).DecodedBytes+int64(countBytes(rows)) > int64(c.config.SegmentBytes) {
 		rowEnd := m.GetRowKeys().End
-		keys := kv.Range{Begin: makeSeparator(rowEnd[:len(rowEnd)-1], rows[0].Key), End: m.Keys.End}
+		keys := kv.Range{Begin: segment.MakeSeparator(rowEnd[:len(rowEnd)-1], rows[0].Key), End: m.Keys.End}
 		m.Keys.End = keys.Begin
 		return c.writeSegments(keys, rows)
 	}

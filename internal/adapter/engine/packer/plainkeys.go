@@ -10,11 +10,18 @@ import (
 )
 
 // PackPlainKeys converts the region's first plain keys, as format 2 has written them, into a segment. It changes nothing if there are none.
-func (c *Change) PackPlainKeys() error {
+func (c *Change) PackPlainKeys() (err error) {
+	for index := 0; err == nil && c.IsEmpty() && index < len(c.region.Ranges); index++ {
+		err = c.packFirstPlainKeys(c.region.Ranges[index])
+	}
+	return err
+}
+
+func (c *Change) packFirstPlainKeys(tableKeys kv.Range) error {
 	var keys kv.Range
 	var rows []kv.Pair
 	byteCount := 0
-	err := mvcc.ScanStore(c.region.Store, c.region.Keys, func(pair kv.Pair) (bool, error) {
+	err := mvcc.ScanStore(c.region.Store, tableKeys, func(pair kv.Pair) (bool, error) {
 		if len(rows) == 0 {
 			var m *segment.Manifest
 			if m, keys = c.findSegment(pair.Key); m != nil {
@@ -23,10 +30,10 @@ func (c *Change) PackPlainKeys() error {
 		} else if !keys.Contains(pair.Key) {
 			return false, nil
 		} else if byteCount >= c.config.SegmentBytes/2 {
-			keys.End = makeSeparator(rows[len(rows)-1].Key, pair.Key)
+			keys.End = segment.MakeSeparator(rows[len(rows)-1].Key, pair.Key)
 			return false, nil
 		}
-		rows, byteCount = append(rows, pair), byteCount+len(pair.Key)+len(pair.Value)
+		rows, byteCount = append(rows, makeRow(kv.Mutation{Key: pair.Key, Value: pair.Value})), byteCount+len(pair.Key)+len(pair.Value)
 		return true, nil
 	})
 	if err != nil || len(rows) == 0 {

@@ -66,7 +66,7 @@ func runWithRows(t *testing.T, rowCount, headBytes int, test func(t *testing.T, 
 		tables := New(store, Config{CacheBytes: 1})
 		defer tables.Close()
 		region := tables.OpenRegion(mvcc.Bounds{}, &overlay.Overlay{})
-		require.NoError(t, region.LoadManifests(kv.Result{}))
+		require.NoError(t, region.LoadManifests(nil))
 		test(t, &fixture{Region: region, t: t, db: db})
 	})
 }

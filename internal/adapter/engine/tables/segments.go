@@ -7,7 +7,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
-	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -15,24 +14,25 @@ import (
 // GetDirectory returns the region's manifests. Every commit that changes one must be announced to it.
 func (r *Region) GetDirectory() *packed.Directory { return r.directory }
 
-// MakeManifestQuery returns the query whose result LoadManifests takes.
-func (r *Region) MakeManifestQuery() kv.Query { return segment.MakeQuery(r.directory.GetKeys()) }
+// AppendManifestQueries appends the queries whose results LoadManifests takes.
+func (r *Region) AppendManifestQueries(queries []kv.Query) []kv.Query {
+	return packed.AppendManifestQueries(queries, r.directory.GetRanges())
+}
 
-// LoadManifests loads the directory, unless it is loaded. The manifests cannot change before that.
-func (r *Region) LoadManifests(firstPage kv.Result) (err error) {
+// LoadManifests loads the directory, unless it is loaded. The manifests cannot change before that. firstPages may be nil.
+func (r *Region) LoadManifests(firstPages []kv.Result) error {
 	if r.directory.IsLoaded() {
 		return nil
 	}
-	var manifests []*segment.Manifest
-	if firstPage.More {
-		manifests, err = segment.ReadManifests(r.tables.ReadStore, r.directory.GetKeys())
-	} else {
-		manifests, err = segment.DecodeManifests(firstPage.Pairs)
-	}
+	layout := packed.Layout{Ranges: r.directory.GetRanges()}
+	manifests, err := packed.ReadRegionManifests(r.tables.ReadStore, layout.Ranges, firstPages)
 	if err != nil {
 		return err
-	} else if count := len(manifests); count > 0 && bytes.Compare(manifests[count-1].Keys.End, r.directory.GetKeys().End) > 0 {
-		return fmt.Errorf("%w: the segment at %x extends past its region", mvcc.ErrCorrupt, manifests[count-1].Keys.Begin)
+	}
+	for _, manifest := range manifests {
+		if bytes.Compare(manifest.Keys.End, layout.FindRange(manifest.Keys.Begin).End) > 0 {
+			return fmt.Errorf("%w: the segment at %x extends past its region", mvcc.ErrCorrupt, manifest.Keys.Begin)
+		}
 	}
 	r.directory.Load(manifests)
 	return nil

@@ -109,7 +109,7 @@ type Region struct {
 // OpenRegion returns a region with nothing cached. logged holds its writes that the store's tables may lack.
 func (t *Tables) OpenRegion(bounds mvcc.Bounds, logged *overlay.Overlay) *Region {
 	r := &Region{tables: t, id: t.lastID.Add(1), bounds: bounds, overlay: logged}
-	r.directory = packed.NewDirectory(mvcc.HeadRange(mvcc.Transactional, bounds.GetSpan(mvcc.Transactional)), t.blocks)
+	r.directory = packed.NewDirectory(bounds.ListPackableRanges(), t.blocks)
 	r.filter.budget, r.undoLog.Budget = &t.filterBudget, &t.undoBudget
 	r.cacheEpoch.Store(r.id)
 	return r

@@ -16,6 +16,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -95,7 +96,7 @@ func isDirect(mutation kv.Mutation) bool {
 }
 
 func isPacked(mutation kv.Mutation) bool {
-	return mutation.Key[0] == packed.HeadTable
+	return segment.IsPackable(mutation.Key)
 }
 
 func isLoggable(mutation kv.Mutation) bool {

@@ -14,7 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// A region's transactional heads reach the store's tables only through a packer.Change, under
+// A region's heads and history reach the store's tables only through a packer.Change, under
 // checkpointMutex. So no write can fall between a change's reads and its commit.
 
 // SetDirectory must precede the region's first write, and directory must be loaded by then.
@@ -29,7 +29,8 @@ func (read storeReader) ReadStore(queries []kv.Query) ([]kv.Result, error) { ret
 // newChange requires checkpointMutex until completeChange.
 func (r *RegionLog) newChange() *packer.Change {
 	config := &r.log.config
-	region := packer.Region{Keys: r.directory.GetKeys(), Manifests: r.directory.GetManifests(), Store: storeReader(config.ReadStore), ScanRuns: r.scanRuns}
+	layout := packed.Layout{Ranges: r.directory.GetRanges(), Manifests: r.directory.GetManifests()}
+	region := packer.Region{Layout: layout, Store: storeReader(config.ReadStore), ScanRuns: r.scanRuns}
 	return packer.NewChange(config.Packing, config.GetFormat(), region)
 }
 
@@ -156,28 +157,30 @@ func (r *RegionLog) PackPlainHeads() (hasPacked bool, err error) {
 
 // ClearSpan atomically removes all data of span. The caller holds the latches of all keys, and has called Flush.
 func (r *RegionLog) ClearSpan(keyspace mvcc.Keyspace, span mvcc.Span) error {
-	keys := mvcc.HeadRange(keyspace, span)
-	return r.replaceKeys(keys, func(change *packer.Change) {
+	ranges := mvcc.PackableRanges(keyspace, span)
+	return r.replaceKeys(ranges, func(change *packer.Change) {
 		change.AddMutations(mvcc.ClearSpan(keyspace, span)...)
-		change.ClearSegments(keys)
+		for _, keys := range ranges {
+			change.ClearSegments(keys)
+		}
 	})
 }
 
 // AddSegments atomically replaces the heads in keys by manifests, whose runs are stored already, and
 // commits extra. The caller holds the latches of the keys, and has called Flush.
 func (r *RegionLog) AddSegments(keys kv.Range, manifests []*segment.Manifest, extra mvcc.Step) error {
-	return r.replaceKeys(keys, func(change *packer.Change) {
+	return r.replaceKeys([]kv.Range{keys}, func(change *packer.Change) {
 		change.AddMutations(kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End})
 		change.ReplaceSegments(keys, manifests)
 		change.AddMutations(extra...)
 	})
 }
 
-// replaceKeys commits the change that build makes at a time when no segment spans a bound of keys.
-func (r *RegionLog) replaceKeys(keys kv.Range, build func(*packer.Change)) error {
+// replaceKeys commits the change that build makes at a time when no segment spans a bound of the ascending ranges.
+func (r *RegionLog) replaceKeys(ranges []kv.Range, build func(*packer.Change)) error {
 	for isReplaced := false; !isReplaced; {
 		_, err := r.changeTables(Foreground, func(change *packer.Change) error {
-			err := change.CutSegments([][]byte{keys.Begin, keys.End}, r.log.stepBytes/2)
+			err := change.CutSegments(ListBounds(ranges), r.log.stepBytes/2)
 			if isReplaced = err == nil && change.IsEmpty(); isReplaced {
 				build(change)
 			}
@@ -188,4 +191,12 @@ func (r *RegionLog) replaceKeys(keys kv.Range, build func(*packer.Change)) error
 		}
 	}
 	return nil
+}
+
+// ListBounds returns both bounds of each range.
+func ListBounds(ranges []kv.Range) (bounds [][]byte) {
+	for _, keys := range ranges {
+		bounds = append(bounds, keys.Begin, keys.End)
+	}
+	return bounds
 }
