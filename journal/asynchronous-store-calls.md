@@ -84,6 +84,30 @@ Each against a base of 1.31 to 1.38 cores, with `fdbcommits --interval 3ms --ali
 | Proxy batches of 3 ms in place of the shared clock | 1.33 | No: the same cost, but every commit waits, 1.1 ms longer in the median. It is an option where clocks differ by milliseconds. |
 | 3 storage processes in place of 6 | 1.18 | No: the peak rate needs the cores. |
 
+Storage's knobs under `freight` with packed rows, one run each. The first two series were busy and overloaded: they committed under 2,100 of 3,000 a second, some transactions failed, and there was no violation. They had three storage processes.
+
+| Series | Change | Storage CPU, µs | Storage KB |
+|---|---|---|---|
+| 1 | `storage_commit_interval` 0.5 s in place of 0.1 | 214 against 254 | 12.7 against 17.3 |
+| 1 | Updated pages stay cached, and clears make no eager read | 285 against 254 | 18.8 against 17.3 |
+| 2 | `storage_commit_interval` 0.25 s | 231 against 268 | 14.3 against 17.2 |
+| 2 | 8 KiB pages | 242 against 268 | 19.8 against 17.2 |
+| 10,000 a second, 500,000 rows, no other timed work | `storage_commit_interval` 0.5 s | 179 against 197 | 15.0 against 15.9 |
+
+In the last, p99 was 183 against 195 ms, and read-only transactions were slow too although almost none read the store. So it says nothing about the [read latency](foundationdb-configuration.md) for which 0.1 s was chosen, and that setting stays. **No knob was changed.** With data larger than the caches, 0.25 s is the next to try.
+
+Not measured: FoundationDB splits a shard that takes over 1 MB/s for two minutes, which the log's key ranges approach at 20,000 transactions a second. Checkpoints and heartbeats, about 150 commits a second, are not aligned, and can add up to that many versions to the 333.
+
+## Races
+
+| Race | Test |
+|---|---|
+| An arrival or a completion against parking; a change of driver | `TestNoWorkIsLostWhileDriversParkAndChange`, `TestUnsettledGroupHoldsOnlyItsSlot` |
+| An unknown result with later groups in flight | `TestLaterGroupsPassOneWithAnUnknownResult` |
+| A lock grant with an unknown result | `TestHolderCommitsWhileItsLockGrantHasAnUnknownResult` |
+| Cancellation and `Close` with calls in flight; buffers that are overwritten at the completion | The contract's `CallsInFlight` |
+| Timeouts and reconnections against completions | `TestTimeoutsAndReconnectionsReleaseEveryRequest`. With `-asan` it has no invalid access, and the 370 KB that the library never frees do not grow with the runs. |
+
 ## Wrong guesses
 
 - "Direct C calls save CPU." By themselves they save nothing, as [before](foundationdb-client.md). The gain is the goroutine that is not woken.
