@@ -61,7 +61,7 @@ A new entry needs one line here, under its subject.
 - [Inline execution](inline-execution.md): commands run on the stream's goroutine until they must wait. It saved 6%; the guess was 25%.
 - [Asynchronous store calls](asynchronous-store-calls.md): calls without goroutines halve the cost of FoundationDB's client, and commits at the same times on all adapters save a third of its logs' and proxies' CPU.
 - [The command path as event loops](command-path-event-loops.md): one paced loop takes a third of gRPC-Go's CPU with the same engine; the build plan.
-- [Commands as coroutines on an event loop](command-scheduler.md): a suspended command keeps its stack, and no rule runs twice.
+- [Commands as coroutines on an event loop](command-scheduler.md): a suspended command keeps its stack, and no rule runs twice; huge pages, a flat cache and pools take 19% off the loop.
 - [Command latency](command-latency.md): batched history reads. A rollback of 256 keys went from 256 store reads to 1.
 
 ## Overload and memory
