@@ -30,7 +30,9 @@ The choice is made for each run, by halving the file's list of runs until a part
 
 ## Speed
 
-[docs/import.md](../docs/import.md#cost) has the figures beside TiKV. The goal of 100 MB/s is met for rows in runs, just reached for values of 27 KB, and missed for a file between existing keys. TiKV is faster in every case: it compresses and writes each copy once, on its own node, where FoundationDB writes each to a log and to storage.
+[docs/import.md](../docs/import.md#cost) has the figures beside TiKV. The goal of 100 MB/s is met for rows in runs, just reached for values of 27 KB, and missed for a file between existing keys. TiKV is faster in every case: it compresses and writes each copy once, on its own node, where FoundationDB writes each to a log and to storage, which is probably the cause.
+
+The goal of keeping `freight`'s p99 is missed: it doubled. Staging takes the window of bulk writes, by its stored bytes, which slowed the import from about 220 to 63 MB/s. Whether the rest comes from FoundationDB's disk writes or from compression in the adapter was not examined, and TiKV was not run that way.
 
 ## The gate
 
