@@ -79,6 +79,7 @@ A new entry needs one line here, under its subject.
 - [Topology log](topology-log.md): one ordered log, mirrored by every node, at 30 MB for 100,000 regions.
 - [Failure detection](failure-detection.md): a lease of 1.2 s. Silence does not count while all adapters are silent.
 - [Cuts from clients](roles-that-only-clients-cannot-reach.md): leaders that no node reaches resign; a cut from SQL clients alone is undecidable.
+- [FoundationDB's recovery knobs](foundationdb-recovery-knobs.md): one of four is safe; the one that helps with a frozen log turns brief network faults into outages.
 - [Load after a failover](failover-load.md): regions go to all survivors, and a queue lowers an adapter's share.
 - [An unreachable adapter](unreachable-adapter.md): followers relay repeated retries, and a watchdog kills a frozen adapter.
 - [Region balancing](region-balancing.md): split only to divide load. One region spreads over 3 adapters in about 3 s.
