@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -42,15 +43,21 @@ var claimWaitCounter = promauto.NewCounter(prometheus.CounterOpts{
 // Later reads that meet them discard their answer, wait for the claim and run
 // again, so they get TiKV's answer to a request that arrived later.
 type claimTable struct {
-	// slots holds one element for each claim whose answer has been sent.
-	slots chan struct{}
-
 	mutex  sync.Mutex
 	claims map[resolverID]*claim
+	// activeCount is the number of claims that have a slot, and so an idleTimer.
+	activeCount int
+	// waiting holds the others, smallest first and then in order of arrival. A reader of a few
+	// expired locks thus waits for one slot, and not for the readers of a million others.
+	waiting []*claim
 }
 
 // claim is the transactions that one client is expected to resolve in one region.
 type claim struct {
+	// activated is closed when the claim gets a slot, and its answer may be sent.
+	activated chan struct{}
+	// size is the initial length of unresolved.
+	size int
 	// done is closed when all transactions are resolved or idleTimer has expired.
 	done chan struct{}
 	// hasProgressed means that a resolution has ended. It is final once done is closed.
@@ -65,7 +72,7 @@ type claim struct {
 }
 
 func newClaimTable() *claimTable {
-	return &claimTable{slots: make(chan struct{}, maxActiveClaimCount), claims: make(map[resolverID]*claim)}
+	return &claimTable{claims: make(map[resolverID]*claim)}
 }
 
 // readOnceResolved calls read, and again each time that it has waited for another
@@ -87,14 +94,13 @@ func (t *claimTable) readOnceResolved(
 		if timeout == nil {
 			timeout = time.After(getClaimWaitLimit(request))
 		}
-		slots := t.slots
+		activated := c.activated
 		if !isOwn {
-			slots = nil
+			activated = nil
 			claimWaitCounter.Inc()
 		}
 		select {
-		case slots <- struct{}{}:
-			t.activate(c)
+		case <-activated:
 			return pairs, nil
 		case <-c.done:
 			// Without progress the transactions may be alive, and no reader would resolve them.
@@ -152,24 +158,27 @@ func (t *claimTable) claimOrFind(regionID uint64, startTimestamps []uint64) (c *
 	if len(startTimestamps) < minClaimTransactionCount || len(t.claims)+len(startTimestamps) > maxClaimedTransactionCount {
 		return nil, false
 	}
-	c = &claim{done: make(chan struct{}), unresolved: make(map[resolverID]struct{}, len(startTimestamps))}
+	size := len(startTimestamps)
+	c = &claim{activated: make(chan struct{}), done: make(chan struct{}), size: size, unresolved: make(map[resolverID]struct{}, size)}
 	for _, startTS := range startTimestamps {
 		id := resolverID{regionID, startTS}
 		t.claims[id], c.unresolved[id] = c, struct{}{}
 	}
+	t.waiting = slices.Insert(t.waiting, sort.Search(len(t.waiting), func(index int) bool { return t.waiting[index].size > size }), c)
+	t.activateWaiting()
 	return c, true
 }
 
-// activate gives c the slot that the caller has taken.
-func (t *claimTable) activate(c *claim) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(c.unresolved) == 0 {
-		<-t.slots
-		return
+// activateWaiting fills the free slots. The caller holds t.mutex.
+func (t *claimTable) activateWaiting() {
+	for t.activeCount < maxActiveClaimCount && len(t.waiting) > 0 {
+		c := t.waiting[0]
+		t.waiting = slices.Delete(t.waiting, 0, 1)
+		t.activeCount++
+		c.idleTimer = time.AfterFunc(claimIdleTimeout, func() { t.abandon(c) })
+		c.updateIdleTimer()
+		close(c.activated)
 	}
-	c.idleTimer = time.AfterFunc(claimIdleTimeout, func() { t.abandon(c) })
-	c.updateIdleTimer()
 }
 
 func (c *claim) updateIdleTimer() {
@@ -195,8 +204,11 @@ func (t *claimTable) remove(c *claim, id resolverID) {
 	delete(t.claims, id)
 	if delete(c.unresolved, id); len(c.unresolved) == 0 {
 		close(c.done)
-		if c.idleTimer != nil {
-			<-t.slots
+		if c.idleTimer == nil {
+			t.waiting = slices.DeleteFunc(t.waiting, func(waiting *claim) bool { return waiting == c })
+		} else {
+			t.activeCount--
+			t.activateWaiting()
 		}
 	}
 }

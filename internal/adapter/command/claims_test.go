@@ -52,7 +52,8 @@ func (f *fixture) rollBackTransactions(startTimestamps ...uint64) {
 func (f *fixture) requireNoClaims() {
 	synctest.Wait()
 	require.Empty(f.t, f.claims.claims)
-	require.Empty(f.t, f.claims.slots)
+	require.Empty(f.t, f.claims.waiting)
+	require.Zero(f.t, f.claims.activeCount)
 }
 
 func TestOnlyTheFirstReaderIsToldOfExpiredLocks(t *testing.T) {

@@ -132,12 +132,8 @@ func TestManyExpiredLocksDoNotStallReaderOfOtherKeys(t *testing.T) {
 		}
 		time.Sleep(200 * time.Millisecond)
 		require.Less(t, measureRead([][]byte{[]byte("unlocked")}), 100*time.Millisecond)
-		var violation error
-		if duration := measureRead(otherKeys); duration > time.Second {
-			violation = fmt.Errorf("a batch get that meets %d other expired locks takes %v", len(otherKeys), duration)
-		}
+		require.LessOrEqual(t, measureRead(otherKeys), time.Second)
 		require.NoError(t, readers.Wait())
 		require.Empty(t, f.countValues(f.allocateTS()))
-		knownbug.Expect(t, "Readers of many expired locks delay readers of other expired locks", violation)
 	})
 }
