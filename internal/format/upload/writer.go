@@ -15,7 +15,7 @@ const maxRunStartBytes = 1024
 // WriterOptions sets the sizes of what a Writer stages.
 type WriterOptions struct {
 	Format *mvcc.Format
-	// BlockBytes is that of sortedrun.Options. RunBytes is the decoded size at which a run ends; with 0 there are only frames.
+	// BlockBytes is that of sortedrun.Options. RunBytes is the decoded size at which a run ends.
 	BlockBytes, RunBytes int
 	// PartBytes is about the size of a frame's rows, and of the blocks in a Part.
 	PartBytes int
@@ -70,7 +70,7 @@ func (w *Writer) AddRow(row *Row) error {
 
 // encodeHead sets key and encoded and opens a run, if row can be in one.
 func (w *Writer) encodeHead(row *Row) (isEncoded bool) {
-	if row.IsDelete || w.file.Keyspace != mvcc.Transactional || w.options.RunBytes == 0 {
+	if row.IsDelete || w.file.Keyspace != mvcc.Transactional {
 		return false
 	}
 	format, record := w.options.Format, row.MakeRecord()
