@@ -18,5 +18,9 @@ func TestTimestampLoopTestsCatchBugs(t *testing.T) {
 			Original:    "h.stream.Pause()",
 			Replacement: "",
 		},
+		{
+			Name: "loop buffers the responses that a client does not read", File: "pdgrpc/timestamp_loop.go", Test: "TestClientThatReadsNoResponseGetsABoundedNumberOfTimestamps",
+			Original: " && h.stream.GetUnsentBytes() < maxUnsentBytes",
+		},
 	})
 }

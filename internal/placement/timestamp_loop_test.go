@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/oracle"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/base/wirecheck"
 	"github.com/parvane/kvbridge/internal/placement"
@@ -115,4 +116,33 @@ func TestStreamGetsNoTimestampWithoutAConfirmation(t *testing.T) {
 		_, err := f.stream.Recv()
 		require.ErrorContains(t, err, "requested pd is not leader of cluster")
 	})
+}
+
+func TestClientThatReadsNoResponseGetsABoundedNumberOfTimestamps(t *testing.T) {
+	const requestCount, windowBytes, minResponseBytes = 20_000, 64 << 10, 25
+	h := startHarness(t, placementtest.Options{})
+	h.waitForTimestamp()
+	connection, err := h.security.DialGRPC(h.Addresses()[0], grpc.WithStaticStreamWindowSize(windowBytes))
+	require.NoError(t, err)
+	defer connection.Close()
+	stream, err := pdpb.NewPDClient(connection).Tso(t.Context())
+	require.NoError(t, err)
+	for range requestCount {
+		require.NoError(t, stream.Send(&pdpb.TsoRequest{Header: &pdpb.RequestHeader{ClusterId: h.pd.GetClusterID(h.ctx)}, Count: 1}))
+	}
+	// Each of these takes as long as one request of the stream.
+	var readStartTS uint64
+	for range requestCount / 2 {
+		readStartTS = h.waitForTimestamp()
+	}
+	earlierCount := 0
+	for range requestCount {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		if oracle.ComposeTS(response.Timestamp.Physical, response.Timestamp.Logical) < readStartTS {
+			earlierCount++
+		}
+	}
+	// The server's buffer has the size of the client's window.
+	require.Less(t, earlierCount, 2*windowBytes/minResponseBytes)
 }

@@ -336,3 +336,10 @@ func FuzzReadJointReport(f *testing.F) {
 		}
 	})
 }
+
+func TestMembersConfirmAfterHandshakesThatOutlastARound(t *testing.T) {
+	runWithFixture(t, func(f *fixture) { f.setReplyDelay(10 * maxHedgeDelay) }, func(t *testing.T, f *fixture) {
+		f.setReplyDelay(nearDelay)
+		require.Equal(t, nearDelay, f.measureCall())
+	})
+}
