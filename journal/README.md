@@ -36,6 +36,7 @@ A new entry needs one line here, under its subject.
 
 - [Pessimistic lock durability](pessimistic-lock-durability.md): durable by default. Locks in memory save 12% of the mutations.
 - [Lock witnesses](lock-witnesses.md): two of three placement members can make a lock durable. A hot account went from 58 to 105 hand-overs a second.
+- [Witness server](witness-server.md): an event loop saved nothing until a kernel thread ran the sync.
 - [Delayed lock requests](delayed-lock-requests.md): a lock that was taken with a conflict protects nothing until its client shows that it knows it.
 - [Lock waits](lock-waits.md): the releasing commit grants the lock to the next waiter, for 1 store commit instead of 2.
 - [Hot account](hot-account-on-foundationdb.md): without witnesses, FoundationDB gave 30 hand-overs a second where 2,000 waiters need 40.
@@ -46,6 +47,7 @@ A new entry needs one line here, under its subject.
 
 - [Leased reads](leased-reads.md): a lease proves ownership. Reading the fence instead multiplied p50 by 2.4 to 3.2 on FoundationDB.
 - [Hidden pauses](hidden-pause-stale-read.md): a lease also ends at a timestamp, so a pause that the clock misses causes no stale read.
+- [Reads at the maximum timestamp](reads-at-the-maximum-timestamp.md): one round trip to the placement members replaces two to the store. Its proof found a gap in the lease's bound.
 - [Safe timestamp](safe-timestamp.md): stored reports, with a bound for each moved range. The value lags by 1 to 2 s.
 - [Coprocessor execution](coprocessor-execution.md): a row at a time, at about 300 ns a row. Vectors could gain a fifth at best.
 - [Coprocessor functions](coprocessor-functions.md): own regular expression, JSON and math packages, because the libraries' answers differ from TiKV's. 331 of 500 signatures were missing.
@@ -76,6 +78,7 @@ A new entry needs one line here, under its subject.
 
 - [Timestamps](placement-timestamps.md): the lease and the bound are one record. Clients wait 1.52 s after the leader is killed.
 - [Timestamp confirmation](read-version-for-each-timestamp.md): the other members confirm the leader, in place of a store read version for each timestamp.
+- [Confirmation rounds](confirmation-rounds.md): the same proof with 6 context switches for 19. Asking one member would be cheaper, but would need a majority for elections.
 - [Topology log](topology-log.md): one ordered log, mirrored by every node, at 30 MB for 100,000 regions.
 - [Failure detection](failure-detection.md): a lease of 1.2 s. Silence does not count while all adapters are silent.
 - [Cuts from clients](roles-that-only-clients-cannot-reach.md): leaders that no node reaches resign; a cut from SQL clients alone is undecidable.

@@ -6,6 +6,8 @@
 
 ## Fix
 
+This is the first fix. [Timestamps](confirmation-rounds.md) and [the reads without one](reads-at-the-maximum-timestamp.md) have become cheaper since, and the latter entry corrects the bound.
+
 | Answer | Evidence from outside the process |
 |---|---|
 | A read at a timestamp; a change feed's resolved timestamp | The lease also ends at a timestamp: the newest one known before the last committed heartbeat, plus the lease duration. The first timestamp causes an extra heartbeat. |

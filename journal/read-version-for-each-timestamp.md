@@ -5,4 +5,4 @@
 - **Fix.** The other members confirm the lease, with one byte and one reply on a plain connection. The store is asked only if one of them does not.
 - **Failed attempt.** The same confirmation as a gRPC call was slower than the stand-in's read version: 47 to 53 commits a second on the hot account, and a median of 9.6 to 11.0 ms for `freight`.
 - **Cost.** [Measured with the other fixes](cost-of-the-fixes.md). A frozen follower delays timestamps by 20 ms once a second.
-- **Tests.** `TestTimestampTakesAReadVersionOnlyWithoutConfirmationByAllMembers`, `TestLeaseIsConfirmedOnlyByEveryOtherMember`, `TestLateConfirmationAnswersNoLaterRound`.
+- **Test.** `TestTimestampTakesAReadVersionOnlyWithoutConfirmationByAllMembers`. [Confirmation rounds](confirmation-rounds.md) has the present protocol.

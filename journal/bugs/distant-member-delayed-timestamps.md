@@ -5,4 +5,4 @@
 - **Cause.** The leader asked the store only after the members had failed to confirm its lease within 20 ms.
 - **Fix.** After 2 ms a request also asks for a read version, and uses the first answer. The median is then 4 ms.
 - **Cost.** One read version for each request whose confirmation takes over 2 ms.
-- **Test.** `TestTakeoverBoundIsTheFirstAnswerOfMembersAndStore`.
+- **Test.** `TestLateMemberDelaysOnlyTheFirstRound`, since [the delay follows the store's latency](../confirmation-rounds.md).

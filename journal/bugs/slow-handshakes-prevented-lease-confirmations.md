@@ -5,4 +5,4 @@
 - **Cause.** The handshakes with all members and their replies shared one deadline of 20 ms.
 - **Fix.** The handshakes have 200 ms of their own. Requests [do not wait for them](distant-member-delayed-timestamps.md).
 - **Cost.** While a member is silent, timestamps take 2 ms longer for up to a sixth of the time.
-- **Test.** `TestLeaseIsConfirmedAfterHandshakesThatOutlastARound`.
+- **Test.** `TestMembersConfirmAfterHandshakesThatOutlastARound`.
