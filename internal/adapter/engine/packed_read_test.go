@@ -146,3 +146,18 @@ func TestPackedRowCostsOneStoreReadAndItsNeighborNone(t *testing.T) {
 	require.Equal(t, 1, countReads([]byte(formatRowKey(0))))
 	require.Zero(t, countReads([]byte(formatRowKey(1))))
 }
+
+func TestLoggedRowsOfAPackedRegionCostNoStoreRead(t *testing.T) {
+	c := newPackedCluster(t, memkv.New(), newTestConfig(), 1)
+	o := c.regions[0]
+	_, err := o.PackPlainHeads(t.Context())
+	require.NoError(t, err)
+	o.engine.store.Versions.Applied.Raise(o.engine.store.Versions.Latest.Load())
+	o.closeArchive()
+	readCount := o.countReads()
+	for range 3 {
+		c.putRows(listRowKeys(0, packedRowCount, 2))
+	}
+	c.verifyRows()
+	require.Zero(t, *readCount)
+}

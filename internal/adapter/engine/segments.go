@@ -38,7 +38,9 @@ func (r *Range) PackPlainHeads(ctx context.Context) (hasPacked bool, err error) 
 	err = r.runWithoutLatches(ctx, func() error {
 		hasPacked, err := r.log.PackPlainHeads()
 		// In format 3 a checkpoint writes plain heads only beside others.
-		r.isPacked.Store(!hasPacked && err == nil)
+		if r.isPacked.Store(!hasPacked && err == nil); r.isPacked.Load() {
+			r.tables.GetDirectory().MarkPacked(r.engine.store.Versions.Latest.Load())
+		}
 		return err
 	})
 	return err == nil && !r.isPacked.Load(), err

@@ -59,11 +59,13 @@ func (d *Directory) GetRanges() []kv.Range { return d.ranges }
 func (d *Directory) IsLoaded() bool { return len(*d.periods.Load()) > 0 }
 
 // Load takes the manifests with which the region was acquired. Only the first call has an effect.
-func (d *Directory) Load(manifests []*segment.Manifest) {
+func (d *Directory) Load(manifests []*segment.Manifest) { d.load(manifests, false) }
+
+func (d *Directory) load(manifests []*segment.Manifest, isPacked bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.newest == nil {
-		d.newest = &Layout{Ranges: d.ranges}
+		d.newest = &Layout{Ranges: d.ranges, IsPacked: isPacked}
 		for _, keys := range d.ranges {
 			d.newest.Manifests = append(d.newest.Manifests, segment.Select(manifests, keys)...)
 		}
@@ -78,7 +80,7 @@ func (d *Directory) Inherit(predecessor *Directory) bool {
 	if len(periods) == 0 || periods[0].maxVersion != unboundedVersion {
 		return false
 	}
-	d.Load(periods[0].layout.Manifests)
+	d.load(periods[0].layout.Manifests, periods[0].layout.IsPacked)
 	return true
 }
 
@@ -163,8 +165,17 @@ func (d *Directory) EndChange(commitVersion kv.Version, clearedBegins [][]byte, 
 		}
 	}
 	slices.SortFunc(manifests, func(a, b *segment.Manifest) int { return bytes.Compare(a.Keys.Begin, b.Keys.Begin) })
-	d.newest = &Layout{Ranges: d.ranges, Manifests: manifests}
+	d.newest = &Layout{Ranges: d.ranges, Manifests: manifests, IsPacked: d.newest.IsPacked}
 	d.lastVersion = max(d.lastVersion, commitVersion)
+	d.finishChange()
+}
+
+// MarkPacked records that the region has no plain key at version, which the store has reported, or at any later one.
+func (d *Directory) MarkPacked(version kv.Version) {
+	d.BeginChange(version)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.newest, d.lastVersion = &Layout{Ranges: d.ranges, Manifests: d.newest.Manifests, IsPacked: true}, max(d.lastVersion, version)
 	d.finishChange()
 }
 

@@ -127,3 +127,20 @@ func TestOnlyTheFirstLoadCounts(t *testing.T) {
 	o.directory.Load(outdated)
 	o.requireRows()
 }
+
+func TestGapCostsNoQueryOnceItsPlainKeysAreGone(t *testing.T) {
+	o := newOwner(t)
+	before := *o.fixture
+	o.commit(kv.Mutation{Type: kv.ClearRange, Key: rightKeys.Begin, Value: rightKeys.End})
+	o.directory.MarkPacked(o.version)
+	(&owner{&before, o.directory}).requireRows()
+
+	o.expected = rowMap{}
+	o.directory.BeginChange(o.version)
+	o.rewriteLeft()()
+	successor := NewDirectory([]kv.Range{allKeys}, o.directory.cache)
+	require.True(t, successor.Inherit(o.directory))
+	o.takeCounts()
+	(&owner{o.fixture, successor}).requireRows()
+	require.Zero(t, o.takeCounts())
+}

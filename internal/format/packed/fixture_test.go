@@ -22,12 +22,13 @@ type rowMap map[string]string
 
 // fixture is a store with segments, and the rows that it is expected to hold.
 type fixture struct {
-	t        require.TestingT
-	db       *memkv.DB
-	version  kv.Version
-	options  sortedrun.Options
-	expected rowMap
-	runCount uint64
+	t            require.TestingT
+	db           *memkv.DB
+	version      kv.Version
+	options      sortedrun.Options
+	expected     rowMap
+	runCount     uint64
+	hasPlainKeys bool
 	// maxPairCount, unless 0, ends the store's replies early.
 	maxPairCount int
 	// The counts are of the calls of read, their queries, and the pairs returned.
@@ -97,7 +98,7 @@ func (f *fixture) writeHeads(rows rowMap) {
 	for key, value := range rows {
 		if value != "" {
 			f.commit(kv.Mutation{Key: []byte(key), Value: []byte(value)})
-			f.expected[key] = value
+			f.expected[key], f.hasPlainKeys = value, true
 		}
 	}
 }

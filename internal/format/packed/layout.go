@@ -25,6 +25,8 @@ type Layout struct {
 	// Ranges has at most one element for each table.
 	Ranges    []kv.Range
 	Manifests []*segment.Manifest
+	// IsPacked means that Ranges have no key outside the segments, so that a read between them needs no query.
+	IsPacked bool
 }
 
 // FindRange returns the element of Ranges in the table of key, or an empty range. The layout may be nil.
@@ -116,6 +118,8 @@ func (l *Layout) isPlain(query *kv.Query) bool {
 	covered := l.FindRange(query.Begin)
 	switch {
 	case !covered.Contains(query.Begin):
+		return false
+	case l.IsPacked:
 		return false
 	case query.End == nil:
 		manifest, _ := segment.Find(l.Manifests, query.Begin)

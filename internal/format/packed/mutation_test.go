@@ -29,6 +29,10 @@ func TestReadTestsCatchBugs(t *testing.T) {
 			Original: "d.finalVersion.CompareAndSwap(int64(unboundedVersion), int64(latestVersion))", Replacement: "d.finalVersion.Store(int64(latestVersion))",
 		},
 		{
+			Name: "a gap is empty at an older version too", File: "directory.go", Test: "TestGapCostsNoQueryOnceItsPlainKeysAreGone",
+			Original: "d.BeginChange(version)\n", Replacement: "d.BeginChange(version)\nd.newest.IsPacked = true\n",
+		},
+		{
 			Name: "a reload replaces newer manifests", File: "directory.go", Test: "TestOnlyTheFirstLoadCounts",
 			Original: "if d.newest == nil {", Replacement: "if true {",
 		},

@@ -42,7 +42,7 @@ func drawFixture(t *rapid.T) *fixture {
 		}
 		if len(runs) > 0 {
 			f.writeSegment(keys, runs...)
-		} else {
+		} else if rapid.Bool().Draw(t, "hasPlainKeys") {
 			f.writeHeads(drawRows(t, keys, false))
 		}
 	}
@@ -66,6 +66,7 @@ func TestReadsEqualSortedMap(t *testing.T) {
 		partial, err := readLayout(f.read, kv.Range{Begin: []byte("ha"), End: []byte("hb")}, false)
 		require.NoError(t, err)
 		layouts := []*Layout{nil, f.readLayout(), partial}
+		layouts[1].IsPacked = !f.hasPlainKeys && rapid.Bool().Draw(t, "isPacked")
 		for range 30 {
 			f.requireRead(rapid.SampledFrom(layouts).Draw(t, "layout"), cache, rapid.SliceOfN(queryGenerator, 1, 5).Draw(t, "queries")...)
 			require.True(t, cache.GetUsedBytes() <= cache.capacityBytes)

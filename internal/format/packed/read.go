@@ -119,6 +119,9 @@ func (r *reader) answerQueries(read ReadFunc, queries []kv.Query) ([]kv.Result, 
 	return results, nil
 }
 
+// emptySegment stands for a gap without plain keys.
+var emptySegment = &segment.Manifest{}
+
 // locatePart sets the next part of t, which is one of tasks.
 func (r *reader) locatePart(read ReadFunc, t *task, tasks []task) error {
 	if t.query.End == nil && len(t.query.Begin) > 0 && r.layout.FindRange(t.query.Begin).Contains(t.query.Begin) {
@@ -126,6 +129,7 @@ func (r *reader) locatePart(read ReadFunc, t *task, tasks []task) error {
 		t.hasPart = true
 	} else if r.layout.isPlain(&t.query) {
 		t.manifest, t.part, t.hasPart = nil, kv.Range{Begin: t.query.Begin, End: t.query.End}, true
+		return nil
 	}
 	for isFirstLoad := true; !t.hasPart; isFirstLoad = false {
 		keys := t.getKeys()
@@ -143,6 +147,9 @@ func (r *reader) locatePart(read ReadFunc, t *task, tasks []task) error {
 			return err
 		}
 		r.layout = layout
+	}
+	if t.manifest == nil && r.layout.IsPacked {
+		t.manifest = emptySegment
 	}
 	return nil
 }
