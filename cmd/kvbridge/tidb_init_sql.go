@@ -27,7 +27,7 @@ func init() {
 		Long: `Print the SQL that turns on the TiDB features that earlier releases of kvbridge
 turned off. Run it once, after upgrade-format. A new TiDB cluster does not need it.`,
 		Example: `  kvbridge tidb-init-sql | mysql --host 127.0.0.1 --port 4000 --user root`,
-		Args: cobra.NoArgs,
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, err := io.WriteString(command.OutOrStdout(), tidbInitScript)
 			return err

@@ -53,7 +53,7 @@ func startFixture(t testing.TB, db kv.DB) *fixture {
 	f := &fixture{t: t}
 	f.Cluster = testcluster.Start(t, testcluster.Options{DB: db, ConfigureAdapter: func(index int, config *adapter.Config) {
 		f.faults[index] = faultkv.Wrap(config.DB)
-		config.Engine.Packing.SegmentBytes = 1<<20
+		config.Engine.Packing.SegmentBytes = 1 << 20
 		config.DB, config.MaxImportFileBytes = f.faults[index], maxFileBytes
 	}})
 	f.client, f.catalog = f.NewClient(), topology.NewCatalog(f.DB, nil)
