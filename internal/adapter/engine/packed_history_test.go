@@ -34,6 +34,25 @@ func TestOldSnapshotCostsNoQueryForEachRow(t *testing.T) {
 	c.regions[0].faults.FailRead(func(queries []kv.Query) bool { queryCount += len(queries); return false }, nil)
 	require.Equal(t, c.snapshots[15*testTSStep], c.scanRows(15*testTSStep, false))
 	require.Less(t, queryCount, rowCount/10)
+
+	queryCount = 0
+	for _, key := range listRowKeys(0, rowCount, 10) {
+		require.Equal(t, c.snapshots[15*testTSStep][key], c.regions[0].getAt(key, 15*testTSStep))
+	}
+	require.Equal(t, c.snapshots[15*testTSStep], c.scanRows(15*testTSStep, true))
+	require.Zero(t, queryCount, "the blocks are cached, and the archive is not needed")
+}
+
+func TestArchivedVersionIsFoundBelowLockRecordsOfAFullHead(t *testing.T) {
+	c := newPackedCluster(t, memkv.New(), newTestConfig(), 1)
+	keys := []string{"key"}
+	c.writeHistories(keys, 5)
+	lockedTS := c.latestTS
+	for offset := range uint64(10) {
+		require.NoError(t, c.regions[0].putEmptyRecord("key", mvcc.RecordLock, lockedTS+2*offset+2))
+	}
+	c.writeHistories(keys, 10)
+	require.Equal(t, c.snapshots[lockedTS], c.scanRows(lockedTS+100, false))
 }
 
 func TestHistoryOfOneKeySpansSegments(t *testing.T) {

@@ -50,5 +50,9 @@ func TestPackedReadTestsCatchBugs(t *testing.T) {
 			Name: "a split cuts only the transactional heads", File: "../../format/mvcc/packed_tables.go", Test: "TestRawRowsArePackedCutAndDeleted",
 			Original: "storeKeys = append(storeKeys, keys.Begin)", Replacement: "storeKeys = append(storeKeys, append([]byte{'h'}, keys.Begin[1:]...))",
 		},
+		{
+			Name: "a deferred archived record is skipped", File: "../../format/mvcc/versions.go", Test: "TestArchivedVersionIsFoundBelowLockRecordsOfAFullHead",
+			Original: "} else if s.defersArchive {", Replacement: "} else if false {",
+		},
 	})
 }

@@ -7,10 +7,12 @@ type versionSearch struct {
 	state *KeyState
 	ts    uint64
 	// maxTS bounds the records that are not searched yet.
-	maxTS      uint64
-	page       *historyPage
-	isFinished bool
-	version    *Record
+	maxTS uint64
+	page  *historyPage
+	// defersArchive means that the round which reads page omits the next archived record.
+	defersArchive bool
+	isFinished    bool
+	version       *Record
 }
 
 // VersionFilter reports whether a read must skip a version of key.
@@ -69,7 +71,10 @@ func (s *versionSearch) addQueries(read *historyRead, limit int) {
 	state, maxTS := s.state, s.maxTS
 	p, minTS, hasPointer := s.findPointer()
 	if minTS <= maxTS && state.head.history.reaches(minTS) {
-		if hasPointer {
+		// A head with all its pointers has sent its later Puts to the history table, so the archive is seldom needed.
+		if s.defersArchive = hasPointer && state.head.pointers.count() == maxPointerCount; s.defersArchive {
+			hasPointer = false
+		} else if hasPointer {
 			// The records above an archived Put are usually Lock and Rollback records, which are short.
 			limit = max(limit, recentHistoryRecords)
 		}
@@ -97,6 +102,9 @@ func (s *versionSearch) consumeResults(isHidden VersionFilter) {
 		}
 		if page.minTS > minTS {
 			s.maxTS = page.minTS - 1
+			return
+		} else if s.defersArchive {
+			s.maxTS = p.commitTS
 			return
 		}
 	}
