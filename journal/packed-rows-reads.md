@@ -34,9 +34,58 @@ A manifest that is missing altogether looks like a range without rows. Only `che
 - **A filter for each block**, inside its index entry. The writer needs no row count in advance, and the index and filters are one structure. A lookup costs a binary search more than one filter for the run.
 - **The cache holds decoded blocks.** Compressed ones would fit 2 to 8 times as many, but a short index scan touches one block in each of about six runs, and would decode them all. Each index has a slot for each of its blocks, so a hit needs no hash. Eviction follows S3-FIFO. A general cache library would have to admit a checkpoint's blocks, which have no hits yet, and to find a replaced run's.
 
+## Old versions and raw rows
+
+A head has 8 pointers into the archive. Its later versions go to the history table, and a read at an old snapshot sent one range read for each such row. With packed heads those were the worst reads of `bench/breadth`.
+
+| Option | Result |
+|---|---|
+| Cache the answers of history queries until the next checkpoint | Helps only a repeated read of the same snapshot. Not built. |
+| **Pack the history table like the heads** | Chosen. It is contiguous within a region, so only the list of ranges changed, and the raw heads came with it. A load now has five queries for manifests. |
+
+Three things did not carry over. A garbage marker's empty value would be a tombstone, so it is stored as a zero byte. A checkpoint removes records oldest first, after its additions, so it can meet a segment twice and must then end its step. And a history key is already memcomparable: encoded again as a segment's key, the longest would have 11 KB.
+
+**Packing alone gained little**, as the table below shows. There were two causes, found in the code and each pinned by a test that counts queries:
+
+- The rows were still in the overlay, and the range below them had no segment. Each query went to the store to find no plain key there. The layout now records that a region has none.
+- Each search also fetched the newest archived version, in case the history had none. A head with all its pointers now searches the history first.
+
+A scan of 1,000 rows with 30 versions each, at the 15th, sends fewer than 100 queries on a new owner and none when repeated. **The time after these two changes was not measured on a quiet machine.**
+
+## Measurements
+
+One 32-core machine, FoundationDB 7.4.11 with two copies on six processes. No build or test ran meanwhile, but other clusters were idling, and six stray TiKV processes were busy during the second table. Take them as indications.
+
+**Cold gets**: uniform keys among 300,000 rows of 500 bytes, `--cache-mib 8`, 20 MiB of cache for each storage process, one adapter, every value checked. Four alternated runs of 1.5 s, in ms. The new version also has the event loop, so this compares releases and not layouts.
+
+| Clients | | Packed | 955d00c |
+|--:|---|---|---|
+| 1 | p50 | 0.80, 0.70, 0.81, 0.80 | 0.85, 0.82, 1.03, 0.98 |
+| 1 | p99 | 1.32, 1.15, 1.28, 1.45 | 1.36, 1.24, 1.54, 1.58 |
+| 8 | p50 | 0.96, 0.89, 1.01, 0.94 | 0.95, 0.98, 1.10, 0.89 |
+| 8 | p99 | 1.91, 1.65, 1.86, 1.86 | 1.71, 1.78, 1.98, 1.72 |
+
+**`bench/breadth`** at scale 1, in seconds, with packed history but before the two changes above and with a plain archive:
+
+| Case | Packed history | Plain history | TiKV |
+|---|---|---|---|
+| `many-versions/old-select-all` | 2.84, 2.63, 2.43 | 4.87, 2.47, 2.53 | 0.90, 0.91, 1.28 |
+| `many-versions/old-get` | 0.08, 0.24, 0.22 | 0.43, 0.20, 0.21 | 0.10, 0.12, 0.11 |
+| `many-versions/old-batch-get` | 0.53, 0.86, 0.84 | 1.03, 1.21, 1.01 | 0.14, 0.14, 0.13 |
+| `one-update/old-filter` | 0.18, 0.17, 0.22 | | 0.08, 0.06, 0.07 |
+| `one-update/old-get` | 0.20, 0.20, 0.20 | | 0.10, 0.10, 0.10 |
+| `one-update/newest-filter` | 0.01, 0.01, 0.05 | | 0.06, 0.06, 0.08 |
+| `deleted-rows/limit` | 0.13, 0.09, 0.12 | | 0.17, 0.18, 0.14 |
+| `deleted-rows/count` | 0.10, 0.10, 0.10 | | 0.13, 0.18, 0.16 |
+
+In `freight` on 2 million rows, with 256 MiB of cache and on an overloaded machine, `packed` took 9% of the adapter's CPU including its store calls, and decoding 1.2%. In `BenchmarkReads`, also on a busy machine, a cached get under five newer runs took 2 µs and a reverse scan of 10 rows 8 µs.
+
+**Still open.** The `table` group of `bench/breadth` has no figure from a quiet machine. A scan fetches a page's blocks concurrently but decodes them on one goroutine, and only the coprocessor reads ahead. A scan of rows that are still in the overlay spent more time in copying them than one of blocks in merging.
+
 ## Wrong guesses
 
-- A scan's first block was counted as half full of useful rows, which is right on average. A scan of 5 rows then needs a second round trip about one time in four. It now counts as an eighth.
+- A scan's first block was counted as half full of useful rows, which is right on average. A scan of 5 rows then needs a second round trip about one time in four, by calculation. It now counts as an eighth.
+- I held the read function in the reader's struct. That moved five variables of its caller to the heap for every read, packed or not.
 - I gave ties between two runs' bounds a rule of their own. Its injected bug survived: the newer run comes first anyway, and overrides the only key in question.
 - I wrote a cut that rewrote one block and shared the rest of a run between two segments. It could not be staged, so it could exceed a commit, and a shared prefix would have made a range deletion one clear for each run.
 

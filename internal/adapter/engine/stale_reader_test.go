@@ -111,6 +111,8 @@ func TestDeletedRowStaysAbsentAfterCollectionOfItsPrefetchedHistory(t *testing.T
 func TestDeletedRowStaysAbsentInTablesAtEveryCheckpointStep(t *testing.T) {
 	for stepCount, isComplete := 1, false; !isComplete && !t.Failed(); stepCount++ {
 		runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+			// The steps are committed as plain keys. Packed history has its own test.
+			o.setFormat2()
 			o.closeArchive()
 			o.writeDeletedRow("key")
 			require.NoError(t, o.put("first", 10, "value"))
