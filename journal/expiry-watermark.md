@@ -28,6 +28,10 @@ So every fault has the same symptom, and silence is the safe case. A hand-over o
 
 The first idea was that a fixed rule for missing locks would make that query unnecessary. Each such rule breaks one of two existing tests, so the query stays.
 
+The first version counted every ended write as progress, and passed the test of a 30 s stall. On real processes, with an adapter and two placement members killed for 35 s,
+the lag stopped at 23 s. A write that waits for witnesses fails after 5 s, so progress trailed by only 5 s, and each hold ended 16 s after its write. A stalled write that fails
+now counts until its retry has succeeded. The watermark then stood still for that whole run. `freight` failed no transaction in it, with either version or with the eight rules.
+
 ## Results
 
 | Case | Eight rules | Watermark |

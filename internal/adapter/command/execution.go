@@ -65,7 +65,7 @@ func (s *Service) write(ctx context.Context, command writeCommand, rule func(*tx
 
 // runWrite runs rule under the latches of the command's keys and makes its writes
 // durable. It runs rule again after a run that applied nothing and has no answer.
-func (s *Service) runWrite(ctx context.Context, command writeCommand, rule writeRule) error {
+func (s *Service) runWrite(ctx context.Context, command writeCommand, rule writeRule) (err error) {
 	if len(command.keys) == 0 {
 		return txn.NewInvalidRequestError("write command has no keys")
 	}
@@ -88,6 +88,7 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 	e.inputs.UndecidedLocks = &s.undecidedLocks
 	defer func() {
 		e.permit.Release()
+		e.group.recordResult(err)
 		e.group.endWrite()
 		e.recycle()
 	}()

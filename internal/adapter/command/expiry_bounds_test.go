@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/expiry"
 )
 
@@ -22,6 +23,27 @@ func TestLiveTransactionSurvivesPeerStallOfHalfAMinute(t *testing.T) {
 		startTS := f.prewriteKeys("value", key)
 		time.Sleep(26 * time.Second)
 		f.requireLateCommit(key, startTS, 4*time.Second)
+	})
+}
+
+// A write that waits for lock witnesses fails after 5 s, and its client retries.
+func TestLiveTransactionSurvivesPeerWritesThatFailForHalfAMinute(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		peer, key := f.startPeer(), []byte("key")
+		startTS := f.prewriteKeys("value", key)
+		go func() {
+			for range 7 {
+				group := peer.stalls.beginWrite()
+				time.Sleep(5 * time.Second)
+				group.recordResult(engine.ErrUnavailable)
+				group.endWrite()
+				time.Sleep(500 * time.Millisecond)
+			}
+		}()
+		time.Sleep(4 * time.Second)
+		f.requireLateCommit(key, startTS, 36*time.Second)
+		time.Sleep(time.Minute)
+		require.Greater(t, f.expiry.GetWatermark(), f.allocateTS())
 	})
 }
 

@@ -38,6 +38,10 @@ func TestExpiryTestsCatchBugs(t *testing.T) {
 			Original: "t.config.GetWriteProgress(nowTS)", Replacement: "nowTS",
 		},
 		{
+			Name: "failed write counts as progress", File: "../command/stalls.go", Test: "TestLiveTransactionSurvivesPeerWritesThatFailForHalfAMinute",
+			Original: "g.hasFailed.Store(true)",
+		},
+		{
 			Name: "check arrives at the last timestamp before an outage", File: tracker, Test: "TestLiveTransactionSurvivesTimestampOutage",
 			Original: "}\n\treturn addDuration(latestTS, age)", Replacement: "}\n\treturn latestTS",
 		},
