@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
@@ -74,7 +76,10 @@ func TestWriteHoldsTheHistoryOfABoundedCountOfKeys(t *testing.T) {
 		// The bound is the 512 keys that are searched together, and one prefetch.
 		const keyCount, versionCount, maxHeldCount = 2048, 12, 512*12 + 1024
 		store := &retentionStore{DB: memkv.New()}
-		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		// The store can track only records that are keys of their own.
+		config := engine.Config{Packing: engine.DefaultConfig().Packing}
+		config.Packing.ArchiveRowCount = math.MaxInt
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour, Engine: config})
 		s := &commandScript{fixture: f, dataShape: dataShape{valueBytes: 1000, versionCount: versionCount}, table: table.Table{ID: 1, ColumnCount: 1}}
 		s.measure = func(name string, send func()) {
 			store.resetCounts()

@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,8 +84,6 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 			if err == nil {
 				keys, err = mvcc.RemoveGarbage(&b.store, b.states, safePoint)
 			}
-			// The removal of the Puts that such a Delete hides may be only in the log.
-			b.prefersLog = slices.ContainsFunc(b.states, func(state *mvcc.KeyState) bool { return state.RemovesDeleteAboveHistory })
 			return err
 		})
 		if err == nil && len(keys) > 0 {
@@ -99,10 +96,9 @@ func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64
 
 // clearExpired clears store ranges to which nothing is added any more, so it needs no latch.
 func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
-	queries, mutations := make([]kv.Query, len(expired)), make([]kv.Mutation, len(expired))
+	queries := make([]kv.Query, len(expired))
 	for index, keys := range expired {
 		queries[index] = kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1}
-		mutations[index] = kv.Mutation{Type: kv.ClearRange, Key: keys.Begin, Value: keys.End}
 	}
 	for r.log.GetOverlay().Capture(queries, 0).Patches != nil {
 		if err := errors.Join(r.WaitForAdmittedWrites(ctx), r.Checkpoint(ctx)); err != nil {
@@ -110,7 +106,16 @@ func (r *Range) clearExpired(ctx context.Context, expired []kv.Range) error {
 		}
 	}
 	return r.runWithoutLatches(ctx, func() error {
-		for _, step := range mvcc.PackSteps(mutations, r.engine.log.GetStepBytes()) {
+		var groups [][]kv.Mutation
+		for _, keys := range expired {
+			mutations, err := mvcc.ListGenerationClears(r.engine.tables, keys)
+			if err != nil {
+				return err
+			}
+			groups = append(groups, mutations)
+		}
+		// A plain key that hides a row of a run must not go before the run.
+		for _, step := range mvcc.PackGroups(groups, r.engine.log.GetStepBytes()) {
 			if err := r.log.CommitStep(writelog.Bulk, step, true); err != nil {
 				return err
 			}

@@ -386,12 +386,15 @@ func TestOldGenerationIsCollectedByRangeClear(t *testing.T) {
 			require.NoError(t, o.putAll(keys, commitTS, fmt.Sprint(commitTS)))
 		}
 		o.faults.FailRead(func(queries []kv.Query) bool {
-			return slices.ContainsFunc(queries, func(query kv.Query) bool { return query.Begin[0] == segment.RunTable })
+			return slices.ContainsFunc(queries, func(query kv.Query) bool { return strings.HasPrefix(string(query.Begin), "rh") })
 		}, kv.ErrThrottled)
 		require.NoError(t, o.CollectGarbage(t.Context(), generation))
 		require.Zero(t, o.faults.GetStats().ErrorCount, "a head was read")
 		o = o.failOver().reopen("", "", false)
-		require.Len(t, o.listStoredKeys('a'), len(keys))
+		manifests := o.readArchiveManifests()
+		require.Len(t, manifests, 1)
+		require.EqualValues(t, len(keys), manifests[0].Runs[0].RowCount)
+		require.Empty(t, o.listStoredKeys('a'))
 		require.Equal(t, "20", o.getAt(string(keys[0]), generation))
 	})
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // tinyPacking gives blocks of a few rows, and segments of a few blocks.
-var tinyPacking = PackingConfig{BlockBytes: 150, SegmentBytes: 3000, TailBytes: 1200, FanOut: 2}
+var tinyPacking = PackingConfig{BlockBytes: 150, SegmentBytes: 3000, TailBytes: 1200, ArchiveRowCount: 3, FanOut: 2}
 
 // packedCluster has regions that cover all keys, and a model of their rows.
 type packedCluster struct {

@@ -64,7 +64,7 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
-			Name: "manifest keeps a stale part", File: "packer/change.go", Test: "TestPackedRegionsMatchTheirModel",
+			Name: "manifest keeps a stale part", File: "packer/change.go", Test: "TestManifestThatShrinksLosesItsLastParts",
 			Original:    "len(parts) > keptPartCount",
 			Replacement: "len(parts) > 0 && keptPartCount == 0",
 		},
@@ -75,8 +75,8 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "step changes a segment twice", File: "packer/checkpoint.go", Test: "TestLargeCheckpointChangesEachSegmentOnceInAStep",
-			Original:    "err != nil || !isComplete",
-			Replacement: "err != nil || !isComplete && false",
+			Original:    "budget.MergeBytes); err != nil || !isComplete",
+			Replacement: "budget.MergeBytes); err != nil || !isComplete && false",
 		},
 		{
 			Name: "append of a logged key", File: "writelog/segments.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
@@ -91,7 +91,7 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 		{
 			Name: "range deletion leaves the segments", File: "writelog/segments.go", Test: "TestRangeDeletionOfPackedRowsIsAtomicAtEveryCrashPoint",
 			Original:    "change.ClearSegments(keys)",
-			Replacement: "",
+			Replacement: "_ = keys",
 		},
 		{
 			Name: "range deletion relies on its earlier cuts", File: "writelog/segments.go", Test: "TestRangeDeletionCutsASegmentThatSpansItsBoundAgain",
@@ -107,6 +107,33 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 			Name: "damaged run stops the checkpoints", File: "packer/merge.go", Test: "TestDamagedBaseFailsItsReadsAndNotTheCheckpoints",
 			Original:    "errors.Is(err, block.ErrCorrupt)",
 			Replacement: "errors.Is(block.ErrCorrupt, errors.ErrUnsupported)",
+		},
+		{
+			Name: "removal leaves a version in its run", File: "packer/archive.go", Test: "TestCollectedPutInARunStaysHiddenAfterItsDeleteIsRemoved",
+			Original:    "next.Type == kv.Clear && target.manifest != nil",
+			Replacement: "false",
+		},
+		{
+			Name: "collection leaves a segment that starts in another region", File: "../../format/mvcc/garbage_generations.go",
+			Test:        "TestCollectedPutInARunStaysHiddenAfterItsDeleteIsRemoved",
+			Original:    "!keys.Contains(begin)",
+			Replacement: "len(begin) == 0",
+		},
+		{
+			Name: "collection misses a generation that has only runs", File: "../../format/mvcc/garbage_generations.go",
+			Test:        "TestCollectedPutInARunStaysHiddenAfterItsDeleteIsRemoved",
+			Original:    "if table == archiveTable {",
+			Replacement: "if false {",
+		},
+		{
+			Name: "run is written below a plain version", File: "packer/archive.go", Test: "TestNewerFormOfAnArchivedVersionOverridesTheOlder",
+			Original:    "!results[0].More, results[0].Pairs",
+			Replacement: "!results[0].More, nil",
+		},
+		{
+			Name: "two regions change one segment of the archive", File: "packer/archive.go", Test: "TestNeitherHalfOfASplitChangesTheArchiveSegmentThatSpansIt",
+			Original:    "|| !isOwned ||",
+			Replacement: "|| !isOwned && false ||",
 		},
 		{
 			Name: "bulk writes fill the log", File: "writelog/log.go", Test: "TestBulkWritesLeaveLogSpaceForOthers",

@@ -141,6 +141,7 @@ func TestCollectedRowsLeaveNothingInTheStore(t *testing.T) {
 		c.checkpoint()
 		c.deleteRows(listRowKeys(0, 200, 1))
 		c.checkpoint()
+		c.skipGenerations(1)
 		c.collectGarbage()
 		c.checkpoint()
 		require.Empty(c.t, slices.Concat(c.regions[0].listStoredKeys(segment.ManifestTable), c.regions[0].listStoredKeys(segment.RunTable)))
@@ -199,12 +200,12 @@ func TestLongestKeysAndLargestHeadsArePacked(t *testing.T) {
 	})
 }
 
-// countRunBytes returns the size of the run values that the owner commits from now on.
+// countRunBytes returns the size of the runs of heads that the owner commits from now on.
 func (o *owner) countRunBytes() *int {
 	byteCount := new(int)
 	o.faults.FailCommit(func(commit *kv.Commit) bool {
 		for _, mutation := range commit.Mutations {
-			if mutation.Key[0] == segment.RunTable && mutation.Type == kv.Set {
+			if bytes.HasPrefix(mutation.Key, []byte("rh")) && mutation.Type == kv.Set {
 				*byteCount += len(mutation.Value)
 			}
 		}

@@ -129,9 +129,9 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "rank + 1, 1",
 		},
 		{
-			Name: "removal of a Delete passes logged removals", File: "writelog/write.go", Test: "TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses",
-			Original:    "isBulk && !options.PrefersLog",
-			Replacement: "isBulk",
+			Name: "removal of a Delete passes logged removals", File: "writelog/region.go", Test: "TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses",
+			Original:    "return segment.IsPackable(mutation.Key) ||",
+			Replacement: "return mutation.Key[0] == 'h' ||",
 		},
 		{
 			Name: "lock scan of a change feed outlives its range", File: "read.go", Test: "TestLockScanThatRequiresOpenRangeFailsAfterRegionTransfer",

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -40,7 +41,8 @@ func (s *slowStore) Read(ctx context.Context, version kv.Version, queries []kv.Q
 	s.addInFlight(len(queries))
 	defer s.addInFlight(-len(queries))
 	results, err := s.DB.Read(ctx, version, queries)
-	duration := time.Duration(len(queries)-1) * s.queryDuration
+	// One key takes no time, also with the manifests that a read of the archive needs.
+	duration := time.Duration(max(len(queries)-1-segment.OverlapQueryCount, 0)) * s.queryDuration
 	if time.Sleep(duration); duration > 5*time.Second {
 		return nil, kv.ErrTooOld
 	}
@@ -64,6 +66,7 @@ func TestCommandsWithManyKeysOutlastTheVersionWindow(t *testing.T) {
 
 func TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand(t *testing.T) {
 	runWithOwner(t, newSlowStore, func(t *testing.T, o *owner) {
+		o.setFormat2() // Scans of runs need too few queries to reach the bound.
 		keys := makeKeys(2000)
 		require.NoError(t, errors.Join(o.putAll(keys, 10, "old"), o.putAll(keys, 20, "new"), o.Checkpoint(t.Context())))
 		var scans errgroup.Group

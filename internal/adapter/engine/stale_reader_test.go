@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -81,7 +83,9 @@ func TestDeletedRowStaysAbsentForReadDuringGarbageCollection(t *testing.T) {
 		writeDeletedRowBelowLockRecords(t, o)
 		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: deletedRowSafePoint}, func(s mvcc.Snapshot) error {
 			// The first read returns Lock records and the archived Put, but not the Delete.
-			hold := o.faults.HoldRead(func(queries []kv.Query) bool { return len(queries) == 2 }, faultkv.AfterStore)
+			hold := o.faults.HoldRead(func(queries []kv.Query) bool {
+				return slices.ContainsFunc(queries, func(query kv.Query) bool { return segment.IsArchiveKey(query.Begin) })
+			}, faultkv.AfterStore)
 			prefetched := startAsync(func() error { return s.Prefetch([][]byte{[]byte("key")}, mvcc.PrefetchValues) })
 			receive(t, hold.Reached())
 			require.NoError(t, o.CollectGarbage(t.Context(), deletedRowSafePoint))

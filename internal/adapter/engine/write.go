@@ -186,7 +186,7 @@ func (w *PendingWrite) Commit(completion Completion, grantsLock bool) {
 	if b.plan.HasIntent {
 		b.markAllPending()
 	}
-	options := writelog.WriteOptions{IsBulk: w.isBulk, PrefersLog: b.prefersLog, SkipsCommitInterval: w.skipsCommitInterval,
+	options := writelog.WriteOptions{IsBulk: w.isBulk, SkipsCommitInterval: w.skipsCommitInterval,
 		Dependencies: dependencies, Updates: b.encoded.Updates, GrantsLock: grantsLock}
 	options.IsDeferrable = w.commitsTransaction && !grantsLock && !b.commitsPrimary()
 	options.Acknowledgement = b.chooseAcknowledgement(len(dependencies) > 0, grantsLock)

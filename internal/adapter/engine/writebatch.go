@@ -25,8 +25,6 @@ type writeBatch struct {
 	err     error
 	encoded mvcc.Batch
 	plan    mvcc.Plan
-	// prefersLog is writelog.WriteOptions.PrefersLog.
-	prefersLog bool
 }
 
 // initialize adds a state and a latch for each of the keys.

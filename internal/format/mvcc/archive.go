@@ -32,6 +32,11 @@ func GetGeneration(ts uint64) Generation {
 	return Generation(ts >> generationShift)
 }
 
+// GetArchiveRange returns the store keys of span in the generation of archiveKey.
+func GetArchiveRange(archiveKey []byte, span Span) kv.Range {
+	return makeGenerationRange(archiveTable, Generation(binary.BigEndian.Uint32(archiveKey[1:])), span)
+}
+
 // archivePointer locates an archived record of a key.
 type archivePointer struct {
 	commitTS uint64
@@ -103,7 +108,8 @@ func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
 	}
 	r.add(kv.Query{Begin: p.makeKey(state.Key)}, func(result kv.Result) (err error) {
 		var record *Record
-		if len(result.Pairs) > 0 {
+		// An empty value hides a removed record in a run.
+		if len(result.Pairs) > 0 && len(result.Pairs[0].Value) > 0 {
 			if record, err = decodeRecord(result.Pairs[0].Value); err != nil || record.CommitTS != p.commitTS || record.Type != RecordPut {
 				return fmt.Errorf("%w: archived record does not match its pointer at %d", ErrCorrupt, p.commitTS)
 			}

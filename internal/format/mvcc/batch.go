@@ -261,7 +261,8 @@ func (e *keyEncoder) encodeMarkerChange(head *Head) {
 	if bytes.Equal(oldKey, newKey) {
 		return
 	}
-	if oldKey != nil {
+	// A range clear removes the markers of a generation that is being collected.
+	if oldKey != nil && (!old.hasQueuedMarker || e.isGenerationOpen(old.getGarbageGeneration())) {
 		e.put(oldKey, nil)
 	}
 	if newKey != nil {

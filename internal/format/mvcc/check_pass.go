@@ -99,7 +99,10 @@ func (c *checker) checkKeys(keys []storedKey) error {
 			})
 		}
 	}
-	if err := read.run(c.store); err != nil {
+	if err := read.run(c.store); isDamage(err) {
+		c.addProblem(keys[0].state.Key, "%d keys were not checked: table %q: %v", len(keys), archiveTable, err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for index := range keys {

@@ -13,7 +13,12 @@ import (
 func (p checkPart) check(ctx context.Context, snapshots *commitlog.SnapshotSource, options *CheckOptions) (total CheckReport, err error) {
 	store := &checkReader{ctx: ctx, source: snapshots, pageBytes: options.PageBytes}
 	segmentStore := *store
-	for _, keys := range PackableRanges(p.keyspace, p.span) {
+	ranges := PackableRanges(p.keyspace, p.span)
+	if p.keyspace == Transactional && len(p.span.Start) == 0 {
+		// The archive is not in the order of the keys, so one part has all its segments.
+		ranges = append(ranges, kv.PrefixRange([]byte{archiveTable}))
+	}
+	for _, keys := range ranges {
 		report, err := p.checkSegments(&segmentStore, keys)
 		if total.add(report); err != nil {
 			return total, err

@@ -133,7 +133,6 @@ func (k *KeyState) removeGarbage(store StoreReader, safePoint uint64, recordLimi
 	// A Delete goes last, so that an interrupted collection exposes no older Put.
 	if latestVersion != nil && latestVersion.Type == RecordDelete {
 		k.PushChange(Change{CommitTS: latestVersion.CommitTS})
-		k.RemovesDeleteAboveHistory = k.head.history.isSet
 	}
 	return true, nil
 }

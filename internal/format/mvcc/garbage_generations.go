@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -51,21 +52,17 @@ func CollectGenerations(
 // listGenerations returns the generations below end in which table has a key of span.
 func listGenerations(store StoreReader, table byte, span Span, end Generation) (generations []Generation, err error) {
 	for next := Generation(0); next < end; {
-		results, err := store.ReadStore([]kv.Query{{Begin: makeGenerationKey(table, next, span.Start), End: makeGenerationPrefix(table, end, 0), Limit: 1}})
-		if err != nil || len(results[0].Pairs) == 0 {
+		first, err := findGeneration(store, table, span, next, end)
+		if err != nil || first == end {
 			return generations, err
 		}
-		storeKey := results[0].Pairs[0].Key
-		if len(storeKey) <= generationBytes {
-			return nil, fmt.Errorf("%w: key of %d bytes in table %q", ErrCorrupt, len(storeKey), table)
-		}
-		first := Generation(binary.BigEndian.Uint32(storeKey[1:]))
 		var queries []kv.Query
 		for next = first; next < min(end, first+generationsPerRead); next++ {
 			keys := makeGenerationRange(table, next, span)
 			queries = append(queries, kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1})
 		}
-		if results, err = store.ReadStore(queries); err != nil {
+		results, err := store.ReadStore(queries)
+		if err != nil {
 			return nil, err
 		}
 		for index, result := range results {
@@ -75,6 +72,49 @@ func listGenerations(store StoreReader, table byte, span Span, end Generation) (
 		}
 	}
 	return generations, nil
+}
+
+// findGeneration returns the first generation from start on in which table may have a key of span, or end.
+func findGeneration(store StoreReader, table byte, span Span, start, end Generation) (Generation, error) {
+	keys := kv.Range{Begin: makeGenerationKey(table, start, span.Start), End: makeGenerationPrefix(table, end, 0)}
+	queries := []kv.Query{{Begin: keys.Begin, End: keys.End, Limit: 1}}
+	if table == archiveTable {
+		// A query of several generations sees no runs, and a segment can start below span.
+		queries = append(queries, segment.MakeQuery(kv.Range{Begin: makeGenerationPrefix(table, start, 0), End: keys.End}))
+		queries[1].Limit = 1
+	}
+	results, err := store.ReadStore(queries)
+	for index := 0; err == nil && index < len(results); index++ {
+		if len(results[index].Pairs) == 0 {
+			continue
+		}
+		storeKey := results[index].Pairs[0].Key
+		if index > 0 {
+			storeKey, _, err = segment.ParseKey(storeKey)
+		}
+		if len(storeKey) <= generationBytes {
+			return 0, fmt.Errorf("%w: key of %d bytes in table %q", ErrCorrupt, len(storeKey), table)
+		}
+		end = min(end, Generation(binary.BigEndian.Uint32(storeKey[1:])))
+	}
+	return end, err
+}
+
+// ListGenerationClears returns the mutations that remove keys, which CollectGenerations has passed to clearRanges.
+// They remove a segment that spans a bound of keys as a whole, since all of its generation is garbage.
+func ListGenerationClears(store StoreReader, keys kv.Range) ([]kv.Mutation, error) {
+	mutations := []kv.Mutation{clearRange(keys)}
+	if keys.Begin[0] != archiveTable {
+		return mutations, nil
+	}
+	manifests, err := segment.ReadManifests(store.ReadStore, keys)
+	if err != nil || len(manifests) == 0 {
+		return mutations, err
+	}
+	if begin := manifests[0].Keys.Begin; !keys.Contains(begin) {
+		mutations = append(mutations, segment.ListClears(kv.KeyRange(begin))...)
+	}
+	return append(mutations, segment.ListClears(keys)...), nil
 }
 
 func searchGeneration(store StoreReader, keys kv.Range, onlyIfSmall bool, safePoint uint64, collect func(keys [][]byte) error) error {

@@ -7,9 +7,7 @@ type KeyState struct {
 	Keyspace Keyspace
 	// HasLockLoaded and HasHeadLoaded tell whether SetLock and SetHead were called.
 	HasLockLoaded, HasHeadLoaded bool
-	// RemovesDeleteAboveHistory means that RemoveGarbage removes a Delete of a key that has used the history table.
-	RemovesDeleteAboveHistory bool
-	Key                       []byte
+	Key                          []byte
 
 	lock    *Lock
 	head    Head

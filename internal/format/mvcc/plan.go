@@ -112,6 +112,15 @@ func PackSteps(mutations []kv.Mutation, stepBytes int) []Step {
 	return packer.steps
 }
 
+// PackGroups is PackSteps for groups of mutations that must each be in one step.
+func PackGroups(groups [][]kv.Mutation, stepBytes int) []Step {
+	packer := stepPacker{limit: stepBytes}
+	for _, group := range groups {
+		packer.add(group...)
+	}
+	return packer.steps
+}
+
 func (b *Batch) splitByKey(stepBytes int) []Step {
 	packer, start := stepPacker{limit: stepBytes}, 0
 	for _, update := range b.Updates {

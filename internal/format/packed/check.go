@@ -94,7 +94,7 @@ func (c *segmentCheck) checkManifest() (*segment.Manifest, error) {
 	if pairs := results[0].Pairs; len(pairs) > 0 {
 		c.addProblem("manifest %x starts inside the segment", pairs[0].Key)
 	}
-	if pairs := results[1].Pairs; len(pairs) > 0 {
+	if pairs := results[1].Pairs; len(pairs) > 0 && !segment.IsArchiveKey(keys.Begin) {
 		c.addProblem("key %x is stored inside the segment, where no read finds it", pairs[0].Key)
 	}
 	return manifests[0], nil

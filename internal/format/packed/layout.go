@@ -112,13 +112,13 @@ func (l *Layout) findFirstPart(keys kv.Range, isReverse bool) (manifest *segment
 // isPlain reports whether the store answers query as it is. The layout may be nil.
 func (l *Layout) isPlain(query *kv.Query) bool {
 	keys := kv.Range{Begin: query.Begin, End: query.End}
-	if !segment.IsPackable(query.Begin) || query.End != nil && keys.IsEmpty() {
+	if len(query.Begin) == 0 || query.End != nil && keys.IsEmpty() {
 		return true
 	}
 	covered := l.FindRange(query.Begin)
 	switch {
 	case !covered.Contains(query.Begin):
-		return false
+		return !segment.IsPackable(query.Begin)
 	case l.IsPacked:
 		return false
 	case query.End == nil:

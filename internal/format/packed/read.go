@@ -25,6 +25,14 @@ type Observer interface {
 // Read answers logical queries as kv.DB.Read would if no row were packed. Each query must lie within one table, and all
 // calls of read must use one version. The keys and values of the results must not be modified. Damage gives a *DamageError.
 func (s Source) Read(read ReadFunc, queries []kv.Query) ([]kv.Result, error) {
+	if slices.ContainsFunc(queries, isArchiveQuery) {
+		return s.readWithArchive(read, queries)
+	}
+	return s.readTables(read, queries)
+}
+
+// readTables is Read without the runs of the archive.
+func (s Source) readTables(read ReadFunc, queries []kv.Query) ([]kv.Result, error) {
 	if !slices.ContainsFunc(queries, func(query kv.Query) bool { return !s.Layout.isPlain(&query) }) {
 		return read(queries)
 	}
@@ -80,12 +88,7 @@ type task struct {
 	scanState
 }
 
-func (t *task) getKeys() kv.Range {
-	if t.query.End == nil {
-		return kv.KeyRange(t.query.Begin)
-	}
-	return kv.Range{Begin: t.query.Begin, End: t.query.End}
-}
+func (t *task) getKeys() kv.Range { return getQueryKeys(t.query) }
 
 func (r *reader) answerQueries(read ReadFunc, queries []kv.Query) ([]kv.Result, error) {
 	var storage [1]task

@@ -41,6 +41,25 @@ func IsPackable(storeKey []byte) bool {
 	return len(storeKey) > 0 && strings.IndexByte(packableTables, storeKey[0]) >= 0
 }
 
+// ArchiveTable is followed by a generation of 4 bytes. It has segments that each lie within one generation, but
+// IsPackable is false for it: a plain key can lie inside a segment, and then overrides the runs.
+const ArchiveTable = 'a'
+
+const generationPrefixBytes = 1 + 4
+
+// IsArchiveKey reports whether storeKey lies in a generation of ArchiveTable.
+func IsArchiveKey(storeKey []byte) bool {
+	return len(storeKey) >= generationPrefixBytes && storeKey[0] == ArchiveTable
+}
+
+// GetGenerationKeys returns the keys of the generation of archiveKey.
+func GetGenerationKeys(archiveKey []byte) kv.Range {
+	keys := kv.PrefixRange(archiveKey[:generationPrefixBytes:generationPrefixBytes])
+	// The prefix of the next generation is also the end.
+	keys.End = append(keys.End, make([]byte, generationPrefixBytes-len(keys.End))...)
+	return keys
+}
+
 // cutHistoryKey divides a key of HistoryTable after its memcomparable key. It reports false if that is incomplete.
 func cutHistoryKey(storeKey []byte) (prefix, suffix []byte, isComplete bool) {
 	const groupBytes, fullGroupMarker = 9, 0xff

@@ -124,14 +124,27 @@ func MakeQuery(keys kv.Range) kv.Query {
 	return kv.Query{Begin: manifests.Begin, End: manifests.End}
 }
 
+// OverlapQueryCount is the length of the result of MakeOverlapQueries.
+const OverlapQueryCount = 2
+
+// MakeOverlapQueries returns the first queries of ReadManifests.
+func MakeOverlapQueries(keys kv.Range) []kv.Query {
+	query := MakeQuery(keys)
+	return []kv.Query{query, {Begin: makePrefix(ManifestTable, keys.Begin[:1]), End: query.Begin, Limit: 1, Reverse: true}}
+}
+
 // ReadManifests returns the segments that overlap keys, which lie in one table. All calls of read must use one version.
 func ReadManifests(read func([]kv.Query) ([]kv.Result, error), keys kv.Range) ([]*Manifest, error) {
-	query := MakeQuery(keys)
-	results, err := read([]kv.Query{query, {Begin: makePrefix(ManifestTable, keys.Begin[:1]), End: query.Begin, Limit: 1, Reverse: true}})
+	results, err := read(MakeOverlapQueries(keys))
 	if err != nil {
 		return nil, err
 	}
-	pairs := results[1].Pairs
+	return FinishManifests(read, keys, results)
+}
+
+// FinishManifests is ReadManifests for a caller that has the results of MakeOverlapQueries.
+func FinishManifests(read func([]kv.Query) ([]kv.Result, error), keys kv.Range, results []kv.Result) (_ []*Manifest, err error) {
+	query, pairs := MakeQuery(keys), results[1].Pairs
 	if len(pairs) > 0 {
 		// A predecessor of several parts is read again from its first.
 		if firstPartKey := makePartKey(getManifestPrefix(pairs[0].Key), 0); !bytes.Equal(firstPartKey, pairs[0].Key) {

@@ -28,13 +28,15 @@ type Config struct {
 	SegmentBytes int
 	// TailBytes is the decoded size from which rows above a segment's last are appended without a merge.
 	TailBytes int
+	// ArchiveRowCount is the least row count of a run of archived versions.
+	ArchiveRowCount int
 	// FanOut is how many runs of equal size are merged into one.
 	FanOut int
 }
 
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
-	return Config{BlockBytes: block.DefaultStoredBytes, SegmentBytes: 8 << 20, TailBytes: 64 << 10, FanOut: 4}
+	return Config{BlockBytes: block.DefaultStoredBytes, SegmentBytes: 8 << 20, TailBytes: 64 << 10, ArchiveRowCount: 16, FanOut: 4}
 }
 
 // ScanFunc visits the merged rows of runs, which are ordered newest first, with tombstones. The rows stay valid.
@@ -44,6 +46,8 @@ type ScanFunc func(runs []sortedrun.Run, keys kv.Range, visit func(key, value []
 type Region struct {
 	// Layout has the logical store keys that the region can pack, and its segments.
 	packed.Layout
+	// Span is its transactional keys.
+	Span mvcc.Span
 	// Store reads the plain keys, with every earlier Change applied and without the overlay.
 	Store    mvcc.StoreReader
 	ScanRuns ScanFunc
@@ -117,18 +121,24 @@ func (c *Change) writeRun(begin []byte, rows []kv.Pair, isBase bool) (sortedrun.
 	keepsBlocks := !isBase || countBytes(rows) <= maxIndexRowBytes*len(rows)
 	// The history table gets no point reads.
 	hasFilters := !isBase && begin[0] != segment.HistoryTable
-	writer := sortedrun.NewWriter(segment.MakeRunPrefix(begin, segment.RunID(c.format.NewChunkID())),
-		sortedrun.Options{BlockBytes: c.config.BlockBytes, HasFilters: hasFilters, KeepsBlocks: keepsBlocks, Limits: c.format.Limits})
+	written, err := c.encodeRun(begin, rows, sortedrun.Options{HasFilters: hasFilters, KeepsBlocks: keepsBlocks})
+	c.Runs = append(c.Runs, written)
+	return written.Run, err
+}
+
+// encodeRun adds the values of a new run, and supplies the sizes in options.
+func (c *Change) encodeRun(begin []byte, rows []kv.Pair, options sortedrun.Options) (sortedrun.Written, error) {
+	options.BlockBytes, options.Limits = c.config.BlockBytes, c.format.Limits
+	writer := sortedrun.NewWriter(segment.MakeRunPrefix(begin, segment.RunID(c.format.NewChunkID())), options)
 	for _, row := range rows {
 		if err := writer.Add(row.Key, row.Value); err != nil {
-			return sortedrun.Run{}, err
+			return sortedrun.Written{}, err
 		}
 	}
 	written, values := writer.Finish()
 	valueBytes := mvcc.Step(values).Size()
-	c.Runs, c.values = append(c.Runs, written), append(c.values, values...)
-	c.byteCount, c.valueBytes = c.byteCount+valueBytes, c.valueBytes+valueBytes
-	return written.Run, nil
+	c.values, c.byteCount, c.valueBytes = append(c.values, values...), c.byteCount+valueBytes, c.valueBytes+valueBytes
+	return written, nil
 }
 
 // writeSegments packs rows into new segments that cover keys. It modifies rows. Without a live row it leaves a gap.
@@ -172,13 +182,18 @@ func (c *Change) replaceManifest(m, successor *segment.Manifest) {
 		keptRuns, keptPartCount = successor.Runs, len(successor.Encode(valueBytes))
 		c.addManifest(successor)
 	}
-	if parts := m.Encode(valueBytes); len(parts) > keptPartCount {
-		c.clearRange(kv.Range{Begin: parts[keptPartCount].Key, End: kv.KeyAfter(parts[len(parts)-1].Key)})
-	}
+	c.clearExtraParts(m, keptPartCount)
 	for _, run := range m.Runs {
 		if !slices.ContainsFunc(keptRuns, func(kept sortedrun.Run) bool { return bytes.Equal(kept.Prefix, run.Prefix) }) {
 			c.clearRange(kv.PrefixRange(run.Prefix))
 		}
+	}
+}
+
+// clearExtraParts removes the stored parts of m that follow the first keptPartCount.
+func (c *Change) clearExtraParts(m *segment.Manifest, keptPartCount int) {
+	if parts := m.Encode(c.format.Limits.ValueBytes); len(parts) > keptPartCount {
+		c.clearRange(kv.Range{Begin: parts[keptPartCount].Key, End: kv.KeyAfter(parts[len(parts)-1].Key)})
 	}
 }
 

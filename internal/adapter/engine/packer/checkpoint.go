@@ -30,6 +30,13 @@ func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count in
 		if size := next.Size(); count > 0 && (size > budget.MutationBytes || c.byteCount+size > budget.CommitBytes) {
 			break
 		}
+		if segment.IsArchiveKey(next.Key) {
+			addedCount, isComplete, err := c.addArchived(mutations[count:], &budget)
+			if count += addedCount; err != nil || !isComplete {
+				return count, err
+			}
+			continue
+		}
 		if c.canPack(next.Key) && !plainKeys.Contains(next.Key) {
 			m, keys := c.findSegment(next.Key)
 			// The removals from the history table follow its additions, and can meet the same segment.

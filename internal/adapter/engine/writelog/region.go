@@ -96,7 +96,7 @@ func isDirect(mutation kv.Mutation) bool {
 }
 
 func isPacked(mutation kv.Mutation) bool {
-	return segment.IsPackable(mutation.Key)
+	return segment.IsPackable(mutation.Key) || segment.IsArchiveKey(mutation.Key)
 }
 
 func isLoggable(mutation kv.Mutation) bool {

@@ -32,8 +32,6 @@ const (
 type WriteOptions struct {
 	// IsBulk selects the Bulk queue, which a large write uses in any case.
 	IsBulk bool
-	// PrefersLog keeps a bulk write from reaching the tables before earlier, logged writes.
-	PrefersLog bool
 	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
 	SkipsCommitInterval bool
 	// IsDeferrable means that no client waits for a foreground write, which can then share a later commit.
@@ -75,10 +73,10 @@ type Write struct {
 func (w *Write) Submit(region *RegionLog, plan *mvcc.Plan, options WriteOptions, publisher Publisher) *LockGrant {
 	isBulk := options.IsBulk || plan.Steps[0].Size() > maxForegroundBytes
 	if len(plan.Steps) > 1 || isBulk && region.canBeAppend(plan.Steps[0]) {
-		go region.runPlan(plan, !options.PrefersLog, publisher)
+		go region.runPlan(plan, publisher)
 		return nil
 	}
-	w.region, w.publisher, w.request = region, publisher, region.route(plan.Steps[0], isBulk && !options.PrefersLog)
+	w.region, w.publisher, w.request = region, publisher, region.route(plan.Steps[0], isBulk)
 	if w.request.Completion = w; isBulk {
 		region.log.queues[Bulk].Submit(w.request)
 		return nil
@@ -92,13 +90,13 @@ func (w *Write) Submit(region *RegionLog, plan *mvcc.Plan, options WriteOptions,
 
 // runPlan commits the steps of a large command in order. mvcc.Plan describes
 // what a crash between two of them leaves.
-func (r *RegionLog) runPlan(plan *mvcc.Plan, prefersTables bool, publisher Publisher) {
+func (r *RegionLog) runPlan(plan *mvcc.Plan, publisher Publisher) {
 	if len(plan.Steps) > 1 {
 		multiStepCommands.Inc()
 	}
 	var err error
 	for index, step := range plan.Steps {
-		if err = r.CommitStep(Bulk, step, prefersTables); err != nil {
+		if err = r.CommitStep(Bulk, step, true); err != nil {
 			if plan.HasIntent && index > 0 {
 				// The next owner completes the command if its intent was written.
 				err = fmt.Errorf("%w: %s", fencedstore.ErrUnknownOutcome, err.Error())
