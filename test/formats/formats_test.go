@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/datadir"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
@@ -66,6 +68,9 @@ func TestArchivedDataDirectoriesOpen(t *testing.T) {
 			expected := readManifest(t, directory)
 			c := openCluster(ctx, t, directory, expected)
 			verifyStoredData(ctx, t, c.DB, expected)
+			if expected.Format >= mvcc.FormatVersion3 {
+				requireRuns(ctx, t, c.DB)
+			}
 			s := connectAfterFailover(ctx, t, c)
 			s.verifyPlacement(expected)
 			s.verifyVersions(expected)
@@ -112,6 +117,21 @@ func requireTables(ctx context.Context, t *testing.T, db kv.DB, tables string) {
 		})
 		require.NoError(t, err)
 		require.NotEmpty(t, pairs, "table %q", table)
+	}
+}
+
+// requireRuns requires segments in each kind of table, and indexed runs of heads in front of others.
+func requireRuns(ctx context.Context, t *testing.T, db kv.DB) {
+	version, err := db.GetReadVersion(ctx, kv.PriorityDefault)
+	require.NoError(t, err)
+	for _, table := range []byte("1ahv") {
+		pairs, err := kv.ReadRange(ctx, db, version, segment.MakeQuery(kv.PrefixRange([]byte{table})))
+		require.NoError(t, err)
+		manifests, err := segment.DecodeManifests(pairs)
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(manifests, func(m *segment.Manifest) bool {
+			return table != 'h' || len(m.Runs) > 1 && m.Runs[0].ValueCount > m.Runs[0].BlockValueCount
+		}), "table %q", table)
 	}
 }
 

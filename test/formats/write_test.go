@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -42,6 +43,9 @@ func TestWriteArchive(t *testing.T) {
 	s := connectClient(ctx, t, c.GetPDAddresses())
 	s.writePlacementState(&written)
 	s.writeData(&written, "flushed/")
+	if written.Format >= mvcc.FormatVersion3 {
+		s.writePackedRows(&written)
+	}
 	time.Sleep(50 * time.Second) // The data leaves the version window, and Pebble flushes it.
 	c.Stop()
 
@@ -96,6 +100,30 @@ func (s *session) writeVersions(written *manifest, prefix string) {
 		require.NoError(s.t, txn.Commit(s.ctx))
 		version.Timestamp = s.getTimestamp()
 		written.Versions = append(written.Versions, version)
+	}
+}
+
+// writePackedRows leaves runs of several blocks: a base and a delta of heads, and a run of the archive.
+func (s *session) writePackedRows(written *manifest) {
+	for round, step := range []int{1, 6} {
+		txn, err := s.txn.Begin()
+		require.NoError(s.t, err)
+		var versions []entry
+		for index := 0; index < 600; index += step {
+			version := entry{Key: fmt.Sprintf("packed/%04d", index), Length: 1000, Seed: round}
+			require.NoError(s.t, txn.Set([]byte(version.Key), version.makeValue()))
+			if index%30 == 0 {
+				versions = append(versions, version)
+			}
+		}
+		require.NoError(s.t, txn.Commit(s.ctx))
+		for _, version := range versions {
+			version.Timestamp = s.getTimestamp()
+			written.Versions = append(written.Versions, version)
+		}
+		if round == 0 {
+			time.Sleep(30 * time.Second) // A checkpoint writes the base.
+		}
 	}
 }
 
