@@ -58,7 +58,11 @@ func TestIngestTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "run is attached below the overlay", File: "ingestruns.go", Test: "TestAttachedRunWaitsForAnEarlierWriteAndOutlastsALoggedRemoval",
-			Original: "err := r.log.Flush(); err != nil", Replacement: "err := error(nil); err != nil",
+			Original: "err := r.flushHeads(keys); err != nil", Replacement: "err := error(nil); err != nil",
+		},
+		{
+			Name: "run is attached below a removal that an unsettled entry keeps", File: "ingestruns.go", Test: "TestAttachedRunOutlastsALoggedRemovalThatFollowsAnUnsettledLock",
+			Original: "0).Patches != nil {", Replacement: "0).Patches != nil && false {",
 		},
 		{
 			Name: "cached heads outlast a run", File: "tables/ingest.go", Test: "TestAttachedRunIsNotHiddenByTheCacheOrTheKeyFilter",

@@ -488,6 +488,26 @@ func TestAttachedRunWaitsForAnEarlierWriteAndOutlastsALoggedRemoval(t *testing.T
 	require.Equal(t, []string{"o", "iiijjj"}, []string{successor.requireValues(10), successor.requireValues(ingestTS)})
 }
 
+// An uncommitted lock keeps a checkpoint's floor below the removal, which therefore stays in the overlay and the log.
+func TestAttachedRunOutlastsALoggedRemovalThatFollowsAnUnsettledLock(t *testing.T) {
+	t.Parallel()
+	config := newIngestConfig()
+	config.KeepPessimisticLocksInMemory = true
+	o := startOwner(t, memkv.New(), config)
+	require.NoError(t, o.put(formatIngestKey(0), 10, "o"))
+	hold := o.faults.HoldCommit(faultkv.MatchWrittenData(mvcc.LockKey([]byte("row"))), faultkv.BeforeStore)
+	require.NoError(t, receive(t, o.startLock("row", 15)))
+	receive(t, hold.Reached())
+	require.NoError(t, o.write(formatIngestKey(0), func(w mvcc.Writer, key []byte) { w.DeleteRecord(key, 10) }))
+	file := o.stageFile(makeIngestRows(0, 3, "i"))
+	result := startAsync(func() error { return o.ingest(file) })
+	time.Sleep(blockedPeriod)
+	hold.Release()
+	require.NoError(t, receive(t, result))
+	require.Equal(t, "iii", o.requireValues(ingestTS))
+	require.Equal(t, "iii", o.failOver().requireValues(ingestTS))
+}
+
 func TestAttachedRunIsNotHiddenByTheCacheOrTheKeyFilter(t *testing.T) {
 	t.Parallel()
 	config := newIngestConfig()

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
+
+// errRemovalIsLogged repeats an attachment. A checkpoint's floor cannot pass an uncommitted entry, even one of another key.
+var errRemovalIsLogged = errors.New("the log still has the removal of a head in the span of a run")
 
 // GetUploadOptions returns the sizes with which files are staged for any engine of the cluster.
 func (e *Engine) GetUploadOptions() upload.WriterOptions {
@@ -65,8 +69,7 @@ func (in *ingestion) applyRuns(ctx context.Context, file *upload.File, runs []so
 func (in *ingestion) attachSegments(keys kv.Range, manifests []*segment.Manifest, step mvcc.Step) error {
 	r := in.region
 	return in.runCommit(func() error {
-		// Afterwards neither a checkpoint nor a replay can clear one of the heads.
-		if err := r.log.Flush(); err != nil {
+		if err := r.flushHeads(keys); err != nil {
 			return err
 		} else if err := r.log.AddSegments(keys, manifests, step); err != nil {
 			return err
@@ -74,6 +77,16 @@ func (in *ingestion) attachSegments(keys kv.Range, manifests []*segment.Manifest
 		r.tables.PublishSegments(mvcc.Span{Start: mvcc.UserKey(keys.Begin), End: mvcc.UserKey(keys.End)})
 		return nil
 	})
+}
+
+// flushHeads returns nil once neither a checkpoint nor a replay can clear a head in keys.
+func (r *Range) flushHeads(keys kv.Range) error {
+	if err := r.log.Flush(); err != nil {
+		return err
+	} else if r.log.GetOverlay().Capture([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: 1}}, 0).Patches != nil {
+		return errRemovalIsLogged
+	}
+	return nil
 }
 
 // copyRun writes the rows of run as it would those of frames.
