@@ -175,7 +175,9 @@ func (d *Directory) MarkPacked(version kv.Version) {
 	d.BeginChange(version)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.newest, d.lastVersion = &Layout{Ranges: d.ranges, Manifests: d.newest.Manifests, IsPacked: true}, max(d.lastVersion, version)
+	d.newest = &Layout{Ranges: d.ranges, Manifests: d.newest.Manifests, IsPacked: true}
+	// A change can have ended since the caller took version.
+	d.lastVersion = max(d.lastVersion, version, (*d.periods.Load())[0].minVersion)
 	d.finishChange()
 }
 

@@ -144,3 +144,16 @@ func TestGapCostsNoQueryOnceItsPlainKeysAreGone(t *testing.T) {
 	(&owner{o.fixture, successor}).requireRows()
 	require.Zero(t, o.takeCounts())
 }
+
+func TestMarkAtAnOlderVersionDoesNotBackdateTheNewestManifests(t *testing.T) {
+	o := newOwner(t)
+	o.directory.cache = nil
+	o.directory.BeginChange(o.version)
+	o.packRight()()
+	before := *o.fixture
+	o.expected = makeRows(50, 100, 1, 20)
+	o.directory.BeginChange(o.version)
+	o.rewriteLeft()()
+	o.directory.MarkPacked(before.version)
+	(&owner{&before, o.directory}).requireRows()
+}

@@ -33,6 +33,10 @@ func TestReadTestsCatchBugs(t *testing.T) {
 			Original: "d.BeginChange(version)\n", Replacement: "d.BeginChange(version)\nd.newest.IsPacked = true\n",
 		},
 		{
+			Name: "a late mark backdates the newest manifests", File: "directory.go", Test: "TestMarkAtAnOlderVersionDoesNotBackdateTheNewestManifests",
+			Original: ", (*d.periods.Load())[0].minVersion)", Replacement: ")",
+		},
+		{
 			Name: "a reload replaces newer manifests", File: "directory.go", Test: "TestOnlyTheFirstLoadCounts",
 			Original: "if d.newest == nil {", Replacement: "if true {",
 		},
