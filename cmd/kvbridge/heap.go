@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -44,7 +45,9 @@ func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
 // enableHugePages covers an adapter's usual heap, within the memory that the kernel lets a process reserve.
 func enableHugePages() {
 	systemBytes, _ := memlimit.FromSystem() // It is 0 if unknown.
-	hugepages.Enable(int(min(4096*mebibyte, systemBytes/4)))
+	var dataLimit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_DATA, &dataLimit) // It fails only for invalid arguments.
+	hugepages.Enable(int(min(4096*mebibyte, systemBytes/4, dataLimit.Cur/4)))
 }
 
 // limitHeapToCgroup gives the Go runtime three quarters of the cgroup's memory

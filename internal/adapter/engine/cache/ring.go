@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,8 @@ const (
 	sweepUnits = 1 << 30
 	// maxIndexDivisor bounds a shard's index relative to its entries.
 	maxIndexDivisor = 4
+	// A shard's memory becomes writable in steps of a huge page, and only then counts against the process's limits.
+	growthBytes = 2 << 20
 )
 
 // ring maps keys to values outside the Go heap, and evicts the oldest. A lookup misses the
@@ -37,13 +40,14 @@ type ring struct {
 type shard struct {
 	mutex sync.Mutex
 	// data is nil after ring.close.
-	data []byte
+	data          []byte
+	writableBytes int
 	// endOffset is where the next entry starts. endPosition is the count of units written, modulo 2^32.
 	endOffset   int
 	endPosition uint32
 	// The length of index is a power of two. The low bits of a tag select its bucket.
 	index []bucket
-	_     [56]byte
+	_     [48]byte
 }
 
 type bucket [16]slot
@@ -52,8 +56,8 @@ type bucket [16]slot
 type slot struct{ tag, position uint32 }
 
 func newRing(capacityBytes int) *ring {
-	shardBytes := min(max(capacityBytes/shardCount, minShardBytes), maxShardBytes) / unitBytes * unitBytes
-	memory, err := unix.Mmap(-1, 0, shardCount*shardBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
+	shardBytes := min(max(capacityBytes/shardCount, minShardBytes), maxShardBytes) / os.Getpagesize() * os.Getpagesize()
+	memory, err := unix.Mmap(-1, 0, shardCount*shardBytes, unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
 	if err != nil {
 		panic(fmt.Sprintf("map a cache of %d bytes: %v", shardCount*shardBytes, err))
 	}
@@ -113,6 +117,12 @@ func (r *ring) set(key, value []byte) {
 		s.endOffset = 0
 	}
 	target, _ := s.findSlot(tag, key)
+	if s.endOffset+entryBytes > s.writableBytes && s.growMemory() != nil {
+		if target != nil {
+			*target = slot{}
+		}
+		return
+	}
 	if target == nil {
 		target = s.chooseSlot(tag)
 	}
@@ -121,6 +131,16 @@ func (r *ring) set(key, value []byte) {
 	binary.LittleEndian.PutUint32(entry, uint32(len(key)|len(value)<<16))
 	copy(entry[headerBytes+copy(entry[headerBytes:], key):], value)
 	s.advanceEnd(entryBytes)
+}
+
+// growMemory fails at the memory limit of the process.
+func (s *shard) growMemory() error {
+	end := min(s.writableBytes+growthBytes, len(s.data))
+	err := unix.Mprotect(s.data[s.writableBytes:end], unix.PROT_READ|unix.PROT_WRITE)
+	if err == nil {
+		s.writableBytes = end
+	}
+	return err
 }
 
 func (s *shard) getBucket(tag uint32) *bucket { return &s.index[int(tag)&(len(s.index)-1)] }
