@@ -206,7 +206,7 @@ func (s *statusCollector) probeMember(ctx context.Context, member *Member) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var config struct{ Name string }
-	err := s.client.callJSON(ctx, http.MethodGet, member.Address, placementPrefix+"config", nil, &config)
+	err := s.client.callJSON(ctx, http.MethodGet, member.Address, placementPrefix+"config?kvbridge-name-only", nil, &config)
 	if err == nil && config.Name != member.Name {
 		s.addProblem("placement member %s is down: member %s answers at %s", member.Name, config.Name, member.Address)
 		return

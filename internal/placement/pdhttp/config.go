@@ -18,6 +18,10 @@ const temporaryItem = "kvbridge-temporary"
 func (h *handler) registerConfig() {
 	replication := object{"max-replicas": coordinator.PeerCount, "location-labels": "", "enable-placement-rules": "true"}
 	h.handleLocally("GET /config", func(ctx context.Context, request call) (any, error) {
+		if request.URL.Query().Has("kvbridge-name-only") {
+			// `kvbridge status` must identify a member that cannot read the store.
+			return object{"name": h.node.Name}, nil
+		}
 		schedule, err := h.getSchedule(ctx, request)
 		return object{"name": h.node.Name, "cluster-version": coordinator.ProtocolVersion, "replication": replication, "schedule": schedule}, err
 	})
