@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,7 +42,8 @@ type slowLoadDB struct {
 func (db slowLoadDB) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
 	const loadDelay = 20 * time.Millisecond
 	results, err := db.DB.Read(ctx, version, queries)
-	if err == nil && len(queries) == 2 && queries[0].Reverse && bytes.Equal(queries[0].End, queries[1].Begin) {
+	// The queries do not show a load: on packed rows it reads blocks, as any command does.
+	if err == nil && bytes.Contains(debug.Stack(), []byte("tables.(*Region).readSegment(")) {
 		db.loadCount.Add(1)
 		err = clock.Sleep(ctx, loadDelay)
 	}
@@ -153,6 +155,8 @@ func TestInsertsWhileKeyFiltersChange(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ConfigureAdapter: func(index int, config *adapter.Config) {
 		stores[index] = faultkv.Wrap(config.DB)
 		config.DB = slowLoadDB{stores[index], &loadCount}
+		// A load that finds all rows in the overlay or in the block cache does not read the store.
+		config.Engine.CacheBytes, config.Engine.CheckpointDelay = 256<<10, 50*time.Millisecond
 	}})
 	for index, store := range stores {
 		store.SetFaults(faultkv.NewErrorFaults(uint64(index)))

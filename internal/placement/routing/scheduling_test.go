@@ -152,6 +152,8 @@ func TestIdleRegionsAndPeersSpreadAndThenCostNothing(t *testing.T) {
 				require.LessOrEqual(t, store.RegionCount, regionCount*45/100+16)
 			}
 			adapter := c.ListAdapters()[1]
+			// Each acquired region gets one size estimate, at 100 a second in the whole cluster.
+			time.Sleep(time.Minute)
 			// The adapter's timers fire at multiples of 10 ms. A window that began
 			// at one would count the requests of that instant only sometimes.
 			time.Sleep(3 * time.Millisecond)
