@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,14 +88,19 @@ func TestValuesOfEveryLengthReturnUnchanged(t *testing.T) {
 	runOnBothTransports(t, func(ctx context.Context, t *testing.T, f *fixture) {
 		stream := openBatchStream(ctx, t, f.connection)
 		var values [][]byte
+		var puts []*batchMessage
 		var gets batchMessage
-		for index, length := range []int{100, 20 << 10, 127 << 10, 129 << 10, 200, 1<<20 - 100, 1 << 20, 5 << 20, 300, 200 << 10, 400} {
+		lengths := append([]int{100, 20 << 10, 127 << 10, 200, 1<<20 - 100, 1 << 20, 5 << 20, 300}, slices.Repeat([]int{129 << 10}, 100)...)
+		for index, length := range lengths {
 			key := []byte{'k', byte(index)}
 			values = append(values, bytes.Repeat([]byte{byte(index), 1, 2}, length/3))
-			require.NoError(t, stream.Send(&batchMessage{RequestIds: []uint64{0}, Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_RawPut{
-				RawPut: &kvrpcpb.RawPutRequest{Context: f.region, Key: key, Value: values[index]}}}}}))
+			puts = append(puts, &batchMessage{RequestIds: []uint64{0}, Requests: []*batchRequest{{Cmd: &tikvpb.BatchCommandsRequest_Request_RawPut{
+				RawPut: &kvrpcpb.RawPutRequest{Context: f.region, Key: key, Value: values[index]}}}}})
 			gets.RequestIds = append(gets.RequestIds, uint64(index))
 			gets.Requests = append(gets.Requests, &batchRequest{Cmd: &tikvpb.BatchCommandsRequest_Request_RawGet{RawGet: &kvrpcpb.RawGetRequest{Context: f.region, Key: key}}})
+		}
+		for _, put := range puts {
+			require.NoError(t, stream.Send(put))
 		}
 		for count := 0; count < 2*len(values); {
 			reply, err := stream.Recv()
