@@ -2,7 +2,7 @@
 
 **Problem.** An adapter spends 0.5 to 0.7 ms on a `freight` transaction at saturation, and 1.3 ms at 4,000 a second. [Inline execution](inline-execution.md) gained 6%. How much do event loops gain, and how should one adapter use several cores?
 
-**Decision.** Run **one active loop that does everything**: sockets, rules, log encoding and the completions of store calls. Let it poll every 500 µs while it is busy, and park in Go's netpoller otherwise. Divide the state into about eight groups of regions, each with a combining lock, and give connections to a second loop **only while the first is saturated**. The fixed loop counts were measured; switching between them was not built.
+**Decision.** Run **one active loop that does everything**: sockets, rules, log encoding and the completions of store calls. Let it poll every 500 µs while it is busy, and park in Go's netpoller otherwise. Divide the state into about eight groups of regions, each with a combining lock, and give connections to a second loop **only while the first is saturated**. The fixed loop counts were measured here, and switching between them [in the adapter](loop-transport.md#further-loops).
 
 ## The prototype
 

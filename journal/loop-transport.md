@@ -1,6 +1,6 @@
 # A gRPC stream server on event loops
 
-`internal/base/transport/loopgrpc` serves chosen bidirectional streams (`BatchCommands`, `Tso`) on epoll loops, and relays the other streams of the same connections to an unchanged gRPC-Go server. The product does not import it yet.
+`internal/base/transport/loopgrpc` serves chosen bidirectional streams (`BatchCommands`, `Tso`) on epoll loops, and relays the other streams of the same connections to an unchanged gRPC-Go server. Adapters serve `BatchCommands` with it: see [In the adapter](#in-the-adapter). The sections before that measured the package alone.
 
 ## Problem
 
@@ -86,7 +86,7 @@ The first version (7ba7fc4) blocked in `epoll_wait`. The present one registers i
 
 That series has only two runs. Three alternating runs on a busy machine agree: a small unary call took 209, 197 and 163 parked, and 316, 348 and 342 blocking.
 
-The likely cause is that a goroutine that the loop wakes is queued on the loop's own processor, and runs at once only if the loop parks. Blocking uses less CPU on the leader, though: 5 to 8% with 40 front ends and up to a quarter with 2. A likely cause is that each packet also wakes a thread in Go's poller while the loop runs. The command path's prototype (`experiments/eventloop`) avoids that with a second epoll instance that is armed with `EPOLLONESHOT` only while the loop is parked. It belongs in `poller_linux.go`, and is not there yet.
+The likely cause is that a goroutine that the loop wakes is queued on the loop's own processor, and runs at once only if the loop parks. Blocking uses less CPU on the leader, though: 5 to 8% with 40 front ends and up to a quarter with 2. A likely cause is that each packet also wakes a thread in Go's poller while the loop runs. [The gate](#the-gate) now avoids that.
 
 ## Design
 
@@ -115,7 +115,7 @@ The handshake and the preface run on a goroutine, with the configuration of `Sec
 | What | Bound | At the bound |
 |---|---|---|
 | Undelivered requests of a stream | 1 MiB | No more window |
-| Longer messages, in total | 256 MiB; 60 s; 256 KiB in 2 s while others wait | That stream waits, or gets `ResourceExhausted`. Today its whole connection waits or closes. |
+| Incomplete messages, streams of a server | Shared with gRPC-Go | As there |
 | Unsent replies of a stream | 32 MiB, plus what the handler has in progress | No request is delivered |
 | Unwritten output | 256 KiB; 1 MiB with control frames | No more DATA; the socket is not read |
 | Header list; its frames | 64 KiB (gRPC-Go: 16 MiB); 128 KiB | RST_STREAM; GOAWAY |
@@ -138,7 +138,7 @@ Read, not measured. The epoll part is about 420 lines here.
 
 - Seeded properties cut the bytes anywhere, with random frames, padding, windows and pauses, on both paths. `FuzzSession` ran 354,000 inputs in 4 minutes without a failure; its gRPC-Go side is scripted.
 - Of 26 bugs that were injected, the first tests missed 10. Nine got a test, and one showed a redundant line. The tick schedules every connection, so a lost wake-up looks like a delay of 1 s: a test for one must repeat the step until the timeout would show it.
-- Unchanged clients ran against a real cluster whose loops pass the hot streams on to the nodes' handlers (`cluster_linux_test.go`):
+- Unchanged clients ran against a real cluster whose loops pass the hot streams on to the nodes' handlers (a test of commit 2ffdb44):
 
 | Client | Plain | TLS | Served by the loop |
 |---|---|---|---|
@@ -154,19 +154,114 @@ Read, not measured. The epoll part is about 420 lines here.
 - That a blocking `epoll_wait` is the fastest way to wait.
 - That it is enough to stop reading while the output is full. A client that reads slowly would then add one read to the buffered input for each few bytes that it takes. The socket is read only when no complete frame is buffered.
 
-## Build plan
+## In the adapter
 
-1. Move the package to `internal/base/transport/loopgrpc`; `scripts/fuzz.sh` then finds its target. Replace `Security.Listen` on the adapter's port by `loopgrpc.Listen`, and call `Shutdown` after gRPC-Go's stop. `Close` alone leaves the loop's streams open.
-2. Implement `Service` for the engine's loop: decode in `OnMessage`, encode one reply message for each stream in `OnBatchEnd`, and `Pause` at 8,192 unanswered commands.
-3. Close the gaps below, then run `test/operations` (limits, TLS, replies) and the fault suite through it. They have not been run through it.
+`server/batch.go` holds a stream's state without a mutex. It has two transports: a `loopgrpc.Stream`, and gRPC-Go's stream behind a goroutine for each blocking call. The second serves compression, timeouts, other systems and the simulation.
 
-**It replaces** little of `internal/base/transport` at first. `Security`, the listener's bounds, the dial options, `decompression.go` and `decoding.go` stay. `frames.go`, `resets.go` and most of `budget.go` (440 lines) still guard the relayed streams. They can go once the relay tracks message lengths and withholds window as `Stream` does; it already sees every frame and reset.
+**Decision.** One gated, paced loop, and further ones only while it is saturated.
 
-**Missing:**
+Figures are for `freight` with three adapters of 5 threads, 200,000 or 300,000 rows, and three runs of 2 to 4 s. CPU is the adapters' µs a transaction. `f40` is 40 front ends, `r5000` an open loop, and a closed loop has about 770 sessions. Unless stated, the store is the stand-in, on an otherwise idle virtual machine with 32 AMD EPYC cores. Runs this short vary by about 8%.
 
-- The handler must do what gRPC-Go's options and interceptors do today: the cluster ID, `wirecheck`'s decoding budget, the reply budget (`GetUnsentBytes` and `Evict` exist for it, but no callback reports sent bytes), and the server-wide stream count.
-- Messages up to 1 MiB are bounded for each stream only; today the incomplete ones share 64 MiB. The budget for longer ones is separate from gRPC-Go's, so the total doubles. No limit counts in `kvbridge_transport_limit_hits_total`.
-- The relay is one queue. While the client's connection window is empty, relayed trailers wait behind relayed data. While gRPC-Go waits for its receive budget, the whole connection is not read, as today.
-- A minimum interval between iterations, the `EPOLLONESHOT` gate, and moving a connection to another loop. The command path's prototype gained from the first two.
-- Replies from another goroutine without `Post`, response metadata, and TLS's `close_notify`.
-- Linux only. Other systems need a kqueue poller, or gRPC-Go's handlers alone.
+### The transport by itself
+
+Commit 7481bad against its parent, alternately. Both run commands [on the scheduler's loop](command-scheduler.md), and there is one loop.
+
+| | gRPC-Go: CPU | Thousands a second | Loop: CPU | Thousands a second |
+|---|---|---|---|---|
+| `f2+r5000` | 981, 983, 947 | | 559, 533, 545 | |
+| `f40+r5000` | 1,132, 1,096, 1,088 | | 613, 597, 546 | |
+| `f2` | 521, 506, 497 | 12.2, 14.0, 14.3 | 368, 365, 353 | 11.5, 11.4, 11.8 |
+| `f40` | 725, 677, 705 | 11.1, 11.9, 11.6 | 539, 492, 459 | 7.4, 8.1, 8.5 |
+
+So it saves 45% at a fixed rate, where the median rose by about 1 ms. It also lowered the peak by up to a third, because one thread then did what five had shared.
+
+### Further loops
+
+Every 100 ms the first loop compares the loops' utilizations. Above 90% a loop passes connections to one below 70%, or half of them to an unused loop. Two loops merge when the total would keep the remaining ones below 70%. A connection moves between two iterations with its TLS and HTTP/2 state. Its running commands finish on their old loop and post their responses.
+
+| | One loop | As needed | Always four |
+|---|---|---|---|
+| `f2+r5000`: CPU | | 607, 530, 558 | 952, 835, 888 |
+| `f2+r5000`: p50, ms | | 21.7, 14.4, 15.0 | 15.8, 12.4, 12.8 |
+| `f40+r5000`: CPU | | 761, 653, 600 | 968, 935, 924 (two: 811, 765, 753) |
+| `f2`: thousands a second | 11.2, 12.0, 11.8 | 17.5, 20.1, 20.0 | 18.3, 11.7, 20.7 |
+| `f2`: CPU | 316, 292, 307 | 414, 368, 383 | 424, 494, 391 |
+| `f40`: thousands a second | 7.5, 7.2, 8.6 | 13.8, 8.3, 15.4 | 14.4, 9.6, 14.7 |
+| `f40`: CPU | 484, 473, 407 | 525, 601, 471 | 520, 620, 509 |
+
+The closed loops ran in random order on a later commit, and the host was busy during their second run. Loops as needed reach the peak of four, and take a third less CPU below it. Four loops answer about 2 ms sooner there. Other thresholds, and more than four loops, were not tried.
+
+### Pacing
+
+The prototype paced from the command rate alone. That would pace a fast serial client in every other window, and slow eight threads of cached reads to one reply each in 500 µs. So the interval is a quarter of the mean latency, at most 500 µs, and applies only if three commands share it. By Little's law that needs 12 commands in progress. A paced sleep also ends at the deadline of a group commit.
+
+| CPU; p50, ms | Paced | Not paced |
+|---|---|---|
+| `f2+r5000` | 607, 530, 558; 21.7, 14.4, 15.0 | 609, 560, 582; 19.3, 13.9, 14.5 |
+| `f40+r5000` | 761, 653, 600; 18.0, 16.9, 16.9 | 820, 679, 658; 15.5, 16.7, 16.3 |
+| FoundationDB, `f2+r9000` | 352, 426, 403; 17.5, 27.2, 21.5 | 374, 486, 431; 19.1, 35.5, 21.4 |
+| FoundationDB, `f40+r6000` | 496, 481, 485; 17.8, 18.6, 19.7 | 475, 496, 511; 16.8, 18.1, 17.7 |
+
+FoundationDB ran with the `tuned` layout on another 32-core machine, with other work paused. Pacing saves about 5%, for about 1 ms of p50. An earlier series of 1 s samples on FoundationDB showed no gain. On the stand-in p99 was 3 to 12 ms higher with 40 front ends; on FoundationDB it showed no trend. A limit of 250 µs gained about 3% and one of 1 ms no more than 500 µs.
+
+### The gate
+
+Go's poller watches a second epoll instance, which reports the first only while the loop waits for a socket. Without pacing, `f40+r5000` took 820, 679 and 658 µs with the gate, and 846, 705 and 706 with the gate always open: 4%.
+
+`EPOLLONESHOT` disarms only in an `epoll_wait` on the gate, and not after a timer, so the loop disarms with `epoll_ctl`. The first version lost wake-ups: the kernel announces a descriptor that is ready at `EPOLL_CTL_MOD` only if it is not on the ready list, and an entry that nobody takes stays there. The loop now polls once more after arming.
+
+### Long messages and slow clients
+
+A goroutine allocates a request above 1 MiB, and decodes or encodes anything above 128 KiB. A long reply is queued without a copy. Serial gets of an absent key on one connection, in ms, while another connection repeats the load:
+
+| Other connection | Loop: p99 | Maximum | gRPC-Go: p99 | Maximum |
+|---|---|---|---|---|
+| Idle | 0.46, 0.44, 0.49 | 5.0, 2.4, 3.6 | 0.58, 0.59, 0.56 | 3.7, 3.0, 2.8 |
+| Requests of 64 MiB | 1.3, 1.7, 1.4 | 6.7, 4.1, 4.0 | 1.2, 1.6, 1.4 | 4.2, 12.0, 10.8 |
+| Replies of 64 MiB | 1.2, 1.4, 1.2 | 3.8, 4.7, 3.3 | 1.3, 1.5, 1.2 | 3.7, 4.2, 10.3 |
+| 20,000 gets in a message | 1.4, 2.5, 1.6 | 19.6, 6.3, 4.0 | 3.0, 3.1, 3.1 | 6.8, 4.6, 4.4 |
+| Unread replies of 64 MiB | 0.52, 0.50, 0.53 | 2.2, 4.2, 4.9 | 0.75, 0.64, 0.78 | 13.7, 9.4, 21.1 |
+
+This was in plain text. The idle median was 0.19 ms on the loop and 0.29 ms on gRPC-Go. One run on an overloaded machine had a maximum of 221 ms under the long requests, which was not explained.
+
+### Limits
+
+The package's own receive budget was deleted. Both kinds of stream now use one `transport.Connection` and one `transport.ServerLimits`, so each limit and its metric has one implementation. A stream that waits for the budget stops its whole connection, as in gRPC-Go: withholding only its window would leave 1 MiB of each stream outside the budget.
+
+| Mechanism | Result |
+|---|---|
+| Intake throttle | Deleted. A stream may have 128 commands or 256 KiB that have not started, and a loop with a backlog passes through Go's run queue in each iteration. [The overload that it was built for](failure-detection.md) was not repeated. |
+| Delay before a command starts | Measured from the previous poll, or from the message before a pause, until the command runs. |
+| Charges of replies | On the loop they end when the last byte is framed, without a GC cleanup. gRPC-Go's replies keep theirs, because it frees neither the buffers of a closed connection nor those that it queues after a stream's end. |
+| `frames.go`, `resets.go` | Kept. They guard the relayed streams, and servers without a loop. |
+| gRPC-Go's window estimation | Its PING is answered at the next tick on a connection with a loop stream, so the client sends one a second. Not measured by itself. |
+
+The relay is still one queue: while the client's connection window is empty, relayed trailers wait behind relayed data.
+
+### What is left in the transport
+
+Shares of the adapters' CPU profile on FoundationDB at 6,000 a second, on a busy machine:
+
+| | `f2` | `f40` |
+|---|--:|--:|
+| `write` | 2.7% | 8.8% |
+| `read` | 1.3% | 3.8% |
+| Decoding | 3.5% | 4.1% |
+| Encoding | 1.3% | 2.4% |
+| All allocation, in every package | 7.8% | 7.4% |
+| The collector's marking | 1.2% | 1.5% |
+
+- Calls and their execution details were 8% of the allocated bytes, and are now pooled. That was too small to time. Decoded requests are another 16%; reusing them would save 2% of the CPU at most, and every retained request would become a hazard.
+- The heap's headroom of 256 MiB stays, since marking costs so little.
+- `GOMAXPROCS` stays too. With 3 and 16 threads `f40+r5000` took 773, 716, 744 and 804, 750, 775 µs. With 5 it took 761, 653, 600, but those samples came 25 s earlier in each run, so the order may explain the difference.
+
+### Checks
+
+The tests of `test/operations` for limits, replies, TLS and restarts, `test/clientgo`, and seven scenarios and the short suite of `test/faults` passed on the loop. `FuzzSession` ran 131,000 inputs and `FuzzDispatch` 27,000. The Java client 3.3.5 passed its raw calls, a commit of 50 MB, scans and queries in plain text, except the put with a TTL. The Rust client was not run again.
+
+### Wrong guesses
+
+- That pacing would gain the prototype's 14 to 22%. The real loop is over half busy at these rates, so it batches by itself, and most context switches belong to other threads.
+- That the loop would make much of `internal/base/transport` redundant. It made the package's own budget redundant instead.
+- That variants can be compared within one closed loop. Its rate falls within 8 s while p50 falls and p99 reaches seconds, as if the sessions were gathering behind one row. The later variant always lost, so each now gets a new run.
+- That a test with a timeout tests the loop. A context's deadline sends the stream to gRPC-Go, and `FuzzDispatch` passed that way at first.
