@@ -24,3 +24,15 @@ a request to placement. An idle adapter's regions stay with their peers.
 Neither was measured on separate machines.
 
 Adding the queued commands to the load was rejected. The balancer moves regions by their served cost, and commands queue before their region is known.
+
+## A cold successor
+
+The plan was that each owner saves its hot keys, and its successor prefetches them. `ownership/prefetch.go` only loads the locks of neighboring regions.
+But with [packed rows](packed-rows.md), one block read warms 10 to 400 rows. On FoundationDB with 500,000 rows at 3,000 a second, after a SIGKILL of one of three adapters, in one run:
+
+| Second after the kill | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Store queries of the survivors | 432 | 5,237 | 1,204 | 648 | 627 |
+| p99, ms | 131 | 1,704 | 979 | 37 | 51 |
+
+The p99 is the wait for the lease. Warming took about 6,000 queries within two seconds, so the list was not built. Data far larger than the caches was not measured.
