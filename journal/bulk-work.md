@@ -96,3 +96,17 @@ An attempt lasts until its read version expires, so bulk work still gets only on
 With both changes, a run of 30 minutes on 0c77dec had no stall and no failed transaction. An earlier run of 20 minutes on 1701772 had committed
 only 12,600 a second in its first five minutes, at 4.5% steal time. That did not recur. On that machine 15,000/s leaves a fifth of the cores idle, and the
 later run's one lasting backlog came in a minute with 5.8% steal time.
+
+## The lock storm with packed rows
+
+On FoundationDB a storm was bound by storage: about 3.3 million mutations, on which the storage processes spent most of their 341 CPU-seconds in one run on a busy machine.
+Since [packed rows](packed-rows.md), resolutions pass through the log and their heads are packed. Two runs on a quiet 32-core machine with three copies, beside `freight` at 4,000/s on 200,000 rows:
+
+| Resolved after | `freight`'s p99 meanwhile | Store mutations | Storage CPU, with `freight` |
+|--:|--:|--:|--:|
+| 11.1 s | 1.4 s | 1.44 million | 35 s |
+| 10.4 s | 1.1 s | 1.39 million | 34 s |
+
+That misses 10 s narrowly and 50 ms by far. With 400,000 locks it took 3.9 s at a p99 of 116 ms; why the p99 grows tenfold was not traced.
+A [wider window](bugs/expired-locks-delay-other-readers.md) was faster but did not lower that p99. Stored locks are still cleared one by one, which is a million of the mutations.
+A range clear for adjacent locks is safe only once no lock is written past the log, and was not built.
