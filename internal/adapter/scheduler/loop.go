@@ -171,6 +171,10 @@ func (l *Loop) runTasks() {
 	}
 	for l.cost < maxIterationCost && l.queues.getLength() > 0 {
 		q := l.queues.pop()
+		if q.isClosed.Load() {
+			q.jobs = fifo[Job]{}
+			continue
+		}
 		job := q.jobs.pop()
 		if q.jobs.getLength() > 0 {
 			l.queues.push(q)

@@ -1,6 +1,9 @@
 package scheduler
 
-import "context"
+import (
+	"context"
+	"sync/atomic"
+)
 
 // Job is one command.
 type Job interface {
@@ -12,8 +15,9 @@ type Job interface {
 
 // Queue holds the jobs of one client. A loop starts them in order, and serves its queues in round-robin order.
 type Queue struct {
-	loop *Loop
-	ctx  context.Context
+	loop     *Loop
+	ctx      context.Context
+	isClosed atomic.Bool
 	// jobs belongs to the loop.
 	jobs fifo[Job]
 }
@@ -40,6 +44,9 @@ func (q *Queue) Submit(job Job) {
 	l.mutex.Unlock()
 	l.Events.Wake()
 }
+
+// Close drops the jobs that have not started, without a call of Run or Finish. Any goroutine may call it.
+func (q *Queue) Close() { q.isClosed.Store(true) }
 
 // Do runs a command on the loop and waits for it.
 func (l *Loop) Do(ctx context.Context, run func(ctx context.Context)) {

@@ -165,15 +165,22 @@ func (b *batchStream) OnHalfClose() {
 // end drops the responses that the transport does not have yet.
 func (b *batchStream) end(err error) {
 	if !b.isEnded {
-		b.isEnded = true
-		b.cancel()
+		b.stopCommands()
 		b.transport.Finish(err)
 	}
 }
 
 // OnClose implements loopgrpc.Handler. Writes that have started go on.
 func (b *batchStream) OnClose() {
+	b.stopCommands()
+	b.output.discard()
+}
+
+// stopCommands cancels the running commands and drops the others, because no limit bounds the count of ended streams.
+func (b *batchStream) stopCommands() {
 	b.isEnded, b.received = true, receivedMessage{}
 	b.cancel()
-	b.output.discard()
+	for _, queue := range b.queues {
+		queue.Close()
+	}
 }
