@@ -55,7 +55,12 @@ func (o *owner) stageFile(rows []upload.Row) *upload.File {
 	require.NoError(o.t, err)
 	require.True(o.t, isClaimed)
 	file.Span, file.RowCount = mvcc.Span{Start: rows[0].Key, End: kv.KeyAfter(rows[len(rows)-1].Key)}, uint64(len(rows))
-	writer := file.NewWriter(options, func(part upload.Part) error { return file.Stage(ctx, o.store, part.Encode()) })
+	writer := file.NewWriter(options, func(part upload.Part) error {
+		for _, step := range mvcc.PackSteps(part.Encode(), o.engine.log.GetStepBytes()) {
+			require.NoError(o.t, file.Stage(ctx, o.store, step))
+		}
+		return nil
+	})
 	for index := range rows {
 		require.NoError(o.t, writer.AddRow(&rows[index]))
 	}

@@ -146,9 +146,13 @@ func (b *Batch) stageChunks(stagingPrefix []byte, stepBytes int) []Step {
 const stagingHeaderBytes = 1 + chunkIDBytes
 
 // makeStagingRecord puts chunkPrefix in the value if the key has no room for it, which
-// happens only after a restore under a longer key prefix.
+// happens only for the longest keys of runs, or after a restore of format 2 under a longer key prefix.
 func (b *Batch) makeStagingRecord(stagingPrefix, chunkPrefix []byte) kv.Mutation {
-	if key := slices.Concat(stagingPrefix, chunkPrefix); len(key) <= b.Format.Limits.KeyBytes {
+	maxKeyBytes := b.Format.Limits.KeyBytes
+	if b.Format.Version >= FormatVersion3 {
+		maxKeyBytes = b.Format.Limits.GetPortableKeyBytes()
+	}
+	if key := slices.Concat(stagingPrefix, chunkPrefix); len(key) <= maxKeyBytes {
 		return kv.Mutation{Type: kv.Set, Key: key, Value: []byte{}}
 	}
 	table, chunkID := chunkPrefix[:1], chunkPrefix[len(chunkPrefix)-chunkIDBytes:]

@@ -111,7 +111,7 @@ func MakeRunPrefix(begin []byte, id RunID) []byte {
 
 // CanBeginAt reports whether limits allow the store keys of a segment that starts at begin. They do for the key of any stored row.
 func CanBeginAt(limits kv.Limits, begin []byte) bool {
-	return len(MakeRunPrefix(begin, RunID{}))+sortedrun.ValueIndexBytes <= limits.KeyBytes
+	return len(MakeRunPrefix(begin, RunID{}))+sortedrun.ValueIndexBytes <= limits.GetPortableKeyBytes()
 }
 
 // GetTableRange returns the store keys in table of the segments that start in keys.

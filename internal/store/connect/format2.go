@@ -28,8 +28,8 @@ func readOriginalPrefix(ctx context.Context, transaction *kv.Transaction, boundP
 	if err != nil || !found {
 		return boundPrefix, err
 	}
-	if len(prefix) > maxKeyPrefixBytes {
-		return nil, fmt.Errorf("key %q is corrupt: it has %d bytes, limit %d", originalPrefixKey, len(prefix), maxKeyPrefixBytes)
+	if len(prefix) > kv.MaxKeyPrefixBytes {
+		return nil, fmt.Errorf("key %q is corrupt: it has %d bytes, limit %d", originalPrefixKey, len(prefix), kv.MaxKeyPrefixBytes)
 	}
 	return prefix, nil
 }

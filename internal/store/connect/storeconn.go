@@ -21,9 +21,7 @@ import (
 
 const (
 	// DefaultKeyPrefix is the default of --key-prefix.
-	DefaultKeyPrefix = "kb/"
-	// maxKeyPrefixBytes keeps the transaction limit above a quarter of the store's.
-	maxKeyPrefixBytes   = 32
+	DefaultKeyPrefix    = "kb/"
 	waitWarningInterval = 10 * time.Second
 )
 
@@ -84,8 +82,8 @@ func (c Config) Validate() error {
 }
 
 func validateKeyPrefix(prefix string) error {
-	if len(prefix) > maxKeyPrefixBytes {
-		return fmt.Errorf("--key-prefix has %d bytes, limit %d", len(prefix), maxKeyPrefixBytes)
+	if len(prefix) > kv.MaxKeyPrefixBytes {
+		return fmt.Errorf("--key-prefix has %d bytes, limit %d", len(prefix), kv.MaxKeyPrefixBytes)
 	}
 	if strings.HasPrefix(prefix, "\xff") {
 		return errors.New(`--key-prefix starts with "\xff", which the store reserves`)

@@ -116,6 +116,14 @@ func validateKey(key []byte) error {
 	return nil
 }
 
+// MaxKeyPrefixBytes bounds a cluster's key prefix. It keeps the transaction limit above a quarter of the store's.
+const MaxKeyPrefixBytes = 32
+
+// GetPortableKeyBytes returns the length of the longest key that l allows and that can be restored under any key prefix.
+func (l Limits) GetPortableKeyBytes() int {
+	return min(l.KeyBytes, DefaultLimits().KeyBytes-MaxKeyPrefixBytes)
+}
+
 // WithKeyPrefix returns the limits for a caller whose keys get prefixBytes more
 // bytes before they reach a store with the limits l.
 func (l Limits) WithKeyPrefix(prefixBytes int) Limits {
