@@ -42,7 +42,7 @@ The last row is the design. The alternatives ran in a second series ([patch](../
 | One member, without the election that it needs | 249, 301, 292 | 182, 220, 223 | 590, 627, 623 | 1,033, 1,102, 1,059 |
 | `--trust-clock` | 181, 198, 199 | 88, 98, 98 | 390, 390, 374 | 510, 540, 489 |
 
-`bench/breadth` gives [1.2 to 1.3 times the double's time](reads-at-the-maximum-timestamp.md#measurements), and gave 2.0. The goal was 1.2.
+`bench/breadth` gives [1.2 to 1.3 times the double's time](reads-at-the-maximum-timestamp.md#measurements), and gave 2.0. A third series, on 3093d75 with a TiKV cluster that had just started, gave 1.61 serially and 1.44 concurrently. The goal was 1.2.
 
 `freight` on FoundationDB with three copies, 100,000 rows and 2 front ends, one run of 4 s each. The later build has other changes too, and a witness that syncs through the page cache.
 
@@ -53,7 +53,14 @@ The last row is the design. The alternatives ran in a second series ([patch](../
 | 2ffdb44, closed loop | 8,255 | 900 | 1,211 | 0.98 | 0.118 |
 | 88a223b, closed loop | 10,176 | 1,940 | 1,330 | 0.84 | 0.083 |
 
-**The budget of 0.04 ms is missed.** A message costs under half as much, but twice as many arrive.
+Two more alternating runs of each, with the witness's direct writes. The machine's speed differs between the two series.
+
+| CPU, ms a transaction | 4,000 a second | Closed loop (transactions a second) |
+|---|---|---|
+| 2ffdb44 | 0.623, 0.610 | 0.137 (12,887), 0.156 (11,073) |
+| 3093d75 | 0.294, 0.324 | 0.120 (10,830), 0.105 (12,582) |
+
+**The budget of 0.04 ms is missed.** A message costs under half as much, but up to twice as many arrive.
 
 ## Options that were not chosen
 
