@@ -21,6 +21,7 @@ Only inline Puts are archived. Lock, Rollback and Delete records become garbage 
 - The range clear first ran after the removal of Deletes, which revived rows; see [the commit log](commit-log.md#what-was-wrong).
 - A rewritten record moved from the archive to the history table. A protected rollback rewrites the Put that another transaction committed at its start timestamp. A read that held the older head followed its pointer, took the missing record for collected, and returned an older version or no row. "A pointer to a collected record is harmless" holds only if nothing else removes the record. It is now rewritten in place. Letting the reader look in the history table too was rejected: a checkpoint clears the archive's key first.
 - Only the removal of a Delete in the history table was forced through the log. A head's Delete could be removed directly while the removal of the Puts below it was only in the log, and a later direct write exposed them to a scan that had outlived a move. The rule now covers every key that has used the history table.
+- Once the archive was packed, the first half of a split to collect a generation removed the segment that spans the bound. The other half's adapter then missed commit records above the safe point that it knew, until its next poll or for as long as it could not reach placement, and would have reported a retried commit as failed. A missing record now raises that adapter's collected timestamp, and the write is retried. Waiting for all adapters before the removal was rejected: the collecting region must hide the run's Puts before it removes their Deletes.
 
 ## Cost
 

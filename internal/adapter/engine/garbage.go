@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,9 +22,23 @@ var garbageKeys = promauto.NewCounter(prometheus.CounterOpts{
 
 // GetMaxCollectedTS returns the greatest start timestamp whose commit or rollback records
 // garbage collection may have removed from a loaded range, also under an earlier owner.
-// A write that calls it under its latches sees no later removal.
+// A write that calls it under its latches sees no later removal, or fails with ErrUnavailable.
 func (e *Engine) GetMaxCollectedTS() uint64 {
 	return e.maxCollectedTS.Load()
+}
+
+var errCollectedByNeighbor = fmt.Errorf("%w: another region has collected an archived record of the keys", ErrUnavailable)
+
+// verifyNotCollectedAbove follows a rule that began at maxCollectedTS. The collection of another region removes
+// a segment of the archive that spans their bound, possibly before this engine has learned of that safe point.
+func (b *writeBatch) verifyNotCollectedAbove(maxCollectedTS uint64) (err error) {
+	for _, state := range b.states {
+		if collectedTS := state.GetCollectedTS(); collectedTS > maxCollectedTS {
+			b.region.engine.maxCollectedTS.Raise(collectedTS)
+			err = errCollectedByNeighbor
+		}
+	}
+	return err
 }
 
 // CollectGarbage removes the records that no read at or above safePoint can see, with

@@ -208,7 +208,10 @@ func (s *simulation) runGarbageCollection() {
 func (s *simulation) runStep() {
 	switch choice := s.random.IntN(100); {
 	case choice < 1:
+		// In a cluster, the successor reads the safe point that placement has stored.
+		maxCollectedTS := s.engine.GetMaxCollectedTS()
 		s.owner = s.failOver()
+		s.engine.maxCollectedTS.Raise(maxCollectedTS)
 	case choice < 4:
 		require.NoError(s.t, s.Checkpoint(s.t.Context()))
 	case choice < 50:

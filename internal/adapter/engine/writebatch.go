@@ -62,7 +62,11 @@ func (b *writeBatch) runRule(rule func(mvcc.Writer) error) error {
 	if err := b.load(b.states, false); err != nil {
 		return err
 	}
+	maxCollectedTS := b.region.engine.GetMaxCollectedTS()
 	err := rule(b)
+	if collectedErr := b.verifyNotCollectedAbove(maxCollectedTS); collectedErr != nil {
+		return collectedErr
+	}
 	if err == nil {
 		err = b.encodeChanges()
 	}

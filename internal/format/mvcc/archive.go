@@ -98,6 +98,15 @@ func (k *KeyState) DropCollectedPointers(first Generation) {
 	k.head.pointers = k.head.pointers.remove(func(p archivePointer) bool { return p.generation < first })
 }
 
+// GetCollectedTS returns 0 unless a read has missed an archived record. Otherwise the result
+// is at most the safe point, and at least the commit timestamp of the version that replaced it.
+func (k *KeyState) GetCollectedTS() uint64 {
+	if k.firstKeptGeneration == 0 || k.head.Newest == nil {
+		return 0
+	}
+	return min(uint64(k.firstKeptGeneration)<<generationShift-1, k.head.Newest.CommitTS)
+}
+
 // addArchived requests the record of p, unless state has it.
 func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
 	if _, isLoaded := state.archived[p.commitTS]; isLoaded {
@@ -113,6 +122,8 @@ func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
 			if record, err = decodeRecord(result.Pairs[0].Value); err != nil || record.CommitTS != p.commitTS || record.Type != RecordPut {
 				return fmt.Errorf("%w: archived record does not match its pointer at %d", ErrCorrupt, p.commitTS)
 			}
+		} else {
+			state.firstKeptGeneration = max(state.firstKeptGeneration, p.generation+1)
 		}
 		if state.archived == nil {
 			state.archived = map[uint64]*Record{}

@@ -7,7 +7,9 @@ type KeyState struct {
 	Keyspace Keyspace
 	// HasLockLoaded and HasHeadLoaded tell whether SetLock and SetHead were called.
 	HasLockLoaded, HasHeadLoaded bool
-	Key                          []byte
+	// firstKeptGeneration follows the newest generation in which a read has missed an archived record, or is 0.
+	firstKeptGeneration Generation
+	Key                 []byte
 
 	lock    *Lock
 	head    Head
