@@ -276,6 +276,7 @@ func TestDirectWriteIsNotOverwrittenFromTheLog(t *testing.T) {
 			require.Equal(t, []string{"hdirect"}, o.listTableHeads())
 			require.NoError(t, errors.Join(o.lockPessimistically("locked"), o.write("locked", mvcc.Writer.DeleteLock)))
 			require.NoError(t, o.Write(t.Context(), WriteOptions{Keys: [][]byte{[]byte("locked")}, IsBulk: true}, func(w mvcc.Writer) error {
+				w.PutRecord([]byte("locked"), makePut(20, "appended"))
 				w.PutLock([]byte("locked"), &mvcc.Lock{StartTS: 25})
 				return nil
 			}))

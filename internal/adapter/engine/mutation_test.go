@@ -74,14 +74,9 @@ func TestLogTestsCatchBugs(t *testing.T) {
 			Replacement: "[]kv.Range{fence}",
 		},
 		{
-			Name: "direct write of a logged key", File: "writelog/region.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
-			Original:    " && !r.overlay.HasAnyKey(logged)",
-			Replacement: "",
-		},
-		{
-			Name: "direct write of a released lock", File: "overlay/overlay.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
-			Original:    "class == mvcc.LockClass && o.releasedLocks",
-			Replacement: "false && o.releasedLocks",
+			Name: "direct write of a released lock", File: "writelog/segments.go", Test: "TestDirectWriteIsNotOverwrittenFromTheLog",
+			Original:    "class == mvcc.LockClass && mutation.Type == kv.Set",
+			Replacement: "false",
 		},
 		{
 			Name: "range deletion without a checkpoint", File: "deleterange.go", Test: "TestRangeDeletionCoversWriteInFlight",

@@ -10,8 +10,8 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "bulk head bypasses the log and the segments", File: "writelog/region.go", Test: "TestConversionLosesNoWriteBetweenItsReadAndItsClear",
-			Original:    " && !slices.ContainsFunc(logged, isPacked)",
-			Replacement: "",
+			Original:    "if len(logged) == 0 {",
+			Replacement: "if len(logged) == 0 || string(step[0].Key) == \"hbulk\" {",
 		},
 		{
 			Name: "checkpoint runs during a conversion", File: "writelog/segments.go", Test: "TestConversionLosesNoWriteBetweenItsReadAndItsClear",

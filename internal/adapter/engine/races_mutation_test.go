@@ -130,8 +130,8 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "removal of a Delete passes logged removals", File: "writelog/region.go", Test: "TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses",
-			Original:    "return segment.IsPackable(mutation.Key) ||",
-			Replacement: "return mutation.Key[0] == 'h' ||",
+			Original:    "if len(logged) == 0 {",
+			Replacement: "if !r.overlay.HasAnyKey(logged) && !slices.ContainsFunc(logged, func(m kv.Mutation) bool { return m.Type == kv.Set }) {",
 		},
 		{
 			Name: "lock scan of a change feed outlives its range", File: "read.go", Test: "TestLockScanThatRequiresOpenRangeFailsAfterRegionTransfer",

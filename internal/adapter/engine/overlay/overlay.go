@@ -29,8 +29,7 @@ type Overlay struct {
 	// headBytes is the size of the heads in the tree.
 	headBytes int
 	// epoch counts the calls of ListFrom.
-	epoch         uint64
-	releasedLocks releasedLocks
+	epoch uint64
 }
 
 // Publish applies, in one step, the mutations of a log entry and a write to the tables
@@ -97,22 +96,20 @@ func (o *Overlay) putLock(next item) {
 	}
 	if next.Type == kv.Set || next.absentEpoch != o.epoch+1 {
 		locks.ReplaceOrInsert(next)
-		return
 	} else if isFound {
 		locks.Delete(next)
 	}
-	o.releasedLocks.addRecord(next.record)
 }
 
 // HasAnyKey reports whether a checkpoint or a replay may still write a key of mutations.
+// It omits the locks that came and went between two checkpoints, which a replay still clears.
 func (o *Overlay) HasAnyKey(mutations []kv.Mutation) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return slices.ContainsFunc(mutations, func(mutation kv.Mutation) bool {
 		class := mvcc.GetTableClass(mutation.Key)
 		items := o.applyPending(class)
-		return items != nil && items.Has(makeProbe(mutation.Key)) ||
-			class == mvcc.LockClass && o.releasedLocks.hasKey(mutation.Key)
+		return items != nil && items.Has(makeProbe(mutation.Key))
 	})
 }
 
@@ -236,7 +233,6 @@ func (o *Overlay) RemoveBelow(floor uint64, version kv.Version) {
 	o.mutex.Lock()
 	o.raiseTableVersion(version)
 	clones := o.cloneTrees()
-	o.releasedLocks.removeBelow(floor)
 	o.mutex.Unlock()
 	batch := make([]item, 0, removalsPerLock)
 	for _, items := range clones {

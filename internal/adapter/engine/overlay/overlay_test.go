@@ -92,7 +92,7 @@ func TestReleasedLockIsListedOnlyIfCheckpointTookIt(t *testing.T) {
 		o.Publish(&commitlog.Entry{Sequence: 2, Mutations: []kv.Mutation{release}}, 0, func([]byte) bool { return false })
 		require.Equal(t, expected, o.ListFrom(0))
 		o.RemoveBelow(2, 0)
-		require.True(t, o.HasAnyKey([]kv.Mutation{set}))
+		require.Equal(t, isCheckpointed, o.HasAnyKey([]kv.Mutation{set}))
 		o.RemoveBelow(3, 0)
 		require.False(t, o.HasAnyKey([]kv.Mutation{set}))
 		require.False(t, o.HasChangedSince(0))

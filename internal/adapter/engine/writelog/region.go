@@ -16,7 +16,6 @@ import (
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
-	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -72,17 +71,16 @@ func (r *RegionLog) GetOverlay() *overlay.Overlay {
 	return &r.overlay
 }
 
-// route turns step into a request. Its table mutations become a log entry, unless prefersTables
-// is set, none of them is packed, and nothing in the log can overwrite them later.
+// route turns step into a request, in which its table mutations are a log entry.
 // The caller holds the latches of the keys, and must call markResolved with the outcome.
-func (r *RegionLog) route(step mvcc.Step, prefersTables bool) groupcommit.Request {
+func (r *RegionLog) route(step mvcc.Step) groupcommit.Request {
 	request := groupcommit.Request{Step: step, Bytes: step.Size()}
 	var direct, logged mvcc.Step = nil, step
 	if slices.ContainsFunc(step, isDirect) {
 		direct = slices.DeleteFunc(slices.Clone(step), isLoggable)
 		logged = slices.DeleteFunc(slices.Clone(step), isDirect)
 	}
-	if len(logged) == 0 || prefersTables && !slices.ContainsFunc(logged, isPacked) && !r.overlay.HasAnyKey(logged) {
+	if len(logged) == 0 {
 		return request
 	}
 	request.Step, request.Entry = direct, commitlog.Entry{Stream: r.id, Mutations: logged}
@@ -93,10 +91,6 @@ func (r *RegionLog) route(step mvcc.Step, prefersTables bool) groupcommit.Reques
 
 func isDirect(mutation kv.Mutation) bool {
 	return mvcc.GetTableClass(mutation.Key) == mvcc.DirectClass || mutation.Type == kv.ClearRange
-}
-
-func isPacked(mutation kv.Mutation) bool {
-	return segment.IsPackable(mutation.Key) || segment.IsArchiveKey(mutation.Key)
 }
 
 func isLoggable(mutation kv.Mutation) bool {
@@ -173,15 +167,15 @@ func (r *RegionLog) WaitUntilSettled(ctx context.Context) error {
 	}
 }
 
-// CommitStep commits step and adds it to the overlay, or with prefersTables to the tables if possible.
+// CommitStep commits step and adds it to the overlay, or with allowsAppend to the tables if tryAppend can.
 // The caller holds the latches of its keys.
-func (r *RegionLog) CommitStep(queue Queue, step mvcc.Step, prefersTables bool) error {
-	if prefersTables {
+func (r *RegionLog) CommitStep(queue Queue, step mvcc.Step, allowsAppend bool) error {
+	if allowsAppend {
 		if isAppended, err := r.tryAppend(queue, step); isAppended || err != nil {
 			return err
 		}
 	}
-	request := r.route(step, prefersTables)
+	request := r.route(step)
 	version, err := r.log.queues[queue].CommitRequest(request)
 	if err == nil {
 		r.publish(&request, version, nil)

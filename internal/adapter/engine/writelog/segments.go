@@ -110,8 +110,12 @@ func (r *RegionLog) commitChange(queue Queue, build func(*packer.Change) error) 
 func (r *RegionLog) canBeAppend(step mvcc.Step) bool {
 	byteCount := 0
 	for _, mutation := range step {
-		if isPacked(mutation) {
+		switch class := mvcc.GetTableClass(mutation.Key); {
+		case class == mvcc.HeadClass:
 			byteCount += len(mutation.Key) + len(mutation.Value)
+		case class == mvcc.LockClass && mutation.Type == kv.Set:
+			// The replay of an earlier lock of the key would clear this one.
+			return false
 		}
 	}
 	return byteCount >= r.log.config.Packing.TailBytes

@@ -76,7 +76,7 @@ func (w *Write) Submit(region *RegionLog, plan *mvcc.Plan, options WriteOptions,
 		go region.runPlan(plan, publisher)
 		return nil
 	}
-	w.region, w.publisher, w.request = region, publisher, region.route(plan.Steps[0], isBulk)
+	w.region, w.publisher, w.request = region, publisher, region.route(plan.Steps[0])
 	if w.request.Completion = w; isBulk {
 		region.log.queues[Bulk].Submit(w.request)
 		return nil
