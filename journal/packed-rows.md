@@ -1,6 +1,6 @@
 # Packed rows
 
-**Decision.** Store rows as compressed blocks of one page. Each checkpoint writes a sorted run in front of a base, the adapter merges runs, and plain heads remain as the newest tier. Nothing of this is built yet: the figures come from a model, [experiments/packedrows](../experiments/packedrows).
+**Decision.** Store rows as compressed blocks of one page. Each checkpoint writes a sorted run in front of a base, the adapter merges runs, and plain heads remain as the newest tier. What was built differs: see [writes](packed-rows-writes.md) and [reads](packed-rows-reads.md). The figures here come from a model, [experiments/packedrows](../experiments/packedrows).
 
 | Goal | Today's layout | Runs, cached in the adapter | Verdict |
 |---|---|---|---|
