@@ -57,6 +57,9 @@ func scanAcrossSplit(t *testing.T, futureCommitTS uint64) (rows []*kvrpcpb.Mutat
 		rows[index] = &kvrpcpb.Mutation{Key: fmt.Appendf(nil, "row%03d", index), Value: make([]byte, 3000)}
 	}
 	commitMutations(rows...)
+	// The checkpoint of a split writes them to the tables.
+	_, err = client.SplitRegions(ctx, [][]byte{[]byte("a")}, false, nil)
+	require.NoError(t, err)
 	firstKey, lastRow := []byte("row"), rows[len(rows)-1]
 	// A scan outlives its region only if the adapter has a timestamp above the last commit. ScanLock fetches one.
 	testcluster.SendRequest(ctx, t, client, firstKey, tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{MaxVersion: getTimestamp()})

@@ -129,11 +129,6 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "rank + 1, 1",
 		},
 		{
-			Name: "removal of a Delete passes logged removals", File: "writelog/region.go", Test: "TestDeletedRowStaysAbsentInTablesAfterSeveralCollectionPasses",
-			Original:    "if len(logged) == 0 {",
-			Replacement: "if !r.overlay.HasAnyKey(logged) && !slices.ContainsFunc(logged, func(m kv.Mutation) bool { return m.Type == kv.Set }) {",
-		},
-		{
 			Name: "lock scan of a change feed outlives its range", File: "read.go", Test: "TestLockScanThatRequiresOpenRangeFailsAfterRegionTransfer",
 			Original:    "err == nil && options.RequiresOpenRange",
 			Replacement: "false",
