@@ -120,3 +120,23 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		},
 	})
 }
+
+func TestReadBudgetTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "read is not divided", File: "tables/readbudget.go", Test: "TestCommandsWithManyKeysOutlastTheVersionWindow",
+			Original:    "weight += t.computeQueryWeight(&queries[queryCount])",
+			Replacement: "weight++",
+		},
+		{
+			Name: "large reads have no bound", File: "tables/readbudget.go", Test: "TestConcurrentBatchGetsStayWithinTheReadBudget",
+			Original:    "permit.pool = budget.largeReads",
+			Replacement: "permit.pool = nil",
+		},
+		{
+			Name: "small read waits behind scans", File: "tables/readbudget.go", Test: "TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand",
+			Original:    "permit.pool = budget.smallReads",
+			Replacement: "permit.pool = budget.mediumReads",
+		},
+	})
+}

@@ -20,10 +20,14 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
+const versionWindow = 5 * time.Second
+
 // slowStore takes queryDuration for each query of a read, and fails one that outlasts the version window.
 type slowStore struct {
 	kv.DB
 	queryDuration time.Duration
+	// pageDuration is added for a read of a scan's page.
+	pageDuration time.Duration
 
 	mutex                    sync.Mutex
 	inFlightCount, peakCount int
@@ -43,7 +47,10 @@ func (s *slowStore) Read(ctx context.Context, version kv.Version, queries []kv.Q
 	results, err := s.DB.Read(ctx, version, queries)
 	// One key takes no time, also with the manifests that a read of the archive needs.
 	duration := time.Duration(max(len(queries)-1-segment.OverlapQueryCount, 0)) * s.queryDuration
-	if time.Sleep(duration); duration > 5*time.Second {
+	if len(queries) > 0 && queries[0].Limit > 1 && queries[0].ByteLimit == mvcc.ScanPageBytes {
+		duration += s.pageDuration
+	}
+	if time.Sleep(duration); duration > versionWindow {
 		return nil, kv.ErrTooOld
 	}
 	return results, err
@@ -53,25 +60,30 @@ func newSlowStore() kv.DB { return &slowStore{DB: memkv.New(), queryDuration: ti
 
 func TestCommandsWithManyKeysOutlastTheVersionWindow(t *testing.T) {
 	runWithOwner(t, newSlowStore, func(t *testing.T, o *owner) {
+		o.setFormat2() // Each plain head takes a query.
 		keys := makeKeys(12_000)
-		require.NoError(t, errors.Join(o.putAll(keys, 10, "old"), o.putAll(keys, 20, "new")))
+		require.NoError(t, errors.Join(o.putAll(keys, 10, "old"), o.putAll(keys, 20, "new"), o.Checkpoint(t.Context())))
+		startTime := time.Now()
 		require.NoError(t, o.Read(t.Context(), ReadOptions{Timestamp: 15}, func(s mvcc.Snapshot) error {
 			require.NoError(t, s.Prefetch(keys, mvcc.PrefetchValues))
 			version, err := s.GetVersion(keys[len(keys)-1], 15)
 			require.EqualValues(t, 10, version.CommitTS)
 			return err
 		}))
+		require.Greater(t, time.Since(startTime), versionWindow)
 	})
 }
 
 func TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand(t *testing.T) {
-	runWithOwner(t, newSlowStore, func(t *testing.T, o *owner) {
-		o.setFormat2() // Scans of runs need too few queries to reach the bound.
+	const scanCount = 300
+	store := &slowStore{DB: memkv.New(), queryDuration: time.Millisecond, pageDuration: 10 * time.Millisecond}
+	runWithOwner(t, func() kv.DB { return store }, func(t *testing.T, o *owner) {
+		o.setFormat2() // Scans of cached blocks do not read the store.
 		keys := makeKeys(2000)
 		require.NoError(t, errors.Join(o.putAll(keys, 10, "old"), o.putAll(keys, 20, "new"), o.Checkpoint(t.Context())))
 		var scans errgroup.Group
 		var rowCount atomic.Int64
-		for range 30 {
+		for range scanCount {
 			scans.Go(func() error {
 				scanned, err := o.scanKeys(mvcc.ScanOptions{Timestamp: 15}, func() {})
 				rowCount.Add(int64(len(scanned)))
@@ -79,13 +91,15 @@ func TestConcurrentScansOfOldSnapshotAreBoundedAndBlockNoSmallCommand(t *testing
 			})
 		}
 		synctest.Wait()
+		require.Zero(t, rowCount.Load(), "rows of finished scans")
+		require.Less(t, store.addInFlight(0), scanCount/2)
 		value := startAsync(func() string { return o.getAt(string(keys[0]), 15) })
 		written := startAsync(func() error { return o.put(string(keys[1]), 30, "newer") })
 		synctest.Wait()
 		require.Equal(t, 2, len(value)+len(written), "commands that finished without a wait")
 		require.NoError(t, scans.Wait())
-		require.EqualValues(t, 30*len(keys), rowCount.Load())
-		require.Less(t, o.store.(*slowStore).addInFlight(0), 4200)
+		require.EqualValues(t, scanCount*len(keys), rowCount.Load())
+		require.Less(t, store.addInFlight(0), 4200)
 	})
 }
 
@@ -190,6 +204,7 @@ func TestAnnouncedScansShareRoundTripsAndReturnTheSameRows(t *testing.T) {
 
 func TestConcurrentBatchGetsStayWithinTheReadBudget(t *testing.T) {
 	runWithOwner(t, newSlowStore, func(t *testing.T, o *owner) {
+		o.setFormat2() // Each plain head takes a query.
 		keys := makeKeys(2000)
 		require.NoError(t, errors.Join(o.putAll(keys, 10, "value"), o.Checkpoint(t.Context())))
 		var reads errgroup.Group
@@ -203,7 +218,7 @@ func TestConcurrentBatchGetsStayWithinTheReadBudget(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, value, 1, "gets that finished without a wait")
 		require.NoError(t, reads.Wait())
-		require.Less(t, o.store.(*slowStore).addInFlight(0), 4200)
+		require.InDelta(t, 4096, o.store.(*slowStore).addInFlight(0), 100, "the pool's 64 MiB, at 16 KiB a query")
 	})
 }
 
