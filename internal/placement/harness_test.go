@@ -126,7 +126,7 @@ func (h *harness) startAdapters() (storeIDs []uint64) {
 			GetTimestamp: func(ctx context.Context) (uint64, error) { return getTimestamp(ctx, h.pd) },
 		})
 		require.NoError(h.t, err)
-		server := grpc.NewServer(transport.GRPCServerOptions()...)
+		server := grpc.NewServer(transport.NewServerLimits().GetGRPCOptions()...)
 		manager.RegisterService(server)
 		go func() { _ = server.Serve(listener) }()
 		h.t.Cleanup(func() {

@@ -60,11 +60,6 @@ func (l *ServerLimits) NewConnection(remoteAddress net.Addr, closeSocket func())
 	return l.messages.newConnection(remoteAddress, closeSocket)
 }
 
-// GRPCServerOptions returns GetGRPCOptions for a server that shares its limits with no other transport.
-func GRPCServerOptions(reservedMethods ...string) []grpc.ServerOption {
-	return NewServerLimits(reservedMethods...).GetGRPCOptions()
-}
-
 // GetGRPCOptions returns the options of a server on a listener from Listen.
 // Options appended to the result override these.
 func (l *ServerLimits) GetGRPCOptions() []grpc.ServerOption {

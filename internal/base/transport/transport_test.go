@@ -22,7 +22,7 @@ import (
 func startServer(t *testing.T, security transport.Security) string {
 	listener, err := security.Listen("127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer(transport.GRPCServerOptions()...)
+	server := grpc.NewServer(transport.NewServerLimits().GetGRPCOptions()...)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)

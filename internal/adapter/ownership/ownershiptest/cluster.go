@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tikv/client-go/v2/oracle"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -222,11 +221,6 @@ func (a *Adapter) Kill() {
 
 // NextTimestamp returns a timestamp above all earlier ones.
 func (c *Cluster) NextTimestamp() uint64 { return c.lastTimestamp.Add(1) }
-
-// AdvanceTimestamp adds duration to the physical part of all later timestamps.
-func (c *Cluster) AdvanceTimestamp(duration time.Duration) {
-	c.lastTimestamp.Add(oracle.ComposeTS(duration.Milliseconds(), 0))
-}
 
 func (c *Cluster) getTimestampForAdapter(ctx context.Context) (uint64, error) {
 	timestamp := c.NextTimestamp()
