@@ -60,7 +60,7 @@ A new entry needs one line here, under its subject.
 
 - [Adapter CPU](adapter-cpu.md): heap headroom, a yield before each send and spaced commits were kept; huge pages and profile-guided optimization were not.
 - [Loop transport](loop-transport.md): serving `BatchCommands` on epoll loops saves 45% of an adapter's CPU at a fixed rate; further loops only at saturation.
-- [Inline execution](inline-execution.md): commands run on the stream's goroutine until they must wait. It saved 6%; the guess was 25%.
+- [Inline execution](inline-execution.md): commands run on the stream's goroutine until they must wait. It saved 6%; the guess was 25%. [The command scheduler](command-scheduler.md) has replaced it.
 - [Asynchronous store calls](asynchronous-store-calls.md): calls without goroutines halve the cost of FoundationDB's client, and commits at the same times on all adapters save a third of its logs' and proxies' CPU.
 - [The command path as event loops](command-path-event-loops.md): one paced loop takes a third of gRPC-Go's CPU with the same engine; the build plan.
 - [Commands as coroutines on an event loop](command-scheduler.md): a suspended command keeps its stack, and no rule runs twice; huge pages, a flat cache and pools take 19% off the loop.

@@ -29,7 +29,7 @@ type Config struct {
 	CheckpointDelay time.Duration
 	// Packing sets the sizes of blocks, runs and segments. Only tests change it.
 	Packing PackingConfig
-	// CacheBytes bounds the cache of head records, which evicts the oldest
+	// CacheBytes also sizes the other caches of package tables. It bounds that of head records, which evicts the oldest
 	// entries; 0 turns it off.
 	CacheBytes int
 	// LockTableBytes bounds the locks held in memory. A region whose locks do not

@@ -153,7 +153,7 @@ func TestUnservedRPCsAreUnimplemented(t *testing.T) {
 	require.Equal(t, codes.Unimplemented, status.Code(err))
 }
 
-func TestInlineWriteIsAnsweredOnlyWithItsOutcome(t *testing.T) {
+func TestBatchedWriteIsAnsweredOnlyWithItsOutcome(t *testing.T) {
 	for name, isApplied := range map[string]bool{"applied": true, "unknown": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
@@ -176,7 +176,7 @@ func TestInlineWriteIsAnsweredOnlyWithItsOutcome(t *testing.T) {
 				return &batchRequest{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: &kvrpcpb.PrewriteRequest{
 					Context: f.region, Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}, PrimaryLock: []byte(key), StartVersion: 10}}}
 			}
-			// The reads cache both keys, so that the later commands run inline.
+			// The reads cache both keys, so that the later commands need no store read.
 			for _, key := range []string{"held", "later"} {
 				send(1, makeGet(key))
 				require.True(t, receive(1).GetGet().GetNotFound())

@@ -31,7 +31,7 @@ type settings struct {
 	maxNetworkLatency time.Duration
 	// slowRequestProbability is the share of requests that are delayed by up to maxSlowRequestDelay.
 	slowRequestProbability float64
-	// unaryProbability is the share of requests that are sent as unary RPCs, and so bypass the inline path.
+	// unaryProbability is the share of requests that are sent as unary RPCs, and so bypass the event loop.
 	unaryProbability float64
 	losesReplies     bool
 	usesReplicaReads bool

@@ -104,7 +104,7 @@ func (r Replication) ReleaseLock(transaction LockAwareTransaction) {
 	}
 }
 
-// encodeTuple encodes a FoundationDB tuple of byte strings. The binding's tuple package needs cgo.
+// encodeTuple encodes a FoundationDB tuple of byte strings.
 func encodeTuple(elements ...string) string {
 	var encoded strings.Builder
 	for _, element := range elements {
