@@ -28,9 +28,10 @@ import (
 
 // loopCall is a command that was started on the loop. Its fields are set once isFinished is.
 type loopCall[Response any] struct {
-	response                    Response
-	err                         error
-	isFinished, hasStayedOnLoop bool
+	response        Response
+	err             error
+	hasStayedOnLoop bool
+	isFinished      atomic.Bool
 }
 
 // startOnLoop returns once the command waits or has ended.
@@ -43,7 +44,7 @@ func startOnLoop[Request, Response any](
 			call.response, call.err = handle(ctx, request)
 			call.hasStayedOnLoop = scheduler.GetLoop(ctx) != nil
 		})
-		call.isFinished = true
+		call.isFinished.Store(true)
 	}()
 	synctest.Wait()
 	return call
@@ -52,7 +53,7 @@ func startOnLoop[Request, Response any](
 // waitForResponse requires that the command ends without a transport failure.
 func (c *loopCall[Response]) waitForResponse(t *testing.T) Response {
 	t.Helper()
-	for synctest.Wait(); !c.isFinished; synctest.Wait() {
+	for synctest.Wait(); !c.isFinished.Load(); synctest.Wait() {
 		time.Sleep(time.Millisecond)
 	}
 	require.NoError(t, c.err)
@@ -95,7 +96,7 @@ func (f *suspensionFixture) startHeldGet() (*loopCall[*kvrpcpb.GetResponse], *fa
 	hold := f.holdNextRead()
 	f.t.Cleanup(hold.Release)
 	call := startOnLoop(f.ctx, f.fixture, f.Service.KvGet, &kvrpcpb.GetRequest{Context: f.context, Key: f.key, Version: f.allocateTS()})
-	require.True(f.t, isClosed(hold.Reached()) && !call.isFinished)
+	require.True(f.t, isClosed(hold.Reached()) && !call.isFinished.Load())
 	return call, hold
 }
 
@@ -135,7 +136,7 @@ func TestSplitWaitsForSuspendedWrite(t *testing.T) {
 			f.splitAt(key)
 			return nil, nil
 		}, f.key)
-		require.False(t, prewrite.isFinished || split.isFinished)
+		require.False(t, prewrite.isFinished.Load() || split.isFinished.Load())
 		hold.Release()
 		require.Equal(t, &kvrpcpb.PrewriteResponse{}, prewrite.waitForResponse(t))
 		split.waitForResponse(t)
@@ -150,7 +151,7 @@ func TestSuspendedReadIsNotAnsweredAfterItsLease(t *testing.T) {
 		f.clockOffset.Add(int64(2 * time.Hour))
 		hold.Release()
 		synctest.Wait()
-		require.Empty(t, get.response.GetValue())
+		require.False(t, get.isFinished.Load() && len(get.response.GetValue()) > 0)
 		get.waitForResponse(t)
 	})
 }
@@ -166,7 +167,7 @@ func TestUnknownCommitResultOfLockGrantIsSettledBeforeEitherAnswer(t *testing.T)
 		time.Sleep(10 * time.Millisecond)
 		f.putKeys("later group", []byte("other"))
 		require.True(t, isClosed(marker.Reached()))
-		require.False(t, commit.isFinished || waiter.isFinished)
+		require.False(t, commit.isFinished.Load() || waiter.isFinished.Load())
 		require.NoError(t, hold.ReleaseCommit())
 		marker.Release()
 		require.NotZero(t, commit.waitForResponse(t).CommitVersion)
@@ -209,7 +210,7 @@ func TestClosedStreamEndsItsReadsAndWaitsButNotItsWrites(t *testing.T) {
 		synctest.Wait()
 		require.ErrorIs(t, behindMark.err, context.Canceled)
 		require.ErrorIs(t, behindLock.err, context.Canceled)
-		require.False(t, committing.isFinished || behindLatch.isFinished || reading.isFinished)
+		require.False(t, committing.isFinished.Load() || behindLatch.isFinished.Load() || reading.isFinished.Load())
 		commitHold.Release()
 		readHold.Release()
 		require.NotZero(t, committing.waitForResponse(t).MinCommitTs)
@@ -297,7 +298,7 @@ func TestConcurrentStatusChecksStayOnLoop(t *testing.T) {
 		request := &kvrpcpb.CheckTxnStatusRequest{Context: f.context, PrimaryKey: f.key, LockTs: f.timestamps.latest.Load()}
 		first, second := startOnLoop(f.ctx, f.fixture, f.Service.KvCheckTxnStatus, request), startOnLoop(f.ctx, f.fixture, f.Service.KvCheckTxnStatus, request)
 		f.putKeys("value", []byte("other"))
-		require.False(t, first.isFinished || second.isFinished)
+		require.False(t, first.isFinished.Load() || second.isFinished.Load())
 		hold.Release()
 		require.Equal(t, first.waitForResponse(t), second.waitForResponse(t))
 		require.True(t, first.hasStayedOnLoop && second.hasStayedOnLoop)
@@ -316,7 +317,7 @@ func TestPanicInRuleFreesLatchAndLeavesLoopRunning(t *testing.T) {
 			})
 		}, f.key)
 		next := startOnLoop(f.ctx, f.fixture, f.Service.KvPrewrite, f.buildPrewrite(f.allocateTS(), nil, f.key))
-		require.False(t, panicking.isFinished || next.isFinished)
+		require.False(t, panicking.isFinished.Load() || next.isFinished.Load())
 		hold.Release()
 		require.Equal(t, "defect", panicking.waitForResponse(t))
 		require.Equal(t, &kvrpcpb.PrewriteResponse{}, next.waitForResponse(t))

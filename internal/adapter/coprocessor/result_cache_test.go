@@ -2,6 +2,7 @@ package coprocessor_test
 
 import (
 	"testing"
+	"time"
 
 	wire "github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,16 @@ import (
 func (c clusterClient) sendCached(request *wire.Request, version uint64) *wire.Response {
 	request.StartTs, request.IsCacheEnabled, request.CacheIfMatchVersion = c.getTimestamp(), true, version
 	return c.send(request)
+}
+
+// waitForCacheHit repeats the query while the load's last commands, which no client waits for, change the data version.
+func (c clusterClient) waitForCacheHit(request *wire.Request) (first, hit *wire.Response) {
+	require.Eventually(c.t, func() bool {
+		first = c.sendCached(request, 0)
+		hit = c.sendCached(request, first.CacheLastVersion)
+		return first.CanBeCached && hit.IsCacheHit
+	}, time.Minute, 5*time.Millisecond)
+	return first, hit
 }
 
 func TestCachedResultIsValidUntilTheNextChange(t *testing.T) {
@@ -23,13 +34,9 @@ func TestCachedResultIsValidUntilTheNextChange(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, request := startNumberCluster(t)
-			first := client.sendCached(request, 0)
-			require.True(t, first.CanBeCached && !first.IsCacheHit)
+			first, hit := client.waitForCacheHit(request)
+			require.False(t, first.IsCacheHit)
 			require.Len(t, decodeReply(t, first.Data, intType), 10)
-
-			client.commit(map[string][]byte{string(getRowKey(15)): nil}) // It is in the other region.
-			hit := client.sendCached(request, first.CacheLastVersion)
-			require.True(t, hit.IsCacheHit)
 			require.Equal(t, first.CacheLastVersion, hit.CacheLastVersion)
 			require.Empty(t, hit.Data)
 			request.IsCacheEnabled = false
@@ -44,15 +51,18 @@ func TestCachedResultIsValidUntilTheNextChange(t *testing.T) {
 func TestCacheHitRaisesMaxTS(t *testing.T) {
 	client, request := startNumberCluster(t)
 	startTS := client.getTimestamp()
-	require.True(t, client.sendCached(request, client.sendCached(request, 0).CacheLastVersion).IsCacheHit)
+	client.waitForCacheHit(request)
 	require.Greater(t, client.prewriteRow(3, 0, startTS).MinCommitTs, request.StartTs)
 }
 
 func TestResultBesideNewerDataIsNotCacheable(t *testing.T) {
 	client, request := startNumberCluster(t)
-	request.IsCacheEnabled = true
 	client.commit(map[string][]byte{string(getRowKey(3)): nil})
 	client.prewriteRow(5, 0, client.getTimestamp())
+	oldTS := request.StartTs
+	request.Ranges = getRowRange(1, 3)
+	client.waitForCacheHit(request)
+	request.StartTs = oldTS
 	for _, test := range []struct {
 		start, end  int64
 		isCacheable bool

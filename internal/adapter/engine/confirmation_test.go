@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -19,12 +20,12 @@ func TestReadOverlapsItsConfirmationAndIsAnsweredOnlyAfterIt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			config, confirmations := newTestConfig(), make(chan func(error), 1)
 			config.StartConfirmation = func(onDone func(error)) { confirmations <- onDone }
-			o, hasRead := startOwner(t, memkv.New(), config), false
+			o, hasRead := startOwner(t, memkv.New(), config), new(atomic.Bool)
 			result := startAsync(func() error {
-				return o.engine.RunDuringConfirmation(t.Context(), func() error { hasRead = true; return test.readErr })
+				return o.engine.RunDuringConfirmation(t.Context(), func() error { hasRead.Store(true); return test.readErr })
 			})
 			requireBlocked(t, result)
-			require.True(t, hasRead)
+			require.True(t, hasRead.Load())
 			(<-confirmations)(test.confirmationErr)
 			require.Equal(t, test.expected, receive(t, result))
 		})

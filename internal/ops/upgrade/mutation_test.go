@@ -31,7 +31,7 @@ func TestUpgradeTestsCatchBugs(t *testing.T) {
 		{
 			Name: "store is adopted beside a running adapter of c28cc45", File: "adopt.go", Test: "TestAdoptionIsRefusedUntilAnUnsupportedAdapterHasStopped",
 			Original:    "topology.IsMarkedHeartbeat(heartbeat) && adapter.SupportedFormat",
-			Replacement: "(isSupported || true) && adapter.SupportedFormat",
+			Replacement: "adapter.SupportedFormat",
 		},
 		{
 			Name: "fence is revoked before its lease has ended", File: "adopt.go", Test: "TestAdoptionIsRefusedUntilAnUnsupportedAdapterHasStopped",
