@@ -62,7 +62,7 @@ func TestResultBesideNewerDataIsNotCacheable(t *testing.T) {
 	oldTS := request.StartTs
 	request.Ranges = getRowRange(1, 3)
 	client.waitForCacheHit(request)
-	request.StartTs = oldTS
+	request.StartTs, request.CacheIfMatchVersion = oldTS, 0
 	for _, test := range []struct {
 		start, end  int64
 		isCacheable bool
