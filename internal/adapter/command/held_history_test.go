@@ -102,9 +102,10 @@ func TestWriteHoldsTheHistoryOfABoundedCountOfKeys(t *testing.T) {
 func newMeteredScript(t *testing.T, shape dataShape) *commandScript {
 	store := &meteredStore{DB: memkv.New()}
 	store.peakQueryCount.Store(new(atomicmax.Value[int64]))
-	f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+	f := newFixtureWithCache(t, store, smallCacheBytes)
 	s := &commandScript{fixture: f, dataShape: shape, table: table.Table{ID: 1, ColumnCount: 1}}
 	s.measure = func(name string, send func()) {
+		f.checkpointOpenRegions()
 		startTime := time.Now()
 		store.isMetering.Store(true)
 		send()

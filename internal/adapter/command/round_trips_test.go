@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
+	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -64,11 +66,14 @@ type dataShape struct {
 	// spillsLocks makes the region read its locks from the store.
 	spillsLocks       bool
 	maxRoundTripCount int
+	// cacheBytes replaces smallCacheBytes.
+	cacheBytes int
 }
 
 func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
 	for _, shape := range []dataShape{
-		{name: "large", keyCount: 2048, valueBytes: 64, versionCount: 3, maxRoundTripCount: 100},
+		// With smallCacheBytes, its ResolveLock of many transactions takes 106 round trips.
+		{name: "large", keyCount: 2048, valueBytes: 64, versionCount: 3, maxRoundTripCount: 100, cacheBytes: engine.DefaultConfig().CacheBytes},
 		{name: "wide", keyCount: 512, valueBytes: 5000, versionCount: 3, maxRoundTripCount: 50},
 		{name: "old", keyCount: 256, valueBytes: 64, versionCount: 30, maxRoundTripCount: 100},
 		{name: "old inline values", keyCount: 256, valueBytes: 2000, versionCount: 12, lockRecordCount: 2, maxRoundTripCount: 100},
@@ -79,18 +84,20 @@ func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
 		{name: "long history", keyCount: 2, valueBytes: 5000, versionCount: 400, maxRoundTripCount: 50},
 	} {
 		t.Run(shape.name, func(t *testing.T) {
-			checkRoundTrips(t, shape.maxRoundTripCount, func(f *fixture, measure func(string, func())) { runEveryCommand(f, shape, measure) })
+			checkRoundTrips(t, shape.maxRoundTripCount, cmp.Or(shape.cacheBytes, smallCacheBytes), func(f *fixture, measure func(string, func())) { runEveryCommand(f, shape, measure) })
 		})
 	}
 }
 
 // checkRoundTrips bounds the round trips and the queries in flight of each command that run passes to measure.
-func checkRoundTrips(t *testing.T, maxRoundTripCount int, run func(f *fixture, measure func(name string, send func()))) {
+func checkRoundTrips(t *testing.T, maxRoundTripCount, cacheBytes int, run func(f *fixture, measure func(name string, send func()))) {
 	// This is one part of a command's read, and the adapter's background reads.
 	const maxQueriesInFlight = 512 + 16
 	synctest.Test(t, func(t *testing.T) {
 		store := &meteredStore{DB: memkv.New()}
-		run(newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour}), func(name string, send func()) {
+		f := newFixtureWithCache(t, store, cacheBytes)
+		run(f, func(name string, send func()) {
+			f.checkpointOpenRegions()
 			startTime := time.Now()
 			store.peakQueryCount.Store(new(atomicmax.Value[int64]))
 			store.isMetering.Store(true)
@@ -103,6 +110,20 @@ func checkRoundTrips(t *testing.T, maxRoundTripCount int, run func(f *fixture, m
 		})
 		time.Sleep(roundTripTime) // Delayed background calls must return before the test does.
 	})
+}
+
+// smallCacheBytes leaves the block cache room for the indexes of runs, but for few blocks. The cache of heads has a minimum size.
+const smallCacheBytes = 256 << 10
+
+func newFixtureWithCache(t *testing.T, store kv.DB, cacheBytes int) *fixture {
+	return newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour, Engine: engine.Config{CacheBytes: cacheBytes}})
+}
+
+// checkpointOpenRegions empties the overlays, which would answer reads without the store.
+func (f *fixture) checkpointOpenRegions() {
+	for _, region := range f.config.Regions.ListOpenRegions() {
+		require.NoError(f.t, region.Range.Checkpoint(f.ctx))
+	}
 }
 
 // commandScript sends commands that each cover all keys of a dataShape.
