@@ -134,10 +134,11 @@ func (s *Server) RefuseCommands() {
 // Close closes all connections at once.
 func (s *Server) Close() {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.isClosed = true; s.sockets != nil {
 		s.stopLoops()
 	}
+	// Serve takes the mutex once Stop ends it, and virtual time stands still while a goroutine waits for a mutex.
+	s.mutex.Unlock()
 	s.Stop()
 	s.service.peers.close()
 }
