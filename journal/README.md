@@ -129,6 +129,7 @@ A new entry needs one line here, under its subject.
 
 ## Measurements
 
+- [After the redesigns](after-the-redesigns.md): 1.2 times TiKV's rate on 0.6 times its CPU. The latency of a durable step is the next limit.
 - [Alternating with TiKV](alternating-with-tikv.md): only the measured engine runs, and all engines get the same low rate.
 - [Baseline](baseline.md): one store transaction for each command held about 4,200 transactions a second, against 14,300.
 - [Speed steps](speed-steps.md): without any one of four steps the rate is 29 to 38% lower, and without all 58%.
