@@ -38,10 +38,6 @@ type session struct {
 }
 
 func openSession(ctx context.Context, info launcher.Info) (*session, error) {
-	// A paused scheduler does not split the region.
-	if _, err := sendHTTP(ctx, http.MethodPost, "http://"+info.PDAddresses[0]+"/pd/api/v1/schedulers/all", `{"delay":86400}`); err != nil {
-		return nil, err
-	}
 	remote, err := trace.Connect(ctx, info.PDAddresses, transport.Security{})
 	if err != nil {
 		return nil, err
@@ -50,6 +46,11 @@ func openSession(ctx context.Context, info launcher.Info) (*session, error) {
 	for {
 		regions, err := remote.ScanRegions(ctx, nil, nil)
 		if len(regions) > 0 {
+			// A paused scheduler does not split the region. Placement refuses the call until it knows a region.
+			if _, err := sendHTTP(ctx, http.MethodPost, "http://"+info.PDAddresses[0]+"/pd/api/v1/schedulers/all", `{"delay":86400}`); err != nil {
+				remote.Close()
+				return nil, err
+			}
 			s.region = regions[0]
 			return s, nil
 		} else if ctx.Err() != nil {

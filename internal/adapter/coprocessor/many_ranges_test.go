@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,7 +20,9 @@ import (
 func TestRangesOfAQueryShareStoreReads(t *testing.T) {
 	const rangeCount = 1000
 	db := faultkv.Wrap(memkv.New())
-	disableCaches := func(_ int, config *adapter.Config) { config.Engine.CacheBytes = 0 }
+	disableCaches := func(_ int, config *adapter.Config) {
+		config.Engine.CacheBytes, config.Engine.CheckpointDelay = 0, 10*time.Millisecond
+	}
 	client := clusterClient{testcluster.Start(t, testcluster.Options{DB: db, AdapterCount: 1, ConfigureAdapter: disableCaches}).NewClient(), t}
 	writes := map[string][]byte{}
 	for _, pair := range newNumberTable(3 * rangeCount).Pairs {
@@ -39,7 +42,10 @@ func TestRangesOfAQueryShareStoreReads(t *testing.T) {
 		}
 		return false
 	}, nil)
-	require.Len(t, decodeReply(t, client.send(request).Data, intType), 2*rangeCount)
-	require.Positive(t, readCount.Load())
+	// Until their checkpoint, the rows can come from the overlay alone.
+	for deadline := time.Now().Add(time.Minute); readCount.Load() == 0; {
+		require.True(t, time.Now().Before(deadline), "no query has read the store")
+		require.Len(t, decodeReply(t, client.send(request).Data, intType), 2*rangeCount)
+	}
 	require.Less(t, readCount.Load(), int64(rangeCount/10))
 }
