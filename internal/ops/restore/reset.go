@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -101,12 +102,14 @@ func resetIdentity(ctx context.Context, store *connect.LocatedStore, options Res
 
 // checkComplete requires a proof or the operator's statement. A complete copy of partial data is partial too.
 func checkComplete(binding connect.Binding, options ResetOptions) error {
-	var evidence string
+	var reasons []string
 	if binding.IsIncomplete() {
-		evidence = binding.BlockReason
-	} else if binding.PendingCopy != options.completedCopy && binding.PendingCopy != (connect.PendingCopy{}) {
-		evidence = binding.PendingCopy.Describe()
+		reasons = append(reasons, binding.BlockReason)
 	}
+	if binding.PendingCopy != options.completedCopy && binding.PendingCopy != (connect.PendingCopy{}) {
+		reasons = append(reasons, binding.PendingCopy.Describe())
+	}
+	evidence := strings.Join(reasons, "; ")
 	switch {
 	case evidence != "" && options.AssumesComplete:
 		slog.Warn("--assume-complete overrides the store's own record", "record", evidence)
