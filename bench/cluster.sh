@@ -114,6 +114,13 @@ run_load() {
   return "$status"
 }
 
+# save_report NAME copies the last run's progress and report to REPORT_DIRECTORY, if that is set.
+save_report() {
+  [ -n "${REPORT_DIRECTORY:-}" ] || return 0
+  mkdir -p "$REPORT_DIRECTORY"
+  cat "$work_directory/progress" "$work_directory/report" >"$REPORT_DIRECTORY/$1.txt"
+}
+
 load_rows() {
   run_load --phase load --rows "${ROWS:-5000000}" >/dev/null
 }

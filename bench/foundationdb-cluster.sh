@@ -13,6 +13,7 @@
 #                         tuned: three copies; 3 log, 6 storage and 1 stateless process, a cluster controller and a
 #                         data distributor; the cache size and knobs of deploy/foundationdb/foundationdb.conf
 #   FDB_PROCESS_COUNTS    "LOG STORAGE STATELESS", in place of the layout's
+#   FDB_LOG_COUNT         logs that FoundationDB recruits (default: one on each log process)
 #   FDB_REDUNDANCY        single, double or triple, in place of the layout's
 #   FDB_ENGINE            storage engine (default ssd-redwood-1)
 #   FDB_SERVER_FLAGS      extra flags of each fdbserver
@@ -52,7 +53,7 @@ cluster_file=$directory/fdb.cluster
 
 # is_running PORT is false if the id in the pid file now belongs to another program.
 is_running() {
-  tr '\0' ' ' <"/proc/$(cat "$directory/$1.pid")/cmdline" | grep -qF -- "--datadir $directory/$1 "
+  [[ $(tr '\0' ' ' <"/proc/$(cat "$directory/$1.pid")/cmdline") == *"--datadir $directory/$1 "* ]]
 } 2>/dev/null
 
 start_process() {
@@ -85,7 +86,7 @@ start_cluster() {
     done
   done
   fdbcli -C "$cluster_file" --timeout 60 >/dev/null --exec \
-    "configure new ${FDB_REDUNDANCY:-$redundancy} ${FDB_ENGINE:-ssd-redwood-1} logs=${counts[log]} commit_proxies=1 grv_proxies=1 resolvers=1; getversion"
+    "configure new ${FDB_REDUNDANCY:-$redundancy} ${FDB_ENGINE:-ssd-redwood-1} logs=${FDB_LOG_COUNT:-${counts[log]}} commit_proxies=1 grv_proxies=1 resolvers=1; getversion"
   while ((--port >= $1)); do
     is_running "$port" || { echo "fdbserver on port $port exited: $(tail -n 1 "$directory/logs/$port.out")" >&2 && exit 1; }
   done

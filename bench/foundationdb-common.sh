@@ -50,12 +50,21 @@ print_store_state() {
     " moving_mb=\(.data.moving_data | .in_flight_bytes + .in_queue_bytes | mb) data_state=\(.data.state.name)"'
 }
 
-# import_rows loads freight, and waits up to SETTLE_SECONDS (default 120) until FoundationDB has distributed the data.
+# wait_until_settled waits up to SETTLE_SECONDS (default 300) until FoundationDB has been healthy without data
+# movement for 20 s. A single such report means little: it also comes before and between the movements.
+wait_until_settled() {
+  local deadline=$((SECONDS + ${SETTLE_SECONDS:-300})) last_movement_time=$SECONDS state
+  while ((SECONDS - last_movement_time < 20)); do
+    state=$(print_store_state)
+    [[ $state == *' moving_mb=0 data_state=healthy' ]] || last_movement_time=$SECONDS
+    ((SECONDS < deadline)) || { echo "FoundationDB has not settled: $state" >&2 && break; }
+    sleep 2
+  done
+}
+
+# import_rows loads freight, and waits until FoundationDB has distributed the data.
 import_rows() {
   load_rows
   grep -h 'loaded ' "$work_directory/progress" || true
-  local deadline=$((SECONDS + ${SETTLE_SECONDS:-120}))
-  until ((SECONDS >= deadline)) || [ "$(get_field moving_mb "$(print_store_state)")" = 0 ]; do
-    sleep 2
-  done
+  wait_until_settled
 }

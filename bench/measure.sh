@@ -40,9 +40,6 @@ measure_rate() {
     ' "$work_directory/usage")
   echo "rate=$1 $(grep -oE '\b(tps|write_tps|p50_ms|p99_ms|errors|violations|unstarted|frontend_cpu_ms)=[^ ]+' <<<"$result" | xargs) $usage" \
     "$(print_store_state) steal_percent=$(get_steal_percent "$ticks") load_average=$(cut -d' ' -f1 /proc/loadavg)"
-  if [ -n "${REPORT_DIRECTORY:-}" ]; then
-    mkdir -p "$REPORT_DIRECTORY"
-    cat "$work_directory/progress" "$work_directory/report" >"$REPORT_DIRECTORY/$start_time-rate-$1.txt"
-  fi
+  save_report "$start_time-rate-$1"
   return "$status"
 }

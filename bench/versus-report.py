@@ -8,6 +8,8 @@ import statistics
 import sys
 from collections import defaultdict
 
+from runs import read_runs
+
 FIELD_LABELS = {
     "tps": "transactions a second",
     "write_tps": "writing transactions a second",
@@ -19,6 +21,7 @@ FIELD_LABELS = {
     "errors": "failed transactions",
     "steal_percent": "steal time, %",
 }
+KEY_FIELDS = {"engine", "measurement", "frontends", "range_reads", "rate"}
 FIELDS_WITHOUT_RATIO = {"errors", "steal_percent"}
 
 
@@ -33,6 +36,10 @@ def list_figures(run):
         if has_passed:
             for field in ("p99_ms", "write_tps", "server_cpu_ms"):
                 yield f"At the rate held for {run['seconds']} s: {FIELD_LABELS[field]}", run[field], False
+    elif "seconds" not in run and measurement != "probe":
+        for field, value in run.items():
+            if field not in KEY_FIELDS:
+                yield f"{measurement} beside {run['rate']}/s: {FIELD_LABELS.get(field, field)}", value, False
     elif measurement != "probe":
         load = "Closed loop" if measurement == "closed" else f"{run['rate']}/s"
         for field, label in FIELD_LABELS.items():
@@ -66,10 +73,8 @@ def print_table(runs):
 
 def main():
     scenarios = defaultdict(list)
-    with open(sys.argv[1], encoding="utf-8") as file:
-        for line in filter(str.strip, file):
-            run = dict(word.split("=", 1) for word in line.split() if "=" in word)
-            scenarios[run["frontends"], run["range_reads"]].append(run)
+    for run in read_runs(sys.argv[1]):
+        scenarios[run["frontends"], run["range_reads"]].append(run)
     for (frontend_count, range_reads), runs in scenarios.items():
         print(f"\n{frontend_count} front ends, range reads as {range_reads} requests:\n")
         print_table(runs)

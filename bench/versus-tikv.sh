@@ -14,13 +14,16 @@
 #   closed   a closed loop: the rate, and the server CPU and the disk bytes of a transaction
 #   third    the same at a third of the first closed loop's rate, which is thus equal for all engines
 #   search   the highest rate with a p99 of 50 ms, in the short probes of rate-search.sh
+#   ladder   the same among LADDER_RATES, each for DURATION, until p99 exceeds twice the limit
 #   hold     the engine's last such rate for DURATION, and 10% less after each failure
 #   RATE     a number: that rate
+#   SCENARIO a name from scenarios.sh, beside freight at SCENARIO_RATE (default 6000)
 #
 #   MEASUREMENTS       default "closed third search hold"
 #   ROUNDS             default 3
 #   DURATION           whole seconds of each measurement but search (default 60s)
 #   PROBE_DURATION     time of a search's probe (default 10s)
+#   LADDER_RATES       in ascending order (default 5000, and 8000 to 24000 in steps of 2000)
 #   STEP               resolution of search and hold (default 1000)
 #   HOLD_ATTEMPTS      default 2; a later hold continues below the last failure
 #   FILL_SECONDS       the unmeasured closed loop after a start (default 30)
@@ -39,6 +42,7 @@ if [ $# -lt 2 ] || ! [[ $1 =~ ^(all|import|measure|check|report)$ ]]; then
   sed -n '2,/^set /s/^# \?//p' "$0" >&2
   exit 2
 fi
+source "$bench/scenarios.sh"
 action=$1 directory=$(realpath -m "$2")
 shift 2
 duration=${DURATION:-60s} step=${STEP:-1000} results=${RESULTS:-$directory/results}
@@ -55,8 +59,8 @@ fail() {
 
 [[ $duration =~ ^[0-9]+s?$ ]] || fail "DURATION is $duration, expected whole seconds such as 60s"
 for measurement in "${measurements[@]}"; do
-  [[ $measurement =~ ^(closed|third|search|hold|[1-9][0-9]*)$ ]] ||
-    fail "MEASUREMENTS has $measurement, expected closed, third, search, hold or a rate"
+  [[ $measurement =~ ^(closed|third|search|ladder|hold|[1-9][0-9]*)$ ]] || print_scenario_flags "$measurement" >/dev/null ||
+    fail "MEASUREMENTS has $measurement, expected closed, third, search, ladder, hold, a rate or a scenario"
 done
 
 # with_engine NAME COMMAND... runs COMMAND while only that engine runs.
@@ -95,17 +99,27 @@ round_rate() {
   awk "BEGIN { step_count = int(($1) / $step); print (step_count ? step_count : 1) * $step }"
 }
 
-# run_rate MEASUREMENT RATE [LOAD_FLAG...] records one run and leaves its line in $result.
-# A failed transaction is a result. A violation or a dead server ends the script.
-run_rate() {
+# check_result ends the script if $result has a violation or a server has exited. A failed transaction is a result.
+check_result() {
   local role pid
-  result=$(measure_rate "$2" "${duration%s}" "${@:3}") || true
   [ "$(get_field violations "$result")" = 0 ] || fail "$engine has a violation or no result: $result"
   while read -r role pid; do
     [ -e "/proc/$pid/exe" ] || fail "$engine's $role process $pid has exited"
   done < <(list_nodes && list_store_processes)
+}
+
+# run_rate MEASUREMENT RATE [LOAD_FLAG...] records one run and leaves its line in $result.
+run_rate() {
+  result=$(measure_rate "$2" "${duration%s}" "${@:3}") || true
+  check_result
   [ "$1" != hold ] || result+=" verdict=$(holds_rate "$2" "$result" && echo pass || echo fail)"
   record_result "$1" "seconds=${duration%s} $result"
+}
+
+run_scenario() {
+  result=$(measure_scenario "$1" "${SCENARIO_RATE:-6000}" "${duration%s}s" --warm-up "${WARM_UP_SECONDS}s" "${run_flags[@]}") || true
+  check_result
+  record_result "$1" "$result"
 }
 
 measure_closed() {
@@ -135,6 +149,16 @@ measure_search() {
   fail "the search on $engine has a violation or no result"
 }
 
+measure_ladder() {
+  local rate highest_rate=0
+  for rate in ${LADDER_RATES:-5000 $(seq 8000 2000 24000)}; do
+    run_rate "$rate" "$rate"
+    ! holds_rate "$rate" "$result" || highest_rate=$rate
+    is_true "$(get_field p99_ms "$result") <= 2 * ${P99_LIMIT_MS:-50}" || break
+  done
+  record_result search "rate=$highest_rate"
+}
+
 measure_hold() {
   local attempt rate
   result=$(list_results "$engine" 'search|hold' | tail -n 1)
@@ -154,7 +178,8 @@ run_turn() {
   for measurement in "${measurements[@]}"; do
     case $measurement in
     [0-9]*) run_rate "$measurement" "$measurement" ;;
-    *) "measure_$measurement" ;;
+    closed | third | search | ladder | hold) "measure_$measurement" ;;
+    *) run_scenario "$measurement" ;;
     esac
   done
 }

@@ -13,9 +13,12 @@ A new entry needs one line here, under its subject.
 - [Format 3](format-3.md): a release runs beside the previous one only, and migrates long keys to one form under load.
 - [Store identity](store-identity.md): evidence from outside the data detects a copy or a rollback of the store.
 - [Restores need proof](restore-needs-proof.md): `restore` and `promote-standby` tie the data to one completed run, in place of inference from FoundationDB's records.
+- [Point-in-time restore](point-in-time-restore.md): a checksum for each file of a backup, and a flashback from the first version whose safe timestamp has passed the target.
 - [Undetectable restores](restores-that-look-like-a-restart.md): why a rollback of all disks equals a restart.
 - [SST codec](sst-codec.md): our own reader and writer of TiKV's backup and import files, because Pebble's crash TiKV. It drops the `gc_fence` that hides a restored row.
 - [Import](import.md): one peer stages a file as sorted runs, and the owner attaches them behind a gate over their span. With the races and the speed beside TiKV.
+- [Backup and restore](backup.md): a backup is one engine read; a download only checks its file, and the ingest joins and stages the rows once.
+- [ChangeData](change-data.md): only `COMMITTED` rows, captured at publication; 3% of the adapters' CPU. With the races, and why the Java client is left to stall.
 - [Packed rows](packed-rows.md): in a model, sorted runs of one-page blocks cost 0.58 times today's storage CPU, and beat blocks with deltas. With the build plan.
 - [Writes of packed rows](packed-rows-writes.md): every change is new runs and one commit of manifests; what the plan lost, and the real gains.
 - [Reads of packed rows](packed-rows-reads.md): one translation below the overlay, immutable runs, and manifests that are cached by store version.
@@ -39,6 +42,7 @@ A new entry needs one line here, under its subject.
 - [Witness server](witness-server.md): an event loop saved nothing until a kernel thread ran the sync.
 - [Delayed lock requests](delayed-lock-requests.md): a lock that was taken with a conflict protects nothing until its client shows that it knows it.
 - [Lock waits](lock-waits.md): the releasing commit grants the lock to the next waiter, for 1 store commit instead of 2.
+- [The cycle of a hot row](hot-row-cycle.md): about TiKV's rate on one machine, and 16 to 20 round trips against 10 between machines.
 - [Hot account](hot-account-on-foundationdb.md): without witnesses, FoundationDB gave 30 hand-overs a second where 2,000 waiters need 40.
 - [Lock expiry after an outage](lock-expiry-after-outage.md): rollbacks wait after an outage, so that live transactions keep their locks.
 - [The expiry watermark](expiry-watermark.md): one timestamp that stops in an outage and never jumps replaces eight rules for that wait.
@@ -51,8 +55,10 @@ A new entry needs one line here, under its subject.
 - [Safe timestamp](safe-timestamp.md): stored reports, with a bound for each moved range. The value lags by 1 to 2 s.
 - [Coprocessor execution](coprocessor-execution.md): a row at a time, at about 300 ns a row. Vectors could gain a fifth at best.
 - [Coprocessor functions](coprocessor-functions.md): own regular expression, JSON and math packages, because the libraries' answers differ from TiKV's. 331 of 500 signatures were missing.
-- [Wide rows](wide-rows.md): an excerpt of the short columns beside the chunks' reference. A filter fell from 14 times TiKV's time to 0.6.
+- [Wide rows](wide-rows.md): an excerpt of the short columns beside the chunks' reference. A filter fell from 14 times TiKV's time to 0.6. Then a cache of chunks, and one round trip for a cold row.
+- [The first run of `bench/breadth`](breadth.md): reads take 0.69 times TiKV's time, and which cases are still slower.
 - [The result cache](coprocessor-cache.md): a data version that the latch table draws at random, so that no write path can forget it.
+- [Index lookup push-down](index-lookup.md): every index row goes back to the client, which is TiKV's own answer for rows on another store.
 - [Decimals](coprocessor-decimal.md): a 128-bit coefficient, with `math/big` above 38 digits.
 - [Collations](collations.md): 136 KB of generated tables, compared with TiKV's for all 1,112,064 code points.
 
@@ -69,8 +75,13 @@ A new entry needs one line here, under its subject.
 ## Overload and memory
 
 - [Overload](overload.md): new transactions wait for admission. Failures at twice the capacity fell from hundreds to 0.
+- [Overload control that measures queues](overload-queues.md): it replaces the latency target and its probes.
+- [Counting lock holders against the overload limit](overload-lock-holders.md): in overload a prewrite takes at most half as long, and fewer lock waits time out. The rate did not rise.
+- [Memory accounts](memory-accounts.md): the separate budgets share the heap limit, and keep a minimum each.
 - [Overload on a slower store](overload-slow-store.md): the latency target rises when less load does not help. The dip fell from up to 11 s to 4 s.
 - [Bulk work](bulk-work.md): a window on the cost of running bulk commands replaced a limit of 32 MiB/s.
+- [The bulk window on a distant store](bulk-window-and-latency.md): it grows with the fastest recent commit.
+- [Locks that reach the store](stored-locks.md): a lock storm stalled the foreground through the checkpointer's share of the store's throttle.
 - [Memory limits](memory-limits.md): a request's announced length is reserved below gRPC, and a reply is charged until it is sent.
 - [Shared budgets](shared-budgets.md): a client may hold twice what is free, so n greedy connections leave 1/(2n+1).
 
@@ -82,8 +93,8 @@ A new entry needs one line here, under its subject.
 - [Topology log](topology-log.md): one ordered log, mirrored by every node, at 30 MB for 100,000 regions.
 - [Failure detection](failure-detection.md): a lease of 1.2 s. Silence does not count while all adapters are silent.
 - [Cuts from clients](roles-that-only-clients-cannot-reach.md): leaders that no node reaches resign; a cut from SQL clients alone is undecidable.
-- [FoundationDB's recovery knobs](foundationdb-recovery-knobs.md): one of four is safe; the one that helps with a frozen log turns brief network faults into outages.
-- [Load after a failover](failover-load.md): regions go to all survivors, and a queue lowers an adapter's share.
+- [FoundationDB's recovery knobs](foundationdb-recovery-knobs.md): a frozen log costs 4 s once closures are counted over 5 s; a recovery's broadcast waited for the failed process; the slow-process monitor fires without a fault.
+- [Load after a failover](failover-load.md): regions go to all survivors, a queue lowers an adapter's share, and the log is read while the lease runs out.
 - [An unreachable adapter](unreachable-adapter.md): followers relay repeated retries, and a watchdog kills a frozen adapter.
 - [Region balancing](region-balancing.md): split only to divide load. One region spreads over 3 adapters in about 3 s.
 - [100,000 regions](many-regions.md): moves are paced by redirects, since the 12.4 s dip came from an adapter's return.
@@ -95,6 +106,8 @@ A new entry needs one line here, under its subject.
 - [Client](foundationdb-client.md): one network thread until it saturates saved 24% of the client's CPU; direct C calls only 5% more.
 - [Configuration](foundationdb-configuration.md): Redwood with 4 KiB pages, which wrote 133 MB/s instead of 230.
 - [Degraded states](foundationdb-degraded-states.md): log queue thresholds lie above the spill threshold of 1.5 GB, so a lost storage server does not stop bulk work.
+- [Monitoring](foundationdb-monitoring.md): placement exports FoundationDB's status. With a full disk that takes 26 s, so the first version's disk alerts cleared.
+- [Release 8.0.1](foundationdb-8.md): the data path passed unchanged, but the output of `fdbrestore` and the backup status had changed.
 
 ## The stand-in store
 
@@ -111,6 +124,9 @@ A new entry needs one line here, under its subject.
 ## Operations
 
 - [Migration](migration.md): follow changed keys, not transactions, and compare in full at the cut-over.
+- [Migration at scale](migration-at-scale.md): a copy by ingest that machines share, fenced by region splits; one checksum for each long row; a cut-over that compares afterwards.
+- [Diagnosis](diagnosis.md): the slow-request log times only waits, so a fast command reads no further clock. With hot regions and releases.
+- [A trial of the manual](trial-of-the-manual.md): restore, diagnosis, monitoring and migration by a reader who wrote none of them. `backup follow` accepted a wrong directory.
 - [Stored data check](stored-data-check.md): one merged pass over all tables, for 2.4 s instead of 14.9 s.
 - [Certificate rotation](certificate-rotation.md): PD's client does its handshake in the dialer, and the embedded etcd restarts.
 
@@ -122,6 +138,8 @@ A new entry needs one line here, under its subject.
 - [Trace replay](trace-replay.md): traces are shifted to the present, and the generator is judged by 1,091 mutants of the model.
 - [Simulation](simulation.md): whole adapters and client-go in virtual time. 7 of 200 seeds met a deadlock that 1.1 million real transactions had missed.
 - [Checks with delayed requests](delayed-request-checks.md): why a million checked transactions missed two lost writes. The simulation now finds them in 14 and 6 of 400 seeds.
+- [Checking the change feed](change-feed-check.md): one subscriber beside the recorded histories; 101 faults on FoundationDB in stored format 3 without a violation.
+- [The independent check](independent-check.md): histories on FoundationDB with pauses hidden from every clock, which the history checker alone could not judge; the scripts of earlier bugs; trials of `restore` and `migrate`.
 - [Fault testing](fault-testing.md): rounds of five fresh keys are checked every second; with the results of all runs.
 - [Hot account test](hot-account-review.md): a limit scaled to the store's speed was rejected as weaker than 50 s.
 - [Fuzzing](fuzzing.md): a target for each decoder, and three against a running node.
@@ -129,7 +147,10 @@ A new entry needs one line here, under its subject.
 
 ## Measurements
 
+- [The figures of release 0.5.0](final-figures.md): 1.4 times TiKV's rate on 0.48 times its CPU, with every run and every miss.
 - [After the redesigns](after-the-redesigns.md): 1.2 times TiKV's rate on 0.6 times its CPU. The latency of a durable step is the next limit.
+- [Where the time goes](where-the-time-goes.md): a `bill` could take 4.4 ms and took 26 to 46, of which 39 to 49% were its locks.
+- [Write latency](write-latency.md): witnesses for every lock shorten it. Near the limit, no other setting pays for its CPU time.
 - [Alternating with TiKV](alternating-with-tikv.md): only the measured engine runs, and all engines get the same low rate.
 - [Baseline](baseline.md): one store transaction for each command held about 4,200 transactions a second, against 14,300.
 - [Speed steps](speed-steps.md): without any one of four steps the rate is 29 to 38% lower, and without all 58%.
@@ -138,6 +159,8 @@ A new entry needs one line here, under its subject.
 - [Cost of the fixes](cost-of-the-fixes.md): the checks for hidden pauses raised `freight`'s median from 5.2 to 7.8 ms.
 - [Throughput on FoundationDB](foundationdb-throughput.md): 3,000 a second for ten minutes, before the commit log.
 - [Peak on FoundationDB](peak-on-foundationdb.md): the steps towards 15,000 a second on 300 million rows.
+- [300 million rows after the redesigns](full-size-after-the-redesigns.md): where the time goes on separate machines, and what the full size showed.
+- [300 million rows with more adapter cores](last-run-at-full-size.md): the customer's peak for 30 minutes, machine losses, and an import into an empty database.
 - [Separate machines](separate-machines.md): how to divide up to 128 cores on the stand-in.
 - [Figures from separate machines](separate-machines-stand-in.md): 30,000 a second on 64 cores, on the stand-in.
 - [Performance of 4bdd5e7](earlier-performance.md): 20,000 a second on one machine, on the stand-in.

@@ -41,7 +41,7 @@ That raised its limit from about 4,500 to 5,000.
 
 ## Two series of 60 s runs
 
-[Performance](../docs/performance.md) has the series against 0c77dec. The one before, against 8376393 on another machine of the same kind, was better on both sides:
+[Performance](../docs/reference/performance.md) has the series against 0c77dec. The one before, against 8376393 on another machine of the same kind, was better on both sides:
 
 | Servers | Rate | p99 ms | Server CPU ms | Steal % |
 |---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** [The plan](command-path-event-loops.md) runs small commands in batches on one loop. A command that misses the cache, or waits for a latch, a lock or its commit, must let the loop continue.
 
-**Decision.** A command stays ordinary blocking code and runs on a pooled coroutine (`iter.Pull`). The loop switches to it directly, without Go's scheduler and without a thread wake-up. For a wait that the loop does not know, or for long work, the same coroutine continues on a goroutine. [The architecture](../docs/architecture.md#threads) has the rules.
+**Decision.** A command stays ordinary blocking code and runs on a pooled coroutine (`iter.Pull`). The loop switches to it directly, without Go's scheduler and without a thread wake-up. For a wait that the loop does not know, or for long work, the same coroutine continues on a goroutine. [The architecture](../docs/design/architecture.md#threads) has the rules.
 
 ## A struct or a coroutine
 

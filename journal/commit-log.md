@@ -124,7 +124,7 @@ A short queue shows the cause, and is no fix: storage falls behind, and a read t
 
 Fewer page writes need another design. A sweep lasts about 15 s, in which few of a million shipments share a page, so each updated row costs one on each copy. Rows would have to stay in sorted runs that are merged later, as in TiKV's RocksDB, which writes 11 KB a transaction against 24 to 44. FoundationDB's own RocksDB engine [saved a quarter of the bytes](foundationdb-configuration.md); it was not run on this machine.
 
-Every probe of the search in [the docs](../docs/performance.md#beside-tikv), in order, as thousands a second and the p99 in ms. Each lasted 8 s:
+Every probe of the search, in order, as thousands a second and the p99 in ms. Each lasted 8 s:
 
 | Servers | Round 1 | Round 2 | Round 3 |
 |---|---|---|---|

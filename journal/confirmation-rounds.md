@@ -95,7 +95,29 @@ A member reports the term that it last read from the store, or its own. It does 
 | Another member or cluster has taken an address | The identity in the handshake | `TestOnlyTheListedMembersConfirm` |
 | A member of 955d00c | Each release refuses the other's preface, and its leader asks the store | `TestRollingUpgradeAndDowngradeFailNoTransaction` |
 
-One case is open, as before. A member is replaced while its old process and the leader are both in a hidden pause, the replacement takes over, and the third member is paused too or has not read the lease since. The old processes then confirm each other until one reads the store. Only a store call for each request would close that.
+## Replaced members
+
+That argument took a member for one process. If all three are in a hidden pause and one is replaced, the replacement takes over without ending anyone's reports, and the three old processes then confirm each other. It was found by reading, and reproduced in virtual time for the leader's rounds and the adapters'.
+
+I had written that only a store call for each request would close it. A quorum argument does: **the processes that can confirm must include the one that takes over.**
+
+- The lease lists one *instance* of each member, its roster. A member reports only if it is listed, and reports an ID of the term and the roster together. So equal reports from all names come from exactly the roster, and the protocol is unchanged.
+- Only a listed instance may take over. Its own report has expired by then, so the roster can never confirm again.
+- The leader copies newly registered instances into the roster at a renewal. It stops accepting the old roster before it sends that commit, and always lists itself.
+- An instance is the data directory's inode under the kernel's boot ID. The directory's lock proves that the previous process of that instance has ended, so a restarted process needs no leader to admit it.
+
+A round is unchanged. A renewal reads one more key. `roster_test.go` has a test for each rule and a random search.
+
+| Rejected | Why |
+|---|---|
+| A replacement waits longer before it leads | The pause has no bound. |
+| An ID that is stored in the directory | A restored or reattached disk has it too. |
+| The address as proof that the old process is gone | A name can move while the old connections stay. |
+| A replacement calls a listed member, which stops reporting | That member can take over itself. |
+
+After a power loss no listed instance exists. Any member may then lead once every member has registered a new instance or has retired. That is the price: two of three no longer suffice after all three have lost power, though etcd and the witnesses already waited for the third.
+
+It also leaves one assumption, which no design without a store call can remove. Three paused processes that are all replaced look exactly like a power loss to the new ones, and like no event at all to the old ones.
 
 ## Wrong guesses
 

@@ -66,3 +66,56 @@ The order of groups was [copied later](bugs/order-of-hash-groups.md). It needs T
 ## Where a scan's CPU goes
 
 A profile of the integer filter on 150,000 rows gave 6.0 s to the adapters and 4.6 s to the storage nodes. Of the adapters' time, decoding columns and evaluating took 22%, the read path 40% and receiving pages 15%. So a free executor would save an eighth of the total. Read-ahead overlaps evaluation with the read path, but inside the read path the wait for a page and its decoding still alternate.
+
+## Query families beside TiKV
+
+```sh
+kvbridge cluster --data-dir /tmp/cluster &
+tikv-reference cluster --data-dir /tmp/tikv --base-port 14000 --cores 4 --cache-mib 256 &
+go test ./internal/verify/benchmark -run '^$' -bench Families -benchtime 1x -count 3 -cluster-dirs /tmp/cluster,/tmp/tikv
+```
+
+The benchmark alternates between the engines, sends one request at a time and compares the results. It fails once either engine has split the table, so start with new clusters. Each figure is kvbridge's divided by TiKV's:
+
+| Query | Rate, 100 rows | Server CPU, 100 rows | Rate, 150,000 rows | Server CPU, 150,000 rows |
+|---|---|---|---|---|
+| Integer comparison | 1.00 | 2.3 | 0.78 | 3.3 |
+| `gb18030_chinese_ci` comparison | 0.66 | 3.1 | 1.20 | 2.1 |
+| `COMPRESS` | 0.90 | 2.4 | 0.91 | 2.2 |
+| `DATE_ADD`, `DATE_FORMAT` | 0.98 | 2.4 | 0.80 | 2.8 |
+| Decimal arithmetic | 1.00 | 2.4 | 1.31 | 1.8 |
+| `MD5` | 1.05 | 1.9 | 1.33 | 1.8 |
+| `JSON_EXTRACT` | 1.03 | 2.1 | 1.30 | 1.8 |
+| `LIKE` | 0.95 | 2.4 | 1.29 | 2.0 |
+| `POW` | 0.94 | 2.4 | 0.85 | 2.9 |
+| `SIN`, `ASIN` | 0.94 | 2.6 | 0.88 | 2.6 |
+| `REGEXP_LIKE` | 1.07 | 2.1 | 0.97 | 2.3 |
+| `REGEXP_SUBSTR` | 1.02 | 2.2 | 0.91 | 2.7 |
+| `LOWER`, `SUBSTRING` | 0.99 | 2.4 | 1.10 | 2.2 |
+| Vector distance | 1.13 | 1.9 | 0.81 | 2.7 |
+| Grouped `SUM` | 0.94 | 2.4 | 1.01 | 2.2 |
+| TopN | 0.90 | 2.6 | 0.87 | 2.6 |
+
+These are medians of three runs on the stand-in store; the lowest rate in any run was 0.63. The machine was a shared 32-core AMD EPYC with a load average of 20 to 75. CPU time covers all server processes, including their background work. The cheapest queries have the largest gap, because every row first travels from a storage node to an adapter.
+
+## An aggregate beside a raw scan
+
+```sh
+kvbridge cluster --data-dir /tmp/cluster &
+kvbridge bench-aggregate --cluster-dir /tmp/cluster
+```
+
+The benchmark imports 10 million rows of about 120 bytes into 140 regions. It then alternates a raw scan of their store records with this query through client-go, each on 15 regions at once, and checks both results:
+
+```sql
+SELECT status, COUNT(*), SUM(amount) FROM charge WHERE depot < 50 GROUP BY status
+```
+
+| Regions at once | Raw scan, million rows/s | Aggregate, million rows/s | Ratio |
+|---|---|---|---|
+| 15 | 4.60 | 3.03 | 0.66 |
+| 15 | 5.47 | 3.38 | 0.62 |
+| 15 | 4.23 | 2.76 | 0.65 |
+| 1 (`--concurrency 1 --repeats 3`) | 1.71 | 0.96 | 0.56 |
+
+Each line has the medians of one invocation. Single runs gave ratios from 0.45 to 0.85. The cluster had three adapters and three storage nodes with four threads each, on one shared 32-core AMD EPYC machine with a load average of 90 to 110, so the rates are far below those of an idle machine. An adapter spends about 0.8 µs of CPU per row.

@@ -14,7 +14,7 @@ The lost writes need a changed retry *and* a delayed request. Independent random
 
 ## What was built
 
-The wrapper below client-go's retries fails a first attempt, keeps a copy and sends it later. The checker's rounds run on real clusters and in the simulation, so both got the new workload at once. Its parts are in [the manual](../docs/fault-testing.md#the-history-checker).
+The wrapper below client-go's retries fails a first attempt, keeps a copy and sends it later. The checker's rounds run on real clusters and in the simulation, so both got the new workload at once. Its parts are in [the manual](../docs/contributors/fault-testing.md#the-history-checker).
 
 | Option | Decision |
 |---|---|

@@ -4,8 +4,8 @@ On one 32-core machine that also runs the clients, kvbridge commits **20,000 `fr
 transactions a second for 60 s at a p99 of 39 to 60 ms**, 11,000 of them writing, and 21,500 at 44 to 52 ms. The direct
 mapping misses 50 ms at 5,300. These figures need a quiet host, and a 60 s run understates the stand-in's
 storage nodes, whose cost [grows with the data](#thirty-minutes-with-garbage-collection).
-[Sizing](../docs/sizing.md) covers separate machines, and
-[FoundationDB](../docs/foundationdb.md) that back end.
+[Sizing](../docs/operators/sizing.md) covers separate machines, and
+[FoundationDB](../docs/operators/foundationdb.md) that back end.
 
 ## Method
 
@@ -13,7 +13,7 @@ storage nodes, whose cost [grows with the data](#thirty-minutes-with-garbage-col
   ends with unchanged client-go. The stand-in store keeps three copies and syncs its log.
 - Each process is [pinned to its own cores](core-pinning.md): 18 for the servers
   and 14 for the front ends. The baseline's servers have 26.
-- The load is [`freight`](../docs/workloads.md) on 5 million rows. It is open-loop: latency counts
+- The load is [`freight`](../docs/contributors/workloads.md) on 5 million rows. It is open-loop: latency counts
   from the intended start and includes retries. Every answer is checked.
 - The baseline is the commit in `bench/BASELINE`, with one store transaction per command.
   It alternates with commit 0c77dec, under the same load generator. All figures are from that commit, unless another is named.
@@ -105,7 +105,7 @@ bench/rolling-restart.sh
 | `lock-storm`: 1 million expired locks | resolved ≤ 10 s; p99 ≤ 50 ms | 15 s with a p99 of 0.9 s; 16 s with 2.7 s | no |
 | 100,000 regions, with 2.5% steal time | rate at the p99 limit within 10% | p99 531 ms at 15,000/s, against 65 ms with few regions; 16,800/s of 20,000 offered, against 19,900 | no |
 | Kills with 100,000 regions, in the same order | 90% of the rate within 3 s | 11.8, 1.3, 6.0 and 0 s; the run carried 14,000/s | no |
-| `overload`: twice the closed loop's rate, for 20 s | 85% of peak; bounded memory; only retryable errors | 14,900/s against 13,100; 20,200/s against 19,900; adapter memory below 1,710 MB | yes, but [lasting overload](../docs/sizing.md) ends in lock wait timeouts |
+| `overload`: twice the closed loop's rate, for 20 s | 85% of peak; bounded memory; only retryable errors | 14,900/s against 13,100; 20,200/s against 19,900; adapter memory below 1,710 MB | yes, but [lasting overload](../docs/operators/sizing.md) ends in lock wait timeouts |
 
 | Miss | Bottleneck |
 |---|---|
@@ -118,7 +118,7 @@ bench/rolling-restart.sh
 
 `bench/endurance.sh` runs `freight` at 15,000/s with a collection every 30 s and a life time
 of one minute. The goal is flat latency and memory, and disks that grow only with live data.
-[On separate machines](../docs/sizing.md) the rate, p99 and memory are flat.
+[On separate machines](../docs/operators/sizing.md) the rate, p99 and memory are flat.
 
 This is one run on the slower machine, with 1.7% steal time. **It held the rate, with no failed
 transaction and no wrong answer.** Memory is level after ten minutes, and p99 does not rise with time. But it is not flat:

@@ -36,3 +36,31 @@ But with [packed rows](packed-rows.md), one block read warms 10 to 400 rows. On 
 | p99, ms | 131 | 1,704 | 979 | 37 | 51 |
 
 The p99 is the wait for the lease. Warming took about 6,000 queries within two seconds, so the list was not built. Data far larger than the caches was not measured.
+
+## Where a failover's time goes
+
+`bench/faults.sh` on an otherwise idle machine at 8,000/s, with three adapters, FoundationDB's files in memory and 500,000 rows. One run. No transaction failed.
+
+| Fault | Seconds until 90% of the rate | When the node returned |
+|---|--:|---|
+| An adapter is killed | 1.7 | No second below 90%; p99 127 ms in one |
+| The placement leader is killed | 1.6 | No second below 90% |
+| A storage process is killed | 0 | The same |
+
+| After the adapter's kill | Seconds |
+|---|--:|
+| The lease runs out, and the fence is revoked | 1.38 |
+| The rest of the log is read; its first 19 MB were read meanwhile | 0.1 |
+| Witnesses, adoption of 68,000 keys, locks and the first answers | under 0.35 |
+| The backlog, at up to 16,000/s | 2 |
+
+The lease is three quarters of the stall, and a shorter one was not tried. Each survivor read about 13 MB to warm its caches, so a list of hot keys still does not pay at this size.
+
+With a split and a move each second, the p99 was 39 ms, and 28 moves paused their regions for 22 ms at the median and 42 ms at most.
+
+An earlier run had 1 million rows and two threads for each adapter, so that two adapters could carry only the offered rate. It took 2.7 s after the adapter's kill and 5.4 s after the leader's, and showed two faults:
+
+- **The log was read after the revocation**, in 260 ms. Every adapter now reads a suspect's log once it has missed heartbeats for 0.55 s, and after the revocation only what lay above the header's settled sequence number. The owner rewrites that header after each MiB. The remaining 95 ms were not divided further. The gain should be larger between machines, where it was not measured.
+- **A new leader moved 31 busy regions as idle ones.** Its first two load reports covered the second without timestamps. One adapter reached 151% of its share, and the rate stayed low for 4 s. A new leader now evens out counts only after 5 s.
+
+The two runs differ in more than these changes, so the gain of each was not measured by itself.

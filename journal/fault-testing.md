@@ -99,7 +99,7 @@ No run had a wrong answer, and `kvbridge check` found no problem after any. *Fai
 | FoundationDB, all faults and partitions for 21 minutes, 500/s; 75,550 recorded transactions | dbc6f56 | 123 | 606,025 | 0 |
 
 Before the final check the documents were searched again for promises. Two were added to
-`docs/guarantees.md`: rolling restarts, and store errors that never reach a client.
+`docs/reference/guarantees.md`: rolling restarts, and store errors that never reach a client.
 
 With the adapters killed in turn, beside `freight` and the history checker:
 
@@ -184,7 +184,7 @@ core reservation that its parent held. The reuse of the search page has no injec
 | Garbage collection changes no read | Both suites, the replay in memory, and 40 minutes at 15,000/s |
 | Power loss | Unsynced writes discarded on a storage machine, the placement leader, the log leader and then all log machines |
 | A nearly full disk slows writes before it fills | Unplanned; see below |
-| Large commands, 2,000 waiters, lock storms, reply limits, TLS, redaction, formats, clock steps | Not run here. Their tests are named in `docs/guarantees.md`. |
+| Large commands, 2,000 waiters, lock storms, reply limits, TLS, redaction, formats, clock steps | Not run here. Their tests are named in `docs/reference/guarantees.md`. |
 
 | Run | Faults | Commits | Recorded transactions | Failed |
 |---|---|---|---|---|
@@ -495,7 +495,7 @@ The other workloads ran once each beside `freight` on 200,000 rows, with `--faul
 | Hot row, 2,000 normal waiters | 3 | 0 | 79/s | 3 | 0 | 31/s |
 | Hot account, 2,000 waiters | 3 | 0 | 54/s | 3 | **990** | 22/s |
 
-Below 40 hand-overs a second, 2,000 waiters can exceed the [50 s lock wait timeout](../docs/guarantees.md#what-is-not-guaranteed). On FoundationDB the hot account made at most 32, before the first kill too, and its logged errors are all such timeouts. The normal waiters there passed narrowly: the longest transaction took 47.7 s.
+Below 40 hand-overs a second, 2,000 waiters can exceed the [50 s lock wait timeout](../docs/reference/guarantees.md#what-is-not-guaranteed). On FoundationDB the hot account made at most 32, before the first kill too, and its logged errors are all such timeouts. The normal waiters there passed narrowly: the longest transaction took 47.7 s.
 
 `long-locks` held the locks of 32 transactions for ten minutes and committed them all, on each store. In the first five minutes adapters were killed, frozen and isolated, and the placement leader was killed: 29 faults on the stand-in and 34 on FoundationDB. The stand-in's run has no final verdict of the history checker, which had logged no violation.
 
@@ -585,7 +585,7 @@ The ledger and `kvbridge check` had no finding. On FoundationDB the witnesses an
 
 ### One machine on ea47b4a
 
-This commit has the same code as fb2f49b. No run had a failed transaction, a violation or a problem. [The docs](../docs/fault-testing.md#results) have the settings and times. Steal was at most 14%, except 45% in the stand-in's witness run.
+This commit has the same code as fb2f49b. No run had a failed transaction, a violation or a problem. [The summary](#summary-of-the-runs-in-format-2) has the settings and times. Steal was at most 14%, except 45% in the stand-in's witness run.
 
 | Run | FoundationDB: seed | Faults | Commits | Recorded | Stand-in: seed | Faults | Commits | Recorded |
 |---|---|--:|--:|--:|---|--:|--:|--:|
@@ -635,3 +635,24 @@ Nothing failed. The seeds of the load and the history were 176755993 and 1298809
 `TestRestoreByADisasterRecoverySwitch` now also waits for the tag in the source's status.
 
 `TestLeaseEndsBeforeTheFenceIsRevoked` missed the injected bug "revocation has no margin" in 30 of 400 runs. The first guess was the failure detector's polling delay: requiring the whole margin instead of half still missed 21. The test cut the owner off in the virtual instant of a renewal. It now lets that renewal finish, and missed none of 400.
+
+## Summary of the runs in format 2
+
+No run below had a failed transaction, a violation or a problem in the stored data. Each ran once, in stored format 2, on virtual machines of its own, with `freight`, the history checker, garbage collection, splits and moves. The rates are low; sizing has faults at 13,000 transactions a second.
+
+| Run | FoundationDB 7.4.11 | Stand-in |
+|---|---|---|
+| **8 cores, `--rate 300 --rows 100000`** | Two copies | |
+| The default suite with `--replica-reads` | 63 faults, 12 of them in FoundationDB; 39,834 recorded transactions | 55 faults, with five storage nodes; 65,650 |
+| `--faults witness-and-adapter`, while `long-locks` holds locks for 290 s | 29 faults; 43,913 | 27 faults; 20,520 |
+| 200 MB transactions with 11 to 13 adapter kills each: the optimistic, pessimistic and pipelined commit | 30, 30 and 11 s | 16, 7 and 6 s |
+| **32 cores, `--rate 500 --rows 200000`, three adapter kills** | Two copies | |
+| `test/hot-account.sh`: the longest wait | 34 s | 37 s |
+| `lock-storm`: resolving 1 million expired locks, without the [delay of up to 20 s after a kill](cost-of-the-fixes.md#expired-locks-beside-failovers) | 75 s | 33 s |
+| 2,000 waiters on a row without fair locking: the longest wait | 36 s | 20 s |
+| A rolling upgrade and `upgrade-format` before the kills, at 300 a second on 50,000 rows, with both stores on the machine | 17,667 recorded transactions | 19,307 |
+| **A machine of 2 or 3 cores for each server, at the same rate and rows** | Three copies | |
+| Partitions, freezes, clock steps and power losses for nine minutes | 18 faults; 36,353 recorded transactions | 18 faults; 57,468 |
+| The longest `freight` transaction of that run | 17 s | 11 s |
+
+The separate machines ran with `--lock-witnesses always`; on one machine the default can leave most locks to the store. All servers lost power together three times, and one witness returned with its own, an old and an empty disk.

@@ -43,7 +43,7 @@ It needs a new lock format and new recovery rules, and would not reach 40 a seco
 
 ## Decision
 
-The system is unchanged, and the limit is real: **on this host, FoundationDB cannot serve 2,000 waiters for one account within 50 s.** It is stated in `docs/guarantees.md`.
+The system is unchanged, and the limit is real: **on this host, FoundationDB cannot serve 2,000 waiters for one account within 50 s.** It is stated in `docs/reference/guarantees.md`.
 
 A replacement test with a limit scaled to the store's speed was proposed and [rejected as weaker](hot-account-review.md).
 `test/hot-account.sh` keeps the 50 s limit, so it fails on FoundationDB. It also measures stalls and order, which the original run could not show there.

@@ -30,9 +30,31 @@ The choice is made for each run, by halving the file's list of runs until a part
 
 ## Speed
 
-[docs/import.md](../docs/import.md#cost) has the figures beside TiKV. The goal of 100 MB/s is met for rows in runs, just reached for values of 27 KB, and missed for a file between existing keys. TiKV is faster in every case: it compresses and writes each copy once, on its own node, where FoundationDB writes each to a log and to storage, which is probably the cause.
+[A later section](#speed-beside-tikv) has the figures beside TiKV. The goal of 100 MB/s is met for rows in runs, just reached for values of 27 KB, and missed for a file between existing keys. TiKV is faster in every case: it compresses and writes each copy once, on its own node, where FoundationDB writes each to a log and to storage, which is probably the cause.
 
 The goal of keeping `freight`'s p99 is missed: it doubled. Staging takes the window of bulk writes, by its stored bytes, which slowed the import from about 220 to 63 MB/s. Whether the rest comes from FoundationDB's disk writes or from compression in the adapter was not examined, and TiKV was not run that way.
+
+## Files between existing keys
+
+An index build whose workers sort locally probably produces them. Their rows went through latches, the log and a checkpoint, at 23 MB/s on a quiet machine.
+
+The copy of a run now scans the stored heads in its span, and passes the heads of new keys to the packer as a checkpoint would. They become one delta of each segment, without a merge. Only keys that have a head take the write path. The scan ends at 16 times the run's size, so a small file costs no more than before. A repetition after a crash finds the added heads, and writes the same records again.
+
+| Second pass of `bench/import`, on FoundationDB and a **busy** machine | Through the log, MB/s | Past it |
+|---|---|---|
+| Values of 8 bytes | 16, 21 | 39, 41, 38 |
+| Their ingest call, ms | 1,556, 1,152 | 476, 466, 431 |
+| Values of 1,000 bytes | 70 | 58 |
+
+I expected a gain for all rows. But a change's commits are serial and the log's are not, so only runs with heads of up to 256 bytes go past it. On the in-memory store a row still costs 0.7 µs of the copy's one goroutine: 45% to encode and commit, 34% to decode the staged run, 18% to scan. Attaching the staged run as a delta would remove the first two, but a run's store keys must start with its segment's first key, which the stager cannot know.
+
+## Damaged staged data
+
+| Option | Result |
+|---|---|
+| Verify the file before the publication | Reads every byte again, and leaves the time after the check. Not built. |
+| End the ingest automatically | Readers would silently see a part of it. |
+| **`abort-ingest` sets a flag in the ingest's record** | Chosen. The owner reads the flag only after a step has met damage, so the command cannot harm a healthy ingest, and it survives a failover. No marker remains, so the client writes its files again, at the same timestamps. |
 
 ## The gate
 
@@ -56,12 +78,27 @@ The goal of keeping `freight`'s p99 is missed: it doubled. Staging takes the win
 
 ## Tests
 
-`engine/ingest_test.go` injects a crash before and after each commit, a revoked fence, a lost reply and a late commit. It also has the races with reads, the key filter and its load, a range deletion, a close, a load, the collector and a second ingest. A seeded test compares versions that land above, between, below and on archived ones with a map, beside garbage collection and failovers. It found nothing: `PutRecord` already handled them. Sixteen injected bugs each remove one rule, and each is caught.
+`engine/ingest_test.go` injects a crash before and after each commit, a revoked fence, a lost reply and a late commit. It also has the races with reads, the key filter and its load, a range deletion, a close, a load, the collector and a second ingest. A seeded test compares versions that land above, between, below and on archived ones with a map, beside garbage collection and failovers. It found nothing: `PutRecord` already handled them. The injected bugs each remove one rule, and each is caught.
 
 `importsst` has the same for whole clusters: the death of the staging adapter and of the owner, splits, moves, peer changes, expiry and bad input. The simulation and the history checker do not ingest.
 
 ## Not done
 
 - Values above 4 KiB are written twice. Staging them as chunks would need a list of every chunk's key, and a way to notice that a range deletion has cleared some.
-- A file that falls between existing keys is copied row by row, and blocks its span and its region's transitions meanwhile. An index build whose workers sort locally probably produces such files.
+- A file that falls between existing keys blocks its span and its region's transitions while it is copied.
 - Each attachment drops the region's cached heads.
+
+## Speed beside TiKV
+
+`go run ./bench/import --pd ADDRESSES` times four concurrent files with keys of 19 bytes, and then checks every row. These are alternated runs on new clusters on one quiet 32-core machine, each with three copies: FoundationDB 7.4.11 in the `tuned` layout, and TiKV v8.5.8. The time of a call is the median of the four files.
+
+| Rows | MiB | kvbridge, MB/s | TiKV, MB/s | kvbridge's ingest call, ms | TiKV's |
+|---|--:|---|---|---|---|
+| Values of 1,000 bytes | 64 | 156, 168, 165 | 308, 308, 292 | 39, 50, 37 | 22, 22, 17 |
+| Values of 1,000 bytes | 256 | 206, 238, 223 | 345, 375, 357 | 50, 44, 42 | 10, 37, 42 |
+| Values of 8 bytes | 32 | 108, 105, 114 | 125, 134, 123 | 42, 40, 41 | 8, 7, 6 |
+| Values of 27,000 bytes | 64 | 99, 101, 101 | 315, 333, 275 | 412, 404, 389 | 10, 15, 20 |
+
+The runs last 0.2 to 1.5 s, so they do not show the rate that either store sustains on disk. With 8-byte values, 100 MB/s is 3.7 million rows a second. Such rows between existing keys (`--passes 2`) reached 38 to 41 MB/s on a busy machine, and blocked their span for 0.4 to 0.5 s.
+
+An import raises `freight`'s p99 by about half at 74 to 92 MB/s. In one run of 8.5 s at 63 MB/s, the p99 of each second rose from between 26 and 36 ms to between 41 and 75 ms.

@@ -9,7 +9,7 @@
 | One Bloom filter for each region | One probe | Useless until a whole region of up to 256 MiB was read; lost or shared at a split; its size is unknown until the end | Not built |
 | Bloom filters over the parts of a region where absent keys are read | Usable after one read; a table's tail costs one page; a split keeps them | A binary search before the probe | Built |
 
-**When to load.** A load reads 256 KiB on each side of an absent key, about 8,000 index entries. That was estimated to cost as much as 64 point reads, so one starts after every 64 reads that found nothing. A filter that is never used then at most doubles the cost of those reads. Reading only forwards would leave a gap before each segment that no later load closes.
+**When to load.** A load reads 256 KiB on each side of an absent key, about 8,000 index entries. That was estimated to cost as much as 64 point reads, so one starts after every 64 reads that found nothing. A filter that is never used then at most doubles the cost of those reads. Reading only forwards would leave a gap before each segment that no later load closes. With [packed rows](packed-rows-reads.md#freight-with-small-caches) the count became 16.
 
 **Why it is safe.** A segment must hold every published head. A write raises the engine's read version and then adds its key, both before the cache. A load registers itself and then takes the read version. So the load either reads the head or is told of it. A region that had another owner starts without segments.
 

@@ -12,7 +12,7 @@ Every pessimistic lock waited for a store commit. A hot account's hand-over took
 | After two of three witnesses, or the store | Nothing | Two members; all three after a power loss | `always`, or `auto` (default) |
 | Before any sync | The newest locks | One member, with `--lock-witnesses never` | `--in-memory-pessimistic-locks` |
 
-`bench/lock-witnesses.sh` compares them. **The first figures are from a 32-core machine at a load average of 110 to 335, and decide nothing by themselves.** [Sizing](../docs/sizing.md#locks) has separate machines and TiKV.
+`bench/lock-witnesses.sh` compares them. **The first figures are from a 32-core machine at a load average of 110 to 335, and decide nothing by themselves.** [A later run](peak-on-foundationdb.md#locks) has separate machines and TiKV.
 
 Medians in ms of one hand-over of `hot-account`, with 20 waiters on FoundationDB, from a scratch build of the generator. One run of 8 s each, at a load average of 110 to 131:
 

@@ -60,3 +60,24 @@ With the larger heap headroom, five runs had their last low second at 2, 2, 2, 1
 ## Checks
 
 Each of five injected bugs fails a new test: no pacing, no prefetch, prefetch of a region in transition, a shared load that stops at its first page, and one that ignores intents. The short fault suite passed 12 of 12 runs on 2 cores, 8 of them in a build that prefetches from one region on. On a single core it fails with lock wait timeouts and no violation, in 6 of 12 runs with these changes and 5 of 8 without. It also failed once in two runs on 2 cores of a busy machine; that run's output was not kept.
+
+## On FoundationDB with packed rows
+
+Three copies with files in memory, one 32-core machine, 500,000 rows and 100,000 regions. Each figure is one run.
+
+| Cost that grew with the region count | Change | Effect |
+|---|---|---|
+| Each region searched its five tables for plain heads, serially, after every split, move and failover. | A shared load probes the span of all its regions once, and a split inherits the result. | After the split, a cluster without load made 6,000 store reads a second, which took about four cores on a busy machine. It now makes about 100. |
+| A load took eight queries for each region, and a region with log entries five more. | One query for the locks and for each table's manifests, over all regions of a load. A second read completes what that leaves out. It is only in `experiments/stored-locks/checkpoints-and-loads.patch`. | The 7 to 8 s after an adapter's kill took 160,000 queries against 350,000. Before, at 6,000/s on a quiet machine, the rate was back at 90% in the sixth second. After, at 4,000/s on a busy one, it was in the fourth. |
+| Garbage collection ran two regions at a time, each with at least five serial store calls. | One worker for each 512 regions, and one bound on the keys that all of them write. | Not measured. By count, 10,000 regions an adapter took 17 minutes at 20 calls of 10 ms each. |
+| `UnsafeDestroyRange`: three adapters deleted every region at once, each with a record of its own and a read of the fence. | The owner goes first, with one record and one read of the fence for 1,024 regions. The others' calls wait for it. | 2,000 regions: 0.40 s against 1.68 s on a busy machine. TiKV takes 0.07 s, and syncs nothing. |
+
+On a quiet machine at 6,000 a second, before the second change, `freight` had a p99 of 15 ms with few regions and 41 ms with 100,000, and the servers took 0.67 and 0.89 ms of CPU a transaction. That measurement began 9 s after the split, and still made 1,500 store reads a second against 150.
+
+**Failed first.** Marking a region as packed during its load would also save the queries of its first second. But many tests hold a read of an absent key, which then never reaches the store. And taking the mark from the directory's current period made the search repeat without a pause while another change was pending; two of twelve seeds of the simulation found that.
+
+**Still open.**
+
+- A failover is bound by the client library's one network thread, at about 40,000 queries a second for each adapter. With the patch, each region still takes two probes for lost manifests, and one with log entries four queries and a commit.
+- A dropped small table takes 20 ms against TiKV's 2: a record before and after it, a checkpoint, and the clear, each a commit.
+- `regions/split` of `bench/breadth` takes 7 to 11 times TiKV's time, of which the 500 serial scatters are most. Placement answers each once the region has moved, and the PD double before it moves.

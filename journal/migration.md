@@ -21,7 +21,8 @@ The first `cut-over` checked only that the source was quiet. `follow` does not s
 | The same, and TiDB's schema version must not have changed since | Kept as `--reuse-compare`. It covers `ADD INDEX`, `MODIFY COLUMN` and restores, which change the schema, but not an import into an existing table. No TiDB has run against this check. |
 | Compare the first row of each region during the pause | Not built: it misses an import that starts inside a region. |
 | Compare in full only when the earlier `compare` was quick | Not built: a rehearsal on little data would be checked more strictly than production. |
-| **Compare in full during the pause** | The default. It is the only exact check. An operator who sees hours of "time left" interrupts it, which changes nothing, and chooses the other way knowingly. |
+| **Compare in full during the pause** | The default. It is the only exact check. An operator who sees hours left interrupts it, which changes nothing, and chooses another way knowingly. |
+| **Compare the cut-over's snapshot after the pause** | `--defer-compare`: see [the second design](migration-at-scale.md#a-pause-that-does-not-grow). |
 
 ## Changes from kvbridge
 
@@ -36,7 +37,7 @@ With 30,128 regions, subscribing took about 30 s, the lag was then 2.1 s and `cu
 
 ## What compare reads
 
-The first plan was the coprocessor's checksum, which moves no rows. It is an XOR of CRCs, and a CRC is linear: exchanged values of equal length, or the same missed update in two rows, cancel. Those are the errors that a replication bug makes. `compare` therefore reads both sides. 495 MB took 5.3 s and 6 s of CPU, against 28.5 s for their copy.
+The first plan was the coprocessor's checksum, which moves no rows. It is an XOR of CRCs, and a CRC is linear: exchanged values of equal length, or the same missed update in two rows, cancel. Those are the errors that a replication bug makes. `compare` therefore reads both sides, or [one checksum for each long row](migration-at-scale.md#checksums). 495 MB took 5.3 s and 6 s of CPU, against 28.5 s for their copy.
 
 ## Where the state is
 
@@ -44,7 +45,7 @@ A key in the target's data would make the clusters differ, and a local file ties
 
 ## Copy rate
 
-420,000 entries of 215 bytes, from an idle TiKV to FoundationDB on the same machine: 24.5, 19.1 and 18.1 s with 16 writes in flight, and 19.5 s with 64. The load generator's own import took 12.0 s, once; the gap is unexplained. The tool used 4.6 s of CPU. With 405 MB of 27 KB rows added, the copy took 28.5 s and 219 MiB of memory, so the cost follows keys more than bytes.
+These are transactions, which [ingests have since replaced](migration-at-scale.md#ingest). 420,000 entries of 215 bytes, from an idle TiKV to FoundationDB on the same machine: 24.5, 19.1 and 18.1 s with 16 writes in flight, and 19.5 s with 64. The load generator's own import took 12.0 s, once; the gap is unexplained. The tool used 4.6 s of CPU. With 405 MB of 27 KB rows added, the copy took 28.5 s and 219 MiB of memory, so the cost follows keys more than bytes.
 
 ## Wrong guesses
 

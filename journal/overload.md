@@ -1,5 +1,7 @@
 # Lasting overload, and the cost of a message
 
+The latency target and its probes were later replaced by [measured queues](overload-queues.md).
+
 ## Problem
 
 Offered twice its capacity, a cluster lost throughput and failed transactions with lock wait timeouts. Every command of a lock holder waited

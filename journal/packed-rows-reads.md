@@ -24,7 +24,16 @@ The plan's rule was: use the owner's manifests, and reload them if a block is ab
 
 So nobody waits, an unknown result or a late reply costs only round trips, and a hand-over is just an announcement that never ends. A missing value is then always damage: there is no reload and no retry. Reads use versions up to 500 ms old, so four lists are kept.
 
-A manifest that is missing altogether looks like a range without rows. Only `check` finds that, by the runs that nothing lists. Chaining the manifests would detect it, at the price of rewriting a neighbour, possibly another region's, with each new segment.
+A manifest that is missing altogether looks like a range without rows. It shows only in the runs that nothing lists.
+
+| Option | Result |
+|---|---|
+| Chain the manifests | Each new segment rewrites a neighbour, possibly another region's. |
+| Probe for runs beside each read of a gap | No cost at the load, but three more places need the staging records, and data of format 2 doubles its queries. |
+| Probe the gaps in a second round trip, which a batch of loads shares | Built first. It lengthened the pause of every move, which a test of round trips caught. |
+| **Probe each table in the load's first round trip, and only the remaining gaps in a second** | Chosen. A table of a region usually has no run or no gap. One query covers the raw tables of all regions, so a region adds two. The staging records are read only after a hit. |
+
+The archive has no load, so a lost manifest there still reads as collected versions.
 
 ## Blocks and runs
 
@@ -81,6 +90,46 @@ One 32-core machine, FoundationDB 7.4.11 with two copies on six processes. No bu
 In `freight` on 2 million rows, with 256 MiB of cache and on an overloaded machine, `packed` took 9% of the adapter's CPU including its store calls, and decoding 1.2%. In `BenchmarkReads`, also on a busy machine, a cached get under five newer runs took 2 µs and a reverse scan of 10 rows 8 µs.
 
 **Still open.** The `table` group of `bench/breadth` has no figure from a quiet machine. A scan fetches a page's blocks concurrently but decodes them on one goroutine, and only the coprocessor reads ahead. A scan of rows that are still in the overlay spent more time in copying them than one of blocks in merging.
+
+## `freight` with small caches
+
+1.5 million rows on one adapter with `--cache-mib 24`, which is the ratio of 300 million rows on five adapters with the default. The counts are for one transaction, over 60 s at 2,000 a second, on the stand-in.
+
+| Command | Commands | Store reads before | After | Bytes read before |
+|---|--:|--:|--:|--:|
+| Get of a shipment | 0.40 | 0.185 | 0.168 | 590 |
+| Scan of its events | 0.40 | 0.265 | 0.274 | 960 |
+| Batch get of those | up to 0.40 | 0.274 | 0.257 | 1,100 |
+| Lock of a shipment | 0.25 | 0.239 | 0.211 | 750 |
+| Lock of an account | 0.40 | 0.322 | 0.320 | 1,210 |
+| Prewrite | | 0.242 | 0.245 | 620 |
+| Scan of 100 lines | 0.05 | 0.049 | 0.045 | 820 |
+| Garbage collection, merges and key filters | | 0.04 | 0.04 | 690 |
+| **Indexes among all these** | | **0.105** | **0.004** | |
+
+So a cold command is one round trip and one block. Nearly all of the prewrites' reads are for the status index entry that they delete; the key filter answers 2.8 inserted keys a transaction.
+
+The indexes were the exception. They shared the protected queue with blocks on equal terms, so one that was unused for one pass was evicted, and a used one was too after 256 spared entries. An index now survives 16 further passes. A queue of their own would have kept the indexes of moved regions and of the archive forever.
+
+A profile on 300 million rows then showed what the misses cost an adapter: decoded blocks were 31% of its allocated bytes, and waits for the cache's mutex 9% of its loops' time. Nearly every such block was evicted unused.
+
+| Option | Verdict |
+|---|---|
+| Never cache the block of a point read, since the record cache has its row | On 5 million rows most blocks fit, and each row of a block would miss once. |
+| Cache compressed blocks | A hit would decode, and short scans touch one block in each run. |
+| **Once the protected queue is three quarters full, cache a block at its second recent miss** | Chosen. The first miss decodes in a pooled buffer and takes no mutex. A table of hashes, one for each block that fits, remembers the misses. |
+
+A key filter's load now follows 16 absent reads and not 64: in that profile it cost about as much CPU as 20 cold reads, and at 64 the filters need minutes to cover the indexes. With both changes the run above has 1.52 store reads and 1.73 blocks a transaction, against 1.56 and 1.90. The gain in CPU was not measured here.
+
+**Memory**, by calculation from the format. An index has about 45 bytes for each block, and a delta's filter 2 bytes a row.
+
+| Data | Blocks | Indexes, over all adapters | Manifests |
+|---|--:|--:|--:|
+| 300 million rows of `freight` | 20 million | 0.9 GB, and up to 0.4 GB of filters | 25 MB |
+| 300 million rows of 27 KB, 8 TB | 3 million | 0.14 GB | 5 MB |
+| 8 TB in rows of 1 KB | 1 billion | 45 GB | 1 GB |
+
+The first needs at least four default block caches, and the second fits one. The third does not fit: a cold read would fetch an index of about 20 KB first, so it needs a larger `--cache-mib` or indexes of two levels.
 
 ## Wrong guesses
 

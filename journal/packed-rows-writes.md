@@ -46,6 +46,8 @@ Manifests are compressed only because of a test with values of 300 bytes and key
 
 The first version started a new segment for a tail of 2 MiB and merged smaller ones. An import sends 100 to 512 KB at a time, so on paper each row would be written three to four times. A segment for each chunk writes once, but makes about 7,000 segments of 5 million rows in place of 400, and each costs a run in every sweep. Appending chunks as ordinary runs looks free, until the first update finds 16 runs of equal size and merges the whole table. So the merge policy counts the oldest disjoint runs as one. It derives that from their bounds, and the format has no such notion.
 
+Deletions and cuts leave small segments, each of which costs a manifest in memory and a round trip of a scan. A background task joins neighbours up to 512 KiB. With 2 MiB it would have rewritten slowly growing tables, whose full segments can have as little as 16 tails of 64 KiB.
+
 ## The archive
 
 I first meant to leave it plain, as a tenth of the cost: its 0.4 KB are appended in key order. A build that simply dropped the archive's and the queue's mutations gave the upper bound, on a busy machine: storage CPU 0.29 to 0.215 ms, disk bytes 25.3 to 18.0 KB. The likely reason is that each checkpoint inserts between the keys of the last, and so rewrites the generation's pages.
@@ -75,11 +77,34 @@ I kept bulk locks out of the log at first, to spare it their bytes. But each the
 
 So only appends bypass the log, and the overlay no longer remembers released locks. Bulk writes wait at 1.5 times the log's length, before the others do at twice it.
 
+## References in the log
+
+The log held a committed row twice, in its lock and in its head, and in different records, where the compressor cannot match them.
+
+| Option | Verdict |
+|---|---|
+| Log "commit the lock", and let replay run the rule | A checkpoint can have removed the lock from the tables while the entry is live, and every reader of snapshots would run rules. |
+| Compress each record with its predecessors as a dictionary | Up to 16 commits are in flight, and any can fail or land late. |
+| **The head's value ends with a reference to the lock's entry** | Chosen. Replay still sees only mutations. A source must be stored already, and lie within 1/32 of the log's length; truncation lags by that much. |
+
+Bytes that one `freight` transaction sends to the store, on the stand-in at 2,000 a second:
+
+| | Before | After |
+|---|--:|--:|
+| Log records | 951 | 695 |
+| Runs of heads and history | 472 | 459 |
+| Runs of the archive | 171 | 167 |
+| Documents, which vary with the seed | 244 | 280 |
+| Garbage markers and slot markers | 21 | 21 |
+
+That is 14% less, without the documents' variation. **The disk bytes were not measured again**; in proportion, 18 KB would become 15.5. The archived copy of the replaced row remains in the log, because its source is usually in the tables.
+
+Garbage markers are only 14 bytes, but 0.28 mutations a transaction, which is more than all blocks. They could be packed as the archive is, except that the first region to collect a segment that spans a bound removes it, and its neighbour's deleted rows would then never be collected.
+
 ## Not done
 
-- Small segments never join. Deletions and cuts leave them, and each costs a manifest in memory.
 - A lock that outlives a checkpoint is still set and cleared as one key.
-- Nothing was measured on tables larger than the caches, or at the low density of 300 million rows, where a lone write costs three mutations. The plan's plain tier was for that case.
+- Disk writes were not measured on tables larger than the caches, or at the low density of 300 million rows, where a lone write costs three mutations. The plan's plain tier was for that case.
 - The effect of a merge, a cut or the conversion of format 2 on the foreground's p99 was not measured by itself.
 
 ## Races

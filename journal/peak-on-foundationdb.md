@@ -1,6 +1,6 @@
 # The peak on FoundationDB and separate machines
 
-The goal was 15,000 transactions a second on 300 million rows, through faults and bulk work. [docs/sizing.md](../docs/sizing.md) has the clusters and the
+The goal was 15,000 transactions a second on 300 million rows, through faults and bulk work. [docs/operators/sizing.md](../docs/operators/sizing.md) has the clusters and the
 final figures; this entry has the steps and the misses. Every figure is a single run. The clusters ran at the same time on separate virtual machines,
 which may have shared hosts.
 
@@ -96,3 +96,75 @@ The hot account's run without witnesses had one gap of 3.6 s between commits, wh
 
 A run of 30 minutes on 300 million rows was started on a later build, and its output was lost before it was read. It counts for nothing.
 100,000 regions, and five minutes of twice the capacity, have no figure on FoundationDB.
+
+## The figures of these runs
+
+| Machines × cores | Rows | Adapter | Placement | Storage | Log | Stateless | Storage processes, and the cache of each |
+|---|---|---|---|---|---|---|---|
+| Cluster A | 30 million | 5 × 8 | 3 × 4 | 12 × 4 | 4 × 4, and a coordinator of 4 | 1 × 8 | 36, 2 GiB |
+| Cluster C | 2 million of 27 KB | 4 × 8 | 3 × 3 | 16 × 3 | 5 × 4 | 3 × 4 | 32, 400 MiB |
+
+| Cluster | Offered | Duration | Committed | p50 ms | p99 ms | Adapter cores | Storage cores | Storage writes, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| A, release 4bdd5e7 | 8,000 | 30 s | 7,996 | 46 | 143 | 16.5 | 21.7 | 691 |
+| A, release 4bdd5e7 | 15,000 | 20 s | 12,329 | 348 | 11,567 | 17.8 | 24.7 | 993 |
+| A | 8,000 | 30 s | 7,975 | 47 | 157 | 13.9 | 11.2 | 338 |
+| A | 15,000 | 30 s | 14,990 | 73 | 255 | 18.2 | 12.6 | 472 |
+| A | 18,000 | 25 s | 18,004 | 99 | 347 | 19.4 | 14.0 | 588 |
+| A | 22,000 | 20 s | 21,392 | 936 | 5,124 | 20.6 | 15.3 | 698 |
+| C | 10,000 | 40 s | 10,002 | 16 | 128 | 9.0 | 14.1 | 764 |
+| C | 15,000 | 80 s | 15,001 | 24 | 270 | 11.8 | 15.9 | 874 |
+
+Cluster A ran these after its faults, with 11 storage machines. Cluster C ran `wide-rows`, which writes 103 MB/s at 15,000 a second. Each of its storage machines held 10 GB of rows, and its processes used at most 1.5 of its 12 GiB.
+
+### Faults
+
+These ran on cluster A at 13,000 a second, two thirds of its capacity, beside `kvbridge check-history` and with a split and a move every second. **None of 11.3 million transactions failed.** The history of 43,198 transactions and the final check had no violation. The largest adapter grew from 1.3 to 2.6 GiB.
+
+*Outage* is the time until the first second with 90% of the rate. *Recovery* is the time until every later second has it. Without a fault, a second's p99 is about 200 ms, and a client's read of a moving region takes a median of 115 ms.
+
+| Fault | Outage, s | Recovery, s | Worst p99 of a second, s |
+|---|--:|--:|--:|
+| Adapter killed | 1.9 | **9** | 4.6 |
+| Adapter cut off for 10 s | 4.6 | **38** | 10.1 |
+| Adapter loses power | 2.8 | **13** | 14.2 |
+| Placement leader killed¹ | 1.6 | 1.6 | 2.6 |
+| Placement leader cut off for 10 s¹ | 3.0 | **11** | 4.3 |
+| Placement leader loses power¹ | 1.6 | 1.6 | 2.7 |
+| Log machine killed | 8.9 | **9** | 8.1 |
+| Log machine cut off for 10 s¹ | 12.8 | **35** | 12.3 |
+| Log machine loses power, keeping its unsynced writes¹ | 14.2 | **45** | 19.0 |
+| Storage machine lost for good | none | one second below 90%, after 50 s | 0.5 |
+
+| Bulk work¹ | Duration | Worst p99 of a second, s |
+|---|---|--:|
+| 200 MB transaction | **18 s** to commit, and 25 s more for its secondary keys | 0.47 |
+| 1 million expired locks under 2,000 readers | **34 s** to resolve | 2.4 |
+| `fdbbackup`, its first 36 s | **27 seconds below 90% of the rate** | 15.5 |
+
+¹ Measured with an [overload control](../docs/design/commands.md#overload) that reacted to latency, unlike the present one.
+
+### Locks
+
+`freight` ran at 3,000 a second on cluster A for 12 s, and then beside 50 waiters on one account.
+
+| A lock is answered | `bill` p50, ms | `freight` p99, ms | Hand-overs a second |
+|---|--:|--:|--:|
+| After the store's commit (`--lock-witnesses never`) | 83 | 139 | 13.0 |
+| After the witnesses (`always`) | 70 | 110 | 15.4 |
+| Before any sync (`--in-memory-pessimistic-locks`) | 49 | 84 | 15.5 |
+| By TiKV v8.5.8, from memory | 51 | 112 | 18.0 |
+
+TiKV had three machines of 8 cores, a fifth of cluster A, and the same rows. It held 5,000 a second at a p99 of 178 ms, and committed 7,605 of 8,000. For each core, that is more than cluster A.
+
+Cluster C imported 54 GB in 7 minutes, or 128 MB/s.
+
+### Stand-in store
+
+On cluster C's 121 cores, as 3 log, 16 storage, 9 adapter and 3 placement machines, 30 million rows were imported at 98 MB/s. The final check passed. 300 million rows and 60,000 a second were not run.
+
+| Offered | Committed | p50 ms | p99 ms |
+|--:|--:|--:|--:|
+| 8,000 | 7,986 | 37 | 129 |
+| 15,000 | 15,012 | 53 | 182 |
+| 25,000 | 24,507 | 3,803 | 8,376 |

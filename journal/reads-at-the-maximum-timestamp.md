@@ -49,7 +49,7 @@ Let B be the lease's bound: the newest timestamp known before a committed heartb
 
 The adapter's state is therefore the region's newest from the command's arrival until a successor's first write, which follows t₀. A read of that state takes effect in this interval, whether it ran before, during or after the round. The successor's `max_ts` also exceeds every timestamp that the client had. No step compares clocks or measures a duration.
 
-A fence that its holder releases has no revoker. The adapter ends its lease first, and checks it after the reports. A move closes the region in memory first, as before. [One case](confirmation-rounds.md#why-it-is-safe), with a replaced member and three paused processes, is open for the adapters too; the read of the fence did not have it.
+A fence that its holder releases has no revoker. The adapter ends its lease first, and checks it after the reports. A move closes the region in memory first, as before. Step 3 needs [the roster](confirmation-rounds.md#replaced-members) if a member has two processes.
 
 | Race | Test in `adapter/ownership` |
 |---|---|

@@ -37,7 +37,7 @@ No record says which run wrote the present data, so no inference from them is so
 ## Wrong guesses
 
 - **"`completed` proves that the prefix is whole."** It proves that the backup was copied. A backup of `kb/ kb/a` restored, reset and passed `check` with 0 of 420,003 keys. `fdbrestore` fails only if the backup has nothing of a range, so two dry runs now ask for the prefix's first and last keys. A gap between several ranges is still not seen; `fdbbackup query` lists every file's range and could close it.
-- **"`completed` proves that the backup's files are whole."** `fdbrestore` takes each file's size from the directory. With one range file cut at a 1 MiB block boundary, 8,350 of 20,000 rows were restored and passed `check`. The snapshot records the sum of its files' sizes, which `restore` now compares with `fdbbackup query`. That command cannot read an encrypted snapshot, so there the files are selected by version from `fdbbackup dump`, which can count a retried task's leftovers. Mutation logs have no recorded size. Closing that gap needs checksums that kvbridge writes when the backup ends.
+- **"`completed` proves that the backup's files are whole."** `fdbrestore` takes each file's size from the directory. With one range file cut at a 1 MiB block boundary, 8,350 of 20,000 rows were restored and passed `check`. The snapshot records the sum of its files' sizes, which `restore` now compares with `fdbbackup query`. That command cannot read an encrypted snapshot, so there the files are selected by version from `fdbbackup dump`, which can count a retried task's leftovers. Mutation logs have no recorded size. [Recorded checksums](point-in-time-restore.md) have since closed that gap.
 - **"`fdbdr abort --dstonly` needs no source."** It opens the default cluster file, and fails without one. The command passes the destination as the source.
 - **"An abort can be repeated."** `fdbdr abort` unlocks in a last transaction, and refuses to run once the state is aborted (read in its source). The repeated command releases that lock itself.
 - **"The store can be opened."** A locked database refuses even a read version, so these two commands connect lock-aware.

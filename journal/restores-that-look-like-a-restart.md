@@ -30,4 +30,4 @@ After a restart of the front ends, which a rollback of all machines includes, no
 
 - **Cost.** A member with an empty directory serves no timestamps while all its peers are down.
 - **Tests.** `TestMemberWithAnEmptyDirectoryDoesNotLeadBeforeItsPeersCheckTheStore`.
-- **Decision.** The rollback of all disks was an expected failure at first. No change can make that test pass and keep unattended recovery from a power loss, on TiKV and PD either. It is now [an assumption](../docs/guarantees.md#assumptions), and the test is deleted.
+- **Decision.** The rollback of all disks was an expected failure at first. No change can make that test pass and keep unattended recovery from a power loss, on TiKV and PD either. It is now [an assumption](../docs/reference/guarantees.md#assumptions), and the test is deleted.

@@ -141,8 +141,8 @@ Before any fault that cluster committed under 3,900 of the offered 4,500 a secon
 ## Limits
 
 - **A busy row limits the rate, and its queue may never drain.** An account changes hands about once in the median time of `bill`: four to six times a second at this round trip and 15,000 transactions a second. If requests come faster, [transactions fail](#faults-beside-a-saturated-row) until the load falls.
-- **Status checks on a busy row are unmeasured in overload.** On `dbc6f56` they ran one at a time, and their queue outlasted a minute at 60,000 a second by four minutes. Those that write nothing [now take no latch](../docs/commands.md); that run was not repeated.
-- **Leave a third of each storage disk free, and use disks of equal size.** One compaction needs several GB, and the values of shards that moved away are reclaimed late. The fullest disk [slows all writes](../docs/standin-store.md): an added node with 8 GiB, beside eight with 24 GB, cut the rate to a quarter three times, for 5 to 9 s each (commit `8376393`). Before that limit existed, two disks of 24 GB filled.
+- **Status checks on a busy row are unmeasured in overload.** On `dbc6f56` they ran one at a time, and their queue outlasted a minute at 60,000 a second by four minutes. Those that write nothing [now take no latch](../docs/design/commands.md); that run was not repeated.
+- **Leave a third of each storage disk free, and use disks of equal size.** One compaction needs several GB, and the values of shards that moved away are reclaimed late. The fullest disk [slows all writes](../docs/contributors/standin-store.md): an added node with 8 GiB, beside eight with 24 GB, cut the rate to a quarter three times, for 5 to 9 s each (commit `8376393`). Before that limit existed, two disks of 24 GB filled.
 - **A bulk import is slow to spread.** It starts on three storage nodes. Three processes imported 18 GB at 87 MB/s on 8 storage machines (commit `8376393`), and 138 GB went in at 46 to 120 MB/s on 16 (commit `778e117`).
 
 ## Large and wide data
@@ -166,7 +166,7 @@ At 15,000 a second the servers use 21 cores. Each storage disk reads 53 MB/s and
 
 ## Long runs
 
-`freight` held **15,000 transactions a second for 30 minutes with garbage collection**, at a flat p99 and with no failed transaction (commit `8376393`, one run). It had 40 million rows, 12 front ends and `--gc-interval 30s --gc-life-time 1m`. The machines were 4 adapters of 5 cores, 8 storage of 3, and 3 log and 3 placement of 2; these cores also ran the tunnels. [Performance](../docs/performance.md) has the same load on one machine.
+`freight` held **15,000 transactions a second for 30 minutes with garbage collection**, at a flat p99 and with no failed transaction (commit `8376393`, one run). It had 40 million rows, 12 front ends and `--gc-interval 30s --gc-life-time 1m`. The machines were 4 adapters of 5 cores, 8 storage of 3, and 3 log and 3 placement of 2; these cores also ran the tunnels. [Performance](../docs/reference/performance.md) has the same load on one machine.
 
 | Minute | Committed a second | Median of the seconds' p99, ms | Largest adapter, MiB | Largest storage node, MiB | Adapter cores | Storage cores | Storage disks, GiB |
 |---|---|---|---|---|---|---|---|

@@ -17,7 +17,7 @@ In the other direction a file comes from a bucket, so it can be truncated, damag
 
 ## Format
 
-`internal/format/sst` converts records, and its package `blocktable` is the table codec. No service uses them yet.
+`internal/format/sst` converts records, and its package `blocktable` is the table codec. [Backup and restore](backup.md) use them.
 
 ### Tables
 

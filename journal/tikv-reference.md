@@ -107,3 +107,25 @@ saturate near 11,000 a second. Bulk writes were not measured with them, so the f
 
 The double balances leaders by query rate. In one 20 s sample with `--cores 8`, the nodes got 9,400, 6,500 and 8,700 requests a second, and
 their CPU use was within 10%. When it runs as root, TiKV raises its priority to nice -1; kvbridge does not.
+
+## Workloads and faults on TiKV
+
+All eight workloads ran on TiKV without an error or a violation, once without faults and once with
+one node killed for 5 s. The runs were small: for example, `freight` had 20,000 rows at 300 transactions a second, and
+the lock storm 100,000 locks.
+
+| `check-history --tikv` on TiKV | Transactions | Violations |
+|---|---|---|
+| 150 s with splits and leader moves | 23,048 | 0 |
+| 180 s, also with four node kills and a restart of the PD double | 24,178 | 3, each after a failover, on a key with a pessimistic lock |
+| The same with `pessimistic-txn.in-memory` and `pipelined` off | 16,283 | 0 |
+
+The flag omits what TiKV is known to fail, and accepts reads that report the lock of a running prewrite, which TiKV shows from memory.
+The checker requires acknowledged locks to survive a crash. kvbridge promises that, and TiKV's defaults do not.
+
+| Failure | Cause | Evidence on TiKV |
+|---|---|---|
+| An undetermined commit | The protocol: client-go's retries end during an outage. | `freight` reported them while two nodes were down for 100 s. Its final check found no violation. |
+| An undetermined commit after one crash | client-go keeps a prewrite's transport error, and takes any later error of that prewrite for an unknown outcome. | Six node kills under load gave 13. |
+| `InvalidReqRange` from a reverse scan | client-go finds the region below a bound with two calls to PD, and a merge removes the bound between them. | `test/reference` reproduces it on both engines. |
+| `TxnLockNotFound` after a blocked prewrite | client-go sends no heartbeat for a small optimistic transaction, so its primary lock expires after 3 s. | `test/reference` reproduces it on both engines. |

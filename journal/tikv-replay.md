@@ -122,3 +122,12 @@ One of three recordings failed because TiKV missed a deadlock on the loaded mach
 
 Cost, with `freight` at 8,000 transactions a second on the stand-in store, 300,000 rows, eight alternating runs of 15 s on 32 cores: adapter CPU a transaction
 rose from a median of 0.630 ms (0.616 to 0.652) to 0.649 ms (0.633 to 0.660). The details and the enum check explain about 0.005 ms of that; the rest was not found.
+
+## Runs with delayed fair locks and divided prewrites
+
+| Run | Commands | Mismatches | Abandoned sections |
+|---|---|---|---|
+| `TiKVGeneratedTraces -commands 100000 -first-seed 9100000`, with delayed fair locks and divided prewrites | 110,473 | 0 | 13 |
+| `TiKVGeneratedTraces -commands 400000 -first-seed 9000000` on three TiKV v8.5.8 nodes, with durable and with in-memory locks | 408,572 | 0 | 41 of about 1,400 |
+| `TiKVScenarios`; `TiKVLimits -limit-seeds 56 -first-seed 9000000` | 2,111; 9,899 | 0 | 1; 0 |
+| `GeneratedTraces -commands 400000 -first-seed 9000000`: the configurations above, on an in-memory store | 404,570 | 0 | 12 |

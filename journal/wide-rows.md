@@ -33,6 +33,28 @@ That is right only if both evaluations agree, so the filter takes a list of pure
 | 27 KB | 0.677 | 0.087 | 7.8 | 0.034 | 0.047 | 0.72 |
 | 200 KB | 0.748 | 0.059 | 12.7 | 0.020 | 0.039 | 0.52 |
 
-Gets and scans of whole rows are unchanged, at 1.9 to 3.2 times TiKV's time. TiKV serves them from its block cache, and an adapter caches no chunk.
-
 `kvbridge check` does not compare an excerpt with its chunks, because it keeps only their lengths.
+
+## Whole rows
+
+Gets and scans of whole rows took 1.9 to 3.2 times TiKV's time. TiKV served them from its block cache, while an adapter read the chunks every time, after the head, and at the latest version, for which storage may have to wait.
+
+| Change | Effect, as tests count it |
+|---|---|
+| A cache of chunks, filled by reads and foreground writes | A warm get has no store read. Chunks never change, so nothing invalidates it. It is a ring of its own, because each 27 KB would evict 180 heads from theirs. |
+| Chunks are read at the applied version, and again at the latest if one is missing | Only a value that is both new and not cached pays a second round trip. |
+| The read of a cold head also fetches its key's last four chunks into the cache | One round trip in place of two, for rows up to 64 KiB. At 300 million rows nearly every head is cold. |
+
+The read-ahead must guess that the row is wide before it has the head. A flag in the run's index would be exact, but would also fetch for the queries that use only excerpts. So each region counts whether its last cold reads went on to chunks. The queries join whichever store read the head needs, so a cached head causes none.
+
+On cached rows of 6 and 27 KB, gets and scans now take [0.9 to 1.1 times TiKV's time](breadth.md), and gets of 200 KB 1.5 times.
+
+**Chunk size.** `wide-rows` on 12,000 rows at 600 a second, one FoundationDB copy with 32 MiB of cache, on a busy machine. One run each, for a transaction:
+
+| Chunk bytes | Adapter CPU, ms | Storage CPU, ms | Disk reads, KB | Storage's disk writes, KB |
+|--:|--:|--:|--:|--:|
+| 3,900 | 0.71 | 0.43 | 15.3 | 12.3 |
+| **16,384** | 0.65 | 0.37 | 19.8 | 15.2 |
+| 57,000 | 0.62 | 0.35 | 21.8 | 17.7 |
+
+I had expected one value for each row to halve the cost of a read. It saves 5%, and an update then rewrites a larger neighbour, so the size stays.

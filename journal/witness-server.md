@@ -39,3 +39,11 @@ The product has the marked row with `go`, which keeps the loop's part portable a
 ## Serial locks
 
 A serial lock with its timestamp takes 1.5 to 2.2 ms, and 0.8 ms on TiKV, which answers from memory. The goal of 1.2 times leaves 0.16 ms. One sync of this disk takes 0.22 to 0.27 ms by itself, and the round trip to a witness about 0.25 ms, so a durable lock cannot reach it here. On one machine, three witnesses and the store's three logs also share the disk for each lock: in a run on a busy machine a sync took 0.65 ms on average, and the batch 1.1 ms.
+
+## Plain sockets
+
+On the adapter, a batch still passed a sender goroutine and gRPC-Go's writer for each witness, and its answer a reader and a receiver. `Append` now has a connection of its own with length-prefixed messages. The event loop writes a batch itself while under 8 KiB and eight batches are unanswered, because that write cannot block. The witness runs the goroutines that it already had for gRPC, so the copy of `Append` on its event loop is deleted.
+
+A batch also skips the slowest witness, unless one of the others has taken twice its usual time or 20 ms have passed. That removes a third of the messages and syncs. A session still gets every unreleased entry in order, so recovery is unchanged. If a member of the quorum stalls and no further batch follows, the store answers.
+
+The two changes were measured only together: [0.13 ms less for a lock, and 10 to 30% less server CPU for a hot row](hot-row-cycle.md#measurements). One goroutine that reads, syncs and answers was rejected by reasoning: a batch that arrives during its own connection's sync would miss the next one too.

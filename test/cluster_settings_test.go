@@ -29,8 +29,8 @@ func TestFailedStartKeepsTheStoredSettings(t *testing.T) {
 	require.NotContains(t, argv, "--ca-path")
 }
 
+// It is not parallel, because its stored ports are free between two starts.
 func TestFailedStartStoresNoStoreFlags(t *testing.T) {
-	t.Parallel()
 	directory := t.TempDir()
 	failStart := func(config launcher.Config, failingRole string) {
 		config.DataDirectory, config.Binary, config.BasePort = directory, launchertest.Binary, launcher.AnyBasePort

@@ -27,16 +27,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/internal/adapter/importsst/importtest"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/ops/importclient"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
 const (
-	keyBytes    = 19
-	batchBytes  = 256 << 10
-	maxAttempts = 3
+	keyBytes, tablePrefixBytes = 19, 9
+	batchBytes                 = 256 << 10
+	maxAttempts                = 3
 )
 
 var (
@@ -157,8 +157,8 @@ func (b *benchmark) runPass(ctx context.Context, pass int) error {
 	}
 	seconds, rowCount := time.Since(startTime).Seconds(), float64(b.fileCount*b.rowsPerFile)
 	slices.Sort(ingestTimes)
-	fmt.Printf("pass=%d mib=%d value_bytes=%d seconds=%.2f mb_per_s=%.0f rows_per_s=%.0f ingest_median_ms=%d ingest_max_ms=%d\n",
-		pass+1, *totalMiB, *valueBytes, seconds, rowCount*float64(keyBytes+*valueBytes)/1e6/seconds, rowCount/seconds,
+	fmt.Printf("prefix=%x pass=%d mib=%d value_bytes=%d seconds=%.2f mb_per_s=%.0f rows_per_s=%.0f ingest_median_ms=%d ingest_max_ms=%d\n",
+		b.makeKey(0, 0)[:tablePrefixBytes], pass+1, *totalMiB, *valueBytes, seconds, rowCount*float64(keyBytes+*valueBytes)/1e6/seconds, rowCount/seconds,
 		ingestTimes[b.fileCount/2].Milliseconds(), ingestTimes[b.fileCount-1].Milliseconds())
 	return nil
 }
@@ -176,9 +176,9 @@ func (b *benchmark) importFile(ctx context.Context, pairs []*import_sstpb.Pair, 
 		peers = append(peers, b.connections[peer.StoreId])
 	}
 	// This PD client returns plain bounds.
-	meta := importtest.NewMeta(region.Meta)
+	meta := importclient.NewMeta(region.Meta)
 	meta.Range.Start, meta.Range.End = topology.EncodeKey(pairs[0].Key), topology.EncodeKey(pairs[len(pairs)-1].Key)
-	writer := importtest.OpenWriter(ctx, peers, meta, false)
+	writer := importclient.OpenWriter(ctx, peers, meta, false)
 	for batch := range slices.Chunk(pairs, 1+batchBytes/(keyBytes+*valueBytes)) {
 		writer.SendPairs(commitTS, batch...)
 	}

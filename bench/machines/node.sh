@@ -9,7 +9,7 @@
 #   node.sh HOSTS_FILE HOST load NAME RATE [FLAG...]
 #                                             run this machine's share of RATE (0: closed loop)
 #   node.sh HOSTS_FILE HOST sample NAME SECONDS
-#                                             record CPU, disk and network use
+#                                             record CPU, disk and network use, round trips and metrics
 #
 # Each line of HOSTS_FILE is "HOST ROLE [CORE_COUNT]". ROLE is log, storage, placement,
 # adapter or load. CORE_COUNT confines the server to that many cores. Servers listen on
@@ -116,34 +116,16 @@ run_load() {
   machine_count=$(list_hosts load | wc -l)
   "$kvbridge" load --pd "$(list_addresses placement)" --frontends "$frontend_count" \
     --first-frontend $((index * frontend_count)) --rate "$(awk "BEGIN { print $total_rate / $machine_count }")" \
-    --report "$output_directory/$name.json" "$@" 2>"$output_directory/$name.progress" | tee "$output_directory/$name.txt" | tail -n 1
-}
-
-# read_counters prints the machine's busy ticks, the server's ticks, and the machine's disk
-# read, disk write, received and sent bytes, received and sent packets, and stolen ticks.
-read_counters() {
-  awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8 }' /proc/stat
-  list_server_pids | xargs -I{} cat /proc/{}/stat | awk '{ ticks += $14 + $15 } END { print ticks + 0 }'
-  awk '$1 == "pgpgin" || $1 == "pgpgout" { printf "%.0f\n", $2 * 1024 }' /proc/vmstat
-  local interface
-  interface=$(ip -o route get "$(getent ahostsv4 "$(read_hosts | awk -v host="$host" 'NF && $1 != host { print $1; exit }')" |
-    awk '{ print $1; exit }')" | sed 's/.* dev \([^ ]*\).*/\1/')
-  cat "/sys/class/net/$interface/statistics/"{{rx,tx}_bytes,{rx,tx}_packets}
-  awk '$1 == "cpu" { print $9 }' /proc/stat
+    --status-listen "127.0.0.1:$status_port" --report "$output_directory/$name.json" "$@" 2>"$output_directory/$name.progress" | tee "$output_directory/$name.txt" | tail -n 1
 }
 
 sample_usage() {
-  local before
-  before=$(read_counters)
-  sleep "$2"
-  paste <(echo "$before") <(read_counters) | awk -v seconds="$2" -v ticks="$(getconf CLK_TCK)" \
-    -v prefix="role=$role cores=${core_count:-$(nproc)}" '
-    { rate[NR] = ($2 - $1) / seconds }
-    END {
-      printf "%s machine_cpu=%.2f server_cpu=%.2f disk_read_mb=%.1f disk_write_mb=%.1f received_mb=%.1f sent_mb=%.1f",
-        prefix, rate[1] / ticks, rate[2] / ticks, rate[3] / 1e6, rate[4] / 1e6, rate[5] / 1e6, rate[6] / 1e6
-      printf " received_kpps=%.1f sent_kpps=%.1f steal_cpu=%.2f\n", rate[7] / 1e3, rate[8] / 1e3, rate[9] / ticks
-    }' | tee "$output_directory/$1.usage"
+  local metrics_url=http://127.0.0.1:$status_port/metrics pids
+  [[ $role != fdb-* ]] || metrics_url=
+  mapfile -t pids < <(list_server_pids)
+  python3 "$script_directory/sample.py" "$2" "$host" "$role" "$metrics_url" \
+    "$(list_addresses adapter | tr , '\n' | grep -vxF "$host:$server_port" | sed "s/$server_port\$/$peer_port/" | paste -sd,)" \
+    "${pids[@]}" >"$output_directory/$1.usage"
 }
 
 read -r role core_count < <(read_hosts | awk -v host="$host" '$1 == host { print $2, $3 }') ||

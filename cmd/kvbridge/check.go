@@ -18,6 +18,7 @@ import (
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
 	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -27,40 +28,61 @@ const (
 	defaultCheckRateMiB   = 128
 )
 
-type checkOptions struct {
+// storeOptions selects the store of a command that uses it directly.
+type storeOptions struct {
 	store            connect.Config
 	security         transport.Security
 	clusterDirectory string
-	keyRange         keyRangeOptions
-	concurrency      int
-	rateMiB          int
+}
+
+type checkOptions struct {
+	storeOptions
+	keyRange    keyRangeOptions
+	concurrency int
+	rateMiB     int
 }
 
 func init() {
-	options := checkOptions{store: connect.Config{MustExist: true}}
+	var options checkOptions
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Verify the stored locks, versions, value chunks and regions",
 		Long: `Verify the stored locks, versions, value chunks and regions.
 
 The command reads the store directly and can run beside a live cluster. It prints
-each problem, then a line of counts. The exit status is non-zero after a problem.
-To spread the work over machines, give each a range of keys.` + keySyntaxHelp,
+each problem, then a line of counts. The exit status is non-zero after a problem,
+and for an unfinished restore. To spread the work over machines, give each a range of keys.` + keySyntaxHelp,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runCheck(command.Context(), options) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; selects its store")
 	options.keyRange.addFlags(command)
 	flags.IntVar(&options.concurrency, "concurrency", mvcc.DefaultCheckConcurrency, "ranges that are read at once")
 	flags.IntVar(&options.rateMiB, "rate-mib", defaultCheckRateMiB, "limit on the MiB read from the store in a second; 0 is unlimited")
-	options.store.AddFlags(flags)
-	options.security.AddClientFlags(flags)
+	options.addStoreFlags(flags)
 	rootCommand.AddCommand(command)
 }
 
+func (o *storeOptions) addStoreFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.clusterDirectory, "cluster-dir", "", "data directory of a running 'kvbridge cluster'; selects its store")
+	o.store.MustExist = true
+	o.store.AddFlags(flags)
+	o.security.AddClientFlags(flags)
+}
+
+func (o *storeOptions) openStore(ctx context.Context) (kv.DB, error) {
+	if o.clusterDirectory != "" {
+		if err := o.selectClusterStore(); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkConnectTimeout)
+	defer cancel()
+	return o.store.Open(ctx, o.security)
+}
+
 // selectClusterStore takes the store's flags from an adapter of the cluster in o.clusterDirectory.
-func (o *checkOptions) selectClusterStore() error {
+func (o *storeOptions) selectClusterStore() error {
 	info, err := launcher.ReadInfo(o.clusterDirectory)
 	if err != nil {
 		return fmt.Errorf("--cluster-dir: %w", err)
@@ -89,20 +111,18 @@ func newProgressLogger() func(int, int, mvcc.CheckReport) {
 
 func runCheck(ctx context.Context, options checkOptions) error {
 	span, err := options.keyRange.parseSpan()
-	if err == nil && options.clusterDirectory != "" {
-		err = options.selectClusterStore()
-	}
 	if err := errors.Join(err, checkFlagRange("concurrency", options.concurrency, 1, maxCheckConcurrency),
 		checkFlagRange("rate-mib", options.rateMiB, 0, maxRateMiB)); err != nil {
 		return err
 	}
-	connectContext, cancel := context.WithTimeout(ctx, checkConnectTimeout)
-	defer cancel()
-	db, err := options.store.Open(connectContext, options.security)
+	db, err := options.openStore(ctx)
 	if err != nil {
 		return err
 	}
 	defer db.Close()
+	if err := connect.CheckNoPendingCopy(ctx, db); err != nil {
+		return err
+	}
 	dataOptions := mvcc.CheckOptions{Span: span, Concurrency: options.concurrency, OnProgress: newProgressLogger()}
 	unthrottled := db
 	dataOptions.GetSafePoint = func() (uint64, error) { return safepoint.GetGC(ctx, unthrottled) }

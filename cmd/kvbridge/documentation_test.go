@@ -20,7 +20,7 @@ var (
 )
 
 func TestDocumentedCommandsAndFlagsExist(t *testing.T) {
-	pages, err := filepath.Glob("../../docs/*.md")
+	pages, err := filepath.Glob("../../docs/*/*.md")
 	require.NoError(t, err)
 	invocationCount := 0
 	for _, page := range append(pages, "../../README.md") {

@@ -54,6 +54,7 @@ Faults:
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the cluster and the results: new, empty or from an earlier run (required)")
 	flags.StringVar(&config.FDBClusterFile, "fdb-cluster-file", "", "use this FoundationDB cluster in place of the stand-in store")
 	flags.IntVar(&config.StorageCount, "storage-nodes", 0, "number of storage nodes (default 3); five or more read the log from its followers")
+	flags.StringArrayVar(&config.AdapterFlags, "adapter-flags", nil, "space-separated extra flags of each adapter, such as --cache-mib=1")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "faults by name, action or target, such as kill,log-leader,freeze/adapter; or none (default: all)")
 	flags.StringArrayVar(&config.ExternalFaults, "external-fault", nil, "NAME=COMMAND: a further fault; the shell runs COMMAND with the argument prepare, begin, then heal")
 	flags.BoolVar(&config.UsesPartitions, "partitions", true, "give each node a private network namespace and include partitions; needs Linux, ip and nsenter")

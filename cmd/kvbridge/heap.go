@@ -42,7 +42,7 @@ func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
 	}
 }
 
-// enableHugePages covers an adapter's usual heap, within the memory that the kernel lets a process reserve.
+// enableHugePages covers the usual heap of an adapter or a load generator, within the memory that the kernel lets a process reserve.
 func enableHugePages() {
 	systemBytes, _ := memlimit.FromSystem() // It is 0 if unknown.
 	var dataLimit syscall.Rlimit

@@ -12,8 +12,8 @@ var helpGroups = []struct {
 	commandNames []string
 }{
 	{"Run nodes:", []string{"adapter", "placement", "cluster", "demo", "log", "storage"}},
-	{"Inspect and operate a cluster:", []string{"status", "locks", "regions", "key-history", "check", "split", "move", "pause-scheduling", "drain", "tidb-init-sql"}},
-	{"Migrate, restore and upgrade:", []string{"migrate", "restore", "promote-standby", "save-etcd", "load-etcd", "identity", "upgrade-format"}},
+	{"Inspect and operate a cluster:", []string{"status", "locks", "regions", "key-history", "check", "split", "move", "pause-scheduling", "drain", "abort-ingest", "tidb-init-sql"}},
+	{"Migrate, restore and upgrade:", []string{"migrate", "backup", "restore", "restore-range", "promote-standby", "save-etcd", "load-etcd", "identity", "upgrade-format"}},
 	{"Test and measure:", []string{"load", "merge-reports", "replay", "check-history", "fault-suite", "bench-aggregate"}},
 }
 

@@ -66,7 +66,7 @@ func newRootCommand() *cobra.Command {
 					return err
 				}
 			}
-			if command.Name() == "adapter" {
+			if command.Name() == "adapter" || command.Name() == "load" {
 				enableHugePages()
 			}
 			limitHeapToCgroup()

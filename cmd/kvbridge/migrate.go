@@ -23,9 +23,10 @@ func init() {
 		Long: `Move a live cluster's data between TiKV and kvbridge, in either direction.
 
 Run copy, then leave follow running, and run compare. Stop all front ends, run
-cut-over, which compares again, and start them on the target. To keep a way back,
-run follow with --from-pd and --to-pd exchanged. Every command can be killed and
-run again, on any machine. docs/migration.md has the procedure.`,
+cut-over, and start them on the target. cut-over compares again, during that pause
+or with --defer-compare after it. To keep a way back, run follow with --from-pd and
+--to-pd exchanged. Every command can be killed and run again, on any machine.
+docs/operators/migration.md has the procedure.`,
 	}
 	command.AddCommand(newCopyCommand(), newCompareCommand(),
 		newMigrateCommand("follow", "Apply the source's later commits to the target, until cut-over", runFollow),
@@ -41,15 +42,11 @@ func newMigrateCommand(name, summary string, run func(context.Context, *migrate.
 	flags.StringSliceVar(&config.SourceAddresses, "from-pd", nil, "HOST:PORT of the source's PD or placement members (required)")
 	flags.StringSliceVar(&config.TargetAddresses, "to-pd", nil, "HOST:PORT of the target's PD or placement members (required)")
 	config.Security.AddClientFlags(flags)
-	if name == "cut-over" {
-		// The source has no other load, and the writes are paused.
-		rateMiB = 0
-	}
 	if name != "release" {
-		flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "reads and writes in flight")
-		flags.IntVar(&rateMiB, "rate-mib", rateMiB, "limit on the MiB read from the source in a second; 0 is unlimited")
+		flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "ranges that this process copies or compares at a time")
+		flags.IntVar(&rateMiB, "rate-mib", rateMiB, "limit on the MiB that this process reads from the source in a second; 0 is unlimited, the default during a write pause")
 	}
-	if name == "copy" || name == "follow" {
+	if name != "compare" && name != "release" {
 		flags.DurationVar(&config.Retention, "retention", config.Retention,
 			"how long after this command ends both clusters delay garbage collection, for resuming and for the way back")
 	}
@@ -57,6 +54,10 @@ func newMigrateCommand(name, summary string, run func(context.Context, *migrate.
 		if flags.Changed("cluster-id") && (len(config.SourceAddresses) == 0 || len(config.TargetAddresses) == 0) {
 			addresses := slices.Concat(config.SourceAddresses, config.TargetAddresses)
 			config.SourceAddresses, config.TargetAddresses, config.HasOneCluster = addresses, addresses, true
+		}
+		if defers, _ := flags.GetBool("defer-compare"); name == "cut-over" && !defers && !flags.Changed("rate-mib") {
+			// The source has no other load, and the writes are paused.
+			rateMiB = 0
 		}
 		var sourceErr, targetErr error
 		config.SourceAddresses, sourceErr = parseAddresses("from-pd", trimSchemes(config.SourceAddresses))
@@ -87,16 +88,23 @@ func newMigrateCommand(name, summary string, run func(context.Context, *migrate.
 }
 
 func newCopyCommand() *cobra.Command {
-	var isRepair bool
+	var isRepair, joins bool
 	command := newMigrateCommand("copy", "Copy one snapshot to an empty target, or the changes since an earlier copy",
-		func(ctx context.Context, migration *migrate.Migration) error {
-			result, err := migration.Copy(ctx, isRepair)
+		func(ctx context.Context, migration *migrate.Migration) (err error) {
+			var result migrate.CopyResult
+			if joins {
+				result, err = migration.JoinCopy(ctx)
+			} else {
+				result, err = migration.Copy(ctx, isRepair)
+			}
 			if err == nil {
 				fmt.Println(result)
 			}
 			return err
 		})
 	command.Flags().BoolVar(&isRepair, "repair", false, "read both clusters in full, and overwrite or delete whatever differs on the target of an earlier copy")
+	command.Flags().BoolVar(&joins, "join", false, "take a share of the ranges of the copy or repair that runs on another machine")
+	command.MarkFlagsMutuallyExclusive("repair", "join")
 	return command
 }
 
@@ -154,13 +162,17 @@ func newCutOverCommand() *cobra.Command {
 	var options migrate.CutOverOptions
 	command := newMigrateCommand("cut-over", "Wait for the last commit of a stopped source, compare both clusters, and end follow",
 		func(ctx context.Context, migration *migrate.Migration) error {
-			point, err := migration.CutOver(ctx, options)
-			if err == nil {
+			options.OnCutOver = func(point migrate.SyncPoint) {
 				fmt.Printf("The target has the source's last commit. Start the front ends on it.\n%v\n", point)
 			}
+			_, err := migration.CutOver(ctx, options)
 			return err
 		})
+	command.Flags().BoolVar(&options.DefersCompare, "defer-compare", false,
+		"end the write pause within seconds, assuming that no ingest or range deletion has followed an earlier passed compare; "+
+			"the command then goes on to compare the cut-over's snapshot, and exits with the result")
 	command.Flags().BoolVar(&options.ReusesCompare, "reuse-compare", false,
 		"accept an earlier passed compare of all keys instead of comparing during the write pause; has no such effect if either cluster is TiKV, which does not report all changes")
+	command.MarkFlagsMutuallyExclusive("defer-compare", "reuse-compare")
 	return command
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/parvane/kvbridge/internal/base/statusserver"
@@ -124,7 +125,10 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 	defer cancel()
 	config.DB = store
 	config.PrepareStore = func(ctx context.Context) error { return upgrade.AdoptStore(ctx, store, options.security) }
-	defer health.StartMonitor(ctx, config.DB)()
+	monitor := health.StartMonitor(ctx, config.DB)
+	defer monitor.Stop()
+	prometheus.MustRegister(monitor)
+	config.Routing.GetCapacity = monitor.GetCapacity
 	node, err := placement.Start(ctx, config)
 	switch {
 	case errors.Is(err, placement.ErrStoreIsCopy):

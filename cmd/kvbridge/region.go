@@ -21,15 +21,20 @@ func init() {
 
 func registerRegionsCommand() {
 	var options adminOptions
+	var hottestCount int
 	command := &cobra.Command{
 		Use:   "regions [KEY]",
-		Short: "List the regions and their owners, or show the region of KEY",
-		Long:  "List the regions and their owners, or show the region of KEY." + keySyntaxHelp,
+		Short: "List the regions with their owners and traffic, or show the region of KEY",
+		Long:  "List the regions with their owners and traffic, or show the region of KEY." + keySyntaxHelp,
 		Args:  cobra.MaximumNArgs(1),
 	}
+	command.Flags().IntVar(&hottestCount, "hottest", 0, "list only this many regions with the most traffic, the busiest first")
 	options.addJSONFlag(command)
 	options.addHexFlag(command)
 	options.register(command, func(ctx context.Context, client *admin.Client, args []string) error {
+		if command.Flags().Changed("hottest") && (hottestCount < 1 || len(args) > 0) {
+			return errors.New("--hottest expects a count of at least 1, and no KEY")
+		}
 		if len(args) == 1 {
 			key, err := admin.ParseKey(args[0], options.isHex)
 			if err != nil {
@@ -41,7 +46,10 @@ func registerRegionsCommand() {
 		if err != nil {
 			return err
 		}
-		return options.printResult(admin.RegionList(regions))
+		if hottestCount > 0 {
+			regions = admin.RegionTable(regions).SelectHottest(hottestCount)
+		}
+		return options.printResult(admin.RegionTable(regions))
 	})
 }
 
@@ -50,7 +58,7 @@ func (o *adminOptions) printRegionOfKey(ctx context.Context, client *admin.Clien
 	if err != nil {
 		return err
 	}
-	return o.printResult(admin.RegionList{region})
+	return o.printResult(admin.RegionTable{region})
 }
 
 func registerSplitCommand() {

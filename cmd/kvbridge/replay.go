@@ -41,7 +41,7 @@ func newReplayCommand() *cobra.Command {
 		Short: "Run a command trace on the reference model and on a cluster, and compare every response",
 		Long: "Run a JSON Lines trace (- for standard input), or generated commands, on the reference model and on a\n" +
 			"kvbridge or TiKV cluster, and print the first field that differs. Without --pd only the model runs,\n" +
-			"against the trace's expected values. docs/traces.md describes the format.",
+			"against the trace's expected values. docs/contributors/traces.md describes the format.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return runReplay(command, flags, arguments) },
 	}

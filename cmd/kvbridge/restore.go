@@ -16,31 +16,33 @@ func init() {
 func newRestoreCommand() *cobra.Command {
 	var store connect.Config
 	var request restore.BackupRequest
+	var timestamp timestampFlag
 	command := &cobra.Command{
 		Use:   "restore --fdb-cluster-file FILE BACKUP_URL",
 		Short: "Restore a FoundationDB backup as a cluster of its own",
 		Long: `Restore a FoundationDB backup as a cluster of its own.
 
-The command runs fdbrestore into --key-prefix, which must be empty, and gives the
-data a new identity once that restore has completed. FoundationDB needs a running
+The command verifies the checksums of 'kvbridge backup', runs fdbrestore into
+--key-prefix, which must be empty, undoes the commits after --timestamp, and gives
+the data a new identity. It does not contact the source. FoundationDB needs a running
 backup_agent, and is locked meanwhile. After an interruption, run the command again.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			request.URL = arguments[0]
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if request.Backup, err = openBackup(arguments[0]); err != nil {
+				return err
+			}
+			request.Timestamp = uint64(timestamp)
 			if !command.Flags().Changed("source-key-prefix") {
 				request.KeyPrefix = store.KeyPrefix
 			}
 			return runCopyCommand(command.Context(), store, "fdbrestore", func(target connect.CopyTarget, fdbrestore restore.Tool) error {
-				fdbbackup, err := restore.FindTool("fdbbackup")
-				if err != nil {
-					return err
-				}
-				tools := restore.BackupTools{FDBRestore: fdbrestore, FDBBackup: fdbbackup}
+				tools := restore.BackupTools{FDBRestore: fdbrestore, FlashBack: restore.FlashBackStore}
 				return restore.RestoreBackup(command.Context(), target, store.FDBClusterFile, tools, request)
 			})
 		},
 	}
 	addCopyTargetFlags(command, &store)
+	command.Flags().Var(&timestamp, "timestamp", "restore exactly the commits at or before this TSO, or time such as 2027-01-09T22:10:49Z (default: all)")
 	command.Flags().StringVar(&request.KeyPrefix, "source-key-prefix", "", "key prefix of the cluster in the backup (default: --key-prefix)")
 	command.Flags().StringVar(&request.EncryptionKeyFile, "encryption-key-file", "", "key file of an encrypted backup, at a path that the backup agents can read too")
 	return command

@@ -84,6 +84,15 @@ groups:
         annotations:
           summary: "The p99 of store operation {{ $labels.operation }} is above 0.5 s."
           action: "Run 'status details' in fdbcli, and look for a saturated process or disk."
+      - alert: KvbridgeStoreCommitsSlowed
+        expr: |
+          histogram_quantile(0.5, sum by (le) (rate(kvbridge_store_request_duration_seconds_bucket{operation="commit"}[1m]))) > 0.01 >
+          4 * histogram_quantile(0.5, sum by (le) (rate(kvbridge_store_request_duration_seconds_bucket{operation="commit"}[1d])))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The median store commit takes over 10 ms, and four times as long as in the last day."
+          action: "Each commit waits for the slowest log. Find it with 'status details' in fdbcli, and 'exclude' it."
       - alert: KvbridgeLockTableSpilling
         expr: increase(kvbridge_scheduler_lock_table_spills_total[10m]) > 0
         for: 15m
@@ -119,6 +128,17 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days."
           action: "Replace the PEM files; no restart is needed."
+      - alert: KvbridgeMixedReleases
+        # Release 0.4.0 exports no kvbridge_build_info.
+        expr: count(count by (release) (kvbridge_build_info{job="kvbridge"} or on (instance) up{job="kvbridge"} == 1)) > 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes have run different releases for two hours."
+          action: "Run 'kvbridge status', which shows each node's release, and finish the upgrade."
+  # Every placement member exports the same view of FoundationDB, so each rule aggregates over them.
+  - name: kvbridge-foundationdb
+    rules:
       - alert: KvbridgeFoundationDBQueueLong
         expr: max(kvbridge_fdb_storage_queue_bytes) > 400e6
         for: 5m
@@ -126,34 +146,67 @@ groups:
         annotations:
           summary: "FoundationDB writes more slowly than commits arrive, so adapters delay them."
           action: "Slow any bulk import, or add storage processes."
-  # These rules apply only to the stand-in store.
-  - name: kvbridge-standin
-    rules:
-      - alert: KvbridgeLogSyncSlow
-        expr: histogram_quantile(0.99, sum by (le, instance) (rate(kvbridge_log_sync_seconds_bucket[5m]))) > 0.1
+      - alert: KvbridgeFoundationDBLogQueueLong
+        expr: max(kvbridge_fdb_log_queue_bytes) > 1750e6
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 of fsync on log node {{ $labels.instance }} is above 0.1 s."
-          action: "Give the node a disk of its own, or replace the disk."
-      - alert: KvbridgeStorageLagging
-        expr: kvbridge_storage_lag_seconds > 2
-        for: 2m
-        labels: {severity: warning}
+          summary: "A FoundationDB log cannot keep up, so adapters delay commits."
+          action: "Run 'kvbridge status', which names the log, and check its disk and CPU."
+      - alert: KvbridgeFoundationDBCommitsStopped
+        expr: min(kvbridge_fdb_commit_rate_limit_bytes{priority="default"}) == 0
+        for: 30s
+        labels: {severity: critical}
         annotations:
-          summary: "Storage node {{ $labels.instance }} is more than 2 s behind the log."
-          action: "Check its disk and CPU, or add storage nodes."
-      - alert: KvbridgeStorageDiskLow
-        expr: kvbridge_storage_disk_free_bytes < 3 * kvbridge_storage_disk_reserved_bytes
+          summary: "A disk or a queue of FoundationDB is full, so all writes wait."
+          action: "Run 'kvbridge status', which names the disk or the queue, and can take 30 s."
+      # With a full disk FoundationDB's status can time out, so the next two rules use the last sample.
+      - alert: KvbridgeFoundationDBDiskLow
+        expr: min by (fdb_role, process) (last_over_time(kvbridge_fdb_disk_available_bytes[3m]) / last_over_time(kvbridge_fdb_disk_total_bytes[3m])) < 0.25
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Storage node {{ $labels.instance }} has too little disk space to take shards in a repair."
-          action: "Add storage nodes."
-      - alert: KvbridgeStorageDiskLimitsWrites
-        expr: kvbridge_storage_disk_free_bytes < 2 * kvbridge_storage_disk_reserved_bytes
+          summary: "The {{ $labels.fdb_role }} disk of {{ $labels.process }} has {{ $value | humanizePercentage }} available, which may not suffice to repair a lost machine."
+          action: "Add storage machines or free space. A log's disk grows while a storage process is down: start or 'exclude' that process."
+      - alert: KvbridgeFoundationDBDiskNearlyFull
+        expr: min by (fdb_role, process) (last_over_time(kvbridge_fdb_disk_available_bytes[3m]) / last_over_time(kvbridge_fdb_disk_total_bytes[3m])) < 0.1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of storage node {{ $labels.instance }} is nearly full, so all writes are slowed or refused."
-          action: "Free space or add storage nodes."
+          summary: "The {{ $labels.fdb_role }} disk of {{ $labels.process }} has {{ $value | humanizePercentage }} available, and all transactions stop at 5%."
+          action: "Stop imports, then free space on that disk or add machines. Never delete files of FoundationDB's data directory."
+      - alert: KvbridgeFoundationDBStorageLagging
+        expr: max by (process) (kvbridge_fdb_storage_lag_seconds) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage process {{ $labels.process }} is over 5 s behind the logs, so it serves no current read."
+          action: "Check its disk and CPU, or 'exclude' it in fdbcli."
+      - alert: KvbridgeFoundationDBProcessSaturated
+        expr: max by (process) (kvbridge_fdb_process_busy_ratio) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The main thread of {{ $labels.process }} is over 90% busy."
+          action: "Find its role on the dashboard, and add processes of that class."
+      - alert: KvbridgeFoundationDBMemoryHigh
+        expr: max by (process) (kvbridge_fdb_process_memory_bytes / kvbridge_fdb_process_memory_limit_bytes) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} uses over 90% of the memory at which it exits."
+          action: "Raise 'memory' or lower 'cache-memory' in foundationdb.conf."
+      - alert: KvbridgeFoundationDBDataMovementStalled
+        expr: sum(kvbridge_fdb_moving_bytes) > 0 and max(rate(kvbridge_fdb_moved_bytes_total[15m])) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "FoundationDB has data to move, and has completed no move for at least 15 minutes."
+          action: "Run 'status details' in fdbcli. Look for full disks, too few zones or disabled data distribution."
+      - alert: KvbridgeFoundationDBBackupOld
+        expr: min(kvbridge_fdb_backup_age_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup of FoundationDB is restorable to a point in the last 15 minutes."
+          action: "Run 'kvbridge status' and 'fdbbackup status'. Start the backup agents or a continuous backup, and check its destination."

@@ -10,10 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/parvane/kvbridge/internal/base/transport"
-	"github.com/parvane/kvbridge/internal/base/transport/loopgrpc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/format/witnessproto"
 	"github.com/parvane/kvbridge/internal/placement/witness"
@@ -36,29 +33,27 @@ func runWitness(o options) error {
 	if err := errors.Join(fenceErr, fileErr, listenErr); err != nil {
 		return err
 	}
+	listener.(*transport.Listener).EnableRawIO()
 	service, err := witness.Start(ctx, witness.Config{DB: db, ClusterID: witnessID, Name: "a", MemberNames: []string{"a", "b", "c"}, File: file})
 	if err != nil {
 		return err
 	}
-	limits := transport.NewServerLimits()
-	if o.usesLoop {
-		newService := func(loop *loopgrpc.Loop) loopgrpc.Service { return service.NewAppendLoop(loop.Post) }
-		if listener, err = loopgrpc.Start(listener, loopgrpc.Config{Limits: limits, NewService: newService}); err != nil {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
 			return err
 		}
+		go witnessproto.ServeSocket(ctx, connection, service)
 	}
-	server := grpc.NewServer(limits.GetGRPCOptions()...)
-	witnessproto.RegisterServer(server, service)
-	return server.Serve(listener)
 }
 
 // runAppends sends batches of one lock to a new witness, each a millisecond after the previous response.
 func runAppends(o options) error {
-	connection, err := o.security.DialGRPC(o.pd)
+	connection, err := o.security.DialRaw(context.Background(), o.pd)
 	if err != nil {
 		return err
 	}
-	stream, err := witnessproto.OpenStream(context.Background(), connection, witnessproto.AppendMethod)
+	stream, err := witnessproto.OpenSocket(context.Background(), connection)
 	before, switchesBefore, beforeErr := readUsage(o.pids)
 	var latencies []time.Duration
 	for index, start := uint64(1), time.Now(); err == nil && time.Since(start) < o.duration; index++ {

@@ -21,9 +21,11 @@ import (
 
 const (
 	aggregatedRegionsPerInterval = 20_000
-	// garbageConcurrency is how many regions are collected at a time.
-	garbageConcurrency = 2
-	// packingPauseFactor is the pause after the conversion of a segment, as a multiple of its duration.
+	// Each region of a collection takes several serial store calls. With one worker for each regionsPerGarbageWorker
+	// regions, their total does not grow with the region count. The engine bounds the writes of all workers together.
+	regionsPerGarbageWorker                      = 512
+	minGarbageWorkerCount, maxGarbageWorkerCount = 2, 64
+	// packingPauseFactor is the pause after the conversion or join of a segment, as a multiple of its duration.
 	packingPauseFactor = 3
 	// abandonedIntervalCount is the period of the search for abandoned chunks, in intervals.
 	abandonedIntervalCount = 5
@@ -60,7 +62,7 @@ func (n *Node) startMaintenance(ctx context.Context) {
 	n.repeat(ctx, "restore spilled lock tables", interval, n.restoreLockTables)
 	n.repeat(ctx, "collect garbage", interval, collector.collect)
 	n.repeat(ctx, "collect abandoned chunks and files", abandonedIntervalCount*interval, n.collectAbandoned)
-	n.repeat(ctx, "pack rows of format 2", interval, n.packPlainHeads)
+	n.repeat(ctx, "pack rows of format 2 and small segments", interval, n.packRows)
 }
 
 // repeat runs task until ctx ends. A failed run is simply repeated.
@@ -98,13 +100,16 @@ func (n *Node) restoreLockTables(ctx context.Context) (err error) {
 	return err
 }
 
-// packPlainHeads converts one segment at a time, and is idle for most of the time.
-func (n *Node) packPlainHeads(ctx context.Context) (firstErr error) {
+// packRows writes one segment at a time, and is idle for most of the time.
+func (n *Node) packRows(ctx context.Context) (firstErr error) {
 	for _, open := range n.regions.ListOpenRegions() {
 		for hasPacked := open.Range.IsLoaded(); hasPacked; {
 			startTime := time.Now()
 			var err error
-			if hasPacked, err = open.Range.PackPlainHeads(ctx); hasPacked {
+			if hasPacked, err = open.Range.PackPlainHeads(ctx); !hasPacked && err == nil {
+				hasPacked, err = open.Range.JoinSegments(ctx)
+			}
+			if hasPacked {
 				err = clock.Sleep(ctx, packingPauseFactor*time.Since(startTime))
 			}
 			firstErr = cmp.Or(firstErr, err)
@@ -148,6 +153,9 @@ func (c *garbageCollector) collect(ctx context.Context) error {
 	regions := c.node.regions
 	view := regions.Topology().Sequence()
 	if safePoint != c.safePoint {
+		if hasFlashback, err := c.hasRunningFlashback(ctx); hasFlashback || err != nil {
+			return err
+		}
 		c.safePoint, c.collected = safePoint, map[regionEpoch]bool{}
 	} else if view == c.checkedTopology {
 		return nil
@@ -158,7 +166,9 @@ func (c *garbageCollector) collect(ctx context.Context) error {
 		return err
 	}
 	c.collectionTS = mvcc.ComputeCollectionTS(safePoint, issuedTS)
-	if err := runConcurrently(regions.ListOwnedRegions(nil, nil), garbageConcurrency, func(record *topology.Region) error {
+	owned := regions.ListOwnedRegions(nil, nil)
+	workerCount := min(max(len(owned)/regionsPerGarbageWorker, minGarbageWorkerCount), maxGarbageWorkerCount)
+	if err := runConcurrently(owned, workerCount, func(record *topology.Region) error {
 		return c.collectRegion(ctx, record)
 	}); err != nil {
 		return err
@@ -171,6 +181,22 @@ func (c *garbageCollector) collect(ctx context.Context) error {
 	c.checkedTopology = view
 	collectedSafePoint.Set(float64(safePoint))
 	return nil
+}
+
+// hasRunningFlashback must follow the read of a new safe point, which no region may use while it returns true:
+// a collection removes whole segments of the archive, and those can span the bound of a region in flashback.
+// A flashback that begins later has no claim to the versions below that safe point.
+func (c *garbageCollector) hasRunningFlashback(ctx context.Context) (bool, error) {
+	view, err := c.node.regions.ReadCurrentTopology(ctx)
+	if err != nil {
+		return false, err
+	}
+	for region := range view.ScanRegions(nil, nil) {
+		if region.IsInFlashback {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func (c *garbageCollector) collectRegion(ctx context.Context, record *topology.Region) error {

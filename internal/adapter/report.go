@@ -14,6 +14,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/release"
 	"github.com/parvane/kvbridge/internal/base/statusserver"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -33,6 +34,8 @@ const (
 // Report is one adapter's view of itself and of the store.
 type Report struct {
 	IsReady bool `json:"is_ready"`
+	// Release is empty in the report of release 0.4.0.
+	Release string `json:"release"`
 	// StoreLatency is the duration of a request for a read version and one read.
 	StoreLatency time.Duration `json:"store_latency"`
 	StoreError   string        `json:"store_error,omitempty"`
@@ -50,7 +53,7 @@ type Report struct {
 // metrics that are computed on demand. A process calls it once.
 func (n *Node) RegisterReportHandlers(status *statusserver.Server, logAddresses []string) {
 	status.Handle("GET "+ReportPath, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		report := Report{IsReady: n.regions.IsReady(), LogAddresses: logAddresses, HotKeys: n.regions.ListHotKeys(hotKeyCount)}
+		report := Report{IsReady: n.regions.IsReady(), Release: release.GetName(), LogAddresses: logAddresses, HotKeys: n.regions.ListHotKeys(hotKeyCount)}
 		start := time.Now()
 		if err := health.ProbeStore(request.Context(), n.config.DB); err != nil {
 			report.StoreError = err.Error()

@@ -1,5 +1,3 @@
-// Package placement assembles one placement member: PD's gRPC and HTTP services
-// and embedded etcd on one port, and etcd's peer protocol on a second.
 package placement
 
 import (

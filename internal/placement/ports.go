@@ -34,18 +34,18 @@ const (
 
 // ports serves the client port, split by protocol.
 type ports struct {
-	listener          net.Listener
-	stopLoop          func()
-	splitter          cmux.CMux
-	grpcServer        *grpc.Server
-	forwarder         *pdgrpc.Forwarder
-	httpServer        *http.Server
-	stopConfirmations context.CancelFunc
+	listener    net.Listener
+	stopLoop    func()
+	splitter    cmux.CMux
+	grpcServer  *grpc.Server
+	forwarder   *pdgrpc.Forwarder
+	httpServer  *http.Server
+	stopSockets context.CancelFunc
 }
 
 func servePorts(config Config, member *coordinator.Coordinator, lockWitness *witness.Witness) (*ports, error) {
 	limits := transport.NewServerLimits()
-	listener, stopLoop, err := startLoop(config.Listener, limits, member, lockWitness)
+	listener, stopLoop, err := startLoop(config.Listener, limits, member)
 	if err != nil {
 		return nil, err
 	}
@@ -66,12 +66,16 @@ func servePorts(config Config, member *coordinator.Coordinator, lockWitness *wit
 	grpc_health_v1.RegisterHealthServer(served.grpcServer, health.NewServer())
 	served.splitter.SetReadTimeout(headerTimeout)
 	grpcListener := served.splitter.Match(cmux.HTTP2())
-	// The prefix is shorter than any HTTP request, because its matcher waits for that many bytes.
+	// The prefixes are shorter than any HTTP request, because their matchers wait for that many bytes.
 	confirmationListener := served.splitter.Match(cmux.PrefixMatcher(confirmation.Preface[:10]))
-	httpListener := served.splitter.Match(cmux.Any())
 	ctx, cancel := context.WithCancel(context.Background())
-	served.stopConfirmations = cancel
-	go acceptConfirmations(ctx, confirmationListener, member)
+	served.stopSockets = cancel
+	go acceptSockets(confirmationListener, func(connection net.Conn) { member.ServeConfirmations(ctx, connection) })
+	if lockWitness != nil {
+		witnessListener := served.splitter.Match(cmux.PrefixMatcher(witnessproto.Preface[:10]))
+		go acceptSockets(witnessListener, func(connection net.Conn) { witnessproto.ServeSocket(ctx, connection, lockWitness) })
+	}
+	httpListener := served.splitter.Match(cmux.Any())
 	// Each Serve retries temporary errors, so it returns only once it is closed.
 	go func() { _ = served.grpcServer.Serve(grpcListener) }()
 	go func() { _ = served.httpServer.Serve(httpListener) }()
@@ -79,13 +83,13 @@ func servePorts(config Config, member *coordinator.Coordinator, lockWitness *wit
 	return served, nil
 }
 
-func acceptConfirmations(ctx context.Context, listener net.Listener, member *coordinator.Coordinator) {
+func acceptSockets(listener net.Listener, serve func(net.Conn)) {
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		go member.ServeConfirmations(ctx, connection)
+		go serve(connection)
 	}
 }
 
@@ -103,7 +107,7 @@ func (p *ports) closeClientPort() {
 	p.stopLoop()
 	_ = p.listener.Close()
 	p.splitter.Close()
-	p.stopConfirmations()
+	p.stopSockets()
 	_ = p.httpServer.Close()
 	p.grpcServer.Stop()
 	p.forwarder.Close()

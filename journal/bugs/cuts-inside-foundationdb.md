@@ -16,4 +16,6 @@ All 48 cuts ran for 1 to 8 s, and eight of them for 35 s. No run had a failed tr
 
 **Failed attempt.** FoundationDB's health monitor (`enable_worker_health_monitor`, `cc_enable_worker_health_monitor`, `cc_health_trigger_recovery`), with its intervals lowered to between 2 and 15 s. Each cell is one run.
 
+**Later attempts,** one run each. With the shipped `commit-proxy-liveness-timeout` of 6 s, the cut from the resolver stalled commits for 7.1 s. Those from the logs and from the master lasted all their 20 s despite a recovery, probably because it put a role on the same process again. With a count of two failed connections, the health monitor ended the read version proxy's cut from the logs after 13.5 s. But it then blamed all four logs for the next cut and did nothing, and it [caused recoveries after every start](../foundationdb-recovery-knobs.md#a-slow-log).
+
 **Test.** None in CI, which has no FoundationDB. `TestFDBFilterDropsConnectionsOfBothInitiators` covers the packet filter.

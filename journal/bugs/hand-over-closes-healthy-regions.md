@@ -5,4 +5,4 @@
 - **Cause.** A hand-over closes up to 512 regions together and waits for all their loads.
 - **Fix.** Open regions that are not loaded leave the batch. They get 1 s to load, and the rest move last. A merge, which had the same defect, loads both regions before it closes them.
 - **Cost.** Up to two more topology changes for a hand-over.
-- **Test.** `TestHandOverOfLoadingRegionDelaysNoOther`. `TestMergeWithLoadingRegionKeepsItsNeighborOpen` covers the merge.
+- **Test.** `TestRegionTransferOfLoadingRegionDelaysNoOther`. `TestMergeWithLoadingRegionKeepsItsNeighborOpen` covers the merge.

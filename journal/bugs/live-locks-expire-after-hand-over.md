@@ -5,4 +5,4 @@
 - **Cause.** Only the adapter that had observed the outage delayed rollbacks.
 - **Fix.** The commit of a hand-over adds the rest of that delay to the optional field `hand_over_recovery` of the adapter's record. Every adapter delays rollbacks by the increase, and the next owner reads it together with the transfer.
 - **Cost.** After such a hand-over, crashed clients' locks stay for that long on all adapters, at most 20 s.
-- **Test.** `TestLiveTransactionSurvivesHandOverAfterOutage`, `TestHandOverDefersRollbackOnlyForTheRemainingRecovery`.
+- **Test.** `TestLiveTransactionSurvivesRegionTransferAfterOutage`, `TestRegionTransferDefersRollbackOnlyForTheRemainingRecovery`.

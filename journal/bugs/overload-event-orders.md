@@ -24,3 +24,5 @@ If an auxiliary probe may raise the target again, seeds 3 and 14 fail.
 | The same, only after two probes that found a small store | One seed on that store lost 62% of its throughput. On the store of 16 commands, hold times were shorter in 108 of 1,000 seeds and longer in 61. |
 
 **Tests.** `TestOverloadLimitsHoldInManyEventOrders`, and the expected failures `TestLimitAfterProvisionalTargetKeepsLocksBrief` and `TestOverloadWithLatencyAboveOneSecondKeepsLocksBrief`.
+
+[Measured queues](../overload-queues.md) have since replaced this control, and closed what is open here.

@@ -13,3 +13,5 @@
 **Still open.** A latency that halves by itself still extends a probe.
 
 **Tests.** `TestVaryingLatencyDoesNotExtendProbe`, and the expected failures `TestLatencyThatHalvesWithoutLoadDoesNotExtendProbe` and `TestModerateOverloadOfSmallStoreKeepsLocksBrief`.
+
+[Measured queues](../overload-queues.md) have since replaced this control, and closed what is open here.

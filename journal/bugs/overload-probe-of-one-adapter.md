@@ -18,3 +18,5 @@
 **Still open.** In that store, three adapters' minimum of eight new commands is a queue that can pass for a slower store. Locks are then held for up to 400 ms instead of 230.
 
 **Tests.** `TestProbeThatNoOtherAdapterJoinsKeepsLocksBrief`, `TestWriteThatStartsAtTheTimeOfATickIsALatencySample`, and the expected failure `TestStoreThatMinNewCommandCountSaturatesKeepsLocksBrief`.
+
+[Measured queues](../overload-queues.md) have since replaced this control, and closed what is open here.

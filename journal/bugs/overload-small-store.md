@@ -36,3 +36,5 @@ Such a probe lasts at least 0.2 s and three store latencies longer. On Foundatio
 ## Tests
 
 `TestOverloadOfSmallStoreKeepsLocksBrief`, and the expected failure `TestOverloadWithLatencyOfSecondsKeepsLocksBrief`.
+
+[Measured queues](../overload-queues.md) have since replaced this control, and closed what is open here.

@@ -23,3 +23,5 @@
 | All three | 57%, 96% | 983 ms |
 
 **Tests.** `TestStoreWithModerateJitterKeepsItsThroughput`, and the expected failures `TestStoreWithWideJitterKeepsItsThroughput` and `TestOverloadOfStoreWithWideJitterKeepsLocksBrief`.
+
+[Measured queues](../overload-queues.md) have since replaced this control, and closed what is open here.

@@ -8,6 +8,6 @@
 
 **Cost.** Such a region is not split or moved until its backlog has shrunk, even if a closed region's checkpoint would have been faster.
 
-**Result.** The periodic stalls are gone. That load is still ten times what the link can checkpoint, so the log reaches [its limit](../../docs/limits.md), now after 35 s instead of 48 s. Writes then wait until the region's checkpoint ends, which outlasted the run's remaining 15 s.
+**Result.** The periodic stalls are gone. That load is still ten times what the link can checkpoint, so the log reaches [its limit](../../docs/reference/limits.md), now after 35 s instead of 48 s. Writes then wait until the region's checkpoint ends, which outlasted the run's remaining 15 s.
 
 **Test.** `TestRegionWithLongCheckpointBacklogIsNotClosed`; `TestRegionWithShortCheckpointBacklogIsSplit` guards against needless refusals.

@@ -5,4 +5,4 @@
 - **Cause.** Another reader had just begun a [shared delay](repeated-outages-starve-lock-expiry.md) of 2 s on the new owner. It counted for every lock that had expired by then, also in regions that arrived later.
 - **Fix.** A shared delay counts only for the regions that the adapter owned at its start.
 - **Cost.** During repeated faults, each move of a region delays the checks in that region again.
-- **Test.** `TestLiveTransactionSurvivesHandOverDuringASeriesOfChecks`.
+- **Test.** `TestLiveTransactionSurvivesRegionTransferDuringASeriesOfChecks`.

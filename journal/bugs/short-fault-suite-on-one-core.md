@@ -25,5 +25,5 @@ the queues of the busiest accounts can grow until a wait reaches 50 s, as in [la
 Longer polling and heartbeat intervals would lower the idle cost but lengthen failovers. That was not tried.
 
 A third run (seed 2506584795, load average 100) used 175 of 182 s of its core, and had 105 failed transactions and no violation.
-The suite itself cannot be an expected failure, because it sometimes passes on one core. `TestWaitersForASaturatedRowDoNotTimeOut`
-is one for the queue alone, in virtual time: every release grants the lock, and waits still reach 50 s.
+The suite itself cannot be an expected failure, because it sometimes passes on one core. `TestSaturatedRowTimesOutNoMoreWaitersThanItMust`
+shows the queue alone, in virtual time: every release grants the lock, and waits still reach 50 s.

@@ -6,5 +6,5 @@
 - **Fix.** Eight reads at a time may load 4 MiB beyond the pool for their last page. The two clients then finished 131 and 140 counts, the longest in 2.5 s. The long counts were 74 and 87, against 122 and 78 in alternate runs on the same loaded machine.
 - **Rejected.** Order of arrival: at 2.5 long counts a second, each short query would wait about 400 s. It was not implemented.
 - **Cost.** 32 MiB. A read whose reply exceeds 1 MiB can now load its page before it is refused.
-- **Still open.** Later scans overtake a query of several pages, or one with such a reply: `TestShorterQueryIsNotOvertakenByLaterWideScans`.
+- **Later.** [Headroom](../memory-accounts.md#scans-of-wide-rows) also covers queries of several pages, up to 4 MiB.
 - **Tests.** `TestQueryOfOnePageRunsWhileTheReplyBudgetIsExhausted`, `TestExtensionsAreBoundedAndCoverNoReply`.

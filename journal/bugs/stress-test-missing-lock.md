@@ -24,6 +24,6 @@ a waiter's status check left at 31.0 s, and the first heartbeat that reached the
 An adapter [defers rollbacks](../lock-expiry-after-outage.md) after its own delays, but cannot see those of a client.
 
 **Rolling downgrade.** A recorded run that restarted nodes with either release had one `TxnLockNotFound`. Another transaction's lock had blocked its
-prewrite for 4.3 s, past its TTL of 3 s, which [fails on TiKV too](../../docs/tikv-comparison.md#workloads-and-faults).
+prewrite for 4.3 s, past its TTL of 3 s, which [fails on TiKV too](../tikv-reference.md#workloads-and-faults-on-tikv).
 
 The same runs found [a commit that lost rows](late-prewrite-after-deciding-rollback.md) and [an expiry before a failover](live-locks-expire-before-failover.md).

@@ -1,4 +1,4 @@
-// Package docs tests the links of the manual and the journal.
+// Package docs tests the links of the manual and the journal, and the names of tests in the manual.
 package docs
 
 import (
@@ -15,10 +15,12 @@ import (
 )
 
 var (
-	codeBlockPattern = regexp.MustCompile("(?ms)^ *```.*?^ *```")
-	codeSpanPattern  = regexp.MustCompile("`[^`\n]*`")
-	linkPattern      = regexp.MustCompile(`\]\(([^)\s]+)\)`)
-	headingPattern   = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	codeBlockPattern    = regexp.MustCompile("(?ms)^ *```.*?^ *```")
+	codeSpanPattern     = regexp.MustCompile("`[^`\n]*`")
+	linkPattern         = regexp.MustCompile(`\]\(([^)\s]+)\)`)
+	headingPattern      = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	testNamePattern     = regexp.MustCompile("`(Test[A-Z]\\w*)`")
+	testFunctionPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 	// punctuationPattern matches what GitHub removes from a heading to form its anchor.
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 )
@@ -96,9 +98,39 @@ func TestEveryLinkOfTheJournalAndTheExperimentsWorks(t *testing.T) {
 	assertLinksResolve(t, readContents(t, roots...), readContents(t, append(roots, listArchiveRoots(t)...)...))
 }
 
+// The other tests of the manual read only docs/*/*.md.
+func TestEveryPageIsInADirectoryOfDocs(t *testing.T) {
+	for name := range readContents(t, "docs") {
+		if path.Ext(name) == ".md" {
+			assert.Equal(t, "docs", path.Dir(path.Dir(name)), name)
+		}
+	}
+}
+
+func TestEveryNamedTestExists(t *testing.T) {
+	isDefined := map[string]bool{}
+	for name := range readContents(t, "bench", "cmd", "internal", "test") {
+		if strings.HasSuffix(name, "_test.go") {
+			source, err := fs.ReadFile(repository, name)
+			require.NoError(t, err)
+			for _, match := range testFunctionPattern.FindAllSubmatch(source, -1) {
+				isDefined[string(match[1])] = true
+			}
+		}
+	}
+	nameCount := 0
+	for name, text := range readContents(t, "README.md", "docs") {
+		for _, match := range testNamePattern.FindAllStringSubmatch(text, -1) {
+			nameCount++
+			assert.True(t, isDefined[match[1]], "%s names %s, which does not exist", name, match[1])
+		}
+	}
+	require.Positive(t, nameCount)
+}
+
 func TestEveryPageIsInItsIndex(t *testing.T) {
 	for pattern, index := range map[string]string{
-		"docs/*":              "README.md",
+		"docs/*/*.md":         "README.md",
 		"journal/*.md":        "journal/README.md",
 		"experiments/*.patch": "experiments/README.md",
 	} {

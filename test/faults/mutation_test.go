@@ -76,6 +76,18 @@ var bugs = []mutation.Bug{
 		Test:        "TestFrequentMoves",
 	},
 	{
+		Name: "change feed drops a version", File: "adapter/changedata/subscription.go",
+		Original:    "if !s.span.Contains(version.Key) || ",
+		Replacement: "if version.Record.Type == mvcc.RecordDelete || !s.span.Contains(version.Key) || ",
+		Test:        "TestCommitArrivesAfterDeposition", Expected: `violation of change feed: .*`,
+	},
+	{
+		Name: "resolved timestamp passes a lock", File: "adapter/changedata/round.go",
+		Original:    "boundTS = min(boundTS, lock.StartTS)",
+		Replacement: "_ = lock",
+		Test:        "TestCommitArrivesAfterDeposition", Expected: `violation of change feed: .*`,
+	},
+	{
 		// Each stream counts on from a timestamp for 20 ms. It stays in order, so only a comparison between clients shows it.
 		Name: "timestamp goes back between clients", File: "placement/pdgrpc/timestamps.go",
 		Original: "\tvar request pdpb.TsoRequest\n\tfor {",
@@ -121,6 +133,10 @@ var simulationBugs = []mutation.Bug{
 	{
 		Name: "divided prewrite ignores its primary key", File: "adapter/command/write.go",
 		Original: "primaryCheck != txn.SkipPrimary && (err == nil || isKeyError(err))", Replacement: "false",
+	},
+	{
+		Name: "prewrite skips the read of a record of an earlier owner", File: "adapter/command/unread_keys.go",
+		Original: "addDuration(region.GetOwnedTS(), maxLead)", Replacement: "addDuration(0, maxLead)",
 	},
 	{
 		Name: "recovery skips the witnesses", File: "adapter/engine/writelog/recovery.go",

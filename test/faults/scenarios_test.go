@@ -92,6 +92,7 @@ func (s *scenario) repeatFault(injectFault func(iteration int)) {
 	report := s.checker.Stop()
 	s.t.Log(report.Format())
 	assert.True(s.t, report.HasPassed())
+	assert.Positive(s.t, report.FeedChangeCount)
 }
 
 // waitForProgress waits for more checked rounds. It returns false after a violation.

@@ -33,15 +33,17 @@ type backupFixture struct {
 	source           *privateServer
 	original         *launcher.Cluster
 	workingDirectory string
-	// environment holds the variables of docs/backup.md.
+	// environment holds the variables of docs/operators/backup.md.
 	environment []string
 }
 
+// startBackupFixture makes the test parallel.
 func startBackupFixture(t *testing.T) *backupFixture {
+	t.Parallel()
 	f := &backupFixture{t: t, source: startPrivateServer(t), workingDirectory: t.TempDir()}
 	f.original = launchertest.Start(t, launcher.Config{FDBClusterFile: f.source.clusterFile, AdapterCount: 2})
 	f.environment = append(os.Environ(), "SOURCE="+f.source.clusterFile, "SOURCE_PD="+f.original.GetPDAddresses()[0],
-		"DESTINATION=file://"+f.workingDirectory, "KVBRIDGE="+launchertest.Binary, "KEY_PREFIX="+connect.DefaultKeyPrefix)
+		"DESTINATION=file://"+f.workingDirectory+"/backups", "KVBRIDGE="+launchertest.Binary, "KEY_PREFIX="+connect.DefaultKeyPrefix)
 	runProgram(t, launchertest.Binary, getFreightArguments(f.original, "load")...)
 	putProbe(t, f.original, "old")
 	withEtcd(t, f.original, func(etcd *clientv3.Client) {
@@ -55,10 +57,17 @@ func getFreightArguments(c *launcher.Cluster, phase string) []string {
 	return []string{"load", "--pd", strings.Join(c.GetPDAddresses(), ","), "--workload", "freight", "--rows", "10000", "--frontends", "2", "--phase", phase}
 }
 
-// runSection runs the first shell block below heading in docs/backup.md.
+// runSection runs the first shell block below heading in docs/operators/backup.md.
 func (f *backupFixture) runSection(heading string) {
 	f.t.Helper()
-	page, err := os.ReadFile("../../docs/backup.md")
+	startTime := time.Now()
+	output, err := f.newSectionCommand(heading).CombinedOutput()
+	require.NoError(f.t, err, "%s: %s", heading, output)
+	f.t.Logf("%s took %v:\n%s", heading, time.Since(startTime).Round(time.Millisecond), output)
+}
+
+func (f *backupFixture) newSectionCommand(heading string) *exec.Cmd {
+	page, err := os.ReadFile("../../docs/operators/backup.md")
 	require.NoError(f.t, err)
 	_, section, _ := strings.Cut(string(page), "# "+heading+"\n")
 	_, section, _ = strings.Cut(section, "```sh\n")
@@ -66,18 +75,20 @@ func (f *backupFixture) runSection(heading string) {
 	require.True(f.t, found, "no shell block below %q", heading)
 	const prelude = `kvbridge() { case $1 in check) set -- "$@" --key-prefix "$KEY_PREFIX" ;; esac; "$KVBRIDGE" "$@"; }` + "\n"
 	ctx, cancel := context.WithTimeout(f.t.Context(), backupTimeout)
-	defer cancel()
+	f.t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, "bash", "-euc", prelude+script)
 	command.Dir, command.Env, command.WaitDelay = f.workingDirectory, f.environment, time.Second
-	startTime := time.Now()
-	output, err := command.CombinedOutput()
-	require.NoError(f.t, err, "%s: %s", heading, output)
-	f.t.Logf("%s took %v:\n%s", heading, time.Since(startTime).Round(time.Millisecond), output)
+	return command
 }
 
 func (f *backupFixture) takeBackup() {
-	f.runSection("Back up")
-	paths, err := filepath.Glob(filepath.Join(f.workingDirectory, "backup-*"))
+	f.runSection("A single backup")
+	f.runSection("Save etcd")
+	f.selectBackup()
+}
+
+func (f *backupFixture) selectBackup() {
+	paths, err := filepath.Glob(filepath.Join(f.workingDirectory, "backups", "backup-*"))
 	require.NoError(f.t, err)
 	require.Len(f.t, paths, 1)
 	f.environment = append(f.environment, "BACKUP=file://"+paths[0])
@@ -257,6 +268,7 @@ func TestRestoreByADisasterRecoverySwitch(t *testing.T) {
 }
 
 func TestChangeOfCoordinatorsIsNotARestore(t *testing.T) {
+	t.Parallel()
 	server, address := startPrivateServer(t), findFreeAddress(t)
 	c := launchertest.Start(t, launcher.Config{FDBClusterFile: server.clusterFile, AdapterCount: 1})
 	putProbe(t, c, "old")

@@ -150,19 +150,24 @@ func TestProcessFaults(t *testing.T) {
 	if _, err := exec.LookPath("fdbserver"); err != nil {
 		t.Skip("the fault tests start their own FoundationDB and need fdbserver on PATH")
 	}
+	t.Parallel()
 	for _, fault := range []struct {
 		name     string
 		signal   syscall.Signal
 		duration time.Duration
 	}{{"kill", syscall.SIGKILL, 12 * time.Second}, {"freeze", syscall.SIGSTOP, 28 * time.Second}} {
 		for _, role := range []string{"log", "master"} {
-			// Without the stress workloads, the slowest transaction shows the time to recover.
-			for name, config := range map[string]workload.Config{"freight": newConfig(), "stress": newConfig(stressWorkloads...)} {
-				t.Run(fault.name+"_"+role+"_"+name, func(t *testing.T) {
-					config.Duration = fault.duration
-					runWithFault(t, role, fault.signal, config)
-				})
-			}
+			t.Run(fault.name+"_"+role, func(t *testing.T) {
+				// The subtests are sequential, which halves the clusters that are on disk at once.
+				t.Parallel()
+				// Without the stress workloads, the slowest transaction shows the time to recover.
+				for name, config := range map[string]workload.Config{"freight": newConfig(), "stress": newConfig(stressWorkloads...)} {
+					t.Run(name, func(t *testing.T) {
+						config.Duration = fault.duration
+						runWithFault(t, role, fault.signal, config)
+					})
+				}
+			})
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -80,49 +79,30 @@ func TestRestoreRefusesBadInputAndLeavesNothing(t *testing.T) {
 	f.source.requireFailure(t, "inside the prefix of another", "restore", backupURL, "--source-key-prefix", "kb/", "--key-prefix", "kb/copy/")
 	requireProbe(t, f.original, "old")
 
-	target.requireFailure(t, "has no scheme", "restore", "/backups")
+	target.requireFailure(t, "is neither file:///PATH nor blobstore://", "restore", "/backups")
 	target.requireFailure(t, "the backup is unusable", "restore", "file://"+t.TempDir()+"/$(exit 1); x")
 	target.requireFailure(t, "has no cluster under --source-key-prefix", "restore", backupURL, "--source-key-prefix", "other/")
-	// fdbrestore refuses the unknown parameter before it connects, and prints the URL.
-	output := target.requireFailure(t, "the backup is unusable", "restore", "blobstore://key-name:top/secret@127.0.0.1:1/name?unknown=1")
+	// fdbbackup refuses the unknown parameter before it connects, and prints the URL.
+	output := target.requireFailure(t, "the backup is unusable", "restore", "blobstore://key-name:top/secret@127.0.0.1:1/name?bucket=b&unknown=1")
 	require.Contains(t, output, "127.0.0.1:1/name")
 	require.NotContains(t, output, "top/secret")
 	withoutTools := target.newCommand(t, "restore", backupURL)
 	withoutTools.Env = append(os.Environ(), "PATH="+t.TempDir())
 	missingToolOutput, err := withoutTools.CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(missingToolOutput), `"fdbrestore": executable file not found`)
+	require.Contains(t, string(missingToolOutput), `"fdbbackup": executable file not found`)
 	partialDirectory := "file://" + t.TempDir()
 	runProgram(t, "fdbbackup", "start", "-C", f.source.clusterFile, "-d", partialDirectory, "-k", "kb/ kb/a", "--waitfordone")
-	target.requireFailure(t, "doesn't overlap", "restore", strings.TrimSpace(runProgram(t, "fdbbackup", "list", "-b", partialDirectory)))
+	partialURL := strings.TrimSpace(runProgram(t, "fdbbackup", "list", "-b", partialDirectory))
+	target.requireFailure(t, "no checksum was recorded", "restore", partialURL)
+	runProgram(t, launchertest.Binary, "backup", "record", partialURL)
+	target.requireFailure(t, "doesn't overlap", "restore", partialURL)
 	target.requireEmpty(t)
 
 	// These bytes separate or quote keys in the arguments of fdbrestore.
 	const keyPrefix = `-a "b;\x`
 	runProgram(t, launchertest.Binary, "restore", backupURL, "--fdb-cluster-file", target.clusterFile, "--source-key-prefix", "kb/", "--key-prefix", keyPrefix)
 	requireProbe(t, f.startRestoredCluster(f.selectTarget(target, keyPrefix)), "old")
-}
-
-func TestRestoreRefusesATruncatedRangeFile(t *testing.T) {
-	f := startBackupFixture(t)
-	keyFile := filepath.Join(t.TempDir(), "key")
-	require.NoError(t, os.WriteFile(keyFile, []byte(strings.Repeat("k", 32)), 0o600))
-	for name, flags := range map[string][]string{"plain": nil, "encrypted": {"--encryption-key-file", keyFile}} {
-		directory, target := t.TempDir(), startPrivateServer(t)
-		runProgram(t, "fdbbackup", append([]string{"start", "-C", f.source.clusterFile, "-t", name, "-d", "file://" + directory, "--waitfordone"}, flags...)...)
-		arguments := append([]string{"restore", strings.TrimSpace(runProgram(t, "fdbbackup", "list", "-b", "file://"+directory))}, flags...)
-		paths, err := filepath.Glob(directory + "/*/kvranges/*/*/range,*")
-		require.NoError(t, err)
-		require.NotEmpty(t, paths)
-		content, err := os.ReadFile(paths[0])
-		require.NoError(t, err)
-		require.NoError(t, os.Truncate(paths[0], 0))
-		target.requireFailure(t, "the backup is damaged", arguments...)
-		target.requireEmpty(t)
-
-		require.NoError(t, os.WriteFile(paths[0], content, 0o600))
-		runProgram(t, launchertest.Binary, append(arguments, "--fdb-cluster-file", target.clusterFile)...)
-	}
 }
 
 func TestRestoreAfterAnAbortOrAKill(t *testing.T) {
@@ -146,7 +126,7 @@ func TestRestoreAfterAnAbortOrAKill(t *testing.T) {
 	command, tag := target.startPausedRestore(t, backupURL)
 	require.NotEqual(t, abortedTag, tag)
 	killCommand(t, command)
-	target.requireFailure(t, "repeat that command", "restore", backupURL+"-other")
+	target.requireFailure(t, "repeat that command", "restore", "file://"+t.TempDir())
 	runProgram(t, "fdbbackup", "resume", "-C", target.clusterFile)
 	f.runSection("Restore")
 	require.Equal(t, 1, strings.Count(runProgram(t, "fdbrestore", "status", "--dest-cluster-file", target.clusterFile), "State: completed"))

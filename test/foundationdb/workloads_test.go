@@ -5,7 +5,10 @@ package foundationdb
 import (
 	"context"
 	"crypto/rand"
+	"flag"
+	"fmt"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -31,6 +34,10 @@ func TestMain(m *testing.M) {
 	}
 	frontend.ConfigureClients(transport.Security{}, zapcore.FatalLevel)
 	if err := os.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags=fdb"); err != nil {
+		panic(err)
+	}
+	// A parallel test runs its own FoundationDB and mostly waits for it. An explicit -parallel overrides this value.
+	if err := flag.Set("test.parallel", fmt.Sprint(min(12, max(1, runtime.GOMAXPROCS(0)*3/8)))); err != nil {
 		panic(err)
 	}
 	os.Exit(launchertest.Main(m))

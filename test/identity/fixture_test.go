@@ -128,7 +128,7 @@ func (f *fixture) requireRefusal(node *launcher.Node, expected string) {
 	f.requireExit(node, expected)
 }
 
-// resetAndStart follows the steps after a restore in docs/backup.md.
+// resetAndStart follows the steps after a restore in docs/operators/backup.md.
 func (f *fixture) resetAndStart() {
 	f.t.Helper()
 	require.NoError(f.t, f.runOnStore("identity", "reset", "--assume-complete"))

@@ -1,4 +1,4 @@
-// Package migration runs the procedure of docs/migration.md on real processes.
+// Package migration runs the procedure of docs/operators/migration.md on real processes.
 package migration
 
 import (

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,15 +55,21 @@ func (p *procedure) moveAndReturn(original, replacement *runningCluster) {
 	stopLoad := p.startLoad(original)
 
 	interrupted := p.startMigrate("copy", original, replacement, "--rate-mib", "2", "--concurrency", "2")
-	interrupted.waitForOutput(`(?s)(copy: [1-9]\d* of.*){2}`)
+	// This process is frozen with its ranges until the copy is complete.
+	frozen := p.startMigrate("copy", original, replacement, "--join", "--rate-mib", "1", "--concurrency", "2")
+	interrupted.waitForOutput(`(?s)(copy: [1-9]\d* of.*of 2 processes.*){2}`)
+	require.NoError(p.t, frozen.command.Process.Signal(syscall.SIGSTOP))
 	restartSource, restartTarget := original.killBusiestNode(p.t), replacement.killBusiestNode(p.t)
 	interrupted.waitForOutput(`(?s)(copy: \d+ of.*){15}`)
 	interrupted.requireKill()
 	restartSource()
 	restartTarget()
+	joined := p.startMigrate("copy", original, replacement, "--join", "--rate-mib", "0")
 	require.Contains(p.t, p.requireMigrate("copy", original, replacement, "--rate-mib", "0"), "resuming the snapshot")
+	require.NoError(p.t, frozen.command.Process.Signal(syscall.SIGCONT))
+	p.t.Logf("copy --join: %s; frozen: %s", getLastLine(joined.requireSuccess()), getLastLine(frozen.requireSuccess()))
 
-	stopLoad = p.followAndCutOver(original, replacement, stopLoad, "--reuse-compare")
+	stopLoad = p.followAndCutOver(original, replacement, stopLoad, "--defer-compare")
 	stopLoad = p.followAndCutOver(replacement, original, stopLoad)
 	stopLoad()
 	p.requirePhase(original, workload.PhaseCheck)
@@ -86,12 +93,14 @@ func (p *procedure) followAndCutOver(source, target *runningCluster, stopLoad fu
 
 	stopTime := time.Now()
 	stopLoad()
-	p.requireMigrate("cut-over", source, target, cutOverFlags...)
+	cutOver := p.startMigrate("cut-over", source, target, cutOverFlags...)
+	cutOver.waitUntil(func() bool { return strings.Contains(cutOver.readOutput(), "Start the front ends") })
 	compareTime := time.Now()
 	require.Contains(p.t, p.requireMigrate("compare", source, target), "present content")
 	compareDuration := time.Since(compareTime)
 	stopLoad = p.startLoad(target)
 	p.t.Logf("write pause with cut-over %v: %.1f s", cutOverFlags, (time.Since(stopTime) - compareDuration).Seconds())
+	p.t.Logf("cut-over: %s", getLastLine(cutOver.requireSuccess()))
 	p.t.Logf("follow: %s", getLastLine(follower.requireSuccess()))
 	p.requireMigrate("compare", source, target, "--at-sync-point")
 	return stopLoad

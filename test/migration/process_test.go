@@ -38,7 +38,8 @@ func startProcess(t *testing.T, arguments ...string) *process {
 }
 
 func (p *process) stopWithSignal(signal syscall.Signal) {
-	_ = p.command.Process.Signal(signal) // It fails only after the exit.
+	// The calls fail only after the exit.
+	_, _ = p.command.Process.Signal(signal), p.command.Process.Signal(syscall.SIGCONT)
 	<-p.exited
 }
 
@@ -61,7 +62,7 @@ func (p *process) waitUntil(isDone func() bool) {
 	for deadline := time.After(timeout); !isDone(); {
 		select {
 		case <-p.exited:
-			p.t.Fatalf("%v exited with %v:\n%s", p.command, p.exitErr, p.readOutput())
+			require.True(p.t, isDone(), "%v exited with %v:\n%s", p.command, p.exitErr, p.readOutput())
 		case <-deadline:
 			p.t.Fatalf("%v made no progress in %v:\n%s", p.command, timeout, p.readOutput())
 		case <-time.After(pollInterval):

@@ -6,14 +6,17 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/parvane/kvbridge/internal/ops/launcher"
 	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+	"github.com/parvane/kvbridge/internal/store/health"
 	_ "github.com/parvane/kvbridge/internal/store/kv/fdb" // Registers the metrics of a binary built with the fdb tag.
 	_ "github.com/parvane/kvbridge/internal/store/standin/log"
 )
@@ -23,10 +26,8 @@ const deployDirectory = "../../deploy"
 var (
 	samplePattern     = regexp.MustCompile(`(?m)^\w+`)
 	descriptorPattern = regexp.MustCompile(`fqName: "(\w+)".*variableLabels: \{(.*)\}\}$`)
-	// nonMetricPattern matches the parts of a query that hold no metric name:
-	// label lists, matchers, ranges, function names, operators and numbers.
-	nonMetricPattern = regexp.MustCompile(`\bby \([^)]*\)|\{[^}]*\}|\[[^]]*\]|\w+\(|\b(sum|min|and)\b|\b[0-9][0-9.e]*`)
-	alertPattern     = regexp.MustCompile(`(?m)^ +expr: (.*)$`)
+	// tokenPattern matches a label list, range, function name, operator or number, or captures a selector and its metric name.
+	tokenPattern = regexp.MustCompile(`\b(?:by|on) \([^)]*\)|\[[^]]*\]|\w+\(|\b(?:sum|min|max|count|and|or)\b|\b[0-9][0-9.e]*|((\w+)(?:\{[^}]*\})?)`)
 )
 
 // listMetrics returns the names that the nodes export, and those that need a
@@ -40,6 +41,7 @@ func (f *fixture) listMetrics() map[string]bool {
 	}
 	descriptors := make(chan *prometheus.Desc, 10_000)
 	prometheus.DefaultRegisterer.(*prometheus.Registry).Describe(descriptors)
+	new(health.Monitor).Describe(descriptors)
 	close(descriptors)
 	for descriptor := range descriptors {
 		match := descriptorPattern.FindStringSubmatch(descriptor.String())
@@ -50,18 +52,25 @@ func (f *fixture) listMetrics() map[string]bool {
 	return exists
 }
 
-func findMissingMetrics(query string, exists map[string]bool) (missing []string) {
-	for _, name := range regexp.MustCompile(`\w+`).FindAllString(nonMetricPattern.ReplaceAllString(query, " "), -1) {
-		if !exists[name] {
-			missing = append(missing, name)
+// listSelectors returns the metric name of each selector of query.
+func listSelectors(query string) map[string]string {
+	nameBySelector := make(map[string]string)
+	for _, match := range tokenPattern.FindAllStringSubmatch(query, -1) {
+		if match[1] != "" {
+			nameBySelector[match[1]] = match[2]
 		}
 	}
-	return missing
+	return nameBySelector
 }
 
-func listQueries(t *testing.T) (queries []string) {
-	content, err := os.ReadFile(filepath.Join(deployDirectory, "grafana", "kvbridge.json"))
+func readDeployFile(t *testing.T, path string) []byte {
+	content, err := os.ReadFile(filepath.Join(deployDirectory, path))
 	require.NoError(t, err)
+	return content
+}
+
+func listPanelQueries(t *testing.T, path string) (queries []string) {
+	content := readDeployFile(t, path)
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
@@ -72,15 +81,33 @@ func listQueries(t *testing.T) (queries []string) {
 		}
 	}
 	require.Len(t, queries, strings.Count(string(content), `"expr"`))
-	content, err = os.ReadFile(filepath.Join(deployDirectory, "prometheus", "alerts.yml"))
-	require.NoError(t, err)
-	alerts := alertPattern.FindAllStringSubmatch(string(content), -1)
-	require.Len(t, alerts, strings.Count(string(content), "- alert:"))
-	require.Len(t, alerts, strings.Count(string(content), " action: "), "each alert must say what to do")
-	for _, alert := range alerts {
-		queries = append(queries, alert[1])
-	}
 	return queries
+}
+
+func listAlertQueries(t *testing.T, path string) (queries []string) {
+	content := readDeployFile(t, path)
+	var file struct {
+		Groups []struct {
+			Rules []struct {
+				Alert, Expr string
+				Annotations struct{ Action string }
+			}
+		}
+	}
+	require.NoError(t, yaml.Unmarshal(content, &file))
+	for _, group := range file.Groups {
+		for _, rule := range group.Rules {
+			require.NotEmpty(t, rule.Annotations.Action, "%s must say what to do", rule.Alert)
+			queries = append(queries, rule.Expr)
+		}
+	}
+	require.Len(t, queries, strings.Count(string(content), "- alert:"))
+	return queries
+}
+
+func TestListSelectors(t *testing.T) {
+	require.Equal(t, map[string]string{`a_bucket{role="log"}`: "a_bucket", "max_b": "max_b"},
+		listSelectors(`sum by (le) (rate(a_bucket{role="log"}[5m])) > 1e3 and max(max_b) or on () vector(0)`))
 }
 
 func TestDashboardAndAlertsNameExistingMetrics(t *testing.T) {
@@ -88,11 +115,15 @@ func TestDashboardAndAlertsNameExistingMetrics(t *testing.T) {
 	f := startCluster(t, launcher.Config{})
 	f.requireCleanLoad()
 	exists := f.listMetrics()
-	for _, query := range listQueries(t) {
-		require.Empty(t, findMissingMetrics(query, exists), query)
+	for _, query := range slices.Concat(
+		listPanelQueries(t, "grafana/kvbridge.json"), listAlertQueries(t, "prometheus/alerts.yml"),
+		listPanelQueries(t, "standin/dashboard.json"), listAlertQueries(t, "standin/alerts.yml"),
+	) {
+		require.NotEmpty(t, listSelectors(query), query)
+		for _, name := range listSelectors(query) {
+			require.True(t, exists[name], "no node exports %s of the query %s", name, query)
+		}
 	}
-	require.Equal(t, []string{"kvbridge_log_commits_total_bucket"},
-		findMissingMetrics(`sum by (le) (rate(kvbridge_log_commits_total_bucket{role="log"}[5m])) > 1e3`, exists))
 	for _, node := range f.Nodes {
 		require.Contains(t, string(f.fetch(t, node.StatusAddress, "/debug/pprof/goroutine?debug=1")), "goroutine profile")
 	}

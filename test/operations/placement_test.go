@@ -63,7 +63,7 @@ func TestMinResolvedTSStopsAtALockAndSurvivesAFailover(t *testing.T) {
 	f.waitForMinResolvedTS(f.getTimestamp(client))
 }
 
-// TestEtcdResumesOnceALostMemberIsReplaced follows the procedure in docs/operations.md.
+// TestEtcdResumesOnceALostMemberIsReplaced follows the procedure in docs/operators/operations.md.
 func TestEtcdResumesOnceALostMemberIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, launcher.Config{})

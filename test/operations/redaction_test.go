@@ -45,7 +45,7 @@ func TestFindSecretKnowsTheUsualFormats(t *testing.T) {
 func TestKeysAndValuesStayOutOfLogsAndMetrics(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, launcher.Config{
-		ExtraFlags: map[string][]string{launcher.RoleLog: {"--shard-mib", "1"}},
+		ExtraFlags: map[string][]string{launcher.RoleLog: {"--shard-mib", "1"}, launcher.RoleAdapter: {"--slow-request-threshold", "1ns"}},
 		EditNode:   func(node *launcher.NodeInfo) { node.Argv = append(node.Argv, "--log-level", "debug") },
 	})
 	client := f.newClient()

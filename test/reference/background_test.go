@@ -12,7 +12,7 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/pddouble/tikvtest"
 )
 
-// TestBackgroundWorkChangesTiKVAnswers is the evidence for two differences in docs/compatibility.md.
+// TestBackgroundWorkChangesTiKVAnswers is the evidence for two differences in docs/reference/compatibility.md.
 func TestBackgroundWorkChangesTiKVAnswers(t *testing.T) {
 	tikv := connectEngine(t, tikvtest.Start(t, "--cores", "2", "--cache-mib", "128", "--balance-leaders=false",
 		"--tikv-setting", "coprocessor.region-split-size=1MiB", "--tikv-setting", "raftstore.split-region-check-tick-interval=1s").PDAddresses, true)
@@ -61,7 +61,16 @@ func checkAutomaticRawSplit(s *session) {
 		request.Pairs = append(request.Pairs, &kvrpcpb.KvPair{Key: fmt.Appendf(nil, "%s%04d", prefix, index), Value: make([]byte, 1000)})
 	}
 	s.requireSuccess(request)
-	s.waitUntil("the split", func() bool { return s.locateRegion(key) && s.region.Id != regionID })
+	// TiKV checks a region only after writes, and ends the check if its estimate of the memtable is small.
+	const pollsPerWrite = 100
+	pollCount := 0
+	s.waitUntil("the split", func() bool {
+		if pollCount++; pollCount%pollsPerWrite == 0 {
+			request.Context = s.newContext()
+			_, _ = s.sendOnce(s.t.Context(), s.leader.StoreId, request) // It fails after the split.
+		}
+		return s.locateRegion(key) && s.region.Id != regionID
+	})
 	require.Contains(s.t, string(s.region.EndKey), string(prefix))
 	err := readRow()
 	s.t.Logf("after the split at %q: %v", s.region.EndKey, err)

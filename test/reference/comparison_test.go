@@ -1,5 +1,3 @@
-// Package reference sends the same requests to real TiKV and to kvbridge, and
-// compares what the reference model does not cover. It needs tikv-server on PATH.
 package reference
 
 import (
@@ -86,7 +84,7 @@ func (s *session) compareAnswer(label string, request proto.Message) {
 	s.recordText(fmt.Sprintf("%s: %T", label, request), formatAnswer(s.sendRequest(request)))
 }
 
-// checkDeviation verifies a difference that docs/compatibility.md lists, with a regular expression for each engine.
+// checkDeviation verifies a difference that docs/reference/compatibility.md lists, with a regular expression for each engine.
 func (s *session) checkDeviation(label, text, tikvPattern, kvbridgePattern string) {
 	s.t.Helper()
 	name, pattern := "kvbridge", kvbridgePattern

@@ -10,14 +10,14 @@ import (
 	"github.com/pingcap/kvproto/pkg/import_sstpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/parvane/kvbridge/internal/adapter/importsst/importtest"
+	"github.com/parvane/kvbridge/internal/ops/importclient"
 )
 
 type sstMeta = import_sstpb.SSTMeta
 
 func compareWrites(s *session) {
 	ts, a, b := s.allocateTS(), s.newPut("a", "1"), s.newPut("b", "2")
-	record := func(label string, writer *importtest.Writer) { s.recordText(label, formatWrite(writer)) }
+	record := func(label string, writer *importclient.Writer) { s.recordText(label, formatWrite(writer)) }
 	record("no batch", s.openFile())
 	record("empty batch", s.openFile().SendPairs(ts))
 	record("255 bytes", s.openFile().SendPairs(ts, s.newPut("a", strings.Repeat("v", 255))))
@@ -28,7 +28,7 @@ func compareWrites(s *session) {
 	record("duplicate key", s.openFile().SendPairs(ts, a, a))
 	record("descending timestamps", s.openFile().SendPairs(ts+1, a).SendPairs(ts, a))
 	record("ascending timestamps", s.openFile().SendPairs(ts, a).SendPairs(ts+1, a))
-	for _, request := range []*import_sstpb.WriteRequest{{}, {Chunk: &import_sstpb.WriteRequest_Meta{Meta: importtest.NewMeta(s.region)}}} {
+	for _, request := range []*import_sstpb.WriteRequest{{}, {Chunk: &import_sstpb.WriteRequest_Meta{Meta: importclient.NewMeta(s.region)}}} {
 		writer := s.openFile()
 		writer.Send(request)
 		record("chunk that is no batch", writer)
@@ -55,7 +55,7 @@ func compareWrites(s *session) {
 			meta.CfName, meta.Crc32, meta.Length, meta.TotalKvs, meta.Range = "lock", 1, 2, 3, nil
 		}},
 	} {
-		meta := importtest.NewMeta(s.region)
+		meta := importclient.NewMeta(s.region)
 		test.adjust(meta)
 		record(test.label, s.openWriter(meta, false).SendPairs(ts, a))
 	}
@@ -149,9 +149,9 @@ func compareIngestedVersions(s *session) {
 }
 
 func compareRawImport(s *session) {
-	openFile := func() *importtest.Writer {
+	openFile := func() *importclient.Writer {
 		s.closeFile(s.openFile())
-		return s.openWriter(importtest.NewMeta(s.region), true)
+		return s.openWriter(importclient.NewMeta(s.region), true)
 	}
 	newPair := func(suffix, value string, op import_sstpb.Pair_OP) *import_sstpb.Pair {
 		return &import_sstpb.Pair{Key: s.makeRawKey(suffix), Value: []byte(value), Op: op}
@@ -253,7 +253,7 @@ func compareTuningCalls(s *session) {
 	s.recordText("RemoveForcePartitionRange", formatAnswer(client.RemoveForcePartitionRange(ctx, &import_sstpb.RemovePartitionRangeRequest{Range: keys})))
 	s.recordText("long suspension", formatAnswer(client.SuspendImportRPC(ctx, &import_sstpb.SuspendImportRPCRequest{ShouldSuspendImports: true, DurationInSecs: 6*3600 + 1})))
 	s.checkDeviation("log backup", formatImportAnswer(client.ClearFiles(ctx, &import_sstpb.ClearRequest{Prefix: "none"})), `^$`, `^Unimplemented.*log backup`)
-	meta := importtest.NewMeta(s.region)
+	meta := importclient.NewMeta(s.region)
 	meta.ApiVersion = kvrpcpb.APIVersion_V2
 	s.checkDeviation("API V2", formatWrite(s.openWriter(meta, false)), `^$`, `^Unimplemented.*API V2`)
 }

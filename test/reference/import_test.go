@@ -17,8 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
-	"github.com/parvane/kvbridge/internal/adapter/importsst/importtest"
-	"github.com/parvane/kvbridge/internal/verify/testcluster"
+	"github.com/parvane/kvbridge/internal/ops/importclient"
 )
 
 const (
@@ -33,13 +32,19 @@ var importScenarios = map[string]func(*session){
 	"import_write": compareWrites, "import_ingest": compareIngestErrors, "import_versions": compareIngestedVersions,
 	"import_raw": compareRawImport, "import_duplicates": compareDuplicates, "import_many": compareManyDuplicates,
 	"import_epoch": compareImportAcrossChanges, "import_tuning": compareTuningCalls,
+	"restore_backup": compareBackups, "restore_locks": compareBackupsWithLocks, "restore_ranges": compareDownloadRanges,
+	"restore_errors": compareDownloadErrors, "restore_rows": compareRestoredRows, "restore_raw": compareRawBackup,
 }
 
 func collectImportAnswers(t *testing.T, e *engine) string {
+	return collectAnswers(t, e, importScenarios)
+}
+
+func collectAnswers(t *testing.T, e *engine, recordedScenarios map[string]func(*session)) string {
 	var lines strings.Builder
-	for _, name := range slices.Sorted(maps.Keys(importScenarios)) {
+	for _, name := range slices.Sorted(maps.Keys(recordedScenarios)) {
 		s := e.openSession(t, name, importBaseTS)
-		importScenarios[name](s)
+		recordedScenarios[name](s)
 		for _, answer := range s.answers {
 			if len(answer.text) > 600 {
 				answer.text = fmt.Sprintf("%.200s... (%d bytes, CRC-32 %08x)", answer.text, len(answer.text), crc32.ChecksumIEEE([]byte(answer.text)))
@@ -51,7 +56,11 @@ func collectImportAnswers(t *testing.T, e *engine) string {
 }
 
 func requireRecordedImportAnswers(t *testing.T, answers string) {
-	recording, err := os.ReadFile(importRecordingPath)
+	requireRecordedAnswers(t, importRecordingPath, answers)
+}
+
+func requireRecordedAnswers(t *testing.T, path, answers string) {
+	recording, err := os.ReadFile(path)
 	require.NoError(t, err)
 	expected, actual := strings.Split(string(recording), "\n"), strings.Split(answers, "\n")
 	require.Len(t, actual, len(expected))
@@ -63,7 +72,7 @@ func requireRecordedImportAnswers(t *testing.T, answers string) {
 }
 
 func TestImportAnswersMatchTheRecording(t *testing.T) {
-	requireRecordedImportAnswers(t, collectImportAnswers(t, connectEngine(t, testcluster.Start(t, testcluster.Options{}).PlacementAddresses(), false)))
+	requireRecordedImportAnswers(t, collectImportAnswers(t, startWithStorage(t)))
 }
 
 func TestImportRecordingMatchesTiKV(t *testing.T) {
@@ -95,31 +104,31 @@ func (s *session) newDelete(suffix string) *import_sstpb.Pair {
 	return &import_sstpb.Pair{Key: s.makeKey(suffix), Op: import_sstpb.Pair_Delete}
 }
 
-func (s *session) openWriter(meta *import_sstpb.SSTMeta, isRaw bool) *importtest.Writer {
+func (s *session) openWriter(meta *import_sstpb.SSTMeta, isRaw bool) *importclient.Writer {
 	var peers []*grpc.ClientConn
 	for _, peer := range s.region.Peers {
 		peers = append(peers, s.connections[peer.StoreId])
 	}
-	return importtest.OpenWriter(s.t.Context(), peers, meta, isRaw)
+	return importclient.OpenWriter(s.t.Context(), peers, meta, isRaw)
 }
 
 // openFile starts a transactional file, once every peer has the region's epoch.
-func (s *session) openFile() *importtest.Writer {
+func (s *session) openFile() *importclient.Writer {
 	s.waitUntil("the epoch on all peers", func() bool {
-		_, err := s.openWriter(importtest.NewMeta(s.region), false).Close()
+		_, err := s.openWriter(importclient.NewMeta(s.region), false).Close()
 		return err == nil
 	})
-	return s.openWriter(importtest.NewMeta(s.region), false)
+	return s.openWriter(importclient.NewMeta(s.region), false)
 }
 
-func (s *session) closeFile(writer *importtest.Writer) []*import_sstpb.SSTMeta {
+func (s *session) closeFile(writer *importclient.Writer) []*import_sstpb.SSTMeta {
 	s.t.Helper()
 	metas, err := writer.Close()
 	require.NoError(s.t, err, "isTiKV=%t", s.isTiKV)
 	return metas
 }
 
-func formatWrite(writer *importtest.Writer) string {
+func formatWrite(writer *importclient.Writer) string {
 	metas, err := writer.Close()
 	for _, meta := range metas {
 		meta.Uuid = nil
@@ -150,7 +159,7 @@ func (s *session) compareDetection(label string, request *import_sstpb.Duplicate
 	if request.StartKey == nil {
 		request.StartKey = s.start // TiKV panics on a start key outside the region.
 	}
-	responses, err := importtest.DetectDuplicates(s.t.Context(), s.connections[s.leader.StoreId], request)
+	responses, err := importclient.DetectDuplicates(s.t.Context(), s.connections[s.leader.StoreId], request)
 	// The engines divide the pairs among the responses differently.
 	total := &import_sstpb.DuplicateDetectResponse{}
 	for _, response := range responses {

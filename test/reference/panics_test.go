@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/testcluster"
 )
 
-// fatalRequest is a request for which docs/compatibility.md says that TiKV panics.
+// fatalRequest is a request for which docs/reference/compatibility.md says that TiKV panics.
 type fatalRequest struct {
 	name string
 	// pattern matches kvbridge's answer.
@@ -108,27 +109,37 @@ func TestFatalRequestsEndOnlyTiKV(t *testing.T) {
 		"--tikv-setting", "raftstore.hibernate-regions=false")
 	tikv := connectEngine(t, info.PDAddresses, true)
 	kvbridge := connectEngine(t, testcluster.Start(t, testcluster.Options{}).PlacementAddresses(), false)
-	addCleanup := t.Cleanup
+	// endLeader sends request, waits for the exit of the node, restarts it and returns its log.
+	endLeader := func(s *session, request fatalRequest) string {
+		node := &info.Nodes[slices.IndexFunc(info.Nodes, func(node launcher.NodeInfo) bool { return node.Address == s.addresses[s.leader.StoreId] })]
+		require.NoError(s.t, os.Truncate(node.LogFile, 0))
+		// A background thread can panic after the reply.
+		_, _ = s.sendRequest(request.build(s, s.makeKey("k")))
+		s.waitUntil("the exit of "+node.Name, func() bool { return syscall.Kill(node.PID, 0) != nil })
+		output, err := os.ReadFile(node.LogFile)
+		require.NoError(s.t, err)
+
+		restarted := &launcher.Node{NodeInfo: *node}
+		require.NoError(s.t, restarted.Start())
+		t.Cleanup(restarted.Kill)
+		node.PID = restarted.PID
+		s.waitUntil("the restart of "+node.Name, func() bool { return formatAnswer(s.sendRequest(&kvrpcpb.GetLockWaitInfoRequest{})) == "" })
+		return string(output)
+	}
 	for _, request := range fatalRequests {
 		t.Run(request.name, func(t *testing.T) {
 			s := kvbridge.openSession(t, request.name, kvbridge.getTimestamp(t))
 			require.Regexp(t, request.pattern, formatAnswer(s.sendRequest(request.build(s, s.makeKey("k")))))
 
-			s = tikv.openSession(t, request.name, tikv.getTimestamp(t))
-			node := &info.Nodes[slices.IndexFunc(info.Nodes, func(node launcher.NodeInfo) bool { return node.Address == s.addresses[s.leader.StoreId] })]
-			require.NoError(t, os.Truncate(node.LogFile, 0))
-			// A background thread can panic after the reply.
-			_, _ = s.sendRequest(request.build(s, s.makeKey("k")))
-			s.waitUntil("the exit of "+node.Name, func() bool { return syscall.Kill(node.PID, 0) != nil })
-			output, err := os.ReadFile(node.LogFile)
-			require.NoError(t, err)
-
-			restarted := &launcher.Node{NodeInfo: *node}
-			require.NoError(t, restarted.Start())
-			addCleanup(restarted.Kill)
-			node.PID = restarted.PID
-			s.waitUntil("the restart of "+node.Name, func() bool { return formatAnswer(s.sendRequest(&kvrpcpb.GetLockWaitInfoRequest{})) == "" })
-			require.True(t, strings.Contains(string(output), "[FATAL]"), "%s ended without a panic", node.Name)
+			// TiKV's exit can precede the flush of its log. Every attempt must end it, and one must show the panic.
+			const maxAttemptCount = 3
+			for attempt := range maxAttemptCount {
+				s = tikv.openSession(t, fmt.Sprintf("%s_%d", request.name, attempt), tikv.getTimestamp(t))
+				if strings.Contains(endLeader(s, request), "[FATAL]") {
+					return
+				}
+			}
+			t.Fatalf("TiKV ended %d times without a panic", maxAttemptCount)
 		})
 	}
 }

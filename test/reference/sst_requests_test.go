@@ -1,9 +1,7 @@
 package reference
 
 import (
-	"errors"
 	"hash/crc32"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/util/codec"
 
+	"github.com/parvane/kvbridge/internal/adapter/backup/backuptest"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/sst"
 	"github.com/parvane/kvbridge/internal/format/sst/ssttest"
@@ -40,10 +39,6 @@ func startSSTCluster(t *testing.T, settings ...string) sstCluster {
 	}
 	info := tikvtest.Start(t, flags...)
 	return sstCluster{engine: connectEngine(t, info.PDAddresses, true), nodes: info.Nodes}
-}
-
-func newLocalBackend(directory string) *brpb.StorageBackend {
-	return &brpb.StorageBackend{Backend: &brpb.StorageBackend_Local{Local: &brpb.Local{Path: directory}}}
 }
 
 // commitVersions writes Puts and Deletes with transactions, at their own timestamps.
@@ -83,19 +78,14 @@ func (s *session) readPairs(request proto.Message) []*kvrpcpb.KvPair {
 // backUpRegion sends request for the session's region to its leader, and returns the files.
 func (s *session) backUpRegion(request *brpb.BackupRequest) (files ssttest.Files) {
 	directory := s.t.TempDir()
-	request.ClusterId, request.StorageBackend = s.pd.GetClusterID(s.t.Context()), newLocalBackend(directory)
+	request.ClusterId, request.StorageBackend = s.pd.GetClusterID(s.t.Context()), backuptest.NewLocalBackend(directory)
 	request.StartKey, request.EndKey, request.EndVersion = s.start, s.end, sstReadTS
 	if request.IsRawKv {
 		request.StartKey, request.EndKey, request.EndVersion = s.region.StartKey, s.region.EndKey, 0
 	}
-	stream, err := brpb.NewBackupClient(s.connections[s.leader.StoreId]).Backup(s.t.Context(), request)
+	responses, err := backuptest.ReadResponses(s.t.Context(), s.connections[s.leader.StoreId], request)
 	require.NoError(s.t, err)
-	for {
-		response, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return files
-		}
-		require.NoError(s.t, err)
+	for _, response := range responses {
 		require.Nil(s.t, response.Error)
 		for _, file := range response.Files {
 			content, summary := &files.Default, &files.DefaultSummary
@@ -108,6 +98,7 @@ func (s *session) backUpRegion(request *brpb.BackupRequest) (files ssttest.Files
 			require.NoError(s.t, err)
 		}
 	}
+	return files
 }
 
 // newSSTMeta describes a file whose keys lie in the session's region.
@@ -123,7 +114,7 @@ func (s *session) newSSTMeta(family string, file []byte) *import_sstpb.SSTMeta {
 func (s *session) downloadFile(family string, file []byte, adjust func(*import_sstpb.DownloadRequest)) *import_sstpb.SSTMeta {
 	directory := s.t.TempDir()
 	require.NoError(s.t, os.WriteFile(filepath.Join(directory, "file.sst"), file, 0o600))
-	request := &import_sstpb.DownloadRequest{Sst: *s.newSSTMeta(family, file), Name: "file.sst", StorageBackend: newLocalBackend(directory)}
+	request := &import_sstpb.DownloadRequest{Sst: *s.newSSTMeta(family, file), Name: "file.sst", StorageBackend: backuptest.NewLocalBackend(directory)}
 	if adjust != nil {
 		adjust(request)
 	}

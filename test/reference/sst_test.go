@@ -39,6 +39,11 @@ var backupCompressions = []brpb.CompressionType{brpb.CompressionType_LZ4, brpb.C
 // TestSSTFilesMatchTiKV exchanges files in both directions with a TiKV that has its default table options.
 func TestSSTFilesMatchTiKV(t *testing.T) {
 	cluster := startSSTCluster(t)
+	// These come first: a region's properties also count a flushed file of its neighbors that spans it.
+	for _, compression := range ssttest.Compressions {
+		name := "download-" + compression.String()
+		t.Run(name, func(t *testing.T) { checkDownload(cluster.openSession(t, name, sstReadTS), compression) })
+	}
 	for name, run := range map[string]func(*session){
 		"backup":     checkBackupFiles,
 		"golden":     cluster.checkGoldenFiles,
@@ -49,10 +54,6 @@ func TestSSTFilesMatchTiKV(t *testing.T) {
 		"fenced-put": checkFencedPut,
 	} {
 		t.Run(name, func(t *testing.T) { run(cluster.openSession(t, name, sstReadTS)) })
-	}
-	for _, compression := range ssttest.Compressions {
-		name := "download-" + compression.String()
-		t.Run(name, func(t *testing.T) { checkDownload(cluster.openSession(t, name, sstReadTS), compression) })
 	}
 }
 

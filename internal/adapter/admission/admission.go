@@ -14,6 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
+	"github.com/parvane/kvbridge/internal/base/memory"
 )
 
 // Class selects a command's budget. The budgets are separate so that commands that
@@ -33,7 +34,7 @@ const (
 	BulkRead
 	// BulkFinish is Finish on many keys. It shares Bulk's window, but not its budget.
 	BulkFinish
-	// queued is the new work that waits at the gate, before it is admitted to its own class.
+	// queued is the new work that waits at the limiter, before it is admitted to its own class.
 	queued
 	classCount
 )
@@ -44,8 +45,8 @@ const (
 	// keyOverheadBytes is charged for the working state of each key.
 	keyOverheadBytes = 256
 
-	// maxGateWait is well below the 30 s for which client-go waits for a response.
-	maxGateWait = 10 * time.Second
+	// maxLimiterWait is well below the 30 s for which client-go waits for a response.
+	maxLimiterWait = 10 * time.Second
 
 	// A window bounds the cost of the bulk commands that run beside a busy
 	// foreground. See journal/bulk-work.md.
@@ -73,6 +74,13 @@ var refusedCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "kvbridge_command_refused_total", Help: "Commands answered with ServerIsBusy because their class's budget, or their client's share of it, was in use.",
 }, []string{"class"})
 
+func init() {
+	// A series that starts at 0 lets a rate show its first increase.
+	for _, class := range classes {
+		refusedCounter.WithLabelValues(class.name)
+	}
+}
+
 // Client is what one client connection holds of the shared budgets.
 type Client struct {
 	shares  [classCount]fairshare.Share
@@ -97,33 +105,30 @@ func GetWaiterShare(ctx context.Context) *fairshare.Share {
 // Controller bounds the bytes of the commands in progress. Commands wait inside
 // the budget; beyond it they get ServerIsBusy, whose backoff sheds load.
 type Controller struct {
+	// GetBaseLatency, unless nil, returns the duration of a store commit that meets no queue. It must be set before the first Admit.
+	GetBaseLatency func() time.Duration
+
 	budgets [classCount]struct {
-		fairshare.Budget
+		memory.Account
 		// The padding gives each budget its own cache line.
-		_ [48]byte
+		_ [64]byte
 	}
 	// queues has nil for the foreground's classes.
-	queues       [classCount]*windowQueue
-	gate         *gate
-	writeLatency writeSamples
-	intakeDelay  latencySamples
-	// lastIntakeDelay is the mean of the last tick.
-	lastIntakeDelay atomic.Int64
-	// suspendedBytes is the budget of the permits between Suspend and Resume.
-	suspendedBytes atomic.Int64
-	// runningFinishCount counts the permits of the class Finish that are not suspended.
-	runningFinishCount atomic.Int64
+	queues  [classCount]*bulkQueue
+	limiter *concurrencyLimiter
+	// executionDelay is the highest report since the last tick, and lastExecutionDelay that of the last tick.
+	executionDelay, lastExecutionDelay atomic.Int64
 }
 
 // NewController returns a Controller with nothing in progress.
 func NewController() *Controller {
-	c := &Controller{gate: newGate()}
+	c := &Controller{limiter: newConcurrencyLimiter()}
 	for class, limits := range classes {
-		c.budgets[class].Capacity = limits.budgetBytes
+		c.budgets[class].Capacity, c.budgets[class].IsReserve = limits.budgetBytes, Class(class) == Finish || Class(class) == BulkFinish
 	}
-	writeWindow := newWindow(writeWindowSize, c)
-	for class, window := range map[Class]*window{Bulk: writeWindow, BulkFinish: writeWindow, BulkRead: newWindow(readWindowSize, c)} {
-		c.queues[class] = &windowQueue{window: window, head: semaphore.NewWeighted(1), transactions: map[uint64]*transactionQueue{}}
+	writeLimiter := newBulkLimiter(writeWindowSize, c)
+	for class, limiter := range map[Class]*bulkLimiter{Bulk: writeLimiter, BulkFinish: writeLimiter, BulkRead: newBulkLimiter(readWindowSize, c)} {
+		c.queues[class] = &bulkQueue{bulkLimiter: limiter, head: semaphore.NewWeighted(1), transactions: map[uint64]*transactionQueue{}}
 	}
 	return c
 }
@@ -145,6 +150,8 @@ type Command struct {
 	// NewWorkTS is the start timestamp of a transaction that is not known to hold
 	// locks, and otherwise 0. In overload such commands wait, oldest first.
 	NewWorkTS uint64
+	// Priority is that of the command's resource group, or 0. It precedes NewWorkTS in that order.
+	Priority uint64
 	// StartTS identifies the transaction of a bulk command. Transactions enter a window
 	// in round-robin order. All commands with 0 count as one transaction.
 	StartTS uint64
@@ -156,47 +163,40 @@ type Permit struct {
 	class      Class
 	share      *fairshare.Share
 	size       int64
-	// weight is a bulk command's part of its window, and slot a foreground command's part of the gate.
+	// weight is a bulk command's part of its window.
 	weight int64
-	slot   slot
-	// startTime and tickIndex are set for the class Write.
-	startTime   time.Time
-	tickIndex   int64
-	suspendTime time.Time
+	// isNewWork means that the command has a slot of the limiter.
+	isNewWork bool
 }
 
-// Admit reserves a command's budget. A bulk command waits for its window, and new work for the gate.
+// Admit reserves a command's budget. A bulk command waits for its window, and new work for the limiter.
 func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error) {
 	size := int64(commandOverheadBytes + ComputeRequestBytes(command.Keys, command.ValueBytes))
 	if command.Class.IsBulk() {
 		return c.admitBulk(ctx, command, size) // A window bounds the working state itself.
 	}
 	scheduler.AddRows(ctx, len(command.Keys))
-	held, err := c.passGate(ctx, command, size)
-	if err != nil {
-		return Permit{}, err
+	isNewWork := command.NewWorkTS != 0
+	if !isNewWork {
+		c.limiter.countOther()
+	} else if !c.limiter.tryEnter() {
+		if err := c.waitForLimiter(ctx, command, size); err != nil {
+			return Permit{}, err
+		}
 	}
-	return c.admitForeground(ctx, command.Class, size+int64(keyOverheadBytes*len(command.Keys)), held)
+	p, err := c.reserveBudget(ctx, command.Class, size+int64(keyOverheadBytes*len(command.Keys)))
+	if err == nil {
+		p.isNewWork = isNewWork
+	} else if isNewWork {
+		c.limiter.leave()
+	}
+	return p, err
 }
 
 // AdmitRangeWrite reserves the budget of taskCount commands of the class BulkFinish. It does not
 // wait for their turn, because the store work of a range deletion does not grow with its data.
 func (c *Controller) AdmitRangeWrite(ctx context.Context, taskCount int) (Permit, error) {
 	return c.reserveBudget(ctx, BulkFinish, int64(taskCount)*commandOverheadBytes)
-}
-
-// admitForeground admits a command that has passed the gate. On an error it releases held.
-func (c *Controller) admitForeground(ctx context.Context, class Class, size int64, held slot) (Permit, error) {
-	p, err := c.reserveBudget(ctx, class, size)
-	if err != nil {
-		c.gate.leave(held)
-		return Permit{}, err
-	}
-	if p.slot = held; class == Write {
-		p.startTime = time.Now()
-	}
-	p.startRunning()
-	return p, nil
 }
 
 func (c *Controller) reserveBudget(ctx context.Context, class Class, size int64) (Permit, error) {
@@ -217,6 +217,7 @@ func refuseCommand(class Class) error {
 
 func (c *Controller) admitBulk(ctx context.Context, command Command, size int64) (Permit, error) {
 	scheduler.Detach(ctx)
+	defer scheduler.BeginWait(ctx, scheduler.WaitAdmission).End()
 	p, err := c.reserveBudget(ctx, command.Class, size)
 	if err != nil {
 		return Permit{}, err
@@ -230,67 +231,32 @@ func (c *Controller) admitBulk(ctx context.Context, command Command, size int64)
 	return p, nil
 }
 
-func (c *Controller) passGate(ctx context.Context, command Command, size int64) (slot, error) {
-	if held, hasEntered := c.gate.tryEnter(command.NewWorkTS != 0); hasEntered {
-		return held, nil
-	}
+// waitForLimiter leaves a command on its loop. The ticks of overload control enforce its deadline.
+func (c *Controller) waitForLimiter(ctx context.Context, command Command, size int64) error {
+	defer scheduler.BeginWait(ctx, scheduler.WaitAdmission).End()
 	p, err := c.reserveBudget(ctx, queued, size)
 	if err != nil {
-		return slot{}, err
+		return err
 	}
 	defer p.Release()
-	waiter, deadline := c.gate.enqueue(command.NewWorkTS), time.Now().Add(maxGateWait)
-	if waiter.isGranted.Suspend(ctx) {
-		return <-waiter.granted, nil
+	deadline := time.Now().Add(maxLimiterWait)
+	if own, isSet := ctx.Deadline(); isSet && own.Before(deadline) {
+		deadline = own
 	}
-	timeout := time.NewTimer(time.Until(deadline))
-	defer timeout.Stop()
-	select {
-	case held := <-waiter.granted:
-		return held, nil
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-timeout.C:
-		err = refuseCommand(queued)
+	waiter := c.limiter.enqueue(computeRank(command.NewWorkTS, command.Priority), deadline)
+	if !waiter.isDequeued.SuspendWithoutLimit(ctx) {
+		select {
+		case <-waiter.dequeued:
+		case <-ctx.Done():
+			c.limiter.cancel(waiter)
+		}
 	}
-	c.gate.cancel(waiter)
-	return slot{}, err
-}
-
-// Suspend excludes a foreground write from the gate and from the load samples until
-// Resume, which must precede Release. The write keeps its budget.
-func (p *Permit) Suspend() {
-	p.suspendTime = time.Now()
-	p.controller.suspendedBytes.Add(p.size)
-	p.stopRunning()
-	p.controller.gate.leave(p.slot)
-}
-
-// Resume ends a Suspend. It does not wait for the gate, because the write holds latches.
-func (p *Permit) Resume() {
-	p.startTime = p.startTime.Add(time.Since(p.suspendTime))
-	p.controller.suspendedBytes.Add(-p.size)
-	p.startRunning()
-	p.slot, _ = p.controller.gate.tryEnter(false)
-}
-
-func (p *Permit) startRunning() {
-	switch p.class {
-	case Write:
-		p.tickIndex = p.controller.writeLatency.startWrite()
-	case Finish:
-		p.controller.runningFinishCount.Add(1)
+	if waiter.isAdmitted {
+		return nil
+	} else if err := ctx.Err(); err != nil {
+		return err
 	}
-}
-
-// stopRunning records no latency sample.
-func (p *Permit) stopRunning() {
-	switch p.class {
-	case Write:
-		p.controller.writeLatency.runningCount.Add(-1)
-	case Finish:
-		p.controller.runningFinishCount.Add(-1)
-	}
+	return refuseCommand(queued)
 }
 
 // Release must be called once for each Permit that Admit returned without an error.
@@ -298,13 +264,10 @@ func (p Permit) Release() {
 	c := p.controller
 	if p.weight != 0 {
 		c.queues[p.class].capacity.Release(p.weight)
-	} else if p.class == Write {
-		c.writeLatency.endWrite(p.tickIndex, time.Since(p.startTime))
-	} else {
-		p.stopRunning()
 	}
-	c.budgets[p.class].Release(p.share, p.size)
-	c.gate.leave(p.slot)
+	if c.budgets[p.class].Release(p.share, p.size); p.isNewWork {
+		c.limiter.leave()
+	}
 }
 
 // ComputeRequestBytes returns the size of a command's keys and values.

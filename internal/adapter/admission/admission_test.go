@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/base/memory"
 )
 
 func TestOneClientExhaustsNoBudget(t *testing.T) {
@@ -20,4 +22,19 @@ func TestOneClientExhaustsNoBudget(t *testing.T) {
 		_, err := controller.Admit(WithClient(t.Context(), &Client{}), Command{Class: class})
 		require.NoError(t, err)
 	}
+}
+
+func TestFullProcessRefusesNewWorkAndNoCommit(t *testing.T) {
+	defer memory.SetProcessLimit(memory.SetProcessLimit(0))
+	controller := NewController()
+	countAdmitted := func(class Class) (count int64) {
+		for permit, err := controller.Admit(t.Context(), Command{Class: class}); err == nil; permit, err = controller.Admit(t.Context(), Command{Class: class}) {
+			t.Cleanup(permit.Release)
+			count++
+		}
+		return count
+	}
+	require.InDelta(t, 1024, countAdmitted(Write), 1)
+	require.InDelta(t, 1024, countAdmitted(Read), 1)
+	require.Equal(t, classes[Finish].budgetBytes/commandOverheadBytes, countAdmitted(Finish))
 }

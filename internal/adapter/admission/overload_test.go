@@ -2,21 +2,26 @@ package admission
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/base/queuedelay"
 )
 
 // loadModel is sessions that lock, prewrite and commit through several adapters, on
 // one store that runs storeConcurrency commands at a time in order of arrival.
+// An adapter measures the waits of its commands for those slots.
 type loadModel struct {
 	sessionCount, storeConcurrency int
 	storeLatency                   time.Duration
@@ -24,13 +29,22 @@ type loadModel struct {
 	seed uint64
 	// hasRandomTickPhases makes seed also delay each adapter's ticks by less than tickInterval.
 	hasRandomTickPhases bool
+	// hasStaggeredSessions starts the sessions 1 ms apart. Otherwise the commands in a store end together.
+	hasStaggeredSessions bool
 	// isControlDisabled makes simulate run no ticks.
 	isControlDisabled bool
+	// clientLatency, unless 0, makes simulate model adapters that are short of CPU. The queue then precedes the limiter, a
+	// command takes no time after it, and a session takes clientLatency to send its next command.
+	clientLatency time.Duration
+	// adapterTimeOffset, unless 0, gives each adapter of simulate its own storeConcurrency slots, whose latency runs that far
+	// ahead of the previous adapter's. The commands after a transaction's first then go to random adapters.
+	adapterTimeOffset time.Duration
 }
 
 const (
 	adapterCount, commandsPerTransaction = 3, 3
-	warmUpDuration, measuredDuration     = 40 * time.Second, 20 * time.Second
+	// measuredDuration is a multiple of a transaction's duration, because sessions without a queue stay in lockstep.
+	warmUpDuration, measuredDuration = 40 * time.Second, 21 * time.Second
 	// busyBackoff is a session's delay after ServerIsBusy.
 	busyBackoff = time.Second
 )
@@ -40,6 +54,13 @@ func (m loadModel) drawTickPhase(random *rand.Rand) time.Duration {
 		return 0
 	}
 	return time.Duration(random.Int64N(tickInterval.Milliseconds())) * time.Millisecond
+}
+
+func (m loadModel) getStartDelay(sessionIndex int) time.Duration {
+	if !m.hasStaggeredSessions {
+		return 0
+	}
+	return time.Duration(sessionIndex) * time.Millisecond
 }
 
 // computeEfficiency returns commitCount as a share of the most commits that are possible in measuredDuration.
@@ -64,21 +85,24 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 		random := rand.New(rand.NewPCG(m.seed, 0))
 		offsets := random.Perm(offsetCount)
 		var controllers [adapterCount]*Controller
+		var storeQueues [adapterCount]queuedelay.Meter
 		for index := range controllers {
 			controllers[index] = NewController()
 			tickPhase := m.drawTickPhase(random)
 			go func() {
 				sleepUntilOffset(tickPhase, offsets[index])
-				controllers[index].RunOverloadControl(t.Context())
+				controllers[index].RunOverloadControl(t.Context(), func() (commit, read time.Duration) { return storeQueues[index].TakeDelay(), 0 })
 			}()
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		store := make(chan struct{}, m.storeConcurrency)
-		runCommand := func(controller *Controller, offset int, command Command) {
+		runCommand := func(adapterIndex uint64, offset int, command Command) {
 			for ctx.Err() == nil {
-				if permit, err := controller.Admit(ctx, command); err == nil {
+				if permit, err := controllers[adapterIndex].Admit(ctx, command); err == nil {
 					sleepUntilOffset(0, offset)
+					endWait := storeQueues[adapterIndex].BeginWait()
 					store <- struct{}{}
+					endWait()
 					sleepUntilOffset(m.storeLatency, offset)
 					<-store
 					permit.Release()
@@ -90,16 +114,18 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 		var lastTS atomic.Uint64
 		var commitCount, totalHoldTime atomic.Int64
 		var sessions sync.WaitGroup
-		for _, offset := range offsets[adapterCount:][:m.sessionCount] {
+		for index, offset := range offsets[adapterCount:][:m.sessionCount] {
 			sessions.Go(func() {
-				sleepUntilOffset(0, offset)
+				sleepUntilOffset(m.getStartDelay(index), offset)
 				for ctx.Err() == nil {
 					startTS := lastTS.Add(1)
-					controller := controllers[startTS%adapterCount]
-					runCommand(controller, offset, Command{Class: Write, NewWorkTS: startTS})
+					adapterIndex := startTS % adapterCount
+					runCommand(adapterIndex, offset, Command{Class: Write, NewWorkTS: startTS})
+					controllers[adapterIndex].AddLockHolder(startTS)
 					lockTime := time.Now()
-					runCommand(controller, offset, Command{Class: Write})
-					runCommand(controller, offset, Command{Class: Finish})
+					runCommand(adapterIndex, offset, Command{Class: Write})
+					runCommand(adapterIndex, offset, Command{Class: Finish})
+					controllers[adapterIndex].RemoveLockHolder(startTS)
 					commitCount.Add(1)
 					totalHoldTime.Add(int64(time.Since(lockTime)))
 				}
@@ -114,7 +140,8 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 		sessions.Wait()
 		time.Sleep(2 * idleDuration)
 		for _, controller := range controllers {
-			require.False(t, controller.gate.isActive.Load())
+			require.False(t, controller.limiter.isLimited.Load())
+			require.Zero(t, controller.limiter.getRunningCount())
 			require.Zero(t, controller.getForegroundBytes()+controller.GetUsedBytes(queued))
 		}
 	})
@@ -135,68 +162,32 @@ func TestSlowStoreWithSpareCapacityIsNotThrottled(t *testing.T) {
 	require.Greater(t, efficiency, 0.98)
 }
 
-// The latencies are those of FoundationDB on separate machines, from idle to 15,000 transactions a second.
-func TestLatencyBelowPeakRateDoesNotActivateGate(t *testing.T) {
-	control, now := overloadControl{gate: newGate()}, time.Unix(0, 0)
-	isActivatedBy := func(latency time.Duration) bool {
-		for range time.Minute / tickInterval {
-			now = now.Add(tickInterval)
-			if control.tick(now, loadSample{latency: latency}); control.gate.isActive.Load() {
-				return true
-			}
-		}
-		return false
-	}
-	for _, latency := range []time.Duration{8 * time.Millisecond, 34 * time.Millisecond, 47 * time.Millisecond} {
-		require.False(t, isActivatedBy(latency), "latency %v", latency)
-	}
-	require.True(t, isActivatedBy(time.Second))
+// singleSlotLimit admits a command once the slot of the previous one has been half released.
+const singleSlotLimit = 1.5
+
+// releaseSlot ends permit, and lets the limiter reuse its slot.
+func releaseSlot(permit Permit) {
+	permit.Release()
+	time.Sleep(2 * releaseDelay)
+	permit.controller.limiter.poll()
 }
 
-func TestRemoteStoreIsProbedAgainOnlyAfterLimitCollapses(t *testing.T) {
-	const runningCount = 1500
-	control, now := overloadControl{gate: newGate()}, time.Unix(0, 0)
-	countProbes := func(baseLatency, loadedLatency time.Duration) (probeCount int) {
-		for range 3 * probeInterval / tickInterval {
-			sample := loadSample{latency: loadedLatency, writeBytes: runningCount * commandOverheadBytes}
-			wasProbing := control.probe != nil
-			if wasProbing {
-				sample = loadSample{latency: baseLatency}
-			} else if !control.gate.isActive.Load() {
-				sample.latency = time.Second
-			}
-			for control.gate.getQueuedCount() == 0 {
-				control.gate.enqueue(1)
-			}
-			now = now.Add(tickInterval)
-			if control.tick(now, sample); control.probe != nil && !wasProbing {
-				probeCount++
-			}
-		}
-		return probeCount
-	}
-	require.Equal(t, 1, countProbes(10*time.Millisecond, maxPeakLatency))
-	require.InDelta(t, runningCount, control.limit, 1)
-	require.Positive(t, countProbes(200*time.Millisecond, 600*time.Millisecond))
-	require.Equal(t, 600*time.Millisecond, control.target)
+// newFullController returns a controller whose limiter is at its limit, and one of the running commands.
+func newFullController(t *testing.T) (*Controller, Permit) {
+	c := NewController()
+	c.limiter.update(time.Now(), singleSlotLimit, 0, 0)
+	running, err := c.Admit(t.Context(), Command{NewWorkTS: 1})
+	require.NoError(t, err)
+	return c, running
 }
 
-func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
+func TestLimiterOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := NewController()
-		c.gate.isActive.Store(true)
-		var running Permit
-		for range minNewCommandCount {
-			var err error
-			running, err = c.Admit(t.Context(), Command{NewWorkTS: 1})
-			require.NoError(t, err)
-		}
+		c, running := newFullController(t)
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel() // A command that must wait then fails.
 		_, err := c.Admit(canceled, Command{NewWorkTS: 1})
 		require.ErrorIs(t, err, context.Canceled)
-		_, err = c.Admit(canceled, Command{Class: Write})
-		require.NoError(t, err)
 
 		results := map[uint64]chan error{20: make(chan error), 10: make(chan error)}
 		for _, startTS := range []uint64{20, 10} {
@@ -206,28 +197,103 @@ func TestGateOrdersNewWorkByAgeAndPassesLockHolders(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		running.Release()
+		for _, class := range []Class{Write, Finish} {
+			holder, err := c.Admit(canceled, Command{Class: class})
+			require.NoError(t, err)
+			holder.Release()
+		}
+		releaseSlot(running)
 		require.NoError(t, <-results[10])
+		c.limiter.update(time.Now().Add(maxLimiterWait), singleSlotLimit, 0, 0)
 		require.Equal(t, regionerror.NewBusy(), <-results[20])
-
-		// Commands that have run for two generations no longer count.
-		c.gate.update(0, true)
-		c.gate.update(0, true)
-		_, err = c.Admit(canceled, Command{NewWorkTS: 30})
-		require.NoError(t, err)
 	})
 }
 
-func TestNewWorkWaitsForGateOnItsLoop(t *testing.T) {
+func TestLimiterOrdersNewWorkByPriorityUnlessItIsMuchOlder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, loop := NewController(), scheduler.NewLoop()
-		defer loop.Close()
-		c.gate.isActive.Store(true)
-		var running Permit
-		for range minNewCommandCount {
-			running, _ = c.Admit(t.Context(), Command{NewWorkTS: 1})
+		const second, low, high = 1000 << 18, 1, 16
+		c, running := newFullController(t)
+		expectedOrder := []Command{
+			{NewWorkTS: 80 * second, Priority: low},
+			{NewWorkTS: 105 * second, Priority: high},
+			{NewWorkTS: 106 * second, Priority: math.MaxUint64},
+			{NewWorkTS: 100 * second},
+			{NewWorkTS: 101 * second, Priority: defaultPriority},
+			{NewWorkTS: 95 * second, Priority: low},
 		}
-		time.AfterFunc(time.Millisecond, running.Release)
+		var order []Command
+		for _, command := range slices.Backward(expectedOrder) {
+			go func() {
+				permit, err := c.Admit(t.Context(), command)
+				assert.NoError(t, err)
+				order = append(order, command)
+				releaseSlot(permit)
+			}()
+			synctest.Wait()
+		}
+		releaseSlot(running)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, expectedOrder, order)
+	})
+}
+
+// The commands that fill the limit can be long scans, or wait for one row.
+func TestCommandsThatNeverEndDoNotStarveNewWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewController()
+		go c.RunOverloadControl(t.Context(), func() (commit, read time.Duration) { return time.Second, 0 })
+		for range 100 {
+			_, err := c.Admit(t.Context(), Command{NewWorkTS: 1})
+			require.NoError(t, err)
+		}
+		time.Sleep(2 * overloadDuration)
+		require.False(t, c.limiter.tryEnter())
+		startTime := time.Now()
+		_, err := c.Admit(t.Context(), Command{NewWorkTS: 1})
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(startTime), tickInterval)
+	})
+}
+
+func TestOverloadByOtherCommandsLeavesNewWorkAShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const otherRate = 20_000
+		c := NewController()
+		go c.RunOverloadControl(t.Context(), func() (commit, read time.Duration) { return time.Second, 0 })
+		var newCount atomic.Int64
+		for range 50 {
+			go func() {
+				for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+					if permit, err := c.Admit(t.Context(), Command{NewWorkTS: 1}); err == nil {
+						newCount.Add(1)
+						permit.Release()
+					}
+				}
+			}()
+		}
+		for range 10 {
+			newCount.Store(0)
+			for range 1000 {
+				for range otherRate / 1000 {
+					permit, _ := c.Admit(t.Context(), Command{Class: Write})
+					permit.Release()
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+		require.InEpsilon(t, otherRate/maxOtherRatio, newCount.Load(), 0.2)
+		t.Cleanup(func() { time.Sleep(time.Second) })
+	})
+}
+
+func TestNewWorkWaitsForLimiterOnItsLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wait = 5 * scheduler.MaxSuspension
+		loop := scheduler.NewLoop()
+		defer loop.Close()
+		c, running := newFullController(t)
+		time.AfterFunc(wait-2*releaseDelay, func() { releaseSlot(running) })
 		var err error
 		var isOnLoop bool
 		startTime := time.Now()
@@ -237,6 +303,37 @@ func TestNewWorkWaitsForGateOnItsLoop(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.True(t, isOnLoop)
-		require.Equal(t, time.Millisecond, time.Since(startTime))
+		require.Equal(t, wait, time.Since(startTime))
 	})
+}
+
+func TestNewWorkOnItsLoopLeavesLimiterAtItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := scheduler.NewLoop()
+		defer loop.Close()
+		c, _ := newFullController(t)
+		time.AfterFunc(time.Second, func() { c.limiter.update(time.Now(), singleSlotLimit, 0, 0) })
+		var err error
+		loop.Do(t.Context(), func(ctx context.Context) {
+			var timeout scheduler.Timeout
+			timeout.Start(ctx, time.Second)
+			defer timeout.Stop()
+			_, err = c.Admit(&timeout, Command{NewWorkTS: 2})
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestAdmissionWithoutOverloadNeedsNoAllocationAndNoMutex(t *testing.T) {
+	c, ctx := NewController(), WithClient(t.Context(), &Client{})
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	for _, command := range []Command{{Class: Read, NewWorkTS: 1}, {Class: Write, NewWorkTS: 1}, {Class: Finish}} {
+		require.Zero(t, testing.AllocsPerRun(100, func() {
+			permit, _ := c.Admit(ctx, command)
+			c.AddLockHolder(1)
+			c.RemoveLockHolder(1)
+			permit.Release()
+		}))
+	}
 }

@@ -11,14 +11,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 var seedCount = flag.Uint64("seeds", 16, "number of seeds that each loadModel is simulated with, starting at 0")
 
-// knownBugSeedCount bounds an expected failure's search for a seed that shows its bug.
-const knownBugSeedCount = 100
+// wideSeedCount applies to the models whose past bugs appeared with few seeds.
+const wideSeedCount = 100
 
 // findViolation returns the first error of check, for model with each seed below endSeed.
 func findViolation(model loadModel, endSeed uint64, check func(loadModel) error) error {
@@ -45,6 +43,10 @@ func TestOverloadLimitsHoldInManyEventOrders(t *testing.T) {
 		{2000, 30, 20 * time.Millisecond, 0.9, 300 * time.Millisecond},
 		{1000, 40, 20 * time.Millisecond, 0.9, 300 * time.Millisecond},
 		{500, 16, 20 * time.Millisecond, 0.9, 300 * time.Millisecond},
+		{1000, 16, 20 * time.Millisecond, 0.9, 300 * time.Millisecond},
+		{300, 12, 20 * time.Millisecond, 0.9, 300 * time.Millisecond},
+		{250, 16, 20 * time.Millisecond, 0.9, 300 * time.Millisecond},
+		{400, 2, 20 * time.Millisecond, 0.9, 500 * time.Millisecond},
 		{1000, 1000, 250 * time.Millisecond, 0.98, 501 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprintf("%d sessions, concurrency %d", test.sessionCount, test.storeConcurrency), func(t *testing.T) {
@@ -62,7 +64,7 @@ func TestOverloadLimitsHoldInManyEventOrders(t *testing.T) {
 }
 
 func TestSimulationIsDeterministicAndAgreesWithGoroutines(t *testing.T) {
-	model := loadModel{sessionCount: 500, storeConcurrency: 16, storeLatency: 20 * time.Millisecond}
+	model := loadModel{sessionCount: 500, storeConcurrency: 16, storeLatency: 20 * time.Millisecond, hasStaggeredSessions: true}
 	expectedEfficiency, expectedHoldTime := model.measure(t)
 	efficiency, holdTime := model.simulate(t, model.getConstantLatency)
 	require.InEpsilon(t, expectedEfficiency, efficiency, 0.01)
@@ -75,24 +77,14 @@ func TestSimulationIsDeterministicAndAgreesWithGoroutines(t *testing.T) {
 	require.NotEqual(t, holdTime, otherHoldTime)
 }
 
-// Of the seeds below 400, only this one fails TestOverloadLimitsHoldInManyEventOrders.
-func TestLimitAfterProvisionalTargetKeepsLocksBrief(t *testing.T) {
-	model := loadModel{sessionCount: 2000, storeConcurrency: 30, storeLatency: 20 * time.Millisecond, seed: 172}
-	knownbug.Expect(t, "overload control takes the other adapters' load after a probe for a slow store", checkSimulatedHoldTime(t, model))
-}
-
 func TestOverloadWithLatencyAboveOneSecondKeepsLocksBrief(t *testing.T) {
+	t.Parallel()
 	// In order of arrival, each command would take 1.25 s.
 	model := loadModel{sessionCount: 1000, storeConcurrency: 16, storeLatency: 20 * time.Millisecond, hasRandomTickPhases: true}
-	violation := findViolation(model, knownBugSeedCount, func(model loadModel) error { return checkSimulatedHoldTime(t, model) })
-	knownbug.Expect(t, "overload control misses a backlog of over a second in some event orders", violation)
-}
-
-func checkSimulatedHoldTime(t *testing.T, model loadModel) error {
-	if _, holdTime := model.simulate(t, model.getConstantLatency); holdTime >= 300*time.Millisecond {
-		return fmt.Errorf("locks are held for %v", holdTime)
+	for model.seed = range max(*seedCount, wideSeedCount) {
+		_, holdTime := model.simulate(t, model.getConstantLatency)
+		require.Less(t, holdTime, 300*time.Millisecond, "seed %d", model.seed)
 	}
-	return nil
 }
 
 // simulateJitter returns the throughput and the hold time of model, relative to those without overload control.
@@ -129,18 +121,83 @@ func TestStoreWithModerateJitterKeepsItsThroughput(t *testing.T) {
 
 func TestStoreWithWideJitterKeepsItsThroughput(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "overload control throttles a store whose latency varies widely",
-		checkThroughputWithJitter(t, knownBugSeedCount, 20*time.Millisecond, 600*time.Millisecond))
+	require.NoError(t, checkThroughputWithJitter(t, max(*seedCount, wideSeedCount), 20*time.Millisecond, 600*time.Millisecond))
 }
 
 func TestOverloadOfStoreWithWideJitterKeepsLocksBrief(t *testing.T) {
 	t.Parallel()
 	model := loadModel{sessionCount: 2000, storeConcurrency: 40, storeLatency: 5 * time.Millisecond}
-	violation := findViolation(model, knownBugSeedCount, func(model loadModel) error {
-		if _, ratio := simulateJitter(t, model, 60*time.Millisecond); ratio >= 0.5 {
-			return fmt.Errorf("the hold time is %.0f%% of that without control", 100*ratio)
+	require.NoError(t, findViolation(model, max(*seedCount, wideSeedCount), func(model loadModel) error {
+		if throughputRatio, holdTimeRatio := simulateJitter(t, model, 60*time.Millisecond); throughputRatio <= 0.9 || holdTimeRatio >= 0.5 {
+			return fmt.Errorf("the throughput is %.0f%% and the hold time %.0f%% of those without control", 100*throughputRatio, 100*holdTimeRatio)
 		}
 		return nil
+	}))
+}
+
+// The store runs 600 commands at a time, so its capacity changes with its latency.
+func TestSaturatedStoreWithWideJitterKeepsItsThroughput(t *testing.T) {
+	t.Parallel()
+	var meanRatio float64
+	for seed := range *seedCount {
+		ratio, holdTimeRatio := simulateJitter(t, loadModel{sessionCount: 3000, storeConcurrency: 600, storeLatency: 20 * time.Millisecond, seed: seed}, 600*time.Millisecond)
+		assert.Less(t, holdTimeRatio, 0.6, "seed %d", seed)
+		meanRatio += ratio / float64(*seedCount)
+	}
+	require.Greater(t, meanRatio, 0.9)
+}
+
+// The measurement starts when the outage ends.
+func TestOutageLeavesNoLowLimit(t *testing.T) {
+	t.Parallel()
+	const outageStart, outageEnd = warmUpDuration - 6*time.Second, warmUpDuration
+	for _, sessionCount := range []int{300, 3000} {
+		model := loadModel{sessionCount: sessionCount, storeConcurrency: 300, storeLatency: 20 * time.Millisecond, hasRandomTickPhases: true}
+		efficiency, _ := model.simulate(t, func(elapsed time.Duration) time.Duration {
+			if elapsed >= outageStart && elapsed < outageEnd {
+				return outageEnd - elapsed
+			}
+			return model.storeLatency
+		})
+		require.Greater(t, efficiency, 0.98, "%d sessions", sessionCount)
+	}
+}
+
+// A limit on all running commands does not control this load, because it counts neither the queue nor the clients' time.
+func TestOverloadOfAdaptersKeepsLocksBrief(t *testing.T) {
+	t.Parallel()
+	for _, clientLatency := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond} {
+		// Without control, a command would wait for 0.5 s.
+		model := loadModel{sessionCount: 5000, storeConcurrency: 10, storeLatency: time.Millisecond, clientLatency: clientLatency, hasRandomTickPhases: true}
+		efficiency, holdTime := model.simulate(t, model.getConstantLatency)
+		require.Greater(t, efficiency, 0.95)
+		require.Less(t, holdTime, 2*clientLatency+100*time.Millisecond)
+	}
+}
+
+func TestOverloadOfAdaptersWithVaryingCapacityKeepsThroughput(t *testing.T) {
+	t.Parallel()
+	model := loadModel{sessionCount: 5000, storeConcurrency: 20, storeLatency: time.Millisecond, clientLatency: 5 * time.Millisecond}
+	throughputRatio, holdTimeRatio := simulateJitter(t, model, 4*time.Millisecond)
+	require.Greater(t, throughputRatio, 0.9)
+	require.Less(t, holdTimeRatio, 0.5)
+}
+
+// Each adapter in turn runs at a third of its speed, as in a garbage collection, while the others keep admitting transactions that need it.
+func TestSlowAdapterHoldsBackNewWorkOfOtherAdapters(t *testing.T) {
+	t.Parallel()
+	const period, slowDuration = 5100 * time.Millisecond, 700 * time.Millisecond
+	model := loadModel{
+		sessionCount: 6000, storeConcurrency: 4, storeLatency: time.Millisecond, clientLatency: 5 * time.Millisecond,
+		hasRandomTickPhases: true, adapterTimeOffset: period / adapterCount,
+	}
+	efficiency, holdTime := model.simulate(t, func(elapsed time.Duration) time.Duration {
+		if elapsed%period < slowDuration {
+			return 3 * model.storeLatency
+		}
+		return model.storeLatency
 	})
-	knownbug.Expect(t, "overload control misses the backlog of a store whose latency varies widely", violation)
+	// At the rate of the slowest adapter, the share would be 0.73.
+	require.Greater(t, efficiency/adapterCount, 0.73)
+	require.Less(t, holdTime, 150*time.Millisecond)
 }

@@ -35,7 +35,7 @@ func getExecutionLimit(request *kvrpcpb.Context) time.Duration {
 func (s *Service) admitWrite(ctx context.Context, command *writeCommand) (admission.Permit, error) {
 	request := admission.Command{
 		Class: command.class, Keys: command.keys, ValueBytes: command.valueBytes,
-		NewWorkTS: command.newWorkTS, StartTS: command.startTS}
+		NewWorkTS: command.newWorkTS, Priority: getPriority(command.context), StartTS: command.startTS}
 	if !command.class.IsBulk() {
 		return s.admission.Admit(ctx, request)
 	}

@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 // These sizes fill any window, and any budget.
@@ -72,6 +75,36 @@ func isClosed(channel <-chan struct{}) bool {
 	default:
 		return false
 	}
+}
+
+func TestBulkWindowGrowsWithTheBaseLatencyOfTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &meteredStore{DB: memkv.New()}
+		f := newFixtureWithOwnership(t, ownership.Config{DB: store, LeaseDuration: time.Hour})
+		defer f.holdPermit(admission.Read, 1<<20).Release()
+		countAdmitted := func() (count int) {
+			ctx, cancel := context.WithTimeout(f.ctx, time.Millisecond)
+			defer cancel()
+			for ; ; count++ {
+				permit, err := f.admission.Admit(ctx, admission.Command{Class: admission.Bulk, ValueBytes: 1 << 19})
+				if err != nil {
+					return count
+				}
+				defer permit.Release()
+			}
+		}
+		f.putKeys("value", []byte("a"))
+		store.peakQueryCount.Store(new(atomicmax.Value[int64]))
+		store.isMetering.Store(true)
+		// A latency that has just risen can be a queue, which more bulk work would lengthen.
+		for _, expectedCount := range []int{2, 2, 2 * 5} {
+			f.putKeys("value", []byte("a"))
+			require.Equal(t, expectedCount, countAdmitted())
+			f.advanceTime(61 * time.Second)
+		}
+		store.isMetering.Store(false)
+		time.Sleep(roundTripTime)
+	})
 }
 
 func TestOnlyLargeBatchGetsWaitForTheReadWindow(t *testing.T) {

@@ -150,7 +150,7 @@ func TestLockStormCostsCommitsPerTransactionNotPerReader(t *testing.T) {
 		}
 		require.NoError(t, group.Wait())
 		require.Empty(t, f.countValues(f.allocateTS()))
-		require.EqualValues(t, 1+3, f.store.commitCount.Load()-initialCommitCount, "one status check and three steps")
+		require.EqualValues(t, 1+2, f.store.commitCount.Load()-initialCommitCount, "one status check and two writes")
 		require.Empty(t, f.resolvers.leaders)
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
-	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
@@ -81,23 +80,23 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 		return err
 	}
 	e := executionPool.Get().(*execution)
-	if e.permit = permit; !command.class.IsBulk() {
+	if !command.class.IsBulk() {
 		e.group = s.stalls.beginWrite()
 	}
 	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, scheduler.WithoutCancel(ctx), command, startTime, &s.statusCache
-	e.inputs.UndecidedLocks = &s.undecidedLocks
+	e.inputs.UndecidedLocks, e.inputs.Records = &s.undecidedLocks, e
 	defer func() {
-		e.permit.Release()
+		permit.Release()
 		e.group.recordResult(err)
 		e.group.endWrite()
 		e.recycle()
 	}()
 	lookup := ownership.LookupOptions{
-		Key: command.keys[0], WriteBytes: admission.ComputeRequestBytes(command.keys, command.valueBytes), IsFlashback: command.isFlashback}
+		Key: command.keys[0], WriteBytes: admission.ComputeRequestBytes(command.keys, command.valueBytes), WriteKeyCount: len(command.keys), IsFlashback: command.isFlashback}
 	return s.runInRegion(ctx, command.context, lookup, func(region *ownership.Region) error {
 		e.owned, e.region = region, viewRegion(region, mvcc.Transactional)
 		for {
-			e.completion = nil
+			e.completion, e.unreadKeys = nil, nil
 			err := e.start(rule)
 			if span, needsSpan := errors.AsType[*txn.SpanUnknownError](err); needsSpan {
 				if err = e.scanSpan(span); err == nil {
@@ -109,8 +108,12 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 			} else if err != nil {
 				return err
 			}
+			e.prefetchUnreadKeys()
 			err = e.write.Wait()
-			if e.completion.OnOutcome(err); err != nil || e.write.DependsOnCommit() || e.completion.hasWaiter() {
+			if e.completion.OnOutcome(err); err == nil {
+				s.reportLockHolders(e.batch.GetEffects().LockChanges)
+			}
+			if err != nil || e.write.DependsOnCommit() || e.completion.hasWaiter() {
 				return err
 			}
 			return region.Range.Engine().ConfirmFence(ctx)
@@ -125,18 +128,19 @@ type execution struct {
 	command   writeCommand
 	startTime time.Time
 	inputs    txn.Inputs
-	permit    admission.Permit
 	// group is nil for a bulk command.
 	group *writeGroup
 
 	// The remaining fields belong to the current run of the rule.
 	owned  *ownership.Region
 	region txn.Region
-	writer changefeed.Writer
+	writer mvcc.Writer
 	batch  txn.Batch
 	write  *engine.PendingWrite
 	// completion is nil unless the write concerns a lock wait.
 	completion *completion
+	// unreadKeys are those for which MayHaveRecord has saved a read.
+	unreadKeys [][]byte
 }
 
 var executionPool = sync.Pool{New: func() any { return new(execution) }}
@@ -149,42 +153,23 @@ func (e *execution) recycle() {
 	}
 }
 
-// loadSample is a command's part in the measurement of the adapter's load.
-type loadSample interface {
-	Suspend()
-	Resume()
-}
-
-// waitForLatches suspends sample while write waits for other small commands. The queue
-// of one key is neither an outage nor an overload of the adapter.
-func waitForLatches(write *engine.PendingWrite, sample loadSample) error {
+// waitForLatches leaves e.group while write waits for other small commands. The queue of one key is no outage.
+func (e *execution) waitForLatches(write *engine.PendingWrite) error {
 	for {
 		isBlocked, isContended := write.CheckLatches()
 		if !isBlocked {
 			return nil
 		} else if isContended {
-			sample.Suspend()
+			e.group.endWrite()
 		}
 		err := write.WaitForLatch()
 		if isContended {
-			sample.Resume()
+			e.group = e.service.stalls.beginWrite()
 		}
 		if err != nil {
 			return err
 		}
 	}
-}
-
-// Suspend implements loadSample.
-func (e *execution) Suspend() {
-	e.group.endWrite()
-	e.permit.Suspend()
-}
-
-// Resume implements loadSample.
-func (e *execution) Resume() {
-	e.group = e.service.stalls.beginWrite()
-	e.permit.Resume()
 }
 
 // start runs rule once and begins the commit of its writes.
@@ -205,7 +190,7 @@ func (e *execution) start(rule writeRule) error {
 		return err
 	}
 	defer write.Discard()
-	if err := waitForLatches(write, e); err != nil {
+	if err := e.waitForLatches(write); err != nil {
 		return err
 	}
 	var committed []uint64
@@ -213,9 +198,9 @@ func (e *execution) start(rule writeRule) error {
 		if limit := command.context.GetMaxExecutionDurationMs(); limit != 0 && uint64(time.Since(e.startTime).Milliseconds()) >= limit {
 			return regionerror.NewDeadlineExceeded()
 		}
-		e.writer = changefeed.Writer{Writer: writer, Registry: e.service.config.Changes, Range: e.owned.Range}
+		e.writer = writer
 		e.inputs.MaxCollectedTS = e.owned.Range.Engine().GetMaxCollectedTS()
-		e.batch.Reset(&e.writer, e.inputs, &e.region, keys)
+		e.batch.Reset(e.writer, e.inputs, &e.region, keys)
 		wait, err := rule(&e.batch)
 		effects, err := e.applyBatch(&e.batch, err, command.context)
 		if err != nil {
@@ -288,6 +273,17 @@ func (e *execution) scanSpan(span *txn.SpanUnknownError) error {
 	return err
 }
 
+// reportLockHolders tells overload control which transactions have acquired or released locks.
+func (s *Service) reportLockHolders(changes []txn.LockChange) {
+	for _, change := range changes {
+		if change.IsAcquisition {
+			s.admission.AddLockHolder(change.Lock.StartTS)
+		} else if change.Lock == nil {
+			s.admission.RemoveLockHolder(change.StartTS)
+		}
+	}
+}
+
 // takeWaiters adds the waiters that changes concern to e.completion. It runs under the latches.
 func (e *execution) takeWaiters(changes []txn.LockChange) {
 	waits := e.service.waits
@@ -322,7 +318,7 @@ func (e *execution) grantLock(wakeUp *lockwait.WakeUp) {
 		return
 	}
 	var batch txn.Batch
-	batch.Reset(&e.writer, e.inputs, &e.region, [][]byte{waiter.Mutation.Key})
+	batch.Reset(e.writer, e.inputs, &e.region, [][]byte{waiter.Mutation.Key})
 	result, blocker, err := txn.ResumePessimisticLock(&batch, waiter.Request)
 	effects, err := e.applyBatch(&batch, err, waiter.Request.Context)
 	switch _, keyError, _ := txn.SplitError(err); {
@@ -330,6 +326,7 @@ func (e *execution) grantLock(wakeUp *lockwait.WakeUp) {
 		wakeUp.SetResult(nil, err)
 	case err == nil && blocker == nil:
 		wakeUp.SetResult(result, nil)
+		e.service.reportLockHolders(effects.LockChanges)
 		e.takeWaiters(effects.LockChanges)
 	}
 }

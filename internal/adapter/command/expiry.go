@@ -8,6 +8,7 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/adapter/expiry"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/base/clock"
 )
@@ -60,7 +61,9 @@ func (s *Service) checkStatus(ctx context.Context, command writeCommand, startTS
 		case errors.Is(err, errTTLUnknown):
 			check.foundTTLMillis, err = new(s.config.Regions.FindLockTTL(ctx, startTS)), ctx.Err()
 		case errors.Is(err, errRollbackDeferred):
+			wait := scheduler.BeginWait(ctx, scheduler.WaitLock)
 			err = clock.Sleep(ctx, deferralPollInterval)
+			wait.End()
 		default:
 			return err
 		}

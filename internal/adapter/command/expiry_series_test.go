@@ -93,7 +93,7 @@ func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.
 	}
 }
 
-func TestLiveTransactionSurvivesHandOverAfterAnEarlierRollback(t *testing.T) {
+func TestLiveTransactionSurvivesRegionTransferAfterAnEarlierRollback(t *testing.T) {
 	runWithClock(t, func(t *testing.T, f *fixture) {
 		liveKey, earlierKey, successor := []byte("a"), []byte("z"), f.startSecondAdapter()
 		earlierTS := f.prewriteKeys("value", earlierKey)
@@ -101,7 +101,7 @@ func TestLiveTransactionSurvivesHandOverAfterAnEarlierRollback(t *testing.T) {
 		liveTS := f.prewriteKeys("value", liveKey)
 		f.stallCommits(8 * time.Second)
 		f.putKeys("value", []byte("other"))
-		f.handOverRegion(successor)
+		f.shutDownAndTransferRegion(successor)
 		require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(earlierKey, earlierTS).Action)
 		f.requireLateCommit(liveKey, liveTS, 10*time.Second)
 	})

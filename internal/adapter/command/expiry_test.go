@@ -226,8 +226,8 @@ func (f *fixture) transferRegion(key []byte, target *ownership.Manager) {
 	f.switchAdapter(target, regionID)
 }
 
-// handOverRegion shuts the adapter down, and directs further commands to successor.
-func (f *fixture) handOverRegion(successor *ownership.Manager) {
+// shutDownAndTransferRegion shuts the adapter down, and directs further commands to successor.
+func (f *fixture) shutDownAndTransferRegion(successor *ownership.Manager) {
 	f.Close()
 	require.NoError(f.t, f.config.Regions.Shutdown(f.ctx))
 	f.switchAdapter(successor, f.context.RegionId)
@@ -261,7 +261,7 @@ func (f *fixture) startSecondAdapter() *ownership.Manager {
 	return regions
 }
 
-func TestLiveTransactionSurvivesHandOverAfterOutage(t *testing.T) {
+func TestLiveTransactionSurvivesRegionTransferAfterOutage(t *testing.T) {
 	const outage = 45 * time.Second
 	for name, runOutage := range map[string]func(*fixture){
 		"write stall": func(f *fixture) {
@@ -280,7 +280,7 @@ func TestLiveTransactionSurvivesHandOverAfterOutage(t *testing.T) {
 				startTS := f.prewriteKeys("value", key)
 				runOutage(f)
 				f.advanceTime(4 * time.Second)
-				f.handOverRegion(successor)
+				f.shutDownAndTransferRegion(successor)
 				f.requireLateCommit(key, startTS, 10*time.Second)
 			})
 		})
@@ -289,14 +289,14 @@ func TestLiveTransactionSurvivesHandOverAfterOutage(t *testing.T) {
 
 // 2 s of the recovery period remain after a stall of 3 s, and the watermark then needs 1 s to reach the lock.
 // The stall is measured in rounds of 200 ms.
-func TestHandOverDefersRollbackOnlyForTheRemainingRecovery(t *testing.T) {
+func TestRegionTransferDefersRollbackOnlyForTheRemainingRecovery(t *testing.T) {
 	for stall, expectedDelay := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: 3 * time.Second} {
 		runWithClock(t, func(t *testing.T, f *fixture) {
 			key, successor := []byte("key"), f.startSecondAdapter()
 			f.stallCommits(stall)
 			startTS := f.prewriteKeys("value", key)
 			f.advanceTime(4 * time.Second)
-			f.handOverRegion(successor)
+			f.shutDownAndTransferRegion(successor)
 			startTime := time.Now()
 			require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
 			require.InDelta(t, expectedDelay, time.Since(startTime), float64(expectedDelay/2))

@@ -87,6 +87,16 @@ func TestDeposedAdapterAnswersNothingAfterHiddenPause(t *testing.T) {
 		"resolution without locks": func(f *fixture, lockTS uint64) (regionResponse, error) {
 			return f.KvResolveLock(f.ctx, &kvrpcpb.ResolveLockRequest{Context: f.context, StartVersion: lockTS + 1})
 		},
+		"deletion of an empty range": func(f *fixture, _ uint64) (regionResponse, error) {
+			return f.KvDeleteRange(f.ctx, &kvrpcpb.DeleteRangeRequest{Context: f.context, StartKey: []byte("x"), EndKey: []byte("y")})
+		},
+		"destruction of an empty range": func(f *fixture, _ uint64) (regionResponse, error) {
+			response, err := f.UnsafeDestroyRange(f.ctx, &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte("x"), EndKey: []byte("y")})
+			if response.GetError() != "" {
+				return &kvrpcpb.DeleteRangeResponse{RegionError: &errorpb.Error{Message: response.Error}}, err
+			}
+			return &kvrpcpb.DeleteRangeResponse{}, err
+		},
 		"commit without a lock": func(f *fixture, lockTS uint64) (regionResponse, error) {
 			request := &kvrpcpb.CommitRequest{Context: f.context, Keys: [][]byte{key}, StartVersion: lockTS, CommitVersion: lockTS + 1}
 			return f.KvCommit(f.ctx, request)

@@ -13,8 +13,18 @@ import (
 
 // RunBulk is an engine.BulkRunner. While the budget of bulk work is in use, it waits.
 func (s *Service) RunBulk(ctx context.Context, byteCount int, run func() error) error {
+	return s.runAdmitted(ctx, admission.Command{Class: admission.Bulk, ValueBytes: byteCount}, run)
+}
+
+// RunBulkRead is RunBulk for one page of a long scan.
+func (s *Service) RunBulkRead(ctx context.Context, byteCount int, read func() error) error {
+	return s.runAdmitted(ctx, admission.Command{Class: admission.BulkRead, ValueBytes: byteCount}, read)
+}
+
+// runAdmitted calls run with a permit, and waits where a client's command would be refused.
+func (s *Service) runAdmitted(ctx context.Context, command admission.Command, run func() error) error {
 	for attempt := 0; ; attempt++ {
-		permit, err := s.admission.Admit(ctx, admission.Command{Class: admission.Bulk, ValueBytes: byteCount})
+		permit, err := s.admission.Admit(ctx, command)
 		if err == nil {
 			defer permit.Release()
 			return run()

@@ -80,7 +80,7 @@ func TestLatchContentionThrottlesNoOtherKey(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			prewrites.Go(func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), nil, []byte("hot"))) })
 		}
-		f.requireOpenGate()
+		f.requireNoOverloadLimit()
 	})
 }
 
@@ -152,11 +152,11 @@ func TestRawLatchContentionThrottlesNoOtherKey(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			writes.Go(func() { assert.NoError(t, f.putRawKeys(1, []byte("hot"))) })
 		}
-		f.requireOpenGate()
+		f.requireNoOverloadLimit()
 	})
 }
 
-func (f *fixture) requireOpenGate() {
+func (f *fixture) requireNoOverloadLimit() {
 	for range 50 {
 		canceled, cancel := context.WithCancel(f.ctx)
 		cancel() // A command that must wait then fails.

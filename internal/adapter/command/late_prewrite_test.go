@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
@@ -25,7 +26,7 @@ func TestLatePrewriteOfUnlockedKeyFailsAfterDecidingRollback(t *testing.T) {
 		"two-phase primary below a newer commit":    {isPrimary: true, hasNewerCommit: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runWithNewAndOldOwner(t, func(t *testing.T, f *fixture) {
 				key, startTS := []byte("index"), f.allocateTS()
 				request := f.buildPrewrite(startTS, []byte("late"), key)
 				if test.isPrimary {
@@ -65,7 +66,7 @@ func TestLatePrewriteOfCommittedKeyWritesNothingWithoutStatusCache(t *testing.T)
 		"one phase below a newer commit": {tryOnePC: true, hasNewerCommit: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runWithNewAndOldOwner(t, func(t *testing.T, f *fixture) {
 				key, startTS, expectedValue := []byte("index"), f.allocateTS(), "late"
 				request := f.buildPrewrite(startTS, []byte(expectedValue), key)
 				request.ForUpdateTs, request.UseAsyncCommit, request.TryOnePc = f.allocateTS(), test.useAsyncCommit, test.tryOnePC
@@ -131,4 +132,76 @@ func TestPrewriteOfUnlockedKeysReadsNoHistoryBelowForUpdateTS(t *testing.T) {
 		require.LessOrEqual(t, int(store.pairCount.Load()), 2*len(keys))
 		require.Len(t, f.scanAllLocks(), len(keys))
 	})
+}
+
+// runWithNewAndOldOwner runs test in a new region, and in one that is older than maxTimestampDrift.
+func runWithNewAndOldOwner(t *testing.T, test func(*testing.T, *fixture)) {
+	for _, age := range []time.Duration{0, 2 * maxTimestampDrift} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.ageRegion(age)
+			test(t, f)
+		})
+	}
+}
+
+func (f *fixture) ageRegion(age time.Duration) {
+	f.countValues(f.allocateTS()) // It opens the region.
+	f.lastTS.Store(addDuration(f.lastTS.Load(), age))
+	f.countValues(f.allocateTS())
+}
+
+func (f *fixture) buildUnlockedPrewrite(startTS uint64, key []byte) *kvrpcpb.PrewriteRequest {
+	request := f.buildPrewrite(startTS, []byte("new"), key)
+	request.Context, request.ForUpdateTs, request.UseAsyncCommit = f.buildContext(key), startTS, true
+	request.PessimisticActions = []kvrpcpb.PrewriteRequest_PessimisticAction{kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK}
+	return request
+}
+
+func TestPrewriteOfColdUnlockedKeyOverlapsItsReadWithItsCommit(t *testing.T) {
+	for age, expectedCount := range map[time.Duration]int{0: 2, 2 * maxTimestampDrift: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			store, keys := &meteredStore{DB: memkv.New()}, buildKeys(bulkKeyCount)
+			store.peakQueryCount.Store(new(atomicmax.Value[int64]))
+			f := newFixtureWithCache(t, store, 1)
+			f.putKeys("old", keys...) // A bulk commit caches no head.
+			f.checkpointOpenRegions()
+			time.Sleep(time.Second)
+			f.ageRegion(age)
+			store.isMetering.Store(true)
+			startTS, startTime := f.allocateTS(), time.Now()
+			response, err := f.KvPrewrite(f.ctx, f.buildUnlockedPrewrite(startTS, keys[0]))
+			require.NoError(t, err)
+			require.NotZero(t, response.MinCommitTs)
+			require.Equal(t, expectedCount, int(time.Since(startTime)/roundTripTime), "round trips of the prewrite at age %v", age)
+			startTime = time.Now()
+			f.commitKeys(startTS, keys[0])
+			require.Equal(t, 1, int(time.Since(startTime)/roundTripTime), "round trips of the commit")
+			store.isMetering.Store(false)
+			require.Equal(t, map[string]int{"new": 1, "old": len(keys) - 1}, f.countValues(f.allocateTS()))
+			time.Sleep(roundTripTime)
+		})
+	}
+}
+
+func TestLatePrewriteFindsRollbackOfEarlierOwner(t *testing.T) {
+	for _, lead := range []time.Duration{0, maxTimestampDrift / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			store, key := memkv.New(), []byte("index")
+			first := newFixtureWithCache(t, store, 0)
+			startTS := addDuration(first.allocateTS(), lead)
+			first.context.RequestOrigin = kvrpcpb.RequestOrigin_RequestOriginTiDB
+			status, err := first.KvCheckSecondaryLocks(first.ctx, &kvrpcpb.CheckSecondaryLocksRequest{Context: first.context, Keys: [][]byte{key}, StartVersion: startTS})
+			require.NoError(t, err)
+			require.Equal(t, &kvrpcpb.CheckSecondaryLocksResponse{}, status)
+			first.config.Regions.Close()
+
+			second := newFixtureWithCache(t, store, 0)
+			second.ageRegion(2 * maxTimestampDrift)
+			response, err := second.KvPrewrite(second.ctx, second.buildUnlockedPrewrite(startTS, key))
+			require.NoError(t, err)
+			require.Nil(t, response.RegionError)
+			require.Len(t, response.Errors, 1)
+			require.Equal(t, kvrpcpb.WriteConflict_SelfRolledBack, response.Errors[0].GetConflict().GetReason())
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
 // leaderTable lets concurrent commands with the same id wait for the first, after which their own work
@@ -24,6 +25,8 @@ func (t *leaderTable[ID]) join(ctx context.Context, id ID) (isLeader bool, err e
 			t.leaders = make(map[ID]*future.Future)
 		}
 		t.leaders[id] = &future.Future{}
+	} else {
+		defer scheduler.BeginWait(ctx, scheduler.WaitLatch).End()
 	}
 	if t.mutex.Unlock(); !found || released.Suspend(ctx) {
 		return !found, nil

@@ -159,3 +159,16 @@ func TestSuspensionTestsCatchBugs(t *testing.T) {
 		},
 	})
 }
+
+func TestUnreadKeyTestsCatchBugs(t *testing.T) {
+	mutation.Suite{}.Run(t, []mutation.Bug{
+		{
+			Name: "prewrite misses a record of its own engine", File: "../engine/write.go", Test: "TestLatePrewriteOfUnlockedKeyFailsAfterDecidingRollback",
+			Original: "b.region.engine.recordTimes.addRecords(b.states)", Replacement: "",
+		},
+		{
+			Name: "prewrite misses a record of an earlier owner", File: "unread_keys.go", Test: "TestLatePrewriteFindsRollbackOfEarlierOwner",
+			Original: "addDuration(region.GetOwnedTS(), maxLead)", Replacement: "addDuration(region.GetOwnedTS(), 0*maxLead)",
+		},
+	})
+}

@@ -12,7 +12,7 @@ import (
 )
 
 func checkScriptRoundTrips(t *testing.T, shape dataShape, run func(*commandScript)) {
-	checkRoundTrips(t, shape.maxRoundTripCount, smallCacheBytes, func(f *fixture, measure func(string, func())) {
+	checkRoundTrips(t, shape.maxRoundTripCount, func(f *fixture, measure func(string, func())) {
 		run(&commandScript{fixture: f, dataShape: shape, keys: buildKeys(shape.keyCount), measure: measure})
 	})
 }

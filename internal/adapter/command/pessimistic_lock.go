@@ -99,7 +99,7 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 
 // attempt runs the request once. It sets either the response or the waiter.
 func (l *lockRequest) attempt(ctx context.Context) error {
-	isResumed := l.isBlocked
+	isResumed := l.isBlocked && txn.IsFair(l.request)
 	return l.service.runWrite(ctx, l.command, func(batch *txn.Batch) (_ *lockWait, err error) {
 		l.waiter = nil
 		var blocker *txn.Blocker
@@ -142,6 +142,25 @@ func (l *lockRequest) getWaitTimeout() time.Duration {
 func (l *lockRequest) setKeyResult(result *kvrpcpb.PessimisticLockKeyResult) {
 	l.response = &kvrpcpb.PessimisticLockResponse{Results: []*kvrpcpb.PessimisticLockKeyResult{result}}
 }
+
+// redirectMovedWaiters runs until ctx ends. No release reaches the waiters of a region that has moved, so they would wait for
+// their timeouts while later transactions take the row. Their next attempts get the region error instead.
+func (s *Service) redirectMovedWaiters(ctx context.Context) {
+	for ctx.Err() == nil {
+		view := s.config.Regions.Topology()
+		s.waits.ResumeWaiters(func(key []byte) bool {
+			owner, isKnown := s.config.Regions.GetOwnerByKey(key)
+			return isKnown && !owner.IsLocal
+		})
+		select {
+		case <-view.Superseded():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// HasHotKey is lockwait.Manager.HasHotKey.
+func (s *Service) HasHotKey(now time.Time) bool { return s.waits.HasHotKey(now) }
 
 // GetLockWaitInfo lists the lock requests that wait on this adapter.
 func (s *Service) GetLockWaitInfo(context.Context, *kvrpcpb.GetLockWaitInfoRequest) (*kvrpcpb.GetLockWaitInfoResponse, error) {

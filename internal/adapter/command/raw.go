@@ -195,10 +195,10 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	if err != nil {
 		return err
 	}
-	defer func() { permit.Release() }() // Resume changes permit.
+	defer permit.Release()
 	ctx = scheduler.WithoutCancel(ctx)
 	lookup := ownership.LookupOptions{
-		Key: computeRawLoadKey(command.Keys...), WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), IsBlindWrite: !command.IsAtomic,
+		Key: computeRawLoadKey(command.Keys...), WriteBytes: admission.ComputeRequestBytes(command.Keys, valueBytes), WriteKeyCount: len(command.Keys), IsBlindWrite: !command.IsAtomic,
 	}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
@@ -214,9 +214,6 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 				return err
 			}
 			defer write.Discard()
-			if err := waitForLatches(write, &permit); err != nil {
-				return err
-			}
 			err = write.Prepare(func(writer mvcc.Writer) error {
 				if command.condition != nil {
 					if isMet, err := command.condition(writer, &region); err != nil || !isMet {

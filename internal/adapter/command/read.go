@@ -70,7 +70,8 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 	if len(command.keys) >= bulkKeyCount {
 		command.class = admission.BulkRead
 	}
-	permit, err := s.admission.Admit(ctx, admission.Command{Class: command.class, Keys: command.keys, NewWorkTS: command.newWorkTS})
+	permit, err := s.admission.Admit(ctx, admission.Command{
+		Class: command.class, Keys: command.keys, NewWorkTS: command.newWorkTS, Priority: getPriority(command.context)})
 	if err != nil {
 		return err
 	}
@@ -81,6 +82,7 @@ func (s *Service) read(ctx context.Context, command readCommand, rule func(*txn.
 				state.reader = txn.NewReader(snapshot, viewRegion(region, command.options.Keyspace), command.context, command.options.Timestamp)
 				err := rule(&state.reader)
 				region.RecordRead(state.reader.ReadBytes)
+				region.RecordReadKeys(state.reader.ReadKeyCount)
 				return err
 			})
 		}
@@ -193,7 +195,7 @@ func (s *Service) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (respo
 // KvBatchGet reads several keys.
 func (s *Service) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
 	var details *kvrpcpb.ExecDetailsV2
-	pairs, err := s.claims.readOnceResolved(ctx, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
+	pairs, err := s.resolverLeases.readOnceResolved(ctx, request.Context, request.Version, func() (pairs []*kvrpcpb.KvPair, err error) {
 		err = s.readAt(ctx, "batch_get", request.Context, request.Version, newKeyLookup(request.Keys...), request.Keys, func(reader *txn.Reader) (err error) {
 			startTime := time.Now()
 			pairs, err = txn.BatchGet(reader, request)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,10 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
+	"github.com/parvane/kvbridge/internal/adapter/rangechange"
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -25,7 +27,7 @@ import (
 func startClusterService(t *testing.T, c *ownershiptest.Cluster) *Service {
 	getTimestamp := func(context.Context) (uint64, error) { return c.NextTimestamp(), nil }
 	service, err := NewService(Config{
-		Regions: c.ListAdapters()[0].Manager, GetTimestamp: getTimestamp, Changes: &changefeed.Registry{DB: c.Store, GetTimestamp: getTimestamp},
+		Regions: c.ListAdapters()[0].Manager, GetTimestamp: getTimestamp, Changes: &rangechange.Recorder{DB: c.Store, GetTimestamp: getTimestamp},
 		Dial: func(address string) (*grpc.ClientConn, error) {
 			return nil, fmt.Errorf("no command service at %s", address)
 		},
@@ -57,6 +59,61 @@ func TestUnsafeDestroyRangeOverManyRegionsFinishesWithinItsTimeout(t *testing.T)
 		for _, key := range keys {
 			require.Equal(t, start <= key && key < end, c.Get(key) == "", key)
 		}
+	})
+}
+
+// destroyDuring destroys regionCount regions with one row each, and calls disturb once their deletion has begun.
+// It returns the recorded range changes.
+func destroyDuring(t *testing.T, c *ownershiptest.Cluster, regionCount int, disturb func(*Service)) []topology.RangeChange {
+	service := startClusterService(t, c)
+	c.SplitEvenly(regionCount)
+	for index := range regionCount {
+		c.Put(ownershiptest.FormatKey(index), "value")
+	}
+	var hasBegun atomic.Bool
+	service.config.Changes.GetTimestamp = func(context.Context) (uint64, error) {
+		if !hasBegun.Swap(true) {
+			disturb(service)
+		}
+		return c.NextTimestamp(), nil
+	}
+	response, err := service.UnsafeDestroyRange(t.Context(), &kvrpcpb.UnsafeDestroyRangeRequest{StartKey: []byte("a"), EndKey: []byte("z")})
+	require.NoError(t, err)
+	require.Empty(t, response.Error)
+	synctest.Wait()
+	for index := range regionCount {
+		require.Empty(t, c.Get(ownershiptest.FormatKey(index)))
+	}
+	changes, err := topology.ReadRangeChanges(t.Context(), c.Store, 0)
+	require.NoError(t, err)
+	return changes
+}
+
+func TestUnsafeDestroyRangeAndOtherAdaptersDeletionsShareOneRecord(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1}, func(t *testing.T, c *ownershiptest.Cluster) {
+		key, responses := ownershiptest.FormatKey(7), make(chan *kvrpcpb.DeleteRangeResponse, 1)
+		changes := destroyDuring(t, c, 50, func(service *Service) {
+			go func() {
+				response, _ := service.KvDeleteRange(t.Context(), &kvrpcpb.DeleteRangeRequest{
+					Context: ownershiptest.NewContext(c.GetRoute(key), c.GetOwner(key)), StartKey: []byte(key), EndKey: []byte(key + "z")})
+				responses <- response
+			}()
+			time.Sleep(time.Second)
+		})
+		require.Equal(t, &kvrpcpb.DeleteRangeResponse{}, <-responses)
+		require.Len(t, changes, 1)
+		require.True(t, changes[0].HasBounds([]byte("a"), []byte("z")))
+	})
+}
+
+func TestUnsafeDestroyRangeCoversARegionThatSplitsMeanwhile(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1}, func(t *testing.T, c *ownershiptest.Cluster) {
+		key := ownershiptest.FormatKey(3) + "b"
+		destroyDuring(t, c, 10, func(*Service) {
+			c.Put(key, "value")
+			c.Split(key)
+		})
+		require.Empty(t, c.Get(key))
 	})
 }
 
@@ -123,7 +180,7 @@ func TestRepeatedUnsafeDestroyRangeGetsPastItsFinishedRegions(t *testing.T) {
 		attemptCount := 0
 		for isFinished := false; !isFinished; attemptCount++ {
 			require.Less(t, attemptCount, maxAttemptCount)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 42*storeLatency)
 			// The RPC itself ignores its client's timeout.
 			isFinished = (&rangeDestroyer{service: service}).destroyRegions(ctx, []byte{0}, []byte{0xff}) == nil
 			cancel()

@@ -17,7 +17,7 @@ import (
 // else in steps over the whole region.
 func (s *Service) KvResolveLock(ctx context.Context, request *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
 	id := resolverID{regionID: request.Context.GetRegionId(), startTS: request.StartVersion}
-	regionError, keyError, err := txn.SplitError(s.claims.trackResolution(id, func() error {
+	regionError, keyError, err := txn.SplitError(s.resolverLeases.trackResolution(id, func() error {
 		if len(request.Keys) == 0 {
 			return s.resolveRegion(ctx, id, request)
 		}

@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,14 +65,11 @@ type dataShape struct {
 	// spillsLocks makes the region read its locks from the store.
 	spillsLocks       bool
 	maxRoundTripCount int
-	// cacheBytes replaces smallCacheBytes.
-	cacheBytes int
 }
 
 func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
 	for _, shape := range []dataShape{
-		// With smallCacheBytes, its ResolveLock of many transactions takes 106 round trips.
-		{name: "large", keyCount: 2048, valueBytes: 64, versionCount: 3, maxRoundTripCount: 100, cacheBytes: engine.DefaultConfig().CacheBytes},
+		{name: "large", keyCount: 2048, valueBytes: 64, versionCount: 3, maxRoundTripCount: 75},
 		{name: "wide", keyCount: 512, valueBytes: 5000, versionCount: 3, maxRoundTripCount: 50},
 		{name: "old", keyCount: 256, valueBytes: 64, versionCount: 30, maxRoundTripCount: 100},
 		{name: "old inline values", keyCount: 256, valueBytes: 2000, versionCount: 12, lockRecordCount: 2, maxRoundTripCount: 100},
@@ -84,18 +80,18 @@ func TestRoundTripsAndQueriesInFlightOfEveryCommandAreBounded(t *testing.T) {
 		{name: "long history", keyCount: 2, valueBytes: 5000, versionCount: 400, maxRoundTripCount: 50},
 	} {
 		t.Run(shape.name, func(t *testing.T) {
-			checkRoundTrips(t, shape.maxRoundTripCount, cmp.Or(shape.cacheBytes, smallCacheBytes), func(f *fixture, measure func(string, func())) { runEveryCommand(f, shape, measure) })
+			checkRoundTrips(t, shape.maxRoundTripCount, func(f *fixture, measure func(string, func())) { runEveryCommand(f, shape, measure) })
 		})
 	}
 }
 
 // checkRoundTrips bounds the round trips and the queries in flight of each command that run passes to measure.
-func checkRoundTrips(t *testing.T, maxRoundTripCount, cacheBytes int, run func(f *fixture, measure func(name string, send func()))) {
+func checkRoundTrips(t *testing.T, maxRoundTripCount int, run func(f *fixture, measure func(name string, send func()))) {
 	// This is one part of a command's read, and the adapter's background reads.
 	const maxQueriesInFlight = 512 + 16
 	synctest.Test(t, func(t *testing.T) {
 		store := &meteredStore{DB: memkv.New()}
-		f := newFixtureWithCache(t, store, cacheBytes)
+		f := newFixtureWithCache(t, store, smallCacheBytes)
 		run(f, func(name string, send func()) {
 			f.checkpointOpenRegions()
 			startTime := time.Now()

@@ -8,6 +8,10 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
+// A write takes up to maxBatchKeyCount keys, which are several of TiKV's steps, so that
+// they share its store read and its commit. See journal/bulk-work.md.
+const maxBatchKeyCount = 8 * txn.StepKeyCount
+
 // stepRule makes progress on keys, and returns the length of the prefix that it has finished.
 type stepRule func(batch *txn.Batch, keys [][]byte) (keyCount int, err error)
 
@@ -29,6 +33,7 @@ type steppedCommand struct {
 func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
 	scheduler.Detach(ctx)
 	ctx = scheduler.WithoutCancel(ctx)
+	batchKeyCount := 2 * txn.StepKeyCount
 	for hasMore := true; hasMore; {
 		var keys [][]byte
 		err := s.read(ctx, command.read, func(reader *txn.Reader) (err error) {
@@ -42,7 +47,7 @@ func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
 		for len(keys) >= txn.StepKeyCount || (len(keys) > 0 && !hasMore) {
 			var keyCount int
 			step := command.write
-			step.keys = keys[:min(len(keys), txn.StepKeyCount)]
+			step.keys = keys[:min(len(keys), batchKeyCount)]
 			err := s.write(ctx, step, func(batch *txn.Batch) (err error) {
 				keyCount, err = command.rule(batch, step.keys)
 				return err
@@ -52,7 +57,17 @@ func (s *Service) runSteps(ctx context.Context, command steppedCommand) error {
 			} else if keyCount > 0 {
 				command.start, keys = kv.KeyAfter(keys[keyCount-1]), keys[keyCount:]
 			}
+			batchKeyCount = computeBatchKeyCount(len(step.keys), keyCount)
 		}
 	}
 	return nil
+}
+
+// computeBatchKeyCount returns the size of the write that follows one of keyCount keys, of which the
+// rule has finished finishedCount. The unfinished keys are read again, so the size follows the rule's limit in bytes.
+func computeBatchKeyCount(keyCount, finishedCount int) int {
+	if keyCount-finishedCount < txn.StepKeyCount {
+		finishedCount *= 2
+	}
+	return min(max(finishedCount, txn.StepKeyCount), maxBatchKeyCount)
 }

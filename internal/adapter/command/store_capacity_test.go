@@ -2,7 +2,6 @@ package command
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 const (
@@ -75,14 +73,13 @@ func TestPrewriteWithinRaisedEntryLimitEndsBeforeClientTimeout(t *testing.T) {
 		f.config.MaxEntryBytes = LargestMaxEntryBytes / scaleDivisor
 		// Existing rows among the keys keep one read from proving that all are absent.
 		f.putKeys("old", buildKeys(1000)...)
+		// The adapter's maintenance does this within a second of a region's load.
+		_, err := f.config.Regions.ListOpenRegions()[0].Range.PackPlainHeads(f.ctx)
+		require.NoError(t, err)
 		store.isEnabled.Store(true)
 		startTime := time.Now()
 		f.prewriteKeys("value", buildKeys(keyCount)...)
-		var violation error
-		if duration := time.Since(startTime); duration > clientTimeout {
-			violation = fmt.Errorf("a prewrite of %d keys takes %v, clientTimeout is %v", keyCount, duration, clientTimeout)
-		}
-		knownbug.Expect(t, "A prewrite of very many keys outlasts the client's timeout", violation)
+		require.Less(t, time.Since(startTime), clientTimeout)
 	})
 }
 
@@ -116,8 +113,8 @@ func TestManyExpiredLocksDoNotStallReaderOfOtherKeys(t *testing.T) {
 	const readerCount, transactionsPerReader = 64, 100
 	runWithQueueingStore(t, func(t *testing.T, f *fixture, store *queueingStore) {
 		keys, _ := f.abandonTransactions("key", readerCount*transactionsPerReader, regionWideTxnSize)
-		controlKeys, _ := f.abandonTransactions("control", minClaimTransactionCount, regionWideTxnSize)
-		otherKeys, _ := f.abandonTransactions("other", minClaimTransactionCount, regionWideTxnSize)
+		controlKeys, _ := f.abandonTransactions("control", minLeaseTransactionCount, regionWideTxnSize)
+		otherKeys, _ := f.abandonTransactions("other", minLeaseTransactionCount, regionWideTxnSize)
 		f.advanceTime(4 * time.Second)
 		store.isEnabled.Store(true)
 		measureRead := func(keys [][]byte) time.Duration {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
@@ -106,6 +107,7 @@ func (t *timestampTracker) refresh(ctx context.Context) bool {
 
 // fetchLatest reports whether placement answered.
 func (t *timestampTracker) fetchLatest(ctx context.Context) bool {
+	defer scheduler.BeginWait(ctx, scheduler.WaitPlacement).End()
 	timeoutContext, cancel := context.WithTimeout(ctx, timestampTimeout)
 	defer cancel()
 	ts, err := t.getTimestamp(timeoutContext)

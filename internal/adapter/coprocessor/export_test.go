@@ -23,7 +23,7 @@ func NewServiceOnSnapshots(memoryBytes int64, open func(request *kvrpcpb.Context
 }
 
 // GetReservedBytes returns the memory of the running requests.
-func (s *Service) GetReservedBytes() int64 { return s.resources.reservedBytes.Load() }
+func (s *Service) GetReservedBytes() int64 { return s.resources.account.GetUsed() }
 
 // RepeatSuccessfulReads makes service discard each successful read once, as the read path does after a concurrent range deletion.
 func RepeatSuccessfulReads(service *Service) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/plan"
@@ -36,8 +37,25 @@ func (s loadingSnapshot) Scan(options scan.Options) (scan.Iterator, error) {
 }
 
 func TestShorterQueryIsNotOvertakenByLaterWideScans(t *testing.T) {
+	require.Zero(t, countOvertakingScans(t, 2))
+	require.Zero(t, countOvertakingScans(t, 4))
+}
+
+func TestQueryWithFullReadAheadIsNotOvertakenByLaterWideScans(t *testing.T) {
+	// In order of arrival, at most one scan of each client would finish first.
+	var violation error
+	if count := countOvertakingScans(t, 8); count > 2*wideClientCount {
+		violation = fmt.Errorf("%d scans of %d clients finished while the query waited", count, wideClientCount)
+	}
+	knownbug.Expect(t, "Scans of wide rows overtake each other", violation)
+}
+
+const wideClientCount = 100
+
+// countOvertakingScans returns the scans that finish before a query of shortMiB.
+func countOvertakingScans(t *testing.T, shortMiB uint64) (count int64) {
 	synctest.Test(t, func(t *testing.T) {
-		const clientCount, wideScanCount, wideMiB, shortMiB = 100, 1000, 24, 2
+		const wideScanCount, wideMiB = 1000, 24
 		table := newNumberTable(1)
 		service := coprocessor.NewServiceOnSnapshots(1<<40, func(_ *kvrpcpb.Context, sizeMiB uint64) (scan.Snapshot, error) {
 			return loadingSnapshot{new(*table), int(sizeMiB)}, nil
@@ -52,7 +70,7 @@ func TestShorterQueryIsNotOvertakenByLaterWideScans(t *testing.T) {
 		var finishedCount atomic.Int64
 		var clients sync.WaitGroup
 		defer clients.Wait()
-		for range clientCount {
+		for range wideClientCount {
 			clients.Go(func() {
 				for runQuery(wideMiB); finishedCount.Add(1) < wideScanCount; {
 					runQuery(wideMiB)
@@ -61,11 +79,7 @@ func TestShorterQueryIsNotOvertakenByLaterWideScans(t *testing.T) {
 			time.Sleep(time.Microsecond)
 		}
 		runQuery(shortMiB)
-		// In order of arrival, at most one scan of each client would finish first.
-		var violation error
-		if count := finishedCount.Load(); count > 2*clientCount {
-			violation = fmt.Errorf("%d scans of %d clients finished while a query of %d MiB waited", count, clientCount, shortMiB)
-		}
-		knownbug.Expect(t, "Scans of wide rows delay other large queries", violation)
+		count = finishedCount.Load()
 	})
+	return count
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/scan"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/base/memory"
 )
 
 const (
@@ -27,9 +28,9 @@ var errSlotNeeded = errors.New("task must wait for a long-task slot")
 
 // sharedResources are the bounds that all requests share.
 type sharedResources struct {
-	// memoryLimit is for all requests, and requestLimit for one.
-	memoryLimit, requestLimit int64
-	reservedBytes             atomic.Int64
+	// account is for all requests, and requestLimit for one.
+	account      memory.Account
+	requestLimit int64
 	// longTaskSlots keeps table scans from starving transactions of CPU. A task
 	// waits for a slot until its deadline.
 	longTaskSlots   chan struct{}
@@ -44,18 +45,18 @@ type memoryBudget struct {
 
 func (b *memoryBudget) reserve(byteCount int64) error {
 	var err error
-	ownBytes, sharedBytes := b.reservedBytes.Add(byteCount), b.shared.reservedBytes.Add(byteCount)
+	ownBytes, sharedBytes := b.reservedBytes.Add(byteCount), b.shared.account.Add(nil, byteCount)
 	switch requestLimit := b.shared.requestLimit; {
 	case ownBytes > requestLimit:
 		err = &requestError{fmt.Errorf("coprocessor request needs more than its memory limit of %d bytes", requestLimit)}
-	case sharedBytes > b.shared.memoryLimit:
+	case b.shared.account.GetFree(sharedBytes) < 0:
 		err = errMemoryExhausted
 	default:
 		reservedBytesGauge.Add(float64(byteCount))
 		return nil
 	}
 	b.reservedBytes.Add(-byteCount)
-	b.shared.reservedBytes.Add(-byteCount)
+	b.shared.account.Release(nil, byteCount)
 	return err
 }
 
@@ -65,7 +66,7 @@ func (b *memoryBudget) release() {
 
 func (b *memoryBudget) releaseBytes(byteCount int64) {
 	b.reservedBytes.Add(-byteCount)
-	b.shared.reservedBytes.Add(-byteCount)
+	b.shared.account.Release(nil, byteCount)
 	reservedBytesGauge.Sub(float64(byteCount))
 }
 
@@ -117,6 +118,7 @@ func (l *taskLimiter) CheckInterrupt() error {
 
 // waitForSlot returns with hasSlot set, unless l.ctx has ended.
 func (l *taskLimiter) waitForSlot() {
+	defer scheduler.BeginWait(l.ctx, scheduler.WaitAdmission).End()
 	startTime := time.Now()
 	select {
 	case l.budget.shared.longTaskSlots <- struct{}{}:

@@ -1,6 +1,3 @@
-// Package coprocessor answers the queries that TiDB pushes down to TiKV: DAG,
-// analyze and checksum requests. It reads through the same path as KvScan, so
-// region errors, locks and max_ts follow the same rules.
 package coprocessor
 
 import (
@@ -82,7 +79,7 @@ func NewService(config Config) *Service {
 		return readRegion(ctx, t.context, t.query.startTS, firstKey, func(reader *txn.Reader) error { return read(regionSnapshot{reader}) })
 	}}
 	memoryBytes, heapLimit := cmp.Or(config.MemoryBytes, defaultMemoryBytes), debug.SetMemoryLimit(-1)
-	s.resources.memoryLimit, s.resources.requestLimit = min(memoryBytes, heapLimit/3*2), min(memoryBytes, heapLimit)/2
+	s.resources.account.Capacity, s.resources.requestLimit = min(memoryBytes, heapLimit/3*2), min(memoryBytes, heapLimit)/2
 	// Long tasks spend about half of their time waiting for the store.
 	s.resources.longTaskSlots = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 	retriesPerSecond := retriesPerCoreSecond * runtime.GOMAXPROCS(0)
@@ -269,6 +266,7 @@ func (s *Service) runTask(parent context.Context, t task, budget *memoryBudget) 
 
 // waitForRetry returns nil when a refused task may run again, or refusal at waitDeadline.
 func (s *Service) waitForRetry(ctx context.Context, attempt int, waitDeadline time.Time, refusal error) error {
+	defer scheduler.BeginWait(ctx, scheduler.WaitAdmission).End()
 	for ; time.Until(waitDeadline) > 0; attempt++ {
 		select {
 		case <-ctx.Done():

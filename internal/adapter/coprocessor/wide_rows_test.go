@@ -35,7 +35,8 @@ func TestQueriesReadOnlyTheWideRowsThatTheyNeed(t *testing.T) {
 	}, nil)
 	start := func(db kv.DB, inlineValueBytes int) (client clusterClient, timestamps []uint64) {
 		client = clusterClient{testcluster.Start(t, testcluster.Options{DB: db, AdapterCount: 1, ConfigureAdapter: func(_ int, config *adapter.Config) {
-			config.Engine.InlineValueBytes = inlineValueBytes
+			// This size turns the chunk cache off, so each load is a store read.
+			config.Engine.InlineValueBytes, config.Engine.CacheBytes = inlineValueBytes, 1
 		}}).NewClient(), t}
 		for version := range int64(2) {
 			writes := map[string][]byte{}

@@ -1,5 +1,3 @@
-// Package deadlock finds cycles among the lock waits of a cluster. Every adapter
-// sends its waits to one of them, which holds the wait-for graph.
 package deadlock
 
 import (

@@ -24,6 +24,7 @@ func (e *Engine) ConfirmFence(ctx context.Context) error {
 	} else if e.config.StartConfirmation == nil {
 		return e.ReadFence(ctx)
 	}
+	defer scheduler.BeginWait(ctx, scheduler.WaitPlacement).End()
 	return e.store.WaitForResult(ctx, e.joinConfirmation(ctx))
 }
 
@@ -38,6 +39,7 @@ func (e *Engine) RunDuringConfirmation(ctx context.Context, read func() error) e
 	}
 	outcome := e.joinConfirmation(ctx)
 	err := read()
+	defer scheduler.BeginWait(ctx, scheduler.WaitPlacement).End()
 	return cmp.Or(e.store.WaitForResult(ctx, outcome), err)
 }
 
@@ -69,5 +71,6 @@ func (e *Engine) startConfirmation() {
 
 // ReadFence returns nil if the store had not revoked the fence when the call began. Concurrent calls share one store read.
 func (e *Engine) ReadFence(ctx context.Context) error {
+	defer scheduler.BeginWait(ctx, scheduler.WaitStoreRead).End()
 	return e.store.RefreshVersion(ctx)
 }

@@ -94,7 +94,7 @@ func (o *owner) putWithOptions(options WriteOptions, key string, commitTS uint64
 	})
 }
 
-func TestOneUrgentWriteInEachIntervalPassesTheCommitInFlight(t *testing.T) {
+func TestFourUrgentWritesPassTheCommitInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newTestConfig()
 		config.CommitInterval = time.Hour
@@ -110,11 +110,14 @@ func TestOneUrgentWriteInEachIntervalPassesTheCommitInFlight(t *testing.T) {
 		require.Equal(t, "absent", o.getAt("ordinary", 10))
 		require.NoError(t, receive(t, start("urgent", true)))
 		require.NoError(t, receive(t, ordinary), "the urgent write takes the queue with it")
+		for _, key := range []string{"second", "third", "fourth"} {
+			require.NoError(t, receive(t, start(key, true)))
+		}
 
-		second := start("second", true)
-		require.Equal(t, "absent", o.getAt("second", 10))
+		fifth := start("fifth", true)
+		require.Equal(t, "absent", o.getAt("fifth", 10))
 		hold.Release()
-		require.NoError(t, errors.Join(receive(t, held), receive(t, second)))
+		require.NoError(t, errors.Join(receive(t, held), receive(t, fifth)))
 	})
 }
 

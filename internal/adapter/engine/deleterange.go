@@ -45,7 +45,10 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		}
 		return r.DeleteRange(ctx, keyspace, start, end)
 	}
-	if err := r.waitForLatches(ctx, request); err != nil {
+	if err = r.waitForLatches(ctx, request); err == nil && keyspace == mvcc.Transactional {
+		err = r.notifyObserversOfDeletion(ctx, span)
+	}
+	if err != nil {
 		r.abandonLatches(request)
 		return err
 	}
@@ -75,16 +78,13 @@ func (r *Range) commitDeletion(request *latch.Request, keyspace mvcc.Keyspace, s
 	})
 }
 
-// IsSpanEmpty reports whether no transactional key of span has a lock or a record. Like
-// the commit of a deletion, a true result rests on the fence and not only on the lease.
+// IsSpanEmpty reports whether no transactional key of span has a lock or a record. The result rests
+// only on the lease, so Engine.ReadFence must follow where it replaces the commit of a deletion.
 func (r *Range) IsSpanEmpty(ctx context.Context, span mvcc.Span) (isEmpty bool, err error) {
 	err = r.Read(ctx, ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMaxTS: true, RequiresOpenRange: true}, func(snapshot mvcc.Snapshot) error {
 		row, err := snapshot.Scan(mvcc.ScanOptions{Start: span.Start, End: span.End, Timestamp: mvcc.MaxTimestamp, ExpectedRowCount: 1, KeyOnly: true}).Next()
 		isEmpty = row == nil
 		return err
 	})
-	if err == nil && isEmpty {
-		err = r.engine.store.RefreshVersion(ctx)
-	}
 	return isEmpty && err == nil, err
 }

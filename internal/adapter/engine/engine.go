@@ -16,7 +16,9 @@ package engine
 
 import (
 	"context"
+	"hash/maphash"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,6 +27,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -46,19 +49,22 @@ type Engine struct {
 	lockBudget    locktable.Budget
 	confirmations confirmations
 	// ingestSteps has maxIngestStepBytes.
-	ingestSteps *semaphore.Weighted
+	ingestSteps *memory.Account
+	// garbageSteps has maxGarbageKeysInFlight.
+	garbageSteps *semaphore.Weighted
 
 	maxTS atomicmax.Value[uint64]
 	// maxCommitTS covers every Put and Delete that has begun to commit, also under an earlier owner.
 	maxCommitTS atomicmax.Value[uint64]
-	// maxCollectedTS is the result of GetMaxCollectedTS.
-	maxCollectedTS atomicmax.Value[uint64]
-	lastChunkID    atomic.Uint64
+	lastChunkID atomic.Uint64
+	recordTimes *recordTimes
 }
 
 // NewEngine starts the engine of the incarnation that lease belongs to.
 func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
-	e := &Engine{store: fencedstore.Open(db, lease, config.StoreTimeout), config: config, ingestSteps: semaphore.NewWeighted(maxIngestStepBytes)}
+	e := &Engine{store: fencedstore.Open(db, lease, config.StoreTimeout), config: config,
+		ingestSteps: &memory.Account{Capacity: maxIngestStepBytes}, garbageSteps: semaphore.NewWeighted(maxGarbageKeysInFlight)}
+	e.recordTimes = &recordTimes{seed: maphash.MakeSeed()}
 	if config.Loop != nil {
 		context.AfterFunc(e.store.Lifetime, config.Loop.DriveQueue(e.store.Events))
 	}
@@ -93,6 +99,11 @@ func (e *Engine) GetMaxTS() uint64 {
 	return e.maxTS.Load()
 }
 
+// TakeQueueDelays returns the least waits of small commands for a store commit and for a store read since its previous call.
+func (e *Engine) TakeQueueDelays() (commit, read time.Duration) {
+	return e.log.TakeCommitDelay(), e.tables.TakeReadDelay()
+}
+
 // SetClusterFormat selects the format of later writes. Every node must be able to read it.
 func (e *Engine) SetClusterFormat(version uint64) {
 	format := *e.format.Load()
@@ -101,6 +112,11 @@ func (e *Engine) SetClusterFormat(version uint64) {
 	}
 	format.Version = version
 	e.format.Store(&format)
+}
+
+// GetBaseCommitLatency is writelog.Log.GetBaseCommitLatency.
+func (e *Engine) GetBaseCommitLatency() time.Duration {
+	return e.log.GetBaseCommitLatency()
 }
 
 // ExpediteCheckpoints makes all later checkpoints of closing ranges take the largest steps, for a shutdown.
@@ -112,6 +128,11 @@ func (e *Engine) ExpediteCheckpoints() {
 // lease is lost. Witnesses.IsAvailable must stay false.
 func (e *Engine) WaitUntilWitnessesUnneeded() {
 	e.log.WaitUntilWitnessesUnneeded()
+}
+
+// PrefetchLog is writelog.Log.PrefetchLog.
+func (e *Engine) PrefetchLog(ctx context.Context, incarnation uint64) {
+	e.log.PrefetchLog(ctx, incarnation)
 }
 
 // CollectRevokedLogs is writelog.Log.CollectRevokedLogs.

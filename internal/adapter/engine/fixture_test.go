@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/placement/safepoint"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -134,6 +136,12 @@ func (o *owner) changeFence(change func(*kv.Transaction)) {
 		return nil
 	})
 	require.NoError(o.t, err)
+}
+
+// CollectGarbage first stores a safe point, as placement does.
+func (o *owner) CollectGarbage(ctx context.Context, collectionTS uint64) error {
+	_, err := safepoint.UpdateGC(ctx, o.store, collectionTS+1)
+	return errors.Join(err, o.Range.CollectGarbage(ctx, collectionTS))
 }
 
 // revoke takes the fence without telling the owner.

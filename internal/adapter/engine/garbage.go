@@ -16,6 +16,9 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
+// maxGarbageKeysInFlight bounds the keys that the collections of all regions write at a time. It is two full steps.
+const maxGarbageKeysInFlight = 640
+
 var garbageKeys = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "kvbridge_scheduler_garbage_keys_total", Help: "Keys that garbage collection has processed.",
 })
@@ -24,7 +27,7 @@ var garbageKeys = promauto.NewCounter(prometheus.CounterOpts{
 // garbage collection may have removed from a loaded range, also under an earlier owner.
 // A write that calls it under its latches sees no later removal, or fails with ErrUnavailable.
 func (e *Engine) GetMaxCollectedTS() uint64 {
-	return e.maxCollectedTS.Load()
+	return e.tables.MaxCollectedTS.Load()
 }
 
 var errCollectedByNeighbor = fmt.Errorf("%w: another region has collected an archived record of the keys", ErrUnavailable)
@@ -34,7 +37,7 @@ var errCollectedByNeighbor = fmt.Errorf("%w: another region has collected an arc
 func (b *writeBatch) verifyNotCollectedAbove(maxCollectedTS uint64) (err error) {
 	for _, state := range b.states {
 		if collectedTS := state.GetCollectedTS(); collectedTS > maxCollectedTS {
-			b.region.engine.maxCollectedTS.Raise(collectedTS)
+			b.region.engine.tables.MaxCollectedTS.Raise(collectedTS)
 			err = errCollectedByNeighbor
 		}
 	}
@@ -49,7 +52,7 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 	if err := r.Load(ctx); err != nil {
 		return err
 	}
-	r.engine.maxCollectedTS.Raise(safePoint)
+	r.engine.tables.MaxCollectedTS.Raise(safePoint)
 	previous, current := r.firstGeneration.Load(), uint32(mvcc.GetGeneration(safePoint))
 	isFrequent := previous != 0 && current <= previous+2
 	r.firstGeneration.Store(max(previous, current))
@@ -83,6 +86,14 @@ func (r *Range) collectPage(ctx context.Context, span mvcc.Span, safePoint uint6
 
 // collectKeys removes the garbage of keys in ordinary bulk writes. prepare, unless nil, runs in the first.
 func (r *Range) collectKeys(ctx context.Context, keys [][]byte, safePoint uint64, prepare func(*writeBatch) error) (err error) {
+	if len(keys) == 0 {
+		return nil
+	}
+	weight := int64(min(len(keys), maxGarbageKeysInFlight/2))
+	if err := r.engine.garbageSteps.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer r.engine.garbageSteps.Release(weight)
 	for ; err == nil && len(keys) > 0; prepare = nil {
 		garbageKeys.Add(float64(len(keys)))
 		var latchTime time.Time

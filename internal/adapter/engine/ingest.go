@@ -25,6 +25,9 @@ var ingestBackoff = retry.Backoff{InitialDelay: 5 * time.Millisecond, MaxDelay: 
 // ErrFilesChanged means that an ingest was not applied because one of its files was ingested, replaced or removed after it was read.
 var ErrFilesChanged = errors.New("a file of the ingest has changed")
 
+// ErrIngestAborted means that an operator has ended an ingest whose data is damaged. Any part of its rows can be visible.
+var ErrIngestAborted = errors.New("the ingest was aborted, and only a part of its rows may be applied")
+
 // BulkRunner calls run, which writes about byteCount bytes, when foreground work leaves room for that.
 type BulkRunner func(ctx context.Context, byteCount int, run func() error) error
 
@@ -91,14 +94,8 @@ func (in *ingestion) publish(files []*upload.File) error {
 			return ErrFilesChanged
 		}
 	}
-	_, err := kv.Transact(store.Lifetime, store.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
-		fence, err := transaction.GetRange(store.Lifetime, kv.KeyRange(store.Lease.Fence().Key), 1)
-		if err == nil {
-			err = store.VerifyFence(transaction.ReadVersion(), kv.Result{Pairs: fence})
-		}
-		if err == nil {
-			isPublished, err = in.record.Publish(store.Lifetime, transaction, files)
-		}
+	err := in.runFenced(func(transaction *kv.Transaction) (err error) {
+		isPublished, err = in.record.Publish(store.Lifetime, transaction, files)
 		return err
 	})
 	switch {
@@ -114,7 +111,23 @@ func (in *ingestion) publish(files []*upload.File) error {
 	return nil
 }
 
-// rollForward returns nil, or ErrUnknownOutcome once the range can take no more writes.
+// runFenced runs an idempotent transaction that conflicts on the fence.
+func (in *ingestion) runFenced(run func(*kv.Transaction) error) error {
+	store := in.region.engine.store
+	_, err := kv.Transact(store.Lifetime, store.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
+		fence, err := transaction.GetRange(store.Lifetime, kv.KeyRange(store.Lease.Fence().Key), 1)
+		if err == nil {
+			err = store.VerifyFence(transaction.ReadVersion(), kv.Result{Pairs: fence})
+		}
+		if err != nil {
+			return err
+		}
+		return run(transaction)
+	})
+	return err
+}
+
+// rollForward returns nil, ErrIngestAborted, or ErrUnknownOutcome once the range can take no more writes.
 func (in *ingestion) rollForward() error {
 	store := in.region.engine.store
 	var files []*upload.File
@@ -142,13 +155,34 @@ func (in *ingestion) rollForward() error {
 			})
 		})
 	}
+	if errors.Is(err, ErrIngestAborted) {
+		if err = in.repeatStep(store.Lifetime, in.discard); err == nil {
+			slog.Warn("ingest was aborted", "region_id", in.record.FileIDs[0].RegionID)
+			return ErrIngestAborted
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	}
 	return nil
 }
 
-// repeatStep calls step until it succeeds, ctx ends or the range is released. An outage, a lapsed lease and an abandoned transition all pass.
+// discard leaves no marker, so a repeated request makes its client send the files again.
+func (in *ingestion) discard() error {
+	return in.runCommit(func() error {
+		err := in.runFenced(func(transaction *kv.Transaction) error {
+			return in.record.Discard(in.region.engine.store.Lifetime, transaction)
+		})
+		if err != nil {
+			// No row depends on the outcome.
+			return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+		return nil
+	})
+}
+
+// repeatStep calls step until it succeeds, ctx ends, the range is released or, after damage, the ingest is aborted.
+// An outage, a lapsed lease and an abandoned transition all pass.
 func (in *ingestion) repeatStep(ctx context.Context, step func() error) error {
 	r := in.region
 	for attempt, hasLogged := 0, false; ; attempt++ {
@@ -162,9 +196,14 @@ func (in *ingestion) repeatStep(ctx context.Context, step func() error) error {
 			return err
 		}
 		// A successor that has finished the ingest also explains missing data.
-		if !hasLogged && (errors.Is(err, mvcc.ErrCorrupt) || errors.Is(err, upload.ErrMissing)) && r.engine.store.RefreshVersion(ctx) == nil {
+		isDamage := errors.Is(err, mvcc.ErrCorrupt) || errors.Is(err, upload.ErrMissing)
+		if !isDamage || r.engine.store.RefreshVersion(ctx) != nil {
+			continue
+		} else if isAborted, _ := in.record.ReadIsAborted(ctx, r.engine.store.DB); isAborted { // The next attempt repeats a failed read.
+			return ErrIngestAborted
+		} else if !hasLogged {
 			hasLogged = true
-			slog.Error("ingest cannot be completed, and its keys stay unavailable", "region_id", in.record.FileIDs[0].RegionID, "error", err)
+			slog.Error("ingest cannot be completed, and its keys stay unavailable until `kvbridge abort-ingest`", "region_id", in.record.FileIDs[0].RegionID, "error", err)
 		}
 	}
 }
@@ -181,7 +220,7 @@ func (in *ingestion) applyFrames(file *upload.File) error {
 				if err := e.ingestSteps.Acquire(ctx, weight); err != nil {
 					return err
 				}
-				defer e.ingestSteps.Release(weight)
+				defer e.ingestSteps.Release(nil, weight)
 				rows, err := file.ReadFrame(ctx, e.store.DB, frameIndex)
 				if err != nil {
 					return err

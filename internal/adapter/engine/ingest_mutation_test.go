@@ -57,6 +57,22 @@ func TestIngestTestsCatchBugs(t *testing.T) {
 			Original: "canAttach = len(heads[0].Pairs) == 0", Replacement: "canAttach = len(heads) > 0",
 		},
 		{
+			Name: "copied run replaces an existing head", File: "ingestruns.go", Test: "TestIngestBetweenExistingKeysLogsOnlyTheRowsOfThoseKeys",
+			Original: "stored.Key); order < 0 {", Replacement: "stored.Key); order <= 0 {",
+		},
+		{
+			Name: "copied run replaces the heads that were not scanned", File: "ingestruns.go", Test: "TestIngestBetweenExistingKeysLogsOnlyTheRowsOfThoseKeys",
+			Original: "if maxBytes < 0 {", Replacement: "if false {",
+		},
+		{
+			Name: "all copied rows are logged", File: "ingestruns.go", Test: "TestIngestBetweenExistingKeysLogsOnlyTheRowsOfThoseKeys",
+			Original: "err == nil && run.DecodedBytes >=", Replacement: "false && run.DecodedBytes >=",
+		},
+		{
+			Name: "damage alone ends an ingest", File: "ingest.go", Test: "TestAbortEndsOnlyAnIngestWithDamagedData",
+			Original: "store.DB); isAborted {", Replacement: "store.DB); isAborted || true {",
+		},
+		{
 			Name: "run is attached below the overlay", File: "ingestruns.go", Test: "TestAttachedRunWaitsForAnEarlierWriteAndOutlastsALoggedRemoval",
 			Original: "err := r.flushHeads(keys); err != nil", Replacement: "err := error(nil); err != nil",
 		},

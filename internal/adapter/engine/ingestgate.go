@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -105,6 +106,7 @@ func (r *Range) endIngest(gate *ingestGate, err error) {
 }
 
 func (r *Range) waitUntilOpen(ctx context.Context, gate *ingestGate) error {
+	defer scheduler.BeginWait(ctx, scheduler.WaitRegion).End()
 	if err := r.engine.store.Wait(ctx, &gate.outcome); err != nil {
 		return err
 	} else if errors.Is(gate.outcome.Err(), ErrUnknownOutcome) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +14,15 @@ import (
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+const (
+	// maxScanFactor bounds the stored heads that the copy of a run scans, relative to the run's size. The rows beyond them are looked up one by one.
+	maxScanFactor = 16
+	// maxDirectRowBytes is the mean size up to which rows are added past the log. Larger ones gain more from the log's concurrent commits.
+	maxDirectRowBytes = 256
+	// maxReservedHeadCount bounds the effect of a damaged row count.
+	maxReservedHeadCount = 1 << 20
 )
 
 // errRemovalIsLogged repeats an attachment. A checkpoint's floor cannot pass an uncommitted entry, even one of another key.
@@ -55,7 +65,7 @@ func (in *ingestion) applyRuns(ctx context.Context, file *upload.File, runs []so
 	}
 	switch {
 	case canAttach:
-		return in.attachSegments(keys, manifests, step)
+		return in.changeHeads(keys, func() error { return r.log.AddSegments(keys, manifests, step) })
 	case len(runs) == 1:
 		return in.copyRun(ctx, file, &runs[0])
 	}
@@ -65,17 +75,16 @@ func (in *ingestion) applyRuns(ctx context.Context, file *upload.File, runs []so
 	return in.applyRuns(ctx, file, runs[len(runs)/2:])
 }
 
-// attachSegments relies on the gate in place of the latches of keys.
-func (in *ingestion) attachSegments(keys kv.Range, manifests []*segment.Manifest, step mvcc.Step) error {
+// changeHeads calls change, which writes heads in keys past the log. It relies on the gate in place of their latches.
+func (in *ingestion) changeHeads(keys kv.Range, change func() error) error {
 	r := in.region
 	return in.runCommit(func() error {
 		if err := r.flushHeads(keys); err != nil {
 			return err
-		} else if err := r.log.AddSegments(keys, manifests, step); err != nil {
-			return err
 		}
-		r.tables.PublishSegments(mvcc.Span{Start: mvcc.UserKey(keys.Begin), End: mvcc.UserKey(keys.End)})
-		return nil
+		// A change can fail after some of its commits.
+		defer r.tables.PublishSegments(mvcc.Span{Start: mvcc.UserKey(keys.Begin), End: mvcc.UserKey(keys.End)})
+		return change()
 	})
 }
 
@@ -89,36 +98,75 @@ func (r *Range) flushHeads(keys kv.Range) error {
 	return nil
 }
 
-// copyRun writes the rows of run as it would those of frames.
+// copyRun adds the heads of run's new keys to the tables, and writes its other rows as it would those of frames.
+// A repetition finds the keys that it has added, and writes the same records again.
 func (in *ingestion) copyRun(ctx context.Context, file *upload.File, run *sortedrun.Run) error {
 	r, e := in.region, in.region.engine
-	steps, ctx := errgroup.WithContext(ctx)
-	var rows []upload.Row
-	byteCount, stepBytes := 0, e.GetUploadOptions().PartBytes
-	startStep := func() error {
-		stepRows, weight := rows, int64(min(byteCount, maxIngestStepBytes))
-		if err := e.ingestSteps.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		steps.Go(func() error {
-			defer e.ingestSteps.Release(weight)
-			return in.writeRows(ctx, stepRows)
-		})
-		rows, byteCount = nil, 0
+	keys, heads := kv.Range{Begin: run.FirstKey, End: kv.KeyAfter(run.LastKey)}, make([]kv.Mutation, 0, min(run.RowCount, maxReservedHeadCount))
+	err := r.tables.ScanRuns([]sortedrun.Run{*run}, keys, func(key, head []byte) error {
+		heads = append(heads, kv.Mutation{Type: kv.Set, Key: key, Value: head})
 		return nil
-	}
-	err := r.tables.ScanRuns([]sortedrun.Run{*run}, kv.Range{Begin: run.FirstKey, End: kv.KeyAfter(run.LastKey)}, func(key, head []byte) error {
-		row, err := upload.DecodeRow(key, head)
-		if rows, byteCount = append(rows, row), byteCount+row.GetBytes(); err != nil || byteCount < stepBytes {
-			return err
-		}
-		return startStep()
 	})
-	if err == nil && len(rows) > 0 {
-		err = startStep()
+	// A small run is not worth a checkpoint and the region's cached heads.
+	if err == nil && run.DecodedBytes >= int64(e.config.Packing.TailBytes) && run.DecodedBytes/run.RowCount <= maxDirectRowBytes {
+		var newHeads []kv.Mutation
+		if newHeads, heads, err = in.selectNewHeads(ctx, keys, heads, maxScanFactor*run.DecodedBytes); err == nil && len(newHeads) > 0 {
+			err = in.runBulk(ctx, mvcc.Step(newHeads).Size(), func() error {
+				return in.changeHeads(keys, func() error { return r.log.AddHeads(newHeads) })
+			})
+		}
 	}
-	if err = cmp.Or(steps.Wait(), err); err != nil {
+	if err == nil {
+		err = in.writeHeads(ctx, heads)
+	}
+	if err != nil {
 		return err
 	}
 	return in.runCommit(func() error { return r.log.CommitStep(writelog.Foreground, file.RemoveRun(run), true) })
+}
+
+// selectNewHeads divides heads, which it modifies, into those whose keys certainly have no head and the others.
+// It scans up to about maxBytes of the stored heads in keys.
+func (in *ingestion) selectNewHeads(ctx context.Context, keys kv.Range, heads []kv.Mutation, maxBytes int64) (newHeads, others []kv.Mutation, _ error) {
+	newHeads = heads[:0]
+	err := mvcc.ScanStore(in.region.tables.NewBackgroundReader(ctx), keys, func(stored kv.Pair) (bool, error) {
+		for order := -1; len(heads) > 0 && order < 0; {
+			if order = bytes.Compare(heads[0].Key, stored.Key); order < 0 {
+				newHeads, heads = append(newHeads, heads[0]), heads[1:]
+			} else if order == 0 {
+				others, heads = append(others, heads[0]), heads[1:]
+			}
+		}
+		maxBytes -= int64(len(stored.Key) + len(stored.Value))
+		return maxBytes >= 0, nil
+	})
+	if maxBytes < 0 {
+		return newHeads, append(others, heads...), err
+	}
+	return append(newHeads, heads...), others, err
+}
+
+// writeHeads writes the rows of heads in concurrent steps.
+func (in *ingestion) writeHeads(ctx context.Context, heads []kv.Mutation) (err error) {
+	e := in.region.engine
+	steps, ctx := errgroup.WithContext(ctx)
+	for stepBytes := e.GetUploadOptions().PartBytes; len(heads) > 0 && err == nil; {
+		var rows []upload.Row
+		byteCount := 0
+		for ; len(heads) > 0 && byteCount < stepBytes && err == nil; heads = heads[1:] {
+			var row upload.Row
+			row, err = upload.DecodeRow(heads[0].Key, heads[0].Value)
+			rows, byteCount = append(rows, row), byteCount+row.GetBytes()
+		}
+		weight := int64(min(byteCount, maxIngestStepBytes))
+		if err != nil {
+			break
+		} else if err = e.ingestSteps.Acquire(ctx, weight); err == nil {
+			steps.Go(func() error {
+				defer e.ingestSteps.Release(nil, weight)
+				return in.writeRows(ctx, rows)
+			})
+		}
+	}
+	return cmp.Or(steps.Wait(), err)
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/upload"
@@ -50,6 +52,7 @@ func (r *Range) reload(ctx context.Context, isForced bool) error {
 	if isNew {
 		go r.engine.runLoads([]rangeLoad{{region: r, request: request}})
 	}
+	defer scheduler.BeginWait(ctx, scheduler.WaitRegion).End()
 	return r.engine.store.WaitForResult(ctx, &request.Outcome)
 }
 
@@ -86,17 +89,25 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 	}
 	// The shared read sees no overlay.
 	version := e.store.Versions.Latest.Load()
-	hasIntents, logs, firstPages, err := e.readFirstPages(loads)
+	probes := e.makePlainKeyProbes(loads)
+	hasIntents, logs, firstPages, err := e.readFirstPages(loads, probes)
 	if err == nil {
 		err = e.log.WaitUntilStarted()
 	}
-	for index, load := range loads {
-		err := err
-		if err == nil {
-			rangeCount := len(load.region.tables.GetDirectory().GetRanges())
-			err = load.region.tables.LoadManifests(firstPages[len(loads)+index*rangeCount:][:rangeCount])
+	errs := slices.Repeat([]error{err}, len(loads))
+	if err == nil {
+		manifestPages, probePages := firstPages[len(loads):len(firstPages)-len(probes)], firstPages[len(firstPages)-len(probes):]
+		hasPlainKey := slices.ContainsFunc(probePages, func(result kv.Result) bool { return len(result.Pairs) > 0 })
+		for _, load := range loads {
+			// With a loaded directory, a checkpoint of format 2 can be in progress.
+			if !load.region.tables.GetDirectory().IsLoaded() {
+				load.region.hasNoPlainKeys.Store(len(probes) > 0 && !hasPlainKey)
+			}
 		}
-		switch {
+		errs = e.tables.LoadManifests(listTables(loads), manifestPages)
+	}
+	for index, load := range loads {
+		switch err := errs[index]; {
 		case err != nil:
 			load.installLocks(func(*lockTable) error { return err })
 		case hasIntents || firstPages[index].More || load.region.log.GetOverlay().HasChangedSince(version) ||
@@ -108,21 +119,46 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 	}
 }
 
+func listTables(loads []rangeLoad) []*tables.Region {
+	regions := make([]*tables.Region, len(loads))
+	for index, load := range loads {
+		regions[index] = load.region.tables
+	}
+	return regions
+}
+
+// makePlainKeyProbes returns one query for each packable table, over all the ranges together. If those find
+// nothing, no range needs a search of its own. It returns none in format 2, which still writes plain keys.
+func (e *Engine) makePlainKeyProbes(loads []rangeLoad) (probes []kv.Query) {
+	if e.format.Load().Version < mvcc.FormatVersion3 {
+		return nil
+	}
+	for _, load := range loads {
+		for index, keys := range load.region.tables.GetDirectory().GetRanges() {
+			if index == len(probes) {
+				probes = append(probes, kv.Query{Begin: keys.Begin, End: keys.End, Limit: 1})
+			}
+			probe := &probes[index]
+			probe.Begin = slices.MinFunc([][]byte{probe.Begin, keys.Begin}, bytes.Compare)
+			probe.End = slices.MaxFunc([][]byte{probe.End, keys.End}, bytes.Compare)
+		}
+	}
+	return probes
+}
+
 // readFirstPages reports whether any command is incomplete, and returns the revoked logs
-// and the first page of each range's locks and then of each range's manifests. It also sets the loads'
-// ingests, and raises maxCollectedTS for the earlier owners.
+// and the first page of each range's locks, of each range's manifests and of each of probes. It also sets the loads'
+// ingests, and raises MaxCollectedTS for the earlier owners.
 // Commands wait for this, so it usually takes one round trip.
-func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*writelog.RevokedLog, firstPages []kv.Result, err error) {
+func (e *Engine) readFirstPages(loads []rangeLoad, probes []kv.Query) (hasIntents bool, logs []*writelog.RevokedLog, firstPages []kv.Result, err error) {
 	intents, headerKeys := mvcc.IntentRange(), commitlog.HeaderRange()
-	queries := append(make([]kv.Query, 0, 4+6*len(loads)),
+	queries := append(make([]kv.Query, 0, 5+8*len(loads)),
 		kv.Query{Begin: intents.Begin, End: intents.End, Limit: 1}, kv.Query{Begin: headerKeys.Begin, End: headerKeys.End}, mvcc.BuildSafePointQuery())
 	for _, load := range loads {
 		locks := mvcc.LockRange(load.region.bounds.GetSpan(mvcc.Transactional))
 		queries = append(queries, kv.Query{Begin: locks.Begin, End: locks.End, ByteLimit: max(mvcc.ScanPageBytes/len(loads), 1)})
 	}
-	for _, load := range loads {
-		queries = load.region.tables.AppendManifestQueries(queries)
-	}
+	queries = append(tables.AppendManifestQueries(queries, listTables(loads)), probes...)
 	ingestKeys := upload.IngestRange()
 	results, err := e.tables.ReadStore(append(queries, kv.Query{Begin: ingestKeys.Begin, End: ingestKeys.End}))
 	if err != nil {
@@ -141,9 +177,9 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*wri
 	}
 	isSafePointCollected := e.config.IsSafePointCollected != nil && e.config.IsSafePointCollected(safePoint)
 	for _, load := range loads {
-		e.maxCollectedTS.Raise(mvcc.ComputeCollectionTS(safePoint, load.region.ownedTS))
+		e.tables.MaxCollectedTS.Raise(mvcc.ComputeCollectionTS(safePoint, load.region.ownedTS))
 		if isSafePointCollected {
-			e.maxCollectedTS.Raise(min(safePoint, load.region.ownedTS))
+			e.tables.MaxCollectedTS.Raise(min(safePoint, load.region.ownedTS))
 		}
 	}
 	readHeaders := e.tables.ReadStore
@@ -154,7 +190,7 @@ func (e *Engine) readFirstPages(loads []rangeLoad) (hasIntents bool, logs []*wri
 	if err == nil {
 		logs, err = e.log.GetRevokedLogs(headers)
 	}
-	return len(results[0].Pairs) > 0, logs, results[3:], err
+	return len(results[0].Pairs) > 0, logs, results[3:len(queries)], err
 }
 
 // installLocks ends the load with the lock table that fill produces.

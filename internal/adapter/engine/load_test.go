@@ -60,6 +60,34 @@ func TestSharedLoadGivesEachRangeItsLocksWithOneRead(t *testing.T) {
 	require.Equal(t, []int{2, 0, 3}, []int{parts[0].countLocks(), parts[1].countLocks(), receive(t, lockCount)})
 }
 
+func TestSharedLoadFindsOutWhetherItsRangesHavePlainHeads(t *testing.T) {
+	for plainKey, isPacked := range map[string]bool{"a": false, "c": false, "d": true} {
+		o := startOwner(t, memkv.New(), newTestConfig())
+		o.setFormat2()
+		require.NoError(t, o.putAll([][]byte{[]byte(plainKey)}, 10, "value"))
+		require.NoError(t, o.Close(t.Context()))
+		parts, ranges := o.replaceEngine("a", "b", "c", "d")
+		parts[0].engine.StartLoads(ranges)
+		for _, part := range parts {
+			require.NoError(t, part.Load(t.Context()))
+		}
+		for _, part := range parts {
+			require.Equal(t, isPacked, part.hasNoPlainKeys.Load(), plainKey)
+		}
+		readCount := parts[1].faults.GetStats().ReadCount
+		_, err := parts[1].PackPlainHeads(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, isPacked, parts[1].faults.GetStats().ReadCount-readCount < 3, "store reads of the search")
+	}
+}
+
+func TestRangeThatIsLoadedInFormat2CanGetPlainHeads(t *testing.T) {
+	parts, _ := startOwner(t, memkv.New(), newTestConfig()).replaceEngine("a", "b")
+	parts[0].setFormat2()
+	require.NoError(t, parts[0].Load(t.Context()))
+	require.False(t, parts[0].hasNoPlainKeys.Load())
+}
+
 func TestSharedLoadReadsLocksPastTheFirstPage(t *testing.T) {
 	const lockCount, primaryBytes = 200, 4000
 	require.Greater(t, lockCount*primaryBytes, mvcc.ScanPageBytes/2)

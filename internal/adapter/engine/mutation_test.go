@@ -36,7 +36,7 @@ func TestLogTestsCatchBugs(t *testing.T) {
 		{
 			Name: "replay ignores stream floors", File: "../../format/commitlog/log.go", Test: "TestLogOfCrashedOwnerSkipsMovedRegion",
 			Original:    " && entry.Sequence >= floors[entry.Stream]",
-			Replacement: "",
+			Replacement: " && floors != nil",
 		},
 		{
 			Name: "region transfer without a checkpoint", File: "range.go", Test: "TestReturningRegionSeesOtherOwnersWrites",

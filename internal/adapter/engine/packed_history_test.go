@@ -96,8 +96,10 @@ func TestDeletedRowStaysAbsentAtEveryStepOfPackedHistorysRemoval(t *testing.T) {
 			checkpointed := startAsync(func() error { return runCheckpoint(o) })
 			synctest.Wait()
 			isComplete = len(checkpointed) > 0
-			// A reader that has outlived its ownership sees the tables without the log.
-			require.Equal(c.t, "absent", startOwner(c.t, c.store, c.config).getAt("key", safePoint), "after %d commits", commitCount)
+			// A reader that has outlived its ownership sees the tables without the log. This one
+			// is no mvcc.LiveReader, so it continues past a pointer whose record is already cleared.
+			tablesOnly := struct{ mvcc.StoreReader }{startOwner(c.t, c.store, c.config).tables.NewBackgroundReader(c.t.Context())}
+			require.Equal(c.t, "absent", o.readThrough(tablesOnly, "key", safePoint, func() {}), "after %d commits", commitCount)
 		})
 	}
 }

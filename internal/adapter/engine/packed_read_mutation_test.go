@@ -10,7 +10,7 @@ func TestPackedReadTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "a later round of a read uses a later version", File: "tables/reader.go", Test: "TestReadWithOldManifestOutlastsAMerge",
-			Original: "&permit, view.Version, queries)", Replacement: "&permit, store.Versions.Latest.Load(), queries)",
+			Original: "&permit, view.Version,", Replacement: "&permit, store.Versions.Latest.Load(),",
 		},
 		{
 			Name: "a read uses the manifests of another version", File: "tables/reader.go", Test: "TestReadAtTheVersionOfAMergeWhoseReplyIsLate",

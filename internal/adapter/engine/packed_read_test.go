@@ -44,6 +44,7 @@ func TestReadWithOldManifestOutlastsAMerge(t *testing.T) {
 	// The new owner reads an index first, and then a block.
 	c.move()
 	o, key, ts := c.regions[0], formatRowKey(100), c.latestTS
+	require.NoError(t, o.Load(t.Context()))
 	hold := o.faults.HoldRead(readsRuns, faultkv.BeforeStore)
 	value := startAsync(func() string { return o.getAt(key, ts) })
 	receive(t, hold.Reached())

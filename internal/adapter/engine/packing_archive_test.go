@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
+	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 const generationTS = 4 * testTSStep
@@ -70,7 +72,11 @@ func TestNewerFormOfAnArchivedVersionOverridesTheOlder(t *testing.T) {
 
 // readWithOldHead returns the value at ts that a reader finds if change runs after its read of the head.
 func (o *owner) readWithOldHead(key string, ts uint64, change func()) string {
-	reader, state := o.tables.NewBackgroundReader(o.t.Context()), mvcc.KeyState{Key: []byte(key)}
+	return o.readThrough(o.tables.NewBackgroundReader(o.t.Context()), key, ts, change)
+}
+
+func (o *owner) readThrough(reader mvcc.StoreReader, key string, ts uint64, change func()) string {
+	state := mvcc.KeyState{Key: []byte(key)}
 	results, err := reader.ReadStore([]kv.Query{{Begin: mvcc.HeadKey(mvcc.Transactional, state.Key)}})
 	require.NoError(o.t, err)
 	require.NoError(o.t, state.SetHead(results[0].Pairs[0].Value))
@@ -161,6 +167,23 @@ func TestMarkersOfAnExpiredGenerationAreNotClearedOneByOne(t *testing.T) {
 		require.Empty(c.t, o.listStoredKeys('q'))
 		require.Zero(c.t, o.checkStore().KeyCount)
 	})
+}
+
+func TestFrequentCollectionLeavesALargeGenerationToItsRangeClear(t *testing.T) {
+	config := newTestConfig()
+	// The store's pages then end before their row limit.
+	config.InlineValueBytes = 64 << 10
+	for keyCount, expectedRecordCount := range map[int]int{10: 10, 400: 800} {
+		o, keys := startOwner(t, memkv.New(), config), makeKeys(keyCount)
+		require.NoError(t, o.CollectGarbage(t.Context(), generationTS))
+		for _, commitTS := range []uint64{generationTS + 10, generationTS + 20} {
+			require.NoError(t, o.putAll(keys, commitTS, strings.Repeat("v", 5000)))
+		}
+		require.NoError(t, errors.Join(runCheckpoint(o), o.CollectGarbage(t.Context(), generationTS+30)))
+		require.Equal(t, expectedRecordCount, o.checkStore().RecordCount)
+		require.NoError(t, o.CollectGarbage(t.Context(), 2*generationTS))
+		require.Equal(t, keyCount, o.checkStore().RecordCount)
+	}
 }
 
 func TestManifestThatShrinksLosesItsLastParts(t *testing.T) {

@@ -109,6 +109,17 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 			Replacement: "errors.Is(block.ErrCorrupt, errors.ErrUnsupported)",
 		},
 		{
+			Name: "damaged manifest of the archive stops the checkpoints", File: "packer/archive.go", Test: "TestDamagedArchiveManifestDoesNotStopCheckpoints",
+			Original:    "errors.Is(err, block.ErrCorrupt)",
+			Replacement: "errors.Is(block.ErrCorrupt, errors.ErrUnsupported)",
+		},
+		{
+			Name: "run that was removed with its staging record counts as damage", File: "../../format/mvcc/unlisted_runs.go",
+			Test:        "TestAbandonedRunThatIsRemovedDuringALoadIsNoLostManifest",
+			Original:    "if len(result.Pairs) > 0 {",
+			Replacement: "if len(result.Pairs) >= 0 {",
+		},
+		{
 			Name: "removal leaves a version in its run", File: "packer/archive.go", Test: "TestCollectedPutInARunStaysHiddenAfterItsDeleteIsRemoved",
 			Original:    "next.Type == kv.Clear && target.manifest != nil",
 			Replacement: "false",

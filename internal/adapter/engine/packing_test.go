@@ -29,6 +29,7 @@ func (o *owner) setFormat2() {
 	format := *o.engine.format.Load()
 	format.Version = 2
 	o.engine.format.Store(&format)
+	o.hasNoPlainKeys.Store(false) // The load took place in format 3.
 }
 
 func (c *packedCluster) runRandomStep() {
@@ -63,7 +64,10 @@ func (c *packedCluster) runRandomStep() {
 		c.crash()
 	case choice < 93:
 		c.regions[0].engine.SetClusterFormat(mvcc.FormatVersion3)
-		_, err := c.regions[c.random.IntN(len(c.regions))].PackPlainHeads(c.t.Context())
+		region := c.regions[c.random.IntN(len(c.regions))]
+		_, err := region.PackPlainHeads(c.t.Context())
+		require.NoError(c.t, err)
+		_, err = region.JoinSegments(c.t.Context())
 		require.NoError(c.t, err)
 	default:
 		c.verifyRows()
@@ -147,6 +151,20 @@ var packingOperations = map[string]packingOperation{
 	"cut": {(*packedCluster).writeBaseAndRun, func(o *owner) error {
 		return o.PrepareSplit(o.t.Context(), [][]byte{[]byte("key0030"), []byte("key0075")})
 	}, []int{1, 1, 1}},
+	"join": {func(c *packedCluster) {
+		c.putRows(listRowKeys(0, 100, 2))
+		c.deleteRange("key0030", "key0032")
+		c.deleteRange("key0074", "key0075")
+		c.deleteRows(listRowKeys(20, 21, 1))
+		c.checkpoint()
+		require.Equal(c.t, []int{2, 1, 1}, c.countRuns())
+	}, func(o *owner) (err error) {
+		_, err = o.PackPlainHeads(o.t.Context())
+		for hasJoined := err == nil; hasJoined; {
+			hasJoined, err = o.JoinSegments(o.t.Context())
+		}
+		return err
+	}, []int{1}},
 	"conversion of format 2": {func(c *packedCluster) {
 		c.regions[0].setFormat2()
 		c.putRows(listRowKeys(0, 100, 2))

@@ -211,7 +211,7 @@ func (s *simulation) runStep() {
 		// In a cluster, the successor reads the safe point that placement has stored.
 		maxCollectedTS := s.engine.GetMaxCollectedTS()
 		s.owner = s.failOver()
-		s.engine.maxCollectedTS.Raise(maxCollectedTS)
+		s.engine.tables.MaxCollectedTS.Raise(maxCollectedTS)
 	case choice < 4:
 		require.NoError(s.t, s.Checkpoint(s.t.Context()))
 	case choice < 50:

@@ -144,6 +144,21 @@ func TestStaleReaderTestsCatchBugs(t *testing.T) {
 			Replacement: "false",
 		},
 		{
+			Name: "lost archived record counts as collected", File: "../../format/mvcc/archive.go", Test: "TestLostArchiveManifestFailsOldReadsUntilItsGenerationIsGarbage",
+			Original:    "if !reference.isMissing() || ",
+			Replacement: "if true || ",
+		},
+		{
+			Name: "record that was collected by key counts as lost", File: "../../format/mvcc/archive.go", Test: "TestArchivedVersionThatIsCollectedDuringAReadIsNoDamage",
+			Original:    "case !isFound || ",
+			Replacement: "case !isFound && ",
+		},
+		{
+			Name: "record that a successor collects counts as lost", File: "../../format/mvcc/archive.go", Test: "TestArchivedVersionThatASuccessorIsCollectingIsNoDamage",
+			Original:    "case store.CanMissDeletion():",
+			Replacement: "case false:",
+		},
+		{
 			Name: "atomic scan shows later writes", File: "tables/undo.go", Test: "TestAtomicReadIsOneSnapshotOverAllPagesRangesAndKeys",
 			Original:    "if len(records) == 0 {",
 			Replacement: "if true {",

@@ -28,10 +28,12 @@ type Range struct {
 	isLoaded atomic.Bool
 	log      *writelog.RegionLog
 	tables   *tables.Region
+	// observers is never nil.
+	observers *observerSet
 	// firstGeneration is the oldest mvcc.Generation that garbage collection has not begun to clear.
 	firstGeneration atomic.Uint32
-	// isPacked means that the range has no plain heads, and gets none.
-	isPacked atomic.Bool
+	// hasNoPlainKeys means that the first load has found no plain key in format 3, so that the range gets none.
+	hasNoPlainKeys atomic.Bool
 	// lastDeletion is the last finished range deletion, or a placeholder.
 	lastDeletion atomic.Pointer[deletion]
 	// gates belong to the ingests in progress. The pointer changes under mutex.
@@ -59,7 +61,7 @@ type Range struct {
 // whose keys had no other owner since. Its locks, cache and key filter are then kept.
 func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion kv.Version) *Range {
 	e.store.Versions.RaiseVerified(ownedVersion)
-	r := &Range{engine: e, bounds: bounds, ownedTS: e.getIssuedMaxTS(), locks: lockTable{Budget: &e.lockBudget}}
+	r := &Range{engine: e, bounds: bounds, observers: &observerSet{}, ownedTS: e.getIssuedMaxTS(), locks: lockTable{Budget: &e.lockBudget}}
 	r.log = e.log.OpenRegion(bounds)
 	r.tables = e.tables.OpenRegion(bounds, r.log.GetOverlay())
 	r.log.SetDirectory(r.tables.GetDirectory(), r.tables.ScanRuns)
@@ -77,11 +79,15 @@ func (e *Engine) OpenRange(bounds mvcc.Bounds, predecessor *Range, ownedVersion 
 	if !r.tables.InheritCaches(predecessor.tables) {
 		return r
 	}
+	r.hasNoPlainKeys.Store(predecessor.hasNoPlainKeys.Load())
 	r.ownedTS, r.locks.IsSpilled = predecessor.ownedTS, predecessor.locks.IsSpilled
 	predecessor.locks.Visit(bounds.GetSpan(mvcc.Transactional), false, func(entry *lockEntry) bool {
 		r.locks.SetLock(entry.Key, entry.Lock)
 		return true
 	})
+	if bounds.GetSpan(mvcc.Transactional).Covers(predecessor.bounds.GetSpan(mvcc.Transactional)) {
+		r.observers = predecessor.observers
+	}
 	r.isLoaded.Store(true)
 	return r
 }

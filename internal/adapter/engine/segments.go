@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
+	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -29,19 +30,36 @@ func (r *Range) CutForSplit(keys [][]byte) error {
 
 // PackPlainHeads converts some of the heads that were written in format 2, and reports whether there were any.
 func (r *Range) PackPlainHeads(ctx context.Context) (hasPacked bool, err error) {
-	if r.isPacked.Load() || r.engine.format.Load().Version < mvcc.FormatVersion3 {
+	directory := r.tables.GetDirectory()
+	if directory.IsPacked() || r.engine.format.Load().Version < mvcc.FormatVersion3 {
 		return false, nil
 	}
 	if err := r.Load(ctx); err != nil {
 		return false, err
 	}
-	err = r.runWithoutLatches(ctx, func() error {
-		hasPacked, err := r.log.PackPlainHeads()
+	err = r.runWithoutLatches(ctx, func() (err error) {
+		hasPacked := false
+		if !r.hasNoPlainKeys.Load() {
+			hasPacked, err = r.log.PackPlainHeads()
+		}
 		// In format 3 a checkpoint writes plain heads only beside others.
-		if r.isPacked.Store(!hasPacked && err == nil); r.isPacked.Load() {
-			r.tables.GetDirectory().MarkPacked(r.engine.store.Versions.Latest.Load())
+		if !hasPacked && err == nil {
+			directory.MarkPacked(r.engine.store.Versions.Latest.Load())
 		}
 		return err
 	})
-	return err == nil && !r.isPacked.Load(), err
+	return err == nil && !directory.IsPacked(), err
+}
+
+// JoinSegments joins some of the small segments that cuts and deletions have left, and reports whether there were any.
+// It does nothing while the range may have plain heads.
+func (r *Range) JoinSegments(ctx context.Context) (hasJoined bool, err error) {
+	if directory := r.tables.GetDirectory(); !directory.IsPacked() || packer.FindSmallSegments(r.engine.config.Packing, directory.GetManifests()) == nil {
+		return false, nil
+	}
+	err = r.runWithoutLatches(ctx, func() error {
+		_, err := r.log.JoinSegments()
+		return err
+	})
+	return err == nil, err
 }

@@ -56,7 +56,7 @@ func (c *witnessedCluster) startEngine(t testing.TB, store, registryDB kv.DB) (*
 	o := newOwner(t, store)
 	incarnation := o.lease.incarnation
 	o.changeFence(func(tx *kv.Transaction) { tx.Set(topology.FenceKey(incarnation), topology.FenceValue(incarnation)) })
-	client := witnessclient.Start(witnessclient.Config{DB: registryDB, Dial: c.Dial, Mode: witnessclient.ModeAlways}, incarnation)
+	client := witnessclient.Start(witnessclient.Config{DB: registryDB, Dial: c.Dial, DialSocket: c.DialSocket, Mode: witnessclient.ModeAlways}, incarnation)
 	t.Cleanup(client.Close)
 	config := newTestConfig()
 	config.Witnesses = client

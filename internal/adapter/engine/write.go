@@ -8,6 +8,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
@@ -134,6 +135,7 @@ func (w *PendingWrite) CheckLatches() (isBlocked, isContended bool) {
 // WaitForLatch waits for the one write that CheckLatches describes.
 func (w *PendingWrite) WaitForLatch() error {
 	if blocker := w.latches.FindBlocker(); blocker != nil {
+		defer scheduler.BeginWait(w.ctx, scheduler.WaitLatch).End()
 		return w.store.Wait(w.ctx, &blocker.Outcome)
 	}
 	return nil
@@ -182,6 +184,7 @@ func (w *PendingWrite) Commit(completion Completion, grantsLock bool) {
 	}
 	w.hasEnded, w.completion, w.answer = true, completion, &w.latches.Outcome
 	b.latches.MarkCommitting()
+	b.region.engine.recordTimes.addRecords(b.states)
 	b.addUndoRecords()
 	if b.plan.HasIntent {
 		b.markAllPending()
@@ -206,6 +209,7 @@ func (w *PendingWrite) Wait() error {
 	if w.answer == nil {
 		return nil
 	}
+	defer scheduler.BeginWait(w.ctx, scheduler.WaitCommit).End()
 	w.answer.Suspend(w.ctx)
 	return w.store.WaitForCommit(w.answer)
 }
@@ -229,6 +233,7 @@ func (p *publisher) Publish(err error) {
 		return
 	}
 	b.region.tables.Publish(b.keyspace, b.encoded.Updates, p.bypassesCache)
+	b.notifyObservers()
 	b.region.releaseLatches(b.latches, nil, b.publishLocks)
 	p.reportOutcome(nil)
 }

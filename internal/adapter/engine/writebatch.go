@@ -16,6 +16,8 @@ import (
 type writeBatch struct {
 	keyReader
 	latches *latch.Request
+	// isIngest is set in the steps of an ingest.
+	isIngest bool
 	// marks are the entries of the lock table that the write has marked as pending.
 	marks []*lockEntry
 	// undoLog has an element for each buffered change, in order.
@@ -30,6 +32,7 @@ type writeBatch struct {
 // initialize adds a state and a latch for each of the keys.
 func (b *writeBatch) initialize(ctx context.Context, r *Range, options *WriteOptions) error {
 	b.region, b.keyspace, b.timestamp, b.hasStoredKeys = r, options.Keyspace, mvcc.MaxTimestamp, options.HasStoredKeys
+	b.isIngest = options.gate != nil
 	b.store = r.tables.NewReader(ctx, tables.ReaderOptions{
 		Purpose: tables.ForWrite, Keyspace: options.Keyspace, LimitsValues: options.ReturnsValues})
 	if options.BypassesCache {
@@ -96,6 +99,9 @@ func (b *writeBatch) encodeChanges() error {
 		if err := b.encoded.AddKey(&b.store, state); err != nil {
 			return err
 		}
+	}
+	if b.latches.IsForeground {
+		b.encoded.CacheChunks(&b.store)
 	}
 	e := b.region.engine
 	b.plan = b.encoded.MakePlan(b.keyspace, e.log.GetStepBytes())

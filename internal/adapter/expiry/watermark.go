@@ -1,10 +1,3 @@
-// Package expiry keeps the cluster's expiry watermark: a status check rolls a lock back only
-// if its TTL ended at or below that timestamp.
-//
-// A TTL keeps running during an outage, in which its client can neither extend nor commit the
-// lock. So the watermark stops when any adapter stops making progress, waits for the clients
-// to resume, and then catches up at a limited speed. Without an outage it is slightly ahead
-// of placement's timestamps, and delays nothing. See journal/expiry-watermark.md.
 package expiry
 
 import (

@@ -18,11 +18,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter"
-	"github.com/parvane/kvbridge/internal/adapter/importsst/importtest"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/format/upload"
+	"github.com/parvane/kvbridge/internal/ops/importclient"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/verify/testcluster"
@@ -131,7 +131,7 @@ func makePairs(prefix string, count, valueBytes int, tag string) (pairs []*impor
 }
 
 // openFile starts a file on the adapters with the given indexes, or on all.
-func (f *fixture) openFile(meta *import_sstpb.SSTMeta, indexes ...int) *importtest.Writer {
+func (f *fixture) openFile(meta *import_sstpb.SSTMeta, indexes ...int) *importclient.Writer {
 	peers := f.connections[:]
 	if len(indexes) > 0 {
 		peers = nil
@@ -139,14 +139,14 @@ func (f *fixture) openFile(meta *import_sstpb.SSTMeta, indexes ...int) *importte
 	for _, index := range indexes {
 		peers = append(peers, f.connections[index])
 	}
-	return importtest.OpenWriter(f.t.Context(), peers, meta, false)
+	return importclient.OpenWriter(f.t.Context(), peers, meta, false)
 }
 
 func (f *fixture) newMeta(key string) *import_sstpb.SSTMeta {
-	return importtest.NewMeta(f.getRegion(key).Meta())
+	return importclient.NewMeta(f.getRegion(key).Meta())
 }
 
-func (f *fixture) closeFile(writer *importtest.Writer) metas {
+func (f *fixture) closeFile(writer *importclient.Writer) metas {
 	f.t.Helper()
 	written, err := writer.Close()
 	require.NoError(f.t, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sst"
 	"github.com/parvane/kvbridge/internal/format/upload"
 )
 
@@ -71,30 +72,33 @@ func (s *Service) checkIngestRequest(ctx context.Context, request *import_sstpb.
 	if len(request.Ssts) > maxIngestMetas {
 		return regionerror.NewMessage("ingest has %d files; the limit is %d", len(request.Ssts), maxIngestMetas)
 	}
-	type fileName struct {
-		id     upload.FileID
-		family string
-	}
 	isListed := map[fileName]bool{}
 	for _, meta := range request.Ssts {
-		id, isValid := parseFileID(meta)
-		if !isValid || isListed[fileName{id, meta.CfName}] {
+		name, isValid := parseFileName(meta)
+		if !isValid || isListed[name] {
 			return &regionerror.Error{Wire: &errorpb.Error{Message: "ingest file conflict"}}
 		} else if meta.ApiVersion != kvrpcpb.APIVersion_V1 {
 			return errAPIVersion
 		}
-		isListed[fileName{id, meta.CfName}] = true
+		isListed[name] = true
 	}
 	return nil
 }
 
 func (s *Service) ingestFiles(ctx context.Context, request *import_sstpb.MultiIngestRequest) error {
+	downloads := make([]*download, len(request.Ssts))
+	for index, meta := range request.Ssts {
+		downloads[index] = s.downloads.findDownload(meta)
+	}
 	for attempt := 1; ; attempt++ {
 		region, refusal := s.config.Regions.Lookup(ctx, request.Context, ownership.LookupOptions{})
 		if refusal != nil {
 			return &regionerror.Error{Wire: refusal}
 		}
-		err := s.ingestIntoRegion(ctx, region, request.Ssts)
+		err := s.ingestIntoRegion(ctx, region, request.Ssts, downloads)
+		if err == nil {
+			s.downloads.removeDownloads(downloads...)
+		}
 		mayPass := errors.Is(err, engine.ErrFilesChanged) || errors.Is(err, engine.ErrRangeClosed) || errors.Is(err, engine.ErrNotOwner)
 		if mayPass && attempt < maxIngestAttempts {
 			continue
@@ -106,9 +110,13 @@ func (s *Service) ingestFiles(ctx context.Context, request *import_sstpb.MultiIn
 	}
 }
 
-func (s *Service) ingestIntoRegion(ctx context.Context, region *ownership.Region, metas []*import_sstpb.SSTMeta) error {
+func (s *Service) ingestIntoRegion(ctx context.Context, region *ownership.Region, metas []*import_sstpb.SSTMeta, downloads []*download) error {
 	if len(metas) == 0 {
 		return &regionerror.Error{Wire: &errorpb.Error{Message: fmt.Sprintf("[region %d] ingest failed: Error(Kv(Error(EmptyRequest)))", region.ID)}}
+	}
+	metas, err := s.stageDownloads(ctx, region, metas, downloads)
+	if err != nil {
+		return err
 	}
 	if err := s.ingests.Acquire(ctx, 1); err != nil {
 		return err
@@ -156,22 +164,16 @@ func (s *Service) ingestIntoRegion(ctx context.Context, region *ownership.Region
 // selectFiles checks metas, and returns the files that they add to the region. A transactional
 // file holds both of TiKV's column families, and is ingested with its meta for "write".
 func (s *Service) selectFiles(ctx context.Context, region *ownership.Region, metas []*import_sstpb.SSTMeta) (selected []*upload.File, _ error) {
-	ids := make([]upload.FileID, len(metas))
-	for index, meta := range metas {
-		ids[index], _ = parseFileID(meta)
-	}
-	files, err := upload.ReadFiles(ctx, s.config.DB, ids)
-	if errors.Is(err, upload.ErrMissing) {
-		return nil, errFileMissing
-	} else if err != nil {
+	files, err := s.readFiles(ctx, metas)
+	if err != nil {
 		return nil, err
 	}
 	for index, file := range files {
-		mainFamily := writeFamily
+		mainFamily := sst.WriteFamily
 		if file.Keyspace == mvcc.Raw {
-			mainFamily = defaultFamily
+			mainFamily = sst.DefaultFamily
 		}
-		if family := metas[index].CfName; family != mainFamily && family != defaultFamily {
+		if family := metas[index].CfName; family != mainFamily && family != sst.DefaultFamily {
 			return nil, errFileMissing
 		} else if family == mainFamily && file.State != upload.Ingested {
 			selected = append(selected, file)
@@ -185,7 +187,27 @@ func (s *Service) selectFiles(ctx context.Context, region *ownership.Region, met
 	return selected, nil
 }
 
-// checkMeta takes the meta of a staged file. Its rows lie in the region at its version.
+// readFiles returns the record of each meta.
+func (s *Service) readFiles(ctx context.Context, metas []*import_sstpb.SSTMeta) ([]*upload.File, error) {
+	if len(metas) == 0 {
+		return nil, nil
+	}
+	ids := make([]upload.FileID, len(metas))
+	for index, meta := range metas {
+		ids[index], _ = parseFileID(meta)
+	}
+	files, err := upload.ReadFiles(ctx, s.config.DB, ids)
+	return files, convertMissingFile(err)
+}
+
+func convertMissingFile(err error) error {
+	if errors.Is(err, upload.ErrMissing) {
+		return errFileMissing
+	}
+	return err
+}
+
+// checkMeta takes the meta of a staged or downloaded file. Its rows lie in the region at its version.
 func (s *Service) checkMeta(region *ownership.Region, meta *import_sstpb.SSTMeta) error {
 	record, epoch := region.Record, meta.RegionEpoch
 	if current := s.config.Regions.Topology().GetRegion(region.ID); current != nil && current.Version == record.Version {

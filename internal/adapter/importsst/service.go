@@ -1,7 +1,7 @@
 // Package importsst serves TiKV's ImportSST service, which loads sorted rows without transactions.
 //
-// Write and RawWrite stage rows in the store, Ingest and MultiIngest make them visible, and
-// DuplicateDetect finds the keys that got several. See docs/import.md.
+// Write and RawWrite stage rows in the store, and Download accepts a backup's file. Ingest and MultiIngest
+// make their rows visible, and DuplicateDetect finds the keys that got several. See docs/reference/import.md.
 package importsst
 
 import (
@@ -16,10 +16,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/parvane/kvbridge/internal/adapter/changefeed"
 	"github.com/parvane/kvbridge/internal/adapter/command"
+	"github.com/parvane/kvbridge/internal/adapter/externalstorage"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/rangechange"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
+	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -34,7 +36,7 @@ const (
 var (
 	errOldFormat  = status.Error(codes.FailedPrecondition, "import needs storage format 3: upgrade all nodes, then run `kvbridge upgrade-format`")
 	errAPIVersion = status.Error(codes.Unimplemented, "kvbridge imports only API V1 without TTL: keyspaces and API V2 are not served")
-	errSSTFiles   = status.Error(codes.Unimplemented, "kvbridge does not import SST files: send the rows with Write or RawWrite")
+	errUpload     = status.Error(codes.Unimplemented, "kvbridge does not serve Upload: send the rows with Write or RawWrite, or the file with Download")
 	errLogBackup  = status.Error(codes.Unimplemented, "kvbridge does not serve log backup or point-in-time restore")
 )
 
@@ -44,11 +46,14 @@ type Config struct {
 	ClusterID uint64
 	Regions   *ownership.Manager
 	Commands  *command.Service
-	Changes   *changefeed.Registry
+	Changes   *rangechange.Recorder
 	// GetTimestamp returns a fresh timestamp from placement.
 	GetTimestamp func(ctx context.Context) (uint64, error)
 	// MaxFileBytes limits the keys and values of one Write or RawWrite; 0 selects DefaultMaxFileBytes.
 	MaxFileBytes uint64
+	// Storage is what Download may read. A value in such a file can have at least MaxEntryBytes.
+	Storage       externalstorage.AllowList
+	MaxEntryBytes int
 }
 
 // Service implements import_sstpb.ImportSSTServer.
@@ -59,7 +64,12 @@ type Service struct {
 
 	streams streamTable
 	// stagingBytes bounds the parts on their way to the store, and ingests the ingests whose gates are closed.
-	stagingBytes, ingests *semaphore.Weighted
+	stagingBytes    *memory.Account
+	ingests         *semaphore.Weighted
+	downloads       downloadTable
+	downloadLimiter externalstorage.RateLimiter
+	// readingBytes bounds the open backup files.
+	readingBytes *memory.Account
 	// suspensionEnd is nil or the time until which ingests are refused.
 	suspensionEnd atomic.Pointer[time.Time]
 }
@@ -69,7 +79,8 @@ func NewService(server *grpc.Server, config Config) *Service {
 	if config.MaxFileBytes == 0 {
 		config.MaxFileBytes = DefaultMaxFileBytes
 	}
-	s := &Service{config: config, stagingBytes: semaphore.NewWeighted(maxStagingBytes), ingests: semaphore.NewWeighted(maxConcurrentIngests)}
+	s := &Service{config: config, stagingBytes: &memory.Account{Capacity: maxStagingBytes}, ingests: semaphore.NewWeighted(maxConcurrentIngests)}
+	s.downloadLimiter, s.readingBytes = externalstorage.NewRateLimiter(0), &memory.Account{Capacity: maxReadingBytes}
 	s.streams.budget.Capacity, s.streams.shares = maxStreamCount, map[*transport.Connection]*fairshare.Share{}
 	import_sstpb.RegisterImportSSTServer(server, s)
 	return s
@@ -150,12 +161,12 @@ func (*Service) RemoveForcePartitionRange(context.Context, *import_sstpb.RemoveP
 
 // Upload is not served.
 func (*Service) Upload(import_sstpb.ImportSST_UploadServer) error {
-	return errSSTFiles
+	return errUpload
 }
 
-// Download is not served.
-func (*Service) Download(context.Context, *import_sstpb.DownloadRequest) (*import_sstpb.DownloadResponse, error) {
-	return nil, errSSTFiles
+// BatchDownload is not served: it merges the files of a compacted log backup.
+func (*Service) BatchDownload(context.Context, *import_sstpb.DownloadRequest) (*import_sstpb.DownloadResponse, error) {
+	return nil, errLogBackup
 }
 
 // Apply is not served.

@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/internal/adapter/importsst/importtest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/format/upload"
+	"github.com/parvane/kvbridge/internal/ops/importclient"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -198,12 +198,12 @@ func TestBadFilesAreRefusedAndLeaveNothing(t *testing.T) {
 		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	importtest.OpenWriter(ctx, f.connections[:], f.newMeta("t"), false).SendPairs(1, valid...)
+	importclient.OpenWriter(ctx, f.connections[:], f.newMeta("t"), false).SendPairs(1, valid...)
 	f.waitForFileCount(1)
 	cancel()
 	f.waitForFileCount(0)
 
-	raw := f.closeFile(importtest.OpenWriter(t.Context(), f.connections[:], f.newMeta("t"), true).SendPairs(0, valid[0]))
+	raw := f.closeFile(importclient.OpenWriter(t.Context(), f.connections[:], f.newMeta("t"), true).SendPairs(0, valid[0]))
 	require.Contains(t, f.ingest("t", append(raw, f.writeFile(valid)...)), "both raw and transactional")
 	require.Contains(t, f.ingest("t", slices.Repeat(raw, 257)), "the limit is 256")
 	require.Contains(t, f.ingest("u", raw), "region_not_found")
@@ -219,14 +219,14 @@ func TestOneConnectionCannotTakeAllStreams(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, nil)
 	const shareCount = 342
-	var writers []*importtest.Writer
+	var writers []*importclient.Writer
 	for range shareCount {
 		writers = append(writers, f.openFile(f.newMeta("t"), 0))
 	}
 	f.waitForFileCount(shareCount)
 	_, err := f.openFile(f.newMeta("t"), 0).Close()
 	require.ErrorContains(t, err, "ResourceNotEnough")
-	f.closeFile(importtest.OpenWriter(t.Context(), []*grpc.ClientConn{f.dialAdapter(0)}, f.newMeta("t"), false))
+	f.closeFile(importclient.OpenWriter(t.Context(), []*grpc.ClientConn{f.dialAdapter(0)}, f.newMeta("t"), false))
 	for _, writer := range writers {
 		f.closeFile(writer)
 	}
@@ -305,7 +305,7 @@ func FuzzWrite(f *testing.F) {
 	cluster := startFixture(f, nil)
 	f.Fuzz(func(t *testing.T, first, second []byte, isRaw bool) {
 		cluster.t = t
-		writer := importtest.OpenWriter(t.Context(), cluster.connections[:], cluster.newMeta(""), isRaw)
+		writer := importclient.OpenWriter(t.Context(), cluster.connections[:], cluster.newMeta(""), isRaw)
 		for _, data := range [][]byte{first, second} {
 			// RawWriteRequest has the same field numbers.
 			if request := (&import_sstpb.WriteRequest{}); request.Unmarshal(data) == nil {

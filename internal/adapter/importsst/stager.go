@@ -76,7 +76,7 @@ func (s *stager) stagePart(part upload.Part) error {
 		return context.Cause(s.ctx)
 	}
 	commit := func() error {
-		defer s.service.stagingBytes.Release(weight)
+		defer s.service.stagingBytes.Release(nil, weight)
 		for _, step := range mvcc.PackSteps(part.Encode(), s.stepBytes) {
 			if err := config.Commands.RunBulk(s.ctx, step.Size(), func() error { return s.claim.Stage(s.ctx, config.DB, step) }); err != nil {
 				return err

@@ -15,17 +15,13 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sst"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-const (
-	defaultFamily, writeFamily = "default", "write"
-	// maxShortValueBytes is the longest value that TiKV keeps in the family "write".
-	maxShortValueBytes = 255
-	maxValueBytes      = command.LargestMaxEntryBytes
-)
+const maxValueBytes = command.LargestMaxEntryBytes
 
 var (
 	errInvalidChunk = newTiKVError("InvalidChunk")
@@ -136,16 +132,31 @@ func (s *Service) openFile(ctx context.Context, keyspace mvcc.Keyspace, first ch
 		return nil, errInvalidChunk
 	}
 	bounds, err := mvcc.NewBounds(region.StartKey, region.EndKey)
+	return s.newFileWriter(id, keyspace, bounds), err
+}
+
+func (s *Service) newFileWriter(id upload.FileID, keyspace mvcc.Keyspace, bounds mvcc.Bounds) *fileWriter {
 	return &fileWriter{
 		file: upload.File{ID: id, Keyspace: keyspace}, bounds: bounds.GetSpan(keyspace),
 		maxKeyBytes: mvcc.GetMaxRowKeyBytes(s.config.DB.Limits()), maxFileBytes: s.config.MaxFileBytes,
-	}, err
+	}
 }
 
 func parseFileID(meta *import_sstpb.SSTMeta) (id upload.FileID, isValid bool) {
 	id = upload.FileID{RegionID: meta.GetRegionId(), ConfVersion: meta.GetRegionEpoch().GetConfVer(), Version: meta.GetRegionEpoch().GetVersion()}
 	copy(id.UUID[:], meta.GetUuid())
 	return id, len(meta.GetUuid()) == upload.UUIDBytes
+}
+
+// fileName identifies the file of one column family.
+type fileName struct {
+	id     upload.FileID
+	family string
+}
+
+func parseFileName(meta *import_sstpb.SSTMeta) (_ fileName, isValid bool) {
+	id, isValid := parseFileID(meta)
+	return fileName{id, meta.GetCfName()}, isValid
 }
 
 // findPeer returns the region of meta if it has meta's epoch and a peer on this adapter.
@@ -169,7 +180,7 @@ func (w *fileWriter) addChunks(receive func() (chunk, error)) error {
 		next, err := receive()
 		switch {
 		case errors.Is(err, io.EOF):
-			w.file.Span.End = kv.KeyAfter(w.last.Key)
+			w.endRows()
 			return nil
 		case err != nil:
 			return err
@@ -185,15 +196,24 @@ func (w *fileWriter) addChunks(receive func() (chunk, error)) error {
 }
 
 func (w *fileWriter) addPair(pair *import_sstpb.Pair, commitTS uint64) error {
-	file := &w.file
-	row := upload.Row{Key: pair.Key, CommitTS: commitTS, IsDelete: pair.Op == import_sstpb.Pair_Delete}
-	if !row.IsDelete {
-		row.Value = pair.Value
+	switch pair.Op {
+	case import_sstpb.Pair_Put:
+		return w.addRow(upload.Row{Key: pair.Key, Value: pair.Value, CommitTS: commitTS})
+	case import_sstpb.Pair_Delete:
+		return w.addRow(upload.Row{Key: pair.Key, CommitTS: commitTS, IsDelete: true})
 	}
+	return newRowError(&w.file, "has the undefined op %d", pair.Op)
+}
+
+func (w *fileWriter) endRows() {
+	w.file.Span.End = kv.KeyAfter(w.last.Key)
+}
+
+// addRow keeps the row's key.
+func (w *fileWriter) addRow(row upload.Row) error {
+	file, commitTS := &w.file, row.CommitTS
 	file.RowBytes += uint64(len(row.Key) + len(row.Value))
 	switch order := bytes.Compare(w.last.Key, row.Key); {
-	case !row.IsDelete && pair.Op != import_sstpb.Pair_Put:
-		return newRowError(file, "has the undefined op %d", pair.Op)
 	case file.RowCount > 0 && (order > 0 || order == 0 && w.last.CommitTS <= commitTS):
 		return errUnsorted
 	case !w.bounds.Contains(row.Key):
@@ -210,11 +230,11 @@ func (w *fileWriter) addPair(pair *import_sstpb.Pair, commitTS uint64) error {
 	}
 	file.RowCount++
 	w.last, file.MaxCommitTS = row, max(file.MaxCommitTS, commitTS)
-	w.hasPut, w.hasValueInDefault = w.hasPut || !row.IsDelete, w.hasValueInDefault || len(row.Value) > maxShortValueBytes
+	w.hasPut, w.hasValueInDefault = w.hasPut || !row.IsDelete, w.hasValueInDefault || len(row.Value) > sst.MaxShortValueBytes
 	if w.stager == nil {
 		return nil
 	}
-	return w.stager.AddRow(&row)
+	return w.stager.AddRow(&w.last)
 }
 
 func newRowError(file *upload.File, format string, arguments ...any) error {
@@ -230,7 +250,7 @@ func (w *fileWriter) listMetas(meta *import_sstpb.SSTMeta) (metas []*import_sstp
 		}
 	}
 	isRaw := w.file.Keyspace == mvcc.Raw
-	addMeta(defaultFamily, w.hasValueInDefault || isRaw && w.hasPut)
-	addMeta(writeFamily, !isRaw && w.file.RowCount > 0)
+	addMeta(sst.DefaultFamily, w.hasValueInDefault || isRaw && w.hasPut)
+	addMeta(sst.WriteFamily, !isRaw && w.file.RowCount > 0)
 	return metas
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dgryski/go-farm"
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parvane/kvbridge/internal/adapter/deadlock"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 )
 
@@ -30,6 +32,8 @@ const (
 	// wakeUpDelay is TiKV's wake-up-delay-duration: the time that a woken
 	// normal-mode waiter has to retry before the waiters behind it are woken.
 	wakeUpDelay = 20 * time.Millisecond
+	// A key is hot for hotKeyDuration after a release that leaves minHotWaiterCount waiters.
+	minHotWaiterCount, hotKeyDuration = 8, 100 * time.Millisecond
 	// maxWaiterCount bounds all queues together. Enqueue fails beyond it.
 	maxWaiterCount = 100_000
 )
@@ -45,7 +49,7 @@ var (
 )
 
 // keyQueue holds the waiters of one key. The holder is stored once, so that a
-// hand-over costs O(log n) in the number of waiters. Events are numbered by
+// lock grant costs O(log n) in the number of waiters. Events are numbered by
 // Manager.sequence, and a waiter has seen those above its arrival.
 type keyQueue struct {
 	waiters waiterHeap
@@ -73,6 +77,8 @@ type Manager struct {
 	Detector *deadlock.Detector
 	// slots counts the waiters.
 	slots fairshare.Budget
+	// hotKeyEnd is nil, or the time until which a key is hot.
+	hotKeyEnd atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	queues     map[string]*keyQueue
@@ -91,6 +97,12 @@ func NewManager() *Manager {
 // HasWaiters reports whether any key has a waiter.
 func (m *Manager) HasWaiters() bool {
 	return m.slots.GetUsed() > 0
+}
+
+// HasHotKey reports whether a long queue is being served, in which each delay of the holder adds to every wait.
+func (m *Manager) HasHotKey(now time.Time) bool {
+	end := m.hotKeyEnd.Load()
+	return end != nil && now.Before(*end)
 }
 
 // Enqueue adds waiter behind lock. The caller must then call Wait or Cancel.
@@ -132,6 +144,7 @@ func (m *Manager) addEdge(queue *keyQueue, waiter *Waiter, lock *kvrpcpb.LockInf
 
 // Wait blocks until the wait of an enqueued waiter ends.
 func (m *Manager) Wait(ctx context.Context, waiter *Waiter) Outcome {
+	defer scheduler.BeginWait(ctx, scheduler.WaitLock).End()
 	timer := time.AfterFunc(time.Until(waiter.Deadline), func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()

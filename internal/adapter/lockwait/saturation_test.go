@@ -1,7 +1,6 @@
 package lockwait
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,13 +9,12 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // This models the cause of TestShortFaultSuite's failure on one core: transactions
 // arrive at a fixed rate, and each holds one row for longer than their interval.
-func TestWaitersForASaturatedRowDoNotTimeOut(t *testing.T) {
+// No order serves them all, so the queue must serve one for each release until the last deadline.
+func TestSaturatedRowTimesOutNoMoreWaitersThanItMust(t *testing.T) {
 	const arrivalInterval, arrivalsPerRelease, arrivalCount, lockWaitTimeout = 300 * time.Millisecond, 2, 400, 50 * time.Second
 	var timeoutCount atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
@@ -46,9 +44,22 @@ func TestWaitersForASaturatedRowDoNotTimeOut(t *testing.T) {
 			time.Sleep(arrivalInterval)
 		}
 	})
-	var violation error
-	if count := timeoutCount.Load(); count > 0 {
-		violation = fmt.Errorf("%d of %d waiters reached the lock wait timeout of %v", count, arrivalCount, lockWaitTimeout)
-	}
-	knownbug.Expect(t, "a saturated row times out", violation)
+	lastDeadline := (arrivalCount-1)*arrivalInterval + lockWaitTimeout
+	releaseCount := int64((lastDeadline + arrivalInterval) / (arrivalsPerRelease * arrivalInterval))
+	require.Equal(t, arrivalCount-releaseCount, timeoutCount.Load())
+}
+
+func TestKeyIsHotOnlyWhileALongQueueIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager()
+		for index := range uint64(minHotWaiterCount + 1) {
+			enqueueWaiter(t, m, "k", 2+index, 1, fairMode)
+		}
+		require.False(t, m.HasHotKey(time.Now()), "a holder that keeps its lock gains nothing from a faster loop")
+		m.BeginWakeUp([]byte("k"), Release{}).Complete()
+		require.True(t, m.HasHotKey(time.Now()))
+		time.Sleep(hotKeyDuration)
+		m.BeginWakeUp([]byte("k"), Release{}).Complete()
+		require.False(t, m.HasHotKey(time.Now()))
+	})
 }

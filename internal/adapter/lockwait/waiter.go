@@ -20,7 +20,7 @@ const (
 	Released
 	// Deadlocked means that the waiter closed a cycle. Outcome.Deadlock is set.
 	Deadlocked
-	// Resumed tells a fair waiter to run its lock request again.
+	// Resumed tells a waiter to run its lock request again. A release resumes only fair waiters.
 	Resumed
 	// Executed means that the releasing command ran the request of a fair
 	// waiter. Either Outcome.Result or Outcome.Err is set.

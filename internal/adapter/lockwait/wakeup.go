@@ -36,6 +36,9 @@ func (m *Manager) BeginWakeUp(key []byte, release Release) *WakeUp {
 	for waiters[0].isShared() && len(queue.waiters) > 0 && queue.waiters[0].isShared() {
 		waiters = append(waiters, heap.Pop(&queue.waiters).(*Waiter))
 	}
+	if len(queue.waiters) >= minHotWaiterCount {
+		m.hotKeyEnd.Store(new(time.Now().Add(hotKeyDuration)))
+	}
 	queue.wakingCount += len(waiters)
 	m.sequence++
 	return &WakeUp{manager: m, queue: queue, release: release, sequence: m.sequence, waiters: waiters}
@@ -108,6 +111,19 @@ func (w *WakeUp) Fail(err error) {
 	for _, waiter := range w.waiters {
 		queue.wakingCount--
 		m.endWait(queue, waiter, Outcome{Kind: Canceled, Err: err})
+	}
+}
+
+// ResumeWaiters resumes the queued waiters of each key for which hasMoved returns true.
+func (m *Manager) ResumeWaiters(hasMoved func(key []byte) bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, queue := range m.queues {
+		if len(queue.waiters) > 0 && hasMoved(queue.waiters[0].Mutation.Key) {
+			for len(queue.waiters) > 0 {
+				m.endWait(queue, heap.Pop(&queue.waiters).(*Waiter), Outcome{Kind: Resumed})
+			}
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -127,6 +128,8 @@ func TestFenceIsRevokedOnlyAboveTheLeasesTimestampBound(t *testing.T) {
 			runWithStoppedClocks(t, func(t *testing.T, c *cluster, p *fakePlacement, owner *ownershiptest.Adapter) {
 				isHeld := isFenceHeld(c, owner)
 				owner.DB.CutOff()
+				// A heartbeat in flight would make the successor start its wait again, with a later bound.
+				synctest.Wait()
 				if isRestart {
 					c.Router().Close()
 					started := runAsync(func() error { _, err := c.StartAdapter(owner.Address); return err })

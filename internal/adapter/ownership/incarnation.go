@@ -73,6 +73,7 @@ func (i *incarnation) run() {
 	goroutines.Go(i.lease.runHeartbeats)
 	goroutines.Go(i.runMaxTSSync)
 	goroutines.Go(i.runLogCollection)
+	goroutines.Go(i.runLogPrefetches)
 	if i.confirmations != nil {
 		goroutines.Go(func() { i.confirmations.Run(i.lease.lifetime) })
 	}

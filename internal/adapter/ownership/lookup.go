@@ -48,6 +48,9 @@ type Region struct {
 // RecordRead adds the size of a reply to the region's load.
 func (r *Region) RecordRead(byteCount int) { r.usage.readBytes.Add(int64(byteCount)) }
 
+// RecordReadKeys adds the rows of a reply to the region's load.
+func (r *Region) RecordReadKeys(keyCount int) { r.usage.readKeyCount.Add(int64(keyCount)) }
+
 // Contains reports whether the raw key lies in the region.
 func (r *Region) Contains(key []byte) bool {
 	return bytes.Compare(r.Start, key) <= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) < 0)
@@ -65,6 +68,8 @@ type LookupOptions struct {
 	// WriteBytes is the size of a write request, and 0 for a read. It paces the
 	// estimates of the region's size.
 	WriteBytes int
+	// WriteKeyCount is the number of keys of a write request.
+	WriteKeyCount int
 	// ReadTS is the timestamp of a read, and 0 for a write. A read passes a
 	// flashback mark whose start timestamp is greater.
 	ReadTS uint64
@@ -80,12 +85,12 @@ type LookupOptions struct {
 
 // Lookup makes TiKV's region checks in TiKV's order and returns the region. For
 // an open region and a current request it takes no lock and allocates nothing.
-// It waits up to lookupTimeout for a region that is changing.
+// It waits up to lookupTimeout for a region that is changing, and up to outageWaitTimeout for the store.
 func (m *Manager) Lookup(ctx context.Context, request *kvrpcpb.Context, options LookupOptions) (*Region, *errorpb.Error) {
 	found := m.FindOpenRegion(request)
 	if found == nil {
 		var err *regionError
-		if found, err = m.lookUpSlowly(ctx, request, options); err != nil {
+		if found, err = m.lookUpAcrossOutage(ctx, request, options); err != nil {
 			if err.NotLeader != nil {
 				m.monitor.redirectCount.Add(1)
 			}

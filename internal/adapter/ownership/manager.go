@@ -1,10 +1,3 @@
-// Package ownership is the adapter's side of region ownership. It registers the
-// process as an incarnation, holds its lease, checks requests against the
-// topology, and performs transfers, splits, merges and flashback marks.
-//
-// Invariant: while an incarnation holds its fence, no other node changes the
-// bounds, owner or flashback mark of its regions, and it changes them only
-// after it has drained their engine.Range.
 package ownership
 
 import (
@@ -80,7 +73,7 @@ type Config struct {
 	// ReadClock is the monotonic clock of the lease. It defaults to
 	// bootclock.Now, which counts the time for which the machine is suspended.
 	ReadClock func() time.Duration
-	// ReadBusyTime returns the adapter's CPU time divided by its core count. If it
+	// ReadBusyTime returns a time that grows by a second in each second of saturation. If it
 	// is nil, balancing assumes that the adapter has the mean capacity.
 	ReadBusyTime func() time.Duration
 }

@@ -15,6 +15,6 @@ func (m *Manager) FindOpenRegion(request *kvrpcpb.Context) *Region {
 
 // RecordRequest adds a request to the load of the region, by which it is split and moved.
 func (m *Manager) RecordRequest(region *Region, options LookupOptions) {
-	region.usage.recordRequest(options.Key, options.WriteBytes)
+	region.usage.recordRequest(options.Key, options.WriteBytes, options.WriteKeyCount)
 	m.monitor.markActive(region)
 }

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,8 @@ import (
 const (
 	logCollectionInterval = time.Second
 	adoptionConcurrency   = 64
+	// prefetchDelay outlasts the suspicion of an adapter that is merely the last to return from a store outage.
+	prefetchDelay = 150 * time.Millisecond
 )
 
 // engineLease implements engine.Lease.
@@ -22,6 +25,31 @@ type engineLease struct {
 // IsRevoked implements engine.Lease.
 func (l engineLease) IsRevoked(incarnation uint64) bool {
 	return l.manager.IsIncarnationRevoked(incarnation)
+}
+
+// runLogPrefetches reads the logs of suspect adapters while their leases run out.
+func (i *incarnation) runLogPrefetches() {
+	var prefetches sync.WaitGroup
+	defer prefetches.Wait()
+	for ctx := i.lease.lifetime; ctx.Err() == nil; {
+		storeIDs, changed := i.manager.suspects.Get()
+		select {
+		case <-changed:
+			continue
+		case <-ctx.Done():
+			return
+		case <-time.After(prefetchDelay):
+		}
+		for _, storeID := range storeIDs {
+			if adapter := i.manager.Topology().GetAdapter(storeID); storeID != i.storeID && adapter.HoldsFence() {
+				prefetches.Go(func() { i.engine.PrefetchLog(ctx, adapter.Incarnation) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // runLogCollection loads the owned regions that have entries in a revoked incarnation's

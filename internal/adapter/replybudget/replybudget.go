@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/parvane/kvbridge/internal/base/fairshare"
+	"github.com/parvane/kvbridge/internal/base/memory"
 )
 
 const (
@@ -25,14 +25,17 @@ const (
 	// Charges up to maxSmallBytes have their own pool, which larger ones cannot exhaust.
 	maxSmallBytes  = 1 << 20
 	smallPoolBytes = 128 << 20
-	largePoolBytes = 256 << 20
+	largePoolBytes = 288 << 20
 	// maxSmallPoolBytes is the hard limit for replies below MinChargedBytes, which are charged only once they exist.
 	maxSmallPoolBytes = 2 * smallPoolBytes
 	// maxReadAheadBytes is the most that a read loads ahead of its reply, except
 	// for one larger value. A long query discards its values as it proceeds.
 	maxReadAheadBytes = 8 << 20
+	// A large charge must leave headroomFactor times its size free, up to that of a long scan.
+	// So any number of such scans leave room for smaller queries.
+	headroomFactor = 4
 	// Up to maxExtensionCount reads may load extensionBytes beyond their reservation for their last page.
-	// Otherwise a query of one page would wait among long scans, which keep the large pool full.
+	// Otherwise a query of one page would wait while an overflow fills the large pool.
 	// An extension never covers a reply, which outlasts its Charge.
 	maxExtensionCount = 8
 	extensionBytes    = 4 << 20
@@ -63,7 +66,7 @@ var (
 // The state is global because it describes the memory of the process.
 var (
 	maxReplyBytes = DefaultMaxReplyBytes
-	pools         = [poolCount]fairshare.Budget{smallPool: {Capacity: smallPoolBytes}, largePool: {Capacity: largePoolBytes}}
+	pools         = [poolCount]memory.Account{smallPool: {Capacity: smallPoolBytes}, largePool: {Capacity: largePoolBytes}}
 	// isOverflowTaken is set while one Charge may exceed largePoolBytes. Without
 	// it, growing replies could refuse each other forever, and none could be
 	// larger than the pool.
@@ -83,7 +86,7 @@ func GetReservedBytes() int {
 
 // IsExhausted reports whether a pool is over its limit.
 func IsExhausted() bool {
-	return pools[smallPool].GetUsed() > smallPoolBytes || pools[largePool].GetUsed() > largePoolBytes
+	return pools[smallPool].GetFree(pools[smallPool].GetUsed()) < 0 || pools[largePool].GetFree(pools[largePool].GetUsed()) < 0
 }
 
 // adjust changes a charge from oldBytes to newBytes and returns the usage of the new charge's pool.
@@ -93,8 +96,7 @@ func adjust(oldBytes, newBytes int) int64 {
 		pools[oldPool].Release(nil, int64(oldBytes))
 		oldBytes = 0
 	}
-	total, _ := pools[newPool].Add(nil, int64(newBytes-oldBytes))
-	return total
+	return pools[newPool].Add(nil, int64(newBytes-oldBytes))
 }
 
 func selectPool(byteCount int) int {
@@ -160,8 +162,8 @@ func (c *Charge) reserve(limitedBytes, totalBytes int) error {
 func (c *Charge) isAdmitted(ownBytes int, poolBytes int64) bool {
 	switch {
 	case ownBytes <= maxSmallBytes:
-		return poolBytes <= smallPoolBytes
-	case poolBytes <= largePoolBytes || c.hasOverflow:
+		return pools[smallPool].GetFree(poolBytes) >= 0
+	case c.hasOverflow || pools[largePool].GetFree(poolBytes) >= int64(headroomFactor*min(ownBytes, maxReadAheadBytes)):
 		return true
 	}
 	// The first condition fails while an earlier overflow is still being sent.

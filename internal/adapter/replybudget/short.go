@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/parvane/kvbridge/internal/base/fairshare"
+	"github.com/parvane/kvbridge/internal/base/memory"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 
 // shortPool counts the encoded messages below minTrackedBufferBytes that gRPC has not written. It is
 // apart from the other pools, because a connection that reads only such messages would look stalled.
-var shortPool = fairshare.Budget{Capacity: shortPoolBytes}
+// It is a reserve, because it holds the replies to commits.
+var shortPool = memory.Account{Capacity: shortPoolBytes, IsReserve: true}
 
 // IsOverShortShare reports whether the connection must send no further request until it has read its short replies.
 func (a *Account) IsOverShortShare() bool {

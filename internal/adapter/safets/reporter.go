@@ -1,9 +1,3 @@
-// Package safets advances the cluster's safe timestamp: a timestamp at or below
-// which no transaction can commit any more.
-//
-// Each adapter's Reporter stores bounds for the regions that it owns, and each
-// adapter's Reader serves them. One adapter's Aggregator combines the reports and
-// raises the cluster's value, which placement serves. See journal/safe-timestamp.md.
 package safets
 
 import (

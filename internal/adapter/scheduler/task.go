@@ -40,6 +40,7 @@ type task struct {
 	// next links the waiters of an Event.
 	next          *task
 	withoutCancel uncanceledContext
+	waits         WaitTimes
 }
 
 // transition is the reason for which a coroutine returns to its caller.
@@ -82,7 +83,7 @@ func (l *Loop) newTask(q *Queue, job Job) *task {
 		c.task = &task{loop: l, coroutine: c}
 		c.task.withoutCancel.Context = c.task
 	}
-	c.task.Context, c.task.queue, c.task.job, c.task.cost = q.ctx, q, job, 0
+	c.task.Context, c.task.queue, c.task.job, c.task.cost, c.task.waits = q.ctx, q, job, 0, WaitTimes{}
 	return c.task
 }
 

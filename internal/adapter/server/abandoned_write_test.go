@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
@@ -27,7 +28,8 @@ func TestWriteFinishesAfterItsCallIsCanceled(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t)
+			// A key filter's load could take the held read, or spare the prewrite its own.
+			f := startFixtureWithAdapters(t, 1, func(config *adapter.Config) { config.Engine.CacheBytes = 0 })
 			// With a record among its keys, the prewrite reads their heads in several store calls.
 			const keyCount = 2000
 			_, err := f.client.KvBatchRollback(t.Context(), &kvrpcpb.BatchRollbackRequest{Context: f.region, StartVersion: 5, Keys: [][]byte{[]byte("row1")}})

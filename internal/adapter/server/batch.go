@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,9 +24,6 @@ const (
 	// The same holds while these commands wait for the loop, since admission has not counted them yet.
 	maxUnstartedCommands = 128
 	maxUnstartedBytes    = 256 << 10
-
-	// delaySamplingPeriod is the count of messages for each delay that admission is told.
-	delaySamplingPeriod = 4
 )
 
 // batchTransport is the part of *loopgrpc.Stream that a batchStream uses.
@@ -43,11 +41,12 @@ type batchTransport interface {
 
 // batchStream is one BatchCommands stream. It belongs to an event loop, and never blocks.
 type batchStream struct {
-	service   *service
-	transport batchTransport
-	replies   *replybudget.Account
-	ctx       context.Context
-	cancel    context.CancelFunc
+	service       *service
+	transport     batchTransport
+	replies       *replybudget.Account
+	clientAddress net.Addr
+	ctx           context.Context
+	cancel        context.CancelFunc
 	// loop is nil while the stream moves to another. Calls that were submitted before then finish on their own loop.
 	loop     atomic.Pointer[commandLoop]
 	queues   map[*commandLoop]*scheduler.Queue
@@ -55,10 +54,13 @@ type batchStream struct {
 
 	// received holds the commands of the last message that have not been submitted.
 	received                       receivedMessage
-	messageCount                   int
 	unansweredCount                int
 	unstartedCount, unstartedBytes int
 	output                         batchOutput
+	// A wait for the stream's earlier commands or replies is no wait for execution. Otherwise
+	// the commands that overload control holds back would keep it active.
+	isWaitingForReplies bool
+	replyWaitEnd        time.Time
 	// isDecoding is set while another goroutine decodes the next message.
 	isDecoding, isPaused, isHalfClosed, isEnded bool
 }
@@ -88,7 +90,7 @@ func (b *batchStream) setLoop(loop *commandLoop) {
 
 // addMessage takes a request of byteCount bytes. The stream must not be paused.
 func (b *batchStream) addMessage(message *tikvpb.BatchCommandsRequest, byteCount int, arrivalTime time.Time) {
-	if b.messageCount++; b.loop.Load().HasBacklog() {
+	if b.loop.Load().HasBacklog() {
 		throttledMessages.Inc()
 	}
 	// As in TiKV, a request without an id is dropped.
@@ -107,8 +109,13 @@ func checkEnums(message *tikvpb.BatchCommandsRequest) error {
 
 func (b *batchStream) isAtLimit() bool {
 	unsentBytes := b.output.getUnsentBytes()
-	return b.unansweredCount >= maxUnansweredCommands || b.unstartedCount >= maxUnstartedCommands || b.unstartedBytes >= maxUnstartedBytes ||
-		unsentBytes >= maxUnsentBytes || unsentBytes > 0 && b.replies.IsOverShare(replybudget.MinChargedBytes)
+	if b.unansweredCount >= maxUnansweredCommands || unsentBytes >= maxUnsentBytes || unsentBytes > 0 && b.replies.IsOverShare(replybudget.MinChargedBytes) {
+		b.isWaitingForReplies = true
+		return true
+	} else if b.isWaitingForReplies {
+		b.isWaitingForReplies, b.replyWaitEnd = false, time.Now()
+	}
+	return b.unstartedBytes >= maxUnstartedBytes || b.unstartedCount >= maxUnstartedCommands
 }
 
 // submitCommands passes the received commands to the loop as far as the limits
@@ -121,9 +128,9 @@ func (b *batchStream) submitCommands() {
 	for ; m.nextIndex < m.commandCount && !b.isAtLimit(); m.nextIndex++ {
 		call := callPool.Get().(*batchCall)
 		call.stream, call.loop, call.id, call.request = b, b.loop.Load(), m.RequestIds[m.nextIndex], m.Requests[m.nextIndex]
-		call.startTime, call.messageBytes, call.meanRequestBytes = m.decodingTime, m.byteCount, m.byteCount/m.commandCount
-		if m.nextIndex == 0 && b.messageCount%delaySamplingPeriod == 0 {
-			call.arrivalTime = m.arrivalTime
+		call.startTime, call.arrivalTime, call.messageBytes, call.meanRequestBytes = m.decodingTime, m.arrivalTime, m.byteCount, m.byteCount/m.commandCount
+		if call.arrivalTime.Before(b.replyWaitEnd) {
+			call.arrivalTime = b.replyWaitEnd
 		}
 		m.Requests[m.nextIndex] = nil
 		b.unansweredCount++

@@ -68,6 +68,7 @@ func TestStreamIsPausedAtItsLimitsOnCommands(t *testing.T) {
 		sendAll()
 		require.False(t, transport.isPaused)
 		runUntilIdle()
+		require.Equal(t, time.Now(), loop.delay.oldestArrival, "the pause is no wait for execution")
 		require.Equal(t, 10, b.unansweredCount)
 
 		b.OnClose()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -19,13 +20,16 @@ import (
 type client struct {
 	commands admission.Client
 	replies  *replybudget.Account
+	address  net.Addr
 }
 
 // getClient returns the client of an RPC's context.
 func getClient(ctx context.Context) *client { return getConnectionClient(transport.GetConnection(ctx)) }
 
 func getConnectionClient(connection *transport.Connection) *client {
-	return connection.GetState(func() any { return &client{replies: replybudget.NewAccount(connection)} }).(*client)
+	return connection.GetState(func() any {
+		return &client{replies: replybudget.NewAccount(connection), address: connection.GetRemoteAddress()}
+	}).(*client)
 }
 
 func waitUntilBelowLimit(ctx context.Context, isOverLimit func() bool) error {

@@ -14,7 +14,7 @@ const maxEmptyDelay = time.Minute
 func run[Request contextRequest, Response any](
 	c *batchCall, name string, request Request, handle func(context.Context, Request) (*Response, error),
 ) (response *Response) {
-	c.name, c.regionID = name, request.GetContext().GetRegionId()
+	c.name, c.argument = name, request
 	response, c.err = invoke(c.ctx, c.stream.service, name, request, handle)
 	c.result = response
 	return response

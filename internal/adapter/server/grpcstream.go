@@ -32,6 +32,7 @@ func (s *service) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 	ctx := stream.Context()
 	t := &grpcTransport{stream: stream, canReceive: make(chan struct{}, 1), result: make(chan error, 1)}
 	t.batch = s.newBatchStream(ctx, s.firstLoop, t, getClient(ctx).replies)
+	t.batch.clientAddress = getClient(ctx).address
 	defer t.Post(t.batch.OnClose)
 	go t.receiveMessages()
 	select {

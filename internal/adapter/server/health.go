@@ -13,7 +13,7 @@ import (
 const normalSlowScore = 1
 
 // healthService answers the check that client-go makes after a failed request.
-// An adapter without a lease is not serving, so clients turn to other peers.
+// An adapter without a lease is not serving, so clients turn to other peers, unless those lack the store too.
 type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
 	regions *ownership.Manager
@@ -21,7 +21,7 @@ type healthService struct {
 
 // Check implements grpc_health_v1.HealthServer.
 func (h *healthService) Check(context.Context, *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	if !h.regions.IsReady() {
+	if !h.regions.IsReady() && !h.regions.IsWaitingForStore() {
 		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
 	}
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil

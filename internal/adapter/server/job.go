@@ -15,13 +15,11 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/adapter/slowlog"
 )
 
 // maxLoopRequestBytes bounds the validation and the encoding that one request costs the event loop.
 const maxLoopRequestBytes = 64 << 10
-
-// maxReportedDelay keeps a minority of slow streams from dominating admission's mean delay.
-const maxReportedDelay = 100 * time.Millisecond
 
 // batchCall is one command of a BatchCommands stream.
 type batchCall struct {
@@ -29,17 +27,18 @@ type batchCall struct {
 	loop    *commandLoop
 	id      uint64
 	request *tikvpb.BatchCommandsRequest_Request
-	// These describe its message. arrivalTime is zero unless the call reports its delay.
+	// These describe its message.
 	startTime, arrivalTime         time.Time
 	messageBytes, meanRequestBytes int
 
-	// ctx is the argument of Run.
-	ctx context.Context
+	// ctx is the argument of Run, and iterationTime the start of the first command of its iteration.
+	ctx           context.Context
+	iterationTime time.Time
 
 	// dispatch sets these.
-	name     string
-	regionID uint64
-	// result is the response inside its BatchCommands wrapper.
+	name string
+	// argument and result are the request and the response inside their BatchCommands wrappers.
+	argument contextRequest
 	result   any
 	response tikvpb.BatchCommandsResponse_Response
 	err      error
@@ -121,9 +120,8 @@ func (c *batchCall) Run(ctx context.Context) {
 	} else {
 		b.transport.Post(func() { b.recordStart(requestBytes) })
 	}
-	if !c.arrivalTime.IsZero() {
-		c.stream.service.RecordIntakeDelay(min(time.Since(c.arrivalTime), maxReportedDelay))
-	}
+	c.loop.recordArrival(c.arrivalTime)
+	c.iterationTime = c.loop.delay.firstStart
 	if c.ctx = ctx; !c.canStayOnLoop() {
 		scheduler.Detach(ctx)
 	}
@@ -139,6 +137,10 @@ func (c *batchCall) complete() {
 		if observeCommand(c.name, c.latency); c.err == nil {
 			completeDetails(c.result, batchTime, c.latency, &c.details)
 		}
+		if log := c.stream.service.config.SlowLog; log.IsSlow(c.latency) {
+			log.Add(slowlog.Command{Name: c.name, Request: c.argument, Response: c.result, Err: c.err, Client: c.stream.clientAddress,
+				StartTime: c.startTime, Duration: c.latency, QueueTime: c.iterationTime.Sub(c.startTime), Waits: scheduler.GetWaitTimes(c.ctx)})
+		}
 	}
 	if convertError(c.name, c.err) != nil {
 		response.Cmd = nil
@@ -148,11 +150,11 @@ func (c *batchCall) complete() {
 		}
 	}
 	replies, size := c.stream.replies, response.Size()
-	if c.err == nil && (replies.IsOverShare(size) || replies.IsOverHardLimit()) {
-		discardReadResult(c.result, c.regionID)
+	if c.err == nil && c.argument != nil && (replies.IsOverShare(size) || replies.IsOverHardLimit()) {
+		discardReadResult(c.result, c.argument.GetContext().GetRegionId())
 		size = response.Size()
 	}
-	c.charge.Account, c.request, c.result = replies, nil, nil
+	c.charge.Account, c.request, c.argument, c.result = replies, nil, nil, nil
 	if c.charge.Add(size); size <= maxLoopEncodingBytes {
 		c.responseBytes = size
 		return

@@ -29,7 +29,27 @@ type commandLoop struct {
 	*scheduler.Loop
 	service *service
 	// sockets is nil if the scheduler's loop drives itself.
-	sockets *loopgrpc.Loop
+	sockets   *loopgrpc.Loop
+	hasHotKey bool
+	delay     executionDelay
+	// onIterationEnd is reportDelay, without an allocation for each use.
+	onIterationEnd func()
+}
+
+// recordArrival follows the start of a command on the loop.
+func (l *commandLoop) recordArrival(arrivalTime time.Time) {
+	if l.onIterationEnd == nil {
+		l.onIterationEnd = l.reportDelay
+	}
+	if l.delay.addCommand(arrivalTime) {
+		l.Defer(l.onIterationEnd)
+	}
+}
+
+func (l *commandLoop) reportDelay() {
+	if delay := l.delay.endIteration(); delay > 0 {
+		l.service.RecordExecutionDelay(delay)
+	}
 }
 
 // getMaxLoopCount leaves processors for detached commands, background work and the collector.
@@ -59,7 +79,8 @@ func (s *Server) stopLoops() {
 }
 
 func (l *commandLoop) recordLatency(latency time.Duration) {
-	if l.sockets != nil {
+	// Without latencies the loop is not paced. See journal/hot-row-cycle.md.
+	if l.sockets != nil && !l.hasHotKey {
 		l.sockets.RecordLatency(latency)
 	}
 }
@@ -72,9 +93,12 @@ func (l *commandLoop) OnBatchEnd() {
 		runtime.Gosched()
 	}
 	now := time.Now()
+	l.hasHotKey = l.service.config.Commands.HasHotKey(now)
 	l.Events.Poll(now)
 	if l.sockets.SetDeadline(l.Events.Flush(now)); l.HasBacklog() {
-		l.sockets.ReportBacklog()
+		if l.sockets.ReportBacklog(); l.delay.addStarvedIteration(now) {
+			l.reportDelay()
+		}
 	}
 }
 
@@ -93,6 +117,7 @@ func (l *commandLoop) OpenStream(stream *loopgrpc.Stream, header loopgrpc.Header
 	client, h := getConnectionClient(stream.GetConnection()), &loopHandler{}
 	h.transport.Stream = stream
 	h.batchStream = l.service.newBatchStream(admission.WithClient(context.Background(), &client.commands), l, &h.transport, client.replies)
+	h.clientAddress = client.address
 	stream.SetSentCallback(h.releaseSentMessages)
 	return h
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
@@ -56,6 +57,7 @@ func (s *service) findProxyTarget(ctx context.Context, method string) (*topology
 // callAdapter runs call on the connection to an adapter, and ends it when that
 // adapter is deposed. The call carries none of the incoming metadata.
 func (s *service) callAdapter(ctx context.Context, storeID uint64, call func(context.Context, *grpc.ClientConn) error) error {
+	defer scheduler.BeginWait(ctx, scheduler.WaitPeer).End()
 	address := s.config.Regions.Topology().GetAdapter(storeID).Address
 	connection, err := s.peers.getConnection(address)
 	if err != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/adapter/slowlog"
 	"github.com/parvane/kvbridge/internal/base/clusterid"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/base/transport/loopgrpc"
@@ -40,6 +41,10 @@ type Config struct {
 	Coprocessor *coprocessor.Service
 	// Loop runs the commands of BatchCommands streams.
 	Loop *scheduler.Loop
+	// BusyMeter, if set, receives the busy time of the socket loops.
+	BusyMeter *BusyMeter
+	// SlowLog may be nil.
+	SlowLog *slowlog.Log
 	// Dial opens a connection to another adapter.
 	Dial func(address string) (*grpc.ClientConn, error)
 }
@@ -120,7 +125,11 @@ func (s *Server) startSocketLoops(listener net.Listener) (_ *loopgrpc.Server, er
 	if s.isClosed {
 		return nil, grpc.ErrServerStopped
 	}
-	s.sockets, err = loopgrpc.Start(listener, loopgrpc.Config{Limits: s.limits, NewService: s.addLoop, LoopCount: getMaxLoopCount()})
+	config := loopgrpc.Config{Limits: s.limits, NewService: s.addLoop, LoopCount: getMaxLoopCount()}
+	if meter := s.service.config.BusyMeter; meter != nil {
+		config.RecordBusyTime = meter.recordIteration
+	}
+	s.sockets, err = loopgrpc.Start(listener, config)
 	return s.sockets, err
 }
 
@@ -152,11 +161,21 @@ type contextRequest interface {
 func serve[Request contextRequest, Response any](
 	ctx context.Context, s *service, name string, request Request, handle func(context.Context, Request) (Response, error),
 ) (Response, error) {
+	// The context and the details share one allocation.
+	var call struct {
+		ctx     scheduler.TimedContext
+		details detailBlock
+	}
+	call.ctx.Context = ctx
 	start := time.Now()
-	response, err := invoke(ctx, s, name, request, handle)
+	response, err := invoke(&call.ctx, s, name, request, handle)
 	elapsed := time.Since(start)
 	if observeCommand(name, elapsed); err == nil {
-		completeDetails(response, unaryTime, elapsed, &detailBlock{})
+		completeDetails(response, unaryTime, elapsed, &call.details)
+	}
+	if log := s.config.SlowLog; log.IsSlow(elapsed) {
+		log.Add(slowlog.Command{Name: name, Request: request, Response: response, Err: err, Client: getClient(ctx).address,
+			StartTime: start, Duration: elapsed, Waits: scheduler.GetWaitTimes(&call.ctx)})
 	}
 	return response, convertError(name, err)
 }

@@ -3,6 +3,7 @@ package server_test
 import (
 	"io"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -23,7 +24,7 @@ type (
 	batchMessage = tikvpb.BatchCommandsRequest
 )
 
-// fixture is a cluster of one adapter, with a connection to it.
+// fixture is a cluster of one region, with a connection to its owner.
 type fixture struct {
 	connection *grpc.ClientConn
 	client     tikvpb.TikvClient
@@ -32,12 +33,18 @@ type fixture struct {
 	region *kvrpcpb.Context
 }
 
-func startFixture(t *testing.T) *fixture {
-	f := &fixture{}
-	cluster := testcluster.Start(t, testcluster.Options{AdapterCount: 1, ConfigureAdapter: func(_ int, config *adapter.Config) {
-		f.store = faultkv.Wrap(config.DB)
-		config.DB = f.store
+func startFixture(t *testing.T) *fixture { return startFixtureWithAdapters(t, 1) }
+
+func startFixtureWithAdapters(t *testing.T, adapterCount int, options ...func(*adapter.Config)) *fixture {
+	stores := make([]*faultkv.DB, adapterCount)
+	cluster := testcluster.Start(t, testcluster.Options{AdapterCount: adapterCount, ConfigureAdapter: func(index int, config *adapter.Config) {
+		stores[index] = faultkv.Wrap(config.DB)
+		config.DB = stores[index]
+		for _, configure := range options {
+			configure(config)
+		}
 	}})
+	f := &fixture{store: stores[cluster.FindOwner(nil)]}
 	owner, _ := cluster.Adapter(cluster.FindOwner(nil)).Regions().GetOwnerByKey(nil)
 	f.region = &kvrpcpb.Context{RegionId: owner.Region.ID, RegionEpoch: owner.Region.Meta().RegionEpoch, Peer: owner.Region.Leader()}
 	var err error
@@ -123,7 +130,7 @@ func TestUnknownEnumValueFailsTheTransport(t *testing.T) {
 }
 
 func TestUnknownOutcomeFailsOnlyItsTransportAndTheHealthCheck(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureWithAdapters(t, 3)
 	checkHealth := func() grpc_health_v1.HealthCheckResponse_ServingStatus {
 		response, err := grpc_health_v1.NewHealthClient(f.connection).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
 		require.NoError(t, err)
@@ -142,7 +149,8 @@ func TestUnknownOutcomeFailsOnlyItsTransportAndTheHealthCheck(t *testing.T) {
 
 	require.ErrorIs(t, err, io.EOF)
 	require.Nil(t, responses[1].Cmd)
-	require.Equal(t, grpc_health_v1.HealthCheckResponse_NOT_SERVING, checkHealth())
+	require.Eventually(t, func() bool { return checkHealth() == grpc_health_v1.HealthCheckResponse_NOT_SERVING }, time.Minute, 10*time.Millisecond,
+		"the placement leader stops polling once it has revoked the fence")
 }
 
 func TestUnservedRPCsAreUnimplemented(t *testing.T) {

@@ -6,6 +6,10 @@ import "fmt"
 type Inputs struct {
 	// Commits knows the transactions that recently appeared in Effects.Committed.
 	Commits interface{ IsKnownCommitted(startTS uint64) bool }
+	// Records, unless nil, can tell without a store read that key has no commit or rollback record of the transaction startTS.
+	Records interface {
+		MayHaveRecord(key []byte, startTS uint64) bool
+	}
 	// UndecidedLocks may be nil.
 	UndecidedLocks *UndecidedLocks
 	// MaxCollectedTS is the greatest start timestamp whose records garbage collection may have removed, or 0.

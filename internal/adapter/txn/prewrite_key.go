@@ -184,7 +184,7 @@ func (k *keyPrewrite) checkRecords(isPrewritten bool) (err *KeyError) {
 // rolled the transaction back. TiKV accepts it, and its client then commits a part of the transaction.
 func (k *keyPrewrite) checkDecidingRollback() *KeyError {
 	isUnlocked := k.isPessimistic() && k.action == kvrpcpb.PrewriteRequest_SKIP_PESSIMISTIC_CHECK && k.own == nil
-	if !isUnlocked || !k.hasRollback(k.key, k.request.StartVersion) {
+	if !isUnlocked || !k.mayHaveOwnRecord(k.key) || !k.hasRollback(k.key, k.request.StartVersion) {
 		return nil
 	}
 	if record := k.seekRecord(k.key, k.request.StartVersion); record != nil && (record.IsProtected || record.HasOverlappedRollback) {

@@ -33,8 +33,8 @@ type Reader struct {
 
 	resolvedLocks, committedLocks timestampSet
 	usesExcerpt                   mvcc.ExcerptFilter
-	// ReadBytes is the size of the rows returned so far.
-	ReadBytes int
+	// ReadBytes and ReadKeyCount describe the rows returned so far.
+	ReadBytes, ReadKeyCount int
 	// HasSeenNewerData is set by a lock, or a record above the timestamp. A later read can then differ without a further write.
 	HasSeenNewerData bool
 	// GetStatistics describes the point reads so far.
@@ -214,6 +214,7 @@ func (r *Reader) readVersion(key []byte, version *mvcc.Record, isKeyOnly bool) (
 		}
 	}
 	r.ReadBytes += len(key) + len(pair.Value) + pair.OmittedBytes
+	r.ReadKeyCount++
 	return pair, err == nil, err
 }
 

@@ -1,9 +1,8 @@
-// Package witnessclient sends an incarnation's lock entries to the placement members'
-// witnesses, and recovers those of revoked incarnations. See journal/lock-witnesses.md.
 package witnessclient
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +15,14 @@ import (
 )
 
 const (
-	// maintenanceInterval is the period of reconnections and of the policy's load measurement.
+	// maintenanceInterval is the period of reconnections.
 	maintenanceInterval = 250 * time.Millisecond
 	// registryInterval is how long a replaced witness that still runs can go unnoticed.
 	registryInterval = time.Second
 	// responseTimeout ends the stream of a witness that is frozen or cut off.
 	responseTimeout = 2 * time.Second
+	// spareProbeInterval is the longest time for which a witness is left out of the batches.
+	spareProbeInterval = 20 * time.Millisecond
 	// maxBurstCount batches may leave without a pause between them.
 	maxBurstCount = 4
 	// maxPendingCount bounds the released entries that queue behind one slow store commit.
@@ -30,12 +31,12 @@ const (
 
 // Config configures a Client.
 type Config struct {
-	DB   kv.DB
-	Dial func(address string) (*grpc.ClientConn, error)
+	DB kv.DB
+	// Dial is for recoveries, and DialSocket for the entries.
+	Dial       func(address string) (*grpc.ClientConn, error)
+	DialSocket func(ctx context.Context, address string) (net.Conn, error)
 	// Mode defaults to ModeAuto.
 	Mode Mode
-	// ReadBusyTimes may be nil, which stands for idle CPUs.
-	ReadBusyTimes func() BusyTimes
 }
 
 // Client implements engine.Witnesses for one incarnation.
@@ -55,11 +56,22 @@ type Client struct {
 	floor   uint64
 	// indexes maps the sequence number of each unreleased entry to its index.
 	indexes map[uint64]uint64
-	// hasUnsentEntries means that entries wait for nextBatchTime.
-	hasUnsentEntries bool
-	nextBatchTime    time.Time
+	// hasUnsentEntries means that entries wait for batchLimit. With isUrgent, they can use urgentBatchLimit too.
+	hasUnsentEntries, isUrgent   bool
+	batchLimit, urgentBatchLimit burstLimit
 	// isSerial means that the last lock was the only write that a client waited for, so no other can share its batch.
 	isSerial bool
+}
+
+// burstLimit allows one batch in each batchInterval on average, and maxBurstCount at once.
+type burstLimit struct{ nextTime time.Time }
+
+func (l *burstLimit) tryAcquire(now time.Time) bool {
+	if l.nextTime.After(now) {
+		return false
+	}
+	l.nextTime = now.Add(batchInterval - min(now.Sub(l.nextTime), (maxBurstCount-1)*batchInterval))
+	return true
 }
 
 // pendingEntry is zero once it is released.
@@ -104,13 +116,8 @@ func (c *Client) runMaintenance(ctx context.Context) {
 
 // checkSessions ends the sessions that have timed out, and reports whether every member has one.
 func (c *Client) checkSessions() bool {
-	var busyTimes BusyTimes
-	if c.config.ReadBusyTimes != nil {
-		busyTimes = c.config.ReadBusyTimes()
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.policy.measureLoad(time.Now(), busyTimes)
 	for _, s := range c.sessions {
 		if s != nil && len(s.inFlight) > 0 && time.Since(s.inFlight[0].sendTime) > responseTimeout {
 			s.end(errTimeout)
@@ -174,13 +181,15 @@ func (c *Client) IsAvailable() bool {
 }
 
 // ShouldAppend implements engine.Witnesses.
-func (c *Client) ShouldAppend(grantsLock, isOnlyWrite bool) bool {
+func (c *Client) ShouldAppend(isUrgent, isOnlyWrite bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	latency, hasQuorum := c.getQuorumLatency()
 	// An entry is acknowledged no earlier than those before it.
 	c.isSerial = isOnlyWrite && (len(c.pending) == 0 || c.pending[len(c.pending)-1].onDurable == nil)
-	return hasQuorum && len(c.pending) < maxPendingCount && (c.policy.admitEntry(time.Now(), latency, grantsLock, c.isSerial) || c.config.Mode == ModeAlways)
+	isAdmitted := hasQuorum && len(c.pending) < maxPendingCount && (c.policy.admitEntry(time.Now(), latency) || c.config.Mode == ModeAlways)
+	c.isUrgent = c.isUrgent || isUrgent && isAdmitted
+	return isAdmitted
 }
 
 // Append implements engine.Witnesses.
@@ -206,23 +215,34 @@ func (c *Client) Flush(now time.Time) (deadline time.Time) {
 	if !c.hasUnsentEntries {
 		return deadline
 	}
-	if !c.isSerial {
-		if c.nextBatchTime.After(now) {
-			return c.nextBatchTime
-		}
-		interval := c.policy.getBatchInterval()
-		if earliest := now.Add(-(maxBurstCount - 1) * interval); c.nextBatchTime.Before(earliest) {
-			c.nextBatchTime = earliest
-		}
-		c.nextBatchTime = c.nextBatchTime.Add(interval)
+	if isDue := c.isSerial || c.batchLimit.tryAcquire(now) || c.isUrgent && c.urgentBatchLimit.tryAcquire(now); !isDue {
+		return c.batchLimit.nextTime
 	}
-	c.hasUnsentEntries = false
+	c.hasUnsentEntries, c.isUrgent = false, false
+	spare := c.findSpareSession(now)
 	for _, s := range c.sessions {
-		if s != nil {
-			s.wakeSender()
+		if s != nil && s != spare {
+			s.flush()
 		}
 	}
 	return deadline
+}
+
+// findSpareSession returns the slowest session, unless the next batch has a use for it: the others are no
+// quorum, one of them is late, or its own latency is out of date. It requires the mutex.
+func (c *Client) findSpareSession(now time.Time) (slowest *session) {
+	usableCount := 0
+	for _, s := range c.sessions {
+		if s != nil && s.latency.value > 0 && !s.isLate(now) {
+			if usableCount++; slowest == nil || s.latency.value > slowest.latency.value {
+				slowest = s
+			}
+		}
+	}
+	if usableCount <= c.registry.GetQuorum() || now.Sub(slowest.lastEntryTime) >= spareProbeInterval {
+		return nil
+	}
+	return slowest
 }
 
 // Release implements engine.Witnesses.

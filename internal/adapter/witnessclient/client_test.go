@@ -33,7 +33,7 @@ func startClient(t *testing.T, config Config, startedMemberCount int) (*Client, 
 		require.NoError(t, member.Start(t.Context()))
 		t.Cleanup(member.Kill)
 	}
-	config.Dial = group.Dial
+	config.Dial, config.DialSocket = group.Dial, group.DialSocket
 	client := Start(config, testIncarnation)
 	t.Cleanup(client.Close)
 	time.Sleep(time.Second)
@@ -52,32 +52,20 @@ func TestWitnessesAreOffUntilEveryMemberHasRegistered(t *testing.T) {
 
 func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
 	for name, test := range map[string]struct {
-		mode                       Mode
-		lockRate                   int
-		storeLatency               time.Duration
-		processShare, machineShare int64
-		grantsLock                 bool
-		expectsWitnesses           bool
+		mode             Mode
+		lockRate         int
+		storeLatency     time.Duration
+		expectsWitnesses bool
 	}{
 		"low rate":                {lockRate: 800, storeLatency: ms, expectsWitnesses: true},
 		"low rate, faster store":  {lockRate: 800, storeLatency: ms / 10},
-		"high rate, slow store":   {lockRate: 4000, storeLatency: 8 * ms, expectsWitnesses: true},
-		"high rate, fast store":   {lockRate: 4000, storeLatency: 3 * ms},
-		"saturated":               {lockRate: 800, storeLatency: 8 * ms, processShare: 1},
-		"saturated, grants":       {lockRate: 800, storeLatency: 8 * ms, processShare: 1, grantsLock: true, expectsWitnesses: true},
-		"saturated, always":       {lockRate: 800, storeLatency: 8 * ms, processShare: 1, mode: ModeAlways, expectsWitnesses: true},
-		"high rate, busy machine": {lockRate: 4000, storeLatency: 8 * ms, machineShare: 1},
-		"low rate, busy machine":  {lockRate: 800, storeLatency: 8 * ms, machineShare: 1, expectsWitnesses: true},
+		"high rate":               {lockRate: 4000, storeLatency: 3 * ms, expectsWitnesses: true},
+		"high rate, faster store": {lockRate: 4000, storeLatency: ms / 10},
 		"never":                   {lockRate: 800, storeLatency: 8 * ms, mode: ModeNever},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config, startTime := Config{Mode: test.mode}, time.Now()
-				config.ReadBusyTimes = func() BusyTimes {
-					elapsed := int64(time.Since(startTime))
-					return BusyTimes{Process: time.Duration(test.processShare * elapsed), Machine: time.Duration(test.machineShare * elapsed)}
-				}
-				client, group := startClient(t, config, 3)
+				client, group := startClient(t, Config{Mode: test.mode}, 3)
 				var durableCount atomic.Int64
 				syncCount := &group.Members[0].Disk.SyncCount
 				// Only the second of two seconds is counted.
@@ -86,7 +74,7 @@ func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
 						durableCount.Store(0)
 						syncCount.Store(0)
 					}
-					if client.ShouldAppend(test.grantsLock, false) {
+					if client.ShouldAppend(false, false) {
 						client.Append(sequence, []byte("lock"), func() { durableCount.Add(1) })
 						time.AfterFunc(test.storeLatency, func() { client.Release(sequence) })
 					}
@@ -99,7 +87,7 @@ func TestModesChooseLocksAndBoundSyncs(t *testing.T) {
 				syncInterval := probeInterval
 				if test.expectsWitnesses {
 					require.GreaterOrEqual(t, int(durableCount.Load()), test.lockRate)
-					syncInterval = (&policy{isHighRate: test.lockRate > highLockRate}).getBatchInterval()
+					syncInterval = batchInterval
 				}
 				require.LessOrEqual(t, syncCount.Load(), int64(time.Second/syncInterval)+maxBurstCount)
 				client.Close()
@@ -115,7 +103,7 @@ func TestSerialLocksWaitOnlyForTheirSyncs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, _ := startClient(t, Config{}, 3)
 		durable, latencies := make(chan struct{}, 1), map[time.Duration]bool{}
-		for sequence := range uint64(5 * highLockRate) {
+		for sequence := range uint64(5000) {
 			startTime := time.Now()
 			require.True(t, client.ShouldAppend(false, true))
 			client.Append(sequence, []byte("lock"), func() { durable <- struct{}{} })

@@ -9,10 +9,9 @@ import (
 type Mode string
 
 const (
-	// ModeAuto chooses for each lock, from the measured latencies and load.
+	// ModeAuto sends a lock while the witnesses have recently answered sooner than the store.
 	ModeAuto Mode = "auto"
-	// ModeAlways gives locks the lowest latency, and spends CPU on that even when the adapter has none to spare.
-	// Use it where the latency of locks matters more than the peak rate.
+	// ModeAlways also sends locks that the store will probably answer first. Tests use it to reach the witnesses' races.
 	ModeAlways Mode = "always"
 	// ModeNever lets a failover work with one placement member, and makes every lock wait for
 	// its store commit. Use it where two members can fail together. journal/lock-witnesses.md compares the modes.
@@ -28,13 +27,8 @@ func (m Mode) Validate() error {
 }
 
 const (
-	// The cost of witnesses follows the number of batches, which these intervals bound.
-	batchInterval, highRateBatchInterval = time.Millisecond, 3 * time.Millisecond
-	// highLockRate, in overlapping locks a second, selects highRateBatchInterval.
-	highLockRate = 1000
-	// maxUtilization is the share of its cores above which an adapter sends only grants. Above
-	// highLockRate it also applies to the whole machine, which may run the store and the witnesses.
-	maxUtilization = 0.75
+	// batchInterval bounds the cost of witnesses, which follows the number of batches. See journal/write-latency.md.
+	batchInterval = time.Millisecond
 	// probeInterval is the longest time without an entry, so that the estimates stay current.
 	probeInterval = 50 * time.Millisecond
 )
@@ -57,45 +51,11 @@ type policy struct {
 	// storeLatency includes the wait for a group commit.
 	storeLatency  medianEstimate
 	lastAdmitTime time.Time
-
-	isHighRate, isSaturated bool
-	// lockCount counts the locks that overlapped another write since measureTime, when busyTimes was read.
-	lockCount   int
-	measureTime time.Time
-	busyTimes   BusyTimes
 }
 
-func (p *policy) measureLoad(now time.Time, busyTimes BusyTimes) {
-	seconds := now.Sub(p.measureTime).Seconds()
-	busyTime := busyTimes.Process - p.busyTimes.Process
-	if p.isHighRate = float64(p.lockCount) > highLockRate*seconds; p.isHighRate {
-		busyTime = max(busyTime, busyTimes.Machine-p.busyTimes.Machine)
-	}
-	p.isSaturated = busyTime.Seconds() > maxUtilization*seconds
-	p.lockCount, p.measureTime, p.busyTimes = 0, now, busyTimes
-}
-
-func (p *policy) getBatchInterval() time.Duration {
-	if p.isHighRate {
-		return highRateBatchInterval
-	}
-	return batchInterval
-}
-
-// admitEntry reports whether the witnesses' gain for an entry is worth their CPU time.
-func (p *policy) admitEntry(now time.Time, witnessLatency time.Duration, grantsLock, isSerial bool) (isAdmitted bool) {
-	if !isSerial {
-		p.lockCount++
-	}
-	switch {
-	case now.Sub(p.lastAdmitTime) >= probeInterval:
-		isAdmitted = true
-	case grantsLock || !p.isSaturated && !p.isHighRate:
-		isAdmitted = witnessLatency < p.storeLatency.value
-	case !p.isSaturated:
-		isAdmitted = witnessLatency+highRateBatchInterval/2 < p.storeLatency.value/2
-	}
-	if isAdmitted {
+// admitEntry reports whether the witnesses will probably answer before the store.
+func (p *policy) admitEntry(now time.Time, witnessLatency time.Duration) (isAdmitted bool) {
+	if isAdmitted = witnessLatency < p.storeLatency.value || now.Sub(p.lastAdmitTime) >= probeInterval; isAdmitted {
 		p.lastAdmitTime = now
 	}
 	return isAdmitted

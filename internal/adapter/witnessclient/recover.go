@@ -9,8 +9,9 @@ import (
 )
 
 type sealResult struct {
-	response witnessproto.Message
-	err      error
+	memberName string
+	response   witnessproto.Message
+	err        error
 }
 
 // Recover implements engine.Witnesses. It asks each witness once.
@@ -28,13 +29,16 @@ func (c *Client) Recover(ctx context.Context, incarnation uint64) (entries [][]b
 	results := make(chan sealResult, len(registry.Members))
 	for _, member := range registry.Members {
 		request := witnessproto.Message{ClusterID: registry.ClusterID, BootID: member.BootID, Batch: witnessproto.Batch{Incarnation: incarnation}}
-		go func() { results <- c.sealWitness(ctx, member, request) }()
+		go func() {
+			response, err := c.sealWitness(ctx, member, request)
+			results <- sealResult{member.Name, response, err}
+		}()
 	}
 	sealedCount, completeCount, outsideQuorumCount := 0, 0, len(registry.Members)-registry.GetQuorum()
 	for range registry.Members {
 		result := <-results
 		if result.err != nil {
-			err = errors.Join(err, result.err)
+			err = errors.Join(err, fmt.Errorf("member %s: %w", result.memberName, result.err))
 			continue
 		}
 		for _, entry := range result.response.Batch.Entries {
@@ -51,15 +55,19 @@ func (c *Client) Recover(ctx context.Context, incarnation uint64) (entries [][]b
 		incarnation, sealedCount, len(registry.Members), sealedCount-completeCount), err)
 }
 
-func (c *Client) sealWitness(ctx context.Context, member witnessproto.Member, request witnessproto.Message) (result sealResult) {
-	err := c.callWitness(ctx, member, witnessproto.SealMethod, func(stream witnessproto.Stream) (err error) {
-		if err = stream.Send(request); err == nil {
-			result.response, err = stream.Receive()
-		}
-		return err
-	})
+// sealWitness uses a new connection, because an earlier one may lead to a process that is gone.
+func (c *Client) sealWitness(ctx context.Context, member witnessproto.Member, request witnessproto.Message) (witnessproto.Message, error) {
+	connection, err := c.config.Dial(member.Address)
 	if err != nil {
-		result.err = fmt.Errorf("member %s: %w", member.Name, err)
+		return witnessproto.Message{}, err
 	}
-	return result
+	defer connection.Close()
+	stream, err := witnessproto.OpenStream(ctx, connection, witnessproto.SealMethod)
+	if err == nil {
+		err = stream.Send(request)
+	}
+	if err != nil {
+		return witnessproto.Message{}, err
+	}
+	return stream.Receive()
 }

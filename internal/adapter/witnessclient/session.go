@@ -12,6 +12,13 @@ import (
 	"github.com/parvane/kvbridge/internal/format/witnessproto"
 )
 
+const (
+	// Up to these bounds the batches in flight fit in any socket's send buffer, so that a write cannot block.
+	maxDirectBatchCount, maxDirectBytes = 8, 8 << 10
+	// batchOverheadBytes and entryOverheadBytes bound what the encoding and TLS add.
+	batchOverheadBytes, entryOverheadBytes = 128, 16
+)
+
 var (
 	errTimeout  = fmt.Errorf("no response within %v", responseTimeout)
 	errReplaced = errors.New("the member has registered another boot")
@@ -22,7 +29,6 @@ var (
 // that has received a batch needs nothing from its disk, which may be old.
 type session struct {
 	client      *Client
-	clusterID   uint64
 	member      witnessproto.Member
 	memberIndex int
 	cancel      context.CancelFunc
@@ -34,24 +40,28 @@ type session struct {
 	inFlight    []sentBatch
 	syncedCount uint64
 	latency     medianEstimate
+	// lastEntryTime is when the last batch with an entry was sent.
+	lastEntryTime time.Time
+	// idleStream is nil while sendBatches uses the stream and request.
+	idleStream witnessproto.Stream
+	request    witnessproto.Message
 }
 
 // sentBatch has the entries in [startIndex, endIndex) that were unreleased at sendTime.
 type sentBatch struct {
 	startIndex, endIndex uint64
 	sendTime             time.Time
+	byteCount            int
 }
 
 // startSession requires the mutex.
 func (c *Client) startSession(ctx context.Context, memberIndex int) *session {
-	s := &session{client: c, clusterID: c.registry.ClusterID, member: c.registry.Members[memberIndex], memberIndex: memberIndex, hasWork: make(chan struct{}, 1)}
+	s := &session{client: c, member: c.registry.Members[memberIndex], memberIndex: memberIndex, hasWork: make(chan struct{}, 1)}
+	s.request = witnessproto.Message{ClusterID: c.registry.ClusterID, BootID: s.member.BootID, Batch: witnessproto.Batch{Incarnation: c.incarnation}}
 	ctx, s.cancel = context.WithCancel(ctx)
 	s.wakeSender()
 	c.goroutines.Go(func() {
-		err := c.callWitness(ctx, s.member, witnessproto.AppendMethod, func(stream witnessproto.Stream) error {
-			c.goroutines.Go(func() { s.sendBatches(ctx, stream) })
-			return s.receiveResponses(stream)
-		})
+		err := s.run(ctx)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		s.end(cmp.Or(ctx.Err(), err))
@@ -59,18 +69,19 @@ func (c *Client) startSession(ctx context.Context, memberIndex int) *session {
 	return s
 }
 
-// callWitness uses a new connection, because an earlier one may lead to a process that is gone.
-func (c *Client) callWitness(ctx context.Context, member witnessproto.Member, method witnessproto.Method, run func(witnessproto.Stream) error) error {
-	connection, err := c.config.Dial(member.Address)
+func (s *session) run(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, responseTimeout)
+	defer cancel()
+	connection, err := s.client.config.DialSocket(limited, s.member.Address)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	stream, err := witnessproto.OpenStream(ctx, connection, method)
+	stream, err := witnessproto.OpenSocket(ctx, connection)
 	if err != nil {
 		return err
 	}
-	return run(stream)
+	s.client.goroutines.Go(func() { s.sendBatches(ctx, stream) })
+	return s.receiveResponses(stream)
 }
 
 // isCurrent requires Client.mutex.
@@ -97,35 +108,76 @@ func (s *session) wakeSender() {
 	}
 }
 
-// sendBatches leaves the stream's error to receiveResponses.
+// isLate reports whether a batch has taken twice the usual time. It requires Client.mutex.
+func (s *session) isLate(now time.Time) bool {
+	return len(s.inFlight) > 0 && now.Sub(s.inFlight[0].sendTime) > 2*s.latency.value
+}
+
+// flush sends the next batch, on the caller's thread unless that could block. It requires
+// Client.mutex. Like sendBatches, it leaves the stream's error to receiveResponses.
+func (s *session) flush() {
+	if !s.canSendWithoutBlocking() {
+		s.wakeSender()
+	} else if s.takeBatch() {
+		_ = s.idleStream.Send(s.request)
+		clear(s.request.Batch.Entries)
+	}
+}
+
+// canSendWithoutBlocking requires Client.mutex.
+func (s *session) canSendWithoutBlocking() bool {
+	if s.idleStream == nil || len(s.inFlight) >= maxDirectBatchCount {
+		return false
+	}
+	byteCount := s.countUnsentBytes()
+	for _, batch := range s.inFlight {
+		byteCount += batch.byteCount
+	}
+	return byteCount <= maxDirectBytes
+}
+
+// sendBatches sends the batches that flush does not.
 func (s *session) sendBatches(ctx context.Context, stream witnessproto.Stream) {
-	request := witnessproto.Message{ClusterID: s.clusterID, BootID: s.member.BootID, Batch: witnessproto.Batch{Incarnation: s.client.incarnation}}
+	mutex := &s.client.mutex
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.hasWork:
 		}
-		if s.takeBatch(&request.Batch) && stream.Send(request) != nil {
+		mutex.Lock()
+		s.idleStream = nil
+		hasBatch := s.takeBatch()
+		if mutex.Unlock(); hasBatch && stream.Send(s.request) != nil {
 			return
 		}
-		clear(request.Batch.Entries)
+		clear(s.request.Batch.Entries)
+		mutex.Lock()
+		s.idleStream = stream
+		mutex.Unlock()
 	}
 }
 
-// takeBatch returns false if the witness was sent every entry and the current floor.
-func (s *session) takeBatch(batch *witnessproto.Batch) bool {
-	c := s.client
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	sent := sentBatch{startIndex: max(s.nextIndex, c.floor), endIndex: c.getNextIndex(), sendTime: time.Now()}
+// countUnsentBytes bounds the size of the next batch. It requires Client.mutex.
+func (s *session) countUnsentBytes() int {
+	c, byteCount := s.client, batchOverheadBytes
+	for _, entry := range c.pending[max(s.nextIndex, c.floor)-c.floor:] {
+		byteCount += entryOverheadBytes + len(entry.data)
+	}
+	return byteCount
+}
+
+// takeBatch fills s.request. It returns false if the witness was sent every entry and the current floor. It requires Client.mutex.
+func (s *session) takeBatch() bool {
+	c, batch := s.client, &s.request.Batch
+	sent := sentBatch{startIndex: max(s.nextIndex, c.floor), endIndex: c.getNextIndex(), sendTime: time.Now(), byteCount: s.countUnsentBytes()}
 	if sent.startIndex == sent.endIndex && s.sentFloor == c.floor {
 		return false
 	}
 	batch.Floor, batch.Entries = c.floor, batch.Entries[:0]
 	for index := sent.startIndex; index < sent.endIndex; index++ {
 		if data := c.pending[index-c.floor].data; data != nil {
-			batch.Entries = append(batch.Entries, witnessproto.Entry{Index: index, Data: data})
+			batch.Entries, s.lastEntryTime = append(batch.Entries, witnessproto.Entry{Index: index, Data: data}), sent.sendTime
 		}
 	}
 	s.nextIndex, s.sentFloor, s.inFlight = sent.endIndex, c.floor, append(s.inFlight, sent)

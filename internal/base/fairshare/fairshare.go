@@ -22,7 +22,23 @@ type Share struct {
 }
 
 // GetUsed returns the amount that the client holds.
-func (s *Share) GetUsed() int64 { return s.used.Load() }
+func (s *Share) GetUsed() int64 {
+	if s == nil {
+		return 0
+	}
+	return s.used.Load()
+}
+
+// Add changes the amount that the client holds, and returns the result. A nil Share holds only that amount.
+func (s *Share) Add(amount int64) int64 {
+	if s == nil {
+		return amount
+	}
+	return s.used.Add(amount)
+}
+
+// IsAtLimit reports whether a client that holds own may take no more of a budget that has free left.
+func IsAtLimit(own, free int64) bool { return own >= shareFactor*free }
 
 // GetUsed returns the amount that all clients hold.
 func (b *Budget) GetUsed() int64 { return b.used.Load() }
@@ -31,7 +47,7 @@ func (b *Budget) GetUsed() int64 { return b.used.Load() }
 // request can cross the limit, and none is too large to be admitted.
 func (b *Budget) TryAcquire(share *Share, amount int64) bool {
 	total, own := b.Add(share, amount)
-	if b.isAtLimit(total-amount, own-amount) {
+	if IsAtLimit(own-amount, b.Capacity-(total-amount)) {
 		b.Release(share, amount)
 		return false
 	}
@@ -40,22 +56,10 @@ func (b *Budget) TryAcquire(share *Share, amount int64) bool {
 
 // Add takes amount regardless of any limit, and returns the new amounts of the budget and of share.
 func (b *Budget) Add(share *Share, amount int64) (total, own int64) {
-	if share == nil {
-		return b.used.Add(amount), amount
-	}
-	return b.used.Add(amount), share.used.Add(amount)
+	return b.used.Add(amount), share.Add(amount)
 }
 
 // Release returns amount.
 func (b *Budget) Release(share *Share, amount int64) {
 	b.Add(share, -amount)
-}
-
-// IsAtLimit reports whether TryAcquire would fail for share, which must not be nil.
-func (b *Budget) IsAtLimit(share *Share) bool {
-	return b.isAtLimit(b.GetUsed(), share.GetUsed())
-}
-
-func (b *Budget) isAtLimit(total, own int64) bool {
-	return own >= shareFactor*(b.Capacity-total)
 }

@@ -13,7 +13,7 @@ func TestGreedyClientsLeaveRoomForAnother(t *testing.T) {
 			budget.TryAcquire(&shares[attempt%clientCount], 1)
 		}
 		require.InDelta(t, budget.Capacity/int64(2*clientCount+1), budget.Capacity-budget.GetUsed(), 1)
-		require.True(t, budget.IsAtLimit(&shares[0]))
+		require.False(t, budget.TryAcquire(&shares[0], 1))
 		require.True(t, budget.TryAcquire(&Share{}, 1))
 	}
 }

@@ -39,6 +39,9 @@ func (b *receiveBudget) newConnection(remoteAddress net.Addr, closeSocket func()
 // Context returns a context that ends at Close.
 func (c *Connection) Context() context.Context { return c.ctx }
 
+// GetRemoteAddress returns the client's address.
+func (c *Connection) GetRemoteAddress() net.Addr { return c.remoteAddress }
+
 // GetState returns the server's own state of the connection. The first call creates it.
 func (c *Connection) GetState(create func() any) any {
 	c.stateOnce.Do(func() { c.state = create() })

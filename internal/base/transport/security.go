@@ -1,8 +1,3 @@
-// Package transport opens every network connection of kvbridge, in plain text
-// or with mutual TLS.
-//
-// TLS is applied to the connection by Listen and Dial, so the protocols above
-// them (gRPC, HTTP, the store's own) need no credentials of their own.
 package transport
 
 import (

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/minio/minlz"
 )
@@ -113,27 +114,37 @@ func computeChecksum(storeKey, stored []byte) uint32 {
 
 // Decode returns the block that was read under storeKey. It has at least one row, and does not alias stored.
 func Decode(storeKey, stored []byte) (*Block, error) {
+	b := &Block{}
+	if err := b.Decode(storeKey, stored); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// Decode is the function Decode in the memory of b, whose earlier rows become invalid even if it fails.
+func (b *Block) Decode(storeKey, stored []byte) error {
 	if len(stored) <= headerBytes || binary.BigEndian.Uint32(stored[1:]) != computeChecksum(storeKey, stored) {
-		return nil, fmt.Errorf("%w: block %x fails its checksum", ErrCorrupt, storeKey)
+		return fmt.Errorf("%w: block %x fails its checksum", ErrCorrupt, storeKey)
 	}
 	if length, err := minlz.DecodedLen(stored[headerBytes:]); err == nil && length <= MaxDecodedBytes && stored[0] == formatMinLZ {
-		if data, err := minlz.Decode(nil, stored[headerBytes:]); err == nil {
-			if offsets := readOffsets(data); offsets != nil {
-				return &Block{data: data, offsets: offsets}, nil
+		if data, err := minlz.Decode(b.data[:cap(b.data)], stored[headerBytes:]); err == nil {
+			if b.data, b.offsets = data, readOffsets(b.offsets, data); b.offsets != nil {
+				return nil
 			}
 		}
 	}
-	return nil, fmt.Errorf("%w: block %x is malformed", ErrCorrupt, storeKey)
+	return fmt.Errorf("%w: block %x is malformed", ErrCorrupt, storeKey)
 }
 
-// readOffsets returns nil unless the lengths at the start of data describe its rest.
+// readOffsets returns nil unless the lengths at the start of data describe its rest. It can reuse buffer.
 // It avoids binaryreader.Reader, whose pointer store for each length took a third of a decode's time.
-func readOffsets(data []byte) []uint32 {
+func readOffsets(buffer []uint32, data []byte) []uint32 {
 	rowCount, position := binary.Uvarint(data)
 	if rowCount == 0 || rowCount > uint64(len(data)-position)/2 {
 		return nil
 	}
-	offsets, rowBytes := make([]uint32, 2*rowCount+1), uint64(0)
+	offsets, rowBytes := slices.Grow(buffer[:0], int(2*rowCount+1))[:2*rowCount+1], uint64(0)
+	offsets[0] = 0
 	for index := 1; index < len(offsets); index++ {
 		length, varintBytes := binary.Uvarint(data[position:])
 		if varintBytes <= 0 || length > MaxDecodedBytes {

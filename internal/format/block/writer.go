@@ -58,6 +58,11 @@ func (w *Writer) getMaxTargetBytes() int {
 	return min(maxCompressionRatio*w.maxStoredBytes, MaxDecodedBytes/2)
 }
 
+// Grow saves allocations if about rowBytes of keys and values follow.
+func (w *Writer) Grow(rowBytes int) {
+	w.pending.data = slices.Grow(w.pending.data, min(rowBytes, 2*w.getMaxTargetBytes()))
+}
+
 // Add copies a row. Its key must not be empty, and must exceed all earlier ones.
 func (w *Writer) Add(key, value []byte) error {
 	if bytes.Compare(key, w.lastKey) <= 0 {
@@ -109,7 +114,7 @@ func (w *Writer) cutBlock(canWait bool) {
 		w.compressRows(rowCount)
 	}
 	data := bytes.Clone(w.plain)
-	rows := &Block{data: data, offsets: readOffsets(data)}
+	rows := &Block{data: data, offsets: readOffsets(nil, data)}
 	stored := kv.Pair{Key: w.makeKey(len(w.compressed)), Value: bytes.Clone(w.compressed)}
 	binary.BigEndian.PutUint32(stored.Value[1:], computeChecksum(stored.Key, stored.Value))
 	w.finished = append(w.finished, Encoded{Stored: stored, Rows: rows})

@@ -89,10 +89,27 @@ func TestLaterSnapshotFindsRecordThatLandedLate(t *testing.T) {
 	}
 }
 
+var referringMutations = []kv.Mutation{{Key: []byte("hkey"), Value: []byte("prefix and suffix")}}
+
+func makeReferringEntry(sourceSequence uint64) Entry {
+	return Entry{Sequence: 9, Mutations: referringMutations, References: []Reference{{SourceSequence: sourceSequence, ByteCount: 6}}}
+}
+
+func TestLiveEntryWithoutItsSourceIsCorrupt(t *testing.T) {
+	db := memkv.New()
+	commit(t, db, append(makeRecord(makeReferringEntry(1)), Header{Incarnation: 1}.Encode()))
+	_, err := (&SnapshotSource{DB: db}).GetSnapshot(t.Context(), nil)
+	require.ErrorIs(t, err, ErrCorrupt)
+	commit(t, db, makeRecord(Entry{Sequence: 10, StreamFloor: 10}))
+	_, err = (&SnapshotSource{DB: db}).GetSnapshot(t.Context(), nil)
+	require.NoError(t, err)
+}
+
 func FuzzDecode(f *testing.F) {
 	for _, valueBytes := range []int{10, 2000} {
 		f.Add(makeRecord(Entry{Sequence: 1, Mutations: []kv.Mutation{{Key: []byte("hkey"), Value: make([]byte, valueBytes)}}})[0].Value)
 	}
+	f.Add(makeRecord(Entry{Sequence: 1, Mutations: referringMutations}, makeReferringEntry(1))[0].Value)
 	f.Add(Header{Floor: 5, Settled: 9}.Encode().Value)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if header, err := DecodeHeader(kv.Pair{Key: HeaderKey(1), Value: data}); err == nil {
@@ -101,7 +118,14 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, header, again)
 		}
 		entries, _ := DecodeRecord(data)
+		var log Log
+		if log.addEntries(entries); log.resolveReferences() == nil {
+			Resolve(log.ListStreams()...)
+		}
 		for _, entry := range entries {
+			if entry.unresolved = nil; entry.Sequence == 0 {
+				continue
+			}
 			again, err := DecodeEntries(entry.Append(nil))
 			require.NoError(t, err)
 			require.Equal(t, []Entry{entry}, again)

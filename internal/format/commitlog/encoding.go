@@ -60,14 +60,24 @@ type Entry struct {
 	StreamFloor uint64
 	// Mutations set or clear single keys.
 	Mutations []kv.Mutation
+	// References shorten the entry in a record, from format 3. They are in the order of Mutations, whose values are whole.
+	References []Reference
+	// unresolved lists the suffixes that the values of a decoded entry still lack.
+	unresolved []Reference
 }
 
-// Append appends the encoded entry to buffer.
-func (e *Entry) Append(buffer []byte) []byte {
+// Append appends the encoded entry to buffer, without references.
+func (e *Entry) Append(buffer []byte) []byte { return e.appendShortened(buffer, nil) }
+
+// appendShortened omits the suffixes of references.
+func (e *Entry) appendShortened(buffer []byte, references []Reference) []byte {
 	for _, number := range [...]uint64{e.Sequence, e.Stream, e.StreamFloor, uint64(len(e.Mutations))} {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	for _, mutation := range e.Mutations {
+	for index, mutation := range e.Mutations {
+		if len(references) > 0 && references[0].MutationIndex == index {
+			mutation.Value, references = mutation.Value[:len(mutation.Value)-references[0].ByteCount], references[1:]
+		}
 		if buffer = binaryreader.AppendPrefixed(buffer, mutation.Key); mutation.Type == kv.Clear {
 			buffer = append(buffer, 0)
 		} else {
@@ -81,7 +91,11 @@ func (e *Entry) Append(buffer []byte) []byte {
 func DecodeEntries(data []byte) (entries []Entry, err error) {
 	reader := binaryreader.Reader{Rest: data}
 	for len(reader.Rest) > 0 {
-		entry := Entry{Sequence: reader.ReadUvarint(), Stream: reader.ReadUvarint(), StreamFloor: reader.ReadUvarint()}
+		entry := Entry{Sequence: reader.ReadUvarint()}
+		if entry.Sequence == 0 {
+			entry.unresolved, entry.Sequence = readReferences(&reader)
+		}
+		entry.Stream, entry.StreamFloor = reader.ReadUvarint(), reader.ReadUvarint()
 		entry.Mutations = make([]kv.Mutation, reader.ReadCount())
 		for index := range entry.Mutations {
 			mutation := &entry.Mutations[index]
@@ -110,7 +124,10 @@ type RecordBuilder struct {
 
 // Add appends entry to the record.
 func (b *RecordBuilder) Add(entry *Entry) {
-	b.entries, b.highestSequence = entry.Append(b.entries), max(b.highestSequence, entry.Sequence)
+	if len(entry.References) > 0 {
+		b.entries = entry.appendReferences(b.entries)
+	}
+	b.entries, b.highestSequence = entry.appendShortened(b.entries, entry.References), max(b.highestSequence, entry.Sequence)
 }
 
 // Finish appends to mutations the parts of the record, each of at most partBytes,

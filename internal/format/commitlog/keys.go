@@ -1,12 +1,3 @@
-// Package commitlog defines the stored form of an adapter's commit log.
-//
-// Each incarnation has one log. An entry holds the table mutations of one command
-// and belongs to a stream, which is one region during one period of ownership. An
-// entry is live unless it lies below the log's floor or its stream's floor, or a
-// successor has adopted its stream. The data is the tables with the live entries applied.
-//
-// Invariant: if several logs have live entries for one key, the last entry of each
-// leaves the same value. So logs need no order among themselves.
 package commitlog
 
 import (

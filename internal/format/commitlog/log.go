@@ -74,7 +74,10 @@ func (l *Log) Update(read ReadFunc, header Header) error {
 	}
 	err := stripes.Wait()
 	maps.DeleteFunc(l.entries, func(sequence uint64, _ Entry) bool { return sequence < header.Floor })
-	return err
+	if err != nil {
+		return err
+	}
+	return l.resolveReferences()
 }
 
 func (l *Log) readStripe(read ReadFunc, header Header, stripe int) error {
@@ -136,14 +139,19 @@ type Stream struct {
 	entries []Entry
 }
 
-// ListStreams returns the streams with entries that the tables may lack, adopted or not.
-func (l *Log) ListStreams() (streams []Stream) {
-	floors, entries := map[uint64]uint64{}, map[uint64][]Entry{}
+func (l *Log) computeStreamFloors() map[uint64]uint64 {
+	floors := map[uint64]uint64{}
 	for _, entry := range l.entries {
 		if entry.StreamFloor > 0 {
 			floors[entry.Stream] = max(floors[entry.Stream], entry.StreamFloor)
 		}
 	}
+	return floors
+}
+
+// ListStreams returns the streams with entries that the tables may lack, adopted or not.
+func (l *Log) ListStreams() (streams []Stream) {
+	floors, entries := l.computeStreamFloors(), map[uint64][]Entry{}
 	for _, entry := range l.entries {
 		if len(entry.Mutations) > 0 && entry.Sequence >= floors[entry.Stream] {
 			entries[entry.Stream] = append(entries[entry.Stream], entry)

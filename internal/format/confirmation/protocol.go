@@ -1,9 +1,3 @@
-// Package confirmation proves, without a clock, that a lease holder has no successor. The placement
-// leader and the adapters use it. A round asks all placement members in parallel which term they
-// know as the latest, and asks the store if a member is late. See journal/confirmation-rounds.md.
-//
-// A connection to a member's client port starts with Preface, which the member answers with its
-// identity. Each further byte gets one Report. A gRPC call would cost more than a read version.
 package confirmation
 
 import (
@@ -29,7 +23,8 @@ const (
 
 // Report is a member's state at an instant after the request was sent.
 type Report struct {
-	// TermID identifies a term that no term of the member follows. It is 0 if the member knows none.
+	// TermID identifies a term that no term of the member follows, and the processes that may confirm it.
+	// It is 0 if the member knows none, or is not among those.
 	TermID uint64
 	// LastTimestamp is 0 unless the member holds that term. It is then at least every
 	// timestamp that this term and the earlier ones have issued.

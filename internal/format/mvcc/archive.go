@@ -112,9 +112,7 @@ func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
 	if _, isLoaded := state.archived[p.commitTS]; isLoaded {
 		return
 	}
-	if state.head.history.reaches(p.commitTS) {
-		r.exposed = append(r.exposed, archiveReference{state, p})
-	}
+	r.references = append(r.references, archiveReference{state, p})
 	r.add(kv.Query{Begin: p.makeKey(state.Key)}, func(result kv.Result) (err error) {
 		var record *Record
 		// An empty value hides a removed record in a run.
@@ -122,8 +120,6 @@ func (r *historyRead) addArchived(state *KeyState, p archivePointer) {
 			if record, err = decodeRecord(result.Pairs[0].Value); err != nil || record.CommitTS != p.commitTS || record.Type != RecordPut {
 				return fmt.Errorf("%w: archived record does not match its pointer at %d", ErrCorrupt, p.commitTS)
 			}
-		} else {
-			state.firstKeptGeneration = max(state.firstKeptGeneration, p.generation+1)
 		}
 		if state.archived == nil {
 			state.archived = map[uint64]*Record{}
@@ -138,27 +134,85 @@ type archiveReference struct {
 	pointer archivePointer
 }
 
-// verifyPointers returns ErrValueMissing unless the stored heads still have the pointers. A range deletion
-// removes heads and the history table but not the archive, so an earlier head can lead to a superseded Put.
+func (r archiveReference) isMissing() bool {
+	record, isLoaded := r.state.archived[r.pointer.commitTS]
+	return isLoaded && record == nil
+}
+
+func (r archiveReference) makeHeadQuery() kv.Query {
+	return kv.Query{Begin: HeadKey(r.state.Keyspace, r.state.Key)}
+}
+
+// isInHead reports whether the result of makeHeadQuery has the pointer.
+func (r archiveReference) isInHead(result kv.Result) (bool, error) {
+	if len(result.Pairs) == 0 {
+		return false, nil
+	}
+	head, err := decodeHead(result.Pairs[0].Value, new(Record))
+	p, isFound := head.pointers.seek(r.pointer.commitTS, r.pointer.commitTS)
+	return isFound && p == r.pointer, err
+}
+
+// verifyPointers returns ErrValueMissing unless the stored heads still have the pointers to the records that one in the history table
+// may supersede. A range deletion removes heads and the history table but not the archive, so an earlier head can lead to a superseded Put.
 func verifyPointers(store StoreReader, references []archiveReference) error {
 	read := historyRead{isCoalesced: true}
 	for _, reference := range references {
 		state, commitTS := reference.state, reference.pointer.commitTS
-		if state.archived[commitTS] == nil {
+		if state.archived[commitTS] == nil || !state.head.history.reaches(commitTS) {
 			continue
 		}
-		read.add(kv.Query{Begin: HeadKey(state.Keyspace, state.Key)}, func(result kv.Result) error {
-			if len(result.Pairs) == 0 {
-				return ErrValueMissing
-			}
-			head, err := decodeHead(result.Pairs[0].Value, new(Record))
-			if _, isFound := head.pointers.seek(commitTS, commitTS); err == nil && !isFound {
+		read.add(reference.makeHeadQuery(), func(result kv.Result) error {
+			isFound, err := reference.isInHead(result)
+			if err == nil && !isFound {
 				return ErrValueMissing
 			}
 			return err
 		})
 	}
 	return read.run(store)
+}
+
+// verifyMissingRecords returns ErrCorrupt for a missing record that was not collected. A range clear removes
+// only the generations below that of the safe point, and every other removal takes the pointer with it.
+func verifyMissingRecords(store LiveReader, references []archiveReference) error {
+	safePoint := store.GetMaxCollectedTS()
+	for _, reference := range references {
+		if !reference.isMissing() || reference.pointer.generation < GetGeneration(safePoint) {
+			continue
+		}
+		// Both are read after the record, so they show any collection that has removed it.
+		results, err := store.ReadStore([]kv.Query{reference.makeHeadQuery(), BuildSafePointQuery()})
+		if err == nil {
+			safePoint, err = DecodeSafePoint(results[1])
+		}
+		if err != nil {
+			return err
+		}
+		switch isFound, err := reference.isInHead(results[0]); {
+		case err != nil:
+			return err
+		case !isFound || reference.pointer.generation < GetGeneration(safePoint):
+		case store.CanMissDeletion():
+			// A later owner's checkpoint clears the record before it writes the head.
+			return ErrValueMissing
+		default:
+			return fmt.Errorf("%w: archived version at %d is missing, and GC safe point %d has not passed its generation",
+				ErrCorrupt, reference.pointer.commitTS, safePoint)
+		}
+	}
+	return nil
+}
+
+// finishMissingRecords takes the missing records for collected, or forgets them if the read has failed.
+func finishMissingRecords(references []archiveReference, hasFailed bool) {
+	for _, reference := range references {
+		if state := reference.state; reference.isMissing() && hasFailed {
+			delete(state.archived, reference.pointer.commitTS)
+		} else if reference.isMissing() {
+			state.firstKeptGeneration = max(state.firstKeptGeneration, reference.pointer.generation+1)
+		}
+	}
 }
 
 // archive stores a record that leaves the head. It reports false if the record

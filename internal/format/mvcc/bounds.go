@@ -17,6 +17,12 @@ func (s Span) Contains(key []byte) bool {
 	return bytes.Compare(s.Start, key) <= 0 && (len(s.End) == 0 || bytes.Compare(key, s.End) < 0)
 }
 
+// Covers reports whether every key of other lies in the span.
+func (s Span) Covers(other Span) bool {
+	common := s.Intersect(other)
+	return bytes.Equal(common.Start, other.Start) && bytes.Equal(common.End, other.End)
+}
+
 // IsEmpty reports whether the span holds no key.
 func (s Span) IsEmpty() bool {
 	return len(s.End) > 0 && bytes.Compare(s.Start, s.End) >= 0

@@ -190,18 +190,9 @@ func (c *checker) addProblem(key []byte, format string, arguments ...any) {
 }
 
 // readStagedPrefixes finds the chunks and runs that are staged.
-func (c *checker) readStagedPrefixes() error {
-	c.pending = map[string]bool{}
-	if err := ScanStore(c.store, StagedRunRange(), func(pair kv.Pair) (bool, error) {
-		c.pending[string(GetStagedRunPrefix(pair.Key))] = true
-		return true, nil
-	}); err != nil {
-		return err
-	}
-	return ScanStore(c.store, kv.PrefixRange([]byte{stagingTable}), func(pair kv.Pair) (bool, error) {
-		c.pending[string(getStagedChunkPrefix(pair))] = true
-		return true, nil
-	})
+func (c *checker) readStagedPrefixes() (err error) {
+	c.pending, err = readStagedPrefixes(c.store)
+	return err
 }
 
 // readIncompleteCommands finds the chunks that are staged, and those that a

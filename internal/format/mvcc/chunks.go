@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -13,6 +14,35 @@ const chunkReadBytes = 2 << 20
 type ValueLimiter interface {
 	// ReserveValue is called before a chunked value of length bytes is allocated.
 	ReserveValue(length int) error
+}
+
+// ChunkCache is implemented by a StoreReader that keeps chunks in memory.
+type ChunkCache interface {
+	// CopyChunk fills target with the chunk at the store key, and reports false if it lacks it.
+	CopyChunk(target, key []byte) bool
+	// AddChunk offers the content that the store key has, or will have if it is ever committed.
+	AddChunk(key, chunk []byte)
+}
+
+// LastChunksBytes bounds the result of MakeLastChunksQuery. It fits one reply of FoundationDB.
+const LastChunksBytes = 4 * maxChunkBytes
+
+// MakeLastChunksQuery returns the query for the last chunks of key, which usually belong to its newest value.
+func MakeLastChunksQuery(keyspace Keyspace, key []byte) kv.Query {
+	keys := kv.PrefixRange(makeEncodedKey(chunkTables[keyspace], key, 0))
+	return kv.Query{Begin: keys.Begin, End: keys.End, Limit: LastChunksBytes / maxChunkBytes, Reverse: true}
+}
+
+// IsChunkKey reports whether storeKey is in a table of chunks.
+func IsChunkKey(storeKey []byte) bool {
+	return slices.Contains(chunkTables[:], storeKey[0])
+}
+
+// CacheChunks offers the batch's new chunks to cache.
+func (b *Batch) CacheChunks(cache ChunkCache) {
+	for _, chunk := range b.chunks {
+		cache.AddChunk(chunk.Key, chunk.Value)
+	}
 }
 
 // LoadValue returns the content of a value of key.
@@ -31,13 +61,20 @@ func LoadValue(store StoreReader, keyspace Keyspace, key []byte, value Value) ([
 }
 
 // chunkLoader fills in the content of values, sharing store reads between them.
-// After an error the values are only partly filled and must be discarded.
+// A value gets its content only once that is complete, because its record can outlive an error.
 type chunkLoader struct {
 	store   StoreReader
 	queries []kv.Query
-	// targets[i] is the part of a value that queries[i] reads.
+	// targets[i] is the part of a value's content that queries[i] reads.
 	targets     [][]byte
 	targetBytes int
+	// pending are the values whose content the next flush completes.
+	pending []pendingValue
+}
+
+type pendingValue struct {
+	value *Value
+	data  []byte
 }
 
 func (l *chunkLoader) add(keyspace Keyspace, key []byte, value *Value) error {
@@ -50,11 +87,16 @@ func (l *chunkLoader) add(keyspace Keyspace, key []byte, value *Value) error {
 		}
 	}
 	prefix := makeChunkPrefix(keyspace, key, value.chunks)
-	value.data = make([]byte, value.length)
+	data := make([]byte, value.length)
+	cache, hasCache := l.store.(ChunkCache)
 	for index := range value.countChunks() {
 		offset := index * value.chunkBytes
-		target := value.data[offset:min(offset+value.chunkBytes, value.length)]
-		l.queries = append(l.queries, kv.Query{Begin: makeChunkKey(prefix, index)})
+		target := data[offset:min(offset+value.chunkBytes, value.length)]
+		chunkKey := makeChunkKey(prefix, index)
+		if hasCache && cache.CopyChunk(target, chunkKey) {
+			continue
+		}
+		l.queries = append(l.queries, kv.Query{Begin: chunkKey})
 		l.targets = append(l.targets, target)
 		if l.targetBytes += len(target); l.targetBytes >= chunkReadBytes {
 			if err := l.flush(); err != nil {
@@ -62,10 +104,22 @@ func (l *chunkLoader) add(keyspace Keyspace, key []byte, value *Value) error {
 			}
 		}
 	}
+	l.pending = append(l.pending, pendingValue{value, data})
 	return nil
 }
 
 func (l *chunkLoader) flush() error {
+	if err := l.readTargets(); err != nil {
+		return err
+	}
+	for _, pending := range l.pending {
+		pending.value.data = pending.data
+	}
+	l.pending = l.pending[:0]
+	return nil
+}
+
+func (l *chunkLoader) readTargets() error {
 	if len(l.queries) == 0 {
 		return nil
 	}
@@ -73,6 +127,7 @@ func (l *chunkLoader) flush() error {
 	if err != nil {
 		return err
 	}
+	cache, hasCache := l.store.(ChunkCache)
 	for index, result := range results {
 		if len(result.Pairs) == 0 {
 			return ErrValueMissing
@@ -81,7 +136,9 @@ func (l *chunkLoader) flush() error {
 		if len(chunk) != len(target) {
 			return fmt.Errorf("%w: chunk has %d bytes, expected %d", ErrCorrupt, len(chunk), len(target))
 		}
-		copy(target, chunk)
+		if copy(target, chunk); hasCache {
+			cache.AddChunk(l.queries[index].Begin, chunk)
+		}
 	}
 	l.queries, l.targets, l.targetBytes = l.queries[:0], l.targets[:0], 0
 	return nil

@@ -10,8 +10,13 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// generationsPerRead is how many consecutive generations one store read probes.
-const generationsPerRead = 32
+const (
+	// generationsPerRead is how many consecutive generations one store read probes.
+	generationsPerRead = 32
+	// maxSmallGenerationPairs bounds what a frequent collection removes key by key although a range clear would soon do so.
+	// A large cluster has about a hundred old versions for each region and generation.
+	maxSmallGenerationPairs = 32
+)
 
 // CollectGenerations searches the archive and the garbage queue of span. It passes to
 // collect the keys that need RemoveGarbage, and to clearRanges the store ranges that are
@@ -21,7 +26,7 @@ const generationsPerRead = 32
 // expired Put, which the removal of the next Delete would expose.
 //
 // The generation of safePoint is only partly garbage, and is collected key by key. With
-// isFrequent it is left to a later safe point, unless it fits in one page.
+// isFrequent it is left to a later safe point, unless it is small.
 func CollectGenerations(
 	store StoreReader, span Span, safePoint uint64, isFrequent bool, collect func(keys [][]byte) error, clearRanges func([]kv.Range) error,
 ) error {
@@ -118,10 +123,17 @@ func ListGenerationClears(store StoreReader, keys kv.Range) ([]kv.Mutation, erro
 }
 
 func searchGeneration(store StoreReader, keys kv.Range, onlyIfSmall bool, safePoint uint64, collect func(keys [][]byte) error) error {
-	for {
-		results, err := store.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: garbageSearchPairs, ByteLimit: ScanPageBytes}})
-		if err != nil || onlyIfSmall && len(results[0].Pairs) == garbageSearchPairs {
+	limit := garbageSearchPairs
+	if onlyIfSmall {
+		limit = maxSmallGenerationPairs
+	}
+	// A page can end before its limit.
+	for pairCount := 0; ; {
+		results, err := store.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: limit, ByteLimit: ScanPageBytes}})
+		if err != nil {
 			return err
+		} else if pairCount += len(results[0].Pairs); onlyIfSmall && pairCount >= limit {
+			return nil
 		}
 		var candidates [][]byte
 		for _, pair := range results[0].Pairs {

@@ -129,8 +129,8 @@ func (k *KeyState) seekHistoryTable(store StoreReader, minTS, maxTS uint64, vers
 type historyRead struct {
 	queries  []kv.Query
 	handlers []func(kv.Result) error
-	// exposed lists the requested archived records that a record in the history table may supersede.
-	exposed []archiveReference
+	// references lists the requested archived records.
+	references []archiveReference
 	// isCoalesced selects readCoalesced.
 	isCoalesced bool
 }
@@ -171,9 +171,12 @@ func (r *historyRead) run(store StoreReader) error {
 	for index := 0; err == nil && index < len(results); index++ {
 		err = r.handlers[index](results[index])
 	}
-	if observer, isObserver := store.(DeletionObserver); err == nil && isObserver && observer.CanMissDeletion() {
-		return verifyPointers(store, r.exposed)
+	if live, isLive := store.(LiveReader); err == nil && isLive {
+		if err = verifyMissingRecords(live, r.references); err == nil && live.CanMissDeletion() {
+			err = verifyPointers(store, r.references)
+		}
 	}
+	finishMissingRecords(r.references, err != nil)
 	return err
 }
 

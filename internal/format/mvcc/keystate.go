@@ -115,6 +115,16 @@ func (k *KeyState) GetBufferedVersionTS() (commitTS uint64) {
 	return commitTS
 }
 
+// GetBufferedRecordTS is GetBufferedVersionTS for records of every type.
+func (k *KeyState) GetBufferedRecordTS() (commitTS uint64) {
+	for _, change := range k.changes {
+		if change.Record != nil {
+			commitTS = max(commitTS, change.CommitTS)
+		}
+	}
+	return commitTS
+}
+
 // GetLock returns the lock with the buffered writes applied.
 func (k *KeyState) GetLock() *Lock {
 	for index := len(k.changes) - 1; index >= 0; index-- {

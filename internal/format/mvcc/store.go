@@ -9,8 +9,11 @@ type StoreReader interface {
 	ReadStore(queries []kv.Query) ([]kv.Result, error)
 }
 
-// DeletionObserver is implemented by a StoreReader that holds no latches.
-type DeletionObserver interface {
+// LiveReader is the StoreReader of a region's owner, whose reads run beside garbage collection and range deletions.
+type LiveReader interface {
+	StoreReader
+	// GetMaxCollectedTS returns a lower bound of the stored GC safe point.
+	GetMaxCollectedTS() uint64
 	// CanMissDeletion reports whether a range deletion that the reader will not learn of may have preceded its last read.
 	CanMissDeletion() bool
 }

@@ -1,8 +1,3 @@
-// Package mvcc defines the locks, records and values of TiKV's data model and
-// how they are laid out in the store. docs/storage-format.md describes the layout.
-//
-// SQL timestamps are uint64, as on the wire. Keys are raw user keys unless a
-// name says otherwise.
 package mvcc
 
 import (

@@ -81,7 +81,7 @@ func (s Source) addArchivedRuns(read ReadFunc, layout *Layout, queries []kv.Quer
 			packedQueries, indexes = append(packedQueries, query), append(indexes, index)
 		}
 	}
-	r := reader{fetcher: fetcher{cache: s.Cache}, layout: layout, observer: s.Observer}
+	r := reader{fetcher: fetcher{cache: s.Cache, observer: s.Observer}, layout: layout}
 	packedResults, err := r.answerQueries(read, packedQueries)
 	for position, result := range packedResults {
 		results[indexes[position]] = mergeResults(results[indexes[position]], result, packedQueries[position].Limit)

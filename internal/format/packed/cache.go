@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/parvane/kvbridge/internal/format/block"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 )
@@ -19,19 +21,31 @@ const (
 	// Rows up to maxNarrowRowBytes on average are probably index entries, which short scans read from every run.
 	maxNarrowRowBytes = 128
 	indexOnlyBytes    = 16 << 20
+	// An unused index survives indexPassCount more passes of the protected queue than a block,
+	// because its miss costs a second round trip, and it is used once for each miss of any of its blocks.
+	indexPassCount = 16
+	// typicalBlockBytes converts the capacity into a count of decoded blocks.
+	typicalBlockBytes = 8 << 10
 )
 
 // Cache holds the indexes and decoded blocks of runs. It is safe for concurrent use. A nil Cache holds nothing.
 //
 // A block that a read has fetched waits in the probation queue, and moves to the protected one only if it is
 // used again. So a long scan evicts no block that is in repeated use. A hit only sets a flag, as in S3-FIFO.
+// Once the protected queue is nearly full, a short read adds a block only at its second recent miss.
 type Cache struct {
 	capacityBytes int
 	omitsBlocks   bool
 
-	mutex                sync.RWMutex
-	runs                 map[string]*cachedRun
+	// recentMisses is a direct-mapped table of the hashes of blocks.
+	recentMisses []atomic.Uint32
+	isNearlyFull atomic.Bool
+
+	mutex                sync.Mutex
 	probation, protected queue
+	// A change of runs requires both mutexes, so a lookup never waits for an eviction of blocks.
+	runsMutex sync.RWMutex
+	runs      map[string]*cachedRun
 }
 
 type queue struct {
@@ -54,9 +68,11 @@ type entry struct {
 	blockIndex  int
 	memoryBytes int
 	isUsed      atomic.Bool
-	// queue is nil while the entry is not cached. Cache.mutex guards it and element.
+	// queue is nil while the entry is not cached. Cache.mutex guards it and the following fields.
 	queue   *queue
 	element *list.Element
+	// remainingPassCount is how often an index can still be spared without a use.
+	remainingPassCount int
 }
 
 func (e *entry) markUsed() {
@@ -69,7 +85,9 @@ func (e *entry) markUsed() {
 // NewCache returns a cache of capacityBytes. With 0 it holds no blocks, but still
 // indexOnlyBytes of indexes, without which every read takes two round trips.
 func NewCache(capacityBytes int) *Cache {
-	return &Cache{capacityBytes: cmp.Or(capacityBytes, indexOnlyBytes), omitsBlocks: capacityBytes == 0, runs: map[string]*cachedRun{}}
+	capacityBytes -= capacityBytes % entryOverheadBytes // A size that fits no entry counts as 0.
+	return &Cache{capacityBytes: cmp.Or(capacityBytes, indexOnlyBytes), omitsBlocks: capacityBytes == 0, runs: map[string]*cachedRun{},
+		recentMisses: make([]atomic.Uint32, capacityBytes/typicalBlockBytes+1)}
 }
 
 // GetUsedBytes returns the memory of the entries.
@@ -77,8 +95,8 @@ func (c *Cache) GetUsedBytes() int {
 	if c == nil {
 		return 0
 	}
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.probation.usedBytes + c.protected.usedBytes
 }
 
@@ -97,9 +115,9 @@ func (c *Cache) findRun(prefix []byte) *cachedRun {
 	if c == nil {
 		return nil
 	}
-	c.mutex.RLock()
+	c.runsMutex.RLock()
 	run := c.runs[string(prefix)]
-	if c.mutex.RUnlock(); run != nil {
+	if c.runsMutex.RUnlock(); run != nil {
 		run.markUsed()
 	}
 	return run
@@ -117,9 +135,22 @@ func (c *Cache) addIndex(prefix []byte, index *sortedrun.Index) *cachedRun {
 	if existing := c.runs[run.prefix]; existing != nil {
 		return existing
 	}
-	c.runs[run.prefix] = run
+	c.runsMutex.Lock()
+	c.runs[run.prefix], run.remainingPassCount = run, indexPassCount
+	c.runsMutex.Unlock()
 	c.insertEntry(&run.entry, &c.protected)
 	return run
+}
+
+// admitBlock records a short read's miss, and reports whether the block is worth its memory.
+func (c *Cache) admitBlock(id blockID) bool {
+	if c == nil || c.omitsBlocks {
+		return false
+	} else if !c.isNearlyFull.Load() {
+		return true
+	}
+	hash := xxh3.HashStringSeed(id.run.prefix, uint64(id.blockIndex))
+	return c.recentMisses[hash>>32%uint64(len(c.recentMisses))].Swap(uint32(hash)) == uint32(hash)
 }
 
 func (c *Cache) addBlock(run *cachedRun, blockIndex int, rows *block.Block, isProtected bool) {
@@ -147,7 +178,16 @@ func (c *Cache) demoteRun(prefix []byte) {
 	defer c.mutex.Unlock()
 	for demoted := range run.visitEntries {
 		demoted.isUsed.Store(false)
+		demoted.remainingPassCount = 0
 		demoted.moveTo(&c.probation)
+	}
+	c.updateFullness()
+}
+
+// updateFullness requires Cache.mutex.
+func (c *Cache) updateFullness() {
+	if isNearlyFull := c.protected.usedBytes > c.capacityBytes-2*c.capacityBytes/probationDivisor; isNearlyFull != c.isNearlyFull.Load() {
+		c.isNearlyFull.Store(isNearlyFull)
 	}
 }
 
@@ -165,7 +205,10 @@ func (r *cachedRun) visitEntries(yield func(*entry) bool) {
 
 // moveTo moves the entry to the end of destination, or with nil out of its queue.
 func (e *entry) moveTo(destination *queue) {
-	if e.queue != nil {
+	if e.queue != nil && e.queue == destination {
+		destination.entries.MoveToBack(e.element)
+		return
+	} else if e.queue != nil {
 		e.queue.entries.Remove(e.element)
 		e.queue.usedBytes -= e.memoryBytes
 	}
@@ -177,21 +220,33 @@ func (e *entry) moveTo(destination *queue) {
 
 func (c *Cache) insertEntry(added *entry, destination *queue) {
 	added.moveTo(destination)
-	// The bound keeps a run of used entries, or concurrent hits, from prolonging the loop.
-	const maxSparedCount = 256
 	for sparedCount := 0; c.probation.usedBytes+c.protected.usedBytes > c.capacityBytes; {
 		source := &c.protected
 		if c.probation.usedBytes > c.capacityBytes/probationDivisor {
 			source = &c.probation
 		}
 		oldest, _ := source.entries.Front().Value.(*entry)
-		if oldest.isUsed.Swap(false) && sparedCount < maxSparedCount {
+		if oldest.spare(sparedCount, source == &c.protected) {
 			sparedCount++
 			oldest.moveTo(&c.protected)
 		} else {
 			c.evictEntry(oldest)
 		}
 	}
+	c.updateFullness()
+}
+
+// spare reports whether the oldest entry of a queue stays, after sparedCount others during one insertion.
+func (e *entry) spare(sparedCount int, isProtected bool) bool {
+	// The bound keeps a sequence of used entries, or concurrent hits, from prolonging the insertion.
+	const maxSparedCount = 256
+	isUsed := e.isUsed.Swap(false)
+	if e.rows != nil || !isProtected {
+		return isUsed && sparedCount < maxSparedCount
+	} else if e.remainingPassCount--; isUsed {
+		e.remainingPassCount = indexPassCount
+	}
+	return e.remainingPassCount >= 0 && sparedCount < maxSparedCount*indexPassCount
 }
 
 // evictEntry evicts a block, or an index with all its blocks.
@@ -201,7 +256,9 @@ func (c *Cache) evictEntry(evicted *entry) {
 		run.blocks[evicted.blockIndex].Store(nil)
 		return
 	}
+	c.runsMutex.Lock()
 	delete(c.runs, run.prefix)
+	c.runsMutex.Unlock()
 	for cached := range run.visitEntries {
 		c.evictEntry(cached)
 	}

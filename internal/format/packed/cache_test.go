@@ -49,6 +49,60 @@ func TestWrittenRunsOfNarrowRowsOutlastScansAndReplacedRuns(t *testing.T) {
 	require.Zero(t, f.takeCounts())
 }
 
+func TestIndexOutlastsBlocksAndIsEvictedAfterLongDisuse(t *testing.T) {
+	f, cache := newFixture(t), NewCache(smallCacheBytes)
+	rarelyUsed, _ := f.writeSegment(leftKeys, makeRows(0, 50, 1, 300))
+	f.writeSegment(rightKeys, makeRows(50, 4000, 1, 300))
+	layout := f.readLayout()
+	f.requireRead(layout, cache, kv.Query{Begin: formatKey(0)})
+	// Each call passes about six times the capacity through the protected queue.
+	readAllTwice := func() {
+		f.commit(kv.Mutation{Key: []byte("l")}) // The previous version could expire.
+		for index := 50; index < 4000; index += 5 {
+			for range 2 {
+				_, err := Source{Layout: layout, Cache: cache}.Read(f.read, []kv.Query{{Begin: formatKey(index)}})
+				require.NoError(t, err)
+			}
+		}
+	}
+	readAllTwice()
+	require.Contains(t, cache.runs, string(rarelyUsed.Runs[0].Prefix))
+	for range 4 {
+		readAllTwice()
+	}
+	require.NotContains(t, cache.runs, string(rarelyUsed.Runs[0].Prefix))
+}
+
+func TestFullCacheTakesABlockAtItsSecondMiss(t *testing.T) {
+	f, layout, _ := newTable(t)
+	cache := NewCache(smallCacheBytes)
+	for index := 0; !cache.isNearlyFull.Load(); index += 5 {
+		f.requireRead(layout, cache, kv.Query{Begin: formatKey(index)})
+	}
+	var roundCounts []int
+	for f.takeCounts(); len(roundCounts) < 3; {
+		f.requireRead(layout, cache, kv.Query{Begin: formatKey(3999)})
+		roundCounts = append(roundCounts, f.takeCounts()[0])
+	}
+	require.Equal(t, []int{1, 1, 0}, roundCounts)
+}
+
+func TestResultsOutlastTheReuseOfBorrowedBlocks(t *testing.T) {
+	f := newFixture(t)
+	f.writeSegment(allKeys, makeRows(0, 4000, 1, 200))
+	layout, cache := f.readLayout(), NewCache(0)
+	var pairs []kv.Pair
+	for start := 0; start < 4000; start += 100 {
+		results := f.requireRead(layout, cache, makeScan(start, start+100, 0, false), kv.Query{Begin: formatKey(start)})
+		pairs = append(append(pairs, results[0].Pairs...), results[1].Pairs...)
+	}
+	require.Len(t, pairs, 4040)
+	for index, pair := range pairs {
+		require.Equal(t, formatKey(index/101*100+index%101%100), pair.Key)
+		require.Equal(t, f.expected[string(pair.Key)], string(pair.Value))
+	}
+}
+
 func TestMergeAddsNoBlockToTheCache(t *testing.T) {
 	f, layout, cache := newTable(t)
 	usedBytes, rowCount := cache.GetUsedBytes(), 0

@@ -58,6 +58,13 @@ func (d *Directory) GetRanges() []kv.Range { return d.ranges }
 // IsLoaded reports whether Load or Inherit has supplied the manifests.
 func (d *Directory) IsLoaded() bool { return len(*d.periods.Load()) > 0 }
 
+// IsPacked returns Layout.IsPacked of the newest layout, also while a change is pending, or false before Load.
+func (d *Directory) IsPacked() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.newest != nil && d.newest.IsPacked
+}
+
 // Load takes the manifests with which the region was acquired. Only the first call has an effect.
 func (d *Directory) Load(manifests []*segment.Manifest) { d.load(manifests, false) }
 

@@ -157,3 +157,12 @@ func TestMarkAtAnOlderVersionDoesNotBackdateTheNewestManifests(t *testing.T) {
 	o.directory.MarkPacked(before.version)
 	(&owner{&before, o.directory}).requireRows()
 }
+
+func TestDirectoryIsPackedWhileAChangeIsPending(t *testing.T) {
+	directory := NewDirectory(nil, nil)
+	require.False(t, directory.IsPacked())
+	directory.Load(nil)
+	directory.BeginChange(1)
+	directory.MarkPacked(1)
+	require.True(t, directory.IsPacked(), "the search for plain keys would repeat without a pause")
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/parvane/kvbridge/internal/format/block"
 	"github.com/parvane/kvbridge/internal/format/segment"
@@ -14,9 +15,16 @@ import (
 // maxQueryValueCount blocks fit one reply of FoundationDB. More are read by concurrent queries.
 const maxQueryValueCount = 16
 
+// A read decodes up to maxBorrowedCount blocks that the cache does not take in the memory of blockPool.
+// A longer one would gain nothing, because it must copy their rows.
+const maxBorrowedCount = 16
+
+var blockPool = sync.Pool{New: func() any { return new(block.Block) }}
+
 // fetcher collects what the queries of one read lack, and fetches all of it in one round trip.
 type fetcher struct {
-	cache *Cache
+	cache    *Cache
+	observer Observer
 	// isBackground leaves the cached blocks as they are.
 	isBackground bool
 
@@ -27,6 +35,16 @@ type fetcher struct {
 	// runs has the indexes of all rounds and blocks the blocks of the last, so that a read ends whatever the cache evicts.
 	runs   map[string]*cachedRun
 	blocks map[blockID]*block.Block
+	// borrowed are the blocks from blockPool. No result may alias them.
+	borrowed []*block.Block
+}
+
+// returnBlocks ends the read.
+func (f *fetcher) returnBlocks() {
+	for _, rows := range f.borrowed {
+		blockPool.Put(rows)
+	}
+	f.borrowed, f.blocks = nil, nil
 }
 
 type blockID struct {
@@ -113,11 +131,15 @@ func (f *fetcher) runRound(read ReadFunc) error {
 		return err
 	}
 	f.plainResults = results[:plainCount]
-	clear(f.blocks)
+	if clear(f.blocks); f.observer != nil {
+		indexCount := countIndexRequests(requests)
+		f.observer.OnFetch(indexCount, len(requests)-indexCount)
+	}
+	canBorrow := !f.isBackground && len(f.borrowed)+len(requests) <= maxBorrowedCount
 	for _, result := range results[plainCount:] {
 		count, pairs := countAdjacent(requests), result.Pairs
 		for _, r := range requests[:count] {
-			if err := f.decodeRequest(r, pairs); err != nil {
+			if err := f.decodeRequest(r, pairs, canBorrow); err != nil {
 				return locateDamage(r.manifest.Keys, err)
 			}
 			pairs = pairs[r.extent.End-r.extent.Start:]
@@ -125,6 +147,15 @@ func (f *fetcher) runRound(read ReadFunc) error {
 		requests = requests[count:]
 	}
 	return nil
+}
+
+func countIndexRequests(requests []request) (count int) {
+	for _, r := range requests {
+		if r.run == nil {
+			count++
+		}
+	}
+	return count
 }
 
 // countAdjacent returns how many of the first requests share a query.
@@ -162,7 +193,7 @@ func completeResults(read ReadFunc, queries []kv.Query, results []kv.Result) err
 	}
 }
 
-func (f *fetcher) decodeRequest(r request, pairs []kv.Pair) error {
+func (f *fetcher) decodeRequest(r request, pairs []kv.Pair, canBorrow bool) error {
 	if r.run == nil {
 		index, err := r.stored.DecodeIndex(pairs)
 		if err == nil {
@@ -170,14 +201,21 @@ func (f *fetcher) decodeRequest(r request, pairs []kv.Pair) error {
 		}
 		return err
 	}
-	rows, err := r.stored.DecodeBlock(r.extent, pairs)
-	if err != nil {
+	var rows *block.Block
+	isBorrowed := canBorrow && !f.cache.admitBlock(r.blockID)
+	if isBorrowed {
+		rows, _ = blockPool.Get().(*block.Block)
+		f.borrowed = append(f.borrowed, rows)
+	} else {
+		rows = &block.Block{}
+	}
+	if err := r.stored.DecodeBlockInto(rows, r.extent, pairs); err != nil {
 		return err
 	}
 	if f.blocks == nil {
 		f.blocks = map[blockID]*block.Block{}
 	}
-	if f.blocks[r.blockID] = rows; !f.isBackground {
+	if f.blocks[r.blockID] = rows; !f.isBackground && !isBorrowed {
 		f.cache.addBlock(r.run, r.blockIndex, rows, false)
 	}
 	return nil

@@ -136,6 +136,8 @@ func (f *fixture) requireContract(query kv.Query, result kv.Result) {
 		"query %+v: expected %q, got %q", query, expected, result.Pairs)
 }
 
+func (f *fixture) OnFetch(int, int) {}
+
 func (f *fixture) BeforeLongMerge(rowCount int) { f.announcedRowCount += rowCount }
 
 func (f *fixture) requireRead(layout *Layout, cache *Cache, queries ...kv.Query) []kv.Result {

@@ -1,8 +1,3 @@
-// Package packed answers queries on a logical table from the sorted runs that hold its rows.
-//
-// A read is a function of its queries and of the store at one version. Memory only saves store reads:
-// runs are immutable, and a Directory knows at which versions its manifests are the store's.
-// See journal/packed-rows-reads.md.
 package packed
 
 import (

@@ -61,6 +61,10 @@ func TestReadTestsCatchBugs(t *testing.T) {
 			Original: "rows, false)", Replacement: "rows, true)",
 		},
 		{
+			Name: "a result aliases a borrowed block", File: "scan.go", Test: "TestResultsOutlastTheReuseOfBorrowedBlocks",
+			Original: "pinnedBytes || hasBorrowed {", Replacement: "pinnedBytes {",
+		},
+		{
 			Name: "a replaced run keeps its priority", File: "cache.go", Test: "TestWrittenRunsOfNarrowRowsOutlastScansAndReplacedRuns",
 			Original: "demoted.moveTo(&c.probation)", Replacement: "",
 		},

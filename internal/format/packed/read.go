@@ -17,9 +17,12 @@ type Source struct {
 	Observer Observer
 }
 
-// Observer learns of work that can far exceed a read's results, because it includes deleted rows.
+// Observer learns of a read's work.
 type Observer interface {
+	// BeforeLongMerge announces work that can far exceed the results, because it includes deleted rows.
 	BeforeLongMerge(rowCount int)
+	// OnFetch follows each round trip.
+	OnFetch(indexCount, blockCount int)
 }
 
 // Read answers logical queries as kv.DB.Read would if no row were packed. Each query must lie within one table, and all
@@ -36,7 +39,7 @@ func (s Source) readTables(read ReadFunc, queries []kv.Query) ([]kv.Result, erro
 	if !slices.ContainsFunc(queries, func(query kv.Query) bool { return !s.Layout.isPlain(&query) }) {
 		return read(queries)
 	}
-	r := reader{fetcher: fetcher{cache: s.Cache}, layout: s.Layout, observer: s.Observer}
+	r := reader{fetcher: fetcher{cache: s.Cache, observer: s.Observer}, layout: s.Layout}
 	return r.answerQueries(read, queries)
 }
 
@@ -66,7 +69,6 @@ type reader struct {
 	fetcher
 	layout          *Layout
 	keepsTombstones bool
-	observer        Observer
 }
 
 // task is the progress of one query.
@@ -91,6 +93,7 @@ type task struct {
 func (t *task) getKeys() kv.Range { return getQueryKeys(t.query) }
 
 func (r *reader) answerQueries(read ReadFunc, queries []kv.Query) ([]kv.Result, error) {
+	defer r.returnBlocks()
 	var storage [1]task
 	tasks := append(storage[:0], make([]task, len(queries))...)
 	for index, query := range queries {

@@ -226,11 +226,11 @@ func (r *reader) mergeWindow(t *task) {
 	merger, _ := mergers.Get().(*block.Merger)
 	defer mergers.Put(merger)
 	merger.Reset(t.part, t.query.Reverse)
-	pinnedBytes := 0
+	pinnedBytes, hasBorrowed := 0, false
 	for _, tier := range t.tiers {
 		merger.AddTier(tier.blocks)
 		for _, rows := range tier.blocks {
-			pinnedBytes += rows.GetRowBytes()
+			pinnedBytes, hasBorrowed = pinnedBytes+rows.GetRowBytes(), hasBorrowed || slices.Contains(r.borrowed, rows)
 		}
 	}
 	maxRowCount := merger.CountMaxRows()
@@ -246,7 +246,7 @@ func (r *reader) mergeWindow(t *task) {
 			pairs, addedBytes = append(pairs, row), addedBytes+len(row.Key)+len(row.Value)
 		}
 	}
-	if addedBytes*maxPinnedRatio < pinnedBytes {
+	if addedBytes*maxPinnedRatio < pinnedBytes || hasBorrowed {
 		copyPairs(pairs[firstIndex:], addedBytes)
 	}
 	if t.result.Pairs, t.resultBytes, t.tiers = pairs, t.resultBytes+addedBytes, nil; hasRow {

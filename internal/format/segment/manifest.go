@@ -1,9 +1,3 @@
-// Package segment stores which keys are packed into sorted runs.
-//
-// A segment is a range of logical store keys, such as those of heads. Segments are disjoint, and
-// none spans a region's bound. A key inside a segment is stored only in the segment's runs, and
-// a key outside all segments only under its own store key. Runs are immutable, so every change
-// is one commit of manifests. See journal/packed-rows-writes.md.
 package segment
 
 import (
@@ -184,4 +178,15 @@ func Select(manifests []*Manifest, keys kv.Range) []*Manifest {
 	_, start := Find(manifests, keys.Begin)
 	count, _ := slices.BinarySearchFunc(manifests[start:], keys.End, func(m *Manifest, end []byte) int { return bytes.Compare(m.Keys.Begin, end) })
 	return manifests[start : start+count : start+count]
+}
+
+// ListGaps returns the parts of ranges that none of the ordered manifests covers.
+func ListGaps(manifests []*Manifest, ranges []kv.Range) (gaps []kv.Range) {
+	for _, rest := range ranges {
+		for _, m := range Select(manifests, rest) {
+			gaps, rest.Begin = append(gaps, kv.Range{Begin: rest.Begin, End: m.Keys.Begin}), m.Keys.End
+		}
+		gaps = append(gaps, rest)
+	}
+	return slices.DeleteFunc(gaps, kv.Range.IsEmpty)
 }

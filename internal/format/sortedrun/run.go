@@ -1,8 +1,3 @@
-// Package sortedrun stores sorted rows as an immutable list of blocks with an index.
-//
-// The keys of rows are logical store keys, such as those of heads, and an empty value is a tombstone.
-// A run is a list of numbered values: first its blocks, and then its index. A block above the store's
-// limit continues in the next values. A prefix is never reused, so a copy of a block never becomes stale.
 package sortedrun
 
 import (
@@ -108,9 +103,15 @@ func (r *Run) joinValues(extent Extent, pairs []kv.Pair) (joined []byte, err err
 
 // DecodeBlock returns the block at extent, whose values must be the first of pairs.
 func (r *Run) DecodeBlock(extent Extent, pairs []kv.Pair) (*block.Block, error) {
+	rows := &block.Block{}
+	return rows, r.DecodeBlockInto(rows, extent, pairs)
+}
+
+// DecodeBlockInto is DecodeBlock in the memory of rows.
+func (r *Run) DecodeBlockInto(rows *block.Block, extent Extent, pairs []kv.Pair) error {
 	stored, err := r.joinValues(extent, pairs)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return block.Decode(pairs[0].Key, stored)
+	return rows.Decode(pairs[0].Key, stored)
 }

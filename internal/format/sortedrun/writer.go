@@ -21,7 +21,9 @@ type Options struct {
 	HasFilters bool
 	// KeepsBlocks selects Written.Blocks.
 	KeepsBlocks bool
-	Limits      kv.Limits
+	// RowBytes, unless 0, estimates the size of all keys and values.
+	RowBytes int
+	Limits   kv.Limits
 }
 
 // Written is a finished run with what a cache needs of it.
@@ -50,6 +52,7 @@ func NewWriter(prefix []byte, options Options) *Writer {
 		w.nextValueIndex += (storedBytes + valueBytes - 1) / valueBytes
 		return key
 	})
+	w.blocks.Grow(options.RowBytes)
 	return w
 }
 

@@ -7,6 +7,14 @@ import (
 	"github.com/parvane/kvbridge/internal/format/sst/blocktable"
 )
 
+// The column families of files.
+const DefaultFamily, WriteFamily = "default", "write"
+
+// ComputeMaxBlockBytes returns a limit on blocks with which a file can hold a value of maxValueBytes.
+func ComputeMaxBlockBytes(maxValueBytes int) int {
+	return max(blocktable.DefaultMaxBlockBytes, maxValueBytes+1<<20)
+}
+
 var checksumTable = crc64.MakeTable(crc64.ECMA)
 
 // Checksum is the digest of a set of rows that TiKV reports for a backup file and for a key range.

@@ -84,8 +84,13 @@ func (i *RawIterator) Err() error {
 }
 
 func (i *RawIterator) checkPrefix() (isValid bool) {
-	if dataKey := i.entries.Key(); len(dataKey) == 0 || dataKey[0] != dataPrefix {
-		i.err = fmt.Errorf("%w: key of %d bytes does not start with %q", blocktable.ErrCorrupt, len(dataKey), dataPrefix)
-	}
+	i.err = checkRawKey(i.entries.Key())
 	return i.err == nil
+}
+
+func checkRawKey(dataKey []byte) error {
+	if len(dataKey) == 0 || dataKey[0] != dataPrefix {
+		return fmt.Errorf("%w: key of %d bytes does not start with %q", blocktable.ErrCorrupt, len(dataKey), dataPrefix)
+	}
+	return nil
 }

@@ -56,6 +56,11 @@ type Load struct {
 	Requests     float64 `json:"q,omitempty"`
 	ReadBytes    float64 `json:"r,omitempty"`
 	WrittenBytes float64 `json:"w,omitempty"`
+	// These are only shown to operators. Release 0.4.0 does not report them.
+	ReadRequests  float64 `json:"rq,omitempty"`
+	WriteRequests float64 `json:"wq,omitempty"`
+	ReadKeys      float64 `json:"rk,omitempty"`
+	WrittenKeys   float64 `json:"wk,omitempty"`
 }
 
 // Cost returns the load in units of one small request.
@@ -66,12 +71,14 @@ func (l Load) Cost() float64 {
 
 // Add returns the sum of the two loads.
 func (l Load) Add(other Load) Load {
-	return Load{l.Requests + other.Requests, l.ReadBytes + other.ReadBytes, l.WrittenBytes + other.WrittenBytes}
+	return Load{l.Requests + other.Requests, l.ReadBytes + other.ReadBytes, l.WrittenBytes + other.WrittenBytes,
+		l.ReadRequests + other.ReadRequests, l.WriteRequests + other.WriteRequests, l.ReadKeys + other.ReadKeys, l.WrittenKeys + other.WrittenKeys}
 }
 
 // Scale returns the load multiplied by factor.
 func (l Load) Scale(factor float64) Load {
-	return Load{l.Requests * factor, l.ReadBytes * factor, l.WrittenBytes * factor}
+	return Load{l.Requests * factor, l.ReadBytes * factor, l.WrittenBytes * factor,
+		l.ReadRequests * factor, l.WriteRequests * factor, l.ReadKeys * factor, l.WrittenKeys * factor}
 }
 
 // MinReportedShare is the share of an adapter's cost below which a region's load
@@ -82,7 +89,7 @@ const MinReportedShare = 1.0 / 4096
 type Report struct {
 	ID        uint64
 	TotalLoad Load
-	// Utilization is the share of its cores that the adapter used, or 0 if unknown.
+	// Utilization is the share of its cores or of its event loops that the adapter used, or 0 if unknown.
 	Utilization float64 `json:",omitempty"`
 	// QueueDelay is how long a new command waits for its start. TotalLoad excludes the waiting ones.
 	QueueDelay time.Duration `json:",omitempty"`

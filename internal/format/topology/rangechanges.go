@@ -18,8 +18,8 @@ const (
 	maxRangeChangeBoundBytes = 1 << 10
 )
 
-// RangeChange records a range deletion or a flashback for change feeds, which
-// cannot find either by comparing commit timestamps with their checkpoint.
+// RangeChange records a range deletion, an ingest or a flashback for change feeds, which
+// cannot find one by comparing commit timestamps with their checkpoint.
 type RangeChange struct {
 	// StartTS precedes the operation and identifies it. EndTS follows its last write.
 	StartTS, EndTS uint64

@@ -1,13 +1,3 @@
-// Package topology defines the cluster topology: which adapter owns which key
-// range, and which incarnation of each adapter may write.
-//
-// The topology is a state machine whose log is in the store. Every Change has
-// the next sequence number, and commits together with the records that it
-// writes. A Catalog mirrors the topology in memory by following that log, so no
-// process polls the region records.
-//
-// The package imports only the store contract. Package ownership is the
-// adapter's side of the protocol and package routing is the placement leader's.
 package topology
 
 import (

@@ -43,6 +43,8 @@ type File struct {
 	// Timestamp is the SQL timestamp of the claim or, once the file is Ingested, of its publication.
 	Timestamp uint64
 	Keyspace  mvcc.Keyspace
+	// IsDownloaded means that the rows come from a backup, whose two column families have different IDs.
+	IsDownloaded bool
 
 	// The remaining fields are set from Staged on. Span runs from the first key to just after the last.
 	Span                            mvcc.Span
@@ -54,7 +56,7 @@ type File struct {
 }
 
 func (f *File) encode() []byte {
-	buffer := appendNumbers([]byte{byte(f.State), byte(f.Keyspace)}, f.Attempt.Incarnation, f.Attempt.Sequence)
+	buffer := appendNumbers([]byte{byte(f.State), byte(f.Keyspace), encodeFlag(f.IsDownloaded)}, f.Attempt.Incarnation, f.Attempt.Sequence)
 	for _, number := range []uint64{f.StoreID, f.Timestamp, f.RowCount, f.RowBytes, f.MaxCommitTS,
 		uint64(f.FrameCount), uint64(f.MaxFrameBytes), uint64(f.FrameRowCount), uint64(f.RunCount)} {
 		buffer = binary.AppendUvarint(buffer, number)
@@ -65,8 +67,8 @@ func (f *File) encode() []byte {
 func decodeFile(pair kv.Pair) (*File, error) {
 	key, value := binaryreader.Reader{Rest: pair.Key[len(filePrefix):]}, binaryreader.Reader{Rest: pair.Value}
 	f := &File{
-		ID: readFileID(&key), State: State(value.ReadUint8()), Keyspace: mvcc.Keyspace(value.ReadUint8()), Attempt: readAttemptID(&value),
-		StoreID: value.ReadUvarint(), Timestamp: value.ReadUvarint(), RowCount: value.ReadUvarint(), RowBytes: value.ReadUvarint(),
+		ID: readFileID(&key), State: State(value.ReadUint8()), Keyspace: mvcc.Keyspace(value.ReadUint8()), IsDownloaded: value.ReadUint8() != 0,
+		Attempt: readAttemptID(&value), StoreID: value.ReadUvarint(), Timestamp: value.ReadUvarint(), RowCount: value.ReadUvarint(), RowBytes: value.ReadUvarint(),
 		MaxCommitTS: value.ReadUvarint(), FrameCount: int(value.ReadUvarint()), MaxFrameBytes: int(value.ReadUvarint()),
 		FrameRowCount: int(value.ReadUvarint()), RunCount: int(value.ReadUvarint()),
 		Span: mvcc.Span{Start: value.ReadPrefixed(), End: value.ReadPrefixed()},

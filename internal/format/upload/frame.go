@@ -25,11 +25,25 @@ const (
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Row is one version of a key. Its start timestamp equals CommitTS.
+// Row is one version of a key.
 type Row struct {
 	Key, Value []byte
 	CommitTS   uint64
 	IsDelete   bool
+
+	// Only a restored row has the remaining fields. Its start timestamp is CommitTS minus StartDistance.
+	HasOverlappedRollback    bool
+	StartDistance, TxnSource uint64
+}
+
+// NewRow returns the row of a Put, whose value it aliases, or of a Delete. isValid is false for other records, and for a value that is not in memory.
+func NewRow(key []byte, record *mvcc.Record) (row Row, isValid bool) {
+	row = Row{Key: key, CommitTS: record.CommitTS, IsDelete: record.Type == mvcc.RecordDelete,
+		HasOverlappedRollback: record.HasOverlappedRollback, StartDistance: record.CommitTS - record.StartTS, TxnSource: record.TxnSource}
+	if record.Type == mvcc.RecordPut {
+		row.Value, isValid = record.Value.Bytes()
+	}
+	return row, isValid || row.IsDelete
 }
 
 // GetBytes returns about the size of the store mutations that write the row.
@@ -39,10 +53,12 @@ func (r *Row) GetBytes() int {
 
 // MakeRecord returns the record of a transactional row, or of a raw Put.
 func (r *Row) MakeRecord() mvcc.Record {
-	if r.IsDelete {
-		return mvcc.Record{Type: mvcc.RecordDelete, StartTS: r.CommitTS, CommitTS: r.CommitTS}
+	record := mvcc.Record{Type: mvcc.RecordDelete, StartTS: r.CommitTS - r.StartDistance, CommitTS: r.CommitTS,
+		HasOverlappedRollback: r.HasOverlappedRollback, TxnSource: r.TxnSource}
+	if !r.IsDelete {
+		record.Type, record.Value = mvcc.RecordPut, mvcc.NewValue(r.Value)
 	}
-	return mvcc.Record{Type: mvcc.RecordPut, StartTS: r.CommitTS, CommitTS: r.CommitTS, Value: mvcc.NewValue(r.Value)}
+	return record
 }
 
 // Frame collects rows that the owner applies in one write. The zero value is empty.
@@ -55,11 +71,19 @@ type Frame struct {
 func (f *Frame) AddRow(row *Row) {
 	f.byteCount += row.GetBytes()
 	f.payload = binary.BigEndian.AppendUint64(binaryreader.AppendPrefixed(f.payload, row.Key), row.CommitTS)
+	f.payload = append(binary.AppendUvarint(binary.AppendUvarint(f.payload, row.StartDistance), row.TxnSource), encodeFlag(row.HasOverlappedRollback))
 	if row.IsDelete {
 		f.payload = append(f.payload, 0)
 	} else {
 		f.payload = append(binary.AppendUvarint(f.payload, uint64(len(row.Value))+1), row.Value...)
 	}
+}
+
+func encodeFlag(isSet bool) byte {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
 // GetBytes returns the sum of Row.GetBytes.
@@ -99,7 +123,8 @@ func decodeFrame(prefix, data []byte) (rows []Row, err error) {
 		reader.Rest, err = minlz.Decode(nil, reader.Rest)
 	}
 	for err == nil && len(reader.Rest) > 0 {
-		row := Row{Key: reader.ReadPrefixed(), CommitTS: reader.ReadBigEndian()}
+		row := Row{Key: reader.ReadPrefixed(), CommitTS: reader.ReadBigEndian(),
+			StartDistance: reader.ReadUvarint(), TxnSource: reader.ReadUvarint(), HasOverlappedRollback: reader.ReadUint8() != 0}
 		if length := reader.ReadUvarint(); length > 0 {
 			row.Value = reader.ReadBytes(length - 1)
 		} else {

@@ -25,6 +25,8 @@ type Ingest struct {
 	Timestamp uint64
 	// FileIDs are in the order in which the files apply.
 	FileIDs []FileID
+	// IsAborted means that an operator prefers a part of the rows to an unavailable span, if staged data is damaged.
+	IsAborted bool
 	// attempt belongs to the first file.
 	attempt AttemptID
 }
@@ -103,14 +105,14 @@ func (i *Ingest) MakeFinalStep(files []*File) mvcc.Step {
 	for _, file := range files {
 		frames := file.getFrameRange()
 		step = append(step, kv.Mutation{Type: kv.ClearRange, Key: frames.Begin, Value: frames.End})
-		marker := File{Attempt: file.Attempt, State: Ingested, StoreID: file.StoreID, Timestamp: i.Timestamp, Keyspace: file.Keyspace}
+		marker := File{Attempt: file.Attempt, State: Ingested, StoreID: file.StoreID, Timestamp: i.Timestamp, Keyspace: file.Keyspace, IsDownloaded: file.IsDownloaded}
 		step = append(step, kv.Mutation{Type: kv.Set, Key: file.ID.makeKey(), Value: marker.encode()})
 	}
 	return step
 }
 
 func (i *Ingest) encode() []byte {
-	buffer := appendNumbers([]byte{byte(i.Keyspace)}, i.Timestamp)
+	buffer := appendNumbers([]byte{byte(i.Keyspace), encodeFlag(i.IsAborted)}, i.Timestamp)
 	buffer = binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, i.Span.Start), i.Span.End)
 	for _, id := range i.FileIDs {
 		buffer = id.append(buffer)
@@ -120,8 +122,8 @@ func (i *Ingest) encode() []byte {
 
 func decodeIngest(pair kv.Pair) (*Ingest, error) {
 	key, value := binaryreader.Reader{Rest: pair.Key[len(ingestPrefix):]}, binaryreader.Reader{Rest: pair.Value}
-	i := &Ingest{attempt: readAttemptID(&key), Keyspace: mvcc.Keyspace(value.ReadUint8()), Timestamp: value.ReadBigEndian(),
-		Span: mvcc.Span{Start: value.ReadPrefixed(), End: value.ReadPrefixed()}}
+	i := &Ingest{attempt: readAttemptID(&key), Keyspace: mvcc.Keyspace(value.ReadUint8()), IsAborted: value.ReadUint8() != 0,
+		Timestamp: value.ReadBigEndian(), Span: mvcc.Span{Start: value.ReadPrefixed(), End: value.ReadPrefixed()}}
 	for len(value.Rest) > 0 {
 		i.FileIDs = append(i.FileIDs, readFileID(&value))
 	}

@@ -1,11 +1,3 @@
-// Package upload stores the rows that clients send for import, from their upload until their ingest.
-//
-// A client sends each file to all peers of a region. The first of them claims the file's record and
-// stages the rows, where no read sees them. The region's owner publishes a set of files with one
-// Ingest record, applies their rows, and deletes that record. Every transaction that adds staged
-// data conflicts on the file's record, so whoever replaces or deletes the record can clear the data.
-//
-// docs/storage-format.md describes the layout.
 package upload
 
 import (

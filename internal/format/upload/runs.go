@@ -60,8 +60,8 @@ func DecodeRow(key, head []byte) (Row, error) {
 	if err := state.SetHead(head); err != nil {
 		return Row{}, err
 	} else if put := state.GetStoredNewest(); put != nil && put.Type == mvcc.RecordPut {
-		if value, isInline := put.Value.Bytes(); isInline {
-			return Row{Key: mvcc.UserKey(key), Value: value, CommitTS: put.CommitTS}, nil
+		if row, isInline := NewRow(mvcc.UserKey(key), put); isInline {
+			return row, nil
 		}
 	}
 	return Row{}, fmt.Errorf("%w: a staged run has a head that is no inline Put", mvcc.ErrCorrupt)

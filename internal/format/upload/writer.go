@@ -33,7 +33,7 @@ type Part struct {
 
 // Writer divides the rows of a file between runs and frames. A run holds finished heads, in the form and under the
 // store keys of a segment's base, so the owner can attach it without reading it. Frames hold what cannot be a head
-// by itself: a long value, a Delete, a key's further versions, and raw rows.
+// by itself: a long value, a Delete, an overlapped rollback, a key's further versions, and raw rows.
 type Writer struct {
 	file    *File
 	options WriterOptions
@@ -70,7 +70,7 @@ func (w *Writer) AddRow(row *Row) error {
 
 // encodeHead sets key and encoded and opens a run, if row can be in one.
 func (w *Writer) encodeHead(row *Row) (isEncoded bool) {
-	if row.IsDelete || w.file.Keyspace != mvcc.Transactional {
+	if row.IsDelete || row.HasOverlappedRollback || w.file.Keyspace != mvcc.Transactional {
 		return false
 	}
 	format, record := w.options.Format, row.MakeRecord()

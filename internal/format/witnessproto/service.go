@@ -2,23 +2,17 @@ package witnessproto
 
 import (
 	"context"
-	"fmt"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-const (
-	serviceName = "kvbridge.witness.v1.Witness"
-	// envelopeField is the number of wrapperspb.BytesValue.Value.
-	envelopeField = 1
-)
+const serviceName = "kvbridge.witness.v1.Witness"
 
 // Method names a method of Server.
 type Method string
 
-// The methods of Server.
+// The methods of Server. Only adapters of 955d00c call Append through gRPC; see OpenSocket.
 const (
 	AppendMethod Method = "Append"
 	SealMethod   Method = "Seal"
@@ -39,23 +33,30 @@ type Server interface {
 }
 
 // Stream is either end of a call. One goroutine may send while another receives.
-type Stream struct {
-	grpcStream
+type Stream interface {
+	Context() context.Context
+	// Send blocks only for flow control.
+	Send(Message) error
+	// Receive returns the next message, which is valid until the next call.
+	Receive() (Message, error)
 }
 
-type grpcStream interface {
+type grpcStream struct{ grpcCall }
+
+// grpcCall is the common part of grpc.ClientStream and grpc.ServerStream.
+type grpcCall interface {
 	Context() context.Context
 	SendMsg(message any) error
 	RecvMsg(message any) error
 }
 
-// Send blocks only for flow control.
-func (s Stream) Send(message Message) error {
+// Send implements Stream.
+func (s grpcStream) Send(message Message) error {
 	return s.SendMsg(&wrapperspb.BytesValue{Value: message.Encode()})
 }
 
-// Receive returns the next message.
-func (s Stream) Receive() (Message, error) {
+// Receive implements Stream.
+func (s grpcStream) Receive() (Message, error) {
 	var envelope wrapperspb.BytesValue
 	if err := s.RecvMsg(&envelope); err != nil {
 		return Message{}, err
@@ -63,26 +64,11 @@ func (s Stream) Receive() (Message, error) {
 	return DecodeMessage(envelope.Value)
 }
 
-// AppendEnvelope appends the gRPC message that Send would send.
-func (m *Message) AppendEnvelope(buffer []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(buffer, envelopeField, protowire.BytesType), m.Encode())
-}
-
-// DecodeEnvelope decodes a gRPC message from Send. The result aliases data.
-func DecodeEnvelope(data []byte) (Message, error) {
-	if field, wireType, tagBytes := protowire.ConsumeTag(data); field == envelopeField && wireType == protowire.BytesType {
-		if value, valueBytes := protowire.ConsumeBytes(data[tagBytes:]); tagBytes+valueBytes == len(data) {
-			return DecodeMessage(value)
-		}
-	}
-	return Message{}, fmt.Errorf("%w: envelope of %d bytes", ErrInvalidEncoding, len(data))
-}
-
 // RegisterServer adds the service to registrar.
 func RegisterServer(registrar grpc.ServiceRegistrar, server Server) {
 	describe := func(method Method, handle func(Stream) error) grpc.StreamDesc {
 		return grpc.StreamDesc{StreamName: string(method), ClientStreams: true, ServerStreams: true,
-			Handler: func(_ any, stream grpc.ServerStream) error { return handle(Stream{stream}) }}
+			Handler: func(_ any, stream grpc.ServerStream) error { return handle(grpcStream{stream}) }}
 	}
 	registrar.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, HandlerType: (*Server)(nil),
 		Streams: []grpc.StreamDesc{describe(AppendMethod, server.Append), describe(SealMethod, server.Seal)}}, server)
@@ -91,5 +77,5 @@ func RegisterServer(registrar grpc.ServiceRegistrar, server Server) {
 // OpenStream starts a call, which lasts until ctx ends.
 func OpenStream(ctx context.Context, connection grpc.ClientConnInterface, method Method) (Stream, error) {
 	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method.GetFullName())
-	return Stream{stream}, err
+	return grpcStream{stream}, err
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -57,9 +58,8 @@ func (s Status) String() string {
 		t.addLine("Store:\t%d shards (%d moving, %d degraded), log of %s, throttling: %s",
 			store.ShardCount, store.MovingShardCount, store.DegradedShardCount, units.BytesSize(float64(store.LogBytes)), store.Throttled)
 	}
-	if store := s.FoundationDB; store != nil && store.RedundancyMode != "" {
-		t.addLine("FoundationDB:\t%s redundancy, engine %s, survives %d more zone failures, data is %s",
-			store.RedundancyMode, store.StorageEngine, store.FaultTolerance, store.DataState)
+	if s.FoundationDB != nil {
+		t.addFoundationDB(*s.FoundationDB)
 	}
 	if s.GCSafePoint != nil && *s.GCSafePoint == 0 {
 		t.addLine("GC safe point:\tnot set; garbage collection has not run yet")
@@ -77,6 +77,9 @@ func (s Status) String() string {
 	for _, problem := range s.Problems {
 		t.addLine("Problem: %s", problem)
 	}
+	if warning := s.DescribeMixedReleases(); warning != "" {
+		t.addLine("Warning: %s", warning)
+	}
 	if len(s.Problems) == 0 {
 		t.addLine("No problems.")
 	}
@@ -84,13 +87,13 @@ func (s Status) String() string {
 }
 
 func (s Status) addNodes(t *table) {
-	t.addLine("ROLE\tID\tADDRESS\tSTATE\tDETAILS")
+	t.addLine("ROLE\tID\tADDRESS\tSTATE\tRELEASE\tDETAILS")
 	for _, member := range s.Placement {
 		state := formatState(member.IsRunning, member.IsLeader)
 		if member.IsRunning && !member.IsReady {
 			state += ", not ready"
 		}
-		t.addLine("placement\t%s\t%s\t%s\t-", member.Name, member.Address, state)
+		t.addLine("placement\t%s\t%s\t%s\t%s\t-", member.Name, member.Address, state, cmp.Or(member.Release, "-"))
 	}
 	for _, node := range s.Adapters {
 		details := fmt.Sprintf("%d regions, uptime %s", node.RegionCount, node.Uptime)
@@ -99,14 +102,14 @@ func (s Status) addNodes(t *table) {
 		} else if node.StatusAddress == "" {
 			details += ", no status port"
 		}
-		t.addLine("adapter\t%d\t%s\t%s\t%s", node.ID, node.Address, node.State, details)
+		t.addLine("adapter\t%d\t%s\t%s\t%s\t%s", node.ID, node.Address, node.State, cmp.Or(node.Release, "-"), details)
 	}
 	if s.Store == nil {
 		return
 	}
 	for index, member := range s.Store.Members {
-		t.addLine("log\t%d\t%s\t%s\t%d entries behind",
-			index+1, member.Address, formatState(member.IsLive, member.Address == s.Store.Leader), member.LagEntries)
+		t.addLine("log\t%d\t%s\t%s\t%s\t%d entries behind",
+			index+1, member.Address, formatState(member.IsLive, member.Address == s.Store.Leader), cmp.Or(member.Release, "-"), member.LagEntries)
 	}
 	for _, node := range s.Store.StorageNodes {
 		state := formatState(node.IsLive, false)
@@ -117,8 +120,8 @@ func (s Status) addNodes(t *table) {
 		if node.Disk.ReservedBytes > 0 {
 			freeSpace = ", " + units.BytesSize(float64(node.Disk.FreeBytes)) + " free"
 		}
-		t.addLine("storage\t%v\t%s\t%s\t%d shards, %s, %.1f s behind%s",
-			node.ID, node.Address, state, node.ShardCount, units.BytesSize(float64(node.Bytes)), node.LagSeconds, freeSpace)
+		t.addLine("storage\t%v\t%s\t%s\t%s\t%d shards, %s, %.1f s behind%s",
+			node.ID, node.Address, state, cmp.Or(node.Release, "-"), node.ShardCount, units.BytesSize(float64(node.Bytes)), node.LagSeconds, freeSpace)
 	}
 }
 
@@ -135,19 +138,6 @@ func (s Status) addLocks(t *table) {
 	if lock := s.Locks.Oldest; lock != nil {
 		t.addLine("Oldest lock:\t%s old, %s, start_ts %d, key %s", formatSeconds(lock.AgeSeconds), lock.State, lock.StartTS, lock.Key.Describe())
 	}
-}
-
-// RegionList prints as a table.
-type RegionList []Region
-
-// String returns the table.
-func (regions RegionList) String() string {
-	var t table
-	t.addLine("REGION\tADAPTER\tMIB\tKEYS")
-	for _, region := range regions {
-		t.addLine("%d\t%d\t%d\t[%s, %s)", region.ID, region.OwnerID, region.SizeMiB, region.StartKey, region.EndKey)
-	}
-	return t.String()
 }
 
 // String returns the history as a table.

@@ -21,6 +21,10 @@ type Region struct {
 	// OwnerID is 0 while no adapter owns the region.
 	OwnerID uint64 `json:"owner_id"`
 	SizeMiB int64  `json:"size_mib"`
+	// The rates are averages of about 2 s. RequestsPerSecond is nil if placement runs EarlierRelease.
+	RequestsPerSecond     *float64 `json:"requests_per_second"`
+	ReadBytesPerSecond    float64  `json:"read_bytes_per_second"`
+	WrittenBytesPerSecond float64  `json:"written_bytes_per_second"`
 }
 
 // placementRegion is a region in PD's HTTP API. Its keys are memcomparable, in hexadecimal.
@@ -31,12 +35,19 @@ type placementRegion struct {
 	Epoch    *metapb.RegionEpoch `json:"epoch"`
 	Leader   *metapb.Peer        `json:"leader"`
 	SizeMiB  int64               `json:"approximate_size"`
+	// ReadBytes and WrittenBytes are per minute.
+	ReadBytes         uint64   `json:"read_bytes"`
+	WrittenBytes      uint64   `json:"written_bytes"`
+	RequestsPerSecond *float64 `json:"kvbridge_requests_per_second"`
 }
 
 func (r placementRegion) convert() (Region, error) {
 	startKey, startErr := decodeRegionKey(r.StartKey)
 	endKey, endErr := decodeRegionKey(r.EndKey)
-	return Region{ID: r.ID, StartKey: startKey, EndKey: endKey, OwnerID: r.Leader.GetStoreId(), SizeMiB: r.SizeMiB}, errors.Join(startErr, endErr)
+	return Region{
+		ID: r.ID, StartKey: startKey, EndKey: endKey, OwnerID: r.Leader.GetStoreId(), SizeMiB: r.SizeMiB,
+		RequestsPerSecond: r.RequestsPerSecond, ReadBytesPerSecond: float64(r.ReadBytes / 60), WrittenBytesPerSecond: float64(r.WrittenBytes / 60),
+	}, errors.Join(startErr, endErr)
 }
 
 func decodeRegionKey(text string) (Key, error) {

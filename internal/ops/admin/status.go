@@ -48,6 +48,8 @@ type Status struct {
 	GCSafePoint  *uint64          `json:"gc_safe_point"`
 	Locks        *Locks           `json:"locks"`
 	HotKeys      []HotKey         `json:"hot_keys"`
+	// Releases holds the addresses of the nodes that run each release.
+	Releases map[string][]string `json:"releases"`
 	// Problems is empty for a healthy cluster.
 	Problems []string `json:"problems"`
 }
@@ -59,6 +61,7 @@ type Member struct {
 	IsLeader  bool   `json:"is_leader"`
 	IsRunning bool   `json:"is_running"`
 	IsReady   bool   `json:"is_ready"`
+	Release   string `json:"release"`
 }
 
 // AdapterStatus adds to Adapter what its status port reports.
@@ -66,6 +69,7 @@ type AdapterStatus struct {
 	Adapter
 	// StoreLatencyMilliseconds is 0 unless the adapter has just read from the store.
 	StoreLatencyMilliseconds float64 `json:"store_latency_ms"`
+	Release                  string  `json:"release"`
 }
 
 // Locks summarizes the stored locks.
@@ -111,6 +115,7 @@ func (c *Client) GetStatus(ctx context.Context) Status {
 	})
 	report := s.fetchStoreReport(ctx)
 	group.Wait()
+	s.status.Releases = s.status.groupByRelease()
 	slices.Sort(s.status.Problems)
 	if report.ReadError != "" {
 		report.Problems = slices.Insert(report.Problems, 0, fmt.Sprintf(
@@ -212,6 +217,7 @@ func (s *statusCollector) probeMember(ctx context.Context, member *Member) {
 		return
 	}
 	if err == nil {
+		member.Release = s.client.fetchMemberRelease(ctx, member.Address)
 		err = s.client.callJSON(ctx, http.MethodGet, member.Address, placementPrefix+"ready", nil, nil)
 	}
 	_, isUnreachable := errors.AsType[*url.Error](err)
@@ -238,6 +244,9 @@ func (s *statusCollector) collectAdapters(ctx context.Context) {
 	var logAddresses []string
 	for index, report := range reports {
 		status := AdapterStatus{Adapter: adapters[index]}
+		if hasAnswered := report.StoreLatency > 0; hasAnswered {
+			status.Release = cmp.Or(report.Release, EarlierRelease)
+		}
 		if report.IsReady && report.StoreError == "" {
 			status.StoreLatencyMilliseconds = report.StoreLatency.Seconds() * 1000
 		}
@@ -311,6 +320,7 @@ func (s *statusCollector) collectStore(ctx context.Context, logAddresses []strin
 		s.addProblem("cannot read the store's status: %v%s", err, hint)
 		return
 	}
+	s.client.completeStoreReleases(ctx, &status)
 	s.status.Store = &status
 	for _, member := range status.Members {
 		if !member.IsLive {

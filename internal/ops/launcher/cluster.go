@@ -1,4 +1,3 @@
-// Package launcher runs a whole kvbridge cluster as child processes on loopback.
 package launcher
 
 import (

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/dgryski/go-farm"
@@ -45,7 +44,7 @@ func (d *Digest) addDigest(other Digest) {
 
 func (d *Digest) addRow(added *row) {
 	if added != nil {
-		d.addDigest(Digest{1, int64(added.getSize()), farm.Hash64WithSeed(added.value, farm.Fingerprint64(added.key))})
+		d.addDigest(Digest{1, int64(added.getSize()), farm.Hash64WithSeed(added.key, added.getChecksum())})
 	}
 }
 
@@ -83,10 +82,7 @@ func (c Comparison) String() string {
 
 // Compare reads one snapshot of each cluster and compares every key and value.
 // While Follow runs, the snapshots are its next sync point. Otherwise they are the
-// present content of both clusters.
-//
-// It does not use the coprocessor's checksum: an XOR of CRCs is linear, so the same
-// missed update in two rows of equal length leaves it unchanged.
+// present content of both clusters. Long values are compared by checksums that the servers compute.
 func (m *Migration) Compare(ctx context.Context, options CompareOptions) (Comparison, error) {
 	point, err := m.selectSnapshots(ctx, options.UsesLastSyncPoint)
 	if err != nil {
@@ -107,6 +103,9 @@ func (m *Migration) compareAndRecord(ctx context.Context, span mvcc.Span, point 
 		return err
 	}); err != nil {
 		return Comparison{}, err
+	}
+	if err := m.recordDeferredResult(ctx, span, point, result.DifferenceCount == 0); err != nil {
+		return result, err
 	}
 	return result, m.recordComparison(ctx, span, result, processes)
 }
@@ -159,19 +158,15 @@ func (m *Migration) compareSnapshots(ctx context.Context, span mvcc.Span, point 
 	if err != nil {
 		return Comparison{}, err
 	}
-	var doneCount, byteCount atomic.Int64
-	startTime := time.Now()
-	defer startPeriodicTask(ctx, progressInterval, func(context.Context) {
-		m.printProgress("compare: %s", formatProgress(startTime, doneCount.Load(), int64(len(ranges)), byteCount.Load()))
-	})()
+	meter := newProgressMeter(ranges)
+	defer m.startProgressReports(ctx, "compare", meter, point.SourceTS)()
 	results := make([]RangeComparison, len(ranges))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(m.config.Concurrency)
 	for index, part := range ranges {
 		group.Go(func() (err error) {
-			results[index], err = m.compareRange(ctx, part, point)
-			doneCount.Add(1)
-			byteCount.Add(results[index].Source.ByteCount)
+			results[index], err = m.compareRange(ctx, part, point, &meter.ranges[index])
+			meter.ranges[index].isDone.Store(true)
 			return err
 		})
 	}
@@ -189,9 +184,10 @@ func (m *Migration) compareSnapshots(ctx context.Context, span mvcc.Span, point 
 	return total, nil
 }
 
-func (m *Migration) compareRange(ctx context.Context, span mvcc.Span, point SyncPoint) (RangeComparison, error) {
+func (m *Migration) compareRange(ctx context.Context, span mvcc.Span, point SyncPoint, progress *rangeProgress) (RangeComparison, error) {
 	result := RangeComparison{Span: span}
-	err := joinRows(ctx, m.source.newScanner(span, point.SourceTS), m.target.newScanner(span, point.TargetTS), func(sourceRow, targetRow *row) error {
+	err := joinRows(ctx, m.source.newChecksumScanner(span, point.SourceTS), m.target.newChecksumScanner(span, point.TargetTS), func(sourceRow, targetRow *row) error {
+		progress.addRow(sourceRow)
 		result.Source.addRow(sourceRow)
 		result.Target.addRow(targetRow)
 		if areRowsEqual(sourceRow, targetRow) {

@@ -11,8 +11,8 @@ import (
 	"github.com/parvane/kvbridge/internal/ops/admin"
 )
 
-// ErrNotCompared means that CutOverOptions.ReusesCompare found no comparison to reuse.
-var ErrNotCompared = errors.New("--reuse-compare needs a passed 'kvbridge migrate compare' of all keys")
+// ErrNotCompared means that CutOverOptions.ReusesCompare or DefersCompare found no earlier comparison.
+var ErrNotCompared = errors.New("--defer-compare or --reuse-compare needs a passed 'kvbridge migrate compare' of all keys")
 
 // schemaVersionKey holds the counter that TiDB raises in each step of a schema change.
 var schemaVersionKey = codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte("SchemaVersionKey")), 's')

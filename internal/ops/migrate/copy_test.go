@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -20,19 +19,16 @@ func TestCopyResumesItsSnapshotUnderASafePoint(t *testing.T) {
 	source.loadRows(rowCount, 8<<10)
 	source.writeValues(map[string]string{"\x00": "first", "\xff\xff\xff": strings.Repeat("large", BatchBytes)})
 	expected := source.readAll()
-	slow := openMigration(source, target, func(config *Config) { config.Concurrency, config.BytesPerSecond = 1, BatchBytes })
+	slow := openMigration(source, target, func(config *Config) {
+		config.Concurrency, config.BytesPerSecond, config.FileBytes = 1, BatchBytes, BatchBytes
+	})
 	cancel, wait := startTask(t, func(ctx context.Context) error { _, err := slow.Copy(ctx, false); return err })
 	partial := waitForState(t, slow, func(current state) bool { return len(current.Copied) > 0 })
 	cancel()
 	require.ErrorIs(t, wait(), context.Canceled)
 
 	source.writeValues(map[string]string{formatKey(0): "later", formatKey(rowCount - 1): ""})
-	getMinimumSafePoint := func() uint64 {
-		minimum, err := source.client.GetPDClient().UpdateServiceGCSafePoint(t.Context(), "gc_worker", math.MaxInt64, source.getTimestamp())
-		require.NoError(t, err)
-		return minimum
-	}
-	require.Equal(t, partial.SyncPoint.SourceTS, getMinimumSafePoint())
+	require.Equal(t, partial.SyncPoint.SourceTS, source.getMinimumSafePoint())
 	m := openMigration(source, target)
 	require.ErrorIs(t, m.Follow(t.Context()), ErrNotCopied)
 	require.Less(t, requireCopy(t, m, false).KeyCount, int64(rowCount))
@@ -42,7 +38,7 @@ func TestCopyResumesItsSnapshotUnderASafePoint(t *testing.T) {
 	require.Equal(t, source.readAll(), target.readAll())
 	releaseTS := source.getTimestamp()
 	require.NoError(t, m.Release(t.Context()))
-	require.Greater(t, getMinimumSafePoint(), releaseTS)
+	require.Greater(t, source.getMinimumSafePoint(), releaseTS)
 }
 
 func TestCopyProtectsDataThatItDidNotWrite(t *testing.T) {

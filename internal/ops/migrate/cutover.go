@@ -39,16 +39,57 @@ type CutOverOptions struct {
 	// during the write pause, which then takes seconds at any data size. CutOver still
 	// compares if a change may be unreported, as any on TiKV may be.
 	ReusesCompare bool
+	// DefersCompare accepts the stored results of Compare on any cluster, and compares the
+	// cut-over's snapshots after the write pause. See journal/migration-at-scale.md.
+	DefersCompare bool
+	// OnCutOver, if set, is called when the front ends may start on the target.
+	OnCutOver func(SyncPoint)
+	// isReturnAfterFailure is the result of the method of that name, with DefersCompare.
+	isReturnAfterFailure bool
+}
+
+func (o *CutOverOptions) usesStoredComparisons() bool {
+	return o.ReusesCompare || o.DefersCompare
 }
 
 // CutOver waits until a running Follow has applied the last commit of a source
 // that is no longer written, verifies that the clusters are equal, and ends Follow.
 // The returned sync point is where the way back starts. Repeating a completed
 // CutOver returns the same sync point, if the source has not changed since.
-func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (SyncPoint, error) {
+// With DefersCompare it returns only after the comparison, which a repetition starts again.
+func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (_ SyncPoint, err error) {
+	if options.DefersCompare {
+		if point, isReversed, err := m.compareIfReversed(ctx); isReversed || err != nil {
+			return point, err
+		} else if options.isReturnAfterFailure, err = m.isReturnAfterFailure(ctx); err != nil {
+			return SyncPoint{}, err
+		}
+	}
+	final, err := m.endFollow(ctx, options)
+	if err != nil && options.DefersCompare {
+		// The reverse follow may have started during a repetition's check of the source.
+		if point, isReversed, err := m.compareIfReversed(ctx); isReversed {
+			return point, err
+		}
+	}
+	if err != nil {
+		return final.SyncPoint, err
+	} else if options.DefersCompare && (final.Deferred != nil || options.isReturnAfterFailure) {
+		m.printAssumptions(final)
+	}
+	if options.DefersCompare && final.Deferred != nil {
+		return final.SyncPoint, m.compareAfterCutOver(ctx, final, options.OnCutOver)
+	} else if options.OnCutOver != nil {
+		options.OnCutOver(final.SyncPoint)
+	}
+	return final.SyncPoint, nil
+}
+
+// endFollow is the part of CutOver that runs in the write pause.
+func (m *Migration) endFollow(ctx context.Context, options CutOverOptions) (state, error) {
 	startTS, err := m.source.getTimestamp(ctx)
 	if err != nil {
-		return SyncPoint{}, err
+		return state{}, err
 	}
 	quietTS := startTS + oracle.ComposeTS(quietPeriod.Milliseconds(), 0)
 	if err := m.target.updateState(ctx, func(current *state) error {
@@ -58,17 +99,17 @@ func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (SyncPo
 		current.CutOverTS = max(current.CutOverTS, quietTS)
 		return nil
 	}); err != nil {
-		return SyncPoint{}, err
+		return state{}, err
 	}
 	final, err := m.waitForSyncPoint(ctx, quietTS)
 	if final.IsCutOver {
 		m.source.lockGrace.minStartTS.Store(quietTS)
-		return final.SyncPoint, m.recordVerification(ctx, final, m.verifyCompletedCutOver(ctx, final, options))
+		return final, m.recordVerification(ctx, final, m.verifyCompletedCutOver(ctx, final, options))
 	} else if err != nil {
-		return SyncPoint{}, err
+		return state{}, err
 	}
 	if final, err = m.commitCutOver(ctx, final, startTS, &options); err != nil {
-		return SyncPoint{}, err
+		return state{}, err
 	}
 	if options.ReusesCompare {
 		m.printProgress("cut-over: reused a compare of the source as it was %v ago", getElapsed(final.Compared.OldestSourceTS, startTS).Round(time.Second))
@@ -77,7 +118,7 @@ func (m *Migration) CutOver(ctx context.Context, options CutOverOptions) (SyncPo
 	if err == nil && getElapsed(final.SyncPoint.SourceTS, now) > maxSyncPointAge {
 		err = m.recordVerification(ctx, final, m.checkSourceUnchanged(ctx, final.SyncPoint))
 	}
-	return final.SyncPoint, err
+	return final, err
 }
 
 // commitCutOver verifies the target and sets state.IsCutOver. The sync point of quiet follows the quiet period.
@@ -89,7 +130,7 @@ func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint
 	if err != nil {
 		return state{}, err
 	}
-	if options.ReusesCompare {
+	if options.usesStoredComparisons() {
 		if err := m.waitForTargetCheck(ctx, quiet); err != nil {
 			return state{}, err
 		}
@@ -110,7 +151,10 @@ func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint
 		if err := cmp.Or(current.checkSourceQuiet(startTS), checkComparisons(current)); err != nil {
 			return err
 		}
-		current.IsCutOver, final = true, *current
+		if current.IsCutOver = true; options.DefersCompare && !options.isReturnAfterFailure {
+			current.Deferred = &deferredComparison{}
+		}
+		final = *current
 		return nil
 	})
 	return final, err
@@ -131,7 +175,7 @@ func (m *Migration) waitForTargetCheck(ctx context.Context, current state) error
 	return err
 }
 
-// prepareCutOver compares the clusters at point unless options.ReusesCompare is set, and raises the target's
+// prepareCutOver compares the clusters at point unless options uses stored comparisons, and raises the target's
 // timestamps. It clears ReusesCompare if a change since the stored comparisons may be unreported.
 // checkComparisons returns nil if a state's comparisons allow the cut-over.
 func (m *Migration) prepareCutOver(
@@ -142,7 +186,9 @@ func (m *Migration) prepareCutOver(
 		return nil, err
 	}
 	checkComparisons = func(current *state) error {
-		if err := current.Compared.checkCoverage(schemaVersion); options.ReusesCompare {
+		if err := current.Compared.checkCoverage(schemaVersion); options.isReturnAfterFailure {
+			return nil
+		} else if options.usesStoredComparisons() {
 			return err
 		} else if err != nil {
 			return errComparisonOutdated
@@ -154,7 +200,7 @@ func (m *Migration) prepareCutOver(
 			return nil, err
 		}
 	}
-	if !options.ReusesCompare {
+	if !options.usesStoredComparisons() {
 		if err := m.checkClustersEqual(ctx, point, quietClusters); err != nil {
 			return nil, err
 		}
@@ -177,7 +223,7 @@ func (m *Migration) checkClustersEqual(ctx context.Context, point SyncPoint, qui
 	if err != nil {
 		return err
 	}
-	m.printProgress("cut-over: comparing all keys")
+	m.printProgress("cut-over: comparing all keys while the writes are paused; for a short pause, interrupt this and use --defer-compare")
 	if err := m.checkSnapshotsEqual(ctx, point); err != nil {
 		return err
 	}
@@ -213,9 +259,11 @@ func (m *Migration) canReuseComparisons(ctx context.Context, checkComparisons fu
 
 // verifyCompletedCutOver returns nil if the source still has the content that the target had at its cut-over.
 func (m *Migration) verifyCompletedCutOver(ctx context.Context, final state, options CutOverOptions) error {
-	if err := m.checkSourceUnchanged(ctx, final.SyncPoint); err != nil {
+	if err := m.checkSourceUnchanged(ctx, final.SyncPoint); err != nil || options.DefersCompare && (final.Deferred != nil || options.isReturnAfterFailure) {
 		return err
 	}
+	// Nothing is left to defer, so a repetition is verified as without that option.
+	options.DefersCompare = false
 	checkedTS, err := m.source.getTimestamp(ctx)
 	if err != nil {
 		return err

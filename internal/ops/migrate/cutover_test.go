@@ -224,7 +224,7 @@ func TestComparisonBesideAnAdapterThatReportsNoRangeDeletionsIsNotReused(t *test
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	oldAdapter := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return stream.SendHeader(nil) }))
+	oldAdapter := grpc.NewServer()
 	go oldAdapter.Serve(listener) //nolint:errcheck // It returns at Stop.
 	defer oldAdapter.Stop()
 	for index := range 2 {

@@ -39,8 +39,9 @@ func TestMain(m *testing.M) {
 // testSide is a cluster with a client of its own.
 type testSide struct {
 	*testcluster.Cluster
-	t      *testing.T
-	client *txnkv.Client
+	t         *testing.T
+	client    *txnkv.Client
+	addresses []string
 }
 
 func startSide(t *testing.T) *testSide {
@@ -51,12 +52,12 @@ func startSide(t *testing.T) *testSide {
 		stores, err := client.GetPDClient().GetAllStores(t.Context())
 		return err == nil && len(stores) == 2
 	}, testTimeout, pollInterval)
-	return &testSide{Cluster: started, t: t, client: client}
+	return &testSide{Cluster: started, t: t, client: client, addresses: started.PlacementAddresses()}
 }
 
 func openMigration(source, target *testSide, options ...func(*Config)) *Migration {
 	config := NewConfig()
-	config.SourceAddresses, config.TargetAddresses = source.PlacementAddresses(), target.PlacementAddresses()
+	config.SourceAddresses, config.TargetAddresses = source.addresses, target.addresses
 	for _, option := range options {
 		option(&config)
 	}
@@ -128,6 +129,16 @@ func (s *testSide) sendRequest(key string, command tikvrpc.CmdType, request any)
 func (s *testSide) prewriteKey(key, primary string, startTS uint64) {
 	reply := s.sendRequest(key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
 		Mutations: []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte("prewritten")}}, PrimaryLock: []byte(primary), StartVersion: startTS, LockTtl: 1000,
+	})
+	require.Empty(s.t, reply.(*kvrpcpb.PrewriteResponse).Errors)
+}
+
+// prewriteLiveKey leaves the lock of a transaction that readers can push past their snapshots.
+func (s *testSide) prewriteLiveKey(key string) {
+	startTS := s.getTimestamp()
+	reply := s.sendRequest(key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte("prewritten")}}, PrimaryLock: []byte(key),
+		StartVersion: startTS, MinCommitTs: startTS + 1, LockTtl: uint64(testTimeout.Milliseconds()),
 	})
 	require.Empty(s.t, reply.(*kvrpcpb.PrewriteResponse).Errors)
 }

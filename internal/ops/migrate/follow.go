@@ -163,13 +163,12 @@ func (w *writer) copyUnreportedKeys(ctx context.Context, feed *feed, timestamp u
 	if !feed.isTiKV.Load() {
 		return nil
 	}
-	copier := &snapshotCopier{writer: w, timestamp: timestamp, isRepair: true}
-	return copier.readRange(ctx, unreportedSpan, func(_ mvcc.Span, rows []row) error {
-		if len(rows) > 0 {
-			feed.changes.raiseLastChangeTS(timestamp)
-		}
-		return w.writePage(ctx, rows)
-	})
+	keyCount := w.keyCount.Load()
+	err := w.repairSpan(ctx, unreportedSpan, timestamp, nil, func(mvcc.Span) {})
+	if w.keyCount.Load() > keyCount {
+		feed.changes.raiseLastChangeTS(timestamp)
+	}
+	return err
 }
 
 // writePage writes rows in transactions of at most BatchBytes, or of one row.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/parvane/kvbridge/internal/adapter/importsst/importtest"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/importclient"
 )
 
 // ingestOldRow adds a row with a timestamp that no feed reaches back to.
@@ -20,7 +20,7 @@ func (s *testSide) ingestOldRow(key []byte) {
 		require.NoError(s.t, err)
 		defer connection.Close()
 		region := owner.Region
-		metas, err := importtest.OpenWriter(s.t.Context(), []*grpc.ClientConn{connection}, importtest.NewMeta(region.Meta()), false).
+		metas, err := importclient.OpenWriter(s.t.Context(), []*grpc.ClientConn{connection}, importclient.NewMeta(region.Meta()), false).
 			SendPairs(1, &import_sstpb.Pair{Key: key, Value: []byte("ingested")}).Close()
 		if err != nil {
 			return false

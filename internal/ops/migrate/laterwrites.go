@@ -62,7 +62,7 @@ func (m *Migration) findLaterWrite(ctx context.Context, c *cluster, point SyncPo
 // findDifference returns the first key in spans at which the snapshots of point differ, or nil.
 func (m *Migration) findDifference(ctx context.Context, spans []mvcc.Span, point SyncPoint) (key admin.Key, _ error) {
 	for _, span := range spans {
-		if err := joinRows(ctx, m.source.newScanner(span, point.SourceTS), m.target.newScanner(span, point.TargetTS), func(sourceRow, targetRow *row) error {
+		if err := joinRows(ctx, m.source.newChecksumScanner(span, point.SourceTS), m.target.newChecksumScanner(span, point.TargetTS), func(sourceRow, targetRow *row) error {
 			if areRowsEqual(sourceRow, targetRow) {
 				return nil
 			}

@@ -1,10 +1,11 @@
 // Package migrate moves the transactional keys of one cluster to another. Either
-// may be TiKV or kvbridge. docs/migration.md has the procedure.
+// may be TiKV or kvbridge. docs/operators/migration.md has the procedure.
 //
 // Every write to the target is "the source's value of this key at timestamp T",
 // and T never decreases for a key. Repeating a write is therefore harmless, and
 // a change feed needs to deliver only keys, in any order and any number of times.
-// Progress is a SyncPoint, which the target's etcd stores.
+// Progress is a SyncPoint, which the target's etcd stores. The first snapshot is
+// ingested, and all later writes are transactions.
 package migrate
 
 import (
@@ -34,10 +35,12 @@ const (
 type Config struct {
 	SourceAddresses, TargetAddresses []string
 	Security                         transport.Security
-	// HasOneCluster allows equal addresses. Only ReleaseCluster may then be called.
+	// HasOneCluster allows equal addresses. Only ReleaseCluster and RestoreRange may then be called.
 	HasOneCluster bool
-	// Concurrency bounds the reads, and separately the writes, that are in flight.
+	// Concurrency bounds the ranges that this process copies or compares at a time.
 	Concurrency int
+	// FileBytes is the size of the keys and values at which an ingested file ends.
+	FileBytes int
 	// BytesPerSecond limits the keys and values read from the source; 0 is unlimited.
 	BytesPerSecond int
 	// Retention is how long after the last command both clusters keep the versions
@@ -56,7 +59,7 @@ type Config struct {
 // NewConfig returns the default settings.
 func NewConfig() Config {
 	return Config{
-		Concurrency: 16, BytesPerSecond: 256 * mebibyte, Retention: 24 * time.Hour, ChangedKeyBytes: 128 * mebibyte,
+		Concurrency: 16, FileBytes: 96 * mebibyte, BytesPerSecond: 256 * mebibyte, Retention: 24 * time.Hour, ChangedKeyBytes: 128 * mebibyte,
 		LockGracePeriod: time.Minute, Progress: io.Discard,
 	}
 }
@@ -101,10 +104,17 @@ func (m *Migration) Release(ctx context.Context) error {
 	if err != nil && !errors.Is(err, ErrOtherData) {
 		return err
 	}
+	if err := m.checkNoComparisonPending(ctx); err != nil {
+		return err
+	}
 	// If only the newer state were deleted, the older direction would be accepted again.
 	older, newer := m.source, m.target
 	if opposite != nil {
 		older, newer = newer, older
+	}
+	summary, err := describeRelease(ctx, older, newer)
+	if err != nil {
+		return err
 	}
 	if err := older.deleteState(ctx, newer.id); err != nil {
 		return err
@@ -112,6 +122,7 @@ func (m *Migration) Release(ctx context.Context) error {
 	if err := newer.deleteState(ctx, older.id); err != nil {
 		return err
 	}
+	m.printProgress("release: %s", summary)
 	for _, c := range []*cluster{m.source, m.target} {
 		if remaining, err := c.readState(ctx); err != nil {
 			return err
@@ -119,7 +130,26 @@ func (m *Migration) Release(ctx context.Context) error {
 			m.printProgress("--%s is still a copy of cluster %d; %s", c.flagName, remaining.SourceID, formatReleaseRemedy(remaining.SourceID))
 		}
 	}
-	return m.removeSafePoints(ctx)
+	return errors.Join(m.removeSafePoints(ctx), m.removeDeferredSafePoints(ctx))
+}
+
+// describeRelease returns the effect of deleting the states of the migration between first and second.
+func describeRelease(ctx context.Context, first, second *cluster) (string, error) {
+	const consequence = "This cannot be undone: another 'copy', in either direction, needs an empty target"
+	summary := "no migration between --from-pd and --to-pd was stored, so only its service safe points, if any, are removed"
+	for target, source := range map[*cluster]*cluster{first: second, second: first} {
+		switch current, err := target.readState(ctx); {
+		case err != nil:
+			return "", err
+		case current.SourceID != source.id:
+		case current.IsCutOver || current.Generation > 1:
+			return "ended the migration after its cut-over, and gave up the way back. " + consequence, nil
+		default:
+			summary = fmt.Sprintf("abandoned the migration, which was not cut over. --%s keeps the rows that were copied, and gets no later commit of --%s. %s",
+				target.flagName, source.flagName, consequence)
+		}
+	}
+	return summary, nil
 }
 
 // ReleaseCluster ends the migration between either cluster and the cluster that had
@@ -138,7 +168,8 @@ func (m *Migration) ReleaseCluster(ctx context.Context, clusterID uint64) error 
 		if err := c.deleteState(ctx, clusterID); err != nil {
 			return err
 		}
-		if err := c.removeSafePoint(ctx, getServiceID(&cluster{id: clusterID})); err != nil {
+		absent := &cluster{id: clusterID}
+		if err := errors.Join(c.removeSafePoint(ctx, getServiceID(absent)), c.removeSafePoint(ctx, getDeferredServiceID(absent))); err != nil {
 			return err
 		}
 	}
@@ -187,13 +218,18 @@ func (m *Migration) printProgress(format string, arguments ...any) {
 
 // startPeriodicTask calls task after each interval until stop is called.
 func startPeriodicTask(ctx context.Context, interval time.Duration, task func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	group.Go(func() {
+	return startBackgroundTask(ctx, func(ctx context.Context) {
 		for clock.Sleep(ctx, interval) == nil {
 			task(ctx)
 		}
 	})
+}
+
+// startBackgroundTask runs task in a goroutine. stop cancels its context and waits for it.
+func startBackgroundTask(ctx context.Context, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { task(ctx) })
 	return func() {
 		cancel()
 		group.Wait()
@@ -203,14 +239,4 @@ func startPeriodicTask(ctx context.Context, interval time.Duration, task func(co
 // getElapsed returns the physical time from earlierTS to laterTS.
 func getElapsed(earlierTS, laterTS uint64) time.Duration {
 	return time.Duration(oracle.ExtractPhysical(laterTS)-oracle.ExtractPhysical(earlierTS)) * time.Millisecond
-}
-
-// formatProgress describes a pass over totalCount ranges that began at startTime.
-func formatProgress(startTime time.Time, doneCount, totalCount, byteCount int64) string {
-	elapsed, timeLeft := time.Since(startTime), "unknown"
-	if doneCount > 0 {
-		timeLeft = (elapsed / time.Duration(doneCount) * time.Duration(totalCount-doneCount)).Round(time.Second).String()
-	}
-	return fmt.Sprintf("%d of %d ranges, %d MiB, %.1f MiB/s, time left %s",
-		doneCount, totalCount, byteCount/mebibyte, float64(byteCount)/mebibyte/elapsed.Seconds(), timeLeft)
 }

@@ -8,10 +8,9 @@ import (
 	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
-	"github.com/parvane/kvbridge/internal/adapter/changefeed"
+	"github.com/parvane/kvbridge/internal/format/cdcproto"
+	"github.com/parvane/kvbridge/internal/ops/cdcclient"
 )
 
 // listStores includes the tombstones.
@@ -62,7 +61,7 @@ func (m *Migration) verifyAdapters(ctx context.Context) (string, error) {
 				continue
 			}
 			group.Go(func() {
-				if header, err := c.fetchFeedHeader(ctx, store.Address); err != nil || len(header.Get(changefeed.RangeDeletionsHeader)) == 0 {
+				if !c.reportsEveryChange(ctx, store.Address) {
 					hasSilentAdapter.Store(true)
 				}
 			})
@@ -72,17 +71,19 @@ func (m *Migration) verifyAdapters(ctx context.Context) (string, error) {
 	})
 }
 
-// fetchFeedHeader returns a nil header if the node at address refuses the stream.
-func (c *cluster) fetchFeedHeader(ctx context.Context, address string) (metadata.MD, error) {
+// reportsEveryChange reports whether the node at address accepts cdcproto.ChangedKeysFeature.
+func (c *cluster) reportsEveryChange(ctx context.Context, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
 	connection, err := c.getConnection(address)
 	if err != nil {
-		return nil, err
+		return false
 	}
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, changefeed.Method)
+	stream, err := cdcclient.OpenStream(ctx, connection, cdcproto.ChangedKeysFeature)
 	if err != nil {
-		return nil, err
+		return false
 	}
-	return stream.Header()
+	// An adapter sends its header at once. It is nil if the stream was refused.
+	header, _ := stream.Header()
+	return header != nil
 }

@@ -6,12 +6,15 @@ import (
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/stretchr/testify/require"
 	"github.com/tikv/client-go/v2/tikvrpc"
+	pd "github.com/tikv/pd/client"
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/ops/cdcclient"
 )
 
 // interruptFollow leaves the state of a follow that was killed before its first round.
@@ -104,15 +107,21 @@ func TestAdapterWithoutAChangeFeedFailsTheFeed(t *testing.T) {
 	oldAdapter := grpc.NewServer()
 	go oldAdapter.Serve(listener) //nolint:errcheck // It returns at Stop.
 	defer oldAdapter.Stop()
+	side := startSide(t)
 	f := &feed{cluster: &cluster{flagName: "to-pd"}}
-	f.ctx, f.cancel = context.WithCancelCause(t.Context())
-	defer f.stop()
-	connection, err := f.cluster.security.DialGRPC(listener.Addr().String())
-	require.NoError(t, err)
-	defer connection.Close()
-	_, err = f.openStream(t.Context(), connection, false)
-	require.Error(t, err)
-	require.ErrorContains(t, context.Cause(f.ctx), "has no change feed")
+	subscriber := cdcclient.NewSubscriber(cdcclient.Config{
+		Placement: redirectedStores{side.client.GetPDClient(), listener.Addr().String()}, SelectFeature: f.selectFeature})
+	require.ErrorContains(t, f.describeFailure(subscriber.Run(t.Context())), listener.Addr().String()+" of --to-pd has no change feed")
+}
+
+// redirectedStores gives every store the same address.
+type redirectedStores struct {
+	pd.Client
+	address string
+}
+
+func (r redirectedStores) GetStore(_ context.Context, id uint64) (*metapb.Store, error) {
+	return &metapb.Store{Id: id, Address: r.address}, nil
 }
 
 func TestAbortedFlashbackLeavesNoPendingRecord(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/pingcap/tipb/go-tipb"
 	"github.com/tikv/client-go/v2/kv"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
@@ -23,10 +24,22 @@ const (
 type row struct {
 	key, value []byte
 	isDeleted  bool
+	// checksum, if set, replaces value, which has not left the server.
+	checksum *tipb.ChecksumResponse
 }
 
 func (r *row) getSize() int {
+	if r.checksum != nil {
+		return int(r.checksum.TotalBytes)
+	}
 	return len(r.key) + len(r.value)
+}
+
+func sumRowBytes(rows []row) (byteCount int) {
+	for index := range rows {
+		byteCount += rows[index].getSize()
+	}
+	return byteCount
 }
 
 // pageReader reads one cluster at one timestamp, in pages of about BatchBytes.
@@ -35,6 +48,7 @@ type pageReader struct {
 	cluster   *cluster
 	timestamp uint64
 	rowLimit  int
+	isKeyOnly bool
 }
 
 func (c *cluster) newPageReader(timestamp uint64) pageReader {
@@ -49,6 +63,7 @@ func (p *pageReader) readPage(ctx context.Context, read func(*txnsnapshot.KVSnap
 			limiter, recorder := p.cluster.newReplyLimiter(ctx, p.rowLimit), newLockRecorder()
 			snapshot := p.cluster.store.GetSnapshot(p.timestamp)
 			snapshot.SetNotFillCache(true)
+			snapshot.SetKeyOnly(p.isKeyOnly)
 			snapshot.SetRPCInterceptor(interceptor.NewRPCInterceptor("page", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
 				return translateEmptyValues(p.cluster.lockGrace.interceptRequests(recorder.interceptRequests(limiter.interceptRequests(next))))
 			}))
@@ -69,18 +84,23 @@ func (p *pageReader) readPage(ctx context.Context, read func(*txnsnapshot.KVSnap
 			}
 		}
 	})
-	byteCount := 1
-	for _, current := range rows {
-		byteCount += current.getSize()
+	if err != nil || p.isKeyOnly {
+		return rows, cmp.Or(context.Cause(ctx), err)
 	}
+	byteCount := 1 + sumRowBytes(rows)
 	p.rowLimit = max(minPageRowCount, min(len(rows)*BatchBytes/byteCount, p.rowLimit*pageGrowthFactor, maxPageRowCount))
-	if len(rows) > 0 && err == nil {
+	if len(rows) > 0 {
 		p.cluster.pageRowCount.Store(int32(p.rowLimit))
 	}
+	return rows, p.cluster.limitRate(ctx, byteCount)
+}
+
+// limitRate waits until the rate limit allows the byteCount bytes that were read.
+func (c *cluster) limitRate(ctx context.Context, byteCount int) (err error) {
 	for ; byteCount > 0 && err == nil; byteCount -= BatchBytes {
-		err = p.cluster.readLimiter.WaitN(ctx, min(byteCount, BatchBytes))
+		err = c.readLimiter.WaitN(ctx, min(byteCount, BatchBytes))
 	}
-	return rows, cmp.Or(context.Cause(ctx), err)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // getRows returns one row for each key of a prefix of keys.
@@ -103,6 +123,8 @@ type rowScanner struct {
 	rest    mvcc.Span
 	hasRest bool
 	rows    []row
+	// usesChecksums returns long rows without their values.
+	usesChecksums bool
 }
 
 func (c *cluster) newScanner(span mvcc.Span, timestamp uint64) *rowScanner {
@@ -111,7 +133,7 @@ func (c *cluster) newScanner(span mvcc.Span, timestamp uint64) *rowScanner {
 
 // peekRow returns the next row without consuming it, or nil at the end.
 func (s *rowScanner) peekRow(ctx context.Context) (*row, error) {
-	if len(s.rows) == 0 && s.hasRest {
+	for len(s.rows) == 0 && s.hasRest {
 		isFull := false
 		rows, err := s.readPage(ctx, func(snapshot *txnsnapshot.KVSnapshot) ([]row, error) {
 			rows, err := s.scanPage(snapshot)
@@ -124,12 +146,28 @@ func (s *rowScanner) peekRow(ctx context.Context) (*row, error) {
 		if isFull {
 			s.rest.Start = kv.NextKey(rows[len(rows)-1].key)
 		}
+		if s.usesChecksums {
+			if rows, err = s.completeChecksumPage(ctx, rows); err != nil {
+				return nil, err
+			}
+		}
 		s.rows, s.hasRest = rows, isFull && !s.rest.IsEmpty()
 	}
 	if len(s.rows) == 0 {
 		return nil, nil
 	}
 	return &s.rows[0], nil
+}
+
+// bufferRows reads pages until s.rows has minBytes or all remaining rows.
+func (s *rowScanner) bufferRows(ctx context.Context, minBytes int) (err error) {
+	for err == nil && s.hasRest && sumRowBytes(s.rows) < minBytes {
+		buffered := s.rows
+		s.rows = nil
+		_, err = s.peekRow(ctx)
+		s.rows = append(buffered, s.rows...)
+	}
+	return err
 }
 
 func (s *rowScanner) scanPage(snapshot *txnsnapshot.KVSnapshot) (rows []row, _ error) {
@@ -175,5 +213,11 @@ func joinRows(ctx context.Context, source, target *rowScanner, visit func(source
 }
 
 func areRowsEqual(sourceRow, targetRow *row) bool {
-	return sourceRow != nil && targetRow != nil && bytes.Equal(sourceRow.value, targetRow.value)
+	switch {
+	case sourceRow == nil || targetRow == nil:
+		return false
+	case sourceRow.checksum == nil && targetRow.checksum == nil:
+		return bytes.Equal(sourceRow.value, targetRow.value)
+	}
+	return sourceRow.getSize() == targetRow.getSize() && sourceRow.getChecksum() == targetRow.getChecksum()
 }

@@ -3,16 +3,13 @@ package migrate
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 )
 
 // spanSet holds spans in key order that neither overlap nor touch.
 type spanSet []mvcc.Span
-
-func isAdjacent(left, right mvcc.Span) bool {
-	return len(left.End) > 0 && bytes.Equal(left.End, right.Start)
-}
 
 // add returns a new set that includes span, which must not be empty.
 func (s spanSet) add(span mvcc.Span) (merged spanSet) {
@@ -25,6 +22,23 @@ func (s spanSet) add(span mvcc.Span) (merged spanSet) {
 		}
 	}
 	return merged
+}
+
+// addSet returns the union of s and other.
+func (s spanSet) addSet(other spanSet) spanSet {
+	for _, span := range other {
+		s = s.add(span)
+	}
+	return s
+}
+
+func (s spanSet) overlaps(span mvcc.Span) bool {
+	return slices.ContainsFunc(s, func(member mvcc.Span) bool { return !member.Intersect(span).IsEmpty() })
+}
+
+// findSpanIndex returns the index of the last of spans, which are in key order, that starts at or before key, or else 0.
+func findSpanIndex(spans []mvcc.Span, key []byte) int {
+	return max(0, sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].Start, key) > 0 })-1)
 }
 
 // isSeparated reports whether some key is above left and below right.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -45,6 +46,12 @@ type state struct {
 	SyncPoint SyncPoint `json:"sync_point"`
 	// Copied holds the completed parts of that snapshot.
 	Copied spanSet `json:"copied,omitempty"`
+	// IngestTS is the commit timestamp of every row that is ingested for that snapshot.
+	IngestTS uint64 `json:"ingest_ts,omitempty"`
+	// Assignments is keyed by the IDs of the processes that copy that snapshot.
+	Assignments map[string]assignment `json:"assignments,omitempty"`
+	// Unfenced holds the spans of revoked assignments, in which an ingest may still arrive.
+	Unfenced spanSet `json:"unfenced,omitempty"`
 	// IsRepair means that the target was not empty when that snapshot was taken.
 	IsRepair bool `json:"is_repair,omitempty"`
 	// HasLaterWrites means that the migration may have written after SyncPoint.TargetTS.
@@ -63,6 +70,8 @@ type state struct {
 	CutOverTS uint64 `json:"cut_over_ts,omitempty"`
 	// IsCutOver means that the target now belongs to the application.
 	IsCutOver bool `json:"is_cut_over,omitempty"`
+	// Deferred is set from a cut-over without a comparison until its snapshots have been found equal.
+	Deferred *deferredComparison `json:"deferred,omitempty"`
 	// IsResumable means that a repeated cut-over has failed, so this direction may continue if the target is unchanged.
 	IsResumable bool `json:"is_resumable,omitempty"`
 	// IsReversed means that the opposite direction has started. It excludes IsResumable,
@@ -70,7 +79,7 @@ type state struct {
 	IsReversed bool `json:"is_reversed,omitempty"`
 	// LastChangeTS is the newest commit that the source's change feed has reported.
 	LastChangeTS uint64 `json:"last_change_ts,omitempty"`
-	// WriterID names the only process that may write to the target.
+	// WriterID names the only process that may write to the target, apart from those in Assignments.
 	WriterID string `json:"writer_id,omitempty"`
 	// HeartbeatTS is a recent timestamp of the target while follow runs.
 	HeartbeatTS uint64 `json:"heartbeat_ts,omitempty"`
@@ -87,8 +96,15 @@ func decodeState(encoded []byte) (decoded state, _ error) {
 	if decoded.Version != stateVersion {
 		return state{}, fmt.Errorf("version is %d, this release supports %d", decoded.Version, stateVersion)
 	}
-	if !decoded.Copied.isValid() || !decoded.Compared.Spans.isValid() {
-		return state{}, errors.New("the copied or compared ranges are empty, unordered or overlapping")
+	sets := []spanSet{decoded.Copied, decoded.Compared.Spans, decoded.Unfenced}
+	for _, assigned := range decoded.Assignments {
+		sets = append(sets, assigned.Spans)
+	}
+	if decoded.Deferred != nil {
+		sets = append(sets, decoded.Deferred.Passed)
+	}
+	if slices.ContainsFunc(sets, func(set spanSet) bool { return !set.isValid() }) {
+		return state{}, errors.New("the copied, assigned or compared ranges are empty, unordered or overlapping")
 	}
 	return decoded, nil
 }
@@ -146,6 +162,9 @@ func (c *cluster) updateState(ctx context.Context, change func(*state) error) er
 
 // deleteState deletes the state if it describes a migration from sourceID.
 func (c *cluster) deleteState(ctx context.Context, sourceID uint64) error {
+	if err := c.stopSnapshotCopy(ctx, sourceID); err != nil {
+		return err
+	}
 	return c.callEtcd(ctx, "delete the migration state", func(ctx context.Context, etcd clientv3.KV) error {
 		current, _, err := c.fetchState(ctx, etcd)
 		if err == nil && current.SourceID == sourceID {

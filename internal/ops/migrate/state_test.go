@@ -48,11 +48,6 @@ func TestSpanSetIsTheUnionOfOverlappingSpans(t *testing.T) {
 	}
 }
 
-func TestMergedRangeResumesFromTheOlderTimestamp(t *testing.T) {
-	middle := []byte("m")
-	require.Equal(t, []feedRange{{resolvedTS: 1}}, mergeRanges([]feedRange{{mvcc.Span{Start: middle}, 1}, {mvcc.Span{End: middle}, 2}}))
-}
-
 func FuzzDecodeState(f *testing.F) {
 	_, err := decodeState([]byte(`{"version": 2}`))
 	require.ErrorContains(f, err, "version is 2")

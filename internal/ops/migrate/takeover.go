@@ -68,6 +68,11 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 		return nil, state{}, err
 	}
 	m.target.lockGrace.minStartTS.Store(now)
+	if mode == modeRepair {
+		if err := m.checkRepairAllowed(ctx, stored); err != nil {
+			return nil, state{}, err
+		}
+	}
 	next, err := m.planState(ctx, stored, opposite, mode)
 	if err != nil {
 		return nil, state{}, err
@@ -84,6 +89,10 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 			return nil, state{}, err
 		}
 	}
+	ingestTS, err := m.target.getTimestamp(ctx)
+	if err != nil {
+		return nil, state{}, err
+	}
 	w := &writer{Migration: m, id: rand.Text()}
 	w.syncPoint.Store(new(next.SyncPoint))
 	next.Version, next.SourceID, next.TargetID, next.WriterID, next.HeartbeatTS = stateVersion, m.source.id, m.target.id, w.id, 0
@@ -95,6 +104,11 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 		if current.SourceID == m.source.id && next.Generation == current.Generation && next.hasSyncPoint() {
 			// A comparison may have ended since stored was read.
 			next.Compared, next.MinCompared, next.CutOverTS = current.Compared, current.MinCompared, current.CutOverTS
+		}
+		next.inheritSnapshot(current, stored.WriterID)
+		if !next.hasSyncPoint() {
+			next.IngestTS = cmp.Or(next.IngestTS, ingestTS)
+			next.setAssignment(w.id, nil)
 		}
 		*current = next
 		return nil
@@ -118,7 +132,7 @@ func (m *Migration) planState(ctx context.Context, next state, opposite *state, 
 		} else if key != nil {
 			return state{}, fmt.Errorf("key %s was written on --to-pd: %w", key.Describe(), ErrCutOver)
 		}
-		next.IsCutOver, next.IsResumable = false, false
+		next.IsCutOver, next.IsResumable, next.Deferred = false, false, nil
 	case mode == modeFollow && !next.hasSyncPoint():
 		return state{}, ErrNotCopied
 	case next.Generation == 0:

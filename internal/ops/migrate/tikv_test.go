@@ -11,14 +11,17 @@ import (
 	"github.com/parvane/kvbridge/internal/verify/pddouble/tikvtest"
 )
 
-func openMigrationFromTiKV(t *testing.T, options ...func(*Config)) (m *Migration, source, target *testSide) {
+func startTiKVSide(t *testing.T) *testSide {
 	addresses := tikvtest.Start(t, "--cores", "2").PDAddresses
 	client, err := txnkv.NewClient(addresses)
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
-	source, target = &testSide{t: t, client: client}, startSide(t)
-	m = openMigration(target, target, append(options, func(config *Config) { config.SourceAddresses = addresses })...)
-	return m, source, target
+	return &testSide{t: t, client: client, addresses: addresses}
+}
+
+func openMigrationFromTiKV(t *testing.T, options ...func(*Config)) (m *Migration, source, target *testSide) {
+	source, target = startTiKVSide(t), startSide(t)
+	return openMigration(source, target, options...), source, target
 }
 
 func TestRangeDeletionOnTiKVCancelsAComparison(t *testing.T) {
@@ -51,10 +54,12 @@ func TestWritesToRawPrefixOnTiKVDoNotStallOtherKeys(t *testing.T) {
 }
 
 func TestUnreportedSpanHoldsNoResolvedTimestampOfTiKV(t *testing.T) {
-	f := &feed{unsubscribed: []feedRange{{mvcc.Span{End: unreportedSpan.Start}, 3}, {unreportedSpan, 1}, {mvcc.Span{Start: unreportedSpan.End}, 2}}}
-	require.EqualValues(t, 1, f.getResolvedTS())
+	f := &feed{}
+	require.True(t, f.isReported(unreportedSpan))
 	f.isTiKV.Store(true)
-	require.EqualValues(t, 2, f.getResolvedTS())
+	require.False(t, f.isReported(unreportedSpan))
+	require.True(t, f.isReported(mvcc.Span{End: unreportedSpan.End}))
+	require.True(t, f.isReported(mvcc.Span{Start: unreportedSpan.Start}))
 }
 
 func TestFollowFromTiKVCoversEveryKeyPrefixAndOrphanedLocks(t *testing.T) {

@@ -30,10 +30,11 @@ var (
 	errEntryTooLarge = errors.New("exceeds the entry limit of --to-pd; raise its adapters' --max-entry-mib, or TiKV's raftstore.raft-entry-max-size")
 )
 
-// writer is the process that state.WriterID names.
+// writer is the process that state.WriterID names, or one that has joined its copy.
 type writer struct {
 	*Migration
-	id string
+	id        string
+	hasJoined bool
 	// syncPoint is the value last stored in state.SyncPoint.
 	syncPoint           atomic.Pointer[SyncPoint]
 	keyCount, byteCount atomic.Int64
@@ -44,14 +45,20 @@ type writer struct {
 	targetCheckpointTS uint64
 	// minimalLocksMutex prevents write conflicts on minimalPrimaryKey.
 	minimalLocksMutex sync.Mutex
+	// isStateless is set only in RestoreRange, which no other process takes over.
+	isStateless bool
 }
 
 func (w *writer) checkOwnership(current *state) error {
 	switch {
-	case current.WriterID != w.id:
+	case !w.hasJoined && current.WriterID != w.id:
 		return ErrSuperseded
+	case w.hasJoined && current.hasSyncPoint():
+		return errSnapshotComplete
 	case current.IsCutOver:
 		return ErrCutOver
+	case !current.hasSyncPoint() && current.Assignments[w.id].HeartbeatCount == 0:
+		return errAssignmentRevoked
 	}
 	return nil
 }
@@ -65,6 +72,9 @@ func (w *writer) updateState(ctx context.Context, change func(*state)) error {
 }
 
 func (w *writer) verifyOwnership(ctx context.Context) error {
+	if w.isStateless {
+		return nil
+	}
 	current, err := w.target.readState(ctx)
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,24 +27,24 @@ const (
 	stateUnsubmitted = "uninitialized"
 )
 
-var (
-	// statusPattern matches the progress in the output of `fdbrestore status`, up to the backup's URL.
-	statusPattern = regexp.MustCompile(`(?ms)^Tag: (\S*)  UID: \w+  (State: (\w+)  .*?)\s+URL: `)
-	schemePattern = regexp.MustCompile(`^[a-z0-9]+://`)
-)
+// statusPattern matches the progress in the output of `fdbrestore status`, up to the backup's URL.
+var statusPattern = regexp.MustCompile(`(?ms)^Tag: (\S*)  UID: \w+  (State: (\w+)\s.*?)\s+URL: `)
 
 // BackupRequest selects the data that RestoreBackup copies.
 type BackupRequest struct {
-	// URL names one backup of fdbbackup, and may contain credentials.
-	URL string
+	Backup Backup
 	// KeyPrefix is the cluster's prefix in the backup.
 	KeyPrefix         string
 	EncryptionKeyFile string
+	// Timestamp, unless 0, selects the commits at or before it.
+	Timestamp uint64
 }
 
 // BackupTools holds the programs that RestoreBackup runs.
 type BackupTools struct {
-	FDBRestore, FDBBackup Tool
+	FDBRestore Tool
+	// FlashBack returns every key of the cluster in store to its value at timestamp, and leaves no node running.
+	FlashBack func(ctx context.Context, store connect.Config, timestamp uint64) error
 }
 
 // backupRestore is one call of RestoreBackup.
@@ -54,7 +53,6 @@ type backupRestore struct {
 	clusterFile string
 	tools       BackupTools
 	request     BackupRequest
-	redactor    *strings.Replacer
 	// source describes request without credentials. It covers every field that changes the restored data.
 	source string
 }
@@ -65,25 +63,65 @@ type backupRestore struct {
 // From before the first restored key until the new identity, a connect.PendingCopy refuses nodes. After an
 // interruption the backup agents continue, and a repeated call waits for them or starts the restore again.
 func RestoreBackup(ctx context.Context, target connect.CopyTarget, clusterFile string, tools BackupTools, request BackupRequest) error {
-	if !schemePattern.MatchString(request.URL) {
-		return errors.New("BACKUP_URL has no scheme such as file:// or blobstore://; `fdbbackup list` prints the URLs of backups")
+	publicURL, _ := splitCredentials(request.Backup.URL)
+	r := backupRestore{target, clusterFile, tools, request, fmt.Sprintf("%q under the prefix %q", publicURL, request.KeyPrefix)}
+	if request.Timestamp != 0 {
+		r.source += fmt.Sprintf(" at --timestamp %d", request.Timestamp)
 	}
-	publicURL, redactor := splitCredentials(request.URL)
-	r := backupRestore{target, clusterFile, tools, request, redactor, fmt.Sprintf("%q under the prefix %q", publicURL, request.KeyPrefix)}
 	pending, err := r.startOrResume(ctx)
 	if err == nil {
 		err = r.waitUntilCompleted(ctx, pending)
 	}
 	if err == nil {
-		if err = resetCopy(ctx, target, pending); errors.Is(err, connect.ErrNoCluster) {
-			return r.discard(ctx, pending, fmt.Errorf("the backup has no cluster under --source-key-prefix %q", request.KeyPrefix))
-		}
+		return r.finish(ctx, pending)
 	}
-	if err != nil && ctx.Err() != nil && pending.RestoreTag != "" {
+	if ctx.Err() != nil && pending.RestoreTag != "" {
 		return fmt.Errorf("%w; the backup agents continue, and keep FoundationDB locked until they finish: "+
 			"run this command again, or `fdbrestore abort --tagname %s`", err, pending.RestoreTag)
 	}
 	return err
+}
+
+// finish turns the data of the completed pending into a cluster.
+func (r backupRestore) finish(ctx context.Context, pending connect.PendingCopy) (err error) {
+	if r.request.Timestamp != 0 {
+		err = r.flashBack(ctx, pending)
+	}
+	if err == nil {
+		err = resetCopy(ctx, r.target, ResetOptions{completedCopy: pending})
+	}
+	switch {
+	case errors.Is(err, connect.ErrNoCluster):
+		return r.discard(ctx, pending, fmt.Errorf("the backup has no cluster under --source-key-prefix %q", r.request.KeyPrefix))
+	case errors.Is(err, ErrNotCovered):
+		return r.discard(ctx, pending, err)
+	case err != nil:
+		return fmt.Errorf("%w; to continue, run this command again", err)
+	}
+	return nil
+}
+
+// flashBack undoes the commits after the timestamp, while pending still refuses all other nodes.
+func (r backupRestore) flashBack(ctx context.Context, pending connect.PendingCopy) error {
+	// The data decides, since the recorded points could be those of another cluster.
+	if err := runWithTimeout(ctx, func(ctx context.Context) error {
+		store, err := connect.AttachLocated(ctx, r.target.BackEnd, r.target.KeyPrefix)
+		if err != nil {
+			return err
+		}
+		point, err := readRestorePoint(ctx, store, 0)
+		if err == nil && !point.contains(r.request.Timestamp) {
+			return fmt.Errorf("%w: the restored data covers %v, so `kvbridge backup follow` has read another cluster", ErrNotCovered, point.Interval)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := resetCopy(ctx, r.target, ResetOptions{completedCopy: pending, keepsPendingCopy: true}); err != nil {
+		return err
+	}
+	slog.Info("undoing the later commits", "timestamp", FormatTimestamp(r.request.Timestamp))
+	return r.tools.FlashBack(ctx, connect.Config{FDBClusterFile: r.clusterFile, KeyPrefix: r.target.KeyPrefix, RestoreTag: pending.RestoreTag}, r.request.Timestamp)
 }
 
 // startOrResume returns the record of a submitted restore of r.source.
@@ -113,19 +151,21 @@ func (r backupRestore) startOrResume(ctx context.Context) (connect.PendingCopy, 
 		}
 	}
 	pending := r.target.AddKeyPrefix(connect.PendingCopy{RestoreTag: "kvbridge-" + rand.Text(), RestoreSource: r.source})
-	if err := r.checkBackupBounds(ctx, pending.RestoreTag); err != nil {
+	verified, err := r.request.Backup.Verify(ctx, r.request.KeyPrefix, r.request.Timestamp)
+	if err != nil {
 		return previous, err
 	}
-	if err := r.checkRangeFiles(ctx); err != nil {
+	slog.Info("the files match their checksums", "files", verified.FileCount, "bytes", verified.ByteCount, "version", verified.Version)
+	if err := r.checkBackupBounds(ctx, pending.RestoreTag, verified.Version); err != nil {
 		return previous, err
 	}
 	if err := r.replaceCopy(ctx, previous, pending); errors.Is(err, connect.ErrForeignData) {
-		return previous, fmt.Errorf("--key-prefix %q is not empty: choose an unused one, or delete its data (see docs/backup.md)", r.target.KeyPrefix)
+		return previous, fmt.Errorf("--key-prefix %q is not empty: choose an unused one, or delete its data (see docs/operators/backup.md)", r.target.KeyPrefix)
 	} else if err != nil {
 		return previous, err
 	}
 	slog.Info("starting the restore; FoundationDB needs a running backup_agent", "tag", pending.RestoreTag)
-	if _, err := r.runAction(ctx, "start", pending.RestoreTag, r.listStartArguments("", connect.DataEndKey)...); err != nil {
+	if _, err := r.runAction(ctx, "start", pending.RestoreTag, append(r.listStartArguments("", connect.DataEndKey), "-v", fmt.Sprint(verified.Version))...); err != nil {
 		return pending, r.discard(ctx, pending, err)
 	}
 	return pending, nil
@@ -133,9 +173,14 @@ func (r backupRestore) startOrResume(ctx context.Context) (connect.PendingCopy, 
 
 // checkBackupBounds requires that the backup covers the first and the last keys of its prefix. fdbrestore completes
 // with whatever a backup has of its range, and fails only if it has none of it.
-func (r backupRestore) checkBackupBounds(ctx context.Context, tag string) error {
+func (r backupRestore) checkBackupBounds(ctx context.Context, tag string, version int64) error {
+	options := []string{"--dryrun"}
+	// With a version, the dry run of FoundationDB 7.4.11 does not load the encryption block size, and fails an assertion.
+	if r.request.EncryptionKeyFile == "" {
+		options = append(options, "-v", fmt.Sprint(version))
+	}
 	for _, bounds := range [][2]string{{"", "\x00"}, {lastDataKey, connect.DataEndKey}} {
-		if _, err := r.runAction(ctx, "start", tag, append(r.listStartArguments(bounds[0], bounds[1]), "--dryrun")...); err != nil {
+		if _, err := r.runAction(ctx, "start", tag, append(r.listStartArguments(bounds[0], bounds[1]), options...)...); err != nil {
 			return fmt.Errorf("the backup is unusable, or does not cover all of --source-key-prefix %q: %w", r.request.KeyPrefix, err)
 		}
 	}
@@ -145,7 +190,7 @@ func (r backupRestore) checkBackupBounds(ctx context.Context, tag string) error 
 // listStartArguments selects the keys from beginKey to endKey below the prefixes.
 func (r backupRestore) listStartArguments(beginKey, endKey string) []string {
 	sourcePrefix := r.request.KeyPrefix
-	arguments := []string{"-r", r.request.URL, "-k", fmt.Sprintf(`"%s" %s`, escapeKey(sourcePrefix+beginKey), escapeKey(sourcePrefix+endKey))}
+	arguments := []string{"-r", r.request.Backup.URL, "-k", fmt.Sprintf(`"%s" %s`, escapeKey(sourcePrefix+beginKey), escapeKey(sourcePrefix+endKey))}
 	for _, option := range [][2]string{
 		{"--remove-prefix", escapeKey(sourcePrefix)}, {"--add-prefix", escapeKey(r.target.KeyPrefix)}, {"--encryption-key-file", r.request.EncryptionKeyFile},
 	} {
@@ -203,24 +248,15 @@ func (r backupRestore) readStatus(ctx context.Context, tag string) (state, progr
 	}
 	match := statusPattern.FindStringSubmatch(output)
 	if match == nil || match[1] != tag && match[3] != stateUnsubmitted {
-		// The output can have the credentials of an earlier call, which redactor does not know.
+		// The output can have the credentials of an earlier call, which redact does not know.
 		return "", "", fmt.Errorf("`fdbrestore status --tagname %s` printed no state for that tag", tag)
 	}
-	return match[3], r.redactor.Replace(match[2]), nil
+	return match[3], r.request.Backup.redact(match[2]), nil
 }
 
 // runAction returns the output of fdbrestore, which can contain credentials. Its error contains none.
 func (r backupRestore) runAction(ctx context.Context, action, tag string, arguments ...string) (string, error) {
-	return r.runTool(ctx, "fdbrestore", r.tools.FDBRestore, append([]string{action, "--dest-cluster-file", r.clusterFile, "--tagname", tag}, arguments...))
-}
-
-// runTool removes credentials from the error of tool. arguments starts with its action.
-func (r backupRestore) runTool(ctx context.Context, name string, tool Tool, arguments []string) (string, error) {
-	output, err := tool(ctx, arguments...)
-	if err != nil {
-		return "", fmt.Errorf("%s %s: %w: %s", name, arguments[0], err, r.redactor.Replace(strings.TrimSpace(output)))
-	}
-	return output, nil
+	return r.request.Backup.runTool(ctx, "fdbrestore", r.tools.FDBRestore, append([]string{action, "--dest-cluster-file", r.clusterFile, "--tagname", tag}, arguments...))
 }
 
 func runWithTimeout(ctx context.Context, run func(context.Context) error) error {
@@ -229,15 +265,15 @@ func runWithTimeout(ctx context.Context, run func(context.Context) error) error 
 	return run(ctx)
 }
 
-// resetCopy gives a new identity to the data of pending, which is known to have completed.
-func resetCopy(ctx context.Context, target connect.CopyTarget, pending connect.PendingCopy) error {
+// resetCopy gives a new identity to the data of options.completedCopy.
+func resetCopy(ctx context.Context, target connect.CopyTarget, options ResetOptions) error {
 	var store *connect.LocatedStore
 	err := runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		store, err = connect.AttachLocated(ctx, target.BackEnd, target.KeyPrefix)
 		return err
 	})
 	if err == nil {
-		_, err = ResetIdentity(ctx, store, ResetOptions{completedCopy: pending})
+		_, err = ResetIdentity(ctx, store, options)
 	}
 	return err
 }

@@ -81,8 +81,10 @@ type copyFixture struct {
 	states map[string]string
 	// finalState is the state that a running restore reaches at its next status.
 	finalState string
-	// truncatedBytes is missing from the backup's range file.
-	truncatedBytes int
+	files      *backupDirectory
+	// timestamp is that of the request, and flashBack undoes the later commits.
+	timestamp uint64
+	flashBack func(context.Context, connect.Config, uint64) error
 }
 
 var lastRow = kv.Pair{Key: []byte("zlast"), Value: []byte("row")}
@@ -101,8 +103,9 @@ func newCopyFixture(t *testing.T, blockReason string) *copyFixture {
 	}
 	f := &copyFixture{
 		t: t, backup: readAllPairs(t, original), originalID: identity.ClusterID, store: backEnd{memkv.New(), "original"},
-		systemKeys: map[string][]byte{}, states: map[string]string{}, finalState: "completed",
+		systemKeys: map[string][]byte{}, states: map[string]string{}, finalState: "completed", files: newBackupDirectory(t),
 	}
+	require.NoError(t, f.files.Record(t.Context()))
 	f.connection = faultkv.Wrap(f.store)
 	f.target = connect.CopyTarget{BackEnd: lockableBackEnd{backEnd{f.connection, "original"}, f.systemKeys}}
 	return f
@@ -130,24 +133,12 @@ func (f *copyFixture) runFDBRestore(_ context.Context, arguments ...string) (str
 	return fmt.Sprintf("Tag: %s  UID: 01  State: %s  Blocks: 1/2  URL: file:///backup\n", tag, f.states[tag]), nil
 }
 
-// runFDBBackup describes a snapshot of 250 bytes in encryption blocks of 100, between two others.
-func (f *copyFixture) runFDBBackup(_ context.Context, arguments ...string) (string, error) {
-	return map[string]string{
-		"query": fmt.Sprintf(`{"total_range_files_size":%d}`, 250-f.truncatedBytes),
-		"describe": `a warning
-			{"EncryptionBlockSize":100,"Snapshots":[
-			{"Start":{"Version":1},"End":{"Version":1},"Restorable":true,"TotalBytes":984},
-			{"Start":{"Version":5},"End":{"Version":7},"Restorable":true,"TotalBytes":250},
-			{"Start":{"Version":9},"End":{"Version":9},"Restorable":false,"TotalBytes":984}]}`,
-		"dump": fmt.Sprintf("range 1000 kvranges/range,1,a,100\nrange 46 kvranges/range,5,b,100\n"+
-			"range %d kvranges/range,7,c,100\nrange 1000 kvranges/range,9,d,100\n", 268-f.truncatedBytes),
-	}[arguments[0]], nil
-}
-
 func (f *copyFixture) restoreBackup(backupURL string) error {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	return restore.RestoreBackup(ctx, f.target, "fdb.cluster", restore.BackupTools{FDBRestore: f.runFDBRestore, FDBBackup: f.runFDBBackup}, restore.BackupRequest{URL: backupURL})
+	request := restore.BackupRequest{Backup: f.files.Backup, Timestamp: f.timestamp}
+	request.Backup.URL = backupURL
+	return restore.RestoreBackup(ctx, f.target, "fdb.cluster", restore.BackupTools{FDBRestore: f.runFDBRestore, FlashBack: f.flashBack}, request)
 }
 
 func (f *copyFixture) resetIdentity(options restore.ResetOptions) error {
@@ -182,22 +173,6 @@ func TestRestoreCanBeRepeatedAfterEveryCommit(t *testing.T) {
 			f.requireNewCompleteCluster()
 		}
 	})
-}
-
-func TestRestoreRefusesATruncatedRangeFile(t *testing.T) {
-	for _, keyFile := range []string{"", "key"} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newCopyFixture(t, "")
-			tools := restore.BackupTools{FDBRestore: f.runFDBRestore, FDBBackup: f.runFDBBackup}
-			request := restore.BackupRequest{URL: "file:///backup", EncryptionKeyFile: keyFile}
-			f.truncatedBytes = 1
-			require.ErrorContains(t, restore.RestoreBackup(t.Context(), f.target, "fdb.cluster", tools, request), "the backup is damaged")
-			require.Empty(t, readAllPairs(t, f.store))
-			f.truncatedBytes = 0
-			require.NoError(t, restore.RestoreBackup(t.Context(), f.target, "fdb.cluster", tools, request))
-			f.requireNewCompleteCluster()
-		})
-	}
 }
 
 func TestAbortedRestoreLeavesThePrefixEmpty(t *testing.T) {
@@ -243,8 +218,8 @@ func TestRestoreDoesNotResetTheDataOfALaterRestore(t *testing.T) {
 			}
 			return output, err
 		}
-		tools := restore.BackupTools{FDBRestore: replaceAfterCompletion, FDBBackup: f.runFDBBackup}
-		err := restore.RestoreBackup(t.Context(), f.target, "fdb.cluster", tools, restore.BackupRequest{URL: "file:///backup"})
+		tools := restore.BackupTools{FDBRestore: replaceAfterCompletion}
+		err := restore.RestoreBackup(t.Context(), f.target, "fdb.cluster", tools, restore.BackupRequest{Backup: f.files.Backup})
 		require.ErrorIs(t, err, connect.ErrCopyReplaced)
 		require.ErrorContains(t, openAsNode(t.Context(), f.store), "later")
 	})

@@ -1,5 +1,5 @@
-// Package restore turns restored data into a cluster of its own, and saves and
-// loads the contents of etcd, which a backup of the store lacks.
+// Package restore records the checksums and timestamps of FoundationDB's backups, turns restored data
+// into a cluster of its own, and saves and loads the contents of etcd, which a backup of the store lacks.
 package restore
 
 import (
@@ -49,6 +49,8 @@ type ResetOptions struct {
 	AssumesComplete bool
 	// completedCopy, which replaces that statement, must be the store's pending copy.
 	completedCopy connect.PendingCopy
+	// keepsPendingCopy admits only the nodes that have its tag.
+	keepsPendingCopy bool
 }
 
 // ResetIdentity gives the data in store a new cluster ID, which it returns, and
@@ -96,6 +98,9 @@ func resetIdentity(ctx context.Context, store *connect.LocatedStore, options Res
 	clusterID, err := placement.ResetIdentity(ctx, store)
 	if err != nil {
 		return 0, fmt.Errorf("reset placement: %w", err)
+	}
+	if options.keepsPendingCopy {
+		return clusterID, store.ResetBindingForRestore(ctx)
 	}
 	return clusterID, store.ResetBinding(ctx)
 }

@@ -45,7 +45,7 @@ func PromoteStandby(ctx context.Context, target connect.CopyTarget, clusterFile 
 			return fmt.Errorf("fdbdr abort: %w: %s", err, strings.TrimSpace(output))
 		}
 	}
-	return resetCopy(ctx, target, pending)
+	return resetCopy(ctx, target, ResetOptions{completedCopy: pending})
 }
 
 func beginPromotion(transaction fdb.LockAwareTransaction, target connect.CopyTarget) (pending connect.PendingCopy, replication fdb.Replication, err error) {
@@ -57,7 +57,7 @@ func beginPromotion(transaction fdb.LockAwareTransaction, target connect.CopyTar
 		return pending, replication, err
 	}
 	if err := replication.CheckComplete(kv.Range{Begin: []byte(target.KeyPrefix), End: []byte(target.KeyPrefix + connect.DataEndKey)}); err != nil {
-		return pending, replication, fmt.Errorf("%w: %w (see docs/backup.md)", ErrNotStandby, err)
+		return pending, replication, fmt.Errorf("%w: %w (see docs/operators/backup.md)", ErrNotStandby, err)
 	}
 	pending = target.AddKeyPrefix(connect.PendingCopy{
 		ReplicationID: hex.EncodeToString(replication.ID), ReplicationRun: hex.EncodeToString(replication.RunCounter),

@@ -22,7 +22,7 @@ const minServedFormat = 2
 var (
 	// ErrUnsupportedNode means that a node of release c28cc45 or 4bdd5e7 is running.
 	ErrUnsupportedNode = errors.New("this release cannot run beside releases before 955d00c: " +
-		"stop all their adapters and placement members, or upgrade them to 955d00c first (see docs/upgrade.md)")
+		"stop all their adapters and placement members, or upgrade them to 955d00c first (see docs/operators/upgrade.md)")
 
 	errLivenessUnknown = errors.New("an adapter's heartbeat has not been observed yet")
 )

@@ -1,9 +1,3 @@
-// Package upgrade raises a cluster's stored format once all its nodes support it.
-//
-// An earlier release checks the format marker only at its start. One that is
-// frozen or cut off meanwhile is kept out by two records that it cannot decode:
-// the placement lease, so that it cannot lead, and the topology header, so that
-// it cannot register as an adapter.
 package upgrade
 
 import (

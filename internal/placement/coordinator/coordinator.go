@@ -104,6 +104,7 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{Config: config, StartTime: time.Now()}
 	c.Elector = election.NewElector(election.Config{
 		DB: config.DB, Name: config.Name, Clock: config.Clock, Logger: config.Logger, OnElected: c.startLeadership,
+		MemberCount: config.MemberCount, InstanceID: config.Etcd.GetInstanceID(),
 		IsDegraded: c.hasLostQuorum, NewConfirmer: c.startConfirmer,
 	})
 	return c

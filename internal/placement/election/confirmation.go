@@ -26,7 +26,7 @@ func (t *Term) StartConfirmation(onDone func(error)) {
 
 // AcceptsReport implements confirmation.Config.AcceptsReport.
 func (t *Term) AcceptsReport(report confirmation.Report) bool {
-	return report.TermID == t.id
+	return report.TermID != 0 && report.TermID == t.reportID.Load()
 }
 
 // ConfirmByStore implements confirmation.Config.ConfirmByStore.

@@ -3,22 +3,15 @@ package election
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/parvane/kvbridge/internal/store/kv"
-	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
 func TestDeposedLeaderIssuesNoTimestampAfterHiddenPause(t *testing.T) {
 	s := newSimulation(t, 2)
 	_, leaderIndex := s.waitForTimestamp()
 	term := s.members[leaderIndex].elector.GetTerm()
-	pauseTime := term.clock.GetMonotonicTime()
-	term.clock.GetMonotonicTime = func() time.Duration { return pauseTime }
-	s.members[leaderIndex].isPaused = true
-	s.db.(*memkv.DB).AdvanceVersion(kv.Version(takeoverDelay.Seconds() * float64(kv.VersionsPerSecond)))
+	s.setHiddenPause(true, leaderIndex)
 	s.waitForTimestamp()
 
 	for _, restartsSuccessor := range []bool{false, true} {

@@ -1,15 +1,11 @@
-// Package election elects the placement leader and allocates its timestamps.
-//
-// One store record holds both the lease and the timestamp bound, so one write
-// renews both. The leader rewrites it every renewInterval. A follower takes it
-// over, read-conflicting on it, once it has seen it unchanged for takeoverDelay.
-// No two clocks are ever compared: each member measures only durations.
 package election
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +53,8 @@ type lease struct {
 	Physical int64 `json:"physical"`
 	// Bound is at least the physical part of every timestamp ever returned.
 	Bound int64 `json:"bound"`
+	// Roster lists the instances that confirm the holder, in ascending order. It is empty if only the store does.
+	Roster []uint64 `json:"roster,omitempty"`
 	// FormatVersion is set by RaiseLeaseFormat, and kept by every later write.
 	FormatVersion byte `json:"format_version,omitempty"`
 }
@@ -77,10 +75,13 @@ func RaiseLeaseFormat(ctx context.Context, transaction *kv.Transaction, format b
 
 // Config configures an Elector.
 type Config struct {
-	DB     kv.DB
-	Name   string
-	Clock  Clock
-	Logger *slog.Logger
+	DB          kv.DB
+	Name        string
+	MemberCount int
+	// InstanceID differs between any two running processes. A process may share it with one that has ended.
+	InstanceID uint64
+	Clock      Clock
+	Logger     *slog.Logger
 	// OnElected is called at the start of each term. It must not block.
 	OnElected func(*Term)
 	// IsDegraded, unless nil, reports whether this member should yield to any other candidate. It must not block.
@@ -91,8 +92,8 @@ type Config struct {
 
 // leaderView is the leader as of this member's last store access.
 type leaderView struct {
-	name   string
-	termID uint64
+	name     string
+	reportID uint64
 	// changeTime is when the record was last seen to change.
 	changeTime time.Duration
 }
@@ -110,8 +111,9 @@ type Elector struct {
 	hasTimeline atomic.Bool
 
 	// mutex serializes steps and resignations, and guards the fields below.
-	mutex    sync.Mutex
-	observed lease
+	mutex        sync.Mutex
+	observed     lease
+	isRegistered bool
 	// lastTermID belongs to this process's last attempt to acquire the lease.
 	lastTermID uint64
 	// pollTime is the monotonic time of the last successful poll, if hasPolled.
@@ -141,11 +143,11 @@ func (e *Elector) GetLeaderName() string {
 	return e.getCurrentView().name
 }
 
-// GetReport returns this member's answer in a confirmation round. Its TermID, the term of
-// GetLeaderName, changes before this member starts a term of its own.
+// GetReport returns this member's answer in a confirmation round. Its TermID has expired before
+// this member tries to take the lease over.
 func (e *Elector) GetReport() confirmation.Report {
-	report := confirmation.Report{TermID: e.getCurrentView().termID}
-	if term := e.GetTerm(); term != nil && term.id == report.TermID {
+	report := confirmation.Report{TermID: e.getCurrentView().reportID}
+	if term := e.GetTerm(); term != nil && term.AcceptsReport(report) {
 		report.LastTimestamp = term.getLastTimestamp().ToUint64()
 	}
 	return report
@@ -209,6 +211,9 @@ func (e *Elector) updateLease(ctx context.Context) error {
 	if err := e.pollLease(ctx); err != nil {
 		return err
 	}
+	if err := e.registerInstance(ctx); err != nil {
+		return err
+	}
 	if e.isRetired.Load() || e.unchangedDuration < e.getTakeoverDelay() {
 		return nil
 	}
@@ -224,7 +229,7 @@ func (e *Elector) pollLease(ctx context.Context) error {
 		return NewRollbackError(current.Sequence, e.observed.Sequence)
 	}
 	now := e.config.Clock.GetMonotonicTime()
-	if current == e.observed {
+	if e.isObserved(current) {
 		e.unchangedDuration += min(now-e.pollTime, maxPollCredit)
 	} else {
 		if e.hasPolled && now-e.pollTime < leaseDuration {
@@ -238,10 +243,14 @@ func (e *Elector) pollLease(ctx context.Context) error {
 	return nil
 }
 
+func (e *Elector) isObserved(current lease) bool {
+	return reflect.DeepEqual(current, e.observed)
+}
+
 func (e *Elector) observeLease(current lease, now time.Duration) {
 	e.observed, e.unchangedDuration = current, 0
 	e.leaseSequence.Store(current.Sequence)
-	view := &leaderView{termID: current.Holder, changeTime: now}
+	view := &leaderView{reportID: current.getReportID(e.config.InstanceID), changeTime: now}
 	if current.Holder != 0 {
 		view.name = current.Name
 	}
@@ -283,7 +292,7 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 	physical = max(physical, time.Duration(e.observed.Bound+1)*time.Millisecond)
 	term := newTerm(e.config.DB, e.config.Clock, timeline{anchorTime: now, anchorPhysical: physical})
 	e.lastTermID = term.id
-	err := e.writeGrant(ctx, term, func(current lease) bool { return current == e.observed })
+	err := e.writeGrant(ctx, term, e.isObserved)
 	if errors.Is(err, errLeaseChanged) {
 		return nil
 	}
@@ -322,16 +331,24 @@ func (e *Elector) writeGrant(ctx context.Context, term *Term, isExpected func(le
 		} else if !isExpected(current) {
 			return errLeaseChanged
 		}
+		roster, err := e.prepareRoster(ctx, transaction, current)
+		if err != nil {
+			return err
+		} else if !slices.Equal(roster, current.Roster) {
+			// An instance outside the old roster may take over once this write commits, even if its reply is lost.
+			term.reportID.Store(0)
+		}
 		next = term.prepareGrant()
 		written = lease{
 			Sequence: current.Sequence + 1, Holder: term.id, Name: e.config.Name,
-			Physical: next.physical, Bound: next.bound, FormatVersion: current.FormatVersion,
+			Physical: next.physical, Bound: next.bound, Roster: roster, FormatVersion: current.FormatVersion,
 		}
 		return leaseCell.Set(transaction, written)
 	})
 	if err != nil {
 		return err
 	}
+	term.reportID.Store(written.getReportID(e.config.InstanceID))
 	term.applyGrant(next, version)
 	e.observeLease(written, next.startTime)
 	return nil
@@ -351,7 +368,10 @@ func (e *Elector) endTerm(term *Term) int64 {
 // can direct clients to its successor.
 func (e *Elector) Retire(ctx context.Context) error {
 	e.isRetired.Store(true)
-	return e.Resign(ctx, "")
+	if err := e.Resign(ctx, ""); err != nil {
+		return err
+	}
+	return e.unregisterInstance(ctx)
 }
 
 // Resign ends the current term, if any, and releases the lease so that another

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,21 +26,27 @@ var (
 
 // simulation steps electors on a manual clock, on the test's goroutine.
 type simulation struct {
-	t       require.TestingT
-	db      kv.DB
-	now     time.Duration
-	members []*simulatedMember
-	last    Timestamp
+	t   require.TestingT
+	db  kv.DB
+	now time.Duration
+	// members also lists the processes that were replaced.
+	members     []*simulatedMember
+	memberCount int
+	last        Timestamp
 }
 
 // simulatedMember is an elector and its own connection to the store.
 type simulatedMember struct {
 	kv.DB
-	elector      *Elector
-	wallOffset   time.Duration
-	nextStepTime time.Duration
-	isPaused     bool
-	isCutOff     bool
+	name    string
+	elector *Elector
+	// monotonicTime does not advance while isClockStopped.
+	monotonicTime  time.Duration
+	isClockStopped bool
+	wallOffset     time.Duration
+	nextStepTime   time.Duration
+	isPaused       bool
+	isCutOff       bool
 	// beforeCommit and afterCommit run once, around the next commit.
 	beforeCommit, afterCommit func() error
 }
@@ -68,9 +75,9 @@ func runOnce(hook *func() error) error {
 }
 
 func newSimulation(t require.TestingT, memberCount int) *simulation {
-	s := &simulation{t: t, db: memkv.NewWithOptions(memkv.Options{ManualClock: true})}
+	s := &simulation{t: t, memberCount: memberCount, db: memkv.NewWithOptions(memkv.Options{ManualClock: true})}
 	for index := range memberCount {
-		s.members = append(s.members, &simulatedMember{DB: s.db})
+		s.members = append(s.members, &simulatedMember{DB: s.db, name: fmt.Sprint(index)})
 		s.restartMember(index)
 	}
 	s.advance(time.Second)
@@ -79,12 +86,13 @@ func newSimulation(t require.TestingT, memberCount int) *simulation {
 
 func (s *simulation) restartMember(index int) {
 	member := s.members[index]
-	bootTime := s.now // Each process has its own monotonic origin.
+	member.monotonicTime = 0 // Each process has its own monotonic origin.
 	member.elector = NewElector(Config{
-		DB: member, Name: fmt.Sprint(index), Logger: slog.New(slog.DiscardHandler), OnElected: func(*Term) {},
+		DB: member, Name: member.name, MemberCount: s.memberCount, InstanceID: 1 << (index + 1),
+		Logger: slog.New(slog.DiscardHandler), OnElected: func(*Term) {},
 		NewConfirmer: func(term *Term) Confirmer { return simulatedConfirmer{s, member, term} },
 		Clock: Clock{
-			GetMonotonicTime: func() time.Duration { return s.now - bootTime },
+			GetMonotonicTime: func() time.Duration { return member.monotonicTime },
 			GetWallTime:      func() time.Time { return startTime.Add(s.now + member.wallOffset) },
 		},
 	})
@@ -98,19 +106,39 @@ type simulatedConfirmer struct {
 }
 
 func (c simulatedConfirmer) Start(onDone func(error)) {
-	isConfirmed := len(c.members) > 1
-	for _, other := range c.members {
-		isConfirmed = isConfirmed && (other == c.member || !other.isPaused && c.term.AcceptsReport(other.elector.GetReport()))
-	}
-	if isConfirmed {
+	if slices.ContainsFunc(c.members, func(other *simulatedMember) bool {
+		report := other.elector.GetReport()
+		return other != c.member && c.term.AcceptsReport(report) && c.isReportedByOthers(c.member, report.TermID)
+	}) {
 		onDone(nil)
 	} else {
 		onDone(c.term.ConfirmByStore(context.Background()))
 	}
 }
 
+// isReportedByOthers reports whether a running process of each other name reports termID.
+func (s *simulation) isReportedByOthers(member *simulatedMember, termID uint64) bool {
+	names := map[string]bool{member.name: true}
+	for _, other := range s.members {
+		if !other.isPaused && other.elector.GetReport().TermID == termID {
+			names[other.name] = true
+		}
+	}
+	return len(names) == s.memberCount
+}
+
+func (s *simulation) advanceClocks(duration time.Duration) {
+	s.now += duration
+	s.db.(*memkv.DB).AdvanceVersion(kv.Version(duration.Seconds() * float64(kv.VersionsPerSecond)))
+	for _, member := range s.members {
+		if !member.isClockStopped {
+			member.monotonicTime += duration
+		}
+	}
+}
+
 func (s *simulation) advance(duration time.Duration) {
-	for end := s.now + duration; s.now < end; s.now += 10 * time.Millisecond {
+	for end := s.now + duration; s.now < end; s.advanceClocks(10 * time.Millisecond) {
 		for _, member := range s.members {
 			if member.isPaused || s.now < member.nextStepTime {
 				continue
@@ -220,7 +248,7 @@ func TestWallClockStepIsSlewed(t *testing.T) {
 
 func TestRestartAfterDowntimeFollowsWallClock(t *testing.T) {
 	s := newSimulation(t, 1)
-	s.now += 24 * time.Hour
+	s.advanceClocks(24 * time.Hour)
 	s.restartMember(0)
 	physical, _ := s.waitForTimestamp()
 	require.WithinDuration(t, startTime.Add(s.now), physical, time.Millisecond)

@@ -20,8 +20,8 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "leader accepts a report of any term", File: "confirmation.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
-			Original:    "report.TermID == t.id",
-			Replacement: "report.TermID != 0",
+			Original:    " && report.TermID == t.reportID.Load()",
+			Replacement: "",
 		},
 		{
 			Name: "lease does not end at a store version", File: "confirmation.go", Test: "TestDeposedLeaderIssuesNoTimestampAfterHiddenPause",
@@ -35,8 +35,33 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "member without the store keeps reporting its last term", File: "elector.go", Test: "TestMemberReportsNoTermWithoutARecentStoreRead",
-			Original:    "TermID: e.getCurrentView().termID",
-			Replacement: "TermID: e.view.Load().termID",
+			Original:    "TermID: e.getCurrentView().reportID",
+			Replacement: "TermID: e.view.Load().reportID",
+		},
+		{
+			Name: "any instance takes over", File: "roster.go", Test: "TestReplacedMembersConfirmNoDeposedLeaderAfterHiddenPause",
+			Original:    "if slices.Contains(current.Roster, instances[name]) {",
+			Replacement: "if false {",
+		},
+		{
+			Name: "instance outside the roster reports", File: "roster.go", Test: "TestProcessOutsideTheRosterConfirmsNothing",
+			Original:    "if !slices.Contains(l.Roster, instanceID) {",
+			Replacement: "if false {",
+		},
+		{
+			Name: "rosters of one term share an ID", File: "roster.go", Test: "TestReportOfAnEarlierRosterConfirmsNothing",
+			Original:    "reportID ^= id",
+			Replacement: "_ = id",
+		},
+		{
+			Name: "old roster confirms after a lost reply", File: "elector.go", Test: "TestReportOfAnEarlierRosterConfirmsNothing",
+			Original:    "term.reportID.Store(0)",
+			Replacement: "",
+		},
+		{
+			Name: "replaced leader leaves its roster", File: "roster.go", Test: "TestReplacementOfARunningLeaderDoesNotEnterItsRoster",
+			Original:    "	instances[e.config.Name] = e.config.InstanceID",
+			Replacement: "",
 		},
 	})
 }

@@ -32,7 +32,8 @@ func ReleaseLease(ctx context.Context, transaction *kv.Transaction) error {
 	if err != nil {
 		return err
 	}
-	current.Sequence, current.Holder, current.Name = current.Sequence+1, 0, ""
+	current.Sequence, current.Holder, current.Name, current.Roster = current.Sequence+1, 0, "", nil
+	instancesCell.Clear(transaction)
 	return leaseCell.Set(transaction, current)
 }
 

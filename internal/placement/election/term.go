@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -45,6 +46,8 @@ type Term struct {
 	confirmer Confirmer
 	clock     Clock
 	done      chan struct{}
+	// reportID is lease.getReportID of the stored record, or 0 while its roster is uncertain.
+	reportID atomic.Uint64
 
 	mutex    sync.Mutex
 	timeline timeline

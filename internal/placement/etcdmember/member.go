@@ -1,21 +1,3 @@
-// Package etcdmember runs a placement node's embedded etcd member so that an
-// empty or an old disk can never lose an acknowledged write.
-//
-// A node cannot tell that its own disk is old, so it never resumes an earlier
-// process's Raft identity, whose votes and acknowledgements it may have forgotten:
-//
-//   - While the other members have a quorum, it has its old ID removed, joins as
-//     a learner under a new ID, and is promoted once it has caught up.
-//   - Otherwise all members stop etcd and publish their log positions in the
-//     store. The one with the newest log seeds the next generation of the
-//     cluster, and the others join it as above. The first start is this case.
-//
-// A generation answers clients only once a majority of the members vote in it.
-// Every acknowledged write is thus on two of three disks, and the newest of the
-// three logs holds it even if one disk is lost.
-//
-// etcd's database gets checksums, which are verified at each read of a key, at each
-// start, and before a copy replaces a replica. A corrupt replica counts as a lost disk.
 package etcdmember
 
 import (
@@ -223,6 +205,11 @@ func (m *Member) release() error {
 	m.peerClient.CloseIdleConnections()
 	m.keyPair.file.close()
 	return m.disk.lock.Close()
+}
+
+// GetInstanceID returns the datadir.Directory.ComputeLockID of the member's data directory.
+func (m *Member) GetInstanceID() uint64 {
+	return m.disk.lock.ComputeLockID()
 }
 
 // IsServing reports whether etcd has caught up and answers clients.

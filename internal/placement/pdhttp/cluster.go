@@ -11,6 +11,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/parvane/kvbridge/internal/base/release"
 	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/placement/safepoint"
 	"github.com/parvane/kvbridge/internal/store/health"
@@ -27,7 +28,7 @@ func (h *handler) registerCluster() {
 	h.handleLocally("GET /kvbridge/etcd-quota-alarm", func(context.Context, call) (any, error) { return h.node.Etcd.HasQuotaAlarm(), nil })
 	h.handleLocally("GET /version", replyWith(object{"version": version}))
 	h.handleLocally("GET /status", replyWith(object{
-		"version": version, "build_ts": "", "git_hash": "", "start_timestamp": h.node.StartTime.Unix(),
+		"version": version, "build_ts": "", "git_hash": "", "start_timestamp": h.node.StartTime.Unix(), "kvbridge_release": release.GetName(),
 	}))
 	h.handleLocally("GET /members", func(ctx context.Context, _ call) (any, error) { return h.node.GetMembers(ctx), nil })
 	h.handleLocally("GET /kvbridge/member-names", replyWith(h.node.Etcd.ListNames()))

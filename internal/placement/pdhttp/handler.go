@@ -106,6 +106,7 @@ func NewHandler(node *coordinator.Coordinator, security transport.Security) http
 	h.registerAdmin()
 	h.registerStores()
 	h.registerRegions()
+	h.registerHotspots()
 	h.registerScheduling()
 	h.registerLabelRules()
 	h.registerPlacementRules()

@@ -21,22 +21,27 @@ const (
 	maxScanLimit     = 10240
 	// emptyRegionMiB is the size up to which PD calls a region empty.
 	emptyRegionMiB = 1
-	// reportIntervalSeconds is the period of PD's per-region byte counts.
+	// reportIntervalSeconds is the period of PD's per-region byte and key counts.
 	reportIntervalSeconds = 60
 )
 
 type regionInfo struct {
-	ID              uint64              `json:"id"`
-	StartKey        string              `json:"start_key"`
-	EndKey          string              `json:"end_key"`
-	Epoch           *metapb.RegionEpoch `json:"epoch,omitempty"`
-	Peers           []*metapb.Peer      `json:"peers,omitempty"`
-	Leader          *metapb.Peer        `json:"leader,omitempty"`
-	DownPeers       []*pdpb.PeerStats   `json:"down_peers,omitempty"`
-	WrittenBytes    uint64              `json:"written_bytes"`
-	ReadBytes       uint64              `json:"read_bytes"`
-	ApproximateSize int64               `json:"approximate_size"`
-	ApproximateKeys int64               `json:"approximate_keys"`
+	ID                uint64              `json:"id"`
+	StartKey          string              `json:"start_key"`
+	EndKey            string              `json:"end_key"`
+	Epoch             *metapb.RegionEpoch `json:"epoch,omitempty"`
+	Peers             []*metapb.Peer      `json:"peers,omitempty"`
+	Leader            *metapb.Peer        `json:"leader,omitempty"`
+	DownPeers         []*pdpb.PeerStats   `json:"down_peers,omitempty"`
+	WrittenBytes      uint64              `json:"written_bytes"`
+	ReadBytes         uint64              `json:"read_bytes"`
+	WrittenKeys       uint64              `json:"written_keys"`
+	ReadKeys          uint64              `json:"read_keys"`
+	ApproximateSize   int64               `json:"approximate_size"`
+	ApproximateKeys   int64               `json:"approximate_keys"`
+	RequestsPerSecond float64             `json:"kvbridge_requests_per_second"`
+
+	stats routing.RegionStats
 }
 
 func (h *handler) registerRegions() {
@@ -57,17 +62,21 @@ func (h *handler) registerRegions() {
 func describeRegion(router *routing.Router, route routing.Route) regionInfo {
 	stats := router.GetRegionStats(route.Region.Id)
 	return regionInfo{
-		ID:              route.Region.Id,
-		StartKey:        fmt.Sprintf("%X", route.Region.StartKey),
-		EndKey:          fmt.Sprintf("%X", route.Region.EndKey),
-		Epoch:           route.Region.RegionEpoch,
-		Peers:           route.Region.Peers,
-		Leader:          route.Leader,
-		DownPeers:       route.DownPeers,
-		WrittenBytes:    uint64(stats.WrittenBytesPerSecond * reportIntervalSeconds),
-		ReadBytes:       uint64(stats.ReadBytesPerSecond * reportIntervalSeconds),
-		ApproximateSize: convertToMiB(stats.ApproximateBytes),
-		ApproximateKeys: stats.ApproximateKeys,
+		ID:                route.Region.Id,
+		StartKey:          fmt.Sprintf("%X", route.Region.StartKey),
+		EndKey:            fmt.Sprintf("%X", route.Region.EndKey),
+		Epoch:             route.Region.RegionEpoch,
+		Peers:             route.Region.Peers,
+		Leader:            route.Leader,
+		DownPeers:         route.DownPeers,
+		WrittenBytes:      uint64(stats.Load.WrittenBytes * reportIntervalSeconds),
+		ReadBytes:         uint64(stats.Load.ReadBytes * reportIntervalSeconds),
+		WrittenKeys:       uint64(stats.Load.WrittenKeys * reportIntervalSeconds),
+		ReadKeys:          uint64(stats.Load.ReadKeys * reportIntervalSeconds),
+		ApproximateSize:   convertToMiB(stats.ApproximateBytes),
+		ApproximateKeys:   stats.ApproximateKeys,
+		RequestsPerSecond: stats.Load.Requests,
+		stats:             stats,
 	}
 }
 
@@ -128,13 +137,23 @@ func scanRegions(_ context.Context, request call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	limit := defaultScanLimit
-	if query.Has("limit") {
-		if limit, err = strconv.Atoi(query.Get("limit")); err != nil {
-			return nil, newStatusError(http.StatusBadRequest, "limit %q is not an integer", query.Get("limit"))
-		}
+	limit, err := parseLimit(request)
+	if err != nil {
+		return nil, err
 	}
-	return newRegionList(describeRegions(request.router, startKey, endKey, min(limit, maxScanLimit))), nil
+	return newRegionList(describeRegions(request.router, startKey, endKey, limit)), nil
+}
+
+func parseLimit(request call) (int, error) {
+	query := request.URL.Query()
+	if !query.Has("limit") {
+		return defaultScanLimit, nil
+	}
+	limit, err := strconv.Atoi(query.Get("limit"))
+	if err != nil {
+		return 0, newStatusError(http.StatusBadRequest, "limit %q is not an integer", query.Get("limit"))
+	}
+	return min(limit, maxScanLimit), nil
 }
 
 func listStoreRegions(_ context.Context, request call) (any, error) {

@@ -1,5 +1,3 @@
-// Package record stores placement's state as versioned JSON under the store's
-// "P" prefix.
 package record
 
 import (

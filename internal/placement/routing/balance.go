@@ -30,7 +30,7 @@ const (
 	throttledFactor = 12
 	stablePeriod    = 8 * time.Second
 
-	// minMeasuredUtilization is the CPU utilization below which fixed costs hide
+	// minMeasuredUtilization is the utilization below which fixed costs hide
 	// an adapter's capacity.
 	minMeasuredUtilization = 0.3
 	// maxCapacityRatio bounds an adapter's capacity relative to the mean.
@@ -38,6 +38,8 @@ const (
 	// maxQueueDelay halves an adapter's capacity. Saturated adapters all serve what they can, so only
 	// their queues show which of them is offered the most. See journal/failover-load.md.
 	maxQueueDelay = 200 * time.Millisecond
+	// minQueueWeight is the part of that effect that remains at full utilization.
+	minQueueWeight = 0.1
 )
 
 // loadBalancer is the state of balancing between rounds. Router.operationLock guards it.
@@ -78,28 +80,43 @@ func (l *adapterLoad) getDeviation() float64 {
 }
 
 // setTargets divides the total cost among the adapters. Capacity is cost per
-// CPU utilization, so a slower machine or a costlier mix of requests gets less. So does an adapter with a queue.
+// utilization, so a slower machine or a costlier mix of requests gets less. So does an adapter with a queue.
 func setTargets(loads []*adapterLoad) {
-	capacities := map[uint64]float64{}
-	var totalCost, measuredCapacity float64
-	for _, load := range loads {
-		if totalCost += load.cost; load.utilization >= minMeasuredUtilization && load.cost > 0 {
-			capacities[load.storeID] = load.cost / load.utilization
-			measuredCapacity += capacities[load.storeID]
-		}
+	capacities := estimateCapacities(loads)
+	var totalCost, totalCapacity, totalWeight float64
+	for index, load := range loads {
+		totalCost, totalCapacity = totalCost+load.cost, totalCapacity+capacities[index]
 	}
-	var totalWeight float64
-	for _, load := range loads {
-		load.weight = 1
-		if capacity, isMeasured := capacities[load.storeID]; isMeasured {
-			load.weight = min(max(capacity*float64(len(capacities))/measuredCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
-		}
-		load.weight /= 1 + load.queueShare
+	for index, load := range loads {
+		load.weight = min(max(capacities[index]*float64(len(loads))/totalCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
+		// The utilization already lowers the share of a saturated adapter. Counting its queue in full would move that queue to the next.
+		load.weight /= 1 + load.queueShare*max(1-load.utilization, minQueueWeight)
 		totalWeight += load.weight
 	}
 	for _, load := range loads {
 		load.target = load.weight * totalCost / totalWeight
 	}
+}
+
+// estimateCapacities returns positive capacities in the order of loads. An adapter that is too idle to be measured has
+// the mean of the others, or more if it already serves more than that allows. A saturated adapter keeps all others idle.
+func estimateCapacities(loads []*adapterLoad) []float64 {
+	capacities := make([]float64, len(loads))
+	var measuredCount, measuredCapacity float64
+	for index, load := range loads {
+		if load.utilization >= minMeasuredUtilization && load.cost > 0 {
+			capacities[index] = load.cost / load.utilization
+			measuredCount, measuredCapacity = measuredCount+1, measuredCapacity+capacities[index]
+		}
+	}
+	for index, load := range loads {
+		if measuredCount == 0 {
+			capacities[index] = 1
+		} else if capacities[index] == 0 {
+			capacities[index] = max(measuredCapacity/measuredCount, load.cost/minMeasuredUtilization)
+		}
+	}
+	return capacities
 }
 
 // isStepDue integrates the deviations up to now, and reports whether one has

@@ -128,6 +128,42 @@ func TestSlowAdapterGetsLessLoad(t *testing.T) {
 	})
 }
 
+func TestOnlySaturatedAdapterGetsLessLoadThanIdleOnes(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		slow := c.ListAdapters()[0]
+		startLoad(t, c, 6000, func(random *rand.Rand) int {
+			index := random.IntN(1_000_000)
+			owner, cost := c.GetOwner(ownershiptest.FormatKey(index)), 50*time.Microsecond
+			if owner == slow {
+				cost *= 10
+			}
+			owner.BusyTime.Add(int64(cost))
+			return index
+		})
+		time.Sleep(30 * time.Second)
+		status, _ := c.Router().GetStore(slow.StoreID())
+		require.InDelta(t, 900, status.RequestsPerSecond, 250)
+	})
+}
+
+func TestQueueOfASaturatedAdapterDoesNotSaturateTheOthers(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		const requestRate, capacity = 6000, 2200
+		startLoad(t, c, requestRate, func(random *rand.Rand) int {
+			index := random.IntN(1_000_000)
+			c.GetOwner(ownershiptest.FormatKey(index)).BusyTime.Add(int64(time.Second / capacity))
+			return index
+		})
+		time.Sleep(20 * time.Second)
+		setBacklog(c.ListAdapters()[0], 1000)
+		time.Sleep(5 * time.Second)
+		for _, adapter := range c.ListAdapters()[1:] {
+			status, _ := c.Router().GetStore(adapter.StoreID())
+			require.Less(t, status.RequestsPerSecond, float64(capacity))
+		}
+	})
+}
+
 func setBacklog(adapter *ownershiptest.Adapter, queuedCount int) {
 	adapter.SetBacklogSource(func() (int, time.Duration) { return queuedCount, 0 })
 }

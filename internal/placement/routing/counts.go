@@ -14,6 +14,9 @@ const (
 	// maxCountMovesPerRound bounds the idle regions that one round moves.
 	maxCountMovesPerRound = 16384
 
+	// countBalancingDelay lets clients find a new leader. Without timestamps, its first reports show every region as idle.
+	countBalancingDelay = 5 * time.Second
+
 	// A region that is too quiet to be reported still has clients, and each of them is
 	// redirected after a move. Under load, moves are paced to keep the redirects near
 	// maxRedirectShare of all requests. See journal/many-regions.md.
@@ -59,7 +62,7 @@ func (r *Router) balanceCounts(ctx context.Context) error {
 		counts[adapter.StoreID] = view.GetCounts(adapter.StoreID).Owned
 		totalCount += counts[adapter.StoreID]
 	}
-	if len(counts) < 2 || r.restrictions.IsStopped(rules.LeaderScheduleLimit) {
+	if len(counts) < 2 || time.Now().Before(r.countBalancingStart) || r.restrictions.IsStopped(rules.LeaderScheduleLimit) {
 		return nil
 	}
 	meanCount := totalCount / len(counts)

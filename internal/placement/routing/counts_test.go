@@ -64,3 +64,14 @@ func TestCountBalancingUnderLoadBoundsRedirects(t *testing.T) {
 		require.Greater(t, countOwned(c, added), 1000)
 	})
 }
+
+func TestNewLeaderMovesNoRegionThatSeemsIdleAfterItsElection(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 1, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		c.SplitEvenly(100)
+		added := c.AddAdapter()
+		c.RestartRouter()
+		time.Sleep(4 * time.Second)
+		require.Zero(t, countOwned(c, added))
+		c.WaitUntil(10*time.Second, "the counts are even", func() bool { return countOwned(c, added) >= 45 })
+	})
+}

@@ -16,8 +16,6 @@ const (
 	storeVersion = "8.5.8"
 	// downAfter is the heartbeat age after which PD calls a store Down.
 	downAfter = 30 * time.Minute
-	// assumedRowBytes converts a size into a key count, which the store does not sample.
-	assumedRowBytes = 256
 )
 
 // Route is a region as PD reports it. Keys are memcomparable.
@@ -108,31 +106,11 @@ func (r *Router) ScanRegions(start, end []byte, limit int) []Route {
 	return routes
 }
 
-// RegionStats holds a region's estimates. They are zero until its owner reports.
-type RegionStats struct {
-	// ApproximateKeys is derived from ApproximateBytes with a fixed row size.
-	ApproximateBytes, ApproximateKeys                            int64
-	RequestsPerSecond, ReadBytesPerSecond, WrittenBytesPerSecond float64
-}
-
-// GetRegionStats returns the estimates for the region with the given id.
-func (r *Router) GetRegionStats(id uint64) RegionStats {
-	record := r.Topology().GetRegion(id)
-	if record == nil {
-		return RegionStats{}
-	}
-	byteCount, load := r.stats.getRegion(id).size.Bytes, r.stats.getLoads(record.OwnerStoreID).regions[id]
-	return RegionStats{
-		ApproximateBytes: byteCount, ApproximateKeys: byteCount / assumedRowBytes,
-		RequestsPerSecond: load.Requests, ReadBytesPerSecond: load.ReadBytes, WrittenBytesPerSecond: load.WrittenBytes,
-	}
-}
-
 // StoreStatus is an adapter as PD reports a store.
 type StoreStatus struct {
 	Meta *metapb.Store
 	// Stats gives rates as amounts in an interval of one second. An adapter has
-	// no disk, so the capacity fields are zero.
+	// no disk, so its capacity is an equal share of the store's.
 	Stats *pdpb.StoreStats
 	// StateName is Up, Disconnected, Down, Offline (draining) or Tombstone.
 	StateName string
@@ -185,9 +163,10 @@ func (r *Router) buildStoreStatus(view *topology.Topology, adapter *topology.Ada
 	endSeconds := uint64(status.LastHeartbeat.Unix())
 	status.Stats = &pdpb.StoreStats{
 		StoreId: id, RegionCount: uint32(counts.Peers), StartTime: uint32(adapter.StartUnixSeconds), UsedSize: uint64(status.LeaderBytes),
-		BytesRead: uint64(load.ReadBytes), BytesWritten: uint64(load.WrittenBytes),
+		BytesRead: uint64(load.ReadBytes), BytesWritten: uint64(load.WrittenBytes), KeysRead: uint64(load.ReadKeys), KeysWritten: uint64(load.WrittenKeys),
 		Interval: &pdpb.TimeInterval{StartTimestamp: endSeconds - 1, EndTimestamp: endSeconds},
 	}
+	status.Stats.Capacity, status.Stats.Available = r.getCapacityShare(view, adapter)
 	switch {
 	case isTombstone(adapter):
 		status.Meta.State, status.Meta.NodeState, status.StateName = metapb.StoreState_Tombstone, metapb.NodeState_Removed, "Tombstone"

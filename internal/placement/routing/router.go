@@ -35,6 +35,8 @@ type Config struct {
 	Dial func(address string) (*grpc.ClientConn, error)
 	// GetTimestamp allocates a timestamp in the router's term. It is nil only in tests.
 	GetTimestamp func(context.Context) (uint64, error)
+	// GetCapacity, unless nil, returns the size and the available space of the store's disks, without blocking.
+	GetCapacity func() (totalBytes, availableBytes uint64)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -86,6 +88,8 @@ type Router struct {
 	restrictions  rules.Restrictions
 	// lastCountStepTime is when balanceCounts last moved regions.
 	lastCountStepTime time.Time
+	// countBalancingStart is zero in a new cluster.
+	countBalancingStart time.Time
 
 	linksMutex sync.Mutex
 	links      map[uint64]*link
@@ -104,6 +108,9 @@ func Start(ctx context.Context, config Config) (*Router, error) {
 	r.catalog = topology.NewCatalog(config.DB, r.stats.onRegionsChanged)
 	if err := r.Refresh(ctx); err != nil {
 		return nil, fmt.Errorf("load the topology: %w", err)
+	}
+	if r.GetRegionCount() > 1 {
+		r.countBalancingStart = time.Now().Add(countBalancingDelay)
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	r.goroutines.Go(r.runLinks)

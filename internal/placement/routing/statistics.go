@@ -55,6 +55,8 @@ type storeLoads struct {
 	// queueShare is Report.QueueDelay as a share of maxQueueDelay, at most 1.
 	queueShare float64
 	regions    map[uint64]topology.Load
+	hotDegrees hotDegrees
+	reportTime time.Time
 	// lastReported and lastRedirectRate come from the last report alone.
 	lastReported     map[uint64]topology.Load
 	lastRedirectRate float64
@@ -171,7 +173,7 @@ func (s *statistics) addReport(storeID uint64, report *topology.Report) {
 	loads.total, loads.regions = loads.total.Scale(1-weight).Add(report.TotalLoad.Scale(weight)), averaged
 	loads.utilization, loads.lastReported = loads.utilization*(1-weight)+report.Utilization*weight, report.RegionLoads
 	loads.queueShare = loads.queueShare*(1-weight) + min(report.QueueDelay.Seconds()/maxQueueDelay.Seconds(), 1)*weight
-	loads.lastRedirectRate = report.RedirectRate
+	loads.lastRedirectRate, loads.hotDegrees, loads.reportTime = report.RedirectRate, loads.hotDegrees.advance(averaged), time.Now()
 }
 
 // restartLoads makes the loads of the adapters unusable until they have been

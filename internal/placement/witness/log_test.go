@@ -88,7 +88,8 @@ func TestLogIgnoresOtherClusterAndRefusesNewerFormat(t *testing.T) {
 func addEntry(t testing.TB, entries *table, incarnation, floor, index uint64) {
 	state, err := entries.getState(incarnation)
 	require.NoError(t, err)
-	require.NoError(t, entries.add(state, witnessproto.Batch{Incarnation: state.Incarnation, Floor: floor, Entries: []witnessproto.Entry{{Index: index, Data: []byte("lock")}}}))
+	_, err = entries.add(state, witnessproto.Batch{Incarnation: state.Incarnation, Floor: floor, Entries: []witnessproto.Entry{{Index: index, Data: []byte("lock")}}})
+	require.NoError(t, err)
 }
 
 func TestAdaptersShareOneSync(t *testing.T) {
@@ -98,8 +99,8 @@ func TestAdaptersShareOneSync(t *testing.T) {
 	require.Equal(t, 1, file.syncCount, "the loaded blocks must be durable")
 	addEntry(t, entries, 7, 1, 1)
 	addEntry(t, entries, 8, 1, 1)
-	require.NoError(t, entries.sync(t.Context()))
-	require.NoError(t, entries.sync(t.Context()))
+	require.NoError(t, entries.sync(t.Context(), entries.addedCount))
+	require.NoError(t, entries.sync(t.Context(), entries.addedCount))
 	require.Equal(t, 2, file.syncCount)
 }
 
@@ -116,7 +117,7 @@ func TestReopenedFileHasTheEntriesFromTheFloor(t *testing.T) {
 	entries := openTable()
 	for floor := range uint64(4) {
 		addEntry(t, entries, 7, floor, floor+1)
-		require.NoError(t, entries.sync(t.Context()))
+		require.NoError(t, entries.sync(t.Context(), entries.addedCount))
 	}
 	entries = openTable()
 	expected := witnessproto.Batch{Incarnation: 7, Floor: 3, Entries: []witnessproto.Entry{{Index: 3, Data: []byte("lock")}, {Index: 4, Data: []byte("lock")}}}

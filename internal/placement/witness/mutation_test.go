@@ -29,19 +29,19 @@ func TestIdentityAndStartTestsCatchBugs(t *testing.T) {
 			Replacement: "error(nil)",
 		},
 		{
-			Name: "loop acknowledges a batch that arrived during the sync", File: "append_loop.go", Test: "TestLoopAcknowledgesOnlyTheBatchesThatPrecededASync",
-			Original:    "SyncedCount: handler.coveredCount",
-			Replacement: "SyncedCount: handler.addedCount",
+			Name: "witness acknowledges a batch that arrived during the sync", File: "service.go", Test: "TestAppendAcknowledgesOnlyTheBatchesThatPrecededASync",
+			Original:    "SyncedCount: batchCount",
+			Replacement: "SyncedCount: max(batchCount, added.batchCount)",
 		},
 		{
-			Name: "loop acknowledges a failed sync", File: "append_loop.go", Test: "TestLoopAcknowledgesNoFailedSync",
-			Original:    "err := l.witness.table.sync(context.Background())",
-			Replacement: "var err error; _ = l.witness.table.sync(context.Background())",
+			Name: "witness acknowledges a failed sync", File: "service.go", Test: "TestAppendAcknowledgesNoFailedSync",
+			Original:    "w.table.sync(stream.Context(), entryCount); err != nil",
+			Replacement: "w.table.sync(stream.Context(), entryCount); err != nil && false",
 		},
 		{
-			Name: "loop ignores the fences", File: "append_loop.go", Test: "TestLoopRefusesRevokedSealedAndForeignBatches",
-			Original:    "openAppend(h.ctx, request)",
-			Replacement: "findState(request)",
+			Name: "witness ignores the fences", File: "service.go", Test: "TestAppendRefusesRevokedSealedAndForeignBatches",
+			Original:    "w.checkFence(stream.Context(), first.Batch.Incarnation)",
+			Replacement: "error(nil)",
 		},
 	})
 }

@@ -3,7 +3,7 @@ package witness
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"sync"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/format/witnessproto"
@@ -32,15 +32,6 @@ func (w *Witness) Seal(stream witnessproto.Stream) error {
 	return stream.Send(w.table.seal(state))
 }
 
-// openAppend is findState for the first request of Append.
-func (w *Witness) openAppend(ctx context.Context, request witnessproto.Message) (*incarnationState, error) {
-	state, err := w.findState(request)
-	if err != nil {
-		return nil, err
-	}
-	return state, w.checkFence(ctx, request.Batch.Incarnation)
-}
-
 // checkFence covers the seals that this process does not know: those sent to an earlier
 // boot, and those of removed states. Each followed the fence's revocation.
 func (w *Witness) checkFence(ctx context.Context, incarnation uint64) error {
@@ -53,51 +44,65 @@ func (w *Witness) checkFence(ctx context.Context, incarnation uint64) error {
 	})
 }
 
-// Append implements witnessproto.Server, for the streams that AppendLoop does not serve.
+// Append implements witnessproto.Server.
 func (w *Witness) Append(stream witnessproto.Stream) error {
 	first, err := stream.Receive()
 	if err != nil {
 		return err
 	}
-	state, err := w.openAppend(stream.Context(), first)
+	state, err := w.findState(first)
 	if err != nil {
+		return err
+	} else if err := w.checkFence(stream.Context(), first.Batch.Incarnation); err != nil {
 		return err
 	}
 	// Batches are received during a sync, so that the next sync covers all of them.
-	var addedCount atomic.Uint64
-	added, failed := make(chan struct{}, 1), make(chan error, 1)
-	go func() {
-		failed <- w.addBatches(stream, state, first.Batch, func() {
-			addedCount.Add(1)
-			select {
-			case added <- struct{}{}:
-			default:
-			}
-		})
-	}()
+	added, failed := &addedBatches{hasGrown: make(chan struct{}, 1)}, make(chan error, 1)
+	go func() { failed <- w.addBatches(stream, state, first.Batch, added) }()
 	for {
 		select {
 		case err := <-failed:
 			return err
-		case <-added:
+		case <-added.hasGrown:
 		}
-		response := witnessproto.Message{SyncedCount: addedCount.Load()}
-		if err := w.table.sync(stream.Context()); err != nil {
+		batchCount, entryCount := added.getCounts()
+		if err := w.table.sync(stream.Context(), entryCount); err != nil {
 			return err
 		}
-		if err := stream.Send(response); err != nil {
+		if err := stream.Send(witnessproto.Message{SyncedCount: batchCount}); err != nil {
 			return err
 		}
 	}
 }
 
+// addedBatches counts the batches of one stream that the table has.
+type addedBatches struct {
+	hasGrown chan struct{}
+	mutex    sync.Mutex
+	// entryCount is the table's addedCount after the last of them.
+	batchCount, entryCount uint64
+}
+
+func (a *addedBatches) getCounts() (batchCount, entryCount uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.batchCount, a.entryCount
+}
+
 // addBatches adds batch and the stream's later ones, until an error.
-func (w *Witness) addBatches(stream witnessproto.Stream, state *incarnationState, batch witnessproto.Batch, onAdded func()) error {
+func (w *Witness) addBatches(stream witnessproto.Stream, state *incarnationState, batch witnessproto.Batch, added *addedBatches) error {
 	for {
-		if err := w.table.add(state, batch); err != nil {
+		entryCount, err := w.table.add(state, batch)
+		if err != nil {
 			return err
 		}
-		onAdded()
+		added.mutex.Lock()
+		added.batchCount, added.entryCount = added.batchCount+1, entryCount
+		added.mutex.Unlock()
+		select {
+		case added.hasGrown <- struct{}{}:
+		default:
+		}
 		request, err := stream.Receive()
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,8 +43,8 @@ type table struct {
 	// syncLock guards the fields below. It is taken before mutex.
 	syncLock *semaphore.Weighted
 	log      blockLog
-	// syncedCount is the addedCount that the log has reached.
-	syncedCount uint64
+	// syncedCount is the addedCount that the log has reached. It can be read without syncLock.
+	syncedCount atomic.Uint64
 	payload     []byte
 }
 
@@ -135,35 +136,35 @@ func (t *table) appendEntries(state *incarnationState, entries []witnessproto.En
 }
 
 // add takes all of a batch's entries or none. After an error its stream must end, so that no entry is skipped.
-func (t *table) add(state *incarnationState, batch witnessproto.Batch) error {
+func (t *table) add(state *incarnationState, batch witnessproto.Batch) (addedCount uint64, _ error) {
 	if batch.Incarnation != state.Incarnation {
-		return fmt.Errorf("batch of incarnation %d is on a stream of incarnation %d", batch.Incarnation, state.Incarnation)
+		return 0, fmt.Errorf("batch of incarnation %d is on a stream of incarnation %d", batch.Incarnation, state.Incarnation)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if state.isSealed {
-		return errSealed
+		return 0, errSealed
 	}
 	t.raiseFloor(state, batch.Floor)
 	entries := state.selectNew(batch.Entries)
 	if byteCount := sumBytes(entries); t.entryBytes+byteCount > t.maxEntryBytes {
-		return fmt.Errorf("%w: it holds %d of %d bytes, and the batch has %d", errFull, t.entryBytes, t.maxEntryBytes, byteCount)
+		return 0, fmt.Errorf("%w: it holds %d of %d bytes, and the batch has %d", errFull, t.entryBytes, t.maxEntryBytes, byteCount)
 	}
 	t.appendEntries(state, entries)
 	state.isComplete = true
-	return nil
+	return t.addedCount, nil
 }
 
-// sync makes the entries durable that were added before the call. Concurrent calls share a write.
-func (t *table) sync(ctx context.Context) error {
-	t.mutex.Lock()
-	requiredCount := t.addedCount
-	t.mutex.Unlock()
+// sync makes the entries durable up to requiredCount, a result of add. Concurrent calls share a write.
+func (t *table) sync(ctx context.Context, requiredCount uint64) error {
+	if t.syncedCount.Load() >= requiredCount {
+		return nil
+	}
 	if err := t.syncLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer t.syncLock.Release(1)
-	if t.syncedCount >= requiredCount {
+	if t.syncedCount.Load() >= requiredCount {
 		return nil
 	}
 	startTime := time.Now()
@@ -176,7 +177,7 @@ func (t *table) sync(ctx context.Context) error {
 		syncFailures.Inc()
 		return fmt.Errorf("write %s: %w", fileName, err)
 	}
-	t.syncedCount = addedCount
+	t.syncedCount.Store(addedCount)
 	syncSeconds.Observe(time.Since(startTime).Seconds())
 	return nil
 }

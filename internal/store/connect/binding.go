@@ -27,7 +27,7 @@ const (
 
 var (
 	// ErrRestored means that nodes must not use the data under its present identity.
-	ErrRestored = errors.New("the data was restored or copied; it needs a new identity from `kvbridge restore`, `kvbridge promote-standby` or `kvbridge identity reset` (see docs/backup.md)")
+	ErrRestored = errors.New("the data was restored or copied; it needs a new identity from `kvbridge restore`, `kvbridge promote-standby` or `kvbridge identity reset` (see docs/operators/backup.md)")
 	// ErrMoved accompanies ErrRestored if only the store's addresses differ.
 	ErrMoved = errors.New("if the store was moved and no other copy of it exists, run `kvbridge identity confirm-move` instead")
 )

@@ -8,7 +8,7 @@ import (
 )
 
 var errNoFoundationDB = errors.New("--fdb-cluster-file needs a build with FoundationDB support: " +
-	"install FoundationDB's client package and run `go build -tags fdb ./cmd/kvbridge` (see docs/foundationdb.md)")
+	"install FoundationDB's client package and run `go build -tags fdb ./cmd/kvbridge` (see docs/operators/foundationdb.md)")
 
 func (Config) validateFoundationDB() error {
 	return errNoFoundationDB

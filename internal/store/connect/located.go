@@ -118,12 +118,23 @@ func blockNodes(transaction *kv.Transaction, binding *Binding, reason string) {
 
 // ResetBinding admits nodes at the actual location. The data must have a new identity.
 func (s *LocatedStore) ResetBinding(ctx context.Context) error {
+	return s.resetBinding(ctx, false)
+}
+
+// ResetBindingForRestore is ResetBinding that keeps the PendingCopy, and so admits only the nodes with its Config.RestoreTag.
+func (s *LocatedStore) ResetBindingForRestore(ctx context.Context) error {
+	return s.resetBinding(ctx, true)
+}
+
+func (s *LocatedStore) resetBinding(ctx context.Context, keepsPendingCopy bool) error {
 	return s.updateBinding(ctx, func(transaction *kv.Transaction, binding *Binding, actual Location) error {
 		if err := adoptFormat2Binding(ctx, transaction, *binding); err != nil {
 			return err
 		}
 		*binding = Binding{Location: actual, ResetTime: time.Now().UTC()}
-		transaction.Clear([]byte(pendingCopyKey))
+		if !keepsPendingCopy {
+			transaction.Clear([]byte(pendingCopyKey))
+		}
 		return nil
 	})
 }

@@ -35,12 +35,18 @@ type NodeStore struct {
 // first, whose error it returns unless another node has taken the prefix meanwhile.
 func (c Config) OpenForNode(ctx context.Context, security transport.Security, checkCreation func(context.Context) error) (*NodeStore, error) {
 	return openWith(ctx, c, security, func(backEnd BackEnd) (*NodeStore, error) {
-		return AttachForNode(ctx, backEnd, c.KeyPrefix, checkCreation)
+		return c.AttachForNode(ctx, backEnd, checkCreation)
 	})
 }
 
 // AttachForNode is OpenForNode on an open back end.
 func AttachForNode(ctx context.Context, backEnd BackEnd, keyPrefix string, checkCreation func(context.Context) error) (*NodeStore, error) {
+	return Config{KeyPrefix: keyPrefix}.AttachForNode(ctx, backEnd, checkCreation)
+}
+
+// AttachForNode is the function of that name with c.KeyPrefix and c.RestoreTag.
+func (c Config) AttachForNode(ctx context.Context, backEnd BackEnd, checkCreation func(context.Context) error) (*NodeStore, error) {
+	keyPrefix := c.KeyPrefix
 	located, err := AttachLocated(ctx, backEnd, keyPrefix)
 	if errors.Is(err, ErrNoCluster) {
 		refusal := checkCreation(ctx)
@@ -56,6 +62,12 @@ func AttachForNode(ctx context.Context, backEnd BackEnd, keyPrefix string, check
 		binding, actual, err := located.readBinding(ctx, transaction)
 		if err != nil {
 			return err
+		}
+		if c.RestoreTag != "" {
+			if binding.PendingCopy.RestoreTag != c.RestoreTag {
+				return ErrCopyReplaced
+			}
+			binding.PendingCopy = PendingCopy{}
 		}
 		if err := binding.CheckLocation(actual); err != nil {
 			return err

@@ -70,6 +70,17 @@ func GetPendingCopy(ctx context.Context, transaction *kv.Transaction) (PendingCo
 	return decodePendingCopy(encoded)
 }
 
+// CheckNoPendingCopy fails if the data in db, a view that this package opened, is that of an unfinished restore or promotion.
+func CheckNoPendingCopy(ctx context.Context, db kv.DB) error {
+	return transact(ctx, db, func(transaction *kv.Transaction) error {
+		pending, err := GetPendingCopy(ctx, transaction)
+		if err == nil && pending != (PendingCopy{}) {
+			return fmt.Errorf("%s, so nodes refuse the data; run that command again", pending.Describe())
+		}
+		return err
+	})
+}
+
 // CopyBackEnd is a BackEnd that fdbrestore and fdbdr lock while they write to it.
 type CopyBackEnd interface {
 	BackEnd

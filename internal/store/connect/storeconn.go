@@ -38,6 +38,8 @@ type Config struct {
 	KeyPrefix string
 	// MustExist makes Open refuse an unused prefix instead of writing the format marker.
 	MustExist bool
+	// RestoreTag makes a node part of the unfinished restore with that PendingCopy.RestoreTag, and refuses any other data.
+	RestoreTag string
 
 	acceptsLockedStore bool
 }
@@ -48,6 +50,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.FDBClusterFile, "fdb-cluster-file", "", "FoundationDB cluster file, instead of --log-addresses")
 	flags.IntVar(&c.FDBClientThreads, "fdb-client-threads", 0, "FoundationDB network threads (default: half the cores, from 2 to 8)")
 	flags.StringVar(&c.KeyPrefix, "key-prefix", DefaultKeyPrefix, "prefix of all keys in the store; the same on every node of a cluster")
+	flags.StringVar(&c.RestoreTag, "restore-tag", "", "set by kvbridge restore for its temporary nodes")
+	flags.Lookup("restore-tag").Hidden = true
 }
 
 // FormatFlags returns the arguments that reproduce c in another process.

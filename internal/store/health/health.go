@@ -5,32 +5,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/docker/go-units"
 
-	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
 	// ReportPath serves a Report on every placement member, under PD's API prefix.
 	ReportPath = "kvbridge/store"
-	// ReportTimeout bounds ReadReport.
-	ReportTimeout   = 10 * time.Second
-	probeTimeout    = 2 * time.Second
-	monitorInterval = 10 * time.Second
+	// ReportTimeout bounds ReadReport. With a full disk FoundationDB needs 26 s for its status,
+	// which names that disk. Its client library gives up after 30 s.
+	ReportTimeout = 35 * time.Second
+	probeTimeout  = 2 * time.Second
+
+	// minAvailableRatio is twice the fraction of a disk at which FoundationDB stops all transactions by default.
+	minAvailableRatio = 0.1
+	// maxBackupAge applies to a running backup, whose age is normally about a minute.
+	maxBackupAge = 15 * time.Minute
+	// defectiveRelease has a client library that can crash, and an fdbdr that can skip mutations.
+	defectiveRelease = "8.0.0"
 )
 
 // Report is one process's view of the store.
 type Report struct {
 	// ReadError is the error of ProbeStore, or empty.
 	ReadError string `json:"read_error,omitempty"`
-	// isThrottled is set if the store serves only requests of immediate priority.
-	isThrottled bool
 	// FoundationDB is nil on the stand-in store.
 	FoundationDB *kv.Health `json:"foundationdb,omitempty"`
 	// Problems says what an operator should know or change, apart from ReadError.
@@ -58,26 +62,48 @@ func admitsTransactions(ctx context.Context, db kv.DB) bool {
 }
 
 // ReadReport probes db and asks it for its own status.
-func ReadReport(ctx context.Context, db kv.DB) (report Report) {
-	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
-	defer cancel()
-	var probe sync.WaitGroup
-	probe.Go(func() {
-		if err := ProbeStore(ctx, db); err != nil {
-			report.ReadError = err.Error()
-		} else {
-			report.isThrottled = !admitsTransactions(ctx, db)
-		}
-	})
-	if status, err := kv.ReadHealth(ctx, db); err == nil {
-		report.FoundationDB, report.Problems = &status, listProblems(status)
-	} else if !errors.Is(err, errors.ErrUnsupported) {
-		report.Problems = []string{fmt.Sprintf("FoundationDB does not report its status: %v", err)}
+func ReadReport(ctx context.Context, db kv.DB) Report {
+	var probe probeResult
+	var task sync.WaitGroup
+	task.Go(func() { probe = runProbe(ctx, db) })
+	report := readStatus(ctx, db)
+	task.Wait()
+	return probe.addTo(report)
+}
+
+// probeResult is the part of a Report that does not depend on the store's status.
+type probeResult struct {
+	readError string
+	// isThrottled is set if the store serves only requests of immediate priority.
+	isThrottled bool
+}
+
+func runProbe(ctx context.Context, db kv.DB) probeResult {
+	if err := ProbeStore(ctx, db); err != nil {
+		return probeResult{readError: err.Error()}
 	}
-	if probe.Wait(); report.isThrottled {
-		report.Problems = append(report.Problems, "the store serves reads but holds writes back; check its disk space and load")
+	return probeResult{isThrottled: !admitsTransactions(ctx, db)}
+}
+
+func (p probeResult) addTo(report Report) Report {
+	if report.ReadError = p.readError; p.isThrottled {
+		report.Problems = append(slices.Clip(report.Problems), "the store serves reads but holds writes back; check its disk space and load")
 	}
 	return report
+}
+
+// readStatus returns a Report without the probe's result.
+func readStatus(ctx context.Context, db kv.DB) Report {
+	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
+	defer cancel()
+	status, err := kv.ReadHealth(ctx, db)
+	switch {
+	case err == nil:
+		return Report{FoundationDB: &status, Problems: listProblems(status)}
+	case errors.Is(err, errors.ErrUnsupported):
+		return Report{}
+	}
+	return Report{Problems: []string{fmt.Sprintf("FoundationDB does not report its status: %v", err)}}
 }
 
 func listProblems(status kv.Health) (problems []string) {
@@ -96,34 +122,34 @@ func listProblems(status kv.Health) (problems []string) {
 	addProblemIf(strings.HasPrefix(status.StorageEngine, "memory"), "uses the storage engine %s, which stops when the data exceeds RAM", status.StorageEngine)
 	addProblemIf(status.DataState == "healing" || status.DataState == "missing_data", "has lost replicas: its data state is %s", status.DataState)
 	addProblemIf(status.LimitingReason != "", "delays transactions because of %s", status.LimitingReason)
+	for _, address := range status.DegradedProcesses {
+		addProblemIf(true, "avoids the process at %q, which is slow or cut off from others; check its disk, CPU and network", address)
+	}
+	for _, role := range DiskRoles {
+		if address, disk, exists := FindMaxDisk(status, role, GetUsedRatio); exists {
+			addProblemIf(disk.GetAvailableRatio() < minAvailableRatio, "has only %s of %s available on the %s disk of %q, and stops all transactions at 5%%; add disks or free space",
+				units.BytesSize(float64(disk.AvailableBytes)), units.BytesSize(float64(disk.TotalBytes)), role, address)
+		}
+	}
+	for _, backup := range status.Backups {
+		if backup.IsRunning && backup.AgeSeconds != nil {
+			addProblemIf(*backup.AgeSeconds > maxBackupAge.Seconds(), "can restore the running backup %q only to %.0f minutes ago; run 'fdbbackup status'", backup.Tag, *backup.AgeSeconds/60)
+		}
+	}
+	addProblemIf(slices.Contains(ListReleases(status), defectiveRelease), "runs release %s, whose client library can crash and whose fdbdr can skip mutations; upgrade it", defectiveRelease)
 	for _, message := range status.Problems {
 		addProblemIf(true, "reports %q", message)
 	}
 	return problems
 }
 
-// StartMonitor exports the store's state as metrics until stop is called. A process calls it once.
-func StartMonitor(ctx context.Context, db kv.DB) (stop func()) {
-	isAvailable := promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "kvbridge_store_is_available", Help: "1 if the store last served a read, and a read version at default priority, within 2 s each.",
-	})
-	problemCount := promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "kvbridge_store_problems", Help: "Problems of FoundationDB's configuration and health that kvbridge status lists.",
-	})
-	ctx, cancel := context.WithCancel(ctx)
-	var monitor sync.WaitGroup
-	monitor.Go(func() {
-		for ; ctx.Err() == nil; _ = clock.Sleep(ctx, monitorInterval) {
-			report := ReadReport(ctx, db)
-			if problemCount.Set(float64(len(report.Problems))); report.ReadError == "" && !report.isThrottled {
-				isAvailable.Set(1)
-			} else {
-				isAvailable.Set(0)
-			}
+// ListReleases returns the distinct releases of the processes, sorted.
+func ListReleases(status kv.Health) (releases []string) {
+	for _, process := range status.Processes {
+		if process.Release != "" {
+			releases = append(releases, process.Release)
 		}
-	})
-	return func() {
-		cancel()
-		monitor.Wait()
 	}
+	slices.Sort(releases)
+	return slices.Compact(releases)
 }

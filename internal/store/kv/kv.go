@@ -9,6 +9,8 @@ package kv
 import (
 	"bytes"
 	"context"
+
+	"github.com/parvane/kvbridge/internal/base/queuedelay"
 )
 
 // Version orders the store's commits. It grows by about VersionsPerSecond and
@@ -185,6 +187,8 @@ type Commit struct {
 	// Mutations are applied in order.
 	Mutations []Mutation
 	Priority  Priority
+	// ThrottleQueue, unless nil, measures the wait if the store's client delays the commit because of the store's queues.
+	ThrottleQueue *queuedelay.Meter
 }
 
 // IsReadOnly reports whether the commit completes without reaching the store.

@@ -46,6 +46,8 @@ type Config struct {
 	UsesPartitions bool
 	// UsesReplicaReads makes some of the history checker's reads follower reads or stale reads.
 	UsesReplicaReads bool
+	// AdapterFlags holds space-separated flags for each adapter's command line.
+	AdapterFlags []string
 	// Faults selects faults by name, action or target. The default is all of them.
 	Faults []string
 	// ExternalFaults holds definitions of the form NAME=COMMAND.
@@ -105,6 +107,7 @@ func (s *suite) start(ctx context.Context) (err error) {
 	config := launcher.Config{
 		DataDirectory: s.config.DataDirectory, Binary: s.config.Binary, FDBClusterFile: s.config.FDBClusterFile,
 		BasePort: launcher.AnyBasePort, AdapterCount: adapterCount, StorageCount: s.config.StorageCount,
+		ExtraFlags: map[string][]string{launcher.RoleAdapter: strings.Fields(strings.Join(s.config.AdapterFlags, " "))},
 	}
 	if s.config.UsesPartitions {
 		if s.network, err = newNetwork(); err != nil {

@@ -16,7 +16,7 @@ import (
 
 const operationTimeout = 5 * time.Second
 
-// holdSafePoint keeps garbage collection, and its lock resolution, away from the running rounds.
+// holdSafePoint keeps garbage collection, and its lock resolution, away from the running rounds and the change feed.
 func (c *Checker) holdSafePoint(ctx context.Context) {
 	interval, margin := c.config.SafePointMargin/2, c.config.SafePointMargin
 	update := func(ttl time.Duration, safePoint uint64) {
@@ -28,6 +28,9 @@ func (c *Checker) holdSafePoint(ctx context.Context) {
 	defer update(0, 0)
 	for delay := min(time.Second, interval); clock.Sleep(ctx, delay) == nil; delay = interval {
 		safePoint := c.timestamps.getFloor().issued
+		if c.subscriber != nil {
+			safePoint = min(safePoint, c.subscriber.GetResolvedTS())
+		}
 		for worker := range c.rounds {
 			if r := c.rounds[worker].Load(); r != nil {
 				r.mutex.Lock()

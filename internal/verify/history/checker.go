@@ -19,9 +19,11 @@ import (
 	"time"
 
 	"github.com/tikv/client-go/v2/tikv"
+	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/cdcclient"
 	"github.com/parvane/kvbridge/internal/verify/workload/frontend"
 )
 
@@ -42,6 +44,8 @@ type Config struct {
 	Security    transport.Security
 	// Connect, if set, opens each client in place of a connection to PDAddresses.
 	Connect func(context.Context) (*tikv.KVStore, error)
+	// Dial, if set, opens the change feed's connections.
+	Dial func(address string) (*grpc.ClientConn, error)
 	// WorkerCount is the number of rounds that run at the same time.
 	WorkerCount int
 	// DisruptionInterval, if positive, is the time between splits or moves of the rounds' regions.
@@ -57,6 +61,7 @@ type Config struct {
 	SplitsOnePhaseCommits bool
 	// IsTiKV expects TiKV's answers, among them reads that report the unwritten lock of a prewrite in
 	// progress, and omits the delayed requests, existence checks and unlocked keys with which TiKV breaks the guarantees.
+	// It also omits the change feed, whose resolved timestamps can fall on TiKV.
 	// It is off because it hides those bugs and a lock that outlives its removal. Turn it on only to
 	// check TiKV. See journal/fault-testing.md and journal/delayed-request-checks.md.
 	IsTiKV bool
@@ -83,6 +88,10 @@ type Checker struct {
 	keyPrefix string
 	// rounds holds the current round of each worker.
 	rounds []atomic.Pointer[round]
+	// subscriber fills feed. It is nil with Config.IsTiKV.
+	subscriber          *cdcclient.Subscriber
+	feed                feedRecord
+	hasSubscriberFailed atomic.Bool
 
 	stopWorkers, stopBackground context.CancelFunc
 	workers, background         sync.WaitGroup
@@ -108,6 +117,12 @@ func Start(ctx context.Context, config Config) (*Checker, error) {
 	var workerContext, backgroundContext context.Context
 	workerContext, c.stopWorkers = context.WithCancel(context.Background())
 	backgroundContext, c.stopBackground = context.WithCancel(context.Background())
+	if !config.IsTiKV {
+		if err := c.startSubscriber(ctx, backgroundContext); err != nil {
+			c.Stop()
+			return nil, err
+		}
+	}
 	for worker := range config.WorkerCount {
 		c.workers.Go(func() { c.runWorker(workerContext, worker) })
 	}
@@ -196,6 +211,7 @@ func (c *Checker) runWorker(ctx context.Context, worker int) {
 		// A round with delays runs a third of the transactions, since client-go backs off after each.
 		r.isTiKV, r.delaysRequests = c.config.IsTiKV, !c.config.IsTiKV && index%2 == 0
 		c.rounds[worker].Store(r)
+		c.feed.setKeys(r.prefix, r.keys)
 		c.runSessions(ctx, r, random)
 		lateRequests := r.endDelays()
 		if err := retry(func() error { return c.seal(store, r) }); err != nil {
@@ -204,7 +220,9 @@ func (c *Checker) runWorker(ctx context.Context, worker int) {
 		}
 		r.close()
 		if c.checkRound(r) {
-			digests = append(digests, digest{r.prefix, r.finalValues, lateRequests})
+			digests = append(digests, digest{r.prefix, r.finalValues, r.listChanges(), c.timestamps.getFloor().issued, lateRequests})
+		} else {
+			c.feed.setKeys(r.prefix, nil)
 		}
 		if len(digests) > c.config.RetainedRoundCount {
 			c.recordFailure(c.verifyAndDelete(store, digests[0]))

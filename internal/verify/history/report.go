@@ -21,6 +21,7 @@ const (
 	FinalState      Property = "final state"
 	Linearizability Property = "linearizability"
 	TimestampOrder  Property = "timestamp order"
+	ChangeFeed      Property = "change feed"
 )
 
 // Violation is a broken guarantee.
@@ -52,7 +53,11 @@ type Report struct {
 	DividedCommitCount int64 `json:"divided_commits"`
 	TimestampCount     int64 `json:"timestamps"`
 	DisruptionCount    int64 `json:"splits_and_moves"`
-	ViolationCount     int64 `json:"violations"`
+	// FeedChangeCount counts the versions that were compared with the change feed.
+	FeedChangeCount int64 `json:"feed_changes"`
+	// FeedInterruptionCount counts the change feed's region errors and failures.
+	FeedInterruptionCount int64 `json:"feed_interruptions"`
+	ViolationCount        int64 `json:"violations"`
 	// ErrorCount counts the checks that could not be made.
 	ErrorCount int64    `json:"errors"`
 	Messages   []string `json:"messages,omitempty"`
@@ -92,9 +97,9 @@ func (r *Report) addRound(checked *round) {
 
 // FormatCounts returns one line of counts.
 func (r Report) FormatCounts() string {
-	return fmt.Sprintf("rounds=%d transactions=%d undetermined=%d reads=%d commands=%d unanswered=%d delayed=%d divided_commits=%d timestamps=%d splits_and_moves=%d errors=%d violations=%d",
+	return fmt.Sprintf("rounds=%d transactions=%d undetermined=%d reads=%d commands=%d unanswered=%d delayed=%d divided_commits=%d timestamps=%d splits_and_moves=%d feed_changes=%d feed_interruptions=%d errors=%d violations=%d",
 		r.RoundCount, r.TransactionCount, r.UndeterminedCount, r.ReadCount, r.CommandCount, r.UnansweredCount,
-		r.DelayedCount, r.DividedCommitCount, r.TimestampCount, r.DisruptionCount, r.ErrorCount, r.ViolationCount)
+		r.DelayedCount, r.DividedCommitCount, r.TimestampCount, r.DisruptionCount, r.FeedChangeCount, r.FeedInterruptionCount, r.ErrorCount, r.ViolationCount)
 }
 
 // Format returns the commits by protocol, the messages and the counts.

@@ -18,6 +18,9 @@ const backoffMilliseconds = 20_000
 type digest struct {
 	prefix string
 	values map[string]string
+	// changes holds all versions of each key. sealTS was issued after the last of them.
+	changes map[string][]change
+	sealTS  uint64
 	// lateRequests arrive just before the values are read again, usually after garbage collection has passed the round.
 	lateRequests []delayedRequest
 }
@@ -91,8 +94,11 @@ func fetchVersions(store *tikv.KVStore, key string) ([]version, error) {
 	}
 }
 
-// verifyAndDelete reads a round's keys again, long after the round, and then deletes them.
+// verifyAndDelete checks a round's change feed and reads its keys again, long after the round, and then deletes them.
 func (c *Checker) verifyAndDelete(store *tikv.KVStore, d digest) error {
+	if err := c.verifyChangeFeed(d); err != nil {
+		return err
+	}
 	deliverLate(d.lateRequests)
 	c.updateReport(func(r *Report) { r.DelayedCount += int64(len(d.lateRequests)) })
 	ctx := context.Background()

@@ -1,6 +1,3 @@
-// Package pddouble is a test double of PD for real TiKV nodes: one member that
-// serves pdpb, etcd and a few HTTP endpoints on one port. It shares no code with
-// placement, which manages adapters and not Raft replicas.
 package pddouble
 
 import (

@@ -98,7 +98,8 @@ func (c *cluster) startAdapter(host *host) {
 		startTime := time.Now()
 		p.Node, err = adapter.Start(ctx, adapter.Config{
 			DB: p.db, Listener: p.listener, Engine: c.settings.engine, MaintenanceInterval: c.settings.maintenanceInterval,
-			Placement: partitionedPlacement{c.placement, &p.listener.partition}, Dial: c.dialNode, WitnessMode: c.settings.witnessMode,
+			Placement: partitionedPlacement{c.placement, &p.listener.partition}, Dial: c.dialNode, DialWitness: c.witnesses.DialSocket,
+			WitnessMode: c.settings.witnessMode, MaxStartTSLead: c.settings.maxStartTSLead,
 			ReadClock: func() time.Duration { return time.Since(startTime) + time.Duration(p.clockOffset.Load()) },
 		})
 		if err == nil {

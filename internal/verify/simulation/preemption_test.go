@@ -38,8 +38,8 @@ func buildPreemptingBinary(t *testing.T) (binary string) {
 		}
 		source = packageClausePattern.ReplaceAll(replacedTypePattern.ReplaceAll(source, []byte("preempt.$1")), []byte("$0"+preemptImport))
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
-		// The declaration keeps the import of sync in use.
-		return os.WriteFile(replacements[path], append(source, "var _ sync.Locker\n"...), 0o600)
+		// The declaration keeps both imports in use, also if only a comment names a mutex.
+		return os.WriteFile(replacements[path], append(source, "var _ sync.Locker = new(preempt.Mutex)\n"...), 0o600)
 	}))
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)

@@ -17,6 +17,7 @@ type settings struct {
 	adapterCount        int
 	engine              engine.Config
 	maintenanceInterval time.Duration
+	maxStartTSLead      time.Duration
 	routing             routing.Config
 	storeLimits         kv.Limits
 	// storeFaults applies to every connection to the store, each with its own Seed.
@@ -114,5 +115,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.engine.Packing = choose(random, s.engine.Packing, engine.PackingConfig{BlockBytes: 100, SegmentBytes: 1000, TailBytes: 100, FanOut: 2},
 		engine.PackingConfig{BlockBytes: 200, SegmentBytes: 8000, TailBytes: 500, FanOut: 2}, engine.PackingConfig{BlockBytes: 500, SegmentBytes: 50_000, TailBytes: 2000, FanOut: 3})
 	s.preemption.SiteSalt = random.Uint64()
+	// All clients take their timestamps from placement. With the default of a minute, no prewrite of a run would skip a read.
+	s.maxStartTSLead = choose(random, 0, ms, ms, ms)
 	return s
 }

@@ -1,6 +1,6 @@
 // Package simulation runs a cluster of adapters with client-go, workloads and
 // faults in the virtual time of testing/synctest. A seed determines the settings,
-// the operations and the faults, but not Go's scheduling. See docs/fault-testing.md.
+// the operations and the faults, but not Go's scheduling. See docs/contributors/fault-testing.md.
 package simulation
 
 import (
@@ -115,7 +115,7 @@ func (s *simulation) startClients(seed uint64, historyDirectory string) {
 		s.tables = append(s.tables, table)
 	}
 	s.checker, err = history.Start(context.Background(), history.Config{
-		Connect: s.cluster.connectClient, Seed: seed, WorkerCount: s.settings.historyWorkerCount, OutputDirectory: historyDirectory,
+		Connect: s.cluster.connectClient, Dial: s.cluster.network.dialGRPC, Seed: seed, WorkerCount: s.settings.historyWorkerCount, OutputDirectory: historyDirectory,
 		SplitsOnePhaseCommits: true, RetainedRoundCount: 3, SafePointMargin: gcLifetime, UsesReplicaReads: s.settings.usesReplicaReads,
 		LosesReplies: func() bool { return s.settings.losesReplies && s.cluster.hasStoreFaults.Load() },
 	})

@@ -1,6 +1,6 @@
 // Package trace replays command traces on the reference model and on a cluster
 // and reports the first difference. It also generates hostile traces and
-// shrinks failing ones. docs/traces.md describes the format and the comparison.
+// shrinks failing ones. docs/contributors/traces.md describes the format and the comparison.
 package trace
 
 import (

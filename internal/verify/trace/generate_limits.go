@@ -223,7 +223,7 @@ func (g *generator) emitLargeRawData() {
 }
 
 // exceedsStoreKeyLimit reports a split at a key above maxSplitKeyBytes, which
-// kvbridge refuses unlike TiKV, as docs/compatibility.md says.
+// kvbridge refuses unlike TiKV, as docs/reference/compatibility.md says.
 func exceedsStoreKeyLimit(request proto.Message) bool {
 	_, isSplit := request.(*kvrpcpb.SplitRegionRequest)
 	return isSplit && hasOverlongKey(request)

@@ -20,7 +20,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/coprocessor/ucd"
 )
 
-// tikvDefect describes calls on which TiKV panics or gives a wrong result. docs/coprocessor.md
+// tikvDefect describes calls on which TiKV panics or gives a wrong result. docs/reference/coprocessor.md
 // lists them. A request that would cause a panic is not sent, because that ends the server.
 type tikvDefect struct {
 	description string

@@ -4,7 +4,6 @@
 package executor
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/pingcap/tipb/go-tipb"
@@ -80,10 +79,12 @@ type Pipeline struct {
 	scanner *scan.Scanner
 	decoder rowDecoder
 	row     codec.Row
-	// outputs has one element per executor, and operators one per executor after the scan.
+	// outputs has one element per executor, and operators one per ancestor of the scan.
 	outputs   []output
 	operators []operator
 	encoder   *replyEncoder
+	// lookups has one element per intermediate output.
+	lookups []*indexLookup
 	// schema describes the rows of the last stage built so far.
 	schema []sqltype.FieldType
 
@@ -117,41 +118,49 @@ func NewPipeline(request *tipb.DAGRequest, source *scan.Source, pagingSize uint6
 	for index := range p.outputs {
 		p.outputs[index] = output{context: context, failure: &p.failure, nextStep: sqltype.GetFirstStep(index + 1)}
 	}
-	for index, message := range request.Executors[1:] {
-		var stage operator
-		buildStage := func() { stage, err = p.buildOperator(message, &p.outputs[index+1]) }
-		if context.Step = p.outputs[index].nextStep; message.Tp == tipb.ExecType_TypeSelection || message.Tp == tipb.ExecType_TypeProjection {
-			buildStage()
-		} else {
-			context.RunWithoutWarnings(buildStage) // TiKV's other executors drop the warnings of decoding their constants.
-		}
-		if err != nil {
-			return nil, err
-		}
-		p.outputs[index].next = stage
-		p.operators = append(p.operators, stage)
-	}
-	if err = validateLinearPlan(request); err != nil {
+	if err = p.buildOperators(); err != nil {
 		return nil, err
 	}
 	if p.encoder, err = newReplyEncoder(context, p.schema, request.OutputOffsets, request.EncodeType); err != nil {
 		return nil, err
 	}
 	p.outputs[len(p.outputs)-1].next = p.encoder
-	return p, nil
+	return p, p.buildIntermediateOutputs()
 }
 
-// validateLinearPlan refuses the tree-shaped plans of index lookup push-down. TiKV ignores the scan's parent.
-func validateLinearPlan(request *tipb.DAGRequest) error {
-	for index, message := range request.Executors {
-		if parent := int(message.GetParentIdx()); index > 0 && parent != 0 && (parent != index+1 || parent == len(request.Executors)) {
-			return sqltype.NewPlanError("Invalid parent index: %d for executor at index %d", parent, index)
+// buildOperators follows the parents from the scan to the last executor. Only an index lookup has a second child, which precedes it.
+func (p *Pipeline) buildOperators() (err error) {
+	executors := p.request.Executors
+	p.lookups = make([]*indexLookup, len(p.request.IntermediateOutputChannels))
+	for input := 0; ; {
+		index := int(executors[input].GetParentIdx())
+		if index == 0 || input == 0 && index >= len(executors) { // TiKV does not check the scan's parent.
+			index = input + 1
+		} else if index <= input || index >= len(executors) {
+			return sqltype.NewPlanError("Invalid parent index: %d for executor at index %d", index, input)
 		}
+		if index == len(executors) {
+			return nil
+		}
+		var stage operator
+		message, children := executors[index], executors[input+1:index]
+		buildStage := func() { stage, err = p.buildOperator(message, &p.outputs[index]) }
+		switch p.context.Step = p.outputs[input].nextStep; message.Tp {
+		case tipb.ExecType_TypeIndexLookUp:
+			stage, err = p.buildIndexLookup(index, children)
+			children = nil
+		case tipb.ExecType_TypeSelection, tipb.ExecType_TypeProjection:
+			buildStage()
+		default:
+			p.context.RunWithoutWarnings(buildStage) // TiKV's other executors drop the warnings of decoding their constants.
+		}
+		if err != nil {
+			return err
+		} else if len(children) > 0 {
+			return sqltype.NewPlanError("Children not handled for executor: %s, index: %d", message.Tp, index)
+		}
+		p.outputs[input].next, p.operators, input = stage, append(p.operators, stage), index
 	}
-	if len(request.IntermediateOutputChannels) > 0 {
-		return errors.New("intermediate output channels are not supported")
-	}
-	return nil
 }
 
 func (p *Pipeline) buildScan(message *tipb.Executor, source *scan.Source) error {

@@ -41,7 +41,7 @@ func (p *Pipeline) Run() (*coprocessor.Response, error) {
 			response.Range = p.scanner.TakeScannedRange()
 		}
 		result.Chunks, result.EncodeType = p.encoder.chunks, p.encoder.encodeType
-		result.OutputCounts = p.scanner.TakeRangeRowCounts()
+		result.OutputCounts, result.IntermediateOutputs = p.scanner.TakeRangeRowCounts(), p.listIntermediateOutputs()
 		result.WarningCount = new(int64)
 		result.Warnings, *result.WarningCount = p.context.TakeWarnings()
 		if p.request.GetCollectExecutionSummaries() {
@@ -74,10 +74,20 @@ func (p *Pipeline) hasPageOfGroups() bool {
 }
 
 func (p *Pipeline) isPageOversized() bool {
-	return p.pagingSize > 0 && p.encoder.byteCount >= maxPageBytes
+	byteCount := p.encoder.byteCount
+	for _, lookup := range p.lookups {
+		byteCount += lookup.encoder.byteCount
+	}
+	return p.pagingSize > 0 && byteCount >= maxPageBytes
 }
 
-func (p *Pipeline) getReplyRowCount() uint64 { return p.outputs[len(p.outputs)-1].rowCount }
+func (p *Pipeline) getReplyRowCount() uint64 {
+	rowCount := p.outputs[len(p.outputs)-1].rowCount
+	for _, lookup := range p.lookups {
+		rowCount += lookup.rowCount
+	}
+	return rowCount
+}
 
 func (p *Pipeline) isLimitReached() bool {
 	return slices.ContainsFunc(p.limits, func(l *limit) bool { return l.isReached })
@@ -104,6 +114,9 @@ func (p *Pipeline) scanBatch(requestedCount int) (isDrained bool, err error) {
 	if p.batchCount++; p.batchCount > 1 {
 		p.context.EndBatch()
 		p.encoder.closeChunk()
+		for _, lookup := range p.lookups {
+			lookup.encoder.closeChunk()
+		}
 	}
 	if p.isEmpty {
 		return true, nil
@@ -161,6 +174,9 @@ func convertError(err error) *tipb.Error {
 // RunStream returns the messages of a streamed reply, which always uses the
 // default encoding. A returned error is a scan.AbortError, which follows the messages.
 func (p *Pipeline) RunStream() ([]*coprocessor.Response, error) {
+	if len(p.lookups) > 0 {
+		return appendStreamError(nil, sqltype.NewPlanError("Intermediate result is not supported in streaming request"))
+	}
 	p.encoder.encodeType = tipb.EncodeType_TypeDefault
 	var responses []*coprocessor.Response
 	for isDrained := false; !isDrained; {
@@ -177,8 +193,7 @@ func (p *Pipeline) RunStream() ([]*coprocessor.Response, error) {
 		case scan.IsAbort(err):
 			return responses, err
 		case err != nil:
-			data, err := (&tipb.StreamResponse{Error: convertError(err)}).Marshal()
-			return append(responses, &coprocessor.Response{Data: data}), err
+			return appendStreamError(responses, err)
 		case p.getReplyRowCount() > previousRowCount:
 			response, err := p.takeStreamResponse()
 			if err != nil {
@@ -188,6 +203,11 @@ func (p *Pipeline) RunStream() ([]*coprocessor.Response, error) {
 		}
 	}
 	return responses, nil
+}
+
+func appendStreamError(responses []*coprocessor.Response, cause error) ([]*coprocessor.Response, error) {
+	data, err := (&tipb.StreamResponse{Error: convertError(cause)}).Marshal()
+	return append(responses, &coprocessor.Response{Data: data}), err
 }
 
 func (p *Pipeline) takeStreamResponse() (response *coprocessor.Response, err error) {

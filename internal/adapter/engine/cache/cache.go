@@ -1,4 +1,4 @@
-// Package cache keeps recently used heads and pages of scans in memory.
+// Package cache keeps recently used heads, chunks and pages of scans in memory.
 package cache
 
 import (

@@ -96,6 +96,18 @@ func (r *ring) get(key []byte) (value []byte, isCached bool) {
 	return append([]byte(nil), value...), found != nil
 }
 
+// copyTo copies the value of key if it has the length of target. isOld means that it is in the older half of its shard.
+func (r *ring) copyTo(target, key []byte) (isCached, isOld bool) {
+	s, tag := r.lockShard(key)
+	defer s.mutex.Unlock()
+	found, value := s.findSlot(tag, key)
+	if found == nil || len(value) != len(target) {
+		return false, false
+	}
+	copy(target, value)
+	return true, s.getAge(*found) > len(s.data)/2
+}
+
 func (r *ring) remove(key []byte) {
 	s, tag := r.lockShard(key)
 	defer s.mutex.Unlock()

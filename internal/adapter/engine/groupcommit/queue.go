@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/eventqueue"
+	"github.com/parvane/kvbridge/internal/base/queuedelay"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -21,11 +22,14 @@ type Request struct {
 	DependencyEntries []commitlog.Entry
 	// Bytes is what the request adds to the size of a commit.
 	Bytes int
-	// SkipsCommitInterval makes the group leave at once, at most once in each Config.Interval.
+	// SkipsCommitInterval makes the group leave at once, on average at most once in each Config.Interval.
 	SkipsCommitInterval bool
 	// IsDeferrable means that no client waits for the commit, so the request waits for one that a client does.
 	IsDeferrable bool
 	Completion   Completion
+
+	// overflowTime is when a group first left without the request, or zero.
+	overflowTime time.Time
 }
 
 // Completion receives the result of a Request. It runs where the StartFunc reports the outcome, and must not block.
@@ -53,6 +57,9 @@ type Config struct {
 // Queue is an eventqueue.Source that starts a group on a free slot in the first iteration
 // in which it is due. It has at most one entry for each write that the caller has admitted.
 type Queue struct {
+	// SlotQueue has a delay only while no group can take all requests. Slow commits alone make groups larger.
+	SlotQueue queuedelay.Meter
+
 	config Config
 	events *eventqueue.Queue
 	// hasChanged means that a request has arrived or a slot has become free since the last Flush.
@@ -175,7 +182,12 @@ func (q *Queue) takeDueGroup(now time.Time) (_ *slot, deadline time.Time) {
 	s.flight = q.schedule.startGroup(now, count == len(q.requests))
 	if count == len(q.requests) {
 		s.group, q.requests = q.requests, s.group[:0]
+		q.SlotQueue.Record(0)
 	} else {
+		for index := len(q.requests) - 1; index >= count && q.requests[index].overflowTime.IsZero(); index-- {
+			q.requests[index].overflowTime = now
+		}
+		q.SlotQueue.Record(now.Sub(q.requests[count].overflowTime))
 		s.group = append(s.group[:0], q.requests[:count]...)
 		clear(q.requests[:count])
 		q.requests = q.requests[count:]

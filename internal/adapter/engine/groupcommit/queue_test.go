@@ -155,3 +155,39 @@ func TestUnsettledGroupHoldsOnlyItsSlot(t *testing.T) {
 	inFlight[0](0, failure)
 	require.Equal(t, map[string]error{"first": failure, "second": nil, "third": nil}, outcomes)
 }
+
+func TestEarlyStartsAllowABurstAndThenOneInEachInterval(t *testing.T) {
+	s, now := schedule{interval: interval}, time.Unix(1000, 0)
+	countEarlyStarts := func(duration time.Duration) (startCount int) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(interval / 100) {
+			s.addRequest(&Request{SkipsCommitInterval: true, IsDeferrable: true})
+			if !s.getDueTime(now).After(now) {
+				s.startGroup(now, true)
+				startCount++
+			}
+		}
+		return startCount
+	}
+	require.Equal(t, maxEarlyStartBurst, countEarlyStarts(interval/2))
+	require.Equal(t, 20, countEarlyStarts(20*interval))
+}
+
+func TestSlotQueueHasDelayOnlyWhileGroupsAreFull(t *testing.T) {
+	for requestBytes, hasDelay := range map[int]bool{1 << 10: false, 1 << 20: true} {
+		synctest.Test(t, func(t *testing.T) {
+			q := newTimedQueue()
+			var delay time.Duration
+			// The slots commit 2,300 groups a second.
+			for range 10 {
+				for range 100 {
+					q.submit(Request{Bytes: requestBytes, SkipsCommitInterval: true})
+					time.Sleep(100 * time.Microsecond)
+				}
+				delay = q.SlotQueue.TakeDelay()
+			}
+			require.Equal(t, hasDelay, delay > 0)
+			time.Sleep(time.Second)
+			require.Zero(t, q.SlotQueue.TakeDelay())
+		})
+	}
+}

@@ -9,6 +9,8 @@ const (
 	rateWindow = 50 * time.Millisecond
 	// From factor times minPacedRate, in awaited requests a second, commits start factor intervals apart.
 	minPacedRate, maxPacedFactor = 1250, 2
+	// maxEarlyStartBurst covers the prewrites of one transaction, which arrive in several iterations.
+	maxEarlyStartBurst = 4
 )
 
 // schedule decides when the queued requests leave. A request is awaited unless it is deferrable.
@@ -19,7 +21,7 @@ const (
 //     wall clock, of a time that grows with the rate. The store then batches those of all adapters.
 //   - Pacing delays no group that has a request of every client, as far as the recent concurrency shows.
 //   - Deferrable requests wait an interval for an awaited one.
-//   - Once in each interval, a request with SkipsCommitInterval is exempt.
+//   - A request with SkipsCommitInterval is exempt, on average once in each interval.
 //
 // See journal/asynchronous-store-calls.md.
 type schedule struct {
@@ -31,8 +33,8 @@ type schedule struct {
 	skipsInterval bool
 	queueTime     time.Time
 
-	// lastEarlyStart is when a request last shortened a wait.
-	lastStart, lastEarlyStart time.Time
+	// From nextEarlyStart on, a request may shorten a wait.
+	lastStart, nextEarlyStart time.Time
 	// meanDuration is a moving average over the commits.
 	meanDuration time.Duration
 
@@ -87,8 +89,9 @@ func (s *schedule) getDueTime(now time.Time) time.Time {
 	if deferredTime := s.queueTime.Add(s.interval); s.queuedCount == 0 && s.pacedInterval == 0 && deferredTime.After(dueTime) {
 		dueTime = deferredTime
 	}
-	if s.skipsInterval && dueTime.After(now) && now.Sub(s.lastEarlyStart) >= overlapInterval {
-		s.lastEarlyStart, dueTime = now, now
+	if s.skipsInterval && dueTime.After(now) && !s.nextEarlyStart.After(now) {
+		unusedTime := min(now.Sub(s.nextEarlyStart), (maxEarlyStartBurst-1)*overlapInterval)
+		s.nextEarlyStart, dueTime = now.Add(overlapInterval-unusedTime), now
 	}
 	s.skipsInterval = false
 	return dueTime

@@ -36,22 +36,34 @@ type Overlay struct {
 // at tableVersion, which may be 0. wasUnlocked may be nil; it reports whether a lock's
 // store key was absent before the entry.
 func (o *Overlay) Publish(entry *commitlog.Entry, tableVersion kv.Version, wasUnlocked func(storeKey []byte) bool) {
+	o.publish(entry, tableVersion, wasUnlocked, true)
+}
+
+// PublishUnstored is Publish for an entry whose store commit has no outcome yet.
+func (o *Overlay) PublishUnstored(entry *commitlog.Entry, wasUnlocked func(storeKey []byte) bool) {
+	o.publish(entry, 0, wasUnlocked, false)
+}
+
+func (o *Overlay) publish(entry *commitlog.Entry, tableVersion kv.Version, wasUnlocked func(storeKey []byte) bool, isStored bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if tableVersion != 0 {
 		o.raiseTableVersion(tableVersion)
 	}
-	for _, mutation := range entry.Mutations {
-		class := mvcc.GetTableClass(mutation.Key)
+	for index, mutation := range entry.Mutations {
+		class, position := mvcc.GetTableClass(mutation.Key), 0
+		if isStored {
+			position = index + 1
+		}
 		wasAbsent := class == mvcc.LockClass && wasUnlocked != nil && wasUnlocked(mutation.Key)
 		if class == mvcc.LockClass && !wasAbsent {
 			// Most locks end within their batch, and so never enter the tree.
 			if previous := o.tables[class].findPending(mutation.Key); previous != nil {
-				previous.Mutation, previous.sequence = mutation, entry.Sequence
+				previous.Mutation, previous.sequence, previous.position = mutation, entry.Sequence, position
 				continue
 			}
 		}
-		next := &record{Mutation: mutation, sequence: entry.Sequence}
+		next := &record{Mutation: mutation, sequence: entry.Sequence, position: position}
 		if wasAbsent {
 			next.absentEpoch = o.epoch + 1
 		}

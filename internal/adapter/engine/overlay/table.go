@@ -25,6 +25,8 @@ type record struct {
 	sequence uint64
 	// absentEpoch, if it equals Overlay.epoch+1, means that the tables lack the key.
 	absentEpoch uint64
+	// position is one more than the mutation's index in its entry, or 0 if the store may lack that entry.
+	position int
 }
 
 func (r *record) getBytes() int {

@@ -2,9 +2,12 @@ package packer
 
 import (
 	"bytes"
+	"errors"
+	"log/slog"
 	"slices"
 	"sort"
 
+	"github.com/parvane/kvbridge/internal/format/block"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
@@ -71,7 +74,11 @@ func (c *Change) findArchiveTarget(mutations []kv.Mutation) (target archiveTarge
 		}
 	}
 	manifests, err := segment.ReadManifests(store.ReadStore, generation)
-	if err != nil {
+	if errors.Is(err, block.ErrCorrupt) {
+		// Plain keys override whatever runs there are, so the checkpoint can continue.
+		slog.Error("old versions are not packed, because a manifest of the archive is damaged", "error", err)
+		return archiveTarget{manifest: &segment.Manifest{}}, mutations, nil
+	} else if err != nil {
 		return target, nil, err
 	}
 	var index int

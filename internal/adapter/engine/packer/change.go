@@ -128,7 +128,7 @@ func (c *Change) writeRun(begin []byte, rows []kv.Pair, isBase bool) (sortedrun.
 
 // encodeRun adds the values of a new run, and supplies the sizes in options.
 func (c *Change) encodeRun(begin []byte, rows []kv.Pair, options sortedrun.Options) (sortedrun.Written, error) {
-	options.BlockBytes, options.Limits = c.config.BlockBytes, c.format.Limits
+	options.BlockBytes, options.RowBytes, options.Limits = c.config.BlockBytes, countBytes(rows), c.format.Limits
 	writer := sortedrun.NewWriter(segment.MakeRunPrefix(begin, segment.RunID(c.format.NewChunkID())), options)
 	for _, row := range rows {
 		if err := writer.Add(row.Key, row.Value); err != nil {

@@ -66,7 +66,9 @@ func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count in
 
 // isPlain takes a result of findSegment. A gap stays plain while it has plain keys; PackPlainKeys converts those.
 func (c *Change) isPlain(m *segment.Manifest, keys kv.Range) (bool, error) {
-	if m != nil || c.format.Version < mvcc.FormatVersion3 {
+	if c.region.IsPacked {
+		return false, nil
+	} else if m != nil || c.format.Version < mvcc.FormatVersion3 {
 		return m == nil, nil
 	}
 	results, err := c.region.Store.ReadStore([]kv.Query{{Begin: keys.Begin, End: keys.End, Limit: 1}})

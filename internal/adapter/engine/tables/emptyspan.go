@@ -7,8 +7,8 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// minSpanQueryCount point reads cost enough to justify one more round trip.
-const minSpanQueryCount = 128
+// minSpanQueryCount point reads cost enough to justify one more round trip. A client's batch of 16 KiB has about a hundred short rows.
+const minSpanQueryCount = 64
 
 // readRecords answers point queries. A large write of keys without locks is usually
 // an insert into an empty span, which one range read proves for all of its keys.

@@ -15,15 +15,16 @@ const (
 	// absentReadsPerLoad is how many store reads of absent keys start the load of
 	// one segment. They cost about as much as the load, so a filter that is never
 	// used at most doubles their cost. See journal/key-filter.md.
-	absentReadsPerLoad = 64
+	absentReadsPerLoad = 16
 	// filterPageBytes bounds a load's read on each side of the absent key.
 	filterPageBytes = 256 << 10
-	// A region's first load is smaller and earlier by a factor of 1<<initialLoadShift,
-	// which halves with each load. That covers a small region after a few reads.
-	initialLoadShift     = 5
-	maxFilterLoadCount   = 2
-	minSegmentWordCount  = 256
-	segmentOverheadBytes = 128
+	// A region's first load is smaller by a factor of 1<<initialLoadShift, which halves with each
+	// load, and follows absentReadsPerFirstLoad, which doubles. That covers a small region after a few reads.
+	absentReadsPerFirstLoad = 2
+	initialLoadShift        = 5
+	maxFilterLoadCount      = 2
+	minSegmentWordCount     = 256
+	segmentOverheadBytes    = 128
 	// A segment starts with loadedKeysPerWord keys in each word, which gives 0.5%
 	// false positives, and is dropped beyond maxKeysPerWord, which gives 3%.
 	loadedKeysPerWord = 4
@@ -135,7 +136,7 @@ func (f *keyFilter) beginLoad(key []byte, bounds mvcc.Span) (gap mvcc.Span, shif
 		return gap, 0, false
 	}
 	shift = initialLoadShift - f.doublingCount
-	if f.absentReadCount++; f.absentReadCount < absentReadsPerLoad>>shift || f.budget.usedBytes.Load() >= f.budget.limitBytes {
+	if f.absentReadCount++; f.absentReadCount < min(absentReadsPerFirstLoad<<f.doublingCount, absentReadsPerLoad) || f.budget.usedBytes.Load() >= f.budget.limitBytes {
 		return gap, 0, false
 	}
 	if f.budget.loadCount.Add(1) > maxFilterLoadCount {

@@ -15,6 +15,18 @@ var (
 	pageCacheHits = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "kvbridge_scheduler_page_cache_hits_total", Help: "Pages of scans found in the cache.",
 	})
+	chunkCacheHits = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_scheduler_chunk_cache_hits_total", Help: "Chunks of long values found in the cache, also after a read-ahead.",
+	})
+	chunkCacheMisses = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_scheduler_chunk_cache_misses_total", Help: "Chunks of long values that needed a store read of their own.",
+	})
+	indexReads = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_scheduler_index_reads_total", Help: "Indexes of runs that the block cache lacked. A steady rate means that the cache is too small.",
+	})
+	blockReads = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "kvbridge_scheduler_block_reads_total", Help: "Blocks that the block cache lacked, without those that merges read.",
+	})
 	filterHits = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "kvbridge_scheduler_filter_hits_total", Help: "Keys that the key filter proved absent.",
 	})

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -46,14 +47,14 @@ type readBudget struct {
 	// In a region whose reads time out, stalledWrites replaces largeWrites, and stalledReads all others but
 	// smallReads. They are separate because new reads are refused while stalledReads has a waiter.
 	stalledReads, stalledWrites *semaphore.Weighted
-	heldBytes                   atomic.Int64
+	heldBytes                   memory.Account
 }
 
 func newReadBudget() *readBudget {
 	return &readBudget{smallReads: semaphore.NewWeighted(smallPoolWeight), overflowReads: semaphore.NewWeighted(smallPoolWeight),
 		mediumReads: semaphore.NewWeighted(largePoolWeight), largeReads: semaphore.NewWeighted(largePoolWeight),
 		largeWrites: semaphore.NewWeighted(largePoolWeight), stalledReads: semaphore.NewWeighted(largePoolWeight),
-		stalledWrites: semaphore.NewWeighted(largePoolWeight)}
+		stalledWrites: semaphore.NewWeighted(largePoolWeight), heldBytes: memory.Account{Capacity: maxHeldBytes}}
 }
 
 func (t *Tables) computeQueryWeight(query *kv.Query) int {
@@ -113,9 +114,13 @@ func (p *readPermit) release() {
 }
 
 func (r *Reader) waitForPermit(permit *readPermit) error {
+	defer scheduler.BeginWait(r.request, scheduler.WaitStoreRead).End()
 	if permit.pool == r.tables.readBudget.stalledReads && r.Purpose == ForRead && r.results.queryCount == 0 {
 		// Waiting reads would hold the reply budget, and this one has no work to lose.
 		return fmt.Errorf("%w: reads of the region are stalled", fencedstore.ErrUnavailable)
+	}
+	if permit.pool == r.tables.readBudget.overflowReads {
+		defer r.tables.readQueues.budget.BeginWait()()
 	}
 	timeout := r.tables.store.ReadTimeout
 	ctx, cancel := context.WithTimeout(r.request, timeout)
@@ -152,8 +157,9 @@ func (r *Reader) chargeResults(results []kv.Result) error {
 	}
 	// The margin covers the variation between pages.
 	reservedBytes := c.heldBytes + c.heldBytes/8
-	totalBytes := r.tables.readBudget.heldBytes.Add(reservedBytes - c.reservedBytes)
-	if c.reservedBytes = reservedBytes; totalBytes-reservedBytes > maxHeldBytes {
+	account := &r.tables.readBudget.heldBytes
+	totalBytes := account.Add(nil, reservedBytes-c.reservedBytes)
+	if c.reservedBytes = reservedBytes; totalBytes > reservedBytes && account.GetFree(totalBytes)+reservedBytes < 0 {
 		return replybudget.ErrExhausted
 	}
 	return nil
@@ -180,6 +186,6 @@ func (r *Reader) countHistoryBytes(results []kv.Result) {
 
 func (r *Reader) releaseResults() {
 	if r.results.reservedBytes > 0 {
-		r.tables.readBudget.heldBytes.Add(-r.results.reservedBytes)
+		r.tables.readBudget.heldBytes.Release(nil, r.results.reservedBytes)
 	}
 }

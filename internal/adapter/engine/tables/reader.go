@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
 	"github.com/parvane/kvbridge/internal/adapter/replybudget"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
@@ -75,6 +76,7 @@ type Reader struct {
 	undo *undolog.Snapshot
 	// interleaver takes the calls of ReadStore during InterleaveTasks.
 	interleaver *mvcc.Interleaver
+	chunks      chunkState
 
 	// historyBytes counts the older records that a write has read.
 	historyBytes int
@@ -124,7 +126,10 @@ func (r *Reader) ReserveValue(length int) error {
 	return r.Charge.AddLoad(length)
 }
 
-// CanMissDeletion implements mvcc.DeletionObserver. A later region does not announce its deletions to this one.
+// GetMaxCollectedTS implements mvcc.LiveReader.
+func (r *Reader) GetMaxCollectedTS() uint64 { return r.tables.MaxCollectedTS.Load() }
+
+// CanMissDeletion implements mvcc.LiveReader. A later region does not announce its deletions to this one.
 func (r *Reader) CanMissDeletion() bool {
 	return r.Purpose == ForRead && r.region.isFinal.Load()
 }
@@ -148,6 +153,7 @@ func (r *Reader) addWaitTime(startTime time.Time) { r.waitTime += time.Since(sta
 
 // WaitFor blocks the command until outcome is resolved.
 func (r *Reader) WaitFor(outcome *future.Future) error {
+	defer scheduler.BeginWait(r.request, scheduler.WaitLatch).End()
 	defer r.addWaitTime(time.Now())
 	return r.tables.store.Wait(r.request, outcome)
 }
@@ -169,7 +175,7 @@ func (r *Reader) readThrough(pages *cache.Pages, queries []kv.Query) (results []
 	}
 	for {
 		queryCount, weight := r.tables.measurePart(queries)
-		part, err := r.readPart(pages, queries[:queryCount], r.newPermit(queryCount, weight))
+		part, err := r.readPart(pages, queries[:queryCount], r.newPermit(queryCount, weight+len(r.chunks.readAhead)*mvcc.LastChunksBytes))
 		if err == nil && r.Purpose == ForRead && weight > maxSmallPartWeight {
 			err = r.chargeResults(part)
 		} else if r.Purpose == ForWrite {
@@ -195,10 +201,11 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 	defer permit.release()
 	defer r.addWaitTime(time.Now())
 	store, queryCount := r.tables.store, len(queries)
-	ctx := store.GetReadContext()
+	// Without a cache, the chunks of a recent write would usually be read twice.
+	ctx, hasOldChunks := store.GetReadContext(), r.tables.chunks != nil
 	for attempt := 0; ; attempt++ {
 		// The version is chosen before the capture, so the tables have nothing newer than the patches.
-		view, regionID := overlay.View{Version: r.chooseVersion(queries)}, uint64(0)
+		view, regionID := overlay.View{Version: r.chooseVersion(queries, hasOldChunks)}, uint64(0)
 		if r.region != nil {
 			view, regionID = r.region.overlay.Capture(queries, view.Version), r.region.id
 		}
@@ -219,11 +226,13 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 			if refusal != nil {
 				return nil, refusal
 			}
-			results, err := r.readWithPermit(ctx, &permit, view.Version, queries)
-			if err == nil && pageKey != nil {
+			results, err := r.readWithPermit(ctx, &permit, view.Version, r.takeReadAhead(queries))
+			if err != nil {
+				return nil, err
+			} else if pageKey != nil {
 				pages.Put(pageKey, results[0])
 			}
-			return results, err
+			return r.keepReadAhead(results, len(queries)), nil
 		}
 		results, err := commitlog.ReadPatched(func(queries []kv.Query) ([]kv.Result, error) {
 			if r.region == nil {
@@ -242,24 +251,41 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 			continue
 		case refusal != nil:
 			return nil, refusal
+		case err == nil && hasOldChunks && lacksChunk(queries, results):
+			hasOldChunks = false
+			continue
 		case err == nil:
 			return results, nil
 		case errors.Is(err, mvcc.ErrCorrupt):
 			return nil, cmp.Or(store.CheckLease(), err)
-		case !kv.IsRetryable(err) || fencedstore.Backoff.Sleep(ctx, attempt) != nil:
-			return nil, store.TranslateReadError(err)
 		}
-		if err := store.RefreshVersion(r.request); err != nil {
+		if err := r.prepareRetry(ctx, attempt, err); err != nil {
 			return nil, err
-		}
-		if errors.Is(err, kv.ErrTooOld) {
-			store.Versions.Applied.Raise(store.Versions.Latest.Load())
 		}
 	}
 }
 
-func (r *Reader) chooseVersion(queries []kv.Query) kv.Version {
-	isUnlogged := func(query kv.Query) bool { return mvcc.GetTableClass(query.Begin) == mvcc.DirectClass }
+// prepareRetry returns nil once a store read that failed with readErr can run again.
+func (r *Reader) prepareRetry(ctx context.Context, attempt int, readErr error) error {
+	defer scheduler.BeginWait(r.request, scheduler.WaitStoreRead).End()
+	store := r.tables.store
+	if !kv.IsRetryable(readErr) || fencedstore.Backoff.Sleep(ctx, attempt) != nil {
+		return store.TranslateReadError(readErr)
+	}
+	if err := store.RefreshVersion(r.request); err != nil {
+		return err
+	}
+	if errors.Is(readErr, kv.ErrTooOld) {
+		store.Versions.Applied.Raise(store.Versions.Latest.Load())
+	}
+	return nil
+}
+
+// chooseVersion prefers a version for which storage need not wait. hasOldChunks assumes that this has the chunks among queries.
+func (r *Reader) chooseVersion(queries []kv.Query, hasOldChunks bool) kv.Version {
+	isUnlogged := func(query kv.Query) bool {
+		return mvcc.GetTableClass(query.Begin) == mvcc.DirectClass && (!hasOldChunks || !isChunkRead(&query))
+	}
 	if r.region == nil || r.ReadsLatest || slices.ContainsFunc(queries, isUnlogged) {
 		return r.tables.store.Versions.Latest.Load()
 	}

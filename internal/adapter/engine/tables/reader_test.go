@@ -3,6 +3,7 @@ package tables
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -66,7 +67,8 @@ func runWithRows(t *testing.T, rowCount, headBytes int, test func(t *testing.T, 
 		tables := New(store, Config{CacheBytes: 1})
 		defer tables.Close()
 		region := tables.OpenRegion(mvcc.Bounds{}, &overlay.Overlay{})
-		require.NoError(t, region.LoadManifests(nil))
+		firstPages, err := region.tables.ReadStore(AppendManifestQueries(nil, []*Region{region}))
+		require.NoError(t, errors.Join(err, region.tables.LoadManifests([]*Region{region}, firstPages)[0]))
 		test(t, &fixture{Region: region, t: t, db: db})
 	})
 }
@@ -95,7 +97,7 @@ func loadAbsentKeys(reader *Reader, prefix string, keyCount int) error {
 
 func TestHeldPagesAreBounded(t *testing.T) {
 	runWithRows(t, 100, 4000, func(t *testing.T, f *fixture) {
-		f.tables.readBudget.heldBytes.Store(maxHeldBytes + 1)
+		f.tables.readBudget.heldBytes.Add(nil, maxHeldBytes+1)
 		_, err := readRows(f.newReader(ForRead), 0, 100)
 		require.ErrorIs(t, err, replybudget.ErrExhausted)
 		_, err = readRows(f.newReader(ForRead), 0, 10)
@@ -120,6 +122,28 @@ func TestReadOfFewRowsDoesNotWaitBehindLargeReads(t *testing.T) {
 		_, err = readRows(reader, DefaultPageRows, 2*DefaultPageRows)
 		require.ErrorIs(t, err, fencedstore.ErrUnavailable)
 	})
+}
+
+func TestOnlyWaitsOfSmallReadsAreReadDelay(t *testing.T) {
+	for keyCount, expectedDelay := range map[int]time.Duration{1: time.Second, 100: 0} {
+		runWithRows(t, 0, 0, func(t *testing.T, f *fixture) {
+			budget, weight := f.tables.readBudget, int64(keyCount*minQueryWeight)
+			require.True(t, budget.smallReads.TryAcquire(smallPoolWeight) && budget.overflowReads.TryAcquire(smallPoolWeight) &&
+				budget.mediumReads.TryAcquire(largePoolWeight))
+			var readers sync.WaitGroup
+			for range 3 {
+				readers.Go(func() { _ = loadAbsentKeys(f.newReader(ForRead), "dead", keyCount) })
+			}
+			time.Sleep(time.Second)
+			budget.overflowReads.Release(weight)
+			budget.mediumReads.Release(weight)
+			synctest.Wait()
+			require.Zero(t, f.tables.TakeReadDelay())
+			require.Equal(t, expectedDelay, f.tables.TakeReadDelay())
+			readers.Wait()
+			require.Zero(t, f.tables.TakeReadDelay())
+		})
+	}
 }
 
 func TestStalledWritesCauseNoRefusalOfReadsInTheirRegion(t *testing.T) {

@@ -20,9 +20,14 @@ func (r *Reader) getCacheScope() cache.Scope {
 }
 
 // LoadRows completes states with at most one batch of point reads. A state without a lock gets its
-// lock and its head from one snapshot. With needsHeads, the other states get their heads too.
+// lock and its head from one snapshot, unless it is latched. With needsHeads, the other states get their heads too.
 // areLikelyNew means that the keys probably have no rows.
 func (r *Reader) LoadRows(states []*mvcc.KeyState, needsHeads, areLikelyNew bool) error {
+	if r.Purpose == ForWrite {
+		if err := r.loadLockSpan(states); err != nil {
+			return err
+		}
+	}
 	var queries []kv.Query
 	var missing []*mvcc.KeyState
 	for position, state := range states {
@@ -82,8 +87,9 @@ func (r *Reader) fillCache(state *mvcc.KeyState, head []byte, position uint64) {
 func (r *Reader) loadFromStore(states []*mvcc.KeyState, queries []kv.Query, expectsEmptySpan bool) error {
 	r.cacheMissCount += len(states)
 	position, version := r.tables.publishedCount.Load(), r.tables.store.Versions.Latest.Load()
+	r.planReadAhead(states)
 	results, err := r.readRecords(queries, expectsEmptySpan)
-	if err != nil {
+	if r.endReadAhead(); err != nil {
 		return err
 	}
 	takeValue := func() (value []byte, replaced *undolog.Record, err error) {
@@ -132,4 +138,5 @@ func (r *Reader) CountLookups() {
 	addCount(filterHits, r.filterHitCount)
 	addCount(cacheHits, r.cacheHitCount)
 	addCount(cacheMisses, r.cacheMissCount)
+	r.recordChunkUse()
 }

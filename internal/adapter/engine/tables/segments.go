@@ -2,11 +2,13 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -15,31 +17,69 @@ import (
 func (r *Region) GetDirectory() *packed.Directory { return r.directory }
 
 // AppendManifestQueries appends the queries whose results LoadManifests takes.
-func (r *Region) AppendManifestQueries(queries []kv.Query) []kv.Query {
-	return packed.AppendManifestQueries(queries, r.directory.GetRanges())
+func AppendManifestQueries(queries []kv.Query, regions []*Region) []kv.Query {
+	for _, r := range regions {
+		queries = packed.AppendManifestQueries(queries, r.directory.GetRanges())
+	}
+	return append(queries, newRunProbes(regions).Queries...)
 }
 
-// LoadManifests loads the directory, unless it is loaded. The manifests cannot change before that. firstPages may be nil.
-func (r *Region) LoadManifests(firstPages []kv.Result) error {
-	if r.directory.IsLoaded() {
-		return nil
+func newRunProbes(regions []*Region) mvcc.RunProbes {
+	ranges := make([][]kv.Range, len(regions))
+	for index, r := range regions {
+		ranges[index] = r.directory.GetRanges()
 	}
+	return mvcc.NewRunProbes(ranges)
+}
+
+// LoadManifests loads the directories that are not loaded, and returns an error or nil for each region. The manifests
+// cannot change before that. firstPages starts with the results of AppendManifestQueries.
+func (t *Tables) LoadManifests(regions []*Region, firstPages []kv.Result) []error {
+	errs, manifests, gaps := make([]error, len(regions)), make([][]*segment.Manifest, len(regions)), make([][]kv.Range, len(regions))
+	for index, r := range regions {
+		ranges := r.directory.GetRanges()
+		if !r.directory.IsLoaded() {
+			if manifests[index], errs[index] = r.readManifests(firstPages[:len(ranges)]); errs[index] == nil {
+				gaps[index] = segment.ListGaps(manifests[index], ranges)
+			}
+		}
+		firstPages = firstPages[len(ranges):]
+	}
+	store := t.NewBackgroundReader(t.store.Lifetime)
+	suspectGaps, err := newRunProbes(regions).SelectGaps(store, firstPages, gaps)
+	for index, r := range regions {
+		if errs[index] = cmp.Or(errs[index], err); errs[index] == nil {
+			errs[index] = mvcc.VerifyRunsAreStaged(store, suspectGaps[index])
+		}
+		if errs[index] == nil {
+			r.directory.Load(manifests[index])
+		}
+	}
+	return errs
+}
+
+func (r *Region) readManifests(firstPages []kv.Result) ([]*segment.Manifest, error) {
 	layout := packed.Layout{Ranges: r.directory.GetRanges()}
 	manifests, err := packed.ReadRegionManifests(r.tables.ReadStore, layout.Ranges, firstPages)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, manifest := range manifests {
 		if bytes.Compare(manifest.Keys.End, layout.FindRange(manifest.Keys.Begin).End) > 0 {
-			return fmt.Errorf("%w: the segment at %x extends past its region", mvcc.ErrCorrupt, manifest.Keys.Begin)
+			return nil, fmt.Errorf("%w: the segment at %x extends past its region", mvcc.ErrCorrupt, manifest.Keys.Begin)
 		}
 	}
-	r.directory.Load(manifests)
-	return nil
+	return manifests, nil
 }
 
 // BeforeLongMerge implements packed.Observer. It keeps such work off the event loop.
 func (r *Reader) BeforeLongMerge(rowCount int) { scheduler.AddRows(r.request, rowCount) }
+
+// OnFetch implements packed.Observer.
+func (r *Reader) OnFetch(indexCount, blockCount int) {
+	addCount(indexReads, indexCount)
+	addCount(blockReads, blockCount)
+}
 
 // ScanRuns is packed.ScanRuns at the latest version. The rows stay valid after visit returns.
 func (r *Region) ScanRuns(runs []sortedrun.Run, keys kv.Range, visit func(key, value []byte) error) error {

@@ -44,7 +44,11 @@ func (r *Reader) tryAcquirePermit(permit *readPermit) bool {
 }
 
 // readWithPermit requires that permit is held.
-func (r *Reader) readWithPermit(ctx context.Context, permit *readPermit, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+func (r *Reader) readWithPermit(ctx context.Context, permit *readPermit, version kv.Version, queries []kv.Query) (results []kv.Result, err error) {
+	if budget := r.tables.readBudget; permit.pool == budget.smallReads || permit.pool == budget.overflowReads {
+		startTime := r.tables.readQueues.beginRead()
+		defer func() { r.tables.readQueues.endRead(startTime, err) }()
+	}
 	readContext := ctx
 	if r.isInSharedPool(permit) {
 		var cancel context.CancelFunc
@@ -53,7 +57,7 @@ func (r *Reader) readWithPermit(ctx context.Context, permit *readPermit, version
 	} else if !r.tables.readBudget.isStalledPool(permit.pool) {
 		return r.callStore(ctx, version, queries)
 	}
-	results, err := r.callStore(readContext, version, queries)
+	results, err = r.callStore(readContext, version, queries)
 	if err != nil && errors.Is(readContext.Err(), context.DeadlineExceeded) {
 		if r.region.lastStallTime.Store(new(time.Now())); ctx.Err() == nil {
 			return nil, errReadStalled

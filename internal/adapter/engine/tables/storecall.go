@@ -13,6 +13,7 @@ const bytesPerRow = 512
 
 // callStore is kv.DB.Read. A command on a loop is suspended meanwhile. After an error it is detached, because its retry sleeps.
 func (r *Reader) callStore(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	defer scheduler.BeginWait(r.request, scheduler.WaitStoreRead).End()
 	if scheduler.GetLoop(r.request) == nil {
 		return r.tables.store.DB.Read(ctx, version, queries)
 	}

@@ -16,14 +16,16 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/engine/overlay"
 	"github.com/parvane/kvbridge/internal/adapter/engine/undolog"
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
+	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// The divisors size the caches of blocks and of scans outside segments relative to that of heads.
+// The divisors size the caches of chunks and of scans outside segments relative to those of heads and of blocks.
 const (
-	blockCacheDivisor = 2
+	chunkCacheDivisor = 2
 	pageCacheDivisor  = 8
 )
 
@@ -34,15 +36,20 @@ type Config struct {
 
 // Tables holds the caches and the budgets that the regions of one incarnation share.
 type Tables struct {
+	// MaxCollectedTS is the result of engine.Engine.GetMaxCollectedTS.
+	MaxCollectedTS atomicmax.Value[uint64]
+
 	store        *fencedstore.Store
 	config       Config
 	hashSeed     maphash.Seed
 	heads        *cache.Heads
 	pages        *cache.Pages
 	blocks       *packed.Cache
+	chunks       *cache.Chunks
 	filterBudget filterBudget
-	undoBudget   undolog.Budget
+	undoBudget   memory.Account
 	readBudget   *readBudget
+	readQueues   readQueues
 	// publishedCount counts the writes of records that have reached an overlay or the tables.
 	publishedCount atomic.Uint64
 	// lastID numbers regions and cache epochs.
@@ -53,8 +60,8 @@ type Tables struct {
 func New(store *fencedstore.Store, config Config) *Tables {
 	t := &Tables{store: store, config: config, hashSeed: maphash.MakeSeed(), readBudget: newReadBudget(),
 		heads: cache.New(config.CacheBytes), pages: cache.NewPages((config.CacheBytes + pageCacheDivisor - 1) / pageCacheDivisor)}
-	t.blocks = packed.NewCache(config.CacheBytes / blockCacheDivisor)
-	t.undoBudget.LimitBytes, t.filterBudget.limitBytes = maxUndoBytes, int64(config.CacheBytes/filterBudgetDivisor)
+	t.blocks, t.chunks = packed.NewCache(config.CacheBytes), cache.NewChunks(config.CacheBytes/chunkCacheDivisor)
+	t.undoBudget.Capacity, t.filterBudget.limitBytes = maxUndoBytes, int64(config.CacheBytes/filterBudgetDivisor)
 	return t
 }
 
@@ -62,6 +69,7 @@ func New(store *fencedstore.Store, config Config) *Tables {
 func (t *Tables) Close() {
 	t.heads.Close()
 	t.pages.Close()
+	t.chunks.Close()
 }
 
 // Usage is the memory of the key filters, of the results that reads hold, and of the undo logs.
@@ -71,7 +79,7 @@ type Usage struct {
 
 // GetUsage returns the memory in use outside the caches.
 func (t *Tables) GetUsage() Usage {
-	return Usage{t.filterBudget.usedBytes.Load(), t.readBudget.heldBytes.Load(), t.undoBudget.GetUsedBytes()}
+	return Usage{t.filterBudget.usedBytes.Load(), t.readBudget.heldBytes.GetUsed(), t.undoBudget.GetUsed()}
 }
 
 // NewBackgroundReader returns a reader that applies no overlay and unpacks no rows. Of its methods, only ReadStore may be called.
@@ -104,6 +112,8 @@ type Region struct {
 	isFinal      atomic.Bool
 	// lastStallTime is when a large read of the region last timed out, or nil.
 	lastStallTime atomic.Pointer[time.Time]
+	// readAheadScore decides whether cold reads of heads also fetch chunks.
+	readAheadScore atomic.Int32
 }
 
 // OpenRegion returns a region with nothing cached. logged holds its writes that the store's tables may lack.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -23,17 +24,6 @@ const (
 
 // ErrOverflow means that a snapshot's records were dropped because they exceeded the Budget.
 var ErrOverflow = errors.New("writes during the read exceeded the memory for undo records")
-
-// Budget bounds the records of all logs that share it.
-type Budget struct {
-	LimitBytes int64
-	usedBytes  atomic.Int64
-}
-
-// GetUsedBytes returns the estimated memory of the records.
-func (b *Budget) GetUsedBytes() int64 {
-	return b.usedBytes.Load()
-}
 
 // Record is the head or the lock that StoreKey had before a write. Both are nil if it was absent.
 type Record struct {
@@ -77,7 +67,7 @@ func (c *chain) findRecord(epoch uint64) *Record {
 // Log holds, for each open Snapshot, the first record of each key that was written after
 // it. It is empty without snapshots, and safe for concurrent use.
 type Log struct {
-	Budget        *Budget
+	Budget        *memory.Account
 	snapshotCount atomic.Int64
 
 	mutex     sync.Mutex
@@ -135,9 +125,9 @@ func (l *Log) AddWrite(records []Record) {
 		// The head must not pin the store reply that it is part of.
 		record.Head = bytes.Clone(record.Head)
 		c.entries, newest.chains = append(c.entries, chainEntry{newest.epoch, &record}), append(newest.chains, c)
-		l.Budget.usedBytes.Add(record.estimateBytes())
+		l.Budget.Add(nil, record.estimateBytes())
 	}
-	for l.Budget.usedBytes.Load() > l.Budget.LimitBytes && l.snapshots.Len() > 0 {
+	for l.Budget.GetFree(l.Budget.GetUsed()) < 0 && l.snapshots.Len() > 0 {
 		l.removeSnapshot(l.snapshots.Front().Value.(*Snapshot))
 	}
 }
@@ -162,7 +152,7 @@ func (l *Log) removeSnapshot(s *Snapshot) {
 			previous.chains = append(previous.chains, c)
 			continue
 		}
-		l.Budget.usedBytes.Add(-c.entries[index].record.estimateBytes())
+		l.Budget.Release(nil, c.entries[index].record.estimateBytes())
 		if c.entries = slices.Delete(c.entries, index, index+1); len(c.entries) == 0 && l.snapshots.Len() > 1 {
 			l.chains.Delete(c)
 		}

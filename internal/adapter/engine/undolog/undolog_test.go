@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -16,7 +17,7 @@ func TestSnapshotsKeepTheirStateInAnyOrderOfClosing(t *testing.T) {
 		*Snapshot
 		expected [keyCount]byte
 	}
-	random, log := rand.New(rand.NewPCG(1, 2)), &Log{Budget: &Budget{LimitBytes: 1 << 30}}
+	random, log := rand.New(rand.NewPCG(1, 2)), &Log{Budget: &memory.Account{Capacity: 1 << 30}}
 	var current [keyCount]byte
 	var readers []reader
 	for range 5000 {
@@ -41,12 +42,12 @@ func TestSnapshotsKeepTheirStateInAnyOrderOfClosing(t *testing.T) {
 			}
 			require.Equal(t, r.expected, actual)
 		}
-		require.LessOrEqual(t, log.Budget.GetUsedBytes(), int64(len(readers)*keyCount*(recordOverheadBytes+2)))
+		require.LessOrEqual(t, log.Budget.GetUsed(), int64(len(readers)*keyCount*(recordOverheadBytes+2)))
 	}
 }
 
 func TestOverflowEndsTheOldestSnapshotFirst(t *testing.T) {
-	log := &Log{Budget: &Budget{LimitBytes: 2 * recordOverheadBytes}}
+	log := &Log{Budget: &memory.Account{Capacity: 2 * recordOverheadBytes}}
 	older := log.OpenSnapshot()
 	log.AddWrite([]Record{{StoreKey: []byte("a")}})
 	newer := log.OpenSnapshot()
@@ -58,5 +59,5 @@ func TestOverflowEndsTheOldestSnapshotFirst(t *testing.T) {
 	require.Equal(t, "old", string(record.Head))
 	older.Close()
 	newer.Close()
-	require.Zero(t, log.Budget.GetUsedBytes())
+	require.Zero(t, log.Budget.GetUsed())
 }

@@ -103,7 +103,7 @@ func (r *RegionLog) completeCheckpointStep(step *checkpointStep, version kv.Vers
 		r.dirtyElement = nil
 	} else {
 		log.dirtyRegions.MoveToBack(r.dirtyElement)
-		r.dirtySequence, r.dirtyTime = state.nextFloor, state.startTime
+		r.dirtySequence, r.dirtyTime = max(r.dirtySequence, log.getMinSourceSequence(state.nextFloor)), state.startTime
 	}
 	*state = checkpointState{floor: state.nextFloor, version: version}
 }

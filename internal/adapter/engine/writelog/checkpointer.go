@@ -23,7 +23,10 @@ const (
 	// minSweepBytes is the least size that the checkpointer assumes for a sweep.
 	minSweepBytes = 1 << 20
 	// maxConcurrentPreparations bounds the regions that read and merge their runs at once.
-	maxConcurrentPreparations = 8
+	maxConcurrentPreparations = 16
+	// catchUpStepCount is the size of a round in steps once the log exceeds Config.LogBytes. A round lasts for all serial
+	// reads and commits of its longest merge, so on a distant store one step cannot keep up. See journal/full-size-after-the-redesigns.md.
+	catchUpStepCount = 8
 )
 
 // checkpointer sweeps over the dirty regions, oldest first, at an even rate. One sweep
@@ -35,6 +38,8 @@ type checkpointer struct {
 	lastSequence uint64
 	// creditBytes is how much the checkpointer is behind its rate.
 	creditBytes float64
+	// maxRoundBytes bounds the mutations of the next round.
+	maxRoundBytes int
 	// expiries lists the finished checkpoints whose mutations are still in an overlay.
 	expiries []overlayExpiry
 }
@@ -106,8 +111,11 @@ func (c *checkpointer) addCredit(now time.Time, elapsed time.Duration) (isDirty 
 	length, delay := float64(l.nextSequence-oldest.dirtySequence), l.config.CheckpointDelay.Seconds()
 	fill := max(length/float64(l.config.LogBytes), now.Sub(oldest.dirtyTime).Seconds()/delay)
 	c.creditBytes += max(loggedBytes, max(length, minSweepBytes)*elapsed.Seconds()/delay) * math.Pow(fill, 4)
-	if c.creditBytes = min(c.creditBytes, 2*float64(l.stepBytes)); l.truncatedForBulk.Load() != nil {
-		c.creditBytes = max(c.creditBytes, float64(l.stepBytes))
+	if c.maxRoundBytes = l.stepBytes; length > float64(l.config.LogBytes) {
+		c.maxRoundBytes *= catchUpStepCount
+	}
+	if c.creditBytes = min(c.creditBytes, 2*float64(c.maxRoundBytes)); l.truncatedForBulk.Load() != nil {
+		c.creditBytes = max(c.creditBytes, float64(c.maxRoundBytes))
 	}
 	return true
 }
@@ -126,7 +134,7 @@ func (c *checkpointer) listOldestRegions(maxCount int) (regions []*RegionLog) {
 // runRound spends the credit on one step of each of the oldest regions, and waits for their commit.
 func (c *checkpointer) runRound() error {
 	l := c.log
-	budgetBytes := min(int(c.creditBytes), l.stepBytes)
+	budgetBytes := min(int(c.creditBytes), c.maxRoundBytes)
 	var requests []groupcommit.Request
 	var commits sync.WaitGroup
 	var mutex sync.Mutex
@@ -142,8 +150,8 @@ func (c *checkpointer) runRound() error {
 			r.checkpointMutex.Release(1)
 			continue
 		}
-		maxBytes := budgetBytes
-		budgetBytes -= floorEntryBytes + int(r.remainingBytes.Load())
+		maxBytes := min(budgetBytes, l.stepBytes)
+		budgetBytes -= min(floorEntryBytes+int(r.remainingBytes.Load()), maxBytes)
 		preparations.Go(func() error {
 			step, err := r.prepareCheckpointStep(maxBytes, math.MaxInt64)
 			if err != nil {

@@ -43,7 +43,7 @@ func (l *Log) newCommitQueue(events *eventqueue.Queue, priority kv.Priority, slo
 			WriteConflicts: []kv.Range{marker},
 		}}
 		if slots[index] = s.startOnGoroutine; events == l.store.Events {
-			slots[index] = s.startOnLoop
+			slots[index], s.commit.ThrottleQueue = s.startOnLoop, &l.throttleQueue
 		}
 	}
 	return groupcommit.NewQueue(groupcommit.Config{
@@ -104,7 +104,10 @@ func (s *slot) encodeGroup(group []groupcommit.Request) error {
 // finishCommit returns err, the settled outcome.
 func (s *slot) finishCommit(err error) error {
 	clear(s.commit.Mutations)
-	commitSeconds.Observe(time.Since(s.startTime).Seconds())
+	latency := time.Since(s.startTime)
+	if commitSeconds.Observe(latency.Seconds()); err == nil {
+		s.log.baseLatency.addSample(s.startTime, latency)
+	}
 	return err
 }
 

@@ -22,7 +22,9 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/eventqueue"
+	"github.com/parvane/kvbridge/internal/base/queuedelay"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -79,8 +81,10 @@ type Log struct {
 	stepBytes, valueBytes int
 	queues                [queueCount]*groupcommit.Queue
 	slotCount             int
-	revoked               revokedLogs
-	lastRegionID          atomic.Uint64
+	// throttleQueue is the kv.Commit.ThrottleQueue of the Foreground slots.
+	throttleQueue queuedelay.Meter
+	revoked       revokedLogs
+	lastRegionID  atomic.Uint64
 	// expeditesCheckpoints is set by ExpediteCheckpoints.
 	expeditesCheckpoints atomic.Bool
 	// started is resolved with the commit of the log's first header.
@@ -90,11 +94,13 @@ type Log struct {
 	truncated, truncatedForBulk atomic.Pointer[future.Future]
 	// hasWork wakes the idle checkpointer.
 	hasWork chan struct{}
+	// baseLatency has the durations of successful commits.
+	baseLatency minLatency
 
 	mutex        sync.Mutex
 	nextSequence uint64
-	// floor is the stored commitlog.Header.Floor.
-	floor uint64
+	// floor and settled are those of the stored commitlog.Header.
+	floor, settled uint64
 	// dirtyRegions holds each *RegionLog with entries that the tables lack, oldest first.
 	dirtyRegions list.List
 	witnesses    witnessState
@@ -142,6 +148,11 @@ func (l *Log) ExpediteWrites() {
 	l.queues[Foreground].Expedite()
 }
 
+// TakeCommitDelay returns the standing delay of foreground writes before a commit slot or the store's throttle.
+func (l *Log) TakeCommitDelay() time.Duration {
+	return max(l.queues[Foreground].SlotQueue.TakeDelay(), l.throttleQueue.TakeDelay())
+}
+
 // CommitUnlogged commits step as bulk work, past the log and the overlays.
 func (l *Log) CommitUnlogged(step mvcc.Step) error {
 	_, err := l.queues[Bulk].Commit(step)
@@ -174,6 +185,7 @@ func (l *Log) WaitForSpace(ctx context.Context, isBulk bool) error {
 		return nil
 	}
 	logFullWaits.Inc()
+	defer scheduler.BeginWait(ctx, scheduler.WaitCommit).End()
 	limited, cancel := context.WithTimeout(ctx, l.store.ReadTimeout)
 	defer cancel()
 	err := l.store.Wait(limited, truncated)
@@ -204,7 +216,7 @@ func (l *Log) computeHeader() commitlog.Header {
 // truncateLog removes the records that no replay needs. One goroutine calls it at a time.
 func (l *Log) truncateLog(queue Queue) error {
 	header := l.computeHeader()
-	if header.Floor == l.floor && header.NeedsWitnesses == l.witnesses.isAnnounced {
+	if header.Floor == l.floor && header.Settled < l.settled+maxSettledLagBytes && header.NeedsWitnesses == l.witnesses.isAnnounced {
 		return nil
 	}
 	if _, err := l.queues[queue].Commit(commitlog.Truncate(header, l.floor)); err != nil {
@@ -212,7 +224,7 @@ func (l *Log) truncateLog(queue Queue) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.floor, l.witnesses.isAnnounced = header.Floor, header.NeedsWitnesses
+	l.floor, l.settled, l.witnesses.isAnnounced = header.Floor, header.Settled, header.NeedsWitnesses
 	l.updateBackPressure()
 	return nil
 }

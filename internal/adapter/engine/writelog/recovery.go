@@ -28,6 +28,8 @@ import (
 type revokedLogs struct {
 	mutex sync.Mutex
 	logs  map[uint64]*RevokedLog
+	// prefetched maps an incarnation to its *prefetchedLog.
+	prefetched sync.Map
 	// blockedTruncation is the value of Log.truncated at which the store last refused a write.
 	blockedTruncation atomic.Pointer[future.Future]
 }
@@ -96,6 +98,7 @@ func (l *Log) forgetLogs(matches func(incarnation uint64) bool) {
 // result therefore check afterwards that its header still exists.
 func (l *Log) readRevokedLog(revoked *RevokedLog) error {
 	defer prometheus.NewTimer(logReadSeconds).ObserveDuration()
+	stored := l.takePrefetchedLog(revoked.incarnation)
 	// The log is final at any version after the revocation.
 	if err := l.store.RefreshVersion(l.store.Lifetime); err != nil {
 		return err
@@ -104,17 +107,16 @@ func (l *Log) readRevokedLog(revoked *RevokedLog) error {
 	if !isFound {
 		return err
 	}
-	var stored commitlog.Log
-	if err := l.updateLogCopy(&stored, header); err != nil {
+	if err := l.updateLogCopy(stored, header); err != nil {
 		return err
 	}
 	if header.NeedsWitnesses {
-		revoked.unrecovered = &stored
+		revoked.unrecovered = stored
 		if revoked.registeredKeys, err = commitlog.ReadRegisteredRegions(l.config.ReadStore, revoked.incarnation); err != nil {
 			return err
 		}
 	}
-	return revoked.setStreams(&stored)
+	return revoked.setStreams(stored)
 }
 
 // updateLogCopy reads each page at its own version, so the log's deletion can remove the

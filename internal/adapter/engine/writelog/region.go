@@ -31,7 +31,7 @@ type RegionLog struct {
 	isRegistered atomic.Bool
 
 	// Log.mutex guards these. dirtyElement is nil while the tables hold every
-	// entry; otherwise they hold those below dirtySequence.
+	// entry; otherwise they hold those below dirtySequence, and no live entry refers to those.
 	dirtyElement  *list.Element
 	dirtySequence uint64
 	dirtyTime     time.Time
@@ -84,6 +84,9 @@ func (r *RegionLog) route(step mvcc.Step) groupcommit.Request {
 		return request
 	}
 	request.Step, request.Entry = direct, commitlog.Entry{Stream: r.id, Mutations: logged}
+	if r.log.config.GetFormat().Version >= mvcc.FormatVersion3 {
+		request.Entry.References = r.overlay.FindReferences(logged)
+	}
 	r.assignSequence(&request.Entry, request.Bytes-direct.Size())
 	r.addRegistration(&request)
 	return request
@@ -112,7 +115,16 @@ func (r *RegionLog) assignSequence(entry *commitlog.Entry, byteCount int) {
 		default:
 		}
 	}
+	// The log may have been truncated up to dirtySequence, which a checkpoint raises only to getMinSourceSequence.
+	minSequence := max(r.dirtySequence, log.getMinSourceSequence(entry.Sequence))
+	entry.References = slices.DeleteFunc(entry.References, func(reference commitlog.Reference) bool { return reference.SourceSequence < minSequence })
 	r.log.updateBackPressure()
+}
+
+// getMinSourceSequence returns the oldest entry to which those from sequence on can refer.
+func (l *Log) getMinSourceSequence(sequence uint64) uint64 {
+	const referenceWindowDivisor = 32
+	return sequence - min(sequence, uint64(l.config.LogBytes/referenceWindowDivisor))
 }
 
 // publish makes a durable request visible to reads of the tables.

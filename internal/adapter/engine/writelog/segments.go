@@ -29,7 +29,7 @@ func (read storeReader) ReadStore(queries []kv.Query) ([]kv.Result, error) { ret
 // newChange requires checkpointMutex until completeChange.
 func (r *RegionLog) newChange() *packer.Change {
 	config := &r.log.config
-	layout := packed.Layout{Ranges: r.directory.GetRanges(), Manifests: r.directory.GetManifests()}
+	layout := packed.Layout{Ranges: r.directory.GetRanges(), Manifests: r.directory.GetManifests(), IsPacked: r.directory.IsPacked()}
 	region := packer.Region{Layout: layout, Span: r.bounds.GetSpan(mvcc.Transactional), Store: storeReader(config.ReadStore), ScanRuns: r.scanRuns}
 	return packer.NewChange(config.Packing, config.GetFormat(), region)
 }
@@ -159,6 +159,11 @@ func (r *RegionLog) PackPlainHeads() (hasPacked bool, err error) {
 	return r.changeTables(background, (*packer.Change).PackPlainKeys)
 }
 
+// JoinSegments joins some small segments, and reports whether there were any. The region must have no plain key.
+func (r *RegionLog) JoinSegments() (hasJoined bool, err error) {
+	return r.changeTables(background, func(change *packer.Change) error { return change.JoinSegments(r.log.stepBytes / 4) })
+}
+
 // ClearSpan atomically removes all data of span. The caller holds the latches of all keys, and has called Flush.
 func (r *RegionLog) ClearSpan(keyspace mvcc.Keyspace, span mvcc.Span) error {
 	ranges := mvcc.PackableRanges(keyspace, span)
@@ -178,6 +183,20 @@ func (r *RegionLog) AddSegments(keys kv.Range, manifests []*segment.Manifest, ex
 		change.ReplaceSegments(keys, manifests)
 		change.AddMutations(extra...)
 	})
+}
+
+// AddHeads writes ascending heads to the tables as a checkpoint does, in any number of commits.
+// The caller holds the latches of their keys, and has called Flush.
+func (r *RegionLog) AddHeads(heads []kv.Mutation) (err error) {
+	budget := packer.Budget{MutationBytes: r.log.stepBytes / 2, CommitBytes: r.log.stepBytes / 2, MergeBytes: maxFlushMergeBytes}
+	for count := 0; len(heads) > 0 && err == nil; heads = heads[count:] {
+		count = 0
+		_, err = r.changeTables(Bulk, func(change *packer.Change) (err error) {
+			count, err = change.AddCheckpoint(heads, budget)
+			return err
+		})
+	}
+	return err
 }
 
 // replaceKeys commits the change that build makes at a time when no segment spans a bound of the ascending ranges.

@@ -29,8 +29,9 @@ type Witnesses interface {
 	// IsAvailable reports whether a majority is likely to acknowledge an entry.
 	IsAvailable() bool
 	// ShouldAppend reports whether the next entry's earlier answer is worth the witnesses' cost.
+	// isUrgent means that other transactions probably wait for the entry, so that its batch should not.
 	// isOnlyWrite means that no client waits for a store commit.
-	ShouldAppend(grantsLock, isOnlyWrite bool) bool
+	ShouldAppend(isUrgent, isOnlyWrite bool) bool
 	// Append queues an entry for Flush. onDurable is called at most once, when any
 	// later Recover is certain to return the entry. It does not block.
 	Append(sequence uint64, entry []byte, onDurable func())
@@ -64,8 +65,8 @@ type witnessState struct {
 }
 
 // reserveWitnesses reports whether an entry of byteCount may be sent to the witnesses.
-func (l *Log) reserveWitnesses(byteCount int, grantsLock bool) bool {
-	if l.config.Witnesses == nil || byteCount > maxWitnessedEntryBytes || !l.config.Witnesses.ShouldAppend(grantsLock, !l.queues[Foreground].HasAwaitedRequests()) {
+func (l *Log) reserveWitnesses(byteCount int, isUrgent bool) bool {
+	if l.config.Witnesses == nil || byteCount > maxWitnessedEntryBytes || !l.config.Witnesses.ShouldAppend(isUrgent, !l.queues[Foreground].HasAwaitedRequests()) {
 		return false
 	}
 	l.mutex.Lock()

@@ -37,7 +37,7 @@ type WriteOptions struct {
 	// IsDeferrable means that no client waits for a foreground write, which can then share a later commit.
 	IsDeferrable    bool
 	Acknowledgement Acknowledgement
-	// GrantsLock is passed to Witnesses.ShouldAppend.
+	// GrantsLock makes the write urgent for the witnesses, as SkipsCommitInterval does.
 	GrantsLock bool
 	// Updates are the changes that the plan encodes.
 	Updates []mvcc.KeyUpdate
@@ -131,13 +131,13 @@ func (w *Write) acknowledgeBeforeCommit(options *WriteOptions) {
 		w.publishEarly()
 		return
 	}
-	if w.isWitnessed = log.reserveWitnesses(request.Bytes, options.GrantsLock); !w.isWitnessed {
+	if w.isWitnessed = log.reserveWitnesses(request.Bytes, options.GrantsLock || options.SkipsCommitInterval); !w.isWitnessed {
 		return
 	}
 	if options.Acknowledgement == AsLockGrant {
 		w.grant = &LockGrant{updates: options.Updates, write: w}
 	} else {
-		// The prewrite needs the interval's one early commit, and takes this entry with it.
+		// The prewrite needs the early commits, and takes this entry with it.
 		request.SkipsCommitInterval, request.IsDeferrable = false, true
 	}
 	log.config.Witnesses.Append(request.Entry.Sequence, request.Entry.Append(make([]byte, 0, request.Bytes)), w.onWitnessed)
@@ -165,7 +165,7 @@ func (w *Write) publishEarly() {
 	if w.isPublished = true; w.grant != nil {
 		w.region.addLockGrant(w.grant)
 	}
-	w.region.publish(&w.request, 0, w.publisher.WasUnlocked)
+	w.region.overlay.PublishUnstored(&w.request.Entry, w.publisher.WasUnlocked)
 	w.publisher.Publish(nil)
 	earlyAnswers.Inc()
 }

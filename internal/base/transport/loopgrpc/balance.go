@@ -13,6 +13,8 @@ const (
 	// A loop above saturatedUtilization passes connections to one below spareUtilization, or else to an unused one.
 	saturatedUtilization = 0.9
 	spareUtilization     = 0.7
+	// Loops merge only if all windows of mergeDelay allow it. A load near the threshold would otherwise move connections in most windows.
+	mergeDelay = time.Second
 )
 
 type loopLoad struct {
@@ -25,6 +27,20 @@ type loopLoad struct {
 type move struct {
 	source, target int
 	part           float64
+}
+
+// movePlanner delays the merges of planMove.
+type movePlanner struct {
+	idleTime time.Duration
+}
+
+func (p *movePlanner) planWindow(loads []loopLoad, window time.Duration) move {
+	next := planMove(loads)
+	if p.idleTime += window; next.part == 1 && p.idleTime < mergeDelay {
+		return move{}
+	}
+	p.idleTime = 0
+	return next
 }
 
 func planMove(loads []loopLoad) move {

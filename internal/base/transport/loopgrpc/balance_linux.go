@@ -9,8 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// balancer runs planMove on the first loop.
+// balancer runs on the first loop.
 type balancer struct {
+	movePlanner
 	loops       []*Loop
 	windowStart time.Time
 }
@@ -27,7 +28,7 @@ func (b *balancer) balanceLoops(now time.Time) {
 		busySeconds.WithLabelValues(strconv.Itoa(index)).Add(busyTime.Seconds())
 		loads[index] = loopLoad{utilization: float64(busyTime) / float64(elapsed), isUsed: index == 0 || loop.connectionCount.Load() > 0}
 	}
-	if next := planMove(loads); next.part > 0 {
+	if next := b.planWindow(loads, elapsed); next.part > 0 {
 		source, target := b.loops[next.source], b.loops[next.target]
 		source.Post(func() { source.moveTarget, source.movePart = target, next.part })
 	}

@@ -27,3 +27,16 @@ func TestFurtherLoopsAreUsedOnlyAtSaturation(t *testing.T) {
 		require.Equal(t, test.expected, planMove(loads), name)
 	}
 }
+
+func TestLoopsMergeOnlyAfterConsecutiveIdleWindows(t *testing.T) {
+	var planner movePlanner
+	idle, busy := []loopLoad{{0.3, true}, {0.3, true}}, []loopLoad{{0.5, true}, {0.5, true}}
+	for range mergeDelay/balancingWindow - 1 {
+		require.Zero(t, planner.planWindow(idle, balancingWindow))
+	}
+	require.Zero(t, planner.planWindow(busy, balancingWindow))
+	for range mergeDelay/balancingWindow - 1 {
+		require.Zero(t, planner.planWindow(idle, balancingWindow))
+	}
+	require.Equal(t, move{1, 0, 1}, planner.planWindow(idle, balancingWindow))
+}

@@ -25,7 +25,8 @@ type Loop struct {
 	poller          *poller
 	connectionCount atomic.Int64
 	// busyTime is the duration of the iterations since the balancer has taken it.
-	busyTime atomic.Int64
+	busyTime       atomic.Int64
+	recordBusyTime func(time.Duration)
 
 	mutex  sync.Mutex
 	posted []func()
@@ -148,6 +149,9 @@ func (l *Loop) runIterations() {
 
 func (l *Loop) endIteration() {
 	now := time.Now()
+	if l.recordBusyTime != nil {
+		l.recordBusyTime(now.Sub(l.startTime))
+	}
 	if l.busyTime.Add(int64(now.Sub(l.startTime))); l.balancer != nil {
 		l.balancer.balanceLoops(now)
 	}

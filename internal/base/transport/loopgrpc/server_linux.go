@@ -60,6 +60,7 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 			return nil, err
 		}
 		loop.limits, loop.maxMessageBytes, loop.offerPipe = config.Limits, cmp.Or(config.MaxMessageBytes, transport.MaxMessageSize), s.offerPipe
+		loop.recordBusyTime = config.RecordBusyTime
 		s.loops = append(s.loops, loop)
 	}
 	s.loops[0].balancer = &balancer{loops: s.loops, windowStart: time.Now()}

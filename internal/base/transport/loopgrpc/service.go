@@ -2,6 +2,7 @@ package loopgrpc
 
 import (
 	"net"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -51,6 +52,8 @@ type Config struct {
 	Limits *transport.ServerLimits
 	// LoopCount is 1 by default. The further loops take connections with Movable handlers while the first is saturated.
 	LoopCount int
+	// RecordBusyTime, if set, receives the duration of each iteration. All loops call it.
+	RecordBusyTime func(time.Duration)
 	// MaxMessageBytes bounds a request of a Stream. The default is transport.MaxMessageSize.
 	MaxMessageBytes int
 }

@@ -1,6 +1,7 @@
 package blocktable
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -108,8 +109,42 @@ type blockBuffers struct {
 	stored, uncompressed []byte
 }
 
-// readBlock verifies and decompresses a block, and returns its entries, which alias buffers.
-func (r *Reader) readBlock(handle blockHandle, buffers *blockBuffers) (entries []byte, err error) {
+// VerifyBlocks compares every data block with its checksum, and decompresses none.
+func (r *Reader) VerifyBlocks() error {
+	var buffers blockBuffers
+	for cursor := r.index.newCursor(); cursor.hasNext(); {
+		err := cursor.advance()
+		if err == nil {
+			_, err = r.readStoredBlock(cursor.handle, &buffers)
+		}
+		if err != nil {
+			return fmt.Errorf("data block at offset %d: %w", cursor.handle.offset, err)
+		}
+	}
+	return nil
+}
+
+// FindKeyBefore returns the greatest key below end, or nil. A nil end is above all keys. It reads up to two data blocks.
+func (r *Reader) FindKeyBefore(end []byte) (key []byte, _ error) {
+	// The key is in the first block whose separator is not below end, or in the previous one.
+	var start, nextStart []byte
+	for cursor := r.index.newCursor(); cursor.hasNext(); {
+		if err := cursor.advance(); err != nil {
+			return nil, err
+		} else if end != nil && bytes.Compare(cursor.getUserKey(), end) >= 0 {
+			break
+		}
+		start, nextStart = nextStart, append(append(start[:0], cursor.getUserKey()...), 0)
+	}
+	entries := r.NewIterator()
+	for hasEntry := entries.Seek(start); hasEntry && (end == nil || bytes.Compare(entries.Key(), end) < 0); hasEntry = entries.Next() {
+		key = append(key[:0], entries.Key()...)
+	}
+	return key, entries.Err()
+}
+
+// readStoredBlock returns a verified block, which aliases buffers.stored. Its trailer follows it there.
+func (r *Reader) readStoredBlock(handle blockHandle, buffers *blockBuffers) ([]byte, error) {
 	if handle.offset > r.footerOffset || handle.length > r.footerOffset || handle.getEnd() > r.footerOffset {
 		return nil, fmt.Errorf("%w: %d bytes end beyond the footer at offset %d", ErrCorrupt, handle.length, r.footerOffset)
 	} else if handle.length > uint64(r.maxBlockBytes) {
@@ -123,7 +158,16 @@ func (r *Reader) readBlock(handle blockHandle, buffers *blockBuffers) (entries [
 	if actual, expected := r.computeChecksum(buffers.stored[:handle.length+1]), binary.LittleEndian.Uint32(trailer[1:]); actual != expected {
 		return nil, fmt.Errorf("%w: checksum is %#08x, expected %#08x", ErrCorrupt, actual, expected)
 	}
-	if compression := Compression(trailer[0]); compression != CompressionNone {
+	return block, nil
+}
+
+// readBlock verifies and decompresses a block, and returns its entries, which alias buffers.
+func (r *Reader) readBlock(handle blockHandle, buffers *blockBuffers) (entries []byte, err error) {
+	block, err := r.readStoredBlock(handle, buffers)
+	if err != nil {
+		return nil, err
+	}
+	if compression := Compression(buffers.stored[handle.length]); compression != CompressionNone {
 		if block, err = decompressBlock(compression, buffers.uncompressed, block, r.maxBlockBytes); err != nil {
 			return nil, err
 		}

@@ -36,8 +36,8 @@ type Group struct {
 	db         kv.DB
 	clusterID  uint64
 	startCount atomic.Int64
-	// listeners maps the address of each running process to its *transporttest.PipeListener.
-	listeners sync.Map
+	// processes maps the address of each running process to its *Process.
+	processes sync.Map
 }
 
 // Member is one placement member. One goroutine at a time may start or kill it.
@@ -56,6 +56,10 @@ type Process struct {
 	HoldsRequests, HoldsResponses atomic.Bool
 	// Kill is a power loss. It may be called repeatedly.
 	Kill func()
+
+	service  *witness.Witness
+	listener *transporttest.PipeListener
+	lifetime context.Context
 }
 
 // NewGroup returns a group whose members have empty disks and do not run.
@@ -72,12 +76,34 @@ func NewGroup(db kv.DB, clusterID uint64, diskBytes int) *Group {
 // Dial returns a client with the production options. It opens no socket.
 func (g *Group) Dial(address string) (*grpc.ClientConn, error) {
 	return transport.Security{}.DialGRPC(address, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		listener, isRunning := g.listeners.Load(address)
-		if !isRunning {
-			return nil, fmt.Errorf("nothing listens on %s", address)
+		p, err := g.findProcess(address)
+		if err != nil {
+			return nil, err
 		}
-		return listener.(*transporttest.PipeListener).DialContext(ctx)
+		return p.listener.DialContext(ctx)
 	}))
+}
+
+// DialSocket returns a connection for witnessproto.OpenSocket, whose writes do not wait for the reader.
+func (g *Group) DialSocket(_ context.Context, address string) (net.Conn, error) {
+	p, err := g.findProcess(address)
+	if err != nil {
+		return nil, err
+	}
+	client, server := net.Pipe()
+	connection := newBufferedConnection(client)
+	ctx, cancel := context.WithCancel(p.lifetime)
+	context.AfterFunc(connection.lifetime, cancel) // As in gRPC, a held request is lost with its client.
+	go witnessproto.ServeSocket(ctx, server, heldServer{p})
+	return connection, nil
+}
+
+func (g *Group) findProcess(address string) (*Process, error) {
+	p, isRunning := g.processes.Load(address)
+	if !isRunning {
+		return nil, fmt.Errorf("nothing listens on %s", address)
+	}
+	return p.(*Process), nil
 }
 
 // KillAll cuts the power of every member.
@@ -96,24 +122,34 @@ func (m *Member) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p, listener := &Process{}, transporttest.NewPipeListener()
-	server := grpc.NewServer(grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		return handler(server, heldStream{stream, p})
-	}))
-	witnessproto.RegisterServer(server, service)
-	go func() { _ = server.Serve(listener) }() // It returns at Stop.
-	g.listeners.Store(address, listener)
+	lifetime, cancel := context.WithCancel(context.Background())
+	p, server := &Process{service: service, listener: transporttest.NewPipeListener(), lifetime: lifetime}, grpc.NewServer()
+	witnessproto.RegisterServer(server, heldServer{p})
+	go func() { _ = server.Serve(p.listener) }() // It returns at Stop.
+	g.processes.Store(address, p)
 	p.Kill = sync.OnceFunc(func() {
-		g.listeners.Delete(address)
+		g.processes.Delete(address)
 		_ = service.Close() // Closing a Disk's file cannot fail.
+		cancel()
 		server.Stop()
 	})
 	m.Process = p
 	return nil
 }
 
+// heldServer applies the holds of a process. It implements witnessproto.Server.
+type heldServer struct{ process *Process }
+
+func (s heldServer) Append(stream witnessproto.Stream) error {
+	return s.process.service.Append(heldStream{stream, s.process})
+}
+
+func (s heldServer) Seal(stream witnessproto.Stream) error {
+	return s.process.service.Seal(heldStream{stream, s.process})
+}
+
 type heldStream struct {
-	grpc.ServerStream
+	witnessproto.Stream
 	process *Process
 }
 
@@ -125,15 +161,16 @@ func (s heldStream) waitWhile(isHeld *atomic.Bool) {
 	}
 }
 
-func (s heldStream) RecvMsg(message any) error {
-	if err := s.ServerStream.RecvMsg(message); err != nil {
-		return err
+func (s heldStream) Receive() (witnessproto.Message, error) {
+	message, err := s.Stream.Receive()
+	if err != nil {
+		return message, err
 	}
 	s.waitWhile(&s.process.HoldsRequests)
-	return s.Context().Err()
+	return message, s.Context().Err()
 }
 
-func (s heldStream) SendMsg(message any) error {
+func (s heldStream) Send(message witnessproto.Message) error {
 	s.waitWhile(&s.process.HoldsResponses)
-	return s.ServerStream.SendMsg(message)
+	return s.Stream.Send(message)
 }

@@ -45,7 +45,9 @@ func (db *DB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error)
 	if db.lifetime.Err() != nil {
 		return 0, kv.ErrClosed
 	}
-	if err := db.throttle.admitCommit(ctx, commit.Priority, commit.Size()); err != nil {
+	endWait := commit.ThrottleQueue.BeginWait()
+	err := db.throttle.admitCommit(ctx, commit.Priority, commit.Size())
+	if endWait(); err != nil {
 		return 0, err
 	}
 	return db.sendCommit(ctx, commit)

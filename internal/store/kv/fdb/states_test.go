@@ -3,6 +3,7 @@
 package fdb
 
 import (
+	"bytes"
 	"net"
 	"os/exec"
 	"testing"
@@ -21,7 +22,7 @@ type privateCluster struct {
 	db          *DB
 }
 
-func startPrivateCluster(t *testing.T, tenantMode string) privateCluster {
+func startPrivateCluster(t *testing.T, configuration string) privateCluster {
 	if _, err := exec.LookPath("fdbserver"); err != nil {
 		t.Skip("needs fdbserver and fdbcli on PATH")
 	}
@@ -34,7 +35,7 @@ func startPrivateCluster(t *testing.T, tenantMode string) privateCluster {
 		"-d", directory, "-L", directory, "--knob-min-available-space-ratio", "0.001")
 	require.NoError(t, cluster.server.Start())
 	t.Cleanup(func() { _ = cluster.server.Wait() })
-	cluster.runCommand(t, "configure new single memory tenant_mode="+tenantMode)
+	cluster.runCommand(t, "configure new "+configuration)
 	cluster.db, err = Open(t.Context(), Config{ClusterFile: cluster.clusterFile, ThreadCount: *threadCountFlag, ConnectTimeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.db.Close()) })
@@ -57,7 +58,7 @@ func (c privateCluster) waitForHealth(t *testing.T, isExpected func(kv.Health) b
 }
 
 func TestHealthOfAvailableLockedAndStoppedCluster(t *testing.T) {
-	cluster := startPrivateCluster(t, "disabled")
+	cluster := startPrivateCluster(t, "single memory")
 	health := cluster.waitForHealth(t, func(health kv.Health) bool { return health.IsAvailable && health.DataState == "healthy" })
 	require.Equal(t, "single", health.RedundancyMode)
 	require.Regexp(t, "^memory", health.StorageEngine)
@@ -73,7 +74,10 @@ func TestHealthOfAvailableLockedAndStoppedCluster(t *testing.T) {
 }
 
 func TestRequiredTenantRefusesCommit(t *testing.T) {
-	cluster := startPrivateCluster(t, "required_experimental")
+	if version, _ := exec.Command("fdbserver", "--version").Output(); !bytes.HasPrefix(version, []byte("FoundationDB 7.")) {
+		t.Skip("needs fdbserver 7 on PATH, because release 8.0 removed tenants")
+	}
+	cluster := startPrivateCluster(t, "single memory tenant_mode=required_experimental")
 	// The library learns of the mode asynchronously.
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		_, err := commitRows(t.Context(), cluster.db, 0, func() int { return 0 })

@@ -250,6 +250,7 @@ func (b *Balancer) FillStatus(clusterMap *protocol.ClusterMap, status *protocol.
 		}
 		if state := b.nodes[node.ID]; state != nil {
 			entry.LagSeconds, entry.DurableIndex = float64(state.lag)/float64(kv.VersionsPerSecond), state.report.DurableIndex
+			entry.Release = state.report.Release
 		}
 		status.StorageNodes = append(status.StorageNodes, entry)
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/release"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/protocol"
 )
@@ -149,7 +150,7 @@ func (n *Node) describe(request protocol.DiscoverRequest) (protocol.DiscoverResp
 	defer n.unlockAndFlush()
 	response := protocol.DiscoverResponse{
 		Members: n.identity.Members, MemberIndex: n.memberIndex, Term: n.store.hardState.Term, IsLeader: n.getServingLeader() != nil,
-		ClusterID: n.identity.ClusterID, AppliedVersion: n.applied.Version, RetainedBytes: n.store.getRetainedBytes(),
+		ClusterID: n.identity.ClusterID, AppliedVersion: n.applied.Version, RetainedBytes: n.store.getRetainedBytes(), Release: release.GetName(),
 	}
 	if n.clients.recordPoll(request); request.ListsClients {
 		response.Clients = n.clients.describeClients()

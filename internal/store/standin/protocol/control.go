@@ -86,7 +86,8 @@ type DiscoverResponse struct {
 	// Clients maps the ClientID of recent requests to IsLeaderless. It is empty unless one is leaderless.
 	Clients map[uint64]bool `json:"clients,omitempty"`
 	// PrefersStaging asks clients to keep large blocks off the log.
-	PrefersStaging bool `json:"prefers_staging,omitempty"`
+	PrefersStaging bool   `json:"prefers_staging,omitempty"`
+	Release        string `json:"release,omitempty"`
 	// Map is an encoded ClusterMap. Only the leader sets it.
 	Map json.RawMessage `json:"map,omitempty"`
 }
@@ -117,7 +118,8 @@ type Report struct {
 	// CopyFailureDuration is the time for which every attempt to copy a missing range has failed.
 	CopyFailureDuration time.Duration `json:"copy_failure_duration,omitempty"`
 	// Disk is absent if the file system does not report its free space.
-	Disk Disk `json:"disk,omitzero"`
+	Disk    Disk   `json:"disk,omitzero"`
+	Release string `json:"release,omitempty"`
 	// Shards is set in about one report a second.
 	Shards []ShardStatistics `json:"shards,omitempty"`
 }
@@ -206,6 +208,8 @@ type MemberStatus struct {
 	Address    string `json:"address"`
 	IsLive     bool   `json:"is_live"`
 	LagEntries uint64 `json:"lag_entries"`
+	// Release is not known to the leader. A client can set it from the member's DiscoverResponse.
+	Release string `json:"release,omitempty"`
 }
 
 // StorageStatus describes a storage node.
@@ -218,4 +222,5 @@ type StorageStatus struct {
 	Bytes        int64   `json:"bytes"`
 	Load         float64 `json:"load"`
 	Disk         Disk    `json:"disk,omitzero"`
+	Release      string  `json:"release,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/release"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/standin/protocol"
 )
@@ -77,6 +78,7 @@ func (n *Node) buildReport(durable *diskState) protocol.Report {
 		DurableIndex:       durable.Index,
 		DurableEpoch:       durable.MapEpoch,
 		IsReady:            n.IsReady(),
+		Release:            release.GetName(),
 		IsCompactionBehind: n.engine.isCompactionBehind.Load(),
 		Disk:               n.getDiskSpace(),
 	}

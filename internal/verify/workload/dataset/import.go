@@ -144,6 +144,16 @@ func (d *Dataset) Import(ctx context.Context, e *Environment, streams []Stream) 
 
 func (d *Dataset) importSegment(ctx context.Context, f *frontend.Frontend, s segment, doneCount *atomic.Int64) error {
 	length := s.stream.getChunkLength()
+	// Every process writes a segment's chunks in order, so the last key proves all others.
+	var isComplete bool
+	err := Transact(ctx, f, func(t *frontend.Transaction) (err error) {
+		isComplete, err = d.isImported(ctx, t, s.stream.getKey(s.end-1))
+		return err
+	})
+	if err != nil || isComplete {
+		doneCount.Add(s.end - s.first)
+		return err
+	}
 	for first := s.first; first < s.end; first += length {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -157,13 +167,21 @@ func (d *Dataset) importSegment(ctx context.Context, f *frontend.Frontend, s seg
 	return nil
 }
 
-func (d *Dataset) writeChunk(ctx context.Context, t *frontend.Transaction, chunk segment) error {
-	// Once another process has completed the import, a run may have deleted the
-	// chunk's first key. A run that starts after this snapshot causes a write conflict.
+func (d *Dataset) isImported(ctx context.Context, t *frontend.Transaction, key []byte) (bool, error) {
+	// Once another process has completed the import, a run may have deleted
+	// key. A run that starts after this snapshot causes a write conflict.
 	if stored, err := getRecord[Dataset](ctx, t, d.getCatalogKey()); err != nil || stored.IsLoaded {
-		return err
+		return err == nil, err
 	}
-	if _, err := t.Get(ctx, chunk.stream.getKey(chunk.first)); !tikverr.IsErrNotFound(err) {
+	_, err := t.Get(ctx, key)
+	if tikverr.IsErrNotFound(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (d *Dataset) writeChunk(ctx context.Context, t *frontend.Transaction, chunk segment) error {
+	if isImported, err := d.isImported(ctx, t, chunk.stream.getKey(chunk.first)); err != nil || isImported {
 		return err
 	}
 	var key, value []byte

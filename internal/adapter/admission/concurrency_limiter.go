@@ -1,0 +1,180 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+)
+
+const (
+	// releaseDelay is the mean time for which a command keeps its slot after its end. It stands for the reads that
+	// its transaction sends next, and paces the commands that take no time, such as cached reads.
+	releaseDelay = 10 * time.Millisecond
+
+	// Resource groups have the priorities 1 (low), 8 (medium, and a request without one) and 16 (high).
+	defaultPriority, maxPriority = 8, 16
+	// Each level of priority counts as one second of a timestamp. The order is strict within the usual
+	// backlog, and yet a transaction of low priority that holds locks cannot starve.
+	priorityStepTS = 1000 << 18
+)
+
+// concurrencyLimiter holds new work back while new work and lock holders occupy limit slots. Other commands never wait.
+// Without a delay or a limit, no command takes the mutex.
+type concurrencyLimiter struct {
+	isLimited, isCountingHolders atomic.Bool
+	// The padding keeps the counters out of that cache line.
+	_                        [56]byte
+	startedCount, endedCount atomic.Int64
+	// otherCount counts the commands that have passed beside new work while there was a limit.
+	otherCount atomic.Int64
+
+	mutex sync.Mutex
+	// Lock holders cannot occupy reservedCount of the limit slots.
+	limit, reservedCount float64
+	// holderDeadlines is indexed by start timestamp.
+	holderDeadlines map[uint64]time.Time
+	// releasingCount counts the slots of ended commands at releaseTime. It decays exponentially.
+	releasingCount float64
+	releaseTime    time.Time
+	queue          *btree.BTreeG[*limiterWaiter]
+	lastSequence   uint64
+}
+
+type limiterWaiter struct {
+	// rank is the start timestamp, adjusted by priority. The lowest continues first.
+	rank     int64
+	sequence uint64
+	deadline time.Time
+	// isAdmitted is valid once isDequeued is set or dequeued is closed.
+	isAdmitted bool
+	isDequeued scheduler.Event
+	dequeued   chan struct{}
+}
+
+func newConcurrencyLimiter() *concurrencyLimiter {
+	const treeDegree = 16
+	return &concurrencyLimiter{holderDeadlines: map[uint64]time.Time{}, queue: btree.NewG(treeDegree, func(a, b *limiterWaiter) bool {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.sequence, b.sequence)) < 0
+	})}
+}
+
+func computeRank(startTS, priority uint64) int64 {
+	return int64(min(startTS, math.MaxInt64)) - int64(min(cmp.Or(priority, defaultPriority), maxPriority))*priorityStepTS
+}
+
+func (l *concurrencyLimiter) countOther() {
+	if l.isLimited.Load() {
+		l.otherCount.Add(1)
+	}
+}
+
+// tryEnter reports whether new work may start. After true the caller must call leave.
+func (l *concurrencyLimiter) tryEnter() bool {
+	if l.isLimited.Load() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.admitWaiters(0); !l.hasRoom() {
+			return false
+		}
+	}
+	l.startedCount.Add(1)
+	return true
+}
+
+func (l *concurrencyLimiter) leave() {
+	if !l.isLimited.Load() {
+		l.endedCount.Add(1)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.admitWaiters(0)
+	l.endedCount.Add(1)
+	l.releasingCount++
+}
+
+// poll uses the slots that time has released, and returns the count of the remaining waiters.
+func (l *concurrencyLimiter) poll() (queuedCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.admitWaiters(0)
+	return l.queue.Len()
+}
+
+func (l *concurrencyLimiter) getRunningCount() int64 {
+	endedCount := l.endedCount.Load()
+	return l.startedCount.Load() - endedCount
+}
+
+// enqueue adds new work. The caller must wait until it is dequeued, or call cancel.
+func (l *concurrencyLimiter) enqueue(rank int64, deadline time.Time) *limiterWaiter {
+	waiter := &limiterWaiter{rank: rank, deadline: deadline, dequeued: make(chan struct{})}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastSequence++
+	waiter.sequence = l.lastSequence
+	l.queue.ReplaceOrInsert(waiter)
+	l.admitWaiters(0)
+	return waiter
+}
+
+// cancel dequeues waiter unless that has happened.
+func (l *concurrencyLimiter) cancel(waiter *limiterWaiter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.reject(waiter)
+}
+
+// update sets the limit, which is 0 for none, admits minCount waiters even beyond it, and rejects those whose deadline has passed.
+func (l *concurrencyLimiter) update(now time.Time, limit, reservedCount float64, minCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.limit, l.reservedCount = limit, reservedCount
+	l.isLimited.Store(limit > 0)
+	l.admitWaiters(minCount)
+	var expired []*limiterWaiter
+	l.queue.Ascend(func(waiter *limiterWaiter) bool {
+		if !now.Before(waiter.deadline) {
+			expired = append(expired, waiter)
+		}
+		return true
+	})
+	for _, waiter := range expired {
+		l.reject(waiter)
+	}
+}
+
+// The remaining methods require l.mutex.
+
+func (l *concurrencyLimiter) hasRoom() bool {
+	return l.limit == 0 || float64(l.getRunningCount())+l.releasingCount+1 <= max(l.limit-float64(len(l.holderDeadlines)), l.reservedCount)
+}
+
+func (l *concurrencyLimiter) admitWaiters(minCount int) {
+	now := time.Now()
+	l.releasingCount *= math.Exp(-float64(now.Sub(l.releaseTime)) / float64(releaseDelay))
+	l.releaseTime = now
+	for count := 0; l.queue.Len() > 0 && (count < minCount || l.hasRoom()); count++ {
+		waiter, _ := l.queue.DeleteMin()
+		l.startedCount.Add(1)
+		waiter.wake(true)
+	}
+}
+
+func (l *concurrencyLimiter) reject(waiter *limiterWaiter) {
+	if _, wasQueued := l.queue.Delete(waiter); wasQueued {
+		waiter.wake(false)
+	}
+}
+
+func (w *limiterWaiter) wake(isAdmitted bool) {
+	w.isAdmitted = isAdmitted
+	close(w.dequeued)
+	w.isDequeued.Set()
+}

@@ -1,0 +1,47 @@
+package admission
+
+import (
+	"maps"
+	"time"
+)
+
+// maxHolderDuration is the longest time for which a transaction's locks occupy a slot. After it, the client
+// is probably idle, or the locks have moved to another adapter with their region.
+const maxHolderDuration = time.Second
+
+// AddLockHolder reports that the transaction startTS has acquired a lock. In overload it then occupies a slot of the limiter
+// until RemoveLockHolder. A delay anywhere on its path thus holds new work back at once, even one on another machine.
+func (c *Controller) AddLockHolder(startTS uint64) {
+	if l := c.limiter; l.isCountingHolders.Load() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if _, isKnown := l.holderDeadlines[startTS]; !isKnown {
+			l.holderDeadlines[startTS] = time.Now().Add(maxHolderDuration)
+		}
+	}
+}
+
+// RemoveLockHolder reports that the transaction startTS has released a lock. Its other locks are about to follow.
+func (c *Controller) RemoveLockHolder(startTS uint64) {
+	if l := c.limiter; l.isCountingHolders.Load() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.holderDeadlines, startTS)
+	}
+}
+
+// updateHolders starts or stops the counting of lock holders, and drops those whose deadline has passed. It returns the count of the others.
+func (l *concurrencyLimiter) updateHolders(now time.Time, isCounting bool) (holderCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isCountingHolders.Store(isCounting)
+	maps.DeleteFunc(l.holderDeadlines, func(_ uint64, deadline time.Time) bool { return !isCounting || !now.Before(deadline) })
+	return len(l.holderDeadlines)
+}
+
+// GetLockHolderCount returns the transactions that occupy a slot, which is 0 without a queue.
+func (c *Controller) GetLockHolderCount() int {
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	return len(c.limiter.holderDeadlines)
+}

@@ -1,0 +1,20 @@
+// Package changedata serves TiKV's ChangeData service: the committed versions of a region, and
+// resolved timestamps at or below which all of them have been sent. See docs/reference/change-data.md.
+//
+// A subscription first observes its range and then scans it, so each version is in the scan, in the
+// subscription's queue, or in both. Every row has the type COMMITTED.
+//
+// # Limits
+//
+//   - Unsent rows, and 1 KiB for each subscription. Limit: 256 MiB, of which one stream gets a share. Past
+//     it: Writes continue. The written subscriptions end with "congested", and new ones get server_is_busy.
+//   - Streams. Limit: 4,096. Past it: RESOURCE_EXHAUSTED.
+//   - Subscriptions of one stream to one region. Limit: 1,024. Past it: server_is_busy.
+//   - Initial scans. Limit: 4 for each stream, as bulk work and no faster than the client reads. Past it:
+//     They wait.
+//
+// # Tests
+//
+//	go test ./test/reference -run ChangeData    # the recording; with tikv-server on PATH, TiKV too
+//	KVBRIDGE_JAVA_TEST=1 go test ./test/javaclient -run EveryVersion
+package changedata
