@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/format/upload"
 )
 
@@ -33,6 +35,11 @@ The command writes to the store directly, and prints each ingest's keys in hexad
 				return err
 			}
 			defer db.Close()
+			if view, err := topology.NewCatalog(db, nil).Refresh(command.Context()); err != nil {
+				return err
+			} else if !view.HasFormat4() {
+				return errors.New("abort-ingest needs storage format 4: upgrade all nodes, then run `kvbridge upgrade-format`")
+			}
 			ingests, err := upload.AbortIngests(command.Context(), db, regionID)
 			if err != nil {
 				return err

@@ -29,13 +29,24 @@ import (
 
 const upgradeAdvice = "kvbridge upgrade-format"
 
-func getPreviousBinary(t *testing.T) string {
-	path := os.Getenv("KVBRIDGE_PREVIOUS_BINARY")
+// The variables name executables of the releases c1be3fea, which has format 3, and 955d00c.
+const previousBinaryVariable, format2BinaryVariable = "KVBRIDGE_PREVIOUS_BINARY", "KVBRIDGE_FORMAT2_BINARY"
+
+func getBinary(t *testing.T, variable string) string {
+	path := os.Getenv(variable)
 	if path == "" {
-		t.Skip("KVBRIDGE_PREVIOUS_BINARY does not name an executable of release 955d00c")
+		t.Skip(variable + " is not set")
 	}
 	t.Parallel()
 	return path
+}
+
+// runForEachRollingRelease runs test with each release beside which this one can run.
+func runForEachRollingRelease(t *testing.T, test func(t *testing.T, previousBinary string)) {
+	t.Parallel()
+	for name, variable := range map[string]string{"format 3": previousBinaryVariable, "format 2": format2BinaryVariable} {
+		t.Run(name, func(t *testing.T) { test(t, getBinary(t, variable)) })
+	}
 }
 
 // startOnEitherStore uses FoundationDB if FDB_CLUSTER_FILE is set, and otherwise the stand-in.
@@ -91,7 +102,10 @@ func (f *fixture) restartWithBinary(binary string, nodes ...*launcher.Node) {
 }
 
 func TestRollingUpgradeAndDowngradeFailNoTransaction(t *testing.T) {
-	previousBinary := getPreviousBinary(t)
+	runForEachRollingRelease(t, testRollingUpgradeAndDowngrade)
+}
+
+func testRollingUpgradeAndDowngrade(t *testing.T, previousBinary string) {
 	f := startOnEitherStore(t, previousBinary)
 	f.runUnderLoad(func() {
 		f.restartWithBinary(launchertest.Binary, f.GetNodes(launcher.RoleAdapter, launcher.RolePlacement)...)
@@ -108,8 +122,34 @@ func TestRollingUpgradeAndDowngradeFailNoTransaction(t *testing.T) {
 	})
 }
 
+// After a kill, an adapter of the other release replays the commit log.
+func TestEachReleaseTakesOverFromAKilledAdapterOfTheOther(t *testing.T) {
+	previousBinary := getBinary(t, previousBinaryVariable)
+	f := startOnEitherStore(t, previousBinary)
+	members, adapters := f.GetNodes(launcher.RolePlacement), f.GetNodes(launcher.RoleAdapter)
+	f.restartWithBinary(launchertest.Binary, members[0], members[1], adapters[0])
+	for round, adapter := range []*launcher.Node{adapters[1], adapters[0], adapters[1]} {
+		// The only running adapter owns the row, and logs its lock and its commit.
+		value := strings.Repeat(strconv.Itoa(round), 200)
+		other := adapters[round%2]
+		other.Stop()
+		f.putValue("row", value)
+		adapter.Kill()
+		require.NoError(t, other.Start())
+		require.NoError(t, other.WaitUntilReady(f.ctx))
+		f.requireValue("row", value)
+		require.NoError(t, adapter.Start())
+		require.NoError(t, adapter.WaitUntilReady(f.ctx))
+	}
+	require.NoError(t, f.runOnDirectory("check"))
+}
+
 func TestFrozenNodesOfThePreviousReleaseStayOutAfterTheUpgrade(t *testing.T) {
-	f := startOnEitherStore(t, getPreviousBinary(t))
+	runForEachRollingRelease(t, testFrozenNodesStayOut)
+}
+
+func testFrozenNodesStayOut(t *testing.T, previousBinary string) {
+	f := startOnEitherStore(t, previousBinary)
 	members, adapters := f.GetNodes(launcher.RolePlacement), f.GetNodes(launcher.RoleAdapter)
 	oldMember, oldAdapter := members[2], adapters[1]
 	f.putValue("row", "old")
@@ -196,11 +236,13 @@ func TestReleaseBeforeThePreviousOneUpgradesOnlyWithAStop(t *testing.T) {
 
 // A member that was not replaced is the one that only the lease's format keeps from leading.
 func TestPreviousReleaseCannotDecodeTheUpgradedLease(t *testing.T) {
-	f := startCluster(t, launcher.Config{Binary: getPreviousBinary(t)})
-	f.transact(func(transaction *kv.Transaction) error { return election.RaiseLeaseFormat(f.ctx, transaction, 3) })
-	for _, member := range f.GetNodes(launcher.RolePlacement) {
-		f.requireExit(member, `invalid placement record "lease": format version is 3`)
-	}
+	runForEachRollingRelease(t, func(t *testing.T, previousBinary string) {
+		f := startCluster(t, launcher.Config{Binary: previousBinary})
+		f.transact(func(transaction *kv.Transaction) error { return election.RaiseLeaseFormat(f.ctx, transaction, 4) })
+		for _, member := range f.GetNodes(launcher.RolePlacement) {
+			f.requireExit(member, `invalid placement record "lease": format version is 4`)
+		}
+	})
 }
 
 func (f *fixture) transferLeadership(member *launcher.Node) {
@@ -215,7 +257,7 @@ func (f *fixture) transferLeadership(member *launcher.Node) {
 }
 
 func TestLongRawKeysSurviveAnUpgradeAndADowngrade(t *testing.T) {
-	previousBinary := getPreviousBinary(t)
+	previousBinary := getBinary(t, format2BinaryVariable)
 	f := startOnEitherStore(t, previousBinary)
 	var keys [][]byte
 	for _, length := range []int{8823, 8824, 8840, 8855, 20_000} {

@@ -109,7 +109,7 @@ func newOwner(t testing.TB, store kv.DB) *owner {
 func (o *owner) startEngine(db kv.DB, config Config) {
 	o.Range = NewEngine(db, o.lease, config).OpenRange(mvcc.Bounds{}, nil, o.getReadVersion())
 	o.t.Cleanup(o.stop)
-	o.engine.SetClusterFormat(mvcc.FormatVersion3)
+	o.engine.SetClusterFormat(mvcc.FormatVersion4)
 }
 
 func startUnloadedOwner(t testing.TB, store kv.DB, config Config) *owner {

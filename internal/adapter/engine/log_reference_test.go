@@ -54,15 +54,15 @@ func (o *owner) verifyLoggedRowAfterCrash() {
 	require.Equal(o.t, loggedRow, o.failOver().getAt("key", 10))
 }
 
+// Release 0.5.0 cannot decode a reference.
 func TestCommitDoesNotLogItsRowAgain(t *testing.T) {
-	for _, isFormat2 := range []bool{false, true} {
+	for _, version := range []uint64{2, mvcc.FormatVersion3, mvcc.FormatVersion4} {
 		synctest.Test(t, func(t *testing.T) {
 			o := startOwner(t, memkv.New(), newTestConfig())
-			if isFormat2 {
-				o.setFormat2()
-			}
+			o.setFormat2()
+			o.engine.SetClusterFormat(version)
 			o.prewriteLoggedRow()
-			require.Equal(t, isFormat2, o.commitLoggedRow() > 100)
+			require.Equal(t, version < mvcc.FormatVersion4, o.commitLoggedRow() > 100, "format %d", version)
 			o.verifyLoggedRowAfterCrash()
 		})
 	}

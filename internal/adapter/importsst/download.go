@@ -58,7 +58,7 @@ func (s *Service) SetDownloadSpeedLimit(_ context.Context, request *import_sstpb
 
 // Download checks a backup file, returns the range of its selected keys, and keeps the request for an ingest.
 func (s *Service) Download(ctx context.Context, request *import_sstpb.DownloadRequest) (*import_sstpb.DownloadResponse, error) {
-	if err := s.checkFormat(ctx); err != nil {
+	if err := s.requireFormat(ctx, mvcc.FormatVersion4); err != nil {
 		return nil, convertError(err)
 	} else if request.Sst.ApiVersion != kvrpcpb.APIVersion_V1 {
 		return nil, errAPIVersion

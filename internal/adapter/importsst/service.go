@@ -23,6 +23,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/fairshare"
 	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -34,7 +35,6 @@ const (
 )
 
 var (
-	errOldFormat  = status.Error(codes.FailedPrecondition, "import needs storage format 3: upgrade all nodes, then run `kvbridge upgrade-format`")
 	errAPIVersion = status.Error(codes.Unimplemented, "kvbridge imports only API V1 without TTL: keyspaces and API V2 are not served")
 	errUpload     = status.Error(codes.Unimplemented, "kvbridge does not serve Upload: send the rows with Write or RawWrite, or the file with Download")
 	errLogBackup  = status.Error(codes.Unimplemented, "kvbridge does not serve log backup or point-in-time restore")
@@ -92,12 +92,16 @@ func newTiKVError(format string, arguments ...any) error {
 }
 
 func (s *Service) checkFormat(ctx context.Context) error {
-	if s.config.Regions.Topology().HasFormat3() {
+	return s.requireFormat(ctx, mvcc.FormatVersion3)
+}
+
+func (s *Service) requireFormat(ctx context.Context, format uint64) error {
+	if s.config.Regions.Topology().ClusterFormat() >= format {
 		return nil
 	}
 	view, err := s.config.Regions.ReadCurrentTopology(ctx)
-	if err == nil && !view.HasFormat3() {
-		return errOldFormat
+	if err == nil && view.ClusterFormat() < format {
+		return status.Errorf(codes.FailedPrecondition, "import needs storage format %d: upgrade all nodes, then run `kvbridge upgrade-format`", format)
 	}
 	return err
 }

@@ -20,7 +20,7 @@
 //   - Record: Format (1 plain, 2 MinLZ block); length; entries.
 //   - Entry: Sequence number; stream; stream floor or 0; count; for each mutation its key with length, then 0
 //     for a clear, or length + 1 and the value.
-//   - References: From format 3, before an entry: 0; count; for each the index of a mutation, the distance
+//   - References: From format 4, before an entry: 0; count; for each the index of a mutation, the distance
 //     back to the sequence number of a source entry, the index of a mutation there, and a length. The entry's
 //     value continues with that many last bytes of the source's.
 //

@@ -60,7 +60,7 @@ type Entry struct {
 	StreamFloor uint64
 	// Mutations set or clear single keys.
 	Mutations []kv.Mutation
-	// References shorten the entry in a record, from format 3. They are in the order of Mutations, whose values are whole.
+	// References shorten the entry in a record, from format 4. They are in the order of Mutations, whose values are whole.
 	References []Reference
 	// unresolved lists the suffixes that the values of a decoded entry still lack.
 	unresolved []Reference

@@ -20,6 +20,9 @@ const minExcerptRatio = 8
 // FormatVersion3 is the first format that excludes all nodes of release 955d00c, and has one stored form of each key.
 const FormatVersion3 = 3
 
+// FormatVersion4 is the first format that excludes all nodes of release 0.5.0. Whatever that release cannot read needs it.
+const FormatVersion4 = 4
+
 // Format holds the choices that a writer makes. Readers need none of them.
 type Format struct {
 	// Version is the format that every node of the cluster can read.

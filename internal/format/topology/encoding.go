@@ -19,7 +19,7 @@ import (
 const formatVersion = 1
 
 // SupportedFormat is the newest cluster format that this release reads and writes.
-const SupportedFormat = mvcc.FormatVersion3
+const SupportedFormat = mvcc.FormatVersion4
 
 var (
 	// ErrCorrupt means that a topology record cannot be decoded.

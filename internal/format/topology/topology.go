@@ -115,6 +115,9 @@ func (t *Topology) ClusterFormat() uint64 { return uint64(t.header.clusterFormat
 // Once true, it stays true.
 func (t *Topology) HasFormat3() bool { return t.ClusterFormat() >= mvcc.FormatVersion3 }
 
+// HasFormat4 is HasFormat3 for format 4, which excludes release 0.5.0.
+func (t *Topology) HasFormat4() bool { return t.ClusterFormat() >= mvcc.FormatVersion4 }
+
 // Superseded returns a channel that is closed once the Catalog has a topology
 // with a higher sequence number.
 func (t *Topology) Superseded() <-chan struct{} { return t.superseded }

@@ -43,7 +43,7 @@ type File struct {
 	// Timestamp is the SQL timestamp of the claim or, once the file is Ingested, of its publication.
 	Timestamp uint64
 	Keyspace  mvcc.Keyspace
-	// IsDownloaded means that the rows come from a backup, whose two column families have different IDs.
+	// IsDownloaded means that the rows come from a backup, whose two column families have different IDs. It needs format 4.
 	IsDownloaded bool
 
 	// The remaining fields are set from Staged on. Span runs from the first key to just after the last.
@@ -55,8 +55,20 @@ type File struct {
 	FrameRowCount, RunCount int
 }
 
+// keyspaceFlag is the bit of a record's keyspace byte that holds its flag. Release 0.5.0 refuses such a record.
+const keyspaceFlag = 0x80
+
+func encodeKeyspace(keyspace mvcc.Keyspace, hasFlag bool) byte {
+	return byte(keyspace) | keyspaceFlag*encodeFlag(hasFlag)
+}
+
+func readKeyspace(reader *binaryreader.Reader) (_ mvcc.Keyspace, hasFlag bool) {
+	encoded := reader.ReadUint8()
+	return mvcc.Keyspace(encoded &^ keyspaceFlag), encoded&keyspaceFlag != 0
+}
+
 func (f *File) encode() []byte {
-	buffer := appendNumbers([]byte{byte(f.State), byte(f.Keyspace), encodeFlag(f.IsDownloaded)}, f.Attempt.Incarnation, f.Attempt.Sequence)
+	buffer := appendNumbers([]byte{byte(f.State), encodeKeyspace(f.Keyspace, f.IsDownloaded)}, f.Attempt.Incarnation, f.Attempt.Sequence)
 	for _, number := range []uint64{f.StoreID, f.Timestamp, f.RowCount, f.RowBytes, f.MaxCommitTS,
 		uint64(f.FrameCount), uint64(f.MaxFrameBytes), uint64(f.FrameRowCount), uint64(f.RunCount)} {
 		buffer = binary.AppendUvarint(buffer, number)
@@ -66,8 +78,10 @@ func (f *File) encode() []byte {
 
 func decodeFile(pair kv.Pair) (*File, error) {
 	key, value := binaryreader.Reader{Rest: pair.Key[len(filePrefix):]}, binaryreader.Reader{Rest: pair.Value}
+	state := State(value.ReadUint8())
+	keyspace, isDownloaded := readKeyspace(&value)
 	f := &File{
-		ID: readFileID(&key), State: State(value.ReadUint8()), Keyspace: mvcc.Keyspace(value.ReadUint8()), IsDownloaded: value.ReadUint8() != 0,
+		ID: readFileID(&key), State: state, Keyspace: keyspace, IsDownloaded: isDownloaded,
 		Attempt: readAttemptID(&value), StoreID: value.ReadUvarint(), Timestamp: value.ReadUvarint(), RowCount: value.ReadUvarint(), RowBytes: value.ReadUvarint(),
 		MaxCommitTS: value.ReadUvarint(), FrameCount: int(value.ReadUvarint()), MaxFrameBytes: int(value.ReadUvarint()),
 		FrameRowCount: int(value.ReadUvarint()), RunCount: int(value.ReadUvarint()),

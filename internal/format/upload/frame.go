@@ -21,6 +21,8 @@ const (
 	maxPartBytes = 64 << 10
 
 	framePlain, frameMinLZ = 1, 2
+	// frameRestoredFlag in a frame's encoding means that each row has the fields of a restored one. It needs format 4.
+	frameRestoredFlag = 0x80
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -63,6 +65,9 @@ func (r *Row) MakeRecord() mvcc.Record {
 
 // Frame collects rows that the owner applies in one write. The zero value is empty.
 type Frame struct {
+	// IsRestored must be set before the first row, if any has the fields of a restored row.
+	IsRestored bool
+
 	payload   []byte
 	byteCount int
 }
@@ -71,7 +76,9 @@ type Frame struct {
 func (f *Frame) AddRow(row *Row) {
 	f.byteCount += row.GetBytes()
 	f.payload = binary.BigEndian.AppendUint64(binaryreader.AppendPrefixed(f.payload, row.Key), row.CommitTS)
-	f.payload = append(binary.AppendUvarint(binary.AppendUvarint(f.payload, row.StartDistance), row.TxnSource), encodeFlag(row.HasOverlappedRollback))
+	if f.IsRestored {
+		f.payload = append(binary.AppendUvarint(binary.AppendUvarint(f.payload, row.StartDistance), row.TxnSource), encodeFlag(row.HasOverlappedRollback))
+	}
 	if row.IsDelete {
 		f.payload = append(f.payload, 0)
 	} else {
@@ -99,7 +106,7 @@ func (f *Frame) Encode(attempt AttemptID, frameIndex int, limits kv.Limits) (mut
 		data, encoding = compressed, frameMinLZ
 	}
 	prefix := attempt.makeFramePrefix(frameIndex)
-	data = append(data, encoding)
+	data = append(data, encoding|frameRestoredFlag*encodeFlag(f.IsRestored))
 	data = binary.BigEndian.AppendUint32(data, computeChecksum(prefix, data))
 	for part := range slices.Chunk(data, min(maxPartBytes, limits.ValueBytes)) {
 		key := binary.BigEndian.AppendUint32(slices.Clip(prefix), uint32(len(mutations)))
@@ -118,13 +125,16 @@ func decodeFrame(prefix, data []byte) (rows []Row, err error) {
 	if len(data) < trailerBytes || computeChecksum(prefix, data[:len(data)-crc32.Size]) != binary.BigEndian.Uint32(data[len(data)-crc32.Size:]) {
 		return nil, fmt.Errorf("%w: staged frame %x is missing or fails its checksum", mvcc.ErrCorrupt, prefix)
 	}
-	reader, encoding := binaryreader.Reader{Rest: data[:len(data)-trailerBytes]}, data[len(data)-trailerBytes]
+	reader, flags := binaryreader.Reader{Rest: data[:len(data)-trailerBytes]}, data[len(data)-trailerBytes]
+	encoding := flags &^ frameRestoredFlag
 	if encoding == frameMinLZ {
 		reader.Rest, err = minlz.Decode(nil, reader.Rest)
 	}
 	for err == nil && len(reader.Rest) > 0 {
-		row := Row{Key: reader.ReadPrefixed(), CommitTS: reader.ReadBigEndian(),
-			StartDistance: reader.ReadUvarint(), TxnSource: reader.ReadUvarint(), HasOverlappedRollback: reader.ReadUint8() != 0}
+		row := Row{Key: reader.ReadPrefixed(), CommitTS: reader.ReadBigEndian()}
+		if flags&frameRestoredFlag != 0 {
+			row.StartDistance, row.TxnSource, row.HasOverlappedRollback = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUint8() != 0
+		}
 		if length := reader.ReadUvarint(); length > 0 {
 			row.Value = reader.ReadBytes(length - 1)
 		} else {

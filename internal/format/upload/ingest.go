@@ -25,7 +25,7 @@ type Ingest struct {
 	Timestamp uint64
 	// FileIDs are in the order in which the files apply.
 	FileIDs []FileID
-	// IsAborted means that an operator prefers a part of the rows to an unavailable span, if staged data is damaged.
+	// IsAborted means that an operator prefers a part of the rows to an unavailable span, if staged data is damaged. It needs format 4.
 	IsAborted bool
 	// attempt belongs to the first file.
 	attempt AttemptID
@@ -112,7 +112,7 @@ func (i *Ingest) MakeFinalStep(files []*File) mvcc.Step {
 }
 
 func (i *Ingest) encode() []byte {
-	buffer := appendNumbers([]byte{byte(i.Keyspace), encodeFlag(i.IsAborted)}, i.Timestamp)
+	buffer := appendNumbers([]byte{encodeKeyspace(i.Keyspace, i.IsAborted)}, i.Timestamp)
 	buffer = binaryreader.AppendPrefixed(binaryreader.AppendPrefixed(buffer, i.Span.Start), i.Span.End)
 	for _, id := range i.FileIDs {
 		buffer = id.append(buffer)
@@ -122,7 +122,8 @@ func (i *Ingest) encode() []byte {
 
 func decodeIngest(pair kv.Pair) (*Ingest, error) {
 	key, value := binaryreader.Reader{Rest: pair.Key[len(ingestPrefix):]}, binaryreader.Reader{Rest: pair.Value}
-	i := &Ingest{attempt: readAttemptID(&key), Keyspace: mvcc.Keyspace(value.ReadUint8()), IsAborted: value.ReadUint8() != 0,
+	keyspace, isAborted := readKeyspace(&value)
+	i := &Ingest{attempt: readAttemptID(&key), Keyspace: keyspace, IsAborted: isAborted,
 		Timestamp: value.ReadBigEndian(), Span: mvcc.Span{Start: value.ReadPrefixed(), End: value.ReadPrefixed()}}
 	for len(value.Rest) > 0 {
 		i.FileIDs = append(i.FileIDs, readFileID(&value))

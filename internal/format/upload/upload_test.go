@@ -24,7 +24,7 @@ func claimFile(t *testing.T, db kv.DB, storeID, sequence uint64, isRevoked func(
 }
 
 func encodeRows(file *File, rows ...Row) []kv.Mutation {
-	var frame Frame
+	frame := Frame{IsRestored: file.IsDownloaded}
 	for index := range rows {
 		frame.AddRow(&rows[index])
 	}
@@ -118,7 +118,7 @@ func TestFramesReturnTheirRowsAndCheckFindsDamage(t *testing.T) {
 
 func FuzzDecodeFrame(f *testing.F) {
 	for _, value := range [][]byte{nil, bytes.Repeat([]byte("value"), 100)} {
-		data := encodeRows(&File{}, Row{Key: []byte("a"), Value: value}, Row{Key: []byte("b"), IsDelete: true})[0].Value
+		data := encodeRows(&File{IsDownloaded: value != nil}, Row{Key: []byte("a"), Value: value}, Row{Key: []byte("b"), IsDelete: true})[0].Value
 		f.Add(data[:len(data)-4])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -128,7 +128,7 @@ func FuzzDecodeFrame(f *testing.F) {
 			return
 		}
 		var encoded []byte
-		for _, mutation := range encodeRows(&File{}, rows...) {
+		for _, mutation := range encodeRows(&File{IsDownloaded: true}, rows...) {
 			encoded = append(encoded, mutation.Value...)
 		}
 		decoded, err := decodeFrame(AttemptID{}.makeFramePrefix(0), encoded)

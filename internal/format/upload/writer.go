@@ -52,7 +52,7 @@ type Writer struct {
 
 // NewWriter returns a writer that passes its parts to stage, and keeps the counts of frames and runs in f.
 func (f *File) NewWriter(options WriterOptions, stage func(Part) error) *Writer {
-	return &Writer{file: f, options: options, stage: stage, frame: &Frame{}, key: mvcc.HeadKey(mvcc.Transactional, nil)}
+	return &Writer{file: f, options: options, stage: stage, frame: &Frame{IsRestored: f.IsDownloaded}, key: mvcc.HeadKey(mvcc.Transactional, nil)}
 }
 
 // AddRow takes the rows in the order of their keys, which must not change afterwards.
@@ -134,7 +134,7 @@ func (w *Writer) finishRun() error {
 func (w *Writer) flushFrame() error {
 	frame, file := w.frame, w.file
 	attempt, frameIndex, limits := file.Attempt, file.FrameCount, w.options.Format.Limits
-	w.frame, file.FrameCount, file.MaxFrameBytes = &Frame{}, frameIndex+1, max(file.MaxFrameBytes, frame.GetBytes())
+	w.frame, file.FrameCount, file.MaxFrameBytes = &Frame{IsRestored: frame.IsRestored}, frameIndex+1, max(file.MaxFrameBytes, frame.GetBytes())
 	return w.stage(Part{Bytes: frame.GetBytes(), Encode: func() []kv.Mutation { return frame.Encode(attempt, frameIndex, limits) }})
 }
 

@@ -17,7 +17,7 @@ import (
 
 // EarlierRelease is the release of a node that answers, but does not report one.
 // A node that does not answer has an empty release.
-const EarlierRelease = "0.4.0-or-earlier"
+const EarlierRelease = "0.5.0-or-earlier"
 
 // fetchMemberRelease leaves the report of a member that does not answer to its caller.
 func (c *Client) fetchMemberRelease(ctx context.Context, address string) string {

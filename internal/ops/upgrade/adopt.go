@@ -32,8 +32,10 @@ var (
 // that excludes releases c28cc45 and 4bdd5e7, raises format 1 to 2, and leaves 955d00c able to run.
 // It returns ErrUnsupportedNode, and changes nothing, if it sees a node of those two running.
 func AdoptStore(ctx context.Context, db kv.DB, security transport.Security) error {
-	if isAdopted, err := isStoreAdopted(ctx, db); isAdopted || err != nil {
+	if isAdopted, err := isStoreAdopted(ctx, db); err != nil {
 		return err
+	} else if isAdopted {
+		return keepCreatorFormat(ctx, db)
 	}
 	if address, err := placement.FindUnsupportedMember(ctx, db, security); err != nil {
 		return err
@@ -54,6 +56,19 @@ func AdoptStore(ctx context.Context, db kv.DB, security transport.Security) erro
 			return err
 		}
 	}
+}
+
+// keepCreatorFormat gives an empty topology the format of the release that created the data, whose nodes may be running.
+func keepCreatorFormat(ctx context.Context, db kv.DB) error {
+	format, err := connect.ReadFormatMarker(ctx, db)
+	if err != nil || format == topology.SupportedFormat {
+		return err
+	}
+	_, err = topology.NewCatalog(db, nil).Update(ctx, func(change *topology.Change) error {
+		change.SetInitialFormat(uint8(format))
+		return nil
+	})
+	return err
 }
 
 func isStoreAdopted(ctx context.Context, db kv.DB) (bool, error) {

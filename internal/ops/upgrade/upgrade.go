@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/election"
 	"github.com/parvane/kvbridge/internal/placement/etcdmember"
@@ -32,24 +33,28 @@ type migration struct {
 // interrupted. An interrupted migration therefore starts again at the first step.
 var steps = []struct {
 	name string
-	run  func(*migration, context.Context) error
+	// format is the first one whose data does not need the step.
+	format uint64
+	run    func(*migration, context.Context) error
 }{
-	{"exclude older releases", (*migration).excludeOlderReleases},
-	{"merge the regions at long bounds", (*migration).mergeLongBounds},
-	{"rewrite long keys", (*migration).rewriteLongKeys},
-	{"activate the format", (*migration).activateFormat},
+	{"exclude older releases", topology.SupportedFormat, (*migration).excludeOlderReleases},
+	{"merge the regions at long bounds", mvcc.FormatVersion3, (*migration).mergeLongBounds},
+	{"rewrite long keys", mvcc.FormatVersion3, (*migration).rewriteLongKeys},
+	{"activate the format", topology.SupportedFormat, (*migration).activateFormat},
 }
 
 // RaiseFormat migrates the cluster in db to topology.SupportedFormat. The cluster can be
 // running. It must be if it has long keys or bounds, which only their adapters may change.
 func RaiseFormat(ctx context.Context, db kv.DB, dial DialFunc) error {
 	catalog, err := loadCatalog(ctx, db)
-	if err != nil || catalog.Topology().ClusterFormat() == topology.SupportedFormat {
+	if err != nil {
 		return err
 	}
-	m := &migration{db: db, catalog: catalog, dial: dial}
+	m, activeFormat := &migration{db: db, catalog: catalog, dial: dial}, catalog.Topology().ClusterFormat()
 	for _, step := range steps {
-		if err := step.run(m, ctx); err != nil {
+		if activeFormat >= step.format {
+			continue
+		} else if err := step.run(m, ctx); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}

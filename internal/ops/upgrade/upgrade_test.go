@@ -19,7 +19,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
-// storedFormats holds the versions that a release of format 2 compares with 2.
+// storedFormats holds the versions that an earlier release compares with its own.
 type storedFormats struct {
 	marker, lease, header byte
 }
@@ -103,7 +103,7 @@ func TestOutdatedAdapterBlocksTheUpgradeUntilItHasNoFence(t *testing.T) {
 	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
 	updateAdapter(t, db, (*topology.Change).ReleaseFence)
 	require.NoError(t, upgrade.RaiseFormat(t.Context(), db, nil))
-	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
+	require.Equal(t, storedFormats{4, 4, 4}, readFormats(t, db))
 }
 
 func TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat(t *testing.T) {
@@ -123,7 +123,7 @@ func TestOutdatedMemberBlocksTheUpgradeAndLeadersKeepTheLeaseFormat(t *testing.T
 	members.Stop(0)
 	members.Restart(0)
 	members.WaitForLeader()
-	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
+	require.Equal(t, storedFormats{4, 4, 4}, readFormats(t, db))
 }
 
 func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat2(t *testing.T) {
@@ -143,7 +143,7 @@ func TestOutdatedAdapterThatRegistersDuringTheCommitLeavesFormat2(t *testing.T) 
 
 func TestExclusionOfOlderReleasesIsAtomicAndCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for commitCount, expected := range []storedFormats{{2, 2, 2}, {3, 3, 3}} {
+		for commitCount, expected := range []storedFormats{{2, 2, 2}, {4, 4, 4}} {
 			db := newFormat2Store(t)
 			connection := faultkv.Wrap(db)
 			connection.CutOffAfterCommits(commitCount)
@@ -152,7 +152,7 @@ func TestExclusionOfOlderReleasesIsAtomicAndCanBeRepeated(t *testing.T) {
 			cancel()
 			require.Equal(t, expected, readFormats(t, db))
 			require.NoError(t, upgrade.RaiseFormat(t.Context(), db, nil))
-			require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
+			require.Equal(t, storedFormats{4, 4, 4}, readFormats(t, db))
 		}
 	})
 }
@@ -161,4 +161,36 @@ func TestUpgradeBeforeTheFirstNodeOfThisReleaseIsRefused(t *testing.T) {
 	db := newOldStore(t, 2)
 	require.ErrorContains(t, upgrade.RaiseFormat(t.Context(), db, nil), "no node of this release has started")
 	require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+}
+
+func TestNodesOfFormat3BlockTheUpgradeAndAreExcludedAfterIt(t *testing.T) {
+	db := newOldStore(t, 3)
+	require.NoError(t, upgrade.AdoptStore(t.Context(), db, transport.Security{}))
+	updateAdapter(t, db, func(change *topology.Change, storeID uint64) {
+		change.UpdateAdapter(storeID, func(adapter *topology.Adapter) { adapter.SupportedFormat = 3 })
+	})
+	require.ErrorContains(t, upgrade.RaiseFormat(t.Context(), db, nil), "adapter adapter")
+	updateAdapter(t, db, (*topology.Change).ReleaseFence)
+	publishMemberFormat := func(format int) {
+		transact(t, db, func(transaction *kv.Transaction, _ func(string) []byte) {
+			transaction.Set([]byte("Pmembers"), []byte("\x01"+`{"generation":1,"entries":{"p":{"incarnation":2}}}`))
+			transaction.Set([]byte("Pmember-formats"), fmt.Appendf([]byte{1}, `{"p":{"incarnation":2,"format":%d}}`, format))
+		})
+	}
+	publishMemberFormat(3)
+	require.ErrorContains(t, upgrade.RaiseFormat(t.Context(), db, nil), `placement members ["p"]`)
+	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
+	publishMemberFormat(4)
+	require.NoError(t, upgrade.RaiseFormat(t.Context(), db, nil))
+	require.Equal(t, storedFormats{4, 4, 4}, readFormats(t, db))
+}
+
+func TestEmptyTopologyGetsTheFormatOfItsCreator(t *testing.T) {
+	db := newOldStore(t, 3)
+	transact(t, db, func(transaction *kv.Transaction, _ func(string) []byte) {
+		transaction.ClearRange(kv.PrefixRange([]byte("R")))
+	})
+	require.NoError(t, upgrade.AdoptStore(t.Context(), db, transport.Security{}))
+	updateAdapter(t, db, (*topology.Change).ReleaseFence)
+	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
 }

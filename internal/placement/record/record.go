@@ -14,7 +14,7 @@ const (
 	// formatVersion is the first byte of an encoded record that is not Versioned.
 	formatVersion = 1
 	// MaxFormatVersion is the highest first byte that this release decodes.
-	MaxFormatVersion = 3
+	MaxFormatVersion = 4
 )
 
 // Versioned is a record that can have a higher format version, which keeps

@@ -57,7 +57,7 @@ func TestCellRefusesNewerFormat(t *testing.T) {
 	}))
 	_, err := Cell[int]("cell").Update(ctx, db, func(*int) error { return nil })
 	require.ErrorIs(t, err, ErrInvalidFormat)
-	require.ErrorContains(t, err, "format version is 4")
+	require.ErrorContains(t, err, "format version is 5")
 }
 
 func FuzzDecode(f *testing.F) {

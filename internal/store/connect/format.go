@@ -14,7 +14,7 @@ import (
 const (
 	// FormatVersion is the version of the key layout and records that this build
 	// writes. An incompatible change to any of them must raise it.
-	FormatVersion = 3
+	FormatVersion = 4
 
 	// formatKey, below the key prefix, holds formatMagic and the version in decimal.
 	formatKey   = "F"

@@ -84,7 +84,7 @@ func (r *RegionLog) route(step mvcc.Step) groupcommit.Request {
 		return request
 	}
 	request.Step, request.Entry = direct, commitlog.Entry{Stream: r.id, Mutations: logged}
-	if r.log.config.GetFormat().Version >= mvcc.FormatVersion3 {
+	if r.log.config.GetFormat().Version >= mvcc.FormatVersion4 {
 		request.Entry.References = r.overlay.FindReferences(logged)
 	}
 	r.assignSequence(&request.Entry, request.Bytes-direct.Size())
