@@ -15,6 +15,15 @@ import (
 // adapterRequestSource marks the commands that an adapter sends for a client's command, so that they do not recurse.
 const adapterRequestSource = "internal_kvbridge_adapter"
 
+// peerState is the state of the calls to other adapters.
+type peerState struct {
+	tasks backgroundTasks
+}
+
+func (p *peerState) close() {
+	p.tasks.close()
+}
+
 func buildOwnerContext(owner ownership.Owner) *kvrpcpb.Context {
 	return &kvrpcpb.Context{
 		RegionId: owner.Region.ID, RegionEpoch: owner.Region.Epoch(), Peer: owner.Region.Leader(),
