@@ -17,6 +17,10 @@ const (
 	// loadTolerance is the deviation from its target, as a share of the target,
 	// that an adapter may keep.
 	loadTolerance = 0.08
+	// maxToleratedUtilization ends the tolerance early for an adapter whose target is below it: near
+	// saturation, a few percent of load make a queue. An excess over it counts saturationFactor times.
+	maxToleratedUtilization = 0.95
+	saturationFactor        = 4
 	// A step is taken when the integral of a deviation beyond the
 	// tolerance reaches stepThreshold seconds. The deviation counts up to
 	// maxCountedDeviation, so the largest takes 0.7 s, and one of 13% about 5 s.
@@ -58,21 +62,33 @@ type adapterLoad struct {
 	storeID uint64
 	// target is the adapter's share of the total cost, in proportion to its capacity.
 	cost, target float64
+	// maxCost is the cost at maxToleratedUtilization, or 0 for an adapter that is too idle to be measured.
+	maxCost float64
 	// weight is the capacity, and about 1 on average.
 	weight, utilization, queueShare float64
 }
 
 func newAdapterLoad(storeID uint64, measured storeLoads) *adapterLoad {
-	return &adapterLoad{storeID: storeID, cost: measured.total.Cost(), utilization: measured.utilization, queueShare: measured.queueShare}
+	load := &adapterLoad{storeID: storeID, cost: measured.total.Cost(), utilization: measured.utilization, queueShare: measured.queueShare}
+	if load.utilization >= minMeasuredUtilization {
+		load.maxCost = load.cost / load.utilization * maxToleratedUtilization
+	}
+	return load
 }
 
 func (l *adapterLoad) getExcess() float64 { return l.cost - l.target }
+
+// getHeadroom returns how far the target and its noise are below maxCost.
+func (l *adapterLoad) getHeadroom() float64 { return l.maxCost - l.target - math.Sqrt(l.target) }
 
 // getDeviation returns the signed share of the target by which the cost lies
 // outside the tolerance, or 0.
 func (l *adapterLoad) getDeviation() float64 {
 	// The square root is the standard deviation of a second's request count.
 	outside := math.Abs(l.getExcess()) - loadTolerance*l.target - math.Sqrt(l.target)
+	if l.getHeadroom() > 0 && l.cost > l.maxCost {
+		outside = max(outside, saturationFactor*(l.cost-l.maxCost))
+	}
 	if outside <= 0 {
 		return 0
 	}
@@ -89,12 +105,31 @@ func setTargets(loads []*adapterLoad) {
 	}
 	for index, load := range loads {
 		load.weight = min(max(capacities[index]*float64(len(loads))/totalCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
-		// The utilization already lowers the share of a saturated adapter. Counting its queue in full would move that queue to the next.
-		load.weight /= 1 + load.queueShare*max(1-load.utilization, minQueueWeight)
 		totalWeight += load.weight
 	}
 	for _, load := range loads {
 		load.target = load.weight * totalCost / totalWeight
+	}
+	relieveQueues(loads, totalCost)
+}
+
+// relieveQueues lowers the targets of the adapters with a queue, as far as that saturates no other adapter.
+func relieveQueues(loads []*adapterLoad, totalCost float64) {
+	var totalWeight float64
+	for _, load := range loads {
+		// The utilization already lowers the share of a saturated adapter. Counting its queue in full would move that queue to the next.
+		load.weight /= 1 + load.queueShare*max(1-load.utilization, minQueueWeight)
+		totalWeight += load.weight
+	}
+	getIncrease := func(load *adapterLoad) float64 { return load.weight*totalCost/totalWeight - load.target }
+	share := 1.0
+	for _, load := range loads {
+		if increase := getIncrease(load); increase > 0 && load.getHeadroom() > 0 {
+			share = min(share, load.getHeadroom()/2/increase)
+		}
+	}
+	for _, load := range loads {
+		load.target += share * getIncrease(load)
 	}
 }
 

@@ -16,8 +16,9 @@ package routing
 // An adapter's target is its share of all requests and bytes, in proportion to the work that it does for a
 // unit of utilization, which is that of its cores or of its event loops, whichever is higher. So a slower
 // machine gets less, down to half of the mean. A queue lowers the target too, at a wait of 200 ms to half for
-// an idle adapter, and by a tenth for a saturated one. An adapter below 300 requests a second is not
-// relieved.
+// an idle adapter, and by a tenth for a saturated one, as far as the others stay below a utilization of 95%.
+// While the cluster is below that, an adapter above it is relieved even within the 8%. An adapter below 300
+// requests a second is not relieved.
 //
 //   - A deviation must last before regions move: 0.7 s for one of 40%, and about 5 s for one of 13%. One step
 //     then relieves all adapters.
