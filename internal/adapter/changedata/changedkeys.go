@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/rangechange"
 	"github.com/parvane/kvbridge/internal/format/cdcproto"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -55,7 +56,7 @@ func (s *stream) sendRangeChanges(ctx context.Context, subscriptions []*subscrip
 	for _, subscribed := range subscriptions {
 		for _, c := range rangeChanges {
 			if span := subscribed.clipRangeChange(c); c.FlashbackCommitTS == 0 && c.EndTS >= subscribed.rangeChangesTS && !span.IsEmpty() {
-				s.addRows(subscribed, cdcproto.NewRangeRow(span))
+				s.addRows(subscribed, cdcproto.NewRangeRow(span, rangechange.GetChangeTS(c)))
 			}
 		}
 		subscribed.rangeChangesTS = now

@@ -41,7 +41,7 @@ func (r *Recorder) RunRangeChange(ctx context.Context, span mvcc.Span, flashback
 	defer cancel()
 	pending := topology.RangeChange{FlashbackCommitTS: flashbackCommitTS, StartKey: span.Start, EndKey: span.End}
 	if err := r.callWithTimestamp(ctx, func(ctx context.Context, now uint64) error {
-		pending.StartTS, pending.EndTS = now, now+oracle.ComposeTS(rangeChangeTimeout.Milliseconds(), 0)
+		pending.StartTS, pending.EndTS = now, computeDeadlineTS(now)
 		return topology.WriteRangeChange(ctx, r.DB, pending)
 	}); err != nil {
 		return fmt.Errorf("%w: record the range change: %s", engine.ErrUnavailable, err.Error())
@@ -52,6 +52,32 @@ func (r *Recorder) RunRangeChange(ctx context.Context, span mvcc.Span, flashback
 	// After a failure the pending record stays, which only causes repeated reports.
 	_ = r.callWithTimestamp(ctx, func(ctx context.Context, now uint64) error { return r.completeRecord(ctx, pending, now) })
 	return nil
+}
+
+// RecordFutureRows precedes an ingest into span whose greatest commit timestamp is maxCommitTS. If that is above
+// the fresh timestamp now, the ingest changes reads until maxCommitTS, and a second record says so.
+func (r *Recorder) RecordFutureRows(ctx context.Context, span mvcc.Span, now, maxCommitTS uint64) error {
+	if r == nil || maxCommitTS <= now {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	if err := topology.WriteRangeChange(ctx, r.DB, topology.RangeChange{StartTS: now, EndTS: maxCommitTS, StartKey: span.Start, EndKey: span.End}); err != nil {
+		return fmt.Errorf("%w: record the ingest of future rows: %s", engine.ErrUnavailable, err.Error())
+	}
+	return nil
+}
+
+func computeDeadlineTS(startTS uint64) uint64 {
+	return startTS + oracle.ComposeTS(rangeChangeTimeout.Milliseconds(), 0)
+}
+
+// GetChangeTS returns the latest timestamp at which record proves a change: its start while it is pending, and then its end.
+func GetChangeTS(record topology.RangeChange) uint64 {
+	if record.EndTS == computeDeadlineTS(record.StartTS) {
+		return record.StartTS
+	}
+	return record.EndTS
 }
 
 // ReadChangedSpans returns the spans of the range changes that had not ended at sinceTS.

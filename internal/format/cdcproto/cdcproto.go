@@ -19,11 +19,12 @@ const (
 )
 
 // NewRangeRow returns the row that reports a range deletion or an ingest in span. TiKV never sends its type.
-func NewRangeRow(span mvcc.Span) *cdcpb.Event_Row {
-	return &cdcpb.Event_Row{Type: cdcpb.Event_UNKNOWN, OpType: cdcpb.Event_Row_DELETE, Key: span.Start, Value: span.End}
+// Only snapshots from changeTS on are sure to show the change.
+func NewRangeRow(span mvcc.Span, changeTS uint64) *cdcpb.Event_Row {
+	return &cdcpb.Event_Row{Type: cdcpb.Event_UNKNOWN, OpType: cdcpb.Event_Row_DELETE, Key: span.Start, Value: span.End, CommitTs: changeTS}
 }
 
-// ParseRangeRow returns the argument of NewRangeRow.
+// ParseRangeRow returns the span of NewRangeRow.
 func ParseRangeRow(row *cdcpb.Event_Row) (_ mvcc.Span, isRangeRow bool) {
 	return mvcc.Span{Start: row.Key, End: row.Value}, row.Type == cdcpb.Event_UNKNOWN && row.OpType == cdcpb.Event_Row_DELETE
 }

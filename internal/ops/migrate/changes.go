@@ -28,12 +28,13 @@ type changeSet struct {
 	intervals    map[string]changeInterval
 	byteCount    int
 	lastChangeTS uint64
-	// deletedSpans holds the keys that a range deletion may have removed.
-	deletedSpans spanSet
+	// changedSpans holds the keys that a range deletion or an ingest may have changed, by the
+	// timestamp from which snapshots show that.
+	changedSpans map[uint64]spanSet
 }
 
 func newChangeSet(maxBytes int) *changeSet {
-	return &changeSet{maxBytes: maxBytes, intervals: map[string]changeInterval{}}
+	return &changeSet{maxBytes: maxBytes, intervals: map[string]changeInterval{}, changedSpans: map[uint64]spanSet{}}
 }
 
 // addChange waits while the set is full.
@@ -97,19 +98,30 @@ func (s *changeSet) takeKeyChangedAfter(timestamp uint64) (first []byte) {
 	return first
 }
 
-func (s *changeSet) addDeletedSpan(span mvcc.Span) {
+func (s *changeSet) addChangedSpan(span mvcc.Span, changeTS uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !span.IsEmpty() {
-		s.deletedSpans = s.deletedSpans.add(span)
+		s.changedSpans[changeTS], s.lastChangeTS = s.changedSpans[changeTS].add(span), max(s.lastChangeTS, changeTS)
 	}
 }
 
-func (s *changeSet) takeDeletedSpans() (spans []mvcc.Span) {
+// takeChangedSpans returns all changed spans, and those among them whose change a snapshot at timestamp
+// may lack. The latter stay in the set.
+func (s *changeSet) takeChangedSpans(timestamp uint64) (all, later spanSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	spans, s.deletedSpans = s.deletedSpans, nil
-	return spans
+	for changeTS, spans := range s.changedSpans {
+		for _, span := range spans {
+			if all = all.add(span); changeTS > timestamp {
+				later = later.add(span)
+			}
+		}
+		if changeTS <= timestamp {
+			delete(s.changedSpans, changeTS)
+		}
+	}
+	return all, later
 }
 
 func (s *changeSet) isHalfFull() bool {

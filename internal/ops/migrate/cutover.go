@@ -130,10 +130,8 @@ func (m *Migration) commitCutOver(ctx context.Context, quiet state, startTS uint
 	if err != nil {
 		return state{}, err
 	}
-	if options.usesStoredComparisons() {
-		if err := m.waitForTargetCheck(ctx, quiet); err != nil {
-			return state{}, err
-		}
+	if err := m.waitForTargetCheck(ctx, quiet); err != nil {
+		return state{}, err
 	}
 	// LastChangeTS must cover the time that the preparation took.
 	now, err := m.source.getTimestamp(ctx)
@@ -311,7 +309,7 @@ func (m *Migration) recordVerification(ctx context.Context, final state, result 
 
 func (s *state) checkSourceQuiet(startTS uint64) error {
 	if s.LastChangeTS > startTS {
-		return fmt.Errorf("%w: it has a commit %v after this command started", ErrSourceIsWritten, getElapsed(startTS, s.LastChangeTS))
+		return fmt.Errorf("%w: it has a change %v after this command started", ErrSourceIsWritten, getElapsed(startTS, s.LastChangeTS))
 	}
 	return nil
 }

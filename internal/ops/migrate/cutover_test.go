@@ -253,3 +253,21 @@ func TestRepeatedCutOverReportsALaterDifference(t *testing.T) {
 	require.EqualValues(t, 1, requireComparison(t, m, CompareOptions{}).DifferenceCount)
 	requireCutOverError(t, m, false, errComparisonOutdated)
 }
+
+// The lock holds the target's feed back, so follow cannot know yet whether another client has written.
+func TestCutOverWaitsForTheCheckOfTheTarget(t *testing.T) {
+	t.Parallel()
+	m, _, target := startFollowedCopy(t)
+	startTS := target.prewriteLiveKey("unrelated")
+	_, wait := startTask(t, func(ctx context.Context) error {
+		_, err := m.CutOver(ctx, CutOverOptions{})
+		return err
+	})
+	compared := waitForState(t, m, func(current state) bool { return len(current.Compared.Spans) > 0 })
+	later := waitForState(t, m, func(current state) bool {
+		return current.IsCutOver || getElapsed(compared.SyncPoint.SourceTS, current.SyncPoint.SourceTS) > 2*time.Second
+	})
+	require.False(t, later.IsCutOver)
+	target.rollBackKey("unrelated", startTS)
+	require.NoError(t, wait())
+}

@@ -75,7 +75,7 @@ func (f *feed) selectFeature(store *metapb.Store) string {
 
 func (f *feed) addRow(ctx context.Context, row *cdcpb.Event_Row) error {
 	if span, isRangeRow := cdcproto.ParseRangeRow(row); isRangeRow {
-		f.changes.addDeletedSpan(span)
+		f.changes.addChangedSpan(span, row.CommitTs)
 	} else if row.Type == cdcpb.Event_COMMIT || row.Type == cdcpb.Event_COMMITTED {
 		return f.changes.addChange(ctx, row.Key, changeInterval{row.StartTs, row.CommitTs})
 	}

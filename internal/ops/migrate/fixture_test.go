@@ -134,13 +134,14 @@ func (s *testSide) prewriteKey(key, primary string, startTS uint64) {
 }
 
 // prewriteLiveKey leaves the lock of a transaction that readers can push past their snapshots.
-func (s *testSide) prewriteLiveKey(key string) {
-	startTS := s.getTimestamp()
+func (s *testSide) prewriteLiveKey(key string) (startTS uint64) {
+	startTS = s.getTimestamp()
 	reply := s.sendRequest(key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
 		Mutations: []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte("prewritten")}}, PrimaryLock: []byte(key),
 		StartVersion: startTS, MinCommitTs: startTS + 1, LockTtl: uint64(testTimeout.Milliseconds()),
 	})
 	require.Empty(s.t, reply.(*kvrpcpb.PrewriteResponse).Errors)
+	return startTS
 }
 
 func requireCopy(t *testing.T, m *Migration, isRepair bool) CopyResult {
@@ -201,6 +202,11 @@ func setLockGracePeriod(period time.Duration) func(*Config) {
 func (s *testSide) commitKey(key string, startTS uint64) {
 	reply := s.sendRequest(key, tikvrpc.CmdCommit, &kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(key)}, StartVersion: startTS, CommitVersion: s.getTimestamp()})
 	require.Nil(s.t, reply.(*kvrpcpb.CommitResponse).Error)
+}
+
+func (s *testSide) rollBackKey(key string, startTS uint64) {
+	reply := s.sendRequest(key, tikvrpc.CmdBatchRollback, &kvrpcpb.BatchRollbackRequest{Keys: [][]byte{[]byte(key)}, StartVersion: startTS})
+	require.Nil(s.t, reply.(*kvrpcpb.BatchRollbackResponse).Error)
 }
 
 type observedClient struct {

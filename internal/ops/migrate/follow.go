@@ -120,7 +120,7 @@ func (w *writer) completeRound(ctx context.Context, feed *feed, appliedTS uint64
 	if err != nil {
 		return err
 	} else if differingKey != nil {
-		w.printProgress("the clusters differ after a range deletion or another client's write to the target; run 'kvbridge migrate copy --repair'")
+		w.printProgress("the clusters differ after a range deletion, an ingest or another client's write to the target; run 'kvbridge migrate copy --repair'")
 	}
 	isTargetCollected, err := w.areUncheckedChangesCollected(ctx)
 	if err != nil {

@@ -48,7 +48,10 @@ func (m *Migration) findLaterWrite(ctx context.Context, c *cluster, point SyncPo
 			return key, err
 		}
 	}
-	spans := feed.changes.takeDeletedSpans()
+	spans, laterSpans := feed.changes.takeChangedSpans(*checkedTS)
+	if len(laterSpans) > 0 {
+		return append(admin.Key{}, laterSpans[0].Start...), nil
+	}
 	if err := c.checkRetained(ctx, sinceTS); err != nil || len(spans) == 0 {
 		return nil, err
 	}

@@ -9,6 +9,10 @@ import (
 func TestMigrationTestsCatchBugs(t *testing.T) {
 	const lateIngestTest = "TestLateIngestRestoresNoDeletedRow/kvbridge"
 	mutation.Suite{IsSlow: true}.Run(t, []mutation.Bug{
+		{
+			Name: "changed span is compared only once", File: "changes.go", Test: "TestIngestAboveALaggingSyncPointCancelsAComparison",
+			Original: "if changeTS <= timestamp {", Replacement: "if true {",
+		},
 		{Name: "revoked span is not fenced", File: "snapshot.go", Test: lateIngestTest, Original: "if needsFence {", Replacement: "if false {"},
 		{Name: "lost request is not fenced", File: "ingest.go", Test: lateIngestTest, Original: "if file.mayBeIngested {", Replacement: "if false {"},
 		{Name: "release does not fence", File: "assignments.go", Test: lateIngestTest, Original: "index < len(unfenced)", Replacement: "index < 0*len(unfenced)"},

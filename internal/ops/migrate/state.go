@@ -77,7 +77,7 @@ type state struct {
 	// IsReversed means that the opposite direction has started. It excludes IsResumable,
 	// so that one etcd decides between the two directions.
 	IsReversed bool `json:"is_reversed,omitempty"`
-	// LastChangeTS is the newest commit that the source's change feed has reported.
+	// LastChangeTS is the newest commit, range deletion or ingest that the source's change feed has reported.
 	LastChangeTS uint64 `json:"last_change_ts,omitempty"`
 	// WriterID names the only process that may write to the target, apart from those in Assignments.
 	WriterID string `json:"writer_id,omitempty"`

@@ -89,11 +89,13 @@ func (w *writer) watchTarget(ctx context.Context, initial state) (stop func()) {
 	return w.targetFeed.stop
 }
 
-// findUnappliedChange returns a key that differs because of a range deletion or of another
+// findUnappliedChange returns a key that differs because of a range deletion, an ingest or another
 // client's write to the target, or nil. All of the source's commits up to appliedTS must
 // have been applied. The result covers the target's changes up to targetCheckedTS.
 func (w *writer) findUnappliedChange(ctx context.Context, sourceFeed *feed, appliedTS uint64) (key admin.Key, targetCheckedTS uint64, err error) {
-	spans, point := sourceFeed.changes.takeDeletedSpans(), SyncPoint{SourceTS: appliedTS}
+	// A span whose change follows appliedTS is compared now too, since its report may not be repeated after a restart.
+	spans, _ := sourceFeed.changes.takeChangedSpans(appliedTS)
+	point := SyncPoint{SourceTS: appliedTS}
 	if w.targetFeed != nil {
 		if err := context.Cause(w.targetFeed.ctx); err != nil {
 			return nil, 0, err
@@ -107,12 +109,28 @@ func (w *writer) findUnappliedChange(ctx context.Context, sourceFeed *feed, appl
 	var keys [][]byte
 	if w.targetFeed != nil {
 		// Keys above targetCheckedTS are taken too, since a full set stops the feed.
-		keys, spans = w.targetFeed.changes.takeKeys(point.TargetTS), append(spans, w.targetFeed.changes.takeDeletedSpans()...)
+		targetSpans, laterSpans := w.targetFeed.changes.takeChangedSpans(point.TargetTS)
+		keys, spans = w.targetFeed.changes.takeKeys(point.TargetTS), append(spans, targetSpans...)
+		if key, err = w.target.findFutureChange(ctx, w.targetFeed, laterSpans); key != nil || err != nil {
+			return key, targetCheckedTS, err
+		}
 	}
 	if key, err = w.findDifference(ctx, spans, point); key == nil && err == nil {
 		key, err = w.findDifferingKey(ctx, keys, point)
 	}
 	return key, targetCheckedTS, err
+}
+
+// findFutureChange returns the start of spans, which f has reported, if f has a change that no snapshot shows yet.
+func (c *cluster) findFutureChange(ctx context.Context, f *feed, spans spanSet) (admin.Key, error) {
+	if len(spans) == 0 {
+		return nil, nil
+	}
+	changeTS := f.changes.getLastChangeTS()
+	if now, err := c.getTimestamp(ctx); err != nil || changeTS <= now {
+		return nil, err
+	}
+	return append(admin.Key{}, spans[0].Start...), nil
 }
 
 // findDifferingKey returns the first of keys at which the snapshots of point differ, or nil.
