@@ -87,6 +87,28 @@ func TestCollectionOfANeighborKeepsTheVersionsOfARunningFlashback(t *testing.T) 
 	require.Less(t, after.RecordCount, before.RecordCount, "collection resumes after the flashback")
 }
 
+func TestFlashbackBelowTheSafePointIsRefused(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{AdapterCount: 1})
+	client, ctx := cluster.NewClient(), t.Context()
+	safePoint, err := client.GetTimestamp(ctx)
+	require.NoError(t, err)
+	_, err = client.GetPDClient().UpdateGCSafePoint(ctx, safePoint)
+	require.NoError(t, err)
+	key := []byte("row")
+	prepareFlashback := func(version uint64) string {
+		request := &kvrpcpb.PrepareFlashbackToVersionRequest{StartKey: key, EndKey: []byte("s"), StartTs: safePoint + 1, Version: version}
+		return testcluster.SendRequest(ctx, t, client, key, tikvrpc.CmdPrepareFlashbackToVersion, request).(*kvrpcpb.PrepareFlashbackToVersionResponse).Error
+	}
+	require.Contains(t, prepareFlashback(safePoint-1), "below the safe point")
+	owner, _ := cluster.Adapter(0).Regions().GetOwnerByKey(key)
+	require.False(t, owner.Region.IsInFlashback)
+
+	require.Empty(t, prepareFlashback(safePoint))
+	_, err = client.GetPDClient().UpdateGCSafePoint(ctx, safePoint+1)
+	require.NoError(t, err)
+	require.Empty(t, prepareFlashback(safePoint), "the mark keeps the versions of a repeated request")
+}
+
 func moveRegion(t *testing.T, cluster *testcluster.Cluster, key []byte, adapterIndex int) {
 	placement, err := trace.Connect(t.Context(), cluster.PlacementAddresses(), transport.Security{})
 	require.NoError(t, err)

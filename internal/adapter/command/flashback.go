@@ -23,6 +23,14 @@ func (s *Service) KvPrepareFlashbackToVersion(
 }
 
 func (s *Service) prepareFlashback(ctx context.Context, request *kvrpcpb.PrepareFlashbackToVersionRequest) error {
+	// From the mark on, garbage collection keeps the versions that the safe point covered then.
+	record := s.config.Regions.Topology().GetRegion(request.Context.GetRegionId())
+	isMarked := record != nil && record.IsInFlashback && record.FlashbackStartTS == request.StartTs
+	if !isMarked {
+		if err := s.checkFlashbackVersion(ctx, request); err != nil {
+			return err
+		}
+	}
 	regionError, err := s.config.Regions.SetFlashback(ctx, request.Context, request.StartTs)
 	if regionError.GetStoreNotMatch() != nil {
 		// TiKV sets the mark without a snapshot, so a missing region takes precedence.
@@ -33,6 +41,12 @@ func (s *Service) prepareFlashback(ctx context.Context, request *kvrpcpb.Prepare
 		return &txn.RegionError{Wire: regionError}
 	} else if err != nil {
 		return err
+	}
+	if !isMarked {
+		if err := s.checkFlashbackVersion(ctx, request); err != nil {
+			_, clearErr := s.config.Regions.ClearFlashback(ctx, request.Context)
+			return cmp.Or(clearErr, err)
+		}
 	}
 	err = s.runFlashbackSteps(ctx, request.Context, request.StartKey,
 		func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
@@ -57,6 +71,19 @@ func (s *Service) prepareFlashback(ctx context.Context, request *kvrpcpb.Prepare
 		txn.LockFlashbackMarker(batch, request, marker)
 		return nil
 	})
+}
+
+// checkFlashbackVersion refuses a version whose rows may be collected, since the flashback would delete those keys.
+func (s *Service) checkFlashbackVersion(ctx context.Context, request *kvrpcpb.PrepareFlashbackToVersionRequest) error {
+	owner := s.config.Regions.Engine()
+	if owner == nil {
+		return convertEngineError(engine.ErrNotOwner, request.Context.GetRegionId())
+	}
+	safePoint, err := owner.ReadSafePoint(ctx)
+	if request.Version < safePoint {
+		return txn.NewInvalidRequestError("flashback version %d is below the safe point %d", request.Version, safePoint)
+	}
+	return convertEngineError(err, request.Context.GetRegionId())
 }
 
 // KvFlashbackToVersion restores the range and reopens the region.
