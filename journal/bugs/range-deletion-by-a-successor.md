@@ -8,6 +8,6 @@
 
 **Cost.** One more point read for each such row, only after a split or move.
 
-**Remains.** A scan that outlives its range can return the correct rows that it read before the successor's deletion, and none of the later ones.
+**A partial scan** remained at first: one that outlived its range returned the rows that it had read before the successor's deletion, and none of the later ones. The check for a successor's ingests removed that by accident, because the records of range changes include deletions. An independent tester (a model) noticed it.
 
-**Test.** `TestRangeDeletionBySuccessorRevivesNoDeletedRow`.
+**Tests.** `TestRangeDeletionBySuccessorRevivesNoDeletedRow`, `TestScanThatOutlivesItsRangeReturnsNoPartOfADeletedSpan`.

@@ -147,6 +147,12 @@ func (in *ingestion) rollForward() error {
 		if err == nil {
 			err = in.applyFrames(file)
 		}
+		if err == nil && file.FrameCount > 0 && index+1 < len(files) {
+			// A successor must not write these frames again over the rows of a later file.
+			err = in.repeatStep(store.Lifetime, func() error {
+				return in.runCommit(func() error { return in.region.log.CommitStep(writelog.Foreground, file.MakeFrameRemoval(), true) })
+			})
+		}
 	}
 	if err == nil {
 		err = in.repeatStep(store.Lifetime, func() error {

@@ -49,6 +49,10 @@ func TestIngestTestsCatchBugs(t *testing.T) {
 			Original: "err != nil || slices.ContainsFunc(spans, s.usesRecordsIn)", Replacement: "err != nil && spans == nil",
 		},
 		{
+			Name: "detached scan ignores later deletions", File: "ingestgate.go", Test: "TestScanThatOutlivesItsRangeReturnsNoPartOfADeletedSpan",
+			Original: "slices.ContainsFunc(spans, s.usesRecordsIn)", Replacement: "len(spans) < 0",
+		},
+		{
 			Name: "next range inherits a load with an ingest", File: "range.go", Test: "TestIngestThatALoadResumesInAClosingRangePassesToTheNext",
 			Original: "len(predecessor.gates.Load().gates) > 0", Replacement: "false",
 		},

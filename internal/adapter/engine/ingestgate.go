@@ -76,6 +76,9 @@ func (r *Range) closeGate(ctx context.Context, gate *ingestGate) error {
 	for {
 		r.mutex.Lock()
 		blocker, err := r.findSpanGate(gate.keyspace, gate.span), r.checkOpen()
+		if err == nil && r.suspensionCount > 0 {
+			err = ErrRangeClosed
+		}
 		if blocker == nil && err == nil {
 			r.addGate(gate)
 		}
@@ -158,7 +161,7 @@ func (s *snapshot) checkIngests(gates *gateSet) error {
 		}
 		return mvcc.ErrValueMissing
 	}
-	// The gates of later ranges are unknown here, and their ingests have any commit timestamps.
+	// The gates of later ranges are unknown here, and their ingests and range deletions change every snapshot.
 	final, readChangedSpans := r.final.Load(), r.engine.config.ReadChangedSpans
 	if final == nil || readChangedSpans == nil || !s.store.HasRead() {
 		return nil

@@ -45,6 +45,8 @@ type Range struct {
 
 	mutex    sync.Mutex
 	isClosed bool
+	// suspensionCount counts the calls of SuspendIngests that are in force.
+	suspensionCount int
 	// hasUnknownOutcome means that a write was left unsettled, so memory may be stale.
 	hasUnknownOutcome bool
 	locks             lockTable
@@ -105,6 +107,18 @@ func (r *Range) Engine() *Engine {
 // Checkpoint writes the range's logged writes to the tables.
 func (r *Range) Checkpoint(ctx context.Context) error {
 	return r.log.Checkpoint(ctx)
+}
+
+// SuspendIngests makes new ingests fail with ErrRangeClosed until resume is called. It precedes PrepareClose,
+// so that Close has none to wait for while the region is out of service.
+func (r *Range) SuspendIngests() (resume func()) {
+	addCount := func(delta int) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.suspensionCount += delta
+	}
+	addCount(1)
+	return func() { addCount(-1) }
 }
 
 // PrepareClose waits for the ingests while the range still serves, and then is writelog.RegionLog.PrepareClose.

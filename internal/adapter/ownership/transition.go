@@ -70,6 +70,11 @@ func (i *incarnation) lockTransitions(ctx context.Context) (unlock func(), err e
 // It takes no context: a region can resume only once the change is settled, so
 // it runs until then or until the incarnation ends.
 func (i *incarnation) runTransition(kind string, t *transition, commit func() error) error {
+	for id := range t.regionIDs {
+		if opened := i.getOpenRegion(id); opened != nil {
+			defer opened.Range.SuspendIngests()()
+		}
+	}
 	if backlog := i.checkpointRegions(t); backlog > drainTimeout && !i.isStopping() {
 		drainTimeouts.Inc()
 		i.manager.config.Logger.Warn("region change was not started", "kind", kind, "region_count", len(t.regionIDs), "checkpoint_backlog", backlog)

@@ -96,7 +96,7 @@ func (f *File) checkRows(ctx context.Context, db kv.DB) error {
 	switch stored, err := ReadFiles(ctx, db, []FileID{f.ID}); {
 	case errors.Is(err, ErrMissing):
 		return nil
-	case err != nil || stored[0].Attempt != f.Attempt || stored[0].State == Ingested:
+	case err != nil || stored[0].Attempt != f.Attempt || stored[0].State == Ingested || stored[0].FrameCount != f.FrameCount:
 		return err
 	}
 	return problem

@@ -99,6 +99,13 @@ func (i *Ingest) Publish(ctx context.Context, transaction *kv.Transaction, files
 	return true, nil
 }
 
+// MakeFrameRemoval returns the mutations that remove the frames of a Published file, once they are applied.
+func (f *File) MakeFrameRemoval() mvcc.Step {
+	frames, applied := f.getFrameRange(), *f
+	applied.FrameCount, applied.FrameRowCount = 0, 0
+	return mvcc.Step{{Type: kv.ClearRange, Key: frames.Begin, Value: frames.End}, {Type: kv.Set, Key: f.ID.makeKey(), Value: applied.encode()}}
+}
+
 // MakeFinalStep returns the mutations that end the ingest, once their frames are applied and their runs unlisted.
 func (i *Ingest) MakeFinalStep(files []*File) mvcc.Step {
 	step := mvcc.Step{{Type: kv.Clear, Key: i.attempt.makeKey(ingestPrefix)}}
