@@ -33,6 +33,8 @@ const (
 	maxOutputBytes = 1 << 20
 	// maxPipeBytes bounds each direction of the connection to gRPC-Go.
 	maxPipeBytes = 256 << 10
+	// estimationReplyBytes of replies suggest that the client's window limits them, so its estimation is answered.
+	estimationReplyBytes = defaultWindowBytes / 2
 	// maxIdleBufferBytes is the largest capacity that an empty buffer keeps at a tick.
 	maxIdleBufferBytes = 64 << 10
 

@@ -2,6 +2,7 @@ package loopgrpc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -9,8 +10,13 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// relayWindowBytes is the connection window that gRPC-Go gets. The pipe is its real bound.
-const relayWindowBytes = 1 << 30
+const (
+	// relayWindowBytes is the connection window that gRPC-Go gets, and so bounds the DATA that waits for the client.
+	relayWindowBytes = 1 << 20
+	// maxQueuedReplyBytes bounds all frames that wait for the client. Only one that keeps cancelling
+	// calls, or sending SETTINGS, while it grants no window reaches it.
+	maxQueuedReplyBytes = 16 << 20
+)
 
 // relay carries the streams that the loop does not serve to gRPC-Go, frame by frame and
 // with their own IDs, on one pipe for each connection.
@@ -18,6 +24,9 @@ const relayWindowBytes = 1 << 30
 // Stream windows are end to end, so a slow stream waits in gRPC-Go or in the client and
 // never in the pipe. Connection windows, PING and GOAWAY belong to each hop. Request
 // headers are encoded again, since the client's HPACK table also covers the loop's streams.
+//
+// The pipe's replies are taken whatever the client does. If gRPC-Go's writer waited in the pipe, its
+// reader would stop too, and with it the socket that carries the client's WINDOW_UPDATE.
 type relay struct {
 	session *session
 	pipe    *pipe
@@ -32,7 +41,8 @@ type relay struct {
 	hasOwnSettingsAck      bool
 	unacknowledgedBytes    int
 
-	replies bytes.Buffer
+	// replies holds an incomplete frame or header block, and queued the complete ones that keep their order.
+	replies, queued bytes.Buffer
 	// data is the part of a DATA frame that waits for the client's connection window.
 	data       []byte
 	dataHeader http2.FrameHeader
@@ -105,27 +115,58 @@ func (r *relay) hasFailed() bool {
 	return r.pipe.isClosed.Load() && !r.isStopping || r.isEnded && len(r.streams) > 0
 }
 
-// produceFrame handles gRPC-Go's next frame, if it is complete and flow control allows it.
+// takeReplies empties the pipe. The frames that serve the direction of the requests pass the queue.
+func (r *relay) takeReplies() (hasTaken bool) {
+	if r.queued.Len() >= maxQueuedReplyBytes || !r.pipe.takeReplies(&r.replies) {
+		return false
+	}
+	for length := getUnitLength(r.replies.Bytes()); length > 0; length = getUnitLength(r.replies.Bytes()) {
+		switch unit := r.replies.Next(length); http2.FrameType(unit[3]) {
+		case http2.FrameWindowUpdate:
+			if _, isOpen := r.streams[binary.BigEndian.Uint32(unit[5:])]; isOpen {
+				r.session.output.Write(unit)
+			}
+		case http2.FramePing:
+			if !http2.Flags(unit[4]).Has(http2.FlagPingAck) {
+				r.writer.writePing(true, [8]byte(unit[frameHeaderBytes:]))
+			}
+		default:
+			r.queued.Write(unit)
+		}
+	}
+	return true
+}
+
+// produceFrame handles gRPC-Go's next queued frame, if flow control allows it.
 func (r *relay) produceFrame() (hasProgressed bool) {
 	if len(r.data) > 0 {
 		return r.produceData()
 	}
-	length := getUnitLength(r.replies.Bytes())
+	length := getUnitLength(r.queued.Bytes())
 	if length == 0 {
 		isClosed := r.pipe.isClosed.Load()
-		if hasProgressed = r.pipe.takeReplies(&r.replies); isClosed && !hasProgressed {
-			r.isEnded = true
-			for ; r.unacknowledgedSettings > 0; r.unacknowledgedSettings-- {
-				r.session.writer.writeSettingsAck()
+		if hasProgressed = r.takeReplies(); isClosed && !hasProgressed {
+			for r.isEnded = true; r.unacknowledgedSettings > 0; {
+				r.acknowledgeSettings()
 			}
 		}
 		return hasProgressed
 	}
-	if err := r.handleReply(r.replies.Next(length)); err != nil {
+	if err := r.handleReply(r.queued.Next(length)); err != nil {
 		slog.Error("gRPC server behind the event loop is misconfigured or failed", "error", err)
 		r.session.closeWithError(err)
 	}
 	return true
+}
+
+// acknowledgeSettings answers the client's oldest SETTINGS frame.
+func (r *relay) acknowledgeSettings() {
+	r.session.writer.writeSettingsAck()
+	if r.unacknowledgedSettings--; r.unacknowledgedSettings == 0 {
+		if err := r.session.setLoopStreamWindow(r.session.initialStreamWindow); err != nil {
+			r.session.closeWithError(err)
+		}
+	}
 }
 
 // getUnitLength returns the length of the first frame of data, or of the first header
@@ -195,14 +236,6 @@ func (r *relay) handleReplyFrame(frame http2.Frame, encoded []byte) error {
 	case *http2.RSTStreamFrame:
 		r.session.output.Write(encoded)
 		delete(r.streams, frame.StreamID)
-	case *http2.WindowUpdateFrame:
-		if _, isOpen := r.streams[frame.StreamID]; isOpen {
-			r.session.output.Write(encoded)
-		}
-	case *http2.PingFrame:
-		if !frame.IsAck() {
-			r.writer.writePing(true, frame.Data)
-		}
 	case *http2.SettingsFrame:
 		return r.handleSettings(frame)
 	case *http2.GoAwayFrame:
@@ -214,8 +247,7 @@ func (r *relay) handleReplyFrame(frame http2.Frame, encoded []byte) error {
 func (r *relay) handleSettings(frame *http2.SettingsFrame) error {
 	if frame.IsAck() {
 		if r.hasOwnSettingsAck {
-			r.unacknowledgedSettings--
-			r.session.writer.writeSettingsAck()
+			r.acknowledgeSettings()
 		}
 		r.hasOwnSettingsAck = true
 		return nil

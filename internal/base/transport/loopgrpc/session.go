@@ -77,7 +77,12 @@ type session struct {
 	// nextSender rotates over streams and relay, which share sendWindow.
 	nextSender int
 
-	sendWindow, initialStreamWindow     int
+	sendWindow, initialStreamWindow int
+	// loopStreamWindow is the initial window of the loop's streams. It follows an increase of
+	// initialStreamWindow only at the acknowledgement, before which gRPC's C core refuses the DATA.
+	loopStreamWindow int
+	// bytesSincePing is the DATA sent since the unanswered estimationPing.
+	bytesSincePing                      int
 	clientHeaderListBytes               uint32
 	unacknowledgedBytes                 int
 	idleTicks, stateTicks               int
@@ -89,7 +94,8 @@ type session struct {
 func newSession(environment *environment, driver driver, peer Peer, connection *transport.Connection) *session {
 	s := &session{
 		environment: environment, driver: driver, peer: peer, connection: connection, reader: newFrameReader(), headers: newHeaderReader(),
-		sendWindow: defaultWindowBytes, initialStreamWindow: defaultWindowBytes, clientHeaderListBytes: math.MaxUint32,
+		sendWindow: defaultWindowBytes, initialStreamWindow: defaultWindowBytes, loopStreamWindow: defaultWindowBytes,
+		clientHeaderListBytes: math.MaxUint32,
 	}
 	s.writer = newFrameWriter(&s.output, 0)
 	s.writer.writeSettings(
@@ -198,8 +204,8 @@ func (s *session) handleFrame(encoded []byte) error {
 	return nil
 }
 
-// handlePing leaves an estimationPing unanswered until the next tick. Once it has the answer, the
-// client sends another after the next reply, which would double the packets of a stream of small messages.
+// handlePing leaves an estimationPing unanswered until the next tick or estimationReplyBytes of replies. Once it has
+// the answer, the client sends another after the next reply, which would double the packets of a stream of small messages.
 func (s *session) handlePing(frame *http2.PingFrame) {
 	switch {
 	case frame.IsAck():
@@ -207,9 +213,16 @@ func (s *session) handlePing(frame *http2.PingFrame) {
 			s.stopAcceptingStreams()
 		}
 	case frame.Data == estimationPing && len(s.streams) > 0 && !s.hasUnansweredPing:
-		s.hasUnansweredPing = true
+		s.hasUnansweredPing, s.bytesSincePing = true, 0
 	default:
 		s.writer.writePing(true, frame.Data)
+	}
+}
+
+func (s *session) answerEstimationPing() {
+	if s.hasUnansweredPing && s.state != stateClosed {
+		s.hasUnansweredPing = false
+		s.writer.writePing(true, estimationPing)
 	}
 }
 
@@ -221,9 +234,10 @@ func growWindow(window *int, increment int) error {
 }
 
 // handleStreamFrame ignores a frame of a closed stream, which may have crossed the server's last.
+// Like gRPC's servers, it also ignores the control frames of a stream whose headers a client has dropped.
 func (s *session) handleStreamFrame(frame http2.Frame, encoded []byte) error {
 	header := frame.Header()
-	if header.StreamID > s.lastOpenedID {
+	if header.StreamID > s.lastOpenedID && header.Type == http2.FrameData {
 		return newProtocolError(http2.ErrCodeProtocol, "%v frame on stream %d, which was never opened", header.Type, header.StreamID)
 	}
 	for _, stream := range s.streams {
@@ -241,7 +255,6 @@ func (s *session) handleSettings(frame *http2.SettingsFrame) error {
 	if frame.IsAck() {
 		return nil
 	}
-	previousWindow := s.initialStreamWindow
 	err := frame.ForeachSetting(func(setting http2.Setting) error {
 		switch setting.ID {
 		case http2.SettingInitialWindowSize:
@@ -254,12 +267,14 @@ func (s *session) handleSettings(frame *http2.SettingsFrame) error {
 	if err != nil {
 		return newProtocolError(http2.ErrCodeProtocol, "invalid setting: %v", err)
 	}
-	for _, stream := range s.streams {
-		if err := growWindow(&stream.sendWindow, s.initialStreamWindow-previousWindow); err != nil {
-			return err
-		}
+	isRelayed, window := s.relay != nil && !s.relay.isEnded, s.initialStreamWindow
+	if isRelayed {
+		window = min(window, s.loopStreamWindow)
 	}
-	if s.relay != nil && !s.relay.isEnded {
+	if err := s.setLoopStreamWindow(window); err != nil {
+		return err
+	}
+	if isRelayed {
 		s.relay.forwardSettings()
 	} else {
 		s.writer.writeSettingsAck()
@@ -269,6 +284,16 @@ func (s *session) handleSettings(frame *http2.SettingsFrame) error {
 			s.startDrain()
 		}
 	}
+	return nil
+}
+
+func (s *session) setLoopStreamWindow(window int) error {
+	for _, stream := range s.streams {
+		if err := growWindow(&stream.sendWindow, window-s.loopStreamWindow); err != nil {
+			return err
+		}
+	}
+	s.loopStreamWindow = window
 	return nil
 }
 
@@ -303,7 +328,7 @@ func (s *session) openLoopStream(id uint32) (isOpened bool) {
 	if release == nil {
 		return false // gRPC-Go refuses it.
 	}
-	stream := &Stream{session: s, id: id, releaseCount: release, sendWindow: s.initialStreamWindow, receiveWindow: streamWindowBytes, hasEndOfStream: s.headers.isEndOfStream}
+	stream := &Stream{session: s, id: id, releaseCount: release, sendWindow: s.loopStreamWindow, receiveWindow: streamWindowBytes, hasEndOfStream: s.headers.isEndOfStream}
 	if stream.handler = s.service.OpenStream(stream, Header{Method: method, fields: s.headers.fields}); stream.handler == nil {
 		release()
 		return false
@@ -323,6 +348,10 @@ func (s *session) openRelayedStream(id uint32) (isOpened bool) {
 // produceOutput frames the waiting replies, one frame of each sender in turn. It
 // reports whether it stopped at maxOutputDataBytes.
 func (s *session) produceOutput() (isAtLimit bool) {
+	if s.relay != nil {
+		s.relay.takeReplies()
+	}
+	previousWindow := s.sendWindow
 	for idleCount := 0; idleCount <= len(s.streams) && s.state != stateClosed; {
 		if isAtLimit = s.getUnwrittenBytes() >= maxOutputDataBytes; isAtLimit {
 			break
@@ -335,6 +364,9 @@ func (s *session) produceOutput() (isAtLimit bool) {
 		} else {
 			idleCount++
 		}
+	}
+	if s.bytesSincePing += previousWindow - s.sendWindow; s.bytesSincePing >= estimationReplyBytes {
+		s.answerEstimationPing()
 	}
 	if s.relay != nil && s.relay.hasFailed() || s.state == stateDraining && s.countStreams() == 0 {
 		s.close()
@@ -360,10 +392,8 @@ func (s *session) stopAcceptingStreams() {
 
 // advanceTick runs the timeouts, and reports whether the caller must close the socket.
 func (s *session) advanceTick() (hasExpired bool) {
-	if s.stateTicks++; s.hasUnansweredPing && s.state != stateClosed {
-		s.hasUnansweredPing = false
-		s.writer.writePing(true, estimationPing)
-	}
+	s.stateTicks++
+	s.answerEstimationPing()
 	// While the socket is not read, the client's silence cannot be observed.
 	if !s.isWaitingForServer() && s.state != stateClosed {
 		if s.idleTicks++; s.idleTicks == keepaliveTicks {
@@ -379,6 +409,7 @@ func (s *session) advanceTick() (hasExpired bool) {
 	}
 	if s.relay != nil {
 		trimBuffer(&s.relay.replies)
+		trimBuffer(&s.relay.queued)
 		s.relay.pipe.trimBuffers()
 	}
 	trimBuffer(&s.input)
