@@ -1,7 +1,6 @@
 package main
 
 import (
-	"net"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -11,24 +10,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/require"
-)
 
-// findFreePorts returns the first of count consecutive ports that were free.
-func findFreePorts(t *testing.T, count int) int {
-	for port, freeCount := defaultBasePort, 0; port < defaultBasePort+1000; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err != nil {
-			freeCount = 0
-			continue
-		}
-		require.NoError(t, listener.Close())
-		if freeCount++; freeCount == count {
-			return port - count + 1
-		}
-	}
-	t.Fatalf("no %d consecutive ports are free", count)
-	return 0
-}
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
+)
 
 // The dataset is so small that most transactions wait for a latch or a lock.
 func TestVariantsAnswerFreight(t *testing.T) {
@@ -43,7 +27,7 @@ func TestVariantsAnswerFreight(t *testing.T) {
 	run(filepath.Join(directory, "eventloop"), "prepare", "--table", filepath.Join(directory, "eventloop.table"), "--rows", rowCount)
 	variants := []string{"A+poll+gated+t500", "B2+blocking+generated", "C2+s4+combine+raw", "C2+direct", "D", "E"}
 	output := run("./compare.sh", directory, "f2+n16+g2+check", strings.Join(variants, " "), "--rows", rowCount,
-		"--base-port", strconv.Itoa(findFreePorts(t, 1+2*serverCount)), "--warm-up", "1s", "--duration", "1s")
+		"--base-port", strconv.Itoa(launchertest.ReservePorts(t, 1+2*serverCount)), "--warm-up", "1s", "--duration", "1s")
 	for _, variant := range variants {
 		require.Regexp(t, strings.ReplaceAll(variant, "+", `\+`)+` [1-9]`, output, "expected a positive rate")
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/verify/workload"
 )
@@ -38,26 +38,10 @@ type privateStore struct {
 	directory, clusterFile string
 }
 
-func findFreePorts() (basePort int) {
-	isFree := func(port int) bool {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		return err == nil && listener.Close() == nil
-	}
-	for freeCount := 0; freeCount < processCount; freeCount++ {
-		if freeCount == 0 {
-			basePort = 10_000 + rand.IntN(20_000)
-		}
-		if !isFree(basePort + freeCount) {
-			freeCount = -1
-		}
-	}
-	return basePort
-}
-
 func startPrivateStore(t *testing.T) privateStore {
-	directory := t.TempDir()
+	directory, basePort := t.TempDir(), launchertest.ReservePorts(t, processCount)
 	t.Cleanup(func() { require.NoError(t, exec.Command(clusterScript, "stop", directory).Run()) })
-	output, err := exec.Command(clusterScript, "start", directory, strconv.Itoa(findFreePorts())).CombinedOutput()
+	output, err := exec.Command(clusterScript, "start", directory, strconv.Itoa(basePort)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return privateStore{directory: directory, clusterFile: filepath.Join(directory, "fdb.cluster")}
 }

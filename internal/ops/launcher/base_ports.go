@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -29,4 +30,19 @@ func listBasePorts(firstEphemeralPort, lastEphemeralPort int) []int {
 		}
 	}
 	return append(disjoint, overlapping...)
+}
+
+// ReservePorts returns the first of portCount free consecutive ports, which must be fewer than 500. No
+// cluster and no other caller takes them until reservation is closed.
+func ReservePorts(portCount int) (basePort int, reservation io.Closer, err error) {
+	offsets := make([]int, portCount)
+	for index := range offsets {
+		offsets[index] = index
+	}
+	for _, basePort = range listBasePorts(readEphemeralPortRange()) {
+		if reservation, err = (layout{BasePort: basePort}).reserveOffsets(offsets); err == nil {
+			break
+		}
+	}
+	return basePort, reservation, err
 }

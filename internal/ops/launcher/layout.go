@@ -221,6 +221,10 @@ func (l layout) reservePorts() (net.Listener, error) {
 			offsets = append(offsets, settings.portOffset+i, settings.portOffset+settings.maxCount+i)
 		}
 	}
+	return l.reserveOffsets(offsets)
+}
+
+func (l layout) reserveOffsets(offsets []int) (net.Listener, error) {
 	reservation, err := net.Listen("tcp", l.getAddress(portBlockSize-1))
 	for i := 0; err == nil && i < len(offsets); i++ {
 		var probe net.Listener

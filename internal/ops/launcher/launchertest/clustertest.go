@@ -59,3 +59,12 @@ func Start(t testing.TB, config launcher.Config) *launcher.Cluster {
 	})
 	return c
 }
+
+// ReservePorts returns the first of portCount consecutive ports that belong to the test until it ends.
+func ReservePorts(t testing.TB, portCount int) (basePort int) {
+	t.Helper()
+	basePort, reservation, err := launcher.ReservePorts(portCount)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = reservation.Close() })
+	return basePort
+}

@@ -2,8 +2,6 @@
 package tikvtest
 
 import (
-	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,13 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/ops/launcher"
+	"github.com/parvane/kvbridge/internal/ops/launcher/launchertest"
 )
 
-// The port blocks lie between those of launcher.AnyBasePort and Linux's ephemeral ports.
 const (
-	firstPort, endPort = 32000, 32750
-	portBlockSize      = 25
-
+	portCount    = 25
 	pollInterval = 50 * time.Millisecond
 )
 
@@ -38,7 +34,7 @@ func Start(t testing.TB, flags ...string) launcher.Info {
 	require.NoError(t, err, "%s", output)
 	process := &launcher.Node{NodeInfo: launcher.NodeInfo{
 		Name: "tikv-reference", LogFile: filepath.Join(directory, "cluster.log"),
-		Argv: append([]string{binary, "cluster", "--data-dir", dataDirectory, "--base-port", strconv.Itoa(reservePorts(t))}, flags...),
+		Argv: append([]string{binary, "cluster", "--data-dir", dataDirectory, "--base-port", strconv.Itoa(launchertest.ReservePorts(t, portCount))}, flags...),
 	}}
 	require.NoError(t, process.Start())
 	t.Cleanup(process.Stop)
@@ -67,37 +63,4 @@ func logPanics(t testing.TB, info launcher.Info) {
 			}
 		}
 	}
-}
-
-// reservePorts holds the last port of a block until the test ends, and returns the first.
-func reservePorts(t testing.TB) int {
-	for port := firstPort; port < endPort; port += portBlockSize {
-		reservation, err := listenOnPort(port + portBlockSize - 1)
-		if err != nil {
-			continue
-		}
-		// The nodes of an earlier test can outlive its reservation.
-		if arePortsFree(port, port+portBlockSize-1) {
-			t.Cleanup(func() { _ = reservation.Close() })
-			return port
-		}
-		_ = reservation.Close()
-	}
-	t.Fatalf("all port blocks from %d to %d are reserved", firstPort, endPort)
-	return 0
-}
-
-func listenOnPort(port int) (net.Listener, error) {
-	return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-}
-
-func arePortsFree(first, end int) bool {
-	for port := first; port < end; port++ {
-		listener, err := listenOnPort(port)
-		if err != nil {
-			return false
-		}
-		_ = listener.Close()
-	}
-	return true
 }
