@@ -132,6 +132,7 @@ A new entry needs one line here, under its subject.
 
 ## Verification
 
+- [Unlanded work](unlanded-work.md): the refused submissions were kept, which needed format 4. With the changes that make CI independent of the machine.
 - [TiKV as the reference](tikv-reference.md): real TiKV runs behind a PD double. Small thread pools cut its CPU from 3.2 to about 2.3 ms a transaction.
 - [Replay on TiKV](tikv-replay.md): replaying the model on TiKV found the misreadings that model and adapter shared.
 - [Remaining differences](remaining-differences-from-tikv.md): which differences from TiKV were removed, and the reason for each other one.
