@@ -33,7 +33,7 @@ A manifest that is missing altogether looks like a range without rows. It shows 
 | Probe the gaps in a second round trip, which a batch of loads shares | Built first. It lengthened the pause of every move, which a test of round trips caught. |
 | **Probe each table in the load's first round trip, and only the remaining gaps in a second** | Chosen. A table of a region usually has no run or no gap. One query covers the raw tables of all regions, so a region adds two. The staging records are read only after a hit. |
 
-The archive has no load, so a lost manifest there still reads as collected versions.
+The archive has no load. A lost manifest there shows in [the pointers of its records](history-archive.md).
 
 ## Blocks and runs
 

@@ -129,7 +129,7 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days."
           action: "Replace the PEM files; no restart is needed."
       - alert: KvbridgeMixedReleases
-        # Release 0.4.0 exports no kvbridge_build_info.
+        # Release 0.5.0 exports no kvbridge_build_info.
         expr: count(count by (release) (kvbridge_build_info{job="kvbridge"} or on (instance) up{job="kvbridge"} == 1)) > 1
         for: 2h
         labels: {severity: warning}

@@ -185,6 +185,9 @@ func openCluster(ctx context.Context, t *testing.T, directory string, expected m
 		// Log headers, log records, archived versions and queued garbage markers.
 		requireTables(ctx, t, db, "gwaq")
 	}
+	if expected.Format >= mvcc.FormatVersion4 {
+		requireTables(ctx, t, db, "z") // Sentinels.
+	}
 	require.NoError(t, upgrade.AdoptStore(ctx, db, transport.Security{}))
 	return testcluster.Start(t, testcluster.Options{
 		DB: db,

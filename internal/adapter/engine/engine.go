@@ -69,13 +69,13 @@ func NewEngine(db kv.DB, lease Lease, config Config) *Engine {
 		context.AfterFunc(e.store.Lifetime, config.Loop.DriveQueue(e.store.Events))
 	}
 	e.tables = tables.New(e.store, tables.Config{CacheBytes: config.CacheBytes, InlineValueBytes: config.InlineValueBytes})
+	e.format.Store(&mvcc.Format{Limits: db.Limits(), InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
+		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastChunkID.Add(1)}
+	}})
 	e.log = writelog.Start(e.store, writelog.Config{
 		CommitsInFlight: config.CommitsInFlight, BulkCommitsInFlight: config.BulkCommitsInFlight, CommitInterval: config.CommitInterval,
 		LogBytes: config.LogBytes, CheckpointDelay: config.CheckpointDelay, Witnesses: config.Witnesses, ReadStore: e.tables.ReadStore,
 		Packing: config.Packing, GetFormat: e.format.Load})
-	e.format.Store(&mvcc.Format{Limits: db.Limits(), InlineValueBytes: config.InlineValueBytes, NewChunkID: func() mvcc.ChunkID {
-		return mvcc.ChunkID{Incarnation: lease.Incarnation(), Sequence: e.lastChunkID.Add(1)}
-	}})
 	e.lockBudget.LimitBytes = int64(config.LockTableBytes)
 	return e
 }

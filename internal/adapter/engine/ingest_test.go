@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
@@ -73,6 +75,7 @@ func (o *owner) stageFile(rows []upload.Row) *upload.File {
 func (o *owner) ingest(files ...*upload.File) error {
 	record, err := upload.NewIngest(files, 1)
 	require.NoError(o.t, err)
+	record.NeedsSentinel = true
 	return o.Ingest(context.Background(), record, files, func(_ context.Context, _ int, run func() error) error { return run() })
 }
 
@@ -440,7 +443,9 @@ func TestIngestIntoAnEmptySpanWritesNoRowAgain(t *testing.T) {
 	}
 	var writtenBytes atomic.Int64
 	o.faults.HoldCommit(func(commit *kv.Commit) bool {
-		writtenBytes.Add(int64(mvcc.Step(commit.Mutations).Size()))
+		// A sentinel has a key and no row.
+		isSentinel := func(mutation kv.Mutation) bool { return bytes.HasPrefix(mutation.Key, sentinel.MakeKey(nil)) }
+		writtenBytes.Add(int64(mvcc.Step(slices.DeleteFunc(slices.Clone(commit.Mutations), isSentinel)).Size()))
 		return false
 	}, faultkv.BeforeStore)
 	file := o.stageFile(rows[:2000])

@@ -3,6 +3,8 @@ package engine
 import (
 	"bytes"
 	"context"
+	"errors"
+	"log/slog"
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
@@ -227,12 +229,17 @@ func (e *Engine) addStoredLocks(table *lockTable, pairs []kv.Pair) error {
 	return nil
 }
 
+// addStoredLock spills table at a damaged or lost lock, so that only the commands that need its key fail. It then returns nil.
 func (e *Engine) addStoredLock(table *lockTable, pair kv.Pair) (*mvcc.Lock, error) {
 	// The table outlives the store's reply, which may be one large buffer.
 	key := bytes.Clone(mvcc.UserKey(pair.Key))
 	lock, err := mvcc.DecodeLock(e.tables.NewBackgroundReader(e.store.Lifetime), key, bytes.Clone(pair.Value))
 	if err == nil {
 		table.SetLock(key, lock)
+	} else if errors.Is(err, mvcc.ErrCorrupt) {
+		slog.Error("a lock is damaged or lost, and its key is unavailable; `kvbridge check` names it", "error", err)
+		table.Spill()
+		return nil, nil
 	}
 	return lock, err
 }
@@ -260,7 +267,7 @@ func (r *Range) replayAndScanLocks(logs []*writelog.RevokedLog, table *lockTable
 	sizes := map[uint64]struct{ lockCount, byteCount int }{}
 	return mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(pair kv.Pair) (bool, error) {
 		lock, err := e.addStoredLock(table, pair)
-		if err != nil {
+		if lock == nil {
 			return false, err
 		}
 		size := sizes[lock.StartTS]

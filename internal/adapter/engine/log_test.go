@@ -371,7 +371,7 @@ func TestCheckpointerContinuesAfterRefusedCommit(t *testing.T) {
 		config.CheckpointDelay = time.Second
 		o := startOwner(t, memkv.New(), config)
 		o.faults.FailCommit(matchTableWrite(segment.ManifestTable), kv.ErrTransactionTooLarge)
-		o.faults.FailCommit(faultkv.MatchWrittenKey(commitlog.HeaderKey(o.lease.incarnation)), kv.ErrInvalidKey)
+		o.faults.FailCommit(matchTableWrite(commitlog.HeaderRange().Begin[0]), kv.ErrInvalidKey)
 		require.NoError(t, o.put("key", 10, "value"))
 		time.Sleep(time.Minute)
 		require.Equal(t, 2, o.faults.GetStats().ErrorCount)

@@ -83,6 +83,8 @@ func TestAppliedCommitOfRevokedOwnerIsNotReportedAsFailed(t *testing.T) {
 	require.Eventually(t, o.faults.IsCutOff, testTimeout, blockedPeriod/50)
 	o.revoke()
 	successor := startOwner(t, o.store, newTestConfig())
+	_, err := successor.engine.CollectRevokedLogs() // A log keeps its markers.
+	require.NoError(t, err)
 	require.NoError(t, successor.engine.CollectAbandoned(t.Context(), func(id uint64) bool { return id == o.lease.incarnation }))
 	o.faults.Reconnect()
 

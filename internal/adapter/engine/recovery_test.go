@@ -14,6 +14,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/segment"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
@@ -153,6 +154,7 @@ func TestPartialRecordIsCorruptOnlyIfItsLogStillExists(t *testing.T) {
 				o.changeFence(func(tx *kv.Transaction) {
 					if tx.ClearRange(kv.PrefixRange([]byte{'w'})); !keepsHeader {
 						tx.Clear(commitlog.HeaderKey(o.lease.incarnation))
+						tx.Clear(sentinel.MakeKey(commitlog.HeaderKey(o.lease.incarnation)))
 					}
 				})
 				reader.engine.store.Versions.Latest.Raise(o.getReadVersion())

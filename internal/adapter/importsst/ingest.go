@@ -134,6 +134,7 @@ func (s *Service) ingestIntoRegion(ctx context.Context, region *ownership.Region
 	if err != nil {
 		return regionerror.NewMessage("%v", err)
 	}
+	ingest.NeedsSentinel = s.config.Regions.Topology().HasFormat4()
 	var rowBytes, maxCommitTS uint64
 	for _, file := range files {
 		rowBytes, maxCommitTS = rowBytes+file.RowBytes, max(maxCommitTS, file.MaxCommitTS)

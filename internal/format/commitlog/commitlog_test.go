@@ -110,6 +110,10 @@ func FuzzDecode(f *testing.F) {
 		f.Add(makeRecord(Entry{Sequence: 1, Mutations: []kv.Mutation{{Key: []byte("hkey"), Value: make([]byte, valueBytes)}}})[0].Value)
 	}
 	f.Add(makeRecord(Entry{Sequence: 1, Mutations: referringMutations}, makeReferringEntry(1))[0].Value)
+	var builder RecordBuilder
+	builder.Add(&Entry{Sequence: 1, Mutations: referringMutations})
+	chained, _ := builder.FinishChained(nil, 1, 100, Chain{300, 2})
+	f.Add(chained[0].Value)
 	f.Add(Header{Floor: 5, Settled: 9}.Encode().Value)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if header, err := DecodeHeader(kv.Pair{Key: HeaderKey(1), Value: data}); err == nil {
@@ -117,9 +121,13 @@ func FuzzDecode(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, header, again)
 		}
+		if chain, isValid := decodeChain(data); isValid {
+			again, _ := decodeChain(chain.Append(nil))
+			require.Equal(t, chain, again)
+		}
 		entries, _ := DecodeRecord(data)
 		var log Log
-		if log.addEntries(entries); log.resolveReferences() == nil {
+		if log.addRecord(0, entries, nil); log.resolveReferences() == nil {
 			Resolve(log.ListStreams()...)
 		}
 		for _, entry := range entries {

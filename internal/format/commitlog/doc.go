@@ -17,7 +17,11 @@
 //
 //   - Header: Format (1); a byte that is 1 if lock witnesses may hold further entries; floor; the sequence
 //     number below which no entry will be added.
-//   - Record: Format (1 plain, 2 MinLZ block); length; entries.
+//   - Record: Format (1 plain, 2 MinLZ block); length; entries. From format 4, the format has 128 added, and
+//     the chain of the record's commit slot and a CRC-32C (4 bytes) of all earlier bytes follow.
+//   - Chain: The highest sequence numbers of the slot's previous record, and before it of the earlier ones
+//     that exceed all their successors. The slot's marker has the chain that includes its last record. A
+//     record that a chain names must exist unless it is below the header's floor.
 //   - Entry: Sequence number; stream; stream floor or 0; count; for each mutation its key with length, then 0
 //     for a clear, or length + 1 and the value.
 //   - References: From format 4, before an entry: 0; count; for each the index of a mutation, the distance

@@ -3,6 +3,7 @@ package commitlog
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/minio/minlz"
@@ -16,7 +17,11 @@ const (
 	headerFormat           = 1
 	plainRecordFormat      = 1
 	compressedRecordFormat = 2
+	// chainedRecordFlag means that a Chain and a checksum follow the entries. It needs format 4.
+	chainedRecordFlag = 0x80
 )
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 const minCompressedBytes = 1 << 10
 
@@ -46,7 +51,7 @@ func DecodeHeader(pair kv.Pair) (Header, error) {
 	table, format, flags := key.ReadUint8(), value.ReadUint8(), value.ReadUint8()
 	header := Header{Incarnation: key.ReadBigEndian(), Floor: value.ReadUvarint(), Settled: value.ReadUvarint(), NeedsWitnesses: flags == 1}
 	if table != headerTable || format != headerFormat || flags > 1 || key.IsInvalid || value.IsInvalid || len(key.Rest)+len(value.Rest) > 0 {
-		return Header{}, fmt.Errorf("%w: invalid header at key %X", ErrCorrupt, pair.Key)
+		return Header{}, fmt.Errorf("%w: header at key %X is missing or invalid", ErrCorrupt, pair.Key)
 	}
 	return header, nil
 }
@@ -136,6 +141,23 @@ func (b *RecordBuilder) Finish(mutations []kv.Mutation, incarnation uint64, part
 	if len(b.entries) == 0 {
 		return mutations
 	}
+	b.encodeRecord()
+	return b.appendParts(mutations, incarnation, partBytes)
+}
+
+// FinishChained is Finish for format 4. It stores chain in the record, and returns it with the record added, in the same memory.
+func (b *RecordBuilder) FinishChained(mutations []kv.Mutation, incarnation uint64, partBytes int, chain Chain) ([]kv.Mutation, Chain) {
+	if len(b.entries) == 0 {
+		return mutations, chain
+	}
+	b.encodeRecord()
+	b.record[0] |= chainedRecordFlag
+	b.record = chain.Append(b.record)
+	b.record, chain = binary.BigEndian.AppendUint32(b.record, crc32.Checksum(b.record, checksumTable)), chain.add(b.highestSequence)
+	return b.appendParts(mutations, incarnation, partBytes), chain
+}
+
+func (b *RecordBuilder) encodeRecord() {
 	format, payload := byte(plainRecordFormat), b.entries
 	if len(payload) >= minCompressedBytes {
 		if compressed, err := minlz.Encode(b.compressed[:cap(b.compressed)], payload, minlz.LevelFastest); err == nil && len(compressed) < len(payload) {
@@ -143,6 +165,9 @@ func (b *RecordBuilder) Finish(mutations []kv.Mutation, incarnation uint64, part
 		}
 	}
 	b.record = binaryreader.AppendPrefixed(append(b.record[:0], format), payload)
+}
+
+func (b *RecordBuilder) appendParts(mutations []kv.Mutation, incarnation uint64, partBytes int) []kv.Mutation {
 	partIndex := 0
 	for part := range slices.Chunk(b.record, partBytes) {
 		mutations = append(mutations, kv.Mutation{Key: makeRecordKey(incarnation, b.highestSequence, partIndex), Value: part})
@@ -154,16 +179,27 @@ func (b *RecordBuilder) Finish(mutations []kv.Mutation, incarnation uint64, part
 
 // DecodeRecord decodes the concatenated parts of a record.
 func DecodeRecord(data []byte) ([]Entry, error) {
+	entries, _, err := decodeChainedRecord(data)
+	return entries, err
+}
+
+// decodeChainedRecord returns an empty chain for a record without chainedRecordFlag.
+func decodeChainedRecord(data []byte) (entries []Entry, chain Chain, err error) {
 	reader := binaryreader.Reader{Rest: data}
 	format, payload := reader.ReadUint8(), reader.ReadPrefixed()
-	switch {
-	case reader.IsInvalid || len(reader.Rest) > 0:
-	case format == plainRecordFormat:
-		return DecodeEntries(payload)
-	case format == compressedRecordFormat:
-		if payload, err := minlz.Decode(nil, payload); err == nil {
-			return DecodeEntries(payload)
+	isValid := !reader.IsInvalid && len(reader.Rest) == 0
+	if bodyBytes := len(data) - crc32.Size; format&chainedRecordFlag != 0 {
+		if isValid = len(reader.Rest) >= crc32.Size && crc32.Checksum(data[:bodyBytes], checksumTable) == binary.BigEndian.Uint32(data[bodyBytes:]); isValid {
+			chain, isValid = decodeChain(reader.Rest[:len(reader.Rest)-crc32.Size])
 		}
 	}
-	return nil, fmt.Errorf("%w: invalid record of %d bytes with format %d", ErrCorrupt, len(data), format)
+	encoding := format &^ chainedRecordFlag
+	if isValid && encoding == compressedRecordFormat {
+		payload, err = minlz.Decode(nil, payload)
+	}
+	if !isValid || err != nil || encoding != plainRecordFormat && encoding != compressedRecordFormat {
+		return nil, nil, fmt.Errorf("%w: invalid record of %d bytes with format %d", ErrCorrupt, len(data), format)
+	}
+	entries, err = DecodeEntries(payload)
+	return entries, chain, err
 }

@@ -16,6 +16,9 @@ const (
 	streamTable   = 'y' // incarnation, stream
 )
 
+// MarkerTable has one key for each commit slot of an incarnation. A log needs those until it is deleted.
+const MarkerTable = 'm'
+
 // Records are spread over stripeCount key ranges, so that the store can serve one log from several shards.
 const (
 	stripeBits  = 3

@@ -61,23 +61,40 @@ func ReadRegisteredRegions(read ReadFunc, incarnation uint64) (startKeys [][]byt
 type Log struct {
 	mutex   sync.Mutex
 	entries map[uint64]Entry
+	// chains has the Chain in each record, by the record's highest sequence number.
+	chains map[uint64]Chain
 	// cursors holds, for each stripe, the sequence number below which all records were read.
 	cursors [stripeCount]uint64
 }
 
 // Update makes the copy match the log that has header. It skips the records that an
 // earlier call read below Header.Settled, even if that call failed. It calls read concurrently.
+// It returns ErrCorrupt if a record is missing, so the log must not change during the call.
 func (l *Log) Update(read ReadFunc, header Header) error {
+	var markers errgroup.Group
+	var markerSequences []uint64
+	markers.Go(func() (err error) {
+		markerSequences, err = readMarkerChains(read, header.Incarnation)
+		return err
+	})
+	if err := cmp.Or(l.Prefetch(read, header), markers.Wait()); err != nil {
+		return err
+	} else if err := l.verifyChains(header, markerSequences); err != nil {
+		return err
+	}
+	return l.resolveReferences()
+}
+
+// Prefetch reads the records of a log that may grow meanwhile. Update must follow before any use of the copy.
+func (l *Log) Prefetch(read ReadFunc, header Header) error {
 	var stripes errgroup.Group
 	for stripe := range stripeCount {
 		stripes.Go(func() error { return l.readStripe(read, header, stripe) })
 	}
 	err := stripes.Wait()
 	maps.DeleteFunc(l.entries, func(sequence uint64, _ Entry) bool { return sequence < header.Floor })
-	if err != nil {
-		return err
-	}
-	return l.resolveReferences()
+	maps.DeleteFunc(l.chains, func(highestSequence uint64, _ Chain) bool { return highestSequence < header.Floor })
+	return err
 }
 
 func (l *Log) readStripe(read ReadFunc, header Header, stripe int) error {
@@ -87,11 +104,11 @@ func (l *Log) readStripe(read ReadFunc, header Header, stripe int) error {
 		if record == nil {
 			return nil
 		}
-		entries, err := DecodeRecord(record)
+		entries, chain, err := decodeChainedRecord(record)
 		if err != nil {
 			return fmt.Errorf("incarnation %d, sequence number %d: %w", header.Incarnation, sequence, err)
 		}
-		if l.addEntries(entries); sequence < header.Settled {
+		if l.addRecord(sequence, entries, chain); sequence < header.Settled {
 			l.cursors[stripe] = sequence + 1
 		}
 		record = nil
@@ -116,12 +133,13 @@ func (l *Log) readStripe(read ReadFunc, header Header, stripe int) error {
 	return addRecord()
 }
 
-func (l *Log) addEntries(entries []Entry) {
+func (l *Log) addRecord(highestSequence uint64, entries []Entry, chain Chain) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.entries == nil {
-		l.entries = map[uint64]Entry{}
+		l.entries, l.chains = map[uint64]Entry{}, map[uint64]Chain{}
 	}
+	l.chains[highestSequence] = chain
 	for _, entry := range entries {
 		l.entries[entry.Sequence] = entry
 	}

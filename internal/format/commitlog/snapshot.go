@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/parvane/kvbridge/internal/format/packed"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -71,7 +72,8 @@ func (s *SnapshotSource) GetSnapshot(ctx context.Context, expired *Snapshot) (*S
 	if err != nil {
 		return nil, err
 	}
-	read := func(queries []kv.Query) ([]kv.Result, error) { return s.DB.Read(ctx, version, queries) }
+	readStored := func(queries []kv.Query) ([]kv.Result, error) { return s.DB.Read(ctx, version, queries) }
+	read := func(queries []kv.Query) ([]kv.Result, error) { return sentinel.Read(readStored, queries) }
 	headers, err := ReadHeaders(read)
 	if err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ type CheckOptions struct {
 	Concurrency int
 	// PageBytes, unless it is 0, lowers the byte limit of a range read.
 	PageBytes int
-	// GetSafePoint, if set, returns the current GC safe point, above which no archived version may be missing.
+	// GetSafePoint, if set, replaces the read of the stored GC safe point, from whose generation on no archived version may be missing.
 	GetSafePoint func() (uint64, error)
 	// OnProgress, if set, is called after each part, by one goroutine at a time.
 	OnProgress func(finishedPartCount, partCount int, total CheckReport)

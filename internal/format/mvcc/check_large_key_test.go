@@ -97,7 +97,7 @@ func TestCheckReportsAMissingArchivedVersionAboveTheSafePoint(t *testing.T) {
 		writer.appendVersion("key", 1)
 	}
 	writer.commitMutations(kv.Mutation{Type: kv.Clear, Key: archivePointer{commitTS: 2 << generationShift, generation: 3}.makeKey([]byte("key"))})
-	for safePoint, expectedProblemCount := range map[uint64]int{0: 1, 2 << generationShift: 1, 3 << generationShift: 0} {
+	for safePoint, expectedProblemCount := range map[uint64]int{0: 1, 2 << generationShift: 1, 4<<generationShift - 1: 1, 4 << generationShift: 0} {
 		report, err := CheckSpan(t.Context(), writer.db, CheckOptions{GetSafePoint: func() (uint64, error) { return safePoint, nil }})
 		require.NoError(t, err)
 		require.Equal(t, expectedProblemCount, report.ProblemCount, "safe point %d", safePoint)

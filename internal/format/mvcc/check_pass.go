@@ -116,20 +116,32 @@ func (c *checker) checkKeys(keys []storedKey) error {
 }
 
 // checkPointers reports the missing archived records that garbage collection cannot have removed.
+// A collection by key removes the pointer too, so only a range clear of an earlier generation leaves one.
 func (c *checker) checkPointers(state *KeyState) (err error) {
 	for pointer := range state.head.pointers.all {
-		if state.archived[pointer.commitTS] != nil || c.getSafePoint == nil || pointer.generation <= GetGeneration(c.safePoint) {
+		if state.archived[pointer.commitTS] != nil || pointer.generation < GetGeneration(c.safePoint) {
 			continue
 		}
 		// Only a safe point that is read after the record covers every earlier collection.
-		if c.safePoint, err = c.getSafePoint(); err != nil {
+		if c.safePoint, err = c.readSafePoint(); err != nil {
 			return err
 		}
-		if pointer.generation > GetGeneration(c.safePoint) {
-			c.addProblem(state.Key, "archived version at %d is missing, and was replaced after the GC safe point", pointer.commitTS)
+		if pointer.generation >= GetGeneration(c.safePoint) {
+			c.addProblem(state.Key, "archived version at %d is missing, and the GC safe point has not passed its generation", pointer.commitTS)
 		}
 	}
 	return nil
+}
+
+func (c *checker) readSafePoint() (uint64, error) {
+	if c.getSafePoint != nil {
+		return c.getSafePoint()
+	}
+	results, err := c.store.ReadStore([]kv.Query{BuildSafePointQuery()})
+	if err != nil {
+		return 0, err
+	}
+	return DecodeSafePoint(results[0])
 }
 
 // readNextKey fills state with all pairs of the smallest key that the cursors have.

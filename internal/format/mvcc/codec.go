@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 )
@@ -210,7 +211,9 @@ func (d *decoder) readLock(maxType LockType) *Lock {
 // that exceeds one store value. The lock aliases data.
 func DecodeLock(store StoreReader, key, data []byte) (*Lock, error) {
 	var overflow Value
-	if len(data) > 0 && data[0] == lockOverflowHeader {
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: the store has lost a lock", ErrCorrupt)
+	} else if data[0] == lockOverflowHeader {
 		d := newDecoder(data[1:])
 		overflow = d.readValue()
 		if err := d.checkEnd("lock overflow"); err != nil {

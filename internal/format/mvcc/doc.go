@@ -32,8 +32,10 @@
 //     or run key without its index.
 //   - "i", chunk id, keyspace (1 byte), first key: Intent: a chunked value with the remaining steps of a
 //     command.
-//   - "m", incarnation, commit slot (2 bytes): Sequence number of the slot's last commit.
+//   - "m", incarnation, commit slot (2 bytes): Sequence number of the slot's last commit (8 bytes), and from
+//     format 4 the slot's chain (package commitlog).
 //   - "u": Import files (package upload), from format 3 on.
+//   - "z", store key: Empty. That key exists (package sentinel), from format 4 on.
 //   - "1" to "6", as "h" and "c": Heads and chunks of the raw API's three column families.
 //   - "R": Regions, adapters, fences, heartbeats and safe timestamps (package topology).
 //   - "P", name: Placement's records (package record).

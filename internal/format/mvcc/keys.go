@@ -9,19 +9,20 @@ import (
 
 	"github.com/tikv/client-go/v2/util/codec"
 
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // The first byte of a store key selects its table. encode is the memcomparable
 // encoding, and integers are big-endian.
 const (
-	lockTable    = 'l' // key
-	historyTable = 'v' // encode(key), then ^commitTS or nothing for the garbage marker
-	archiveTable = 'a' // generation, encode(key), ^commitTS
-	queueTable   = 'q' // generation, encode(key): a garbage marker
-	intentTable  = 'i' // chunk id, keyspace, first key
-	stagingTable = 's' // attempt's chunk id, chunk prefix
-	markerTable  = 'm' // incarnation, slot
+	lockTable    = 'l'                   // key
+	historyTable = 'v'                   // encode(key), then ^commitTS or nothing for the garbage marker
+	archiveTable = 'a'                   // generation, encode(key), ^commitTS
+	queueTable   = 'q'                   // generation, encode(key): a garbage marker
+	intentTable  = 'i'                   // chunk id, keyspace, first key
+	stagingTable = 's'                   // attempt's chunk id, chunk prefix
+	markerTable  = commitlog.MarkerTable // incarnation, slot
 )
 
 var (

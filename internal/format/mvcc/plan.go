@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
+	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -199,7 +200,9 @@ func decodeIntent(pair kv.Pair) (intent, error) {
 	}
 	d := newDecoder(pair.Value)
 	decoded := intent{keyspace: Keyspace(pair.Key[headerBytes-1]), key: pair.Key[headerBytes:], steps: d.readValue()}
-	if !decoded.steps.isChunked() {
+	if len(pair.Value) == 0 {
+		return decoded, fmt.Errorf("%w: intent at key %X is missing", ErrCorrupt, pair.Key)
+	} else if !decoded.steps.isChunked() {
 		d.Fail()
 	}
 	return decoded, d.checkEnd("intent")
@@ -238,8 +241,10 @@ func decodeSteps(data []byte) ([]Step, error) {
 func ReplayIntents(store StoreReader, bounds Bounds, commit func(Step) error) error {
 	return ScanStore(store, IntentRange(), func(pair kv.Pair) (bool, error) {
 		intent, err := decodeIntent(pair)
-		if err != nil || !bounds.Contains(intent.keyspace, intent.key) {
-			return true, err
+		if intent.key != nil && !bounds.Contains(intent.keyspace, intent.key) {
+			return true, nil
+		} else if err != nil {
+			return false, err
 		}
 		steps, err := intent.loadSteps(store)
 		if err != nil {
@@ -255,10 +260,14 @@ func ReplayIntents(store StoreReader, bounds Bounds, commit func(Step) error) er
 }
 
 // CollectAbandoned passes to commit the steps that remove the staged chunks and
-// commit markers of revoked incarnations, which can publish nothing any more.
+// commit markers of revoked incarnations, which can publish nothing any more. A log keeps its markers.
 // isRevoked must be decided before the store is read: a staging record that is
 // read earlier may belong to a value that was published since.
 func CollectAbandoned(store StoreReader, isRevoked func(incarnation uint64) bool, stepBytes int, commit func(Step) error) error {
+	headers, err := commitlog.ReadHeaders(store.ReadStore)
+	if err != nil {
+		return err
+	}
 	packer := stepPacker{limit: stepBytes}
 	for _, table := range [...]byte{stagingTable, markerTable} {
 		err := ScanStore(store, kv.PrefixRange([]byte{table}), func(pair kv.Pair) (bool, error) {
@@ -269,7 +278,7 @@ func CollectAbandoned(store StoreReader, isRevoked func(incarnation uint64) bool
 			case !isRevoked(incarnation):
 			case table == stagingTable:
 				packer.add(clearRange(kv.PrefixRange(getStagedChunkPrefix(pair))), kv.Mutation{Type: kv.Clear, Key: pair.Key})
-			default:
+			case !slices.ContainsFunc(headers, func(header commitlog.Header) bool { return header.Incarnation == incarnation }):
 				packer.add(kv.Mutation{Type: kv.Clear, Key: pair.Key})
 			}
 			return true, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -45,6 +46,7 @@ func (i *Ingest) Discard(ctx context.Context, transaction *kv.Transaction) error
 		return err
 	}
 	transaction.Clear(key)
+	transaction.Clear(sentinel.MakeKey(key))
 	for _, id := range i.FileIDs {
 		file, err := getFile(ctx, transaction, id)
 		if file != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -18,7 +19,7 @@ type CheckReport struct {
 	Problems               []string
 }
 
-// Check verifies that each ingest has its files, each complete file its frames, and all staged data a file. It can run beside a live cluster.
+// Check verifies that each ingest has its files, each complete file its runs and frames, and all staged data a file. It can run beside a live cluster.
 func Check(ctx context.Context, db kv.DB) (report CheckReport, err error) {
 	// Data that exists before and after the scan of the files had a record during it.
 	unlisted, err := listAttemptsWithData(ctx, db)
@@ -51,7 +52,7 @@ func Check(ctx context.Context, db kv.DB) (report CheckReport, err error) {
 		return report, err
 	}
 	err = report.addIfCorrupt(transact(ctx, db, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
-		report.IngestCount, err = checkIngests(ctx, transaction)
+		report.IngestCount, err = checkIngests(ctx, db, transaction)
 		return err
 	}))
 	return report, err
@@ -89,7 +90,10 @@ func (f *File) checkRows(ctx context.Context, db kv.DB) error {
 	if f.State == Writing {
 		return nil
 	}
-	problem := f.verifyFrames(ctx, db)
+	problem := f.verifyRuns(ctx, db)
+	if problem == nil {
+		problem = f.verifyFrames(ctx, db)
+	}
 	if !errors.Is(problem, mvcc.ErrCorrupt) {
 		return problem
 	}
@@ -100,6 +104,24 @@ func (f *File) checkRows(ctx context.Context, db kv.DB) error {
 		return err
 	}
 	return problem
+}
+
+func (f *File) verifyRuns(ctx context.Context, db kv.DB) error {
+	runs, err := f.ReadRuns(ctx, db)
+	store := freshReader{ctx, db}
+	for index := 0; index < len(runs) && err == nil; index++ {
+		run := &runs[index]
+		keys := kv.Range{Begin: run.FirstKey, End: kv.KeyAfter(run.LastKey)}
+		if err = packed.ScanRuns(store.ReadStore, nil, runs[index:index+1], keys, func(_, _ []byte) error { return nil }); !errors.Is(err, mvcc.ErrCorrupt) {
+			continue
+		}
+		// An ingest can have taken the run meanwhile. Before that, a range deletion can clear it, which HasAllRuns detects.
+		results, readErr := store.ReadStore([]kv.Query{{Begin: f.makeRunKey(run.Prefix)}, {Begin: run.MakeValueKey(0)}})
+		if readErr != nil || len(results[0].Pairs) == 0 || f.State == Staged && len(results[1].Pairs) == 0 {
+			err = readErr
+		}
+	}
+	return err
 }
 
 func (f *File) verifyFrames(ctx context.Context, db kv.DB) error {
@@ -120,8 +142,12 @@ func (f *File) verifyFrames(ctx context.Context, db kv.DB) error {
 	return nil
 }
 
-func checkIngests(ctx context.Context, transaction *kv.Transaction) (ingestCount int, _ error) {
-	pairs, err := transaction.GetRange(ctx, IngestRange(), 0)
+func checkIngests(ctx context.Context, db kv.DB, transaction *kv.Transaction) (ingestCount int, _ error) {
+	var pairs []kv.Pair
+	err := mvcc.ScanStore(versionReader{ctx, db, transaction.ReadVersion()}, IngestRange(), func(pair kv.Pair) (bool, error) {
+		pairs = append(pairs, pair)
+		return true, nil
+	})
 	if err != nil {
 		return 0, err
 	}

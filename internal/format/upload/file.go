@@ -9,6 +9,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/segment"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -118,6 +119,7 @@ func (f *File) clearData(ctx context.Context, transaction *kv.Transaction) error
 		transaction.ClearRange(kv.PrefixRange(prefix))
 	}
 	transaction.ClearRange(runKeys)
+	transaction.ClearRange(sentinel.MakeRange(runKeys))
 	transaction.ClearRange(f.getFrameRange())
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -172,8 +173,20 @@ type freshReader struct {
 // ReadStore implements mvcc.StoreReader.
 func (r freshReader) ReadStore(queries []kv.Query) (results []kv.Result, err error) {
 	err = transact(r.ctx, r.db, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
-		results, err = r.db.Read(r.ctx, transaction.ReadVersion(), queries)
+		results, err = versionReader{r.ctx, r.db, transaction.ReadVersion()}.ReadStore(queries)
 		return err
 	})
 	return results, err
+}
+
+// versionReader implements mvcc.StoreReader at one version.
+type versionReader struct {
+	ctx     context.Context
+	db      kv.DB
+	version kv.Version
+}
+
+// ReadStore implements mvcc.StoreReader.
+func (r versionReader) ReadStore(queries []kv.Query) ([]kv.Result, error) {
+	return sentinel.Read(func(queries []kv.Query) ([]kv.Result, error) { return r.db.Read(r.ctx, r.version, queries) }, queries)
 }

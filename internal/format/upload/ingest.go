@@ -9,6 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/binaryreader"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -27,6 +28,8 @@ type Ingest struct {
 	FileIDs []FileID
 	// IsAborted means that an operator prefers a part of the rows to an unavailable span, if staged data is damaged. It needs format 4.
 	IsAborted bool
+	// NeedsSentinel is for Publish, and is not stored. It needs format 4.
+	NeedsSentinel bool
 	// attempt belongs to the first file.
 	attempt AttemptID
 }
@@ -95,7 +98,10 @@ func (i *Ingest) Publish(ctx context.Context, transaction *kv.Transaction, files
 		file.State = Published
 		transaction.Set(file.ID.makeKey(), file.encode())
 	}
-	transaction.Set(i.attempt.makeKey(ingestPrefix), i.encode())
+	key := i.attempt.makeKey(ingestPrefix)
+	if transaction.Set(key, i.encode()); i.NeedsSentinel {
+		transaction.Set(sentinel.MakeKey(key), []byte{})
+	}
 	return true, nil
 }
 
@@ -136,7 +142,7 @@ func decodeIngest(pair kv.Pair) (*Ingest, error) {
 		i.FileIDs = append(i.FileIDs, readFileID(&value))
 	}
 	if key.IsInvalid || value.IsInvalid || len(key.Rest) > 0 || i.Keyspace > mvcc.Raw || len(i.FileIDs) == 0 {
-		return nil, fmt.Errorf("%w: invalid ingest record %x", mvcc.ErrCorrupt, pair.Key)
+		return nil, fmt.Errorf("%w: ingest record %x is missing or invalid", mvcc.ErrCorrupt, pair.Key)
 	}
 	return i, nil
 }

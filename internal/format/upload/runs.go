@@ -23,7 +23,7 @@ func (f *File) ReadRuns(ctx context.Context, db kv.DB) (runs []sortedrun.Run, _ 
 	err := mvcc.ScanStore(freshReader{ctx, db}, kv.PrefixRange(f.makeRunKey(nil)), func(pair kv.Pair) (bool, error) {
 		reader := binaryreader.Reader{Rest: pair.Value}
 		if runs = append(runs, sortedrun.ReadRun(&reader, mvcc.GetStagedRunPrefix(pair.Key))); reader.IsInvalid || len(reader.Rest) > 0 {
-			return false, fmt.Errorf("%w: file %x lists an invalid run", mvcc.ErrCorrupt, f.ID.UUID)
+			return false, fmt.Errorf("%w: file %x has a missing or invalid description of a run", mvcc.ErrCorrupt, f.ID.UUID)
 		}
 		return true, nil
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/segment"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -81,7 +82,7 @@ func (w *Writer) encodeHead(row *Row) (isEncoded bool) {
 		return false
 	}
 	w.runPrefix, w.isRunListed = segment.MakeRunPrefix(w.key, segment.RunID(format.NewChunkID())), false
-	if len(w.file.makeRunKey(w.runPrefix)) <= format.Limits.KeyBytes {
+	if len(sentinel.MakeKey(w.file.makeRunKey(w.runPrefix))) <= format.Limits.KeyBytes {
 		w.run = sortedrun.NewWriter(w.runPrefix, sortedrun.Options{BlockBytes: w.options.BlockBytes, Limits: format.Limits})
 	}
 	return w.run != nil
@@ -127,7 +128,8 @@ func (w *Writer) finishRun() error {
 			return err
 		}
 	}
-	w.blocks = append(w.blocks, kv.Mutation{Key: w.file.makeRunKey(w.runPrefix), Value: written.Run.AppendEncoded(nil)})
+	description := []kv.Mutation{{Key: w.file.makeRunKey(w.runPrefix), Value: written.Run.AppendEncoded(nil)}}
+	w.blocks = append(w.blocks, sentinel.AppendMutations(description, w.options.Format.Version >= mvcc.FormatVersion4)...)
 	return w.flushBlocks()
 }
 

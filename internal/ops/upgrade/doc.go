@@ -16,8 +16,8 @@
 //     each key above 8,823 bytes rewrite it.
 //   - Activate the format: One transaction.
 //
-// The middle steps need running adapters only if they find such a bound or key, or an interrupted large
-// command. TiDB writes no such keys.
+// Format 4 only adds stored forms, so data of format 3 skips the middle steps. They need running
+// adapters only if they find such a bound or key, or an interrupted large command. TiDB writes no such keys.
 //
 // # Format 2
 //

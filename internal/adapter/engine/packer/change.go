@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/format/segment"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/format/sortedrun"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -88,7 +89,7 @@ func (c *Change) IsEmpty() bool {
 
 // AddMutations adds plain mutations to the last step.
 func (c *Change) AddMutations(mutations ...kv.Mutation) {
-	c.publication, c.byteCount = append(c.publication, mutations...), c.byteCount+mvcc.Step(mutations).Size()
+	c.publication, c.byteCount = append(c.publication, mutations...), c.byteCount+mvcc.Step(mutations).Size()+sentinel.CountBytes(mutations...)
 }
 
 // MakeSteps returns the commits of the change, in order. Only the last has a visible effect,

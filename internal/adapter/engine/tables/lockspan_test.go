@@ -47,6 +47,12 @@ func TestWriteReadsAdjacentLocksAsARange(t *testing.T) {
 				if mvcc.GetTableClass(queries[0].Begin) != mvcc.DirectClass {
 					queryCount += len(queries)
 				}
+				for _, query := range queries {
+					// Each query of locks has one of sentinels in the same round trip.
+					if mvcc.GetTableClass(query.Begin) == mvcc.LockClass {
+						queryCount--
+					}
+				}
 				return false
 			}, nil)
 			require.NoError(t, f.newReader(ForWrite).LoadRows(states, false, false))

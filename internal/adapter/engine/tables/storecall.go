@@ -5,14 +5,20 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 // bytesPerRow converts the size of a result into the rows of a loop's budget.
 const bytesPerRow = 512
 
-// callStore is kv.DB.Read. A command on a loop is suspended meanwhile. After an error it is detached, because its retry sleeps.
+// callStore is kv.DB.Read with the check of sentinels.
 func (r *Reader) callStore(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	return sentinel.Read(func(queries []kv.Query) ([]kv.Result, error) { return r.sendQueries(ctx, version, queries) }, queries)
+}
+
+// sendQueries is kv.DB.Read. A command on a loop is suspended meanwhile. After an error it is detached, because its retry sleeps.
+func (r *Reader) sendQueries(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
 	defer scheduler.BeginWait(r.request, scheduler.WaitStoreRead).End()
 	if scheduler.GetLoop(r.request) == nil {
 		return r.tables.store.DB.Read(ctx, version, queries)

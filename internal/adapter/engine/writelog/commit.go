@@ -2,7 +2,6 @@ package writelog
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -23,12 +23,14 @@ type slot struct {
 	priority kv.Priority
 	// marker holds the sequence number of the slot's last applied commit.
 	marker kv.Range
-	// sequence is the encoded commitCount.
+	// sequence is the marker's value, which starts with commitCount.
 	commitCount uint64
 	sequence    []byte
 	startTime   time.Time
 	commit      kv.Commit
 	record      commitlog.RecordBuilder
+	// chain follows the commits that are known to be applied, and nextChain the one in progress too.
+	chain, nextChain commitlog.Chain
 }
 
 // newCommitQueue returns a queue with the next slotCount marker keys.
@@ -80,7 +82,7 @@ func (s *slot) startOnGoroutine(group []groupcommit.Request, onSettled func(kv.V
 
 // encodeGroup prepares the first attempt. It fails if the incarnation has closed.
 func (s *slot) encodeGroup(group []groupcommit.Request) error {
-	s.sequence, s.startTime = binary.BigEndian.AppendUint64(nil, s.commitCount+1), time.Now()
+	s.startTime = time.Now()
 	s.commitCount++
 	mutations := s.commit.Mutations[:0]
 	for index := range group {
@@ -91,7 +93,8 @@ func (s *slot) encodeGroup(group []groupcommit.Request) error {
 			s.record.Add(&entry)
 		}
 	}
-	mutations = s.record.Finish(mutations, s.log.store.Lease.Incarnation(), s.log.valueBytes)
+	mutations = s.finishRecord(mutations)
+	s.sequence = commitlog.EncodeMarker(s.commitCount, s.nextChain)
 	s.commit.Mutations = append(mutations, kv.Mutation{Type: kv.Set, Key: s.marker.Begin, Value: s.sequence})
 	s.commit.ReadVersion, s.commit.Priority = s.log.store.Versions.Verified.Load(), s.priority
 	commandsPerCommit.Observe(float64(len(group)))
@@ -101,12 +104,27 @@ func (s *slot) encodeGroup(group []groupcommit.Request) error {
 	return nil
 }
 
+// finishRecord appends the record, and from format 4 what proves that no part of the commit gets lost.
+func (s *slot) finishRecord(mutations []kv.Mutation) []kv.Mutation {
+	incarnation, isFormat4 := s.log.store.Lease.Incarnation(), s.log.config.GetFormat().Version >= mvcc.FormatVersion4
+	if mutations = sentinel.AppendMutations(mutations, isFormat4); !isFormat4 {
+		return s.record.Finish(mutations, incarnation, s.log.valueBytes)
+	}
+	mutations, s.nextChain = s.record.FinishChained(mutations, incarnation, s.log.valueBytes, append(s.nextChain[:0], s.chain...))
+	if len(s.chain) == 0 && len(s.nextChain) > 0 {
+		// The header may have been stored in an earlier format.
+		mutations = append(mutations, sentinel.MakeMutation(commitlog.HeaderKey(incarnation)))
+	}
+	return mutations
+}
+
 // finishCommit returns err, the settled outcome.
 func (s *slot) finishCommit(err error) error {
 	clear(s.commit.Mutations)
 	latency := time.Since(s.startTime)
 	if commitSeconds.Observe(latency.Seconds()); err == nil {
 		s.log.baseLatency.addSample(s.startTime, latency)
+		s.chain = append(s.chain[:0], s.nextChain...)
 	}
 	return err
 }

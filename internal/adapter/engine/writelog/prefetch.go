@@ -42,7 +42,7 @@ func (l *Log) readGrowingLog(ctx context.Context, incarnation uint64) *commitlog
 		return nil
 	}
 	var stored commitlog.Log
-	if header, isFound, _ := l.readHeader(incarnation); !isFound || stored.Update(l.config.ReadStore, header) != nil {
+	if header, isFound, _ := l.readHeader(incarnation); !isFound || stored.Prefetch(l.config.ReadStore, header) != nil {
 		return nil
 	}
 	return &stored

@@ -11,6 +11,7 @@ import (
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/packed"
 	"github.com/parvane/kvbridge/internal/format/segment"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -59,7 +60,7 @@ func (r *RegionLog) stageChange(change *packer.Change, queue Queue) (groupcommit
 		r.directory.BeginChange(l.store.Versions.Latest.Load())
 	}
 	last := steps[len(steps)-1]
-	return groupcommit.Request{Step: last, Bytes: last.Size()}, nil
+	return groupcommit.Request{Step: last, Bytes: last.Size() + sentinel.CountBytes(last...)}, nil
 }
 
 func (r *RegionLog) completeChange(change *packer.Change, version kv.Version, err error) {
