@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/expiry"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
@@ -30,7 +32,8 @@ type writeCommand struct {
 	class      admission.Class
 	// newWorkTS is admission.Command.NewWorkTS.
 	newWorkTS uint64
-	// startTS is admission.Command.StartTS.
+	// startTS is set in the commands with which a client locks, prolongs or commits its transaction.
+	// It is admission.Command.StartTS, and that transaction does not expire while the command is delayed.
 	startTS uint64
 	// lockTS, unless 0, raises max_ts before the rule runs. It is a timestamp that
 	// the client took from a lock.
@@ -68,6 +71,16 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 	if len(command.keys) == 0 {
 		return txn.NewInvalidRequestError("write command has no keys")
 	}
+	// Every wait that the adapter imposes on the command lies between these two calls.
+	id, hasCommitted := expiry.GetOwnerID(command.startTS), false
+	s.expiry.BeginRequest(id)
+	defer func() {
+		if hasCommitted {
+			s.expiry.EndRequest(id, expiry.Committed)
+		} else {
+			s.expiry.EndRequest(id, getOutcome(err))
+		}
+	}()
 	if err := s.checkKeysFitEntry(ctx, command.context, mvcc.Transactional, command.keys); err != nil {
 		return err
 	}
@@ -80,15 +93,10 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 		return err
 	}
 	e := executionPool.Get().(*execution)
-	if !command.class.IsBulk() {
-		e.group = s.stalls.beginWrite()
-	}
 	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, scheduler.WithoutCancel(ctx), command, startTime, &s.statusCache
 	e.inputs.UndecidedLocks, e.inputs.Records = &s.undecidedLocks, e
 	defer func() {
 		permit.Release()
-		e.group.recordResult(err)
-		e.group.endWrite()
 		e.recycle()
 	}()
 	lookup := ownership.LookupOptions{
@@ -111,7 +119,9 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 			e.prefetchUnreadKeys()
 			err = e.write.Wait()
 			if e.completion.OnOutcome(err); err == nil {
-				s.reportLockHolders(e.batch.GetEffects().LockChanges)
+				effects := e.batch.GetEffects()
+				s.reportLockHolders(effects.LockChanges)
+				hasCommitted = slices.Contains(effects.Committed, command.startTS)
 			}
 			if err != nil || e.write.DependsOnCommit() || e.completion.hasWaiter() {
 				return err
@@ -128,8 +138,6 @@ type execution struct {
 	command   writeCommand
 	startTime time.Time
 	inputs    txn.Inputs
-	// group is nil for a bulk command.
-	group *writeGroup
 
 	// The remaining fields belong to the current run of the rule.
 	owned  *ownership.Region
@@ -153,25 +161,6 @@ func (e *execution) recycle() {
 	}
 }
 
-// waitForLatches leaves e.group while write waits for other small commands. The queue of one key is no outage.
-func (e *execution) waitForLatches(write *engine.PendingWrite) error {
-	for {
-		isBlocked, isContended := write.CheckLatches()
-		if !isBlocked {
-			return nil
-		} else if isContended {
-			e.group.endWrite()
-		}
-		err := write.WaitForLatch()
-		if isContended {
-			e.group = e.service.stalls.beginWrite()
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
 // start runs rule once and begins the commit of its writes.
 func (e *execution) start(rule writeRule) error {
 	command := &e.command
@@ -190,7 +179,7 @@ func (e *execution) start(rule writeRule) error {
 		return err
 	}
 	defer write.Discard()
-	if err := e.waitForLatches(write); err != nil {
+	if err := write.WaitForLatches(); err != nil {
 		return err
 	}
 	var committed []uint64

@@ -16,7 +16,7 @@ import (
 const maxRollbackDelay = 20 * time.Second
 
 func TestLiveTransactionSurvivesPeerStallOfHalfAMinute(t *testing.T) {
-	runWithClock(t, func(_ *testing.T, f *fixture) {
+	runInFormat3(t, func(_ *testing.T, f *fixture) {
 		defer f.startPeerStall()()
 		time.Sleep(time.Minute)
 		key := []byte("key")
@@ -28,15 +28,14 @@ func TestLiveTransactionSurvivesPeerStallOfHalfAMinute(t *testing.T) {
 
 // A write that waits for lock witnesses fails after 5 s, and its client retries.
 func TestLiveTransactionSurvivesPeerWritesThatFailForHalfAMinute(t *testing.T) {
-	runWithClock(t, func(t *testing.T, f *fixture) {
+	runInFormat3(t, func(t *testing.T, f *fixture) {
 		peer, key := f.startPeer(), []byte("key")
 		startTS := f.prewriteKeys("value", key)
 		go func() {
 			for range 7 {
-				group := peer.stalls.beginWrite()
+				peer.expiry.BeginRequest(unrelatedID)
 				time.Sleep(5 * time.Second)
-				group.recordResult(engine.ErrUnavailable)
-				group.endWrite()
+				peer.expiry.EndRequest(unrelatedID, getOutcome(engine.ErrUnavailable))
 				time.Sleep(500 * time.Millisecond)
 			}
 		}()
@@ -48,7 +47,7 @@ func TestLiveTransactionSurvivesPeerWritesThatFailForHalfAMinute(t *testing.T) {
 }
 
 func TestCrashedTransactionExpiresDuringEndlessPeerStall(t *testing.T) {
-	runWithClock(t, func(t *testing.T, f *fixture) {
+	runInFormat3(t, func(t *testing.T, f *fixture) {
 		defer f.startPeerStall()()
 		time.Sleep(5 * time.Minute)
 		key := []byte("key")

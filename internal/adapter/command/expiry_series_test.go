@@ -9,6 +9,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/parvane/kvbridge/internal/adapter/expiry"
 )
 
 // repeatFault calls runFault until stop is called, or for five minutes.
@@ -33,11 +35,14 @@ func (f *fixture) runTimestampGap() {
 	f.advanceTime(3 * time.Second)
 }
 
+// unrelatedID belongs to no transaction with locks.
+var unrelatedID = expiry.GetOwnerID(1)
+
 // runStallOfOtherAdapter needs the result of startPeer.
 func runStallOfOtherAdapter(peer *Service) {
-	group := peer.stalls.beginWrite()
+	peer.expiry.BeginRequest(unrelatedID)
 	time.Sleep(4 * time.Second)
-	group.endWrite()
+	peer.expiry.EndRequest(unrelatedID, expiry.Answered)
 	time.Sleep(500 * time.Millisecond)
 }
 
@@ -59,7 +64,7 @@ var repeatedFaults = map[string]func(*fixture) (stop func()){
 func TestRepeatedFaultsDelaySerialChecksOnlyOnce(t *testing.T) {
 	for name, startFaults := range repeatedFaults {
 		t.Run(name, func(t *testing.T) {
-			runWithClock(t, func(t *testing.T, f *fixture) {
+			runInFormat3(t, func(t *testing.T, f *fixture) {
 				defer startFaults(f)()
 				startTimestamps := make([]uint64, 20)
 				for index := range startTimestamps {
@@ -79,7 +84,7 @@ func TestRepeatedFaultsDelaySerialChecksOnlyOnce(t *testing.T) {
 func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.T) {
 	for name, startFaults := range repeatedFaults {
 		t.Run(name, func(t *testing.T) {
-			runWithClock(t, func(t *testing.T, f *fixture) {
+			runInFormat3(t, func(t *testing.T, f *fixture) {
 				defer startFaults(f)()
 				key := []byte("key")
 				startTS := f.prewriteKeys("value", key)
@@ -94,7 +99,7 @@ func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.
 }
 
 func TestLiveTransactionSurvivesRegionTransferAfterAnEarlierRollback(t *testing.T) {
-	runWithClock(t, func(t *testing.T, f *fixture) {
+	runInFormat3(t, func(t *testing.T, f *fixture) {
 		liveKey, earlierKey, successor := []byte("a"), []byte("z"), f.startSecondAdapter()
 		earlierTS := f.prewriteKeys("value", earlierKey)
 		time.Sleep(4 * time.Second)
@@ -109,11 +114,13 @@ func TestLiveTransactionSurvivesRegionTransferAfterAnEarlierRollback(t *testing.
 
 // startPeerStall starts an adapter with a write that lasts until stop is called.
 func (f *fixture) startPeerStall() (stop func()) {
-	return f.startPeer().stalls.beginWrite().endWrite
+	peer := f.startPeer()
+	peer.expiry.BeginRequest(unrelatedID)
+	return func() { peer.expiry.EndRequest(unrelatedID, expiry.Answered) }
 }
 
 func TestLiveTransactionSurvivesLastingPeerStall(t *testing.T) {
-	runWithClock(t, func(_ *testing.T, f *fixture) {
+	runInFormat3(t, func(_ *testing.T, f *fixture) {
 		defer f.startPeerStall()()
 		time.Sleep(time.Minute)
 		key := []byte("key")
@@ -124,7 +131,7 @@ func TestLiveTransactionSurvivesLastingPeerStall(t *testing.T) {
 }
 
 func TestPeerStallDelaysNoRollbackOfOldOrMissingLock(t *testing.T) {
-	runWithClock(t, func(t *testing.T, f *fixture) {
+	runInFormat3(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
 		oldTS := f.prewriteKeys("value", key)
 		time.Sleep(3 * time.Second)

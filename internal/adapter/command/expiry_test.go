@@ -18,6 +18,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/expiry"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -53,14 +54,29 @@ func runWithClock(t *testing.T, test func(*testing.T, *fixture)) {
 	runWithFixture(t, func(t *testing.T, f *fixture) { test(t, f.startClock()) })
 }
 
-// ignoreTimestampJumps stores a watermark that is never updated again.
+// runInFormat3 is runWithClock during an upgrade from 0.5.0, where any delayed request stops the watermark.
+func runInFormat3(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		db := memkv.New()
+		_, err := topology.NewCatalog(db, nil).Update(t.Context(), func(change *topology.Change) error {
+			change.SetInitialFormat(mvcc.FormatVersion3)
+			return nil
+		})
+		require.NoError(t, err)
+		f := newFixtureWithOwnership(t, ownership.Config{DB: db, LeaseDuration: time.Hour})
+		require.False(t, f.config.Regions.Topology().HasFormat4())
+		test(t, f.startClock())
+	})
+}
+
+// ignoreTimestampJumps stores a watermark that is never updated again, and above the end of any delay.
 func (f *fixture) ignoreTimestampJumps() {
-	const distantTS = math.MaxInt64
+	const distantTS = math.MaxUint64
 	for f.expiry.GetWatermark() != distantTS {
 		records, err := topology.ReadExpiryRecords(f.ctx, f.store.DB)
 		require.NoError(f.t, err)
 		// The loop repeats a commit that conflicts.
-		_ = records.Commit(f.ctx, f.store.DB, topology.ProgressReport{}, &topology.ExpiryWatermark{TS: distantTS, UpdateTS: distantTS})
+		_ = records.Commit(f.ctx, f.store.DB, topology.ProgressReport{}, &topology.ExpiryWatermark{TS: distantTS, UpdateTS: math.MaxInt64})
 		time.Sleep(expiry.RoundInterval)
 	}
 }
@@ -162,20 +178,22 @@ func (f *fixture) stallCommits(duration time.Duration) {
 func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
 	const stall = 45 * time.Second
 	for _, checkDelay := range []time.Duration{4 * time.Second, stall + time.Second} {
-		runWithClock(t, func(_ *testing.T, f *fixture) {
+		test := func(_ *testing.T, f *fixture) {
 			key := []byte("key")
 			startTS := f.prewriteKeys("value", key)
 			f.stallCommits(stall)
 			go func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(startTS, nil, []byte("secondary"))) }()
 			f.advanceTime(checkDelay)
 			f.requireLateCommit(key, startTS, stall+10*time.Second-checkDelay)
-		})
+		}
+		runWithClock(t, test)
+		runInFormat3(t, test)
 	}
 }
 
 func TestWriteStallDefersRollbacksOnOtherAdapters(t *testing.T) {
 	const stall, shortestLockTTL, sampleInterval = 45 * time.Second, 3 * time.Second, 100 * time.Millisecond
-	runWithClock(t, func(t *testing.T, f *fixture) {
+	runInFormat3(t, func(t *testing.T, f *fixture) {
 		stalled, stalledKey, key := f.Service, []byte("a"), []byte("key")
 		f.splitAt(key)
 		other := f.startSecondAdapter()
@@ -275,7 +293,7 @@ func TestLiveTransactionSurvivesRegionTransferAfterOutage(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithClock(t, func(_ *testing.T, f *fixture) {
+			runInFormat3(t, func(_ *testing.T, f *fixture) {
 				key, successor := []byte("key"), f.startSecondAdapter()
 				startTS := f.prewriteKeys("value", key)
 				runOutage(f)
@@ -291,7 +309,7 @@ func TestLiveTransactionSurvivesRegionTransferAfterOutage(t *testing.T) {
 // The stall is measured in rounds of 200 ms.
 func TestRegionTransferDefersRollbackOnlyForTheRemainingRecovery(t *testing.T) {
 	for stall, expectedDelay := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: 3 * time.Second} {
-		runWithClock(t, func(t *testing.T, f *fixture) {
+		runInFormat3(t, func(t *testing.T, f *fixture) {
 			key, successor := []byte("key"), f.startSecondAdapter()
 			f.stallCommits(stall)
 			startTS := f.prewriteKeys("value", key)

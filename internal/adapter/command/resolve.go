@@ -18,10 +18,12 @@ import (
 func (s *Service) KvResolveLock(ctx context.Context, request *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
 	id := resolverID{regionID: request.Context.GetRegionId(), startTS: request.StartVersion}
 	regionError, keyError, err := txn.SplitError(s.resolverLeases.trackResolution(id, func() error {
-		if len(request.Keys) == 0 {
-			return s.resolveRegion(ctx, id, request)
-		}
-		return s.resolveKeys(ctx, request)
+		return s.runResolverRequest(request.StartVersion, func() error {
+			if len(request.Keys) == 0 {
+				return s.resolveRegion(ctx, id, request)
+			}
+			return s.resolveKeys(ctx, request)
+		})
 	}))
 	return &kvrpcpb.ResolveLockResponse{RegionError: regionError, Error: keyError}, err
 }
@@ -64,18 +66,18 @@ func (s *Service) KVPessimisticRollback(
 		txn.PessimisticRollback(batch, request, keys)
 		return len(keys), nil
 	}
-	var err error
-	if len(request.Keys) > 0 {
-		err = s.write(ctx, newFinishCommand(request.Context, request.Keys...), func(batch *txn.Batch) error {
-			txn.PessimisticRollback(batch, request, request.Keys)
-			return nil
-		})
-	} else {
-		err = s.sweepLocks(ctx, lockSweep{
+	err := s.runResolverRequest(request.StartVersion, func() error {
+		if len(request.Keys) > 0 {
+			return s.write(ctx, newFinishCommand(request.Context, request.Keys...), func(batch *txn.Batch) error {
+				txn.PessimisticRollback(batch, request, request.Keys)
+				return nil
+			})
+		}
+		return s.sweepLocks(ctx, lockSweep{
 			context: request.Context, startTimestamps: []uint64{request.StartVersion}, rule: rule,
 			isSelected: func(lock *mvcc.Lock) bool { return txn.IsPessimisticRollbackTarget(request, lock) },
 		})
-	}
+	})
 	regionError, keyErrors, err := splitErrorList(err)
 	return &kvrpcpb.PessimisticRollbackResponse{RegionError: regionError, Errors: keyErrors}, err
 }

@@ -19,7 +19,12 @@ func (s *Service) KvCheckTxnStatus(ctx context.Context, request *kvrpcpb.CheckTx
 	command := newFinishCommand(request.Context, request.PrimaryKey)
 	command.lockTS = txn.GetStatusCheckTS(request)
 	incarnation := s.config.Regions.Engine()
-	response, err := s.readStatusAfterConcurrent(scheduler.WithoutCancel(ctx), command, request)
+	s.expiry.RecordClientTimestamp(request.CurrentTs)
+	var response *kvrpcpb.CheckTxnStatusResponse
+	err := s.runResolverRequest(request.LockTs, func() (err error) {
+		response, err = s.readStatusAfterConcurrent(scheduler.WithoutCancel(ctx), command, request)
+		return err
+	})
 	if isKeyError(err) || err == nil && response != nil && response.CommitVersion == 0 {
 		err = cmp.Or(confirmFence(ctx, incarnation, request.Context), err)
 	} else if response == nil && err == nil {

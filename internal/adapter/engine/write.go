@@ -46,7 +46,7 @@ type Completion interface {
 // PendingWrite is one write in the pipeline. Every write passes these stages in order:
 //
 //  1. Range.BeginWrite requests the latches of its keys.
-//  2. WaitForLatch waits for the earlier writes of those keys.
+//  2. WaitForLatches waits for the earlier writes of those keys.
 //  3. Prepare runs the rule and encodes its changes.
 //  4. Commit appends them to the log. Until then, Discard ends the write without effect.
 //  5. Once they are durable, publisher.Publish makes them visible and releases the latches.
@@ -125,20 +125,13 @@ func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingW
 	return w, nil
 }
 
-// CheckLatches reports whether the write must wait for another one, and whether neither
-// of the two is bulk work. Such a wait is contention for a key and says nothing about load.
-func (w *PendingWrite) CheckLatches() (isBlocked, isContended bool) {
-	blocker := w.latches.FindBlocker()
-	return blocker != nil, blocker != nil && blocker.IsForeground && w.latches.IsForeground
-}
-
-// WaitForLatch waits for the one write that CheckLatches describes.
-func (w *PendingWrite) WaitForLatch() error {
-	if blocker := w.latches.FindBlocker(); blocker != nil {
-		defer scheduler.BeginWait(w.ctx, scheduler.WaitLatch).End()
-		return w.store.Wait(w.ctx, &blocker.Outcome)
+// WaitForLatches waits for the earlier writes of the keys, without a timeout.
+func (w *PendingWrite) WaitForLatches() error {
+	if w.latches.FindBlocker() == nil {
+		return nil
 	}
-	return nil
+	defer scheduler.BeginWait(w.ctx, scheduler.WaitLatch).End()
+	return w.batch.region.waitForLatches(w.ctx, &w.latches)
 }
 
 // Prepare waits for the remaining latches, and runs rule as Write does. After an error

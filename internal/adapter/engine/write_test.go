@@ -41,22 +41,6 @@ func TestWriteDiscardedDuringItsLatchWaitKeepsTheOrder(t *testing.T) {
 	})
 }
 
-func TestOnlyWaitBetweenForegroundWritesIsContention(t *testing.T) {
-	o := startOwner(t, memkv.New(), newTestConfig())
-	for index, isBulk := range [][2]bool{{false, false}, {false, true}, {true, false}} {
-		var writes [2]*PendingWrite
-		for position := range writes {
-			var err error
-			writes[position], err = o.BeginWrite(t.Context(), WriteOptions{Keys: [][]byte{{byte(index)}}, IsBulk: isBulk[position]})
-			require.NoError(t, err)
-			defer writes[position].Discard()
-		}
-		isBlocked, isContended := writes[1].CheckLatches()
-		require.True(t, isBlocked)
-		require.Equal(t, !isBulk[0] && !isBulk[1], isContended, "IsBulk is %v", isBulk)
-	}
-}
-
 // completionFunc implements Completion.
 type completionFunc func(error)
 

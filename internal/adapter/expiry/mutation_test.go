@@ -7,7 +7,7 @@ import (
 )
 
 func TestExpiryTestsCatchBugs(t *testing.T) {
-	const rules, tracker, check = "watermark.go", "tracker.go", "../command/expiry.go"
+	const rules, tracker, delays, check = "watermark.go", "tracker.go", "delays.go", "../command/expiry.go"
 	mutation.Suite{TestDirectory: "../command"}.Run(t, []mutation.Bug{
 		{
 			Name: "watermark jumps", File: rules, Test: "TestTransactionThatWaitsForDeferredRollbackDoesNotExpire",
@@ -18,7 +18,7 @@ func TestExpiryTestsCatchBugs(t *testing.T) {
 			Original: "addDuration(updateTS, MinOutage))), 0", Replacement: "nowTS+1<<40)), 0",
 		},
 		{
-			Name: "stall has no recovery period", File: rules, Test: "TestLiveTransactionSurvivesWriteStall",
+			Name: "stall has no recovery period", File: rules, Test: "TestRegionTransferDefersRollbackOnlyForTheRemainingRecovery",
 			Original: "getElapsedTime(progressTS, nowTS) >= MinOutage", Replacement: "false",
 		},
 		{
@@ -35,15 +35,35 @@ func TestExpiryTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "unfinished writes are not reported", File: tracker, Test: "TestLiveTransactionSurvivesPeerStallOfHalfAMinute",
-			Original: "t.config.GetWriteProgress(nowTS)", Replacement: "nowTS",
+			Original: "report.TS = progressTS", Replacement: "_ = progressTS",
 		},
 		{
-			Name: "failed write counts as progress", File: "../command/stalls.go", Test: "TestLiveTransactionSurvivesPeerWritesThatFailForHalfAMinute",
-			Original: "g.hasFailed.Store(true)",
+			Name: "failed write counts as progress", File: delays, Test: "TestLiveTransactionSurvivesPeerWritesThatFailForHalfAMinute",
+			Original: "entry.isRefused = outcome >= Refused",
 		},
 		{
 			Name: "check arrives at the last timestamp before an outage", File: tracker, Test: "TestLiveTransactionSurvivesTimestampOutage",
-			Original: "}\n\treturn addDuration(latestTS, age)", Replacement: "}\n\treturn latestTS",
+			Original: "return addDuration(t.config.GetLatestTimestamp())", Replacement: "latestTS, _ := t.config.GetLatestTimestamp(); return latestTS",
+		},
+		{
+			Name: "old timestamp proves that placement answers", File: tracker, Test: "TestCheckWithOldTimestampKeepsOutageProtection",
+			Original: " && getElapsedTime(latestTS, clientTS) >= minLead",
+		},
+		{
+			Name: "delays are not shared", File: tracker, Test: "TestDelayOnAnotherAdapterExpiresOnlyCrashedTransactions",
+			Original: "len(ids) > 0", Replacement: "false",
+		},
+		{
+			Name: "delays end with their adapter", File: tracker, Test: "TestDelayOutlastsItsAdapter",
+			Original: "getDeadline(list.TS, MaxRecovery)", Replacement: "getDeadline(list.TS, 0)",
+		},
+		{
+			Name: "shed request has a short backoff", File: check, Test: "TestShedFirstLockLastsUntilItsFirstHeartbeat",
+			Original: "return expiry.RefusedAsBusy", Replacement: "return expiry.Answered",
+		},
+		{
+			Name: "blocked prewrite inherits no delay", File: delays, Test: "TestBlockedPrewriteInheritsDelays",
+			Original: "slices.ContainsFunc(e.blockers, isBlockerDelayed)", Replacement: "false",
 		},
 		{
 			Name: "missing lock has no TTL", File: check, Test: "TestAsyncCommitThatWaitsForDeferredRollbackDoesNotExpire",

@@ -3,6 +3,8 @@ package expiry
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,34 +36,58 @@ type Config struct {
 	GetIncarnation func() (storeID, incarnation uint64)
 	// GetLatestTimestamp returns the last timestamp from placement, or 0, and the time since its arrival.
 	GetLatestTimestamp func() (ts uint64, age time.Duration)
-	// GetWriteProgress returns nowTS, or the earlier value of nowTS that followed the start of the oldest unfinished write.
-	GetWriteProgress func(nowTS uint64) uint64
+	// HasFormat4 reports whether all adapters read the lists of delayed transactions.
+	HasFormat4 func() bool
 }
 
-// Tracker reports one adapter's progress, and takes turns with the others in updating the watermark.
+// Tracker reports one adapter's progress and delays, and takes turns with the others in updating the watermark.
 type Tracker struct {
+	DelayTable
 	config    Config
 	watermark atomic.Uint64
-	// isCutOff means that clients get timestamps and this adapter does not, so it uses its own clock.
-	isCutOff atomic.Bool
+	// delayed is replaced before watermark, so it is at least as recent as an earlier result of GetWatermark.
+	delayed atomic.Pointer[delayedRequests]
+	// cutOffTS equals the adapter's latest timestamp if clients have got much later ones. It then uses its own clock.
+	cutOffTS atomic.Uint64
+}
+
+// delayedRequests is the result of one round.
+type delayedRequests struct {
+	// own is in ascending order.
+	own    []RequestID
+	others []topology.DelayList
 }
 
 // NewTracker returns a Tracker whose watermark is 0 until Run has read it.
 func NewTracker(config Config) *Tracker {
-	return &Tracker{config: config}
+	t := &Tracker{config: config}
+	t.delayed.Store(&delayedRequests{})
+	return t
 }
 
 // GetWatermark returns the latest expiry of a lock that may be rolled back. It never waits.
 func (t *Tracker) GetWatermark() uint64 { return t.watermark.Load() }
 
-// RecordStatusCheck notes the arrival of a status check, and returns an estimate of placement's present timestamp.
-func (t *Tracker) RecordStatusCheck() (nowTS uint64) {
-	latestTS, age := t.config.GetLatestTimestamp()
-	if age >= MaxRecovery {
-		// The check's client has a timestamp, so the outage has just ended or concerns only the adapters.
-		t.isCutOff.Store(true)
+// IsDelayed reports whether any adapter delays, or has just delayed, a request with the given id. It never waits.
+// A transaction may be rolled back only if this is false for its GetOwnerID after the call of GetWatermark.
+func (t *Tracker) IsDelayed(id RequestID) bool {
+	delayed := t.delayed.Load()
+	_, isOwn := slices.BinarySearch(delayed.own, id)
+	return isOwn || slices.ContainsFunc(delayed.others, func(list topology.DelayList) bool { return list.Contains(uint64(id)) })
+}
+
+// EstimateNow returns an estimate of placement's present timestamp, or 0 before the first.
+func (t *Tracker) EstimateNow() uint64 {
+	return addDuration(t.config.GetLatestTimestamp())
+}
+
+// RecordClientTimestamp notes a timestamp that a client has got from placement. If it was issued long
+// after the adapter's latest one, the outage has just ended or concerns only the adapters.
+func (t *Tracker) RecordClientTimestamp(clientTS uint64) {
+	const minLead = MaxRecovery / 2
+	if latestTS, age := t.config.GetLatestTimestamp(); age >= minLead && clientTS != math.MaxUint64 && getElapsedTime(latestTS, clientTS) >= minLead {
+		t.cutOffTS.Store(latestTS)
 	}
-	return addDuration(latestTS, age)
 }
 
 // Run returns when ctx ends. A failed round needs no handling, because it stops the watermark.
@@ -78,9 +104,7 @@ func (t *Tracker) Run(ctx context.Context) {
 
 func (t *Tracker) getNow() uint64 {
 	latestTS, age := t.config.GetLatestTimestamp()
-	if age < MaxRecovery {
-		t.isCutOff.Store(false)
-	} else if t.isCutOff.Load() {
+	if age >= MaxRecovery && t.cutOffTS.Load() == latestTS {
 		return addDuration(latestTS, age)
 	}
 	return latestTS
@@ -93,20 +117,42 @@ func (t *Tracker) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.watermark.Store(records.Watermark.TS)
 	// The other adapters' timestamps serve one that cannot reach placement.
 	nowTS := max(t.getNow(), records.Watermark.UpdateTS)
 	if nowTS == 0 {
 		return nil
 	}
-	report := topology.ProgressReport{TS: t.config.GetWriteProgress(nowTS)}
+	report := topology.ProgressReport{TS: nowTS}
 	report.StoreID, report.Incarnation = t.config.GetIncarnation()
+	ids, progressTS := t.collectDelays(nowTS, records.Watermark.TS, t.IsDelayed)
+	others, changedLists := selectDelayLists(records, report.Incarnation)
+	t.delayed.Store(&delayedRequests{own: ids, others: others})
+	t.watermark.Store(records.Watermark.TS)
+	if !t.config.HasFormat4() {
+		// Adapters of 0.5.0 follow only the watermark, so a delay must stop it for all transactions.
+		report.TS = progressTS
+	} else if len(ids) > 0 {
+		changedLists = append(changedLists, topology.DelayList{Incarnation: report.Incarnation, TS: nowTS, Intervals: buildIntervals(ids, maxIntervalCount)})
+	}
 	if getElapsedTime(records.Watermark.UpdateTS, nowTS) < minUpdateInterval {
-		return records.Commit(ctx, t.config.DB, report, nil)
+		return records.Commit(ctx, t.config.DB, report, nil, changedLists...)
 	}
 	watermark := advanceWatermark(records, nowTS)
-	if err = records.Commit(ctx, t.config.DB, report, &watermark); err == nil {
+	if err = records.Commit(ctx, t.config.DB, report, &watermark, changedLists...); err == nil {
 		t.watermark.Store(watermark.TS)
 	}
 	return err
+}
+
+// selectDelayLists returns the lists of other incarnations that still apply, and an empty replacement for each remaining one.
+// A list that is not renewed applies for MaxRecovery, in which its clients continue on another adapter.
+func selectDelayLists(records topology.ExpiryRecords, ownIncarnation uint64) (others, cleared []topology.DelayList) {
+	for _, list := range records.Delays {
+		if list.Incarnation != ownIncarnation && getDeadline(list.TS, MaxRecovery) > records.Watermark.TS {
+			others = append(others, list)
+		} else {
+			cleared = append(cleared, topology.DelayList{Incarnation: list.Incarnation})
+		}
+	}
+	return others, cleared
 }

@@ -20,7 +20,7 @@ func startTracker(t *testing.T, adapter *ownershiptest.Adapter) *Tracker {
 	var latestTS uint64
 	var fetchTime time.Time
 	tracker := NewTracker(Config{
-		DB: adapter.DB, GetIncarnation: adapter.GetIncarnation, GetWriteProgress: func(nowTS uint64) uint64 { return nowTS },
+		DB: adapter.DB, GetIncarnation: adapter.GetIncarnation, HasFormat4: func() bool { return true },
 		GetLatestTimestamp: func() (uint64, time.Duration) {
 			if !adapter.IsCutOffFromPlacement.Load() {
 				latestTS, fetchTime = getNow(), time.Now()

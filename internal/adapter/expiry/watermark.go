@@ -19,7 +19,7 @@ const (
 	// restartRecovery follows the return of a failed adapter, after which no connection to it is silent.
 	// It is client-go's longest backoff.
 	restartRecovery = 2 * time.Second
-	// MaxStallLag is how far one adapter can hold the watermark back while others commit.
+	// MaxStallLag is how far one adapter can hold the watermark back while others commit, and how long one request counts as delayed.
 	// It exceeds the 40 s for which client-go retries a prewrite or commit.
 	MaxStallLag = 45 * time.Second
 

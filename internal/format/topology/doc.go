@@ -24,6 +24,7 @@
 //   - "Rb" store id: the last heartbeat.
 //   - "Re": the expiry watermark, and the outages that hold it back. A damaged one is replaced.
 //   - "Rp" store id, incarnation: the timestamp of the adapter's progress, for that watermark.
+//   - "Rx" incarnation: in format 4, the transactions that the adapter delays, which do not expire.
 //   - "Rd" end timestamp, start timestamp: the bounds of a range deletion or flashback (above 1 KiB,
 //     shortened and with a SHA-256 digest), for "migrate follow"; kept until the GC safe point passes it.
 //   - "Rs" store id: a topology sequence number, the least safe timestamp of the regions that the adapter

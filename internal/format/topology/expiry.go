@@ -47,6 +47,8 @@ type ExpiryRecords struct {
 	Watermark ExpiryWatermark
 	// Running has the reports of the incarnations that hold their fence, and Failed those of the revoked ones.
 	Running, Failed []ProgressReport
+	// Delays has at most one list of each incarnation.
+	Delays []DelayList
 
 	version kv.Version
 	// fenceHolders is a set of incarnations.
@@ -61,7 +63,7 @@ func ReadExpiryRecords(ctx context.Context, db kv.DB) (records ExpiryRecords, er
 		return records, err
 	}
 	results, err := transaction.GetRanges(ctx, []kv.Range{
-		kv.KeyRange([]byte(expiryWatermarkKey)), makePrefixRange(progressReportPrefix), makePrefixRange(fencePrefix)})
+		kv.KeyRange([]byte(expiryWatermarkKey)), makePrefixRange(progressReportPrefix), makePrefixRange(fencePrefix), makePrefixRange(delayListPrefix)})
 	if err != nil {
 		return records, err
 	}
@@ -74,6 +76,11 @@ func ReadExpiryRecords(ctx context.Context, db kv.DB) (records ExpiryRecords, er
 			records.Failed = append(records.Failed, report)
 		}
 	}
+	for _, pair := range results[3] {
+		if list, hasValidKey := decodeDelayList(pair); hasValidKey {
+			records.Delays = append(records.Delays, list)
+		}
+	}
 	if len(watermarks) > 0 {
 		records.Watermark = decodeExpiryWatermark(watermarks[0].Value)
 	}
@@ -82,10 +89,14 @@ func ReadExpiryRecords(ctx context.Context, db kv.DB) (records ExpiryRecords, er
 
 // Commit stores report if its incarnation holds its fence. Unless watermark is nil, it also replaces
 // r.Watermark and removes r.Failed, and conflicts with any other such commit since r was read.
-func (r ExpiryRecords) Commit(ctx context.Context, db kv.DB, report ProgressReport, watermark *ExpiryWatermark) error {
+// Each of delays replaces its incarnation's list, under the same condition as report.
+func (r ExpiryRecords) Commit(ctx context.Context, db kv.DB, report ProgressReport, watermark *ExpiryWatermark, delays ...DelayList) error {
 	commit := &kv.Commit{ReadVersion: r.version, ReadConflicts: []kv.Range{kv.KeyRange(FenceKey(report.StoreID))}, Priority: kv.PriorityDefault}
 	if r.fenceHolders[report.Incarnation] {
 		commit.Mutations = append(commit.Mutations, kv.Mutation{Key: report.makeKey(), Value: makeKey("", report.TS)})
+		for _, list := range delays {
+			commit.Mutations = append(commit.Mutations, list.makeMutation())
+		}
 	}
 	if watermark != nil {
 		key := []byte(expiryWatermarkKey)
