@@ -150,6 +150,8 @@ type Command struct {
 	// NewWorkTS is the start timestamp of a transaction that is not known to hold
 	// locks, and otherwise 0. In overload such commands wait, oldest first.
 	NewWorkTS uint64
+	// HoldsLocks marks a command whose transaction holds locks. If its class's budget is full, it can use half of that of Finish.
+	HoldsLocks bool
 	// Priority is that of the command's resource group, or 0. It precedes NewWorkTS in that order.
 	Priority uint64
 	// StartTS identifies the transaction of a bulk command. Transactions enter a window
@@ -177,6 +179,9 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	}
 	scheduler.AddRows(ctx, len(command.Keys))
 	isNewWork := command.NewWorkTS != 0
+	if isNewWork && c.limiter.isLockHolder(command.NewWorkTS) {
+		isNewWork, command.HoldsLocks = false, true
+	}
 	if !isNewWork {
 		c.limiter.countOther()
 	} else if !c.limiter.tryEnter() {
@@ -184,13 +189,19 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 			return Permit{}, err
 		}
 	}
-	p, err := c.reserveBudget(ctx, command.Class, size+int64(keyOverheadBytes*len(command.Keys)))
-	if err == nil {
-		p.isNewWork = isNewWork
-	} else if isNewWork {
-		c.limiter.leave()
+	size += int64(keyOverheadBytes * len(command.Keys))
+	p, isReserved := c.tryReserveBudget(ctx, command.Class, size)
+	if !isReserved && command.HoldsLocks && c.GetUsedBytes(Finish)+size <= classes[Finish].budgetBytes/2 {
+		p, isReserved = c.tryReserveBudget(ctx, Finish, size)
 	}
-	return p, err
+	if !isReserved {
+		if isNewWork {
+			c.limiter.leave()
+		}
+		return Permit{}, refuseCommand(command.Class)
+	}
+	p.isNewWork = isNewWork
+	return p, nil
 }
 
 // AdmitRangeWrite reserves the budget of taskCount commands of the class BulkFinish. It does not
@@ -200,14 +211,18 @@ func (c *Controller) AdmitRangeWrite(ctx context.Context, taskCount int) (Permit
 }
 
 func (c *Controller) reserveBudget(ctx context.Context, class Class, size int64) (Permit, error) {
+	if p, isReserved := c.tryReserveBudget(ctx, class, size); isReserved {
+		return p, nil
+	}
+	return Permit{}, refuseCommand(class)
+}
+
+func (c *Controller) tryReserveBudget(ctx context.Context, class Class, size int64) (_ Permit, isReserved bool) {
 	p := Permit{controller: c, class: class, size: size}
 	if client, isKnown := ctx.Value(clientKey{}).(*Client); isKnown {
 		p.share = &client.shares[class]
 	}
-	if !c.budgets[class].TryAcquire(p.share, size) {
-		return Permit{}, refuseCommand(class)
-	}
-	return p, nil
+	return p, c.budgets[class].TryAcquire(p.share, size)
 }
 
 func refuseCommand(class Class) error {
@@ -257,6 +272,26 @@ func (c *Controller) waitForLimiter(ctx context.Context, command Command, size i
 		return err
 	}
 	return refuseCommand(queued)
+}
+
+// YieldWindow lets other bulk commands use the permit's part of the window during wait. Unless
+// wait fails, it then waits for command's turn again. The permit keeps its budget.
+func (p *Permit) YieldWindow(ctx context.Context, command Command, wait func() error) error {
+	if !p.class.IsBulk() {
+		return wait()
+	}
+	queue := p.controller.queues[p.class]
+	queue.capacity.Release(p.weight)
+	p.weight = 0
+	if err := wait(); err != nil {
+		return err
+	}
+	defer scheduler.BeginWait(ctx, scheduler.WaitAdmission).End()
+	weight, err := queue.acquire(ctx, command)
+	if err == nil {
+		p.weight = weight
+	}
+	return err
 }
 
 // Release must be called once for each Permit that Admit returned without an error.

@@ -39,6 +39,8 @@ type concurrencyLimiter struct {
 	limit, reservedCount float64
 	// holderDeadlines is indexed by start timestamp.
 	holderDeadlines map[uint64]time.Time
+	// idleHolders has the passed deadlines of the holders that no longer occupy a slot.
+	idleHolders map[uint64]time.Time
 	// releasingCount counts the slots of ended commands at releaseTime. It decays exponentially.
 	releasingCount float64
 	releaseTime    time.Time
@@ -59,9 +61,12 @@ type limiterWaiter struct {
 
 func newConcurrencyLimiter() *concurrencyLimiter {
 	const treeDegree = 16
-	return &concurrencyLimiter{holderDeadlines: map[uint64]time.Time{}, queue: btree.NewG(treeDegree, func(a, b *limiterWaiter) bool {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.sequence, b.sequence)) < 0
-	})}
+	return &concurrencyLimiter{
+		holderDeadlines: map[uint64]time.Time{}, idleHolders: map[uint64]time.Time{},
+		queue: btree.NewG(treeDegree, func(a, b *limiterWaiter) bool {
+			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.sequence, b.sequence)) < 0
+		}),
+	}
 }
 
 func computeRank(startTS, priority uint64) int64 {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -47,4 +48,23 @@ func TestLockHoldersAreNotStoredWithoutOverload(t *testing.T) {
 	c.limiter.updateHolders(time.Now(), false)
 	c.AddLockHolder(7)
 	require.Empty(t, c.limiter.holderDeadlines)
+}
+
+func TestReadOfLockHolderPassesTheLimiter(t *testing.T) {
+	c := newControllerWithHolders(3)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel() // A command that must wait then fails.
+	isAdmitted := func(ts uint64) bool {
+		fillLimiter(c)
+		_, err := c.Admit(canceled, Command{Class: Read, NewWorkTS: ts})
+		return err == nil
+	}
+	require.True(t, isAdmitted(1))
+	require.False(t, isAdmitted(3))
+	c.limiter.updateHolders(time.Now().Add(maxHolderDuration), true)
+	require.True(t, isAdmitted(1), "the holder occupies no slot any more")
+	c.RemoveLockHolder(1)
+	require.False(t, isAdmitted(1))
+	c.limiter.updateHolders(time.Now().Add(2*maxIdleDuration), true)
+	require.False(t, isAdmitted(2))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
@@ -31,11 +32,16 @@ func getExecutionLimit(request *kvrpcpb.Context) time.Duration {
 	return maxExecutionDuration
 }
 
+// describe returns the command as admission sees it.
+func (c *writeCommand) describe() admission.Command {
+	return admission.Command{
+		Class: c.class, Keys: c.keys, ValueBytes: c.valueBytes, HoldsLocks: c.getStage() == writelog.HoldingLocks,
+		NewWorkTS: c.newWorkTS, Priority: getPriority(c.context), StartTS: c.startTS}
+}
+
 // admitWrite returns the command's permit. A bulk command waits for its turn until its execution limit.
 func (s *Service) admitWrite(ctx context.Context, command *writeCommand) (admission.Permit, error) {
-	request := admission.Command{
-		Class: command.class, Keys: command.keys, ValueBytes: command.valueBytes,
-		NewWorkTS: command.newWorkTS, Priority: getPriority(command.context), StartTS: command.startTS}
+	request := command.describe()
 	if !command.class.IsBulk() {
 		return s.admission.Admit(ctx, request)
 	}

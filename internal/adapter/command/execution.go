@@ -12,6 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/adapter/expiry"
 	"github.com/parvane/kvbridge/internal/adapter/lockwait"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
@@ -38,6 +39,8 @@ type writeCommand struct {
 	// lockTS, unless 0, raises max_ts before the rule runs. It is a timestamp that
 	// the client took from a lock.
 	lockTS uint64
+	// isOptimistic marks a prewrite of a transaction without pessimistic locks.
+	isOptimistic bool
 	// isFlashback requires the region's flashback mark and wakes no waiters.
 	isFlashback bool
 	// returnsValues means that the reply can contain stored values.
@@ -48,6 +51,16 @@ type writeCommand struct {
 	skipsCommitInterval bool
 	// commitsTransaction is engine.WriteOptions.CommitsTransaction.
 	commitsTransaction bool
+}
+
+// getStage returns the stage of a command that is not bulk work.
+func (c *writeCommand) getStage() writelog.Stage {
+	if c.class != admission.Write {
+		return writelog.Finishing
+	} else if c.newWorkTS != 0 || c.isOptimistic {
+		return writelog.Starting
+	}
+	return writelog.HoldingLocks
 }
 
 // writeRule adds a command's writes to batch. A lock request that is blocked also
@@ -94,9 +107,9 @@ func (s *Service) runWrite(ctx context.Context, command writeCommand, rule write
 	}
 	e := executionPool.Get().(*execution)
 	e.service, e.ctx, e.command, e.startTime, e.inputs.Commits = s, scheduler.WithoutCancel(ctx), command, startTime, &s.statusCache
-	e.inputs.UndecidedLocks, e.inputs.Records = &s.undecidedLocks, e
+	e.inputs.UndecidedLocks, e.inputs.Records, e.permit = &s.undecidedLocks, e, permit
 	defer func() {
-		permit.Release()
+		e.permit.Release()
 		e.recycle()
 	}()
 	lookup := ownership.LookupOptions{
@@ -138,6 +151,7 @@ type execution struct {
 	command   writeCommand
 	startTime time.Time
 	inputs    txn.Inputs
+	permit    admission.Permit
 
 	// The remaining fields belong to the current run of the rule.
 	owned  *ownership.Region
@@ -161,6 +175,11 @@ func (e *execution) recycle() {
 	}
 }
 
+// Yield implements engine.Yielder. An ingest needs the bulk window that a write to its span holds.
+func (e *execution) Yield(wait func() error) error {
+	return e.permit.YieldWindow(e.ctx, e.command.describe(), wait)
+}
+
 // start runs rule once and begins the commit of its writes.
 func (e *execution) start(rule writeRule) error {
 	command := &e.command
@@ -173,7 +192,7 @@ func (e *execution) start(rule writeRule) error {
 	keys := e.region.SelectKeys(command.keys)
 	write, err := e.owned.Range.BeginWrite(e.ctx, engine.WriteOptions{
 		Keys: keys, IsBulk: command.class.IsBulk(), SkipsCommitInterval: command.skipsCommitInterval, CommitsTransaction: command.commitsTransaction,
-		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues,
+		BypassesCache: command.bypassesCache, ReturnsValues: command.returnsValues, Stage: command.getStage(), Yielder: e,
 	})
 	if err != nil {
 		return err

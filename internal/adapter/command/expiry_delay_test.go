@@ -77,6 +77,7 @@ func TestShedFirstLockLastsUntilItsFirstHeartbeat(t *testing.T) {
 		runWithClock(t, func(t *testing.T, f *fixture) {
 			key := []byte("key")
 			request := f.buildLockRequest(key, fairMode)
+			request.IsFirstLock = true
 			permit := f.holdPermit(admission.Write, 128<<20)
 			for _, backoff := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second, 10 * time.Second} {
 				require.NotNil(t, (<-f.startLockRequest(request)).RegionError.GetServerIsBusy())

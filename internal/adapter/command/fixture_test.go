@@ -89,6 +89,7 @@ func startFixture(t testing.TB, config ownership.Config, beforeService func()) *
 	t.Cleanup(f.loop.Close)
 	engineConfig := engine.DefaultConfig()
 	engineConfig.Loop, engineConfig.CacheBytes = f.loop, cmp.Or(config.Engine.CacheBytes, engineConfig.CacheBytes)
+	engineConfig.LogBytes = cmp.Or(config.Engine.LogBytes, engineConfig.LogBytes)
 	engineConfig.Packing = cmp.Or(config.Engine.Packing, engineConfig.Packing)
 	f.lastTS.Store(oracle.ComposeTS(1_000_000, 0))
 	getTimestamp := func(ctx context.Context) (uint64, error) {

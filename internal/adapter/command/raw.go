@@ -9,6 +9,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
@@ -202,7 +203,7 @@ func (s *Service) writeRaw(ctx context.Context, command rawWriteCommand) error {
 	}
 	return s.runInRegion(ctx, command.Context, lookup, func(owned *ownership.Region) error {
 		region := viewRegion(owned, keyspace)
-		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys)}
+		options := engine.WriteOptions{Keyspace: keyspace, Keys: region.SelectKeys(command.Keys), Stage: writelog.Starting}
 		if command.condition == nil && lookup.WriteBytes > command.MaxEntryBytes {
 			// Apply refuses this size before it uses a key, so the stored forms of long keys need no memory.
 			options.Keys = nil

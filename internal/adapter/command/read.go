@@ -121,7 +121,7 @@ func (s *Service) readAt(
 	// Without locks or a fixed timestamp, only one store snapshot keeps several
 	// keys consistent with each other.
 	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
-	// A read does not say whether its transaction holds locks. If so, its age lets it pass new transactions.
+	// A read does not say whether its transaction holds locks. Admission knows those with locks on this adapter.
 	newWorkTS := ts
 	if ts == mvcc.MaxTimestamp {
 		newWorkTS = s.timestamps.latest.Load()

@@ -91,7 +91,7 @@ type lockSweep struct {
 }
 
 func (s *Service) sweepLocks(ctx context.Context, sweep lockSweep) error {
-	read := readCommand{context: sweep.context, options: engine.ReadOptions{KeepMaxTS: true}}
+	read := readCommand{context: sweep.context, class: admission.Finish, options: engine.ReadOptions{KeepMaxTS: true}}
 	return s.runSteps(ctx, steppedCommand{
 		read: read, write: writeCommand{context: sweep.context, class: admission.BulkFinish}, rule: sweep.rule,
 		findKeys: func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {

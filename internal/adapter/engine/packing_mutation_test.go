@@ -147,7 +147,7 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 			Replacement: "|| !isOwned && false ||",
 		},
 		{
-			Name: "bulk writes fill the log", File: "writelog/log.go", Test: "TestBulkWritesLeaveLogSpaceForOthers",
+			Name: "bulk writes fill the log", File: "writelog/space.go", Test: "TestBulkWritesLeaveLogSpaceForOthers",
 			Original:    "truncated = l.truncatedForBulk.Load()",
 			Replacement: "",
 		},

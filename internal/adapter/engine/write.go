@@ -21,6 +21,10 @@ type WriteOptions struct {
 	HasStoredKeys bool
 	// IsBulk selects the bulk commit queue, which a large command uses in any case.
 	IsBulk bool
+	// Stage orders the other writes while the log is full.
+	Stage writelog.Stage
+	// Yielder, unless nil, runs the waits that concern only this range or a span of it.
+	Yielder Yielder
 	// SkipsCommitInterval lets a foreground write commit before Config.CommitInterval has passed.
 	SkipsCommitInterval bool
 	// CommitsTransaction marks a client's commit command, which can share a later store commit unless it decides its transaction.
@@ -32,6 +36,19 @@ type WriteOptions struct {
 	ReturnsValues bool
 	// gate is set in the steps of an ingest, which pass it.
 	gate *ingestGate
+}
+
+// Yielder holds something that writes to other keys need too.
+type Yielder interface {
+	// Yield releases it during wait, and takes it again unless wait fails.
+	Yield(wait func() error) error
+}
+
+func (o *WriteOptions) runWait(wait func() error) error {
+	if o.Yielder == nil {
+		return wait()
+	}
+	return o.Yielder.Yield(wait)
 }
 
 // Completion receives stage 5 of a PendingWrite that has changes. It is called
@@ -99,10 +116,12 @@ func (r *Range) Write(ctx context.Context, options WriteOptions, rule func(mvcc.
 // BeginWrite is the first stage of Write. Unless it fails, the caller must call Commit or Discard.
 // ctx bounds the waits of all stages before Commit.
 func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingWrite, error) {
-	if err := r.Load(ctx); err != nil {
-		return nil, err
+	if !r.IsLoaded() {
+		if err := options.runWait(func() error { return r.Load(ctx) }); err != nil {
+			return nil, err
+		}
 	}
-	if err := r.engine.log.WaitForSpace(ctx, options.IsBulk); err != nil {
+	if err := r.engine.waitForLogSpace(ctx, &options); err != nil {
 		return nil, err
 	}
 	w := &PendingWrite{store: r.engine.store, ctx: ctx, batch: batchPool.Get().(*writeBatch),
@@ -117,12 +136,19 @@ func (r *Range) BeginWrite(ctx context.Context, options WriteOptions) (*PendingW
 	}
 	if gate := r.findWriteGate(&options); gate != nil {
 		w.Discard()
-		if err := r.waitForGate(ctx, gate); err != nil {
+		if err := options.runWait(func() error { return r.waitForGate(ctx, gate) }); err != nil {
 			return nil, err
 		}
 		return r.BeginWrite(ctx, options)
 	}
 	return w, nil
+}
+
+func (e *Engine) waitForLogSpace(ctx context.Context, options *WriteOptions) error {
+	if options.IsBulk {
+		return e.log.WaitForSpace(ctx, true)
+	}
+	return e.log.WaitForStageSpace(ctx, options.Stage)
 }
 
 // WaitForLatches waits for the earlier writes of the keys, without a timeout.

@@ -70,7 +70,7 @@ func (l *Log) runCheckpoints() {
 		}
 		c.expireOverlays()
 		isIdle := !isDirty && len(c.expiries) == 0
-		if isIdle || now.Sub(lastTruncation) >= truncationInterval || l.truncatedForBulk.Load() != nil {
+		if isIdle || now.Sub(lastTruncation) >= truncationInterval || l.isOverrun.Load() {
 			if lastTruncation = now; c.mustStop(l.truncateLog(background)) {
 				return
 			}
@@ -114,7 +114,7 @@ func (c *checkpointer) addCredit(now time.Time, elapsed time.Duration) (isDirty 
 	if c.maxRoundBytes = l.stepBytes; length > float64(l.config.LogBytes) {
 		c.maxRoundBytes *= catchUpStepCount
 	}
-	if c.creditBytes = min(c.creditBytes, 2*float64(c.maxRoundBytes)); l.truncatedForBulk.Load() != nil {
+	if c.creditBytes = min(c.creditBytes, 2*float64(c.maxRoundBytes)); l.isOverrun.Load() {
 		c.creditBytes = max(c.creditBytes, float64(c.maxRoundBytes))
 	}
 	return true

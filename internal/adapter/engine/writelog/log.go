@@ -11,9 +11,6 @@ package writelog
 
 import (
 	"container/list"
-	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,17 +19,12 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/future"
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
-	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/base/queuedelay"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
-
-// maxLogOverrun is the multiple of Config.LogBytes at which writes wait for checkpoints.
-// Bulk writes wait from maxBulkOverrun, so that they cannot make the others wait.
-const maxLogOverrun, maxBulkOverrun = 2, 1.5
 
 // maxStepBytes keeps commits at the size that FoundationDB recommends.
 const maxStepBytes = 1 << 20
@@ -89,9 +81,7 @@ type Log struct {
 	expeditesCheckpoints atomic.Bool
 	// started is resolved with the commit of the log's first header.
 	started future.Future
-	// truncated is set while the log is full, and resolved when it no longer is.
-	// truncatedForBulk is the same for maxBulkOverrun.
-	truncated, truncatedForBulk atomic.Pointer[future.Future]
+	backPressure
 	// hasWork wakes the idle checkpointer.
 	hasWork chan struct{}
 	// baseLatency has the durations of successful commits.
@@ -159,42 +149,6 @@ func (l *Log) CommitUnlogged(step mvcc.Step) error {
 	return err
 }
 
-// updateBackPressure requires Log.mutex.
-func (l *Log) updateBackPressure() {
-	fill := float64(l.nextSequence-l.floor) / float64(l.config.LogBytes)
-	setFull(&l.truncated, fill > maxLogOverrun)
-	setFull(&l.truncatedForBulk, fill > maxBulkOverrun)
-}
-
-func setFull(state *atomic.Pointer[future.Future], isFull bool) {
-	if truncated := state.Load(); isFull && truncated == nil {
-		state.Store(&future.Future{})
-	} else if !isFull && truncated != nil {
-		state.Store(nil)
-		truncated.Resolve(nil)
-	}
-}
-
-// WaitForSpace delays a write, before it takes its latches, while the log is full.
-func (l *Log) WaitForSpace(ctx context.Context, isBulk bool) error {
-	truncated := l.truncated.Load()
-	if isBulk {
-		truncated = l.truncatedForBulk.Load()
-	}
-	if truncated == nil {
-		return nil
-	}
-	logFullWaits.Inc()
-	defer scheduler.BeginWait(ctx, scheduler.WaitCommit).End()
-	limited, cancel := context.WithTimeout(ctx, l.store.ReadTimeout)
-	defer cancel()
-	err := l.store.Wait(limited, truncated)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return fmt.Errorf("%w: the commit log stayed full for %v", fencedstore.ErrUnavailable, l.store.ReadTimeout)
-	}
-	return err
-}
-
 // computeHeader returns the log's header with the highest floor that is safe now.
 func (l *Log) computeHeader() commitlog.Header {
 	l.mutex.Lock()
@@ -224,7 +178,7 @@ func (l *Log) truncateLog(queue Queue) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.floor, l.settled, l.witnesses.isAnnounced = header.Floor, header.Settled, header.NeedsWitnesses
-	l.updateBackPressure()
+	l.settled, l.witnesses.isAnnounced = header.Settled, header.NeedsWitnesses
+	l.raiseFloor(header.Floor)
 	return nil
 }

@@ -71,6 +71,11 @@ type Write struct {
 // Submit starts to commit plan, and does not block. The caller holds the latches of its keys
 // until publisher.Publish. The result is nil unless the write has become a LockGrant.
 func (w *Write) Submit(region *RegionLog, plan *mvcc.Plan, options WriteOptions, publisher Publisher) *LockGrant {
+	if options.IsBulk {
+		for _, step := range plan.Steps {
+			region.log.chargeBulkWrite(step.Size())
+		}
+	}
 	isBulk := options.IsBulk || plan.Steps[0].Size() > maxForegroundBytes
 	if len(plan.Steps) > 1 || isBulk && region.canBeAppend(plan.Steps[0]) {
 		go region.runPlan(plan, publisher)

@@ -1,0 +1,116 @@
+package writelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
+	"github.com/parvane/kvbridge/internal/adapter/engine/future"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
+)
+
+// Stage is how far a small write's transaction has come. A filling log stops the earliest stage first.
+type Stage uint8
+
+const (
+	// Finishing ends or prolongs a transaction, or belongs to none.
+	Finishing Stage = iota
+	// HoldingLocks adds to the locks of a transaction.
+	HoldingLocks
+	// Starting is new work.
+	Starting
+)
+
+// These are the multiples of Config.LogBytes from which writes wait for checkpoints. See journal/bugs/small-writes-starve-larger-commits.md.
+const (
+	// From maxBulkOverrun on, bulk writes can refill only a part of what a truncation frees. So they
+	// cannot make the small writes wait, and the small writes cannot starve them.
+	maxBulkOverrun     = 1.5
+	maxStartingOverrun = 1.7
+	maxHolderOverrun   = 1.85
+	maxLogOverrun      = 2
+
+	// bulkShareDivisor gives that part, and maxBulkCreditDivisor the most that adds up, as a part of Config.LogBytes.
+	bulkShareDivisor, maxBulkCreditDivisor = 2, 8
+)
+
+// backPressure has a future for each kind of write. It is set while those writes must wait, and then resolved.
+type backPressure struct {
+	truncated, truncatedForHolder, truncatedForStart, truncatedForBulk atomic.Pointer[future.Future]
+	// isOverrun is set above maxBulkOverrun, where checkpoints run at full speed.
+	isOverrun atomic.Bool
+	// bulkCreditBytes is what bulk writes may add while isOverrun is set. Log.mutex guards it.
+	bulkCreditBytes int64
+}
+
+// updateBackPressure requires Log.mutex.
+func (l *Log) updateBackPressure() {
+	fill := float64(l.nextSequence-l.floor) / float64(l.config.LogBytes)
+	isOverrun := fill > maxBulkOverrun
+	if isOverrun != l.isOverrun.Load() {
+		l.isOverrun.Store(isOverrun)
+		l.bulkCreditBytes = 0
+	}
+	setFull(&l.truncated, fill > maxLogOverrun)
+	setFull(&l.truncatedForHolder, fill > maxHolderOverrun)
+	setFull(&l.truncatedForStart, fill > maxStartingOverrun)
+	setFull(&l.truncatedForBulk, fill > maxLogOverrun || isOverrun && l.bulkCreditBytes <= 0)
+}
+
+func setFull(state *atomic.Pointer[future.Future], isFull bool) {
+	if truncated := state.Load(); isFull && truncated == nil {
+		state.Store(&future.Future{})
+	} else if !isFull && truncated != nil {
+		state.Store(nil)
+		truncated.Resolve(nil)
+	}
+}
+
+// raiseFloor follows a truncation, and requires Log.mutex.
+func (l *Log) raiseFloor(floor uint64) {
+	l.bulkCreditBytes = min(l.bulkCreditBytes+int64(floor-l.floor)/bulkShareDivisor, int64(l.config.LogBytes/maxBulkCreditDivisor))
+	l.floor = floor
+	l.updateBackPressure()
+}
+
+// chargeBulkWrite precedes the commit of a bulk write of byteCount bytes.
+func (l *Log) chargeBulkWrite(byteCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isOverrun.Load() {
+		l.bulkCreditBytes -= int64(byteCount)
+		l.updateBackPressure()
+	}
+}
+
+// WaitForSpace delays a bulk write or a Finishing one, before it takes its latches, while the log is full.
+func (l *Log) WaitForSpace(ctx context.Context, isBulk bool) error {
+	truncated := l.truncated.Load()
+	if isBulk {
+		truncated = l.truncatedForBulk.Load()
+	}
+	return l.waitForTruncation(ctx, truncated)
+}
+
+// WaitForStageSpace is WaitForSpace for a small write of any stage.
+func (l *Log) WaitForStageSpace(ctx context.Context, stage Stage) error {
+	states := [...]*atomic.Pointer[future.Future]{Finishing: &l.truncated, HoldingLocks: &l.truncatedForHolder, Starting: &l.truncatedForStart}
+	return l.waitForTruncation(ctx, states[stage].Load())
+}
+
+func (l *Log) waitForTruncation(ctx context.Context, truncated *future.Future) error {
+	if truncated == nil {
+		return nil
+	}
+	logFullWaits.Inc()
+	defer scheduler.BeginWait(ctx, scheduler.WaitCommit).End()
+	limited, cancel := context.WithTimeout(ctx, l.store.ReadTimeout)
+	defer cancel()
+	err := l.store.Wait(limited, truncated)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return fmt.Errorf("%w: the commit log stayed full for %v", fencedstore.ErrUnavailable, l.store.ReadTimeout)
+	}
+	return err
+}
