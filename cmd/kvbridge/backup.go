@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/parvane/kvbridge/internal/ops/restore"
 	"github.com/parvane/kvbridge/internal/store/connect"
@@ -21,15 +23,7 @@ fdbbackup records neither, and 'kvbridge restore' needs them. Keep follow runnin
 beside a continuous backup, or run record when a single one has ended. Both write
 into the backup's subdirectory kvbridge.`,
 	}
-	command.AddCommand(newBackupFollowCommand(), newBackupVerifyCommand(),
-		newBackupCommand("record", "Record the checksum of each file that has none, as the file is now",
-			func(ctx context.Context, backup restore.Backup) error {
-				err := backup.Record(ctx)
-				if err == nil {
-					fmt.Println("Every file of the backup has a checksum.")
-				}
-				return err
-			}))
+	command.AddCommand(newBackupFollowCommand(), newBackupVerifyCommand(), newBackupRecordCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -101,12 +95,59 @@ func newBackupFollowCommand() *cobra.Command {
 	return command
 }
 
+// absolutePathFlag is a path that a process with another working directory can use.
+type absolutePathFlag string
+
+func (f *absolutePathFlag) Set(text string) (err error) {
+	if text != "" {
+		text, err = filepath.Abs(text)
+	}
+	*f = absolutePathFlag(text)
+	return err
+}
+
+func (f *absolutePathFlag) String() string { return string(*f) }
+func (f *absolutePathFlag) Type() string   { return "string" }
+
+// addContentFlags registers the flags of each command that decodes a backup's files.
+func addContentFlags(flags *pflag.FlagSet, selection *restore.Selection) {
+	flags.Var((*absolutePathFlag)(&selection.EncryptionKeyFile), "encryption-key-file", "key file of an encrypted backup; a restore's backup agents read the same path")
+	flags.BoolVar(&selection.AllowsEmptyLogs, "allow-empty-logs", false, "state that no node ran during the empty mutation logs that have no recorded checksum")
+}
+
+// addStateFlags registers the flags that restore and verify share.
+func addStateFlags(flags *pflag.FlagSet, selection *restore.Selection) {
+	addContentFlags(flags, selection)
+	flags.Var((*timestampFlag)(&selection.Timestamp), "timestamp", "select exactly the commits at or before this TSO, or time such as 2027-01-09T22:10:49Z (default: all)")
+	flags.Int64Var(&selection.Version, "version", 0, "select the state at this FoundationDB version, such as the last one before a damaged file (default: the newest)")
+	flags.BoolVar(&selection.AllowsUnrecorded, "allow-unrecorded", false, "accept files without a recorded checksum, in which a changed byte can go unnoticed")
+}
+
+func printVerification(result restore.Verification) {
+	fmt.Printf("verified files=%d bytes=%d version=%d time=%s\n", result.FileCount, result.ByteCount, result.Version, result.Renewal.FormatTime())
+}
+
+func newBackupRecordCommand() *cobra.Command {
+	var selection restore.Selection
+	command := newBackupCommand("record", "Verify that a backup is complete, and record the checksum of each file that has none",
+		func(ctx context.Context, backup restore.Backup) error {
+			result, err := backup.Record(ctx, selection)
+			if err == nil {
+				printVerification(result)
+				fmt.Println("Every file of the backup has a checksum.")
+			}
+			return err
+		})
+	command.Flags().StringVar(&selection.KeyPrefix, "key-prefix", connect.DefaultKeyPrefix, "key prefix of the cluster in the backup")
+	addContentFlags(command.Flags(), &selection)
+	return command
+}
+
 func newBackupVerifyCommand() *cobra.Command {
-	var keyPrefix string
-	var timestamp timestampFlag
+	var selection restore.Selection
 	command := newBackupCommand("verify", "Print the timestamps that a backup covers, and verify the files that a restore reads",
 		func(ctx context.Context, backup restore.Backup) error {
-			intervals, err := backup.ListIntervals(ctx, keyPrefix)
+			intervals, err := backup.ListIntervals(ctx, selection.KeyPrefix)
 			if err != nil {
 				return err
 			} else if len(intervals) == 0 {
@@ -115,13 +156,13 @@ func newBackupVerifyCommand() *cobra.Command {
 			for _, interval := range intervals {
 				fmt.Println("covers", interval)
 			}
-			result, err := backup.Verify(ctx, keyPrefix, uint64(timestamp))
+			result, err := backup.Verify(ctx, selection)
 			if err == nil {
-				fmt.Printf("verified files=%d bytes=%d version=%d\n", result.FileCount, result.ByteCount, result.Version)
+				printVerification(result)
 			}
 			return err
 		})
-	command.Flags().StringVar(&keyPrefix, "key-prefix", connect.DefaultKeyPrefix, "key prefix of the cluster in the backup")
-	command.Flags().Var(&timestamp, "timestamp", "verify the files of a restore to this TSO or time (default: to the end)")
+	command.Flags().StringVar(&selection.KeyPrefix, "key-prefix", connect.DefaultKeyPrefix, "key prefix of the cluster in the backup")
+	addStateFlags(command.Flags(), &selection)
 	return command
 }

@@ -123,6 +123,11 @@ func runCheck(ctx context.Context, options checkOptions) error {
 	if err := connect.CheckNoPendingCopy(ctx, db); err != nil {
 		return err
 	}
+	return checkStore(ctx, db, span, options)
+}
+
+// checkStore prints each problem and the counts, and returns errReported after a problem.
+func checkStore(ctx context.Context, db kv.DB, span mvcc.Span, options checkOptions) error {
 	dataOptions := mvcc.CheckOptions{Span: span, Concurrency: options.concurrency, OnProgress: newProgressLogger()}
 	unthrottled := db
 	dataOptions.GetSafePoint = func() (uint64, error) { return safepoint.GetGC(ctx, unthrottled) }

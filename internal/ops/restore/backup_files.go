@@ -21,11 +21,8 @@ const (
 	kindSnapshot = "snapshot"
 )
 
-// encryptionTagBytes is what FoundationDB adds to each block of an encrypted file.
-const encryptionTagBytes = 16
-
-// filePattern matches the size, name, kind and versions of a file in the output of `fdbbackup dump`.
-var filePattern = regexp.MustCompile(`(?m)^\w+ (\d{1,18}) (\S+/(range|log|snapshot),(\d{1,18}),(?:(\d{1,18}),)?\S+)$`)
+// filePattern matches the name, kind, versions and block size of a file in the output of `fdbbackup dump`.
+var filePattern = regexp.MustCompile(`(?m)^\w+ \d+ (\S+/(range|log|snapshot),(\d{1,18}),(?:(\d{1,18}),)?(?:\S+,)?(\d{1,18}))$`)
 
 // ErrDamagedBackup means that a file of a backup is missing, or is not as it was written.
 var ErrDamagedBackup = errors.New("the backup is damaged or incomplete")
@@ -50,8 +47,8 @@ func OpenBackup(backupURL string, fdbbackup Tool) (Backup, error) {
 // backupFile is a file that FoundationDB wrote.
 type backupFile struct {
 	name, kind string
-	// byteCount of a snapshot is that of its range files.
-	byteCount int64
+	// blockBytes has no meaning for a snapshot.
+	blockBytes int64
 	// The versions are inclusive.
 	firstVersion, lastVersion int64
 }
@@ -64,11 +61,11 @@ func (b Backup) listFiles(ctx context.Context) ([]backupFile, error) {
 
 func parseListing(listing string) (files []backupFile) {
 	for _, match := range filePattern.FindAllStringSubmatch(listing, -1) {
-		file := backupFile{name: match[2], kind: match[3]}
+		file := backupFile{name: match[1], kind: match[2]}
 		// At most 18 digits cannot overflow.
-		file.byteCount, _ = strconv.ParseInt(match[1], 10, 64)
-		file.firstVersion, _ = strconv.ParseInt(match[4], 10, 64)
-		file.lastVersion, _ = strconv.ParseInt(match[5], 10, 64)
+		file.blockBytes, _ = strconv.ParseInt(match[5], 10, 64)
+		file.firstVersion, _ = strconv.ParseInt(match[3], 10, 64)
+		file.lastVersion, _ = strconv.ParseInt(match[4], 10, 64)
 		switch file.kind {
 		case kindRange:
 			file.lastVersion = file.firstVersion
@@ -77,46 +74,10 @@ func parseListing(listing string) (files []backupFile) {
 		}
 		files = append(files, file)
 	}
-	slices.SortStableFunc(files, func(a, b backupFile) int { return cmp.Compare(a.firstVersion, b.firstVersion) })
+	slices.SortStableFunc(files, func(a, b backupFile) int {
+		return cmp.Or(cmp.Compare(a.firstVersion, b.firstVersion), cmp.Compare(a.lastVersion, b.lastVersion))
+	})
 	return files
-}
-
-// selectFiles returns those of the ordered files that a restore to version can read.
-func selectFiles(files []backupFile, version int64) (selected []backupFile, _ error) {
-	// fdbrestore prefers a snapshot that ends after version, if the range files of the restored keys do not.
-	firstVersion, lastRangeVersion := int64(-1), int64(-1)
-	for _, file := range files {
-		if file.kind == kindSnapshot && file.firstVersion <= version {
-			if lastRangeVersion = min(file.lastVersion, version); file.lastVersion <= version {
-				firstVersion = file.firstVersion
-			}
-		}
-	}
-	if firstVersion < 0 {
-		return nil, fmt.Errorf("%w: it has no snapshot at or before version %d", ErrDamagedBackup, version)
-	}
-	nextLogVersion := firstVersion
-	for _, file := range files {
-		if file.lastVersion >= firstVersion && file.firstVersion <= version && (file.kind != kindRange || file.firstVersion <= lastRangeVersion) {
-			if selected = append(selected, file); file.kind == kindLog && file.firstVersion <= nextLogVersion {
-				nextLogVersion = max(nextLogVersion, file.lastVersion+1)
-			}
-		}
-	}
-	if nextLogVersion <= version && firstVersion < version {
-		return nil, fmt.Errorf("%w: the mutation log of version %d is missing", ErrDamagedBackup, nextLogVersion)
-	}
-	return selected, nil
-}
-
-// countRangeFiles counts those in the versions of snapshot.
-func countRangeFiles(files []backupFile, snapshot backupFile) (count int) {
-	for _, file := range files {
-		if file.kind == kindRange && snapshot.firstVersion <= file.firstVersion && file.firstVersion <= snapshot.lastVersion {
-			count++
-		}
-	}
-	return count
 }
 
 // backupDescription is the output of `fdbbackup describe --json`.
@@ -124,14 +85,6 @@ type backupDescription struct {
 	Restorable, FileLevelEncryption        bool
 	EncryptionBlockSize                    int64
 	MinRestorablePoint, MaxRestorablePoint struct{ Version int64 }
-	Snapshots                              []snapshotDescription
-}
-
-type snapshotDescription struct {
-	Start, End struct{ Version int64 }
-	Restorable bool
-	// TotalBytes is the size of the snapshot's range files when they were written, before encryption.
-	TotalBytes int64
 }
 
 func (b Backup) describe(ctx context.Context) (description backupDescription, err error) {
@@ -139,51 +92,6 @@ func (b Backup) describe(ctx context.Context) (description backupDescription, er
 		return description, fmt.Errorf("the backup is unusable: %w", err)
 	}
 	return description, nil
-}
-
-// checkRangeFileSizes finds a range file of the newest snapshot that was truncated before its checksum is recorded.
-func (b Backup) checkRangeFileSizes(ctx context.Context, description backupDescription) error {
-	errTruncated := fmt.Errorf("%w: its range files do not have the size that their snapshot records", ErrDamagedBackup)
-	if description.FileLevelEncryption {
-		// `fdbbackup query` cannot read an encrypted snapshot's list. The versions also select the files that a retried task has left.
-		files, err := b.listFiles(ctx)
-		for _, snapshot := range slices.Backward(description.Snapshots) {
-			if err == nil && snapshot.Restorable {
-				if sumPlaintextBytes(files, snapshot, description.EncryptionBlockSize) < snapshot.TotalBytes {
-					return errTruncated
-				}
-				break
-			}
-		}
-		return err
-	}
-	var restoreSet struct {
-		Error      string `json:"error"`
-		RangeBytes int64  `json:"total_range_files_size"`
-	}
-	if err := b.readOutput(ctx, &restoreSet, "query", "--quiet", "-qrv", fmt.Sprint(description.MaxRestorablePoint.Version)); err != nil {
-		return err
-	} else if restoreSet.Error != "" {
-		return fmt.Errorf("%w: fdbbackup query: %s", ErrDamagedBackup, b.redact(restoreSet.Error))
-	}
-	if !slices.ContainsFunc(description.Snapshots, func(s snapshotDescription) bool { return s.TotalBytes == restoreSet.RangeBytes }) {
-		return errTruncated
-	}
-	return nil
-}
-
-// sumPlaintextBytes returns the size of the range files whose versions lie in snapshot.
-func sumPlaintextBytes(files []backupFile, snapshot snapshotDescription, encryptionBlockBytes int64) (totalBytes int64) {
-	for _, file := range files {
-		if file.kind != kindRange || file.firstVersion < snapshot.Start.Version || file.firstVersion > snapshot.End.Version {
-			continue
-		}
-		if totalBytes += file.byteCount; encryptionBlockBytes > 0 {
-			storedBlockBytes := encryptionBlockBytes + encryptionTagBytes
-			totalBytes -= encryptionTagBytes * ((file.byteCount + storedBlockBytes - 1) / storedBlockBytes)
-		}
-	}
-	return totalBytes
 }
 
 func (b Backup) readOutput(ctx context.Context, result any, action string, arguments ...string) error {

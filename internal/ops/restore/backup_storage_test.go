@@ -55,10 +55,10 @@ func FuzzParseBlobURL(f *testing.F) {
 	})
 }
 
-func FuzzSelectFiles(f *testing.F) {
+func FuzzSelectLogs(f *testing.F) {
 	f.Add("range 5 k/range,5,a,1\nlog 0 l/log,0,10,a,1\nsnapshotManifest 5 s/snapshot,5,5,5\n", int64(9))
 	f.Fuzz(func(t *testing.T, listing string, version int64) {
-		selected, _ := selectFiles(parseListing(listing), version)
+		selected, _ := selectLogs(parseListing(listing), 0, version)
 		for _, file := range selected {
 			require.LessOrEqual(t, file.firstVersion, version)
 		}

@@ -81,10 +81,17 @@ type copyFixture struct {
 	states map[string]string
 	// finalState is the state that a running restore reaches at its next status.
 	finalState string
+	// lastError is that of the agents, and blockCount returns their progress.
+	lastError  string
+	blockCount func() int
 	files      *backupDirectory
 	// timestamp is that of the request, and flashBack undoes the later commits.
 	timestamp uint64
 	flashBack func(context.Context, connect.Config, uint64) error
+	check     func(context.Context, kv.DB) error
+	// replacesCluster is that of the request, and instant is the result.
+	replacesCluster bool
+	instant         restore.Instant
 }
 
 var lastRow = kv.Pair{Key: []byte("zlast"), Value: []byte("row")}
@@ -104,8 +111,9 @@ func newCopyFixture(t *testing.T, blockReason string) *copyFixture {
 	f := &copyFixture{
 		t: t, backup: readAllPairs(t, original), originalID: identity.ClusterID, store: backEnd{memkv.New(), "original"},
 		systemKeys: map[string][]byte{}, states: map[string]string{}, finalState: "completed", files: newBackupDirectory(t),
+		lastError: "None", blockCount: func() int { return 1 },
 	}
-	require.NoError(t, f.files.Record(t.Context()))
+	require.NoError(t, f.files.recordFiles())
 	f.connection = faultkv.Wrap(f.store)
 	f.target = connect.CopyTarget{BackEnd: lockableBackEnd{backEnd{f.connection, "original"}, f.systemKeys}}
 	return f
@@ -114,8 +122,9 @@ func newCopyFixture(t *testing.T, blockReason string) *copyFixture {
 // runFDBRestore writes all but the last row at the start, and that row on completion.
 func (f *copyFixture) runFDBRestore(_ context.Context, arguments ...string) (string, error) {
 	action, tag := arguments[0], arguments[4]
-	switch isRunning := f.states[tag] == "running"; {
-	case slices.Contains(arguments, "--dryrun"):
+	switch isRunning := slices.Contains([]string{"queued", "starting", "running"}, f.states[tag]); {
+	case action == "start" && tag == "kvbridge-probe":
+		f.states[tag] = "queued"
 	case action == "start" && len(readAllPairs(f.t, f.store)) != 1:
 		return "ERROR: Attempted to restore into a non-empty destination database", errors.New("exit status 1")
 	case action == "start":
@@ -124,21 +133,27 @@ func (f *copyFixture) runFDBRestore(_ context.Context, arguments ...string) (str
 	case action == "abort" && isRunning:
 		f.states[tag] = "aborted"
 	case action == "status" && isRunning:
-		if f.states[tag] = f.finalState; f.finalState == "completed" {
+		if f.states[tag] = f.finalState; f.finalState == "completed" && tag != "kvbridge-probe" {
 			writePairs(f.t, f.store, lastRow)
 		}
 	case f.states[tag] == "":
 		return "Tag:   UID: 00  State: uninitialized  Blocks: 0/0  URL: \n", nil
 	}
-	return fmt.Sprintf("Tag: %s  UID: 01  State: %s  Blocks: 1/2  URL: file:///backup\n", tag, f.states[tag]), nil
+	return fmt.Sprintf("Tag: %s  UID: 01  State: %s  Blocks: %d/9999  LastError: %s  URL: file:///backup  Version: 39\n", tag, f.states[tag], f.blockCount(), f.lastError), nil
 }
 
 func (f *copyFixture) restoreBackup(backupURL string) error {
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	return f.restoreWithin(time.Minute, backupURL)
+}
+
+func (f *copyFixture) restoreWithin(timeout time.Duration, backupURL string) (err error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
-	request := restore.BackupRequest{Backup: f.files.Backup, Timestamp: f.timestamp}
+	request := restore.BackupRequest{Backup: f.files.Backup, Selection: restore.Selection{Timestamp: f.timestamp}, ReplacesCluster: f.replacesCluster}
 	request.Backup.URL = backupURL
-	return restore.RestoreBackup(ctx, f.target, "fdb.cluster", restore.BackupTools{FDBRestore: f.runFDBRestore, FlashBack: f.flashBack}, request)
+	tools := restore.BackupTools{FDBRestore: f.runFDBRestore, FlashBack: f.flashBack, Check: f.check}
+	f.instant, err = restore.RestoreBackup(ctx, f.target, "fdb.cluster", tools, request)
+	return err
 }
 
 func (f *copyFixture) resetIdentity(options restore.ResetOptions) error {
@@ -219,7 +234,7 @@ func TestRestoreDoesNotResetTheDataOfALaterRestore(t *testing.T) {
 			return output, err
 		}
 		tools := restore.BackupTools{FDBRestore: replaceAfterCompletion}
-		err := restore.RestoreBackup(t.Context(), f.target, "fdb.cluster", tools, restore.BackupRequest{Backup: f.files.Backup})
+		_, err := restore.RestoreBackup(t.Context(), f.target, "fdb.cluster", tools, restore.BackupRequest{Backup: f.files.Backup})
 		require.ErrorIs(t, err, connect.ErrCopyReplaced)
 		require.ErrorContains(t, openAsNode(t.Context(), f.store), "later")
 	})

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bufio"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -9,14 +10,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"sync/atomic"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/ops/restore/backupfile"
 )
 
-// FoundationDB records no checksum of a backup's file, and fdbrestore completes on a truncated one. So a restore
-// reads only files that match a fileRecord, which is written once. See journal/point-in-time-restore.md.
+// FoundationDB records no checksum of a backup's file, so only a fileRecord, which is written once,
+// reveals a changed byte. See journal/point-in-time-restore.md.
 
 const (
 	// recordDirectory, in the backup, has a fileRecord under each file's name, and endRecordName.
@@ -36,8 +37,6 @@ var ErrNoChecksum = errors.New("no checksum was recorded")
 type fileRecord struct {
 	ByteCount int64  `json:"bytes"`
 	SHA256    string `json:"sha256"`
-	// RangeFileCount is that of a snapshot.
-	RangeFileCount int `json:"range_files,omitempty"`
 	// Points holds those in the versions of a mutation log, for the cluster under KeyPrefix.
 	Points    []restorePoint `json:"points,omitempty"`
 	KeyPrefix []byte         `json:"key_prefix,omitempty"`
@@ -80,93 +79,51 @@ func (b Backup) writeRecord(ctx context.Context, name string, record any) error 
 	return upload.Commit()
 }
 
-func (b Backup) computeChecksum(ctx context.Context, name string) (fileRecord, error) {
+// computeChecksum passes the file to inspect, which may stop early. It returns the error of inspect separately.
+func (b Backup) computeChecksum(ctx context.Context, name string, inspect func(io.Reader) error) (record fileRecord, inspectErr, _ error) {
 	file, err := b.Storage.OpenFile(ctx, name)
 	if err != nil {
-		return fileRecord{}, err
+		return record, nil, err
 	}
 	defer file.Close()
 	digest := sha256.New()
-	byteCount, err := io.CopyBuffer(digest, io.NewSectionReader(file, 0, file.GetSize()), make([]byte, min(file.GetSize()+1, readBytes)))
-	return fileRecord{ByteCount: byteCount, SHA256: hex.EncodeToString(digest.Sum(nil))}, err
+	content := bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, file.GetSize()), digest), int(min(file.GetSize(), readBytes)))
+	inspectErr = inspect(content)
+	for err == nil {
+		_, err = content.Discard(readBytes)
+	}
+	if !errors.Is(err, io.EOF) {
+		return record, nil, err
+	}
+	return fileRecord{ByteCount: file.GetSize(), SHA256: hex.EncodeToString(digest.Sum(nil))}, inspectErr, nil
 }
 
-// Verification is the result of Backup.Verify.
-type Verification struct {
-	// Version is the FoundationDB version to restore.
-	Version              int64
-	FileCount, ByteCount int64
-}
-
-// Verify compares each file that a restore needs with its checksum. The restore is of the cluster under keyPrefix
-// to timestamp or, if that is 0, to the end of the backup.
-func (b Backup) Verify(ctx context.Context, keyPrefix string, timestamp uint64) (result Verification, err error) {
-	if timestamp == 0 {
-		result.Version, err = b.findEndVersion(ctx)
-	} else {
-		result.Version, err = b.findVersion(ctx, keyPrefix, timestamp)
+// readFile passes the plaintext of file to decode, and compares the stored bytes with their record.
+func (v *verifier) readFile(ctx context.Context, file backupFile, decode func(io.Reader) error) (isRecorded bool, _ error) {
+	var expected fileRecord
+	err := v.readRecord(ctx, file.name, &expected)
+	for errors.Is(err, ErrNoChecksum) && !v.AllowsUnrecorded && time.Now().Before(v.recordDeadline) && clock.Sleep(ctx, statusPollInterval) == nil {
+		err = v.readRecord(ctx, file.name, &expected)
 	}
-	if err != nil {
-		return result, err
+	if isRecorded = err == nil; !isRecorded && (!v.AllowsUnrecorded || !errors.Is(err, ErrNoChecksum)) {
+		return false, err
 	}
-	files, err := b.listFiles(ctx)
-	if err == nil {
-		files, err = selectFiles(files, result.Version)
-	}
-	if err != nil {
-		return result, err
-	}
-	var byteCount atomic.Int64
-	deadline := time.Now().Add(recordTimeout)
-	err = visitConcurrently(ctx, "verifying checksums", len(files), func(ctx context.Context, index int) error {
-		var expected fileRecord
-		name := files[index].name
-		err := b.readRecord(ctx, name, &expected)
-		for errors.Is(err, ErrNoChecksum) && time.Now().Before(deadline) && clock.Sleep(ctx, statusPollInterval) == nil {
-			err = b.readRecord(ctx, name, &expected)
-		}
-		if err != nil {
-			return err
-		}
-		if file := files[index]; file.kind == kindSnapshot && file.lastVersion <= result.Version {
-			if count := countRangeFiles(files, file); count < expected.RangeFileCount {
-				return fmt.Errorf("%w: %s has %d range files, expected %d", ErrDamagedBackup, name, count, expected.RangeFileCount)
-			}
-		}
-		actual, err := b.computeChecksum(ctx, name)
-		if byteCount.Add(actual.ByteCount); err == nil && actual.SHA256 != expected.SHA256 {
-			return fmt.Errorf("%w: %s has %d bytes with SHA-256 %.16s, expected %d bytes with %.16s",
-				ErrDamagedBackup, name, actual.ByteCount, actual.SHA256, expected.ByteCount, expected.SHA256)
-		}
-		return err
-	})
-	if errors.Is(err, ErrNoChecksum) {
-		err = fmt.Errorf("%w; choose an earlier --timestamp, or %s", err, recordRemedy)
-	}
-	result.FileCount, result.ByteCount = int64(len(files)), byteCount.Load()
-	return result, err
-}
-
-const recordRemedy = "run `kvbridge backup record` on the backup's original files, which accepts them as they are now"
-
-// findEndVersion returns the newest restorable version, which must not be below the recorded one.
-func (b Backup) findEndVersion(ctx context.Context) (int64, error) {
-	// The record is read first, because a running backup raises both versions.
-	var end endRecord
-	recordErr := b.readRecord(ctx, endRecordName, &end)
-	description, err := b.describe(ctx)
-	switch version := description.MaxRestorablePoint.Version; {
+	actual, decodeErr, err := v.computeChecksum(ctx, file.name, func(stored io.Reader) error { return decode(v.cipher.NewReader(file.name, stored)) })
+	switch {
 	case err != nil:
-		return 0, err
-	case version < end.Version:
-		return 0, fmt.Errorf("%w: its files are restorable up to version %d, expected %d", ErrDamagedBackup, version, end.Version)
-	case !description.Restorable:
-		return 0, errNotRestorable
-	case errors.Is(recordErr, ErrNoChecksum):
-		return 0, fmt.Errorf("%w for the backup; %s", ErrNoChecksum, recordRemedy)
-	default:
-		return version, recordErr
+		return false, err
+	case isRecorded && actual.SHA256 != expected.SHA256:
+		return false, fmt.Errorf("%w: %s has %d bytes with SHA-256 %.16s, expected %d bytes with %.16s",
+			ErrDamagedBackup, file.name, actual.ByteCount, actual.SHA256, expected.ByteCount, expected.SHA256)
+	case errors.Is(decodeErr, backupfile.ErrMalformed):
+		return false, fmt.Errorf("%w: %s: %w", ErrDamagedBackup, file.name, decodeErr)
+	case decodeErr != nil:
+		return false, fmt.Errorf("read %s: %w", file.name, decodeErr)
 	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.checksums[file.name] = actual
+	return isRecorded, nil
 }
 
-var errNotRestorable = errors.New("the backup is not restorable: its first snapshot, or the mutation logs of that period, are not complete yet or missing")
+const recordRemedy = "accept the backup's original files with `kvbridge backup record` or --allow-unrecorded, which see missing data but not every changed byte"

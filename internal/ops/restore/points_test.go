@@ -61,7 +61,7 @@ func (b *followedBackup) getVersion() int64 {
 // finishLog adds the mutation log up to now, and stops Follow when it has recorded that.
 func (b *followedBackup) finishLog() {
 	version := b.getVersion()
-	b.writeFile(fmt.Sprintf("logs/0/log,10,%d,d,100", version+1), "log")
+	b.writeLog(fmt.Sprintf("logs/0/log,40,%d,d,1000", version+1), listCommits(40, 41)...)
 	b.endVersion.Store(version)
 	time.Sleep(3 * time.Second)
 	b.stop()
@@ -89,18 +89,18 @@ func TestFollowRecordsTheCoveredTimestamps(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []restore.Interval{{FirstTS: 100, LastTS: 300}, {FirstTS: 350, LastTS: 400}, {FirstTS: 450, LastTS: 500}}, intervals)
 		for _, timestamp := range []uint64{101, 200} {
-			result, err := b.Verify(t.Context(), "", timestamp)
+			result, err := b.Verify(t.Context(), restore.Selection{Timestamp: timestamp})
 			require.NoError(t, err)
 			require.True(t, firstVersion <= result.Version && result.Version <= lastVersion, "version %d", result.Version)
 		}
 		for timestamp, expected := range map[uint64]string{
 			99: `covers \S+ \(TSO 100\) to \S+ \(TSO 500\)$`, 501: `\(TSO 500\)$`, 349: `between \S+ \(TSO 300\) and \S+ \(TSO 350\)$`, 401: `\(TSO 450\)$`,
 		} {
-			_, err := b.Verify(t.Context(), "", timestamp)
+			_, err := b.Verify(t.Context(), restore.Selection{Timestamp: timestamp})
 			require.ErrorIs(t, err, restore.ErrNotCovered)
 			require.Regexp(t, expected, err.Error())
 		}
-		_, err = b.Verify(t.Context(), "other/", 200)
+		_, err = b.Verify(t.Context(), restore.Selection{KeyPrefix: "other/", Timestamp: 200})
 		require.ErrorIs(t, err, restore.ErrNotCovered)
 	})
 }
@@ -111,12 +111,12 @@ func TestARefusalNamesADamagedRecord(t *testing.T) {
 		b.raiseSafeTS(100)
 		b.finishLog()
 		b.writeFile("kvbridge/"+lastLog+".json", "")
-		_, err := b.Verify(t.Context(), "", 101)
+		_, err := b.Verify(t.Context(), restore.Selection{Timestamp: 101})
 		require.ErrorIs(t, err, restore.ErrNotCovered)
 		require.ErrorContains(t, err, lastLog+".json")
 
-		b.writeFile(fmt.Sprintf("kvbridge/logs/0/log,10,%d,d,100.json", b.endVersion.Load()+1), "{")
-		_, err = b.Verify(t.Context(), "", 100)
+		b.writeFile(fmt.Sprintf("kvbridge/logs/0/log,40,%d,d,1000.json", b.endVersion.Load()+1), "{")
+		_, err = b.Verify(t.Context(), restore.Selection{Timestamp: 100})
 		require.ErrorIs(t, err, restore.ErrDamagedBackup)
 		require.NotErrorIs(t, err, restore.ErrNotCovered)
 		_, err = b.ListIntervals(t.Context(), "")

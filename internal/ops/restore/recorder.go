@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -33,34 +34,29 @@ type recorder struct {
 	keyPrefix string
 	// isRecorded holds the names of the last listing's files that have a record.
 	isRecorded map[string]bool
+	// verifiedChecksums holds those of the files that need not be read again.
+	verifiedChecksums map[string]fileRecord
 
 	mutex         sync.Mutex
 	pendingPoints []restorePoint
 }
 
-// Record stores the checksum of each file of a restorable backup that has none.
-func (b Backup) Record(ctx context.Context) error {
-	description, err := b.describe(ctx)
+// Record stores the checksum of each file that has none, provided that the backup holds the whole state of selection.
+func (b Backup) Record(ctx context.Context, selection Selection) (Verification, error) {
+	selection.AllowsUnrecorded = true
+	v := &verifier{Backup: b, Selection: selection}
+	result, err := v.verify(ctx)
 	if err != nil {
-		return err
-	} else if !description.Restorable {
-		return errNotRestorable
+		return result, err
 	}
-	if err := b.checkRangeFileSizes(ctx, description); err != nil {
-		return err
-	}
-	files, err := b.listFiles(ctx)
-	if err != nil {
-		return err
-	}
-	return (&recorder{Backup: b}).recordFiles(ctx, description, files)
+	return result, (&recorder{Backup: b, verifiedChecksums: v.checksums}).recordFiles(ctx, v.description, v.files)
 }
 
 // recordFiles takes a description that precedes the listing of files.
 func (r *recorder) recordFiles(ctx context.Context, description backupDescription, files []backupFile) error {
 	newFiles := slices.DeleteFunc(slices.Clone(files), func(file backupFile) bool { return r.isRecorded[file.name] })
 	if err := visitConcurrently(ctx, "recording checksums", len(newFiles), func(ctx context.Context, index int) error {
-		return r.recordFile(ctx, newFiles[index], files)
+		return r.recordFile(ctx, newFiles[index])
 	}); err != nil {
 		return err
 	}
@@ -82,19 +78,19 @@ func (r *recorder) recordFiles(ctx context.Context, description backupDescriptio
 }
 
 // recordFile never replaces a record, even a damaged one.
-func (r *recorder) recordFile(ctx context.Context, file backupFile, files []backupFile) error {
+func (r *recorder) recordFile(ctx context.Context, file backupFile) error {
 	if err := r.readRecord(ctx, file.name, &fileRecord{}); errors.Is(err, ErrDamagedBackup) {
 		slog.Error("a restore cannot use this file", "error", err)
 		return nil
 	} else if !errors.Is(err, ErrNoChecksum) {
 		return err
 	}
-	record, err := r.computeChecksum(ctx, file.name)
-	if err != nil {
-		return err
-	}
-	if file.kind == kindSnapshot {
-		record.RangeFileCount = countRangeFiles(files, file)
+	record, isVerified := r.verifiedChecksums[file.name]
+	if !isVerified {
+		var err error
+		if record, _, err = r.computeChecksum(ctx, file.name, func(io.Reader) error { return nil }); err != nil {
+			return err
+		}
 	}
 	r.mutex.Lock()
 	for _, point := range r.pendingPoints {

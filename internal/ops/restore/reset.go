@@ -139,20 +139,26 @@ func readRenewals(ctx context.Context, transaction *kv.Transaction) (current ren
 	return current, err
 }
 
-// blockIdleStore blocks the nodes and returns the view of BeginReset and the adapters' last heartbeats,
-// provided that no node renews its lease before that commit. Otherwise it returns ErrClusterRunning.
-func blockIdleStore(
-	ctx context.Context, store *connect.LocatedStore, options ResetOptions, catalog *topology.Catalog, reportProgress func(),
-) (*connect.LocatedStore, map[uint64][]byte, error) {
+// idleStore is a store on which no node has renewed its lease for longer than any lease lasts.
+type idleStore struct {
+	heartbeats map[uint64][]byte
+	// admitsNodes is false if the store itself shows that it is a copy.
+	admitsNodes bool
+	// check fails with ErrClusterRunning if a node has renewed its lease since.
+	check func(*kv.Transaction) error
+}
+
+// waitUntilIdle fails with ErrClusterRunning if a node renews its lease meanwhile.
+func waitUntilIdle(ctx context.Context, store *connect.LocatedStore, catalog *topology.Catalog, reportProgress func()) (idle idleStore, _ error) {
 	var first renewals
 	err := record.Transact(ctx, store, func(transaction *kv.Transaction) (err error) {
 		first, err = readRenewals(ctx, transaction)
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return idle, err
 	}
-	checkIdle := func(transaction *kv.Transaction) error {
+	idle.heartbeats, idle.check = first.heartbeats, func(transaction *kv.Transaction) error {
 		current, err := readRenewals(ctx, transaction)
 		if err == nil && (current.leaseSequence != first.leaseSequence || !maps.EqualFunc(current.heartbeats, first.heartbeats, bytes.Equal)) {
 			return ErrClusterRunning
@@ -161,26 +167,32 @@ func blockIdleStore(
 	}
 	idleDuration, err := getLongestLease(ctx, catalog)
 	if err != nil {
-		return nil, nil, err
+		return idle, err
 	}
 	binding, actual, err := store.LoadBinding(ctx)
 	if err != nil {
-		return nil, nil, err
+		return idle, err
 	}
-	admitsNodes := binding.CheckLocation(actual) == nil
-	if admitsNodes {
+	if idle.admitsNodes = binding.CheckLocation(actual) == nil; idle.admitsNodes {
 		idleDuration += reconnectDuration
 	}
 	if idleDuration > maxSilentDuration {
 		slog.Warn("waiting for the adapters' longest --lease to expire", "duration", idleDuration)
 	}
-	if err := commitProbes(ctx, store, idleDuration, checkIdle, reportProgress); err != nil {
-		return nil, nil, err
+	return idle, commitProbes(ctx, store, idleDuration, idle.check, reportProgress)
+}
+
+// blockIdleStore blocks the nodes and returns the view of BeginReset and the adapters' last heartbeats,
+// provided that no node renews its lease before that commit. Otherwise it returns ErrClusterRunning.
+func blockIdleStore(
+	ctx context.Context, store *connect.LocatedStore, options ResetOptions, catalog *topology.Catalog, reportProgress func(),
+) (*connect.LocatedStore, map[uint64][]byte, error) {
+	idle, err := waitUntilIdle(ctx, store, catalog, reportProgress)
+	if err == nil && idle.admitsNodes {
+		err = checkNodesStopped(ctx, store, catalog, options)
 	}
-	if admitsNodes {
-		if err := checkNodesStopped(ctx, store, catalog, options); err != nil {
-			return nil, nil, err
-		}
+	if err != nil {
+		return nil, nil, err
 	}
 	exclusive, err := store.BeginReset(ctx, func(transaction *kv.Transaction) error {
 		if pending, err := connect.GetPendingCopy(ctx, transaction); err != nil {
@@ -188,9 +200,9 @@ func blockIdleStore(
 		} else if !options.AssumesComplete && pending != options.completedCopy {
 			return connect.ErrCopyReplaced
 		}
-		return checkIdle(transaction)
+		return idle.check(transaction)
 	})
-	return exclusive, first.heartbeats, err
+	return exclusive, idle.heartbeats, err
 }
 
 // getLongestLease returns a duration after which every lease without a renewal has ended.

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/parvane/kvbridge/internal/store/connect"
-	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/fdb"
 )
 
@@ -21,7 +20,7 @@ var ErrNotStandby = errors.New("the store is not a complete standby of --key-pre
 //
 // Ending a replication deletes the evidence, so the transaction that checks it also stores a
 // connect.PendingCopy. With that record, a call that was interrupted can be repeated.
-func PromoteStandby(ctx context.Context, target connect.CopyTarget, clusterFile string, fdbdr Tool) error {
+func PromoteStandby(ctx context.Context, target connect.CopyTarget, clusterFile string, fdbdr Tool) (instant Instant, _ error) {
 	var pending connect.PendingCopy
 	var replication fdb.Replication
 	err := runWithTimeout(ctx, func(ctx context.Context) error {
@@ -36,16 +35,23 @@ func PromoteStandby(ctx context.Context, target connect.CopyTarget, clusterFile 
 		})
 	})
 	if err != nil {
-		return err
+		return instant, err
 	}
 	if replication.HoldsLock && !replication.IsAborted {
 		slog.Info("ending the replication", "tag", replication.Tag)
 		// With --dstonly, fdbdr sends nothing to --source, but would still open the default cluster file in its place.
 		if output, err := fdbdr(ctx, "abort", "--source", clusterFile, "--destination", clusterFile, "--tagname", replication.Tag, "--dstonly"); err != nil {
-			return fmt.Errorf("fdbdr abort: %w: %s", err, strings.TrimSpace(output))
+			return instant, fmt.Errorf("fdbdr abort: %w: %s", err, strings.TrimSpace(output))
 		}
 	}
-	return resetCopy(ctx, target, ResetOptions{completedCopy: pending})
+	store, err := attachTarget(ctx, target)
+	if err == nil {
+		instant.Time, err = readStateTime(ctx, store)
+	}
+	if err == nil {
+		_, err = ResetIdentity(ctx, store, ResetOptions{completedCopy: pending})
+	}
+	return instant, err
 }
 
 func beginPromotion(transaction fdb.LockAwareTransaction, target connect.CopyTarget) (pending connect.PendingCopy, replication fdb.Replication, err error) {
@@ -56,7 +62,7 @@ func beginPromotion(transaction fdb.LockAwareTransaction, target connect.CopyTar
 	if err != nil {
 		return pending, replication, err
 	}
-	if err := replication.CheckComplete(kv.Range{Begin: []byte(target.KeyPrefix), End: []byte(target.KeyPrefix + connect.DataEndKey)}); err != nil {
+	if err := replication.CheckComplete(getRequiredKeys(target.KeyPrefix)); err != nil {
 		return pending, replication, fmt.Errorf("%w: %w (see docs/operators/backup.md)", ErrNotStandby, err)
 	}
 	pending = target.AddKeyPrefix(connect.PendingCopy{

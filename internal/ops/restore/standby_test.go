@@ -37,7 +37,7 @@ func (f *copyFixture) setReplicationState(name, value string) {
 
 // promoteStandby runs an `fdbdr abort` that fails after stepCount of its three steps, unless stepCount is greater.
 func (f *copyFixture) promoteStandby(stepCount int) error {
-	return restore.PromoteStandby(f.t.Context(), f.target, "fdb.cluster", func(context.Context, ...string) (string, error) {
+	_, err := restore.PromoteStandby(f.t.Context(), f.target, "fdb.cluster", func(context.Context, ...string) (string, error) {
 		if string(f.systemKeys[replicationStateKey+"state_status\x00"]) == "has been aborted" {
 			return "ERROR: A DR was not running on tag", errors.New("exit status 1")
 		}
@@ -57,6 +57,7 @@ func (f *copyFixture) promoteStandby(stepCount int) error {
 		}
 		return "", nil
 	})
+	return err
 }
 
 func TestPromotionCanBeRepeatedAfterEveryStepOfTheAbort(t *testing.T) {

@@ -18,6 +18,10 @@ const (
 	// It lies after DataEndKey, because fdbrestore requires its range to be empty.
 	pendingCopyKey    = DataEndKey + "copy"
 	pendingCopyFormat = 1
+
+	// FormatKey and PendingCopyKey, below the key prefix, tell the reader of a backup whether it holds a whole cluster.
+	FormatKey      = formatKey
+	PendingCopyKey = pendingCopyKey
 )
 
 // ErrCopyReplaced means that the stored PendingCopy is not the expected one.
@@ -163,6 +167,26 @@ func (t CopyTarget) ReplaceCopy(ctx context.Context, previous, next PendingCopy)
 		if next != (PendingCopy{}) {
 			transaction.Set(key, next.encode())
 		}
+		return nil
+	})
+}
+
+// CheckFormatMarker fails if this build cannot open data whose FormatKey has the value marker.
+func CheckFormatMarker(marker []byte) error { return checkMarker(marker) }
+
+// ReplaceData deletes every key under the prefix and stores next, in a transaction that check can refuse.
+func (s *LocatedStore) ReplaceData(ctx context.Context, next PendingCopy, check func(*kv.Transaction) error) error {
+	return transact(ctx, s, func(transaction *kv.Transaction) error {
+		if stored, err := GetPendingCopy(ctx, transaction); err != nil || stored == next {
+			return err // An earlier attempt with an unknown result may have been applied.
+		} else if stored != (PendingCopy{}) {
+			return ErrCopyReplaced
+		}
+		if err := check(transaction); err != nil {
+			return err
+		}
+		transaction.ClearRange(kv.PrefixRange(nil))
+		transaction.Set([]byte(pendingCopyKey), next.encode())
 		return nil
 	})
 }

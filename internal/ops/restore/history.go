@@ -1,0 +1,208 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/parvane/kvbridge/internal/ops/restore/backupfile"
+	"github.com/parvane/kvbridge/internal/placement/election"
+	"github.com/parvane/kvbridge/internal/store/connect"
+	"github.com/parvane/kvbridge/internal/store/kv"
+)
+
+// ErrUnfinishedSource means that a backup was taken of data that nodes refused.
+var ErrUnfinishedSource = errors.New("the backup holds the data of an unfinished `kvbridge restore` or `kvbridge promote-standby`, which may be partial")
+
+// The indexes of the keys whose values a history follows.
+const (
+	markerIndex = iota
+	pendingCopyIndex
+	leaseIndex
+	trackedKeyCount
+)
+
+// observation states the value of a tracked key from a version on.
+type observation struct {
+	version  int64
+	keyIndex int
+	isSet    bool
+	// markerErr is that of a marker which this build cannot open.
+	markerErr error
+	renewal   election.Renewal
+}
+
+// history holds what the files of a restoreSet say about the tracked keys.
+type history struct {
+	// observations are in the order of their versions.
+	observations []observation
+	// emptyLogs holds those that have no recorded checksum.
+	emptyLogs []backupFile
+}
+
+// fileHistory is the part of a history in one file.
+type fileHistory struct {
+	keys                [trackedKeyCount][]byte
+	observations        []observation
+	mutationCount       int
+	isRecorded          bool
+	firstObservationErr error
+}
+
+func (h *fileHistory) observeValue(version int64, key, value []byte) {
+	keyIndex := slices.IndexFunc(h.keys[:], func(tracked []byte) bool { return bytes.Equal(tracked, key) })
+	if keyIndex < 0 {
+		return
+	}
+	observed := observation{version: version, keyIndex: keyIndex, isSet: true}
+	switch keyIndex {
+	case markerIndex:
+		observed.markerErr = connect.CheckFormatMarker(value)
+	case leaseIndex:
+		var err error
+		observed.renewal, err = election.DecodeRenewal(value)
+		h.firstObservationErr = cmp.Or(h.firstObservationErr, err)
+	}
+	h.observations = append(h.observations, observed)
+}
+
+// observeAbsence skips the keys that already have an observation, if isInitial.
+func (h *fileHistory) observeAbsence(version int64, keys kv.Range, isInitial bool) {
+	for keyIndex, key := range h.keys {
+		if keys.Contains(key) && (!isInitial || !slices.ContainsFunc(h.observations, func(o observation) bool { return o.keyIndex == keyIndex })) {
+			h.observations = append(h.observations, observation{version: version, keyIndex: keyIndex})
+		}
+	}
+}
+
+func (h *fileHistory) readRangeFile(content io.Reader, file backupFile, expected kv.Range) error {
+	keys, err := backupfile.ReadRangeFile(content, file.blockBytes, func(key, value []byte) { h.observeValue(file.firstVersion, key, value) })
+	if err == nil && (!bytes.Equal(keys.Begin, expected.Begin) || !bytes.Equal(keys.End, expected.End)) {
+		return fmt.Errorf("%w: its first or last key is not the one in its snapshot's manifest", backupfile.ErrMalformed)
+	}
+	h.observeAbsence(file.firstVersion, keys, true)
+	return cmp.Or(err, h.firstObservationErr)
+}
+
+func (h *fileHistory) readLog(content io.Reader, file backupFile) error {
+	err := backupfile.ReadLog(content, file.blockBytes, func(mutation backupfile.Mutation) {
+		switch h.mutationCount++; {
+		case mutation.Version < file.firstVersion || mutation.Version > file.lastVersion:
+			h.firstObservationErr = fmt.Errorf("%w: version %d is outside its range", backupfile.ErrMalformed, mutation.Version)
+		case mutation.Type == backupfile.TypeSet:
+			h.observeValue(mutation.Version, mutation.Key, mutation.Operand)
+		case mutation.Type == backupfile.TypeClearRange:
+			h.observeAbsence(mutation.Version, kv.Range{Begin: mutation.Key, End: mutation.Operand}, false)
+		}
+	})
+	return cmp.Or(err, h.firstObservationErr)
+}
+
+// readHistory verifies and decodes every file of set.
+func (v *verifier) readHistory(ctx context.Context, set restoreSet) (result history, _ error) {
+	// A range file holds the result of the mutations at its version, so it follows them.
+	files := slices.Concat(set.logs, set.rangeFiles)
+	parts := make([]fileHistory, len(files))
+	keys := [trackedKeyCount][]byte{
+		markerIndex: []byte(v.KeyPrefix + connect.FormatKey), pendingCopyIndex: []byte(v.KeyPrefix + connect.PendingCopyKey),
+		leaseIndex: append([]byte(v.KeyPrefix), election.GetLeaseKey()...),
+	}
+	if err := visitConcurrently(ctx, "verifying the files", len(files), func(ctx context.Context, index int) (err error) {
+		file, part := files[index], &parts[index]
+		part.keys = keys
+		part.isRecorded, err = v.readFile(ctx, file, func(content io.Reader) error {
+			if file.kind == kindLog {
+				return part.readLog(content, file)
+			}
+			return part.readRangeFile(content, file, set.keys[file.name])
+		})
+		return err
+	}); err != nil {
+		return result, err
+	}
+	for index, file := range files {
+		// A repeated task writes its log again, and fdbrestore may read either one.
+		if previous := files[max(index-1, 0)]; index > 0 && file.kind == kindLog && file.firstVersion == previous.firstVersion && file.lastVersion == previous.lastVersion {
+			if parts[index].mutationCount != parts[index-1].mutationCount {
+				return result, fmt.Errorf("%w: %s has %d mutations, and %s has %d",
+					ErrDamagedBackup, file.name, parts[index].mutationCount, previous.name, parts[index-1].mutationCount)
+			}
+			continue
+		}
+		result.observations = append(result.observations, parts[index].observations...)
+		if file.kind == kindLog && parts[index].mutationCount == 0 && !parts[index].isRecorded {
+			result.emptyLogs = append(result.emptyLogs, file)
+		}
+	}
+	slices.SortStableFunc(result.observations, func(a, b observation) int { return cmp.Compare(a.version, b.version) })
+	return result, nil
+}
+
+// clusterState holds the tracked keys at one version.
+type clusterState struct {
+	version   int64
+	isSet     [trackedKeyCount]bool
+	markerErr error
+	renewal   election.Renewal
+}
+
+func (s clusterState) checkWhole(keyPrefix string) error {
+	if s.isSet[pendingCopyIndex] {
+		return ErrUnfinishedSource
+	} else if !s.isSet[markerIndex] {
+		return fmt.Errorf("the backup has no cluster under --source-key-prefix %q", keyPrefix)
+	}
+	return nil
+}
+
+// replay returns the state at lastVersion, and the newest whole one from firstVersion on, or the zero value.
+// It fails if a renewal of the lease is missing, because the other commits of that time are then missing too.
+func (h history) replay(firstVersion, lastVersion int64) (state, lastWhole clusterState, _ error) {
+	advanceTo := func(version int64) {
+		if state.version = version; version >= firstVersion && state.isSet[markerIndex] && !state.isSet[pendingCopyIndex] {
+			lastWhole = state
+		}
+	}
+	previousVersion := int64(0)
+	for _, observed := range h.observations {
+		if observed.version > lastVersion {
+			break
+		} else if observed.version > previousVersion {
+			advanceTo(observed.version - 1)
+			previousVersion = observed.version
+		}
+		switch observed.keyIndex {
+		case markerIndex:
+			state.markerErr = observed.markerErr
+		case leaseIndex:
+			if state.isSet[leaseIndex] && observed.renewal.Sequence > state.renewal.Sequence+1 {
+				return state, lastWhole, fmt.Errorf("%w: its mutation logs lack commits between %s and %s (before version %d), among them %d renewals of placement's lease",
+					ErrDamagedBackup, state.renewal.FormatTime(), observed.renewal.FormatTime(), observed.version, observed.renewal.Sequence-state.renewal.Sequence-1)
+			}
+			state.renewal = observed.renewal
+		}
+		state.isSet[observed.keyIndex] = observed.isSet
+	}
+	advanceTo(lastVersion)
+	return state, lastWhole, nil
+}
+
+// checkEmptyLogs refuses an empty log up to lastVersion unless it lies between two renewals, which replay has compared.
+func (h history) checkEmptyLogs(lastVersion int64) error {
+	firstRenewalVersion, lastRenewalVersion := int64(maxVersion), int64(0)
+	for _, observed := range h.observations {
+		if observed.keyIndex == leaseIndex && observed.isSet && observed.version <= lastVersion {
+			firstRenewalVersion, lastRenewalVersion = min(firstRenewalVersion, observed.version), observed.version
+		}
+	}
+	for _, log := range h.emptyLogs {
+		if log.firstVersion <= lastVersion && (log.firstVersion <= firstRenewalVersion || log.lastVersion > lastRenewalVersion) {
+			return fmt.Errorf("%w: %s is empty and has no recorded checksum; if no node ran at that time, pass --allow-empty-logs", ErrDamagedBackup, log.name)
+		}
+	}
+	return nil
+}
