@@ -38,7 +38,13 @@ func Start(address string, security transport.Security) (*Server, error) {
 	s.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	s.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	s.httpServer = &http.Server{
-		Handler:           s.mux,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if security.IsMetricsClient(request) && request.URL.Path != "/metrics" {
+				http.Error(w, "the certificate of --cert-metrics-cn may only read /metrics", http.StatusForbidden)
+				return
+			}
+			s.mux.ServeHTTP(w, request)
+		}),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
@@ -46,7 +52,7 @@ func Start(address string, security transport.Security) (*Server, error) {
 	if address == "" {
 		return s, nil
 	}
-	listener, err := security.Listen(address)
+	listener, err := security.ListenForStatus(address)
 	if err != nil {
 		return nil, fmt.Errorf("--status-listen: %w", err)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -28,6 +29,8 @@ type Security struct {
 	// AllowedCommonNames lists the client certificates that a server accepts.
 	// An empty list accepts every certificate that the CA signed.
 	AllowedCommonNames []string
+	// MetricsCommonName, unless it is empty, is one more that the status port accepts, for /metrics only.
+	MetricsCommonName string
 	// Insecure permits listening on a non-loopback address without TLS.
 	Insecure bool
 }
@@ -45,6 +48,7 @@ func (s *Security) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&s.AllowedCommonNames, "cert-allowed-cn", nil, "common names of the accepted client certificates (default: all that the CA signed)")
 	namesFlag := flags.Lookup("cert-allowed-cn")
 	namesFlag.Value, namesFlag.DefValue = allowedNamesValue{namesFlag.Value, namesFlag.Value.(pflag.SliceValue)}, ""
+	flags.StringVar(&s.MetricsCommonName, "cert-metrics-cn", "", "common name of a client certificate that may only read /metrics on the status port; requires --cert-allowed-cn")
 	flags.BoolVar(&s.Insecure, "insecure", false, "listen on a non-loopback address without TLS")
 }
 
@@ -74,6 +78,9 @@ func (s Security) FormatFlags() []string {
 		// The flag's argument is a CSV record, and name can contain commas and quotes.
 		flags = append(flags, "--cert-allowed-cn", `"`+strings.ReplaceAll(name, `"`, `""`)+`"`)
 	}
+	if s.MetricsCommonName != "" {
+		flags = append(flags, "--cert-metrics-cn", s.MetricsCommonName)
+	}
 	if s.Insecure {
 		flags = append(flags, "--insecure")
 	}
@@ -101,7 +108,15 @@ func (s Security) Validate() error {
 	} else if len(s.AllowedCommonNames) > 0 {
 		err = errors.New("--cert-allowed-cn requires --ca-path, --cert-path and --key-path")
 	}
-	return err
+	return cmp.Or(err, s.checkMetricsName())
+}
+
+// checkMetricsName refuses settings under which the other ports would accept MetricsCommonName.
+func (s Security) checkMetricsName() error {
+	if s.MetricsCommonName != "" && (len(s.AllowedCommonNames) == 0 || slices.Contains(s.AllowedCommonNames, s.MetricsCommonName)) {
+		return fmt.Errorf("--cert-metrics-cn %q requires a --cert-allowed-cn without that name, because its names have full access", s.MetricsCommonName)
+	}
+	return nil
 }
 
 // ClientTLS returns a client configuration, or nil without TLS. It presents the
@@ -131,6 +146,8 @@ func (s Security) ServerTLS() (*tls.Config, error) {
 	}
 	if slices.Contains(s.AllowedCommonNames, "") {
 		return nil, errEmptyAllowedName
+	} else if err := s.checkMetricsName(); err != nil {
+		return nil, err
 	}
 	source, err := getCredentialSource(s)
 	if err != nil {

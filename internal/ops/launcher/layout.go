@@ -151,6 +151,9 @@ func mergeSecurity(configured, stored transport.Security) transport.Security {
 	if configured.AllowedCommonNames == nil {
 		configured.AllowedCommonNames = stored.AllowedCommonNames
 	}
+	if configured.MetricsCommonName == "" {
+		configured.MetricsCommonName = stored.MetricsCommonName
+	}
 	return configured
 }
 
