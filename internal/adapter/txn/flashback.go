@@ -31,6 +31,11 @@ func RollBackFlashbackLocks(b *Batch, flashbackStartTS uint64, keys [][]byte) (k
 	return b.releaseInSteps(keys, lockRelease{
 		isSelected: func(startTS uint64) bool { return startTS != flashbackStartTS },
 		release: func(key []byte, lock *mvcc.Lock, startTS uint64) error {
+			if findOwnLock(lock, startTS).Type == mvcc.LockPessimistic && b.findTxnState(key, startTS).isCommitted {
+				// A delayed request has taken this lock after the commit. TiKV panics here.
+				b.releaseLock(key, lock, startTS, 0)
+				return nil
+			}
 			return b.rollBackLock(key, lock, startTS, collapsing).toError()
 		},
 	})

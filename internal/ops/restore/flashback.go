@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -21,6 +22,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/ops/launcher"
@@ -51,9 +53,11 @@ func FlashBackStore(ctx context.Context, store connect.Config, timestamp uint64)
 	}
 	// The launcher would replace an empty prefix with the default.
 	flags := []string{"--restore-tag", store.RestoreTag, "--key-prefix", store.KeyPrefix}
+	// The source's limit is not stored, and a flashback writes its largest rows again.
+	adapterFlags := append(slices.Clip(flags), "--max-entry-mib", fmt.Sprint(command.LargestMaxEntryBytes>>20))
 	cluster, err := launcher.Start(ctx, launcher.Config{
 		DataDirectory: filepath.Join(directory, "cluster"), BasePort: launcher.AnyBasePort, AdapterCount: 1, FDBClusterFile: store.FDBClusterFile,
-		KeyPrefix: store.KeyPrefix, Security: security, ExtraFlags: map[string][]string{launcher.RolePlacement: flags, launcher.RoleAdapter: flags},
+		KeyPrefix: store.KeyPrefix, Security: security, ExtraFlags: map[string][]string{launcher.RolePlacement: flags, launcher.RoleAdapter: adapterFlags},
 	})
 	if err != nil {
 		return err
