@@ -32,7 +32,7 @@ type backEnd struct {
 }
 
 func (b backEnd) GetLocation(context.Context) (string, []string, error) {
-	return b.instanceID, []string{"store:1"}, nil
+	return b.instanceID, []string{"127.0.0.1:4500"}, nil
 }
 
 func (backEnd) Close() error { return nil }

@@ -169,6 +169,26 @@ func TestResetRefusesAClusterWhoseNodesAreAllFrozen(t *testing.T) {
 	})
 }
 
+// remoteBackEnd is a store that other machines can reach.
+type remoteBackEnd struct{ backEnd }
+
+func (remoteBackEnd) GetLocation(context.Context) (string, []string, error) {
+	return "original", []string{"192.0.2.1:4500:tls"}, nil
+}
+
+func TestResetDoesNotDialALoopbackAddressOfAnotherMachine(t *testing.T) {
+	t.Parallel()
+	listener := listenWithoutAccepting(t, "127.0.0.1:0")
+	require.NoError(t, listener.Close())
+	store := createStoreWithAdapter(t, listener.Addr().String())
+	located, err := connect.AttachLocated(t.Context(), remoteBackEnd{backEnd{DB: store}}, "")
+	require.NoError(t, err)
+	require.NoError(t, located.ConfirmMove(t.Context()))
+	_, err = restore.ResetIdentity(t.Context(), located, restore.ResetOptions{AssumesComplete: true})
+	require.ErrorIs(t, err, restore.ErrNodeMayRun)
+	require.ErrorContains(t, err, "on another machine")
+}
+
 func TestDelayedResetDoesNotChangeTheIdentityOfALaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := createStoreWithAdapter(t, "adapter:1")

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement"
-	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/connect"
 )
 
 const dialTimeout = 5 * time.Second
@@ -22,7 +24,7 @@ var ErrNodeMayRun = errors.New("check --fdb-cluster-file, --log-addresses and --
 	"if no node of this store is left, pass --assume-stopped")
 
 // checkNodesStopped finds the nodes that renew nothing because they are frozen or partitioned from db.
-func checkNodesStopped(ctx context.Context, db kv.DB, catalog *topology.Catalog, options ResetOptions) error {
+func checkNodesStopped(ctx context.Context, db *connect.LocatedStore, catalog *topology.Catalog, options ResetOptions) error {
 	runningAddress, addresses, err := placement.FindRunningMember(ctx, db, options.Security)
 	switch {
 	case errors.Is(err, placement.ErrStoreIsCopy):
@@ -43,11 +45,25 @@ func checkNodesStopped(ctx context.Context, db kv.DB, catalog *topology.Catalog,
 			addresses = append(addresses, adapter.Address)
 		}
 	}
+	_, location, err := db.LoadBinding(ctx)
+	if err != nil {
+		return err
+	}
+	// Only a store on loopback shows that its nodes ran on this machine.
+	if index := slices.IndexFunc(addresses, isLoopback); index >= 0 && !slices.ContainsFunc(location.Addresses, isLoopback) {
+		return fmt.Errorf("the node at %s may be running on another machine, which that address does not reach: %w", addresses[index], ErrNodeMayRun)
+	}
 	var dials errgroup.Group
 	for _, address := range addresses {
 		dials.Go(func() error { return checkConnectionRefused(ctx, address) })
 	}
 	return dials.Wait()
+}
+
+// isLoopback takes HOST:PORT, which FoundationDB may follow with ":tls".
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(strings.TrimSuffix(address, ":tls"))
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
 // checkConnectionRefused relies on the kernel, which accepts connections for a frozen process.
