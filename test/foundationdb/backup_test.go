@@ -222,7 +222,6 @@ func TestRestoreInPlaceUnderFrozenNodes(t *testing.T) {
 	}
 	config := f.selectTarget(f.source, connect.DefaultKeyPrefix)
 	f.runSection("In place")
-	f.runSection("Restore")
 	for _, node := range f.original.Nodes {
 		node.Resume()
 	}

@@ -35,22 +35,36 @@ func TestRestoreRefusesDamagedFiles(t *testing.T) {
 	t.Parallel()
 	keyFile := filepath.Join(t.TempDir(), "key")
 	require.NoError(t, os.WriteFile(keyFile, []byte(strings.Repeat("k", 32)), 0o600))
+	// The agents have another working directory.
+	workingDirectory, err := os.Getwd()
+	require.NoError(t, err)
+	relativeKeyFile, err := filepath.Rel(workingDirectory, keyFile)
+	require.NoError(t, err)
 	for name, flags := range map[string][]string{"plain": nil, "encrypted": {"--encryption-key-file", keyFile}} {
 		t.Run(name, func(t *testing.T) {
 			f := startBackupFixture(t)
 			directory, target := t.TempDir(), startPrivateServer(t)
 			runProgram(t, "fdbbackup", append([]string{"start", "-C", f.source.clusterFile, "-d", "file://" + directory, "--waitfordone"}, flags...)...)
 			backupURL := strings.TrimSpace(runProgram(t, "fdbbackup", "list", "-b", "file://"+directory))
+			if flags != nil {
+				flags = []string{flags[0], relativeKeyFile}
+			}
 			arguments := append([]string{"restore", backupURL}, flags...)
 
-			// The snapshot's size reveals this damage even before there are checksums.
-			rangePath, rangeContent := findLargestFile(t, directory+"/*/kvranges/*/*/range,*")
-			require.NoError(t, os.Truncate(rangePath, 0))
-			output, err := exec.Command(launchertest.Binary, "backup", "record", backupURL).CombinedOutput()
-			require.Error(t, err)
-			require.Contains(t, string(output), "the backup is damaged")
-			require.NoError(t, os.WriteFile(rangePath, rangeContent, 0o600))
-			runProgram(t, launchertest.Binary, "backup", "record", backupURL)
+			// The files' structure reveals this damage even before there are checksums.
+			recordArguments := append([]string{"backup", "record", backupURL}, flags...)
+			for _, pattern := range []string{"logs/*/*/log,*", "kvranges/*/*/range,*", "snapshots/snapshot,*"} {
+				path, content := findLargestFile(t, directory+"/*/"+pattern)
+				for _, damaged := range [][]byte{{}, content[:len(content)-1]} {
+					require.NoError(t, os.WriteFile(path, damaged, 0o600))
+					output, err := exec.Command(launchertest.Binary, recordArguments...).CombinedOutput()
+					require.Error(t, err, pattern)
+					require.Contains(t, string(output), "the backup is damaged")
+					target.requireFailure(t, "the backup is damaged", append(arguments, "--allow-unrecorded")...)
+				}
+				require.NoError(t, os.WriteFile(path, content, 0o600))
+			}
+			runProgram(t, launchertest.Binary, recordArguments...)
 
 			for _, pattern := range []string{"logs/*/*/log,*", "kvranges/*/*/range,*", "snapshots/snapshot,*"} {
 				path, content := findLargestFile(t, directory+"/*/"+pattern)
@@ -71,8 +85,12 @@ func TestRestoreRefusesDamagedFiles(t *testing.T) {
 }
 
 func TestRestoreFromABlobStore(t *testing.T) {
+	// The agents and the commands inherit the variable. t.Setenv refuses a parallel test, and no other test has a blob store.
+	credentialsPath := filepath.Join(t.TempDir(), "credentials.json")
+	require.NoError(t, os.WriteFile(credentialsPath, []byte(`{"accounts":{"key@127.0.0.1":{"secret":"secret"}}}`), 0o600))
+	require.NoError(t, os.Setenv("FDB_BLOB_CREDENTIALS", credentialsPath))
 	f := startBackupFixture(t)
-	backupURL := "blobstore://key:secret@" + strings.TrimPrefix(s3test.StartMock(t, nil).Endpoint, "http://") + "/name?sc=0&region=us-east-1&bucket=" + s3test.Bucket
+	backupURL := "blobstore://key@" + strings.TrimPrefix(s3test.StartMock(t, nil).Endpoint, "http://") + "/name?sc=0&region=us-east-1&bucket=" + s3test.Bucket
 	runProgram(t, "fdbbackup", "start", "-C", f.source.clusterFile, "-d", backupURL, "--waitfordone")
 	runProgram(t, launchertest.Binary, "backup", "record", backupURL)
 	f.environment = append(f.environment, "BACKUP="+backupURL)

@@ -77,14 +77,13 @@ func TestRestoreRefusesBadInputAndLeavesNothing(t *testing.T) {
 	backupURL, target := f.getBackupURL(), startPrivateServer(t)
 	f.source.requireFailure(t, `--key-prefix "kb/" is not empty`, "restore", backupURL)
 	f.source.requireFailure(t, "inside the prefix of another", "restore", backupURL, "--source-key-prefix", "kb/", "--key-prefix", "kb/copy/")
+	f.source.requireFailure(t, "a cluster is running", "restore", backupURL, "--replace")
 	requireProbe(t, f.original, "old")
 
 	target.requireFailure(t, "is neither file:///PATH nor blobstore://", "restore", "/backups")
 	target.requireFailure(t, "the backup is unusable", "restore", "file://"+t.TempDir()+"/$(exit 1); x")
 	target.requireFailure(t, "has no cluster under --source-key-prefix", "restore", backupURL, "--source-key-prefix", "other/")
-	// fdbbackup refuses the unknown parameter before it connects, and prints the URL.
-	output := target.requireFailure(t, "the backup is unusable", "restore", "blobstore://key-name:top/secret@127.0.0.1:1/name?bucket=b&unknown=1")
-	require.Contains(t, output, "127.0.0.1:1/name")
+	output := target.requireFailure(t, "FDB_BLOB_CREDENTIALS", "restore", "blobstore://key-name:top/secret@127.0.0.1:1/name?bucket=b")
 	require.NotContains(t, output, "top/secret")
 	withoutTools := target.newCommand(t, "restore", backupURL)
 	withoutTools.Env = append(os.Environ(), "PATH="+t.TempDir())
@@ -95,8 +94,7 @@ func TestRestoreRefusesBadInputAndLeavesNothing(t *testing.T) {
 	runProgram(t, "fdbbackup", "start", "-C", f.source.clusterFile, "-d", partialDirectory, "-k", "kb/ kb/a", "--waitfordone")
 	partialURL := strings.TrimSpace(runProgram(t, "fdbbackup", "list", "-b", partialDirectory))
 	target.requireFailure(t, "no checksum was recorded", "restore", partialURL)
-	runProgram(t, launchertest.Binary, "backup", "record", partialURL)
-	target.requireFailure(t, "doesn't overlap", "restore", partialURL)
+	target.requireFailure(t, `lacks the keys from "kb/a"`, "restore", partialURL, "--allow-unrecorded")
 	target.requireEmpty(t)
 
 	// These bytes separate or quote keys in the arguments of fdbrestore.
@@ -135,6 +133,32 @@ func TestRestoreAfterAnAbortOrAKill(t *testing.T) {
 	f.requireIndependence(f.startRestoredCluster(config))
 }
 
+func TestRestoreWithoutAnAgentFailsAndUnlocks(t *testing.T) {
+	f := startBackupFixture(t)
+	f.takeBackup()
+	target := startPrivateServer(t)
+	runProgram(t, "fdbbackup", "pause", "-C", target.clusterFile)
+	target.requireFailure(t, "cannot finish", "restore", f.getBackupURL(), "--stall-timeout", "2s")
+	target.requireEmpty(t)
+}
+
+// The running backup records the deletion, and then the restore.
+func TestRestoreInPlaceBesideARunningBackup(t *testing.T) {
+	f := startBackupFixture(t)
+	f.startContinuousBackup()
+	f.runSection("Save etcd")
+	f.original.KillNodes()
+	config := f.selectTarget(f.source, connect.DefaultKeyPrefix)
+	f.runSection("Delete the data")
+	require.Eventually(t, func() bool {
+		output, _ := exec.Command(launchertest.Binary, "backup", "verify", f.getBackupURL()).CombinedOutput()
+		return strings.Contains(string(output), "has recorded a deletion")
+	}, backupTimeout, time.Second)
+	output := runProgram(t, launchertest.Binary, "restore", f.getBackupURL(), "--fdb-cluster-file", f.source.clusterFile)
+	require.Regexp(t, `The data is the state at 2\S+Z, from FoundationDB's version \d+\.`, output)
+	requireProbe(t, f.startRestoredCluster(config), "old")
+}
+
 func TestRestoreTagsOfOtherRunsProveNothing(t *testing.T) {
 	f := startBackupFixture(t)
 	f.takeBackup()
@@ -148,7 +172,6 @@ func TestRestoreTagsOfOtherRunsProveNothing(t *testing.T) {
 	target.requireFailure(t, "is not empty", "restore", f.getBackupURL())
 	requireNodeRefusal(t, config, "the data belongs to store")
 	f.runSection("In place")
-	f.runSection("Restore")
 	requireProbe(t, f.startRestoredCluster(config), "old")
 }
 
@@ -181,7 +204,7 @@ func TestPromoteStandbyNeedsACompleteRunningCopyOfThePrefix(t *testing.T) {
 	standby.requireFailure(t, "--assume-complete", "identity", "reset")
 
 	config := f.selectTarget(standby, connect.DefaultKeyPrefix)
-	f.runSection("In place")
+	f.runSection("Delete the data")
 	runReplication("start")
 	waitForCopy()
 	standby.requireFailure(t, "no kvbridge cluster uses the prefix", "promote-standby", "--key-prefix", "other/")

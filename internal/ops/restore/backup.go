@@ -204,7 +204,7 @@ func (r backupRestore) start(ctx context.Context, tag, beginKey string, version 
 			arguments = append(arguments, option[:]...)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.getStallTimeout())
+	ctx, cancel := context.WithTimeout(ctx, max(RequestTimeout, r.getStallTimeout()))
 	defer cancel()
 	_, err := r.runAction(ctx, "start", tag, arguments...)
 	return err

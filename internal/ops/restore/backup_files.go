@@ -29,7 +29,7 @@ var ErrDamagedBackup = errors.New("the backup is damaged or incomplete")
 
 // Backup is one backup of fdbbackup.
 type Backup struct {
-	// URL may contain credentials.
+	// URL may contain the name of an access key, but no secret.
 	URL       string
 	FDBBackup Tool
 	Storage   externalstorage.Storage

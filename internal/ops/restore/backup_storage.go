@@ -61,7 +61,7 @@ type blobStorage struct {
 func parseBlobURL(backupURL string) (*blobStorage, error) {
 	match := blobURLPattern.FindStringSubmatch(backupURL)
 	if match == nil {
-		return nil, errors.New("BACKUP_URL is neither file:///PATH nor blobstore://[KEY[:SECRET]@]HOST[:PORT]/NAME?bucket=BUCKET; `fdbbackup list` prints the URLs of backups")
+		return nil, errors.New("BACKUP_URL is neither file:///PATH nor blobstore://[KEY]@HOST[:PORT]/NAME?bucket=BUCKET; `fdbbackup list` prints the URLs of backups")
 	}
 	parameters := map[string]string{}
 	for parameter := range strings.SplitSeq(match[5], "&") {
@@ -86,8 +86,10 @@ func parseBlobURL(backupURL string) (*blobStorage, error) {
 	if encryption := cmp.Or(parameters["server_side_encryption"], parameters["sse"]); encryption != "none" {
 		storage.config.Sse = encryption
 	}
-	credentials := append(strings.SplitN(match[1], ":", 3), "", "")
-	storage.config.AccessKey, storage.config.SecretAccessKey, storage.config.SessionToken = credentials[0], credentials[1], credentials[2]
+	if storage.config.AccessKey = match[1]; strings.Contains(match[1], ":") {
+		return nil, errors.New("BACKUP_URL contains a secret, which every user of this machine could read in the arguments of fdbrestore, and which FoundationDB " +
+			"would store. Write blobstore://KEY@HOST/..., and give this command and the backup agents the secret in a file of FDB_BLOB_CREDENTIALS")
+	}
 	return storage, nil
 }
 
@@ -107,7 +109,7 @@ func (s *blobStorage) open() (externalstorage.Storage, error) {
 		}
 	}
 	if config.AccessKey == "" || config.SecretAccessKey == "" {
-		return nil, fmt.Errorf("neither BACKUP_URL nor a file of FDB_BLOB_CREDENTIALS has a key and a secret for %s", s.host)
+		return nil, fmt.Errorf("no file of FDB_BLOB_CREDENTIALS has a key and a secret for %s", s.host)
 	}
 	return s.allowed.Open(&brpb.StorageBackend{Backend: &brpb.StorageBackend_S3{S3: &config}})
 }

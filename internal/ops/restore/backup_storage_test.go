@@ -12,7 +12,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/externalstorage/s3test"
 )
 
-func TestBlobStoreTakesCredentialsFromTheURLOrAFile(t *testing.T) {
+func TestBlobStoreTakesCredentialsFromAFile(t *testing.T) {
 	requests := make(chan *http.Request, 10)
 	server := s3test.StartMock(t, func(_ http.ResponseWriter, request *http.Request) bool {
 		requests <- request.Clone(t.Context())
@@ -21,7 +21,7 @@ func TestBlobStoreTakesCredentialsFromTheURLOrAFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "credentials.json")
 	require.NoError(t, os.WriteFile(path, []byte(`{"accounts":{"named@127.0.0.1":{"secret":"s"},"@127.0.0.1":{"api_key":"stored","secret":"s"}}}`), 0o600))
 	t.Setenv("FDB_BLOB_CREDENTIALS", path+"-absent:"+path)
-	for credentials, expectedKey := range map[string]string{"inline:top/secret@": "inline", "named@": "named", "@": "stored", "unknown@": ""} {
+	for credentials, expectedKey := range map[string]string{"named@": "named", "@": "stored", "unknown@": ""} {
 		backup, err := OpenBackup("blobstore://"+credentials+strings.TrimPrefix(server.Endpoint, "http://")+"/a/b?sc=0&region=r&bucket="+s3test.Bucket, nil)
 		require.NoError(t, err)
 		if err = backup.readRecord(t.Context(), endRecordName, &endRecord{}); expectedKey == "" {
@@ -32,6 +32,14 @@ func TestBlobStoreTakesCredentialsFromTheURLOrAFile(t *testing.T) {
 		request := <-requests
 		require.Equal(t, "/backups/data/a/b/kvbridge/end.json", request.URL.Path)
 		require.Regexp(t, "Credential="+expectedKey+`/\d+/r/s3`, request.Header.Get("Authorization"))
+	}
+}
+
+func TestBlobStoreRefusesASecretInTheURL(t *testing.T) {
+	for _, credentials := range []string{"key:top/hidden", "key:hidden:token", ":hidden", "key:hidden@x"} {
+		_, err := OpenBackup("blobstore://"+credentials+"@127.0.0.1/name?bucket=b", nil)
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "hidden")
 	}
 }
 
@@ -47,7 +55,7 @@ func TestBlobStoreRefusesUnsupportedParametersByName(t *testing.T) {
 }
 
 func FuzzParseBlobURL(f *testing.F) {
-	f.Add("blobstore://key:secret:token@s3.us-west-2.amazonaws.com:443/name?bucket=b&sse=AES256")
+	f.Add("blobstore://key@s3.us-west-2.amazonaws.com:443/name?bucket=b&sse=AES256")
 	f.Fuzz(func(t *testing.T, backupURL string) {
 		if storage, err := parseBlobURL(backupURL); err == nil {
 			require.Regexp(t, `^https?://[\w.-]+(:\d+)?$`, storage.config.Endpoint)

@@ -53,7 +53,7 @@ type restoreStatus struct {
 
 func (r backupRestore) readStatus(ctx context.Context, tag string) (status restoreStatus, _ error) {
 	// fdbrestore waits for an unavailable FoundationDB without a limit.
-	ctx, cancel := context.WithTimeout(ctx, r.getStallTimeout())
+	ctx, cancel := context.WithTimeout(ctx, max(RequestTimeout, r.getStallTimeout()))
 	defer cancel()
 	output, err := r.runAction(ctx, "status", tag)
 	if err != nil {
