@@ -42,12 +42,12 @@ func keepHeapHeadroom(ctx context.Context, headroomBytes uint64) {
 	}
 }
 
-// enableHugePages covers the usual heap of an adapter or a load generator, within the memory that the kernel lets a process reserve.
+// enableHugePages covers the usual heap of an adapter or a load generator, within its limit and the memory that the kernel lets a process reserve.
 func enableHugePages() {
 	systemBytes, _ := memlimit.FromSystem() // It is 0 if unknown.
 	var dataLimit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_DATA, &dataLimit) // It fails only for invalid arguments.
-	hugepages.Enable(int(min(4096*mebibyte, systemBytes/4, dataLimit.Cur/4)))
+	hugepages.Enable(int(min(4096*mebibyte, systemBytes/4, dataLimit.Cur/4, uint64(debug.SetMemoryLimit(-1)))))
 }
 
 // limitHeapToCgroup gives the Go runtime three quarters of the cgroup's memory

@@ -66,10 +66,10 @@ func newRootCommand() *cobra.Command {
 					return err
 				}
 			}
+			limitHeapToCgroup()
 			if command.Name() == "adapter" || command.Name() == "load" {
 				enableHugePages()
 			}
-			limitHeapToCgroup()
 			go keepHeapHeadroom(command.Context(), heapHeadroom[command.Name()])
 			if maxProcs > 0 {
 				runtime.GOMAXPROCS(int(maxProcs))

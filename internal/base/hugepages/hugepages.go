@@ -7,13 +7,21 @@ import (
 	"sync/atomic"
 )
 
+// partBytes is the size of each allocation of Enable.
+const partBytes = 16 << 20
+
 var isEnabled atomic.Bool
 
 // Enable makes Advise take effect, and applies it to the next heapBytes of the Go heap. Call it at the start of the process.
 func Enable(heapBytes int) {
 	isEnabled.Store(true)
-	// The advice stays with the addresses, which the runtime reuses. No page of the slice is touched.
-	Advise(make([]byte, heapBytes))
+	// The advice stays with the addresses, which the runtime reuses. It clears only a part that begins on a used page.
+	parts := make([][]byte, heapBytes/partBytes)
+	for index := range parts {
+		parts[index] = make([]byte, partBytes)
+		Advise(parts[index])
+	}
+	clear(parts)
 	debug.FreeOSMemory()
 }
 
