@@ -59,15 +59,10 @@ func (o *owner) writeRows(rowCount int, rule func(w mvcc.Writer, key []byte)) {
 func TestReadsFinishWhileChunkedSharedLockChanges(t *testing.T) {
 	store := &lockReadObserver{DB: newSmallStore()}
 	o := startOwner(t, store, newTestConfig())
-	const memberCount = 40
 	firstTS := uint64(100)
 	replaceMember := func() {
 		firstTS++
-		lock := &mvcc.Lock{Type: mvcc.LockShared}
-		for startTS := firstTS; startTS < firstTS+memberCount; startTS++ {
-			lock.Members = append(lock.Members, &mvcc.Lock{Type: mvcc.LockPessimistic, Primary: []byte("child"), StartTS: startTS, ForUpdateTS: startTS})
-		}
-		require.NoError(t, o.write("parent", func(w mvcc.Writer, key []byte) { w.PutLock(key, lock) }))
+		require.NoError(t, o.write("parent", func(w mvcc.Writer, key []byte) { w.PutLock(key, makeSharedLock(firstTS)) }))
 	}
 	replaceMember()
 	store.afterRead.Store(&replaceMember)
@@ -95,7 +90,7 @@ func TestReadsFinishWhileChunkedSharedLockChanges(t *testing.T) {
 			lock, err = readLock(s)
 			return err
 		}), name)
-		require.Len(t, lock.Members, memberCount, name)
+		require.Len(t, lock.Members, sharedLockMemberCount, name)
 		require.Equal(t, expectedTS, lock.Members[0].StartTS, name)
 	}
 }

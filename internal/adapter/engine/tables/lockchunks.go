@@ -33,7 +33,7 @@ func (c versionedChunkReader) ReadStore(queries []kv.Query) ([]kv.Result, error)
 			return nil, err
 		}
 	}
-	results, err := t.store.DB.Read(t.store.GetReadContext(), c.version, queries)
+	results, err := c.reader.callStore(t.store.GetReadContext(), c.version, queries)
 	if kv.IsRetryable(err) {
 		return nil, mvcc.ErrValueMissing
 	} else if err != nil {
