@@ -103,6 +103,9 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, status.Close()) }()
+	// A member that starts during an outage of the store must report it too.
+	monitor := health.NewMonitor()
+	prometheus.MustRegister(monitor)
 	// The probe precedes Listen, so that members that start together refuse each other's at once.
 	if config.ExpectedCluster, err = placement.FindExpectedCluster(ctx, config); err != nil {
 		return err
@@ -125,9 +128,8 @@ func runPlacement(ctx context.Context, options placementOptions) (err error) {
 	defer cancel()
 	config.DB = store
 	config.PrepareStore = func(ctx context.Context) error { return upgrade.AdoptStore(ctx, store, options.security) }
-	monitor := health.StartMonitor(ctx, config.DB)
+	monitor.Start(ctx, config.DB)
 	defer monitor.Stop()
-	prometheus.MustRegister(monitor)
 	config.Routing.GetCapacity = monitor.GetCapacity
 	node, err := placement.Start(ctx, config)
 	switch {

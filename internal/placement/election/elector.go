@@ -300,7 +300,7 @@ func (e *Elector) acquireLease(ctx context.Context) error {
 		return err
 	}
 	e.config.Logger.Info("became the placement leader")
-	leaderGauge.Set(1)
+	latestTerm.Store(term)
 	termCounter.Inc()
 	e.hasTimeline.Store(true)
 	term.confirmer = e.config.NewConfirmer(term)
@@ -360,7 +360,6 @@ func (e *Elector) endTerm(term *Term) int64 {
 	e.leaderTimeline = &termTimeline
 	e.term.Store(nil)
 	e.view.Store(&leaderView{})
-	leaderGauge.Set(0)
 	return lastPhysical
 }
 

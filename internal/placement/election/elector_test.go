@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -264,12 +265,14 @@ func TestLeaderKeepsTermAcrossStoreOutage(t *testing.T) {
 	_, ok := s.tryAllocate(0, 1)
 	require.False(t, ok)
 	require.Empty(t, s.members[0].elector.GetLeaderName())
+	require.Zero(t, testutil.ToFloat64(leaderGauge))
 
 	s.members[1].isCutOff, s.members[2].isCutOff = false, false
 	s.advance(700 * time.Millisecond)
 	s.members[0].isCutOff = false
 	s.advance(5 * time.Second)
 	require.Same(t, term, s.members[0].elector.GetTerm())
+	require.EqualValues(t, 1, testutil.ToFloat64(leaderGauge))
 	_, ok = s.tryAllocate(0, 1)
 	require.True(t, ok)
 }

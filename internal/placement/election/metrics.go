@@ -1,14 +1,23 @@
 package election
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 var (
-	leaderGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	// latestTerm is the last term that this process has begun.
+	latestTerm  atomic.Pointer[Term]
+	leaderGauge = promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kvbridge_placement_is_leader",
-		Help: "1 while this member is the placement leader.",
+		Help: "1 while this member is the placement leader and its lease is valid.",
+	}, func() float64 {
+		if term := latestTerm.Load(); term != nil && term.hasValidLease() {
+			return 1
+		}
+		return 0
 	})
 	termCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "kvbridge_placement_terms_total",

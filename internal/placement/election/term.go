@@ -109,6 +109,12 @@ func (t *Term) AllocateConfirmed(count uint32) (Timestamp, bool) {
 	return timestamp, true
 }
 
+func (t *Term) hasValidLease() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isLeaseValid(t.clock.GetMonotonicTime())
+}
+
 // isLeaseValid requires the mutex.
 func (t *Term) isLeaseValid(now time.Duration) bool {
 	return !t.isEnded && now < t.leaseExpiry

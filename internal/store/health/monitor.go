@@ -24,9 +24,13 @@ type Monitor struct {
 	totalBytes, availableBytes uint64
 }
 
-// StartMonitor reads reports from db until Stop.
-func StartMonitor(ctx context.Context, db kv.DB) *Monitor {
-	m := &Monitor{probe: probeResult{readError: "the first probe has not ended"}}
+// NewMonitor returns a Monitor that reports an unavailable store until its first probe succeeds.
+func NewMonitor() *Monitor {
+	return &Monitor{probe: probeResult{readError: "the first probe has not ended"}}
+}
+
+// Start reads reports from db until Stop.
+func (m *Monitor) Start(ctx context.Context, db kv.DB) {
 	ctx, m.cancel = context.WithCancel(ctx)
 	for _, update := range []func(){
 		func() { m.setProbe(runProbe(ctx, db)) },
@@ -38,7 +42,6 @@ func StartMonitor(ctx context.Context, db kv.DB) *Monitor {
 			}
 		})
 	}
-	return m
 }
 
 // Stop cancels the current reads and waits for their end.

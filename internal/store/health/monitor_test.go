@@ -95,7 +95,9 @@ func (*slowStatusDB) ReadHealth(ctx context.Context) (kv.Health, error) {
 func TestSlowStatusIsExportedAndDoesNotDelayTheProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := &slowStatusDB{DB: memkv.New()}
-		monitor := StartMonitor(t.Context(), db)
+		monitor := NewMonitor()
+		require.Equal(t, map[string]float64{"kvbridge_store_is_available": 0, "kvbridge_store_problems": 0}, gatherGauges(t, monitor))
+		monitor.Start(t.Context(), db)
 		defer monitor.Stop()
 		time.Sleep(time.Second)
 		require.EqualValues(t, 1, gatherGauges(t, monitor)["kvbridge_store_is_available"])
