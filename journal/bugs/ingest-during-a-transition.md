@@ -9,3 +9,5 @@
 **Cost.** While a transition waits for a long ingest, up to 10 s, the region's other ingests retry.
 
 **Tests.** `TestIngestIsRefusedWhileASplitIsPrepared`, `TestNoIngestStartsWhileATransitionIsPrepared`.
+
+**A wrong first version** also refused the repetition of a running ingest, which must wait for it. `TestSplitMoveAndDuplicateWaitForAnIngest` failed in 9 of 15 runs.

@@ -80,7 +80,7 @@ func (s *Service) checkFlashbackVersion(ctx context.Context, request *kvrpcpb.Pr
 		return convertEngineError(engine.ErrNotOwner, request.Context.GetRegionId())
 	}
 	safePoint, err := owner.ReadSafePoint(ctx)
-	if request.Version < safePoint {
+	if request.Version < safePoint && request.Version != 0 { // No key has a row at version 0.
 		return txn.NewInvalidRequestError("flashback version %d is below the safe point %d", request.Version, safePoint)
 	}
 	return convertEngineError(err, request.Context.GetRegionId())

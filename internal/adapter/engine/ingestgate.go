@@ -76,7 +76,7 @@ func (r *Range) closeGate(ctx context.Context, gate *ingestGate) error {
 	for {
 		r.mutex.Lock()
 		blocker, err := r.findSpanGate(gate.keyspace, gate.span), r.checkOpen()
-		if err == nil && r.suspensionCount > 0 {
+		if blocker == nil && err == nil && r.suspensionCount > 0 {
 			err = ErrRangeClosed
 		}
 		if blocker == nil && err == nil {
