@@ -18,6 +18,8 @@ const (
 	maxPageValueBytes = 4 << 20
 	// maxPageOldVersions bounds the versions that one page loads from the archive and the history table.
 	maxPageOldVersions = 1024
+	// maxSkippedEntryCount bounds, beyond a page's row limit, the entries of the lock table that it visits without using them.
+	maxSkippedEntryCount = 256
 )
 
 // iterator implements mvcc.Iterator. Each page takes its locks first and then
@@ -181,13 +183,17 @@ func (it *iterator) viewPage() (p page, blocker *latch.Request, err error) {
 		return page{}, nil, err
 	}
 	p = it.newPage(r.locks.IsSpilled || s.store.BypassesMemory)
+	skippedCount := 0
 	r.locks.Visit(it.rest, it.options.Reverse, func(entry *lockEntry) bool {
 		if blocker = entry.GetBlocker(s.waitTS); blocker != nil {
 			p.EndAt(entry.Key, false)
 			return false
 		}
 		if entry.Lock == nil || p.NeedsLocks || !isTransactional {
-			return true
+			if skippedCount++; skippedCount == it.pageRows+maxSkippedEntryCount {
+				p.EndAt(entry.Key, true)
+			}
+			return p.IsLast
 		}
 		if p.Locks = append(p.Locks, locktable.KeyLock{Key: entry.Key, Lock: entry.Lock}); len(p.Locks) >= it.pageRows {
 			p.EndAt(entry.Key, true)

@@ -150,6 +150,7 @@ type View struct {
 }
 
 // Capture returns the view for queries at or above preferredVersion. Each query must lie within one table.
+// The work is bounded by the queries' limits: a patch that ends among Clears continues in a copy-on-write clone of its tree.
 //
 // The versions of the logged tables never decrease. A reader that has seen the head of
 // an unpublished write to the tables therefore finds its history too.
@@ -168,8 +169,14 @@ func (o *Overlay) Capture(queries []kv.Query, preferredVersion kv.Version) View 
 			if patches == nil {
 				patches = make([]commitlog.Patch, len(queries))
 			}
+			if patches[index].GetMutationCount() == 0 {
+				patches[index] = commitlog.MakePatch(query)
+			}
 			return patches[index].Add(query, found.Mutation)
 		})
+		if patches != nil && patches[index].NeedsSource() {
+			patches[index].Source = makeSource(o.tables[class].items.Clone())
+		}
 	}
 	return View{Patches: patches, Version: max(preferredVersion, o.minVersion), TableEpoch: o.tableEpoch}
 }
@@ -181,7 +188,17 @@ func (o *Overlay) visitRecords(class mvcc.TableClass, query *kv.Query, visitor f
 		}
 		return
 	}
-	switch items := o.applyPending(class); {
+	visitRange(o.applyPending(class), query, visitor)
+}
+
+func makeSource(items *tree) commitlog.MutationSource {
+	return func(query kv.Query, visit func(kv.Mutation) bool) {
+		visitRange(items, &query, func(found item) bool { return visit(found.Mutation) })
+	}
+}
+
+func visitRange(items *tree, query *kv.Query, visitor func(item) bool) {
+	switch {
 	case items == nil:
 	case !query.Reverse:
 		items.AscendRange(makeProbe(query.Begin), makeProbe(query.End), visitor)

@@ -18,11 +18,11 @@ func (r *Reader) readRecords(queries []kv.Query, expectsEmptySpan bool) ([]kv.Re
 	}
 	compareKeys := func(a, b kv.Query) int { return bytes.Compare(a.Begin, b.Begin) }
 	firstKey, lastKey := slices.MinFunc(queries, compareKeys).Begin, slices.MaxFunc(queries, compareKeys).Begin
-	span, err := r.ReadStore([]kv.Query{{Begin: firstKey, End: kv.KeyAfter(lastKey), Limit: 1}})
+	pairs, pageEndKey, err := r.readRange(kv.Query{Begin: firstKey, End: kv.KeyAfter(lastKey), Limit: 1})
 	if err != nil {
 		return nil, err
 	}
-	if len(span[0].Pairs) == 0 {
+	if len(pairs) == 0 && pageEndKey == nil {
 		return make([]kv.Result, len(queries)), nil
 	}
 	return r.ReadStore(queries)

@@ -26,31 +26,30 @@ func (r *Reader) loadLockSpan(states []*mvcc.KeyState) error {
 	slices.SortFunc(missing, func(a, b *mvcc.KeyState) int { return bytes.Compare(a.Key, b.Key) })
 	for isDense := true; isDense && len(missing) >= minLockSpanKeyCount; {
 		version := r.tables.store.Versions.Latest.Load()
-		results, err := r.ReadStore([]kv.Query{{
+		pairs, lastKey, err := r.readRange(kv.Query{
 			Begin: mvcc.LockKey(missing[0].Key), End: kv.KeyAfter(mvcc.LockKey(missing[len(missing)-1].Key)),
 			Limit: len(missing), ByteLimit: mvcc.ScanPageBytes,
-		}})
+		})
 		if err != nil {
 			return err
 		}
-		loadedCount, err := r.setLocksFromPage(missing, results[0], version)
+		loadedCount, err := r.setLocksFromPage(missing, pairs, lastKey, version)
 		if err != nil {
 			return err
 		}
-		missing, isDense = missing[loadedCount:], 2*loadedCount > len(results[0].Pairs)
+		missing, isDense = missing[loadedCount:], 2*loadedCount > max(len(pairs), r.patchedRowCount)
 	}
 	return nil
 }
 
-// setLocksFromPage returns the length of the prefix of the ascending states that page covers.
-func (r *Reader) setLocksFromPage(states []*mvcc.KeyState, page kv.Result, version kv.Version) (loadedCount int, err error) {
-	pairs := page.Pairs
+// setLocksFromPage returns the length of the prefix of the ascending states that pairs and lastKey, from readRange, cover.
+func (r *Reader) setLocksFromPage(states []*mvcc.KeyState, pairs []kv.Pair, lastKey []byte, version kv.Version) (loadedCount int, err error) {
 	for _, state := range states {
 		for len(pairs) > 0 && bytes.Compare(mvcc.UserKey(pairs[0].Key), state.Key) < 0 {
 			pairs = pairs[1:]
 		}
 		var lock *mvcc.Lock
-		if len(pairs) == 0 && page.More {
+		if lastKey != nil && bytes.Compare(state.Key, mvcc.UserKey(lastKey)) > 0 {
 			break
 		} else if len(pairs) > 0 && bytes.Equal(mvcc.UserKey(pairs[0].Key), state.Key) {
 			// A changed copy of the lock may enter the lock table and must not pin the reply.

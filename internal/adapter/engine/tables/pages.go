@@ -11,7 +11,8 @@ import (
 // DefaultPageRows is the row limit of a scan's first page, if the scan's length is unknown.
 const DefaultPageRows = 256
 
-// Page is one step of a scan. The caller sets all fields but Heads. A read shortens Span to the rows that it returns.
+// Page is one step of a scan. The caller sets all fields but Heads. A read shortens Span to the keys that it
+// has covered. Among deleted keys it can return no row, although IsLast is false.
 type Page struct {
 	Span      mvcc.Span
 	IsReverse bool
@@ -53,23 +54,25 @@ func (r *Reader) ReadPage(p *Page) error {
 		pages = nil
 	}
 	version := r.tables.store.Versions.Latest.Load()
-	results, err := r.readThrough(pages, queries)
+	var lastKeys [2][]byte
+	results, err := r.readThrough(pages, queries, lastKeys[:])
 	if err == nil {
-		_, err = r.fillPage(p, results, version)
+		_, err = r.fillPage(p, results, lastKeys[:], version)
 	}
 	return err
 }
 
-// ReadPages reads pages in one batch. Each must need its heads.
+// ReadPages reads pages in one batch. Either all of them need their heads, or none.
 func (r *Reader) ReadPages(pages []*Page) error {
 	var queries []kv.Query
 	for _, p := range pages {
 		queries = r.appendQueries(queries, p)
 	}
 	version := r.tables.store.Versions.Latest.Load()
-	results, err := r.ReadStore(queries)
+	lastKeys := make([][]byte, len(queries))
+	results, err := r.readBatch(queries, lastKeys)
 	for index := 0; err == nil && index < len(pages); index++ {
-		results, err = r.fillPage(pages[index], results, version)
+		results, err = r.fillPage(pages[index], results, lastKeys[len(queries)-len(results):], version)
 	}
 	return err
 }
@@ -88,15 +91,16 @@ func (r *Reader) appendQueries(queries []kv.Query, p *Page) []kv.Query {
 }
 
 // fillPage consumes the results of the page's queries, and returns the rest. version was the latest before the read.
-func (r *Reader) fillPage(p *Page, results []kv.Result, version kv.Version) (rest []kv.Result, err error) {
+func (r *Reader) fillPage(p *Page, results []kv.Result, lastKeys [][]byte, version kv.Version) (rest []kv.Result, err error) {
 	takePairs := func() []kv.Pair {
 		result := results[0]
+		if lastKey := getLastKey(result, lastKeys[0]); lastKey != nil {
+			p.EndAt(mvcc.UserKey(lastKey), true)
+		}
 		for index := range result.Pairs {
 			result.Pairs[index].Key = mvcc.UserKey(result.Pairs[index].Key)
 		}
-		if results = results[1:]; result.More {
-			p.EndAt(result.Pairs[len(result.Pairs)-1].Key, true)
-		}
+		results, lastKeys = results[1:], lastKeys[1:]
 		return result.Pairs
 	}
 	if p.NeedsHeads {

@@ -80,6 +80,8 @@ type Reader struct {
 
 	// historyBytes counts the older records that a write has read.
 	historyBytes int
+	// patchedRowCount is about the number of logged mutations in the ranges of the last store read.
+	patchedRowCount int
 	// readCount counts the calls of ReadStore.
 	readCount                                     int
 	filterHitCount, cacheHitCount, cacheMissCount int
@@ -142,7 +144,7 @@ func (r *Reader) InterleaveTasks(taskCount int, run func(index int) error) error
 	return r.interleaver.RunTasks(taskCount, run, func(queries []kv.Query) ([]kv.Result, error) {
 		// A key's next history page replaces its previous one.
 		r.results.heldBytes = heldBytes
-		return r.readThrough(nil, queries)
+		return r.readThrough(nil, queries, nil)
 	})
 }
 
@@ -161,21 +163,46 @@ func (r *Reader) WaitFor(outcome *future.Future) error {
 // ReadStore implements mvcc.StoreReader. The results hold every write published before the
 // call. They are one snapshot, unless a command's queries exceed maxPartWeight.
 func (r *Reader) ReadStore(queries []kv.Query) ([]kv.Result, error) {
+	return r.readBatch(queries, nil)
+}
+
+// readBatch is ReadStore with the lastKeys of commitlog.ReadPatchedPages.
+func (r *Reader) readBatch(queries []kv.Query, lastKeys [][]byte) ([]kv.Result, error) {
 	if r.readCount++; r.interleaver != nil {
 		return r.interleaver.ReadStore(queries)
 	}
-	return r.readThrough(nil, queries)
+	return r.readThrough(nil, queries, lastKeys)
+}
+
+// readRange reads one page of a range query, with work that its limits bound. The result covers the keys
+// up to lastKey, or all keys if that is nil. It can be empty in both cases.
+func (r *Reader) readRange(query kv.Query) (pairs []kv.Pair, lastKey []byte, err error) {
+	var lastKeys [1][]byte
+	results, err := r.readBatch([]kv.Query{query}, lastKeys[:])
+	if err != nil {
+		return nil, nil, err
+	}
+	return results[0].Pairs, getLastKey(results[0], lastKeys[0]), nil
+}
+
+// getLastKey returns the last key that result covers, or nil if it is complete. patchedKey is from commitlog.ReadPatchedPages.
+func getLastKey(result kv.Result, patchedKey []byte) []byte {
+	if result.More && patchedKey == nil {
+		return result.Pairs[len(result.Pairs)-1].Key
+	}
+	return patchedKey
 }
 
 // readThrough is ReadStore with a cache for a single range query. A cached page can
 // hold some of the writes that were published during the call, and so is no snapshot.
-func (r *Reader) readThrough(pages *cache.Pages, queries []kv.Query) (results []kv.Result, err error) {
+// lastKeys is the argument of commitlog.ReadPatchedPages.
+func (r *Reader) readThrough(pages *cache.Pages, queries []kv.Query, lastKeys [][]byte) (results []kv.Result, err error) {
 	if r.Purpose == ForBackground {
-		return r.readPart(pages, queries, readPermit{})
+		return r.readPart(pages, queries, lastKeys, readPermit{})
 	}
 	for {
 		queryCount, weight := r.tables.measurePart(queries)
-		part, err := r.readPart(pages, queries[:queryCount], r.newPermit(queryCount, weight+len(r.chunks.readAhead)*mvcc.LastChunksBytes))
+		part, err := r.readPart(pages, queries[:queryCount], lastKeys, r.newPermit(queryCount, weight+len(r.chunks.readAhead)*mvcc.LastChunksBytes))
 		if err == nil && r.Purpose == ForRead && weight > maxSmallPartWeight {
 			err = r.chargeResults(part)
 		} else if r.Purpose == ForWrite {
@@ -189,6 +216,8 @@ func (r *Reader) readThrough(pages *cache.Pages, queries []kv.Query) (results []
 		}
 		if results, queries = append(slices.Grow(results, len(queries)), part...), queries[queryCount:]; len(queries) == 0 {
 			return results, nil
+		} else if lastKeys != nil {
+			lastKeys = lastKeys[queryCount:]
 		}
 	}
 }
@@ -197,7 +226,7 @@ func (r *Reader) readThrough(pages *cache.Pages, queries []kv.Query) (results []
 var errNoPermit = errors.New("budget for store reads is in use")
 
 // readPart reads queries from one snapshot.
-func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPermit) ([]kv.Result, error) {
+func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, lastKeys [][]byte, permit readPermit) ([]kv.Result, error) {
 	defer permit.release()
 	defer r.addWaitTime(time.Now())
 	store, queryCount := r.tables.store, len(queries)
@@ -209,6 +238,7 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 		if r.region != nil {
 			view, regionID = r.region.overlay.Capture(queries, view.Version), r.region.id
 		}
+		r.countPatchedRows(view.Patches)
 		var refusal error
 		r.hasRead = true
 		readStored := func(queries []kv.Query) ([]kv.Result, error) {
@@ -234,12 +264,17 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 			}
 			return r.keepReadAhead(results, len(queries)), nil
 		}
-		results, err := commitlog.ReadPatched(func(queries []kv.Query) ([]kv.Result, error) {
+		roundCount := 0
+		results, err := commitlog.ReadPatchedPages(func(queries []kv.Query) ([]kv.Result, error) {
 			if r.region == nil {
 				return readStored(queries)
 			}
+			if roundCount++; roundCount > 1 {
+				// The result does not bound the count of cleared keys that the read passes.
+				scheduler.Detach(r.request)
+			}
 			return packed.Source{Layout: r.region.directory.FindLayout(view.Version), Cache: r.tables.blocks, Observer: r}.Read(readStored, queries)
-		}, queries, view.Patches)
+		}, queries, view.Patches, lastKeys)
 		switch {
 		case errors.Is(refusal, errNoPermit):
 			if err := r.waitForPermit(&permit); err != nil {
@@ -262,6 +297,17 @@ func (r *Reader) readPart(pages *cache.Pages, queries []kv.Query, permit readPer
 		if err := r.prepareRetry(ctx, attempt, err); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// countPatchedRows adds the mutations of range queries to the work of the event loop.
+func (r *Reader) countPatchedRows(patches []commitlog.Patch) {
+	rowCount := 0
+	for index := range patches {
+		rowCount += max(patches[index].GetMutationCount()-1, 0)
+	}
+	if r.patchedRowCount = rowCount; rowCount > 0 {
+		scheduler.AddRows(r.request, rowCount)
 	}
 }
 

@@ -171,7 +171,7 @@ func TestReadOfSeveralQueriesUsesNoCachedPage(t *testing.T) {
 		countReads := func() int {
 			initialCount := f.db.GetStats().ReadCount
 			_, err := f.NewBackgroundReader(t.Context()).readThrough(f.tables.pages, []kv.Query{
-				{Begin: []byte("h"), End: []byte("i"), Limit: 10, ByteLimit: 100}, {Begin: []byte("l"), End: []byte("m"), Limit: 10}})
+				{Begin: []byte("h"), End: []byte("i"), Limit: 10, ByteLimit: 100}, {Begin: []byte("l"), End: []byte("m"), Limit: 10}}, nil)
 			require.NoError(t, err)
 			return f.db.GetStats().ReadCount - initialCount
 		}
