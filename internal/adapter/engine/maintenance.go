@@ -37,10 +37,11 @@ func (e *Engine) CollectAbandoned(ctx context.Context, isRevoked func(incarnatio
 	return mvcc.CollectAbandoned(store, func(incarnation uint64) bool { return revoked[incarnation] }, e.log.GetStepBytes(), e.log.CommitUnlogged)
 }
 
-// RestoreLockTable reads a spilled lock table back once few locks remain.
+// RestoreLockTable reads a spilled lock table back once few locks remain. Until then it frees the table's index if that is idle.
 func (r *Range) RestoreLockTable(ctx context.Context) error {
 	r.mutex.Lock()
 	isSpilled := r.locks.IsSpilled
+	r.releaseIdleLockIndex()
 	r.mutex.Unlock()
 	if !isSpilled || r.engine.config.LockTableBytes == 0 {
 		return nil

@@ -72,10 +72,9 @@ func (s *snapshot) newIterator(options mvcc.ScanOptions) *iterator {
 
 // ScanLocks implements mvcc.Snapshot.
 func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byte, lock *mvcc.Lock) bool) error {
-	it := s.newIterator(mvcc.ScanOptions{Start: options.Start, End: options.End})
-	it.locksOnly = true
+	span := s.region.bounds.GetSpan(s.keyspace).Intersect(mvcc.Span{Start: options.Start, End: options.End})
 	transactions := slices.Compact(slices.Sorted(slices.Values(options.StartTimestamps)))
-	if locks, isIndexed := s.listIndexedLocks(it.rest, transactions); isIndexed {
+	if locks, isIndexed := s.listIndexedLocks(span, transactions); isIndexed {
 		slices.SortFunc(locks, func(a, b locktable.KeyLock) int { return bytes.Compare(a.Key, b.Key) })
 		for _, item := range locks {
 			if !visit(item.Key, item.Lock) {
@@ -84,15 +83,7 @@ func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byt
 		}
 		return nil
 	}
-	for {
-		row, err := it.Next()
-		if row == nil {
-			return err
-		}
-		if (len(transactions) == 0 || locktable.BelongsToAny(row.Lock, transactions)) && !visit(row.Key, row.Lock) {
-			return nil
-		}
-	}
+	return s.scanStoredLocks(span, transactions, visit)
 }
 
 func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []locktable.KeyLock, isIndexed bool) {

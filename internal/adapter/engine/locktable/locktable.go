@@ -1,4 +1,5 @@
-// Package locktable keeps a region's locks and pending marks in memory.
+// Package locktable keeps a region's locks and pending marks in memory. If the locks do not fit, an Index
+// can locate those of each transaction in the store.
 package locktable
 
 import (
@@ -31,7 +32,7 @@ const (
 	minShrunkEntryCount = 256
 	shrinkDivisor       = 8
 
-	lockEntryOverheadBytes = 144
+	lockEntryOverheadBytes = 160
 	lockTreeDegree         = 16
 	// maxUnorderedCount is the size up to which a scan examines all entries. A tree would cost the writes more.
 	maxUnorderedCount = 64
@@ -47,6 +48,7 @@ var spillCounter = promauto.NewCounter(prometheus.CounterOpts{
 type Budget struct {
 	LimitBytes            int64
 	usedBytes, valueBytes atomic.Int64
+	indexBytes            atomic.Int64
 }
 
 // GetUsedBytes returns the estimated memory of the locks.
@@ -60,6 +62,8 @@ type Table[Write any] struct {
 	Budget *Budget
 	// IsSpilled means that the locks did not fit and must be read from the store.
 	IsSpilled bool
+	// Index is nil unless the table is spilled and has been searched. The caller passes it each change of a lock.
+	Index *Index
 	// If isOrdered is set, tree holds the same entries as the map; otherwise it is empty. A
 	// search of the tree costs a cache miss for each comparison, so it serves only scans.
 	isOrdered bool
@@ -68,7 +72,9 @@ type Table[Write any] struct {
 	// peakCount is the largest size that entries has had.
 	peakCount    int
 	transactions map[uint64]lockGroup[Write]
-	usedBytes    int64
+	// marked holds the entries that have a pending mark.
+	marked                []*Entry[Write]
+	usedBytes, valueBytes int64
 }
 
 type lockItem[Write any] struct {
@@ -83,6 +89,8 @@ type Entry[Write any] struct {
 	// pending is the unpublished write that reads at or above pendingTS wait for.
 	pending   *Write
 	pendingTS uint64
+	// markIndex is the position in Table.marked while pending is set.
+	markIndex int
 	// previous and next link the locks of one transaction.
 	previous, next *Entry[Write]
 }
@@ -109,11 +117,17 @@ func (t *Table[Write]) getOrAdd(key []byte) *Entry[Write] {
 	if entry := t.Get(key); entry != nil {
 		return entry
 	}
+	entry := &Entry[Write]{Key: key}
+	t.addEntry(entry)
+	return entry
+}
+
+func (t *Table[Write]) addEntry(entry *Entry[Write]) {
 	if t.tree == nil {
 		t.tree = btree.NewG(lockTreeDegree, func(a, b lockItem[Write]) bool { return bytes.Compare(a.key, b.key) < 0 })
 		t.entries, t.transactions = map[string]*Entry[Write]{}, map[uint64]lockGroup[Write]{}
 	}
-	entry := &Entry[Write]{Key: key}
+	key := entry.Key
 	t.entries[unsafe.String(unsafe.SliceData(key), len(key))] = entry
 	if t.isOrdered {
 		t.tree.ReplaceOrInsert(lockItem[Write]{key: key, entry: entry})
@@ -121,7 +135,6 @@ func (t *Table[Write]) getOrAdd(key []byte) *Entry[Write] {
 		t.ensureOrdered()
 	}
 	t.peakCount = max(t.peakCount, len(t.entries))
-	return entry
 }
 
 // ensureOrdered fills the tree, which is then maintained until the table is empty.
@@ -156,6 +169,8 @@ func (t *Table[Write]) MarkPending(key []byte, write *Write, ts uint64) *Entry[W
 	if entry.pending == write {
 		entry.pendingTS = min(entry.pendingTS, ts)
 		return nil
+	} else if entry.pending == nil {
+		entry.markIndex, t.marked = len(t.marked), append(t.marked, entry)
 	}
 	entry.pending, entry.pendingTS = write, ts
 	return entry
@@ -163,6 +178,14 @@ func (t *Table[Write]) MarkPending(key []byte, write *Write, ts uint64) *Entry[W
 
 // ClearPending removes the mark of entry.
 func (t *Table[Write]) ClearPending(entry *Entry[Write]) {
+	if lastIndex := len(t.marked) - 1; entry.pending != nil {
+		last := t.marked[lastIndex]
+		t.marked[entry.markIndex], last.markIndex = last, entry.markIndex
+		t.marked[lastIndex] = nil
+		if t.marked = t.marked[:lastIndex]; lastIndex == 0 && cap(t.marked) > minShrunkEntryCount {
+			t.marked = nil
+		}
+	}
 	entry.pending = nil
 	t.removeIfUnused(entry)
 }
@@ -211,7 +234,7 @@ func getGroupKey(lock *mvcc.Lock) uint64 {
 func (t *Table[Write]) updateByteCount(entry *Entry[Write], sign int64) int64 {
 	lockBytes, valueBytes := entry.Lock.EstimateMemory()
 	entryBytes := sign * int64(lockBytes+len(entry.Key)+lockEntryOverheadBytes)
-	t.usedBytes += entryBytes
+	t.usedBytes, t.valueBytes = t.usedBytes+entryBytes, t.valueBytes+sign*int64(valueBytes)
 	t.Budget.valueBytes.Add(sign * int64(valueBytes))
 	return t.Budget.usedBytes.Add(entryBytes)
 }
@@ -240,18 +263,29 @@ func (t *Table[Write]) unlink(entry *Entry[Write]) {
 	}
 }
 
-// Spill drops the locks and keeps the pending marks.
+// Spill drops the locks and the index, and keeps the pending marks. Its cost does not depend on the count of locks.
 func (t *Table[Write]) Spill() {
-	t.RemoveLocks(mvcc.Span{})
-	t.IsSpilled = true
+	t.ReleaseIndex()
+	t.Budget.usedBytes.Add(-t.usedBytes)
+	t.Budget.valueBytes.Add(-t.valueBytes)
+	*t = Table[Write]{Budget: t.Budget, IsSpilled: true, marked: t.marked}
+	for _, entry := range t.marked {
+		entry.Lock, entry.previous, entry.next = nil, nil, nil
+		t.addEntry(entry)
+	}
 }
 
+// RemoveLocks removes the locks in span. It spills the table instead if they are more than one transaction can hold.
 func (t *Table[Write]) RemoveLocks(span mvcc.Span) {
 	var entries []*Entry[Write]
 	t.Visit(span, false, func(entry *Entry[Write]) bool {
 		entries = append(entries, entry)
-		return true
+		return len(entries) <= MaxLocksPerTransaction
 	})
+	if len(entries) > MaxLocksPerTransaction {
+		t.Spill()
+		return
+	}
 	for _, entry := range entries {
 		t.unlink(entry)
 		t.removeIfUnused(entry)

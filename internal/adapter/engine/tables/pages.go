@@ -69,6 +69,9 @@ func (r *Reader) ReadPages(pages []*Page) error {
 		queries = r.appendQueries(queries, p)
 	}
 	version := r.tables.store.Versions.Latest.Load()
+	if len(queries) == 0 {
+		return nil
+	}
 	lastKeys := make([][]byte, len(queries))
 	results, err := r.readBatch(queries, lastKeys)
 	for index := 0; err == nil && index < len(pages); index++ {
