@@ -43,7 +43,8 @@ package engine
 // # Commit log
 //
 //   - Overlay: Each region keeps its logged writes in an ordered map in memory. Every read of a table merges
-//     it. A lock that comes and goes between two checkpoints never reaches the tables.
+//     it. A lock that comes and goes between two checkpoints never reaches the tables. A read copies no
+//     more deletions than about its row limit at a time, so a scan's page among deleted rows can be empty.
 //   - Checkpoint: A background sweep writes the overlays to the tables, oldest region first, at an even rate.
 //     It lasts while --commit-log-mib are logged, and about 20 s at most. Beyond that length it writes up to
 //     eight steps at once. Range clears then truncate the log.
@@ -77,6 +78,17 @@ package engine
 //
 // A range deletion repeats the running reads of the keys that it removes. After a split or move, a read that
 // uses an archived version checks that the key's head still points to it.
+//
+// # Spilled lock tables
+//
+// A region keeps its locks in memory, by key and by transaction, until they exceed --lock-table-mib or one
+// transaction has 32,768 of them. It then reads them from the tables until 1,024 remain.
+//
+// The first resolution that meets 256 locks of other transactions there starts one scan of all locks, which
+// all resolutions share. It yields an index from each transaction to blocks of about eight adjacent locks, and
+// later writes add their keys to it. A resolution reads only those. The indexes of an adapter take at most an
+// eighth of --lock-table-mib, and about 15 bytes a lock if transactions alternate key by key. Beyond that their
+// blocks grow, and resolutions read more locks of others. An index is freed a minute after its last use.
 //
 // # Garbage collection
 //

@@ -69,7 +69,7 @@ func reverseIf(isReverse bool, keys [][]byte) [][]byte {
 func TestShortScanCostDoesNotDependOnLoggedDeletions(t *testing.T) {
 	for _, keyspace := range []mvcc.Keyspace{mvcc.Transactional, mvcc.Raw} {
 		o := startOwner(t, memkv.New(), newTestConfig())
-		keys, commitTS := makeKeys(deletionTestKeyCount), uint64(mvcc.RawTimestamp)
+		keys, commitTS := makeKeys(deletionTestKeyCount), mvcc.RawTimestamp
 		o.changeKeys(keyspace, keys, func(w mvcc.Writer, key []byte) { w.PutRecord(key, makePut(commitTS, "value")) })
 		require.NoError(t, o.Checkpoint(t.Context()))
 		// Every second key is deleted, and so are all keys of the middle half.

@@ -44,7 +44,7 @@ func (p *Patch) Add(query *kv.Query, mutation kv.Mutation) bool {
 		p.mutations = slices.Grow(p.mutations, min(7*count, max(query.Limit-count, count)))
 	}
 	p.mutations = append(p.mutations, mutation)
-	isFull := false
+	var isFull bool
 	if mutation.Type == kv.Set {
 		p.setCount, p.byteCount = p.setCount+1, p.byteCount+len(mutation.Key)+len(mutation.Value)
 		isFull = p.setCount == query.Limit || p.byteCount >= cmp.Or(query.ByteLimit, pageBytes)

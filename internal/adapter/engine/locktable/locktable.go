@@ -169,7 +169,8 @@ func (t *Table[Write]) MarkPending(key []byte, write *Write, ts uint64) *Entry[W
 	if entry.pending == write {
 		entry.pendingTS = min(entry.pendingTS, ts)
 		return nil
-	} else if entry.pending == nil {
+	}
+	if entry.pending == nil {
 		entry.markIndex, t.marked = len(t.marked), append(t.marked, entry)
 	}
 	entry.pending, entry.pendingTS = write, ts
