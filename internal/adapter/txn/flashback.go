@@ -25,6 +25,17 @@ func FindFlashbackLocks(r *Reader, request *kvrpcpb.PrepareFlashbackToVersionReq
 	})
 }
 
+// HasFlashbackPrewrite reports whether one of those locks has a Put or a Delete, whose transaction may have committed.
+func HasFlashbackPrewrite(r *Reader, request *kvrpcpb.PrepareFlashbackToVersionRequest) (bool, error) {
+	if err := r.Region.checkSeek(request.StartKey); err != nil {
+		return false, err
+	}
+	keys, _, err := FindLockedKeys(r, mvcc.ScanLocksOptions{Start: request.StartKey, End: request.EndKey}, func(lock *mvcc.Lock) bool {
+		return (lock.Type == mvcc.LockPut || lock.Type == mvcc.LockDelete) && lock.StartTS != request.StartTs
+	})
+	return len(keys) > 0, err
+}
+
 // RollBackFlashbackLocks rolls back all locks except the flashback's own on a
 // prefix of keys, and returns the length of that prefix.
 func RollBackFlashbackLocks(b *Batch, flashbackStartTS uint64, keys [][]byte) (keyCount int, err error) {

@@ -122,6 +122,10 @@ func readStateTime(ctx context.Context, db kv.DB) (string, error) {
 func (r backupRestore) flashBack(ctx context.Context, store *connect.LocatedStore, pending connect.PendingCopy) error {
 	// The data decides, since the recorded points could be those of another cluster.
 	if err := runWithTimeout(ctx, func(ctx context.Context) error {
+		// An earlier call has passed this check, and its flashback can have raised the first covered timestamp since.
+		if binding, _, err := store.LoadBinding(ctx); err != nil || binding.ResetRestoreTag == pending.RestoreTag {
+			return err
+		}
 		point, err := readRestorePoint(ctx, store, 0)
 		if err == nil && !point.contains(r.request.Timestamp) {
 			return fmt.Errorf("%w: the restored data covers %v, so `kvbridge backup follow` has read another cluster", ErrNotCovered, point.Interval)

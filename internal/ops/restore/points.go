@@ -58,7 +58,8 @@ func ParseTimestamp(text string) (uint64, error) {
 // restorePoint states that the store at Version has the exact state of each timestamp of the interval, which may be empty.
 //
 // LastTS is the cluster's safe timestamp, so every commit up to it is applied and no lock can add one.
-// FirstTS is the GC safe point, or the start of a later range deletion or ingest, which no flashback undoes.
+// FirstTS is the GC safe point, or the start of a later change that no flashback undoes: a range deletion,
+// an ingest, or an earlier flashback's rollback of prewrites.
 type restorePoint struct {
 	Version int64 `json:"version"`
 	Interval
@@ -167,7 +168,7 @@ func (b Backup) findVersion(ctx context.Context, keyPrefix string, timestamp uin
 	if damage != nil {
 		return 0, fmt.Errorf("%w %s: its intact records lie within %v, and %w", ErrNotCovered, FormatTimestamp(timestamp), whole, damage)
 	} else if next := slices.IndexFunc(intervals, func(interval Interval) bool { return interval.FirstTS > timestamp }); next > 0 {
-		return 0, fmt.Errorf("%w %s: it covers %v, but a range deletion, an ingest or garbage collection has left a gap between %s and %s",
+		return 0, fmt.Errorf("%w %s: it covers %v, but a range deletion, an ingest, a flashback or garbage collection has left a gap between %s and %s",
 			ErrNotCovered, FormatTimestamp(timestamp), whole, FormatTimestamp(intervals[next-1].LastTS), FormatTimestamp(intervals[next].FirstTS))
 	}
 	return 0, fmt.Errorf("%w %s: it covers %v", ErrNotCovered, FormatTimestamp(timestamp), whole)

@@ -154,6 +154,8 @@ func TestOnlyTheNodesOfTheRestoreSeeTheLaterCommits(t *testing.T) {
 			require.EqualValues(t, 150, timestamp)
 			require.ErrorIs(t, openNode(connect.Config{}), connect.ErrRestored)
 			require.ErrorIs(t, openNode(connect.Config{RestoreTag: "other"}), connect.ErrCopyReplaced)
+			// A flashback records that it rolls back a prewrite.
+			require.NoError(t, topology.WriteRangeChange(t.Context(), f.store, topology.RangeChange{StartTS: 300, EndTS: 301}))
 			return errors.Join(openNode(config), flashbackErr)
 		}
 		require.ErrorIs(t, f.restoreBackup("file:///backup"), errInterrupted)

@@ -49,6 +49,8 @@ type Binding struct {
 	ResetTime time.Time `json:"reset_time,omitzero"`
 	// BlockReason, unless it is empty, is why no node may start before a reset.
 	BlockReason string `json:"block_reason,omitempty"`
+	// ResetRestoreTag names the unfinished restore that has given the data an identity for its own nodes.
+	ResetRestoreTag string `json:"reset_restore_tag,omitempty"`
 	// PendingCopy has a key of its own, and also refuses nodes.
 	PendingCopy PendingCopy `json:"-"`
 }

@@ -131,8 +131,11 @@ func (s *LocatedStore) resetBinding(ctx context.Context, keepsPendingCopy bool) 
 		if err := adoptFormat2Binding(ctx, transaction, *binding); err != nil {
 			return err
 		}
+		restoreTag := binding.PendingCopy.RestoreTag
 		*binding = Binding{Location: actual, ResetTime: time.Now().UTC()}
-		if !keepsPendingCopy {
+		if keepsPendingCopy {
+			binding.ResetRestoreTag = restoreTag
+		} else {
 			transaction.Clear([]byte(pendingCopyKey))
 		}
 		return nil
