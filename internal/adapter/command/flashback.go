@@ -48,14 +48,7 @@ func (s *Service) prepareFlashback(ctx context.Context, request *kvrpcpb.Prepare
 			return cmp.Or(clearErr, err)
 		}
 	}
-	err = s.runFlashbackSteps(ctx, request.Context, request.StartKey,
-		func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
-			return txn.FindFlashbackLocks(reader, request, start)
-		},
-		func(batch *txn.Batch, keys [][]byte) (int, error) {
-			return txn.RollBackFlashbackLocks(batch, request.StartTs, keys)
-		})
-	if err != nil {
+	if err := s.rollBackFlashbackLocks(ctx, request); err != nil {
 		return err
 	}
 	var marker []byte
@@ -84,6 +77,33 @@ func (s *Service) checkFlashbackVersion(ctx context.Context, request *kvrpcpb.Pr
 		return txn.NewInvalidRequestError("flashback version %d is below the safe point %d", request.Version, safePoint)
 	}
 	return convertEngineError(err, request.Context.GetRegionId())
+}
+
+// rollBackFlashbackLocks asks no primary, as on TiKV, so it can remove a part of a committed transaction
+// from the earlier snapshots. It then first records a range change, so that no restore uses those.
+func (s *Service) rollBackFlashbackLocks(ctx context.Context, request *kvrpcpb.PrepareFlashbackToVersionRequest) error {
+	var changedSpan mvcc.Span
+	var hasPrewrite bool
+	if err := s.read(ctx, newFlashbackRead(request.Context), func(reader *txn.Reader) (err error) {
+		changedSpan = mvcc.Span{Start: reader.Region.Start, End: reader.Region.End}.Intersect(mvcc.Span{Start: request.StartKey, End: request.EndKey})
+		hasPrewrite, err = txn.HasFlashbackPrewrite(reader, request)
+		return err
+	}); err != nil {
+		return err
+	}
+	rollBack := func(ctx context.Context) error {
+		return s.runFlashbackSteps(ctx, request.Context, request.StartKey,
+			func(reader *txn.Reader, start []byte) ([][]byte, bool, error) {
+				return txn.FindFlashbackLocks(reader, request, start)
+			},
+			func(batch *txn.Batch, keys [][]byte) (int, error) {
+				return txn.RollBackFlashbackLocks(batch, request.StartTs, keys)
+			})
+	}
+	if !hasPrewrite {
+		return rollBack(ctx)
+	}
+	return convertEngineError(s.config.Changes.RunRangeChange(ctx, changedSpan, 0, rollBack), request.Context.GetRegionId())
 }
 
 // KvFlashbackToVersion restores the range and reopens the region.
