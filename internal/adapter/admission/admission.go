@@ -249,22 +249,26 @@ func (c *Controller) admitBulk(ctx context.Context, command Command, size int64)
 // waitForLimiter leaves a command on its loop. The ticks of overload control enforce its deadline.
 func (c *Controller) waitForLimiter(ctx context.Context, command Command, size int64) error {
 	defer scheduler.BeginWait(ctx, scheduler.WaitAdmission).End()
-	p, err := c.reserveBudget(ctx, queued, size)
-	if err != nil {
-		return err
-	}
-	defer p.Release()
 	deadline := time.Now().Add(maxLimiterWait)
 	if own, isSet := ctx.Deadline(); isSet && own.Before(deadline) {
 		deadline = own
 	}
-	waiter := c.limiter.enqueue(computeRank(command.NewWorkTS, command.Priority), deadline)
+	var waiter *limiterWaiter
+	rank := computeRank(command.NewWorkTS, command.Priority)
+	if p, isReserved := c.tryReserveBudget(ctx, queued, size); isReserved {
+		waiter = c.limiter.enqueue(rank, deadline, p)
+	} else if waiter = c.limiter.replaceYoungest(rank, deadline, p); waiter == nil {
+		return refuseCommand(queued)
+	}
 	if !waiter.isDequeued.SuspendWithoutLimit(ctx) {
 		select {
 		case <-waiter.dequeued:
 		case <-ctx.Done():
 			c.limiter.cancel(waiter)
 		}
+	}
+	if !waiter.isReplaced {
+		waiter.permit.Release()
 	}
 	if waiter.isAdmitted {
 		return nil

@@ -22,6 +22,10 @@ const (
 	// Each level of priority counts as one second of a timestamp. The order is strict within the usual
 	// backlog, and yet a transaction of low priority that holds locks cannot starve.
 	priorityStepTS = 1000 << 18
+
+	// A command that finds the queue full examines at most maxReplacementSearch waiters, and
+	// can take the budget of one that is up to maxReplacementExcess bytes smaller.
+	maxReplacementSearch, maxReplacementExcess = 1024, 1 << 10
 )
 
 // concurrencyLimiter holds new work back while new work and lock holders occupy limit slots. Other commands never wait.
@@ -53,10 +57,12 @@ type limiterWaiter struct {
 	rank     int64
 	sequence uint64
 	deadline time.Time
-	// isAdmitted is valid once isDequeued is set or dequeued is closed.
-	isAdmitted bool
-	isDequeued scheduler.Event
-	dequeued   chan struct{}
+	// permit is the waiter's budget, which passes to the waiter that replaces it.
+	permit Permit
+	// isAdmitted and isReplaced are valid once isDequeued is set or dequeued is closed.
+	isAdmitted, isReplaced bool
+	isDequeued             scheduler.Event
+	dequeued               chan struct{}
 }
 
 func newConcurrencyLimiter() *concurrencyLimiter {
@@ -118,15 +124,33 @@ func (l *concurrencyLimiter) getRunningCount() int64 {
 }
 
 // enqueue adds new work. The caller must wait until it is dequeued, or call cancel.
-func (l *concurrencyLimiter) enqueue(rank int64, deadline time.Time) *limiterWaiter {
-	waiter := &limiterWaiter{rank: rank, deadline: deadline, dequeued: make(chan struct{})}
+func (l *concurrencyLimiter) enqueue(rank int64, deadline time.Time, permit Permit) *limiterWaiter {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lastSequence++
-	waiter.sequence = l.lastSequence
-	l.queue.ReplaceOrInsert(waiter)
-	l.admitWaiters(0)
-	return waiter
+	return l.addWaiter(rank, deadline, permit)
+}
+
+// replaceYoungest is enqueue for a command whose budget, refused, was not available. It rejects the last waiter of the
+// same client if that comes after rank, and otherwise returns nil. A full queue would else refuse a transaction
+// however old it is, and each refusal lengthens its backoff.
+func (l *concurrencyLimiter) replaceYoungest(rank int64, deadline time.Time, refused Permit) *limiterWaiter {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var youngest *limiterWaiter
+	searchCount := 0
+	l.queue.Descend(func(waiter *limiterWaiter) bool {
+		if waiter.rank > rank && waiter.permit.share == refused.share && waiter.permit.size+maxReplacementExcess >= refused.size {
+			youngest = waiter
+		}
+		searchCount++
+		return youngest == nil && waiter.rank > rank && searchCount < maxReplacementSearch
+	})
+	if youngest == nil {
+		return nil
+	}
+	youngest.isReplaced = true
+	l.reject(youngest)
+	return l.addWaiter(rank, deadline, youngest.permit)
 }
 
 // cancel dequeues waiter unless that has happened.
@@ -156,6 +180,14 @@ func (l *concurrencyLimiter) update(now time.Time, limit, reservedCount float64,
 }
 
 // The remaining methods require l.mutex.
+
+func (l *concurrencyLimiter) addWaiter(rank int64, deadline time.Time, permit Permit) *limiterWaiter {
+	l.lastSequence++
+	waiter := &limiterWaiter{rank: rank, sequence: l.lastSequence, deadline: deadline, permit: permit, dequeued: make(chan struct{})}
+	l.queue.ReplaceOrInsert(waiter)
+	l.admitWaiters(0)
+	return waiter
+}
 
 func (l *concurrencyLimiter) hasRoom() bool {
 	return l.limit == 0 || float64(l.getRunningCount())+l.releasingCount+1 <= max(l.limit-float64(len(l.holderDeadlines)), l.reservedCount)

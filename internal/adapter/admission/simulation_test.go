@@ -185,7 +185,7 @@ func (s *loadSimulation) passLimiter(adapter *simulatedAdapter, startTS uint64, 
 	}
 	s.wakeWaiters(adapter)
 	index, _ := slices.BinarySearchFunc(adapter.waiters, startTS, func(w *simulatedWaiter, ts uint64) int { return cmp.Compare(w.startTS, ts) })
-	waiter := adapter.limiter.enqueue(computeRank(startTS, 0), time.Now().Add(maxLimiterWait))
+	waiter := adapter.limiter.enqueue(computeRank(startTS, 0), time.Now().Add(maxLimiterWait), Permit{})
 	adapter.waiters = slices.Insert(adapter.waiters, index, &simulatedWaiter{waiter, startTS, onAdmitted})
 	s.wakeWaiters(adapter)
 }
