@@ -19,9 +19,12 @@ type readQueues struct {
 
 	// The other queue is inside the store. Its delay is the time by which even the fastest read is slower than
 	// a concurrent request for a read version, which shares the network with it, but no storage server.
+	// Storage can be more distant than that, so the read must also be slower than baseLatency.
 	inFlightCount atomic.Int64
 	// leastLatency covers the reads since the last TakeReadDelay, and is 0 without one.
 	leastLatency atomic.Int64
+	// baseLatency is the least latency since the last time that few reads were in flight, or 0. Only TakeReadDelay uses it.
+	baseLatency time.Duration
 	// referenceStart is nil unless such a request is in flight, and referenceLatency is that of the last one, or math.MaxInt64.
 	referenceStart   atomic.Pointer[time.Time]
 	referenceLatency atomic.Int64
@@ -41,14 +44,19 @@ func (q *readQueues) endRead(startTime time.Time, err error) {
 }
 
 // TakeReadDelay returns the least wait of small reads, for their budget and in the store, since its previous call.
+// One goroutine calls it.
 func (t *Tables) TakeReadDelay() time.Duration {
 	q := &t.readQueues
 	delay, latency := q.budget.TakeDelay(), time.Duration(q.leastLatency.Swap(0))
-	if q.inFlightCount.Load() <= minQueuedReadCount {
+	hasFewReads := q.inFlightCount.Load() <= minQueuedReadCount
+	if latency > 0 && (hasFewReads || q.baseLatency == 0 || latency < q.baseLatency) {
+		q.baseLatency = latency
+	}
+	if hasFewReads {
 		q.referenceLatency.Store(math.MaxInt64)
 		return delay
 	}
-	return delay + max(latency-t.measureReferenceLatency(), 0)
+	return delay + max(latency-max(t.measureReferenceLatency(), q.baseLatency), 0)
 }
 
 // measureReferenceLatency returns the latest result, and starts the next request.

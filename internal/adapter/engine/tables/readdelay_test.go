@@ -11,11 +11,11 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// queueingStore adds networkLatency to each request. Its storage serves cap(slots) reads at a time, in 1 ms each.
+// queueingStore adds networkLatency to each request. Its storage serves cap(slots) reads at a time, in 1 ms each, after storageLatency.
 type queueingStore struct {
 	kv.DB
-	networkLatency time.Duration
-	slots          chan struct{}
+	networkLatency, storageLatency time.Duration
+	slots                          chan struct{}
 }
 
 func (s queueingStore) GetReadVersion(ctx context.Context, priority kv.Priority) (kv.Version, error) {
@@ -24,7 +24,7 @@ func (s queueingStore) GetReadVersion(ctx context.Context, priority kv.Priority)
 }
 
 func (s queueingStore) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
-	time.Sleep(s.networkLatency)
+	time.Sleep(s.networkLatency + s.storageLatency)
 	s.slots <- struct{}{}
 	time.Sleep(time.Millisecond)
 	<-s.slots
@@ -33,15 +33,16 @@ func (s queueingStore) Read(ctx context.Context, version kv.Version, queries []k
 
 func TestReadDelayIsQueueInStoreAndNotItsDistance(t *testing.T) {
 	for _, test := range []struct {
-		readerCount, slotCount        int
-		networkLatency, expectedDelay time.Duration
+		readerCount, slotCount                        int
+		networkLatency, storageLatency, expectedDelay time.Duration
 	}{
-		{200, 2, 3 * time.Millisecond, 97 * time.Millisecond},
-		{200, 200, 80 * time.Millisecond, time.Millisecond},
-		{minQueuedReadCount, 1, 0, 0},
+		{200, 2, 3 * time.Millisecond, 0, 96 * time.Millisecond},
+		{200, 200, 80 * time.Millisecond, 0, 0},
+		{200, 200, 0, 30 * time.Millisecond, 0},
+		{minQueuedReadCount, 1, 0, 0, 0},
 	} {
 		runWithRows(t, 0, 0, func(t *testing.T, f *fixture) {
-			f.tables.store.DB = queueingStore{f.db, test.networkLatency, make(chan struct{}, test.slotCount)}
+			f.tables.store.DB = queueingStore{f.db, test.networkLatency, test.storageLatency, make(chan struct{}, test.slotCount)}
 			ctx, cancel := context.WithCancel(t.Context())
 			var readers sync.WaitGroup
 			for range test.readerCount {
