@@ -179,12 +179,15 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	}
 	scheduler.AddRows(ctx, len(command.Keys))
 	isNewWork := command.NewWorkTS != 0
-	if isNewWork && c.limiter.isLockHolder(command.NewWorkTS) {
+	switch {
+	case command.Class == Read && c.limiter.exemptsReads.Load():
+		isNewWork = false
+	case isNewWork && c.limiter.isLockHolder(command.NewWorkTS):
 		isNewWork, command.HoldsLocks = false, true
-	}
-	if !isNewWork {
 		c.limiter.countOther()
-	} else if !c.limiter.tryEnter() {
+	case !isNewWork:
+		c.limiter.countOther()
+	case !c.limiter.tryEnter():
 		if err := c.waitForLimiter(ctx, command, size); err != nil {
 			return Permit{}, err
 		}

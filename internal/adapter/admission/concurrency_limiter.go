@@ -32,8 +32,10 @@ const (
 // Without a delay or a limit, no command takes the mutex.
 type concurrencyLimiter struct {
 	isLimited, isCountingHolders atomic.Bool
+	// exemptsReads is set while there is a limit, and no queue that reads use needs it.
+	exemptsReads atomic.Bool
 	// The padding keeps the counters out of that cache line.
-	_                        [56]byte
+	_                        [52]byte
 	startedCount, endedCount atomic.Int64
 	// otherCount counts the commands that have passed beside new work while there was a limit.
 	otherCount atomic.Int64

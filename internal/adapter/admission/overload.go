@@ -58,18 +58,23 @@ type overloadControl struct {
 	lastEndedCount int64
 	// lastShortQueue is the latest tick with a delay up to targetDelay, and lastBusy the latest with a longer one or with waiters.
 	lastShortQueue, lastBusy time.Time
+	// lastShortReadQueue and lastLongReadQueue are the latest ticks with and without such a delay in the queues that reads use.
+	lastShortReadQueue, lastLongReadQueue time.Time
+	limitsReads                           bool
 }
 
 // RunOverloadControl holds new work back during lasting overload, until ctx ends. takeStoreDelays
 // returns the results of queuedelay.Meter.TakeDelay for the waits for a store commit and a store read.
 func (c *Controller) RunOverloadControl(ctx context.Context, takeStoreDelays func() (commit, read time.Duration)) {
-	control := overloadControl{limiter: c.limiter, lastShortQueue: time.Now()}
+	control := overloadControl{limiter: c.limiter, lastShortQueue: time.Now(), lastShortReadQueue: time.Now()}
+	defer c.limiter.exemptsReads.Store(false)
 	defer c.limiter.update(time.Time{}, 0, 0, 0)
 	defer c.limiter.updateHolders(time.Time{}, false)
 	for c.waitForTick(ctx) == nil {
 		executionDelay := time.Duration(c.executionDelay.Swap(0))
 		commitDelay, readDelay := takeStoreDelays()
 		limitGauge.Set(control.tick(time.Now(), max(executionDelay, commitDelay, readDelay)))
+		control.updateReadExemption(time.Now(), commitDelay, max(executionDelay, readDelay))
 		queuedGauge.Set(float64(c.limiter.poll()))
 		c.lastExecutionDelay.Store(int64(executionDelay))
 		delayGauge.WithLabelValues("execution").Set(executionDelay.Seconds())
@@ -134,4 +139,20 @@ func (o *overloadControl) tick(now time.Time, delay time.Duration) (limit float6
 	}
 	o.limiter.update(now, limit, floor, minAdmittedCount)
 	return limit
+}
+
+// updateReadExemption follows tick. Reads wait at the limiter only once one of their own queues has had a lasting
+// delay. Holding them back cannot shorten the queue for commits, which optimistic and raw writes fill past the limiter.
+func (o *overloadControl) updateReadExemption(now time.Time, commitDelay, readQueueDelay time.Duration) {
+	if readQueueDelay <= targetDelay {
+		o.lastShortReadQueue = now
+	} else {
+		o.lastLongReadQueue = now
+	}
+	if now.Sub(o.lastShortReadQueue) >= overloadDuration {
+		o.limitsReads = true
+	} else if o.capacity == 0 || commitDelay > targetDelay && now.Sub(o.lastLongReadQueue) >= idleDuration {
+		o.limitsReads = false
+	}
+	o.limiter.exemptsReads.Store(o.capacity > 0 && !o.limitsReads)
 }

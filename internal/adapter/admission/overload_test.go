@@ -244,13 +244,13 @@ func TestCommandsThatNeverEndDoNotStarveNewWork(t *testing.T) {
 		c := NewController()
 		go c.RunOverloadControl(t.Context(), func() (commit, read time.Duration) { return time.Second, 0 })
 		for range 100 {
-			_, err := c.Admit(t.Context(), Command{NewWorkTS: 1})
+			_, err := c.Admit(t.Context(), Command{Class: Write, NewWorkTS: 1})
 			require.NoError(t, err)
 		}
 		time.Sleep(2 * overloadDuration)
 		require.False(t, c.limiter.tryEnter())
 		startTime := time.Now()
-		_, err := c.Admit(t.Context(), Command{NewWorkTS: 1})
+		_, err := c.Admit(t.Context(), Command{Class: Write, NewWorkTS: 1})
 		require.NoError(t, err)
 		require.LessOrEqual(t, time.Since(startTime), tickInterval)
 	})
@@ -265,7 +265,7 @@ func TestOverloadByOtherCommandsLeavesNewWorkAShare(t *testing.T) {
 		for range 50 {
 			go func() {
 				for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
-					if permit, err := c.Admit(t.Context(), Command{NewWorkTS: 1}); err == nil {
+					if permit, err := c.Admit(t.Context(), Command{Class: Write, NewWorkTS: 1}); err == nil {
 						newCount.Add(1)
 						permit.Release()
 					}
@@ -284,6 +284,28 @@ func TestOverloadByOtherCommandsLeavesNewWorkAShare(t *testing.T) {
 		}
 		require.InEpsilon(t, otherRate/maxOtherRatio, newCount.Load(), 0.2)
 		t.Cleanup(func() { time.Sleep(time.Second) })
+	})
+}
+
+func TestReadsWaitOnlyWhileTheirOwnQueuesAreLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewController()
+		var readDelay atomic.Int64
+		go c.RunOverloadControl(t.Context(), func() (commit, read time.Duration) { return time.Second, time.Duration(readDelay.Load()) })
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel() // A command that must wait then fails.
+		isAdmittedAfter := func(delay, duration time.Duration, class Class) bool {
+			readDelay.Store(int64(delay))
+			time.Sleep(duration + time.Microsecond)
+			fillLimiter(c)
+			_, err := c.Admit(canceled, Command{Class: class, NewWorkTS: 1})
+			return err == nil
+		}
+		require.False(t, isAdmittedAfter(0, 2*overloadDuration, Write))
+		require.True(t, isAdmittedAfter(time.Second, overloadDuration/2, Read))
+		require.False(t, isAdmittedAfter(time.Second, overloadDuration, Read))
+		require.False(t, isAdmittedAfter(0, idleDuration/2, Read))
+		require.True(t, isAdmittedAfter(0, idleDuration, Read))
 	})
 }
 
