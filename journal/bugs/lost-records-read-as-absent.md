@@ -1,7 +1,7 @@
 # Lost locks, log records and intents read as absent
 
 - **Found by** a search (a model) for the mistake behind [the lost manifest](lost-manifest-read-as-no-rows.md), with a test that removes each stored key in turn and compares all answers.
-- **How it showed.** A lost log record or header dropped acknowledged commits at the next failover. A lost lock hid a row that its transaction had committed. A lost intent, ingest record or description of a staged run left part of an atomic write. A lost adoption key replayed old values over newer ones. `check` also missed a damaged staged run.
+- **How it showed.** A lost log record or header dropped acknowledged commits at the next failover. A lost lock hid a row that its transaction had committed. A lost intent, ingest record or description of a staged run left part of an atomic write. A lost adoption key replayed old values over newer ones. `check` also missed a damaged staged run. On FoundationDB, a scan returned the earlier version of all rows with `problems=0` after table `w` or `g` was cleared.
 - **Cause.** No other record referred to these, so their absence was a valid state.
 - **Fix.** Chains and sentinels, in format 4. A lost or damaged lock spills its region's lock table, so it fails only its own key. `check` reads the staged runs.
 - **Tests.** `TestLossOfAnyStoredKeyChangesNoAnswer`, `TestLostLockFailsOnlyItsKeyUntilARangeDeletion`, `TestLossOfAnyPartAboveTheFloorIsCorrupt`, `TestReadReturnsLostRecordsWithEmptyValues` and `TestFormat3WritesNoSentinelOrChainAndRemovesSentinels`.
@@ -35,6 +35,12 @@ None of these was built.
 - A log record has about 9 more bytes, and a marker 5.
 - A lock that outlives a checkpoint is two keys in place of one, for its write and for its removal. Few locks of short transactions do. Those of a large transaction or a lock storm all can, and [their keys already limit those](../stored-locks.md).
 
+| One run each, on FoundationDB with one copy and a saturated machine | Before | After |
+|---|--:|--:|
+| The `pipelined` cases of `bench/breadth`: store mutations, thousands | 543 | 983 |
+| Their storage CPU, s | 8.2 | 11.1 |
+| 40 s of an overloaded `freight`, 250 transactions a second: store mutations, thousands | 20.7 | 21.5 |
+
 ## Remains
 
-The loss of a key together with its proof, such as a manifest with all its runs, and of a plain row of format 2 before it is packed. Locks and log records of format 3 have no proof until they end.
+The loss of a key together with its proof, such as a manifest with all its runs (`TestLostSegmentIsAnError`), and of a plain row of format 2 before it is packed. Locks and log records of format 3 have no proof until they end. Each further copy of a proof only moves that limit. A list of the segments in each region's record would cover a cleared pair of tables, but would put a topology change into every checkpoint.

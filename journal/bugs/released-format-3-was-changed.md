@@ -14,5 +14,6 @@
 
 - **Fix.** Format 4, which `upgrade-format` activates with the existing exclusion: the marker, the lease and the topology's header. It compares each node's supported format, so the names of builds do not matter. Data of format 3 skips the search for long keys. An empty topology now gets the format of the marker, because a newer adapter could otherwise have begun format 4 beside the placement members of 0.5.0 that had created the data.
 - **Tests.** `TestRecordsOfWrittenFilesKeepTheirFormOfFormat3` has bytes that 0.5.0 wrote. `TestCommitDoesNotLogItsRowAgain`, `TestFormat3ServesWriteAndRefusesDownload`, `TestNodesOfFormat3BlockTheUpgradeAndAreExcludedAfterIt`, `TestEmptyTopologyGetsTheFormatOfItsCreator` and `TestEachReleaseTakesOverFromAKilledAdapterOfTheOther`. The other tests of `test/identity` now run from 0.5.0 and from 0.4.0, and the archive of 0.5.0 is back.
+- **On FoundationDB,** two runs upgraded, downgraded and upgraded again in a random order under a checked load, one with imports throughout, and then interrupted `upgrade-format` and killed adapters. Neither had a violation.
 - **Cost.** Until `upgrade-format`, a commit logs its row a second time, as in 0.5.0, and `Download` and `abort-ingest` are refused.
 - **Wrong guess.** The roster looked unsafe beside a member that ignores it. But such a member's report never equals a roster's.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,10 +14,12 @@ import (
 
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 	"github.com/parvane/kvbridge/internal/verify/mutation"
 )
 
@@ -179,6 +182,25 @@ func TestLostLockFailsOnlyItsKeyUntilARangeDeletion(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{"b", "c"}, keys)
 		o.checkStore()
+	})
+}
+
+func TestLostSegmentIsAnError(t *testing.T) {
+	runWithOwner(t, newDefaultStore, func(t *testing.T, o *owner) {
+		require.NoError(t, o.put("key", 10, "value"))
+		o.checkpointAndTruncate()
+		require.NotEmpty(t, o.readManifests())
+		o.changeFence(func(tx *kv.Transaction) {
+			tx.ClearRange(kv.PrefixRange([]byte{segment.ManifestTable}))
+			tx.ClearRange(kv.PrefixRange([]byte{segment.RunTable}))
+		})
+		o.stop()
+		o.revoke()
+		var violation error
+		if answer := startUnloadedOwner(t, o.store, newTestConfig()).getAt("key", 10); answer == "absent" {
+			violation = errors.New("the row reads as absent")
+		}
+		knownbug.Expect(t, "a key that is lost together with its proof", violation)
 	})
 }
 
