@@ -19,7 +19,7 @@ const (
 // MutationSource calls visit for the mutations within a range query, in the query's order, until visit returns false.
 type MutationSource func(query kv.Query, visit func(kv.Mutation) bool)
 
-// Patch holds the first logged mutations that one query must see, in the query's order. The zero Patch takes any number of Clears.
+// Patch holds the first logged mutations that one query must see, in the query's order.
 type Patch struct {
 	// Source must be set if NeedsSource reports true. It has the same state as the source of the added mutations.
 	Source MutationSource
@@ -31,7 +31,7 @@ type Patch struct {
 	lastKey []byte
 }
 
-// MakePatch returns an empty patch whose size is bounded by the limits of query.
+// MakePatch returns the empty patch for Add, whose size is bounded by the limits of query.
 func MakePatch(query *kv.Query) Patch {
 	return Patch{maxClearCount: min(cmp.Or(query.Limit, maxPatchClearCount)+extraClearCount, maxPatchClearCount)}
 }
@@ -64,7 +64,7 @@ func (p *Patch) countClears() int { return len(p.mutations) - p.setCount }
 
 // NeedsSource reports whether the patch ends at its bound of Clears, so that ReadPatched may need the mutations after it.
 func (p *Patch) NeedsSource() bool {
-	return p.maxClearCount > 0 && p.countClears() == p.maxClearCount
+	return p.lastKey != nil && p.countClears() == p.maxClearCount
 }
 
 // ReadPatched answers the queries from the tables with patches[i] applied to

@@ -27,18 +27,25 @@ type Snapshot struct {
 func (s *Snapshot) ReadStore(queries []kv.Query) ([]kv.Result, error) {
 	patches := make([]Patch, len(queries))
 	for index, query := range queries {
-		end := query.End
-		if end == nil {
-			end = kv.KeyAfter(query.Begin)
-		}
-		covered := s.mutations[s.seek(query.Begin):s.seek(end)]
-		ordered := slices.All(covered)
-		if query.Reverse {
-			ordered = slices.Backward(covered)
-		}
-		ordered(func(_ int, mutation kv.Mutation) bool { return patches[index].Add(&query, mutation) })
+		patches[index] = MakePatch(&query)
+		patches[index].Source = s.visitMutations
+		s.visitMutations(query, func(mutation kv.Mutation) bool { return patches[index].Add(&query, mutation) })
 	}
 	return ReadPatched(func(queries []kv.Query) ([]kv.Result, error) { return s.source.Read(s.read, queries) }, queries, patches)
+}
+
+// visitMutations is a MutationSource that also takes point queries.
+func (s *Snapshot) visitMutations(query kv.Query, visit func(kv.Mutation) bool) {
+	end := query.End
+	if end == nil {
+		end = kv.KeyAfter(query.Begin)
+	}
+	covered := s.mutations[s.seek(query.Begin):s.seek(end)]
+	ordered := slices.All(covered)
+	if query.Reverse {
+		ordered = slices.Backward(covered)
+	}
+	ordered(func(_ int, mutation kv.Mutation) bool { return visit(mutation) })
 }
 
 // ReadStored runs the queries on the pairs that the store has at the snapshot's version.
