@@ -45,10 +45,8 @@ var (
 func (n *Node) startMaintenance(ctx context.Context) {
 	interval := n.config.MaintenanceInterval
 	collector := &garbageCollector{node: n}
-	reporter := &safets.Reporter{
-		DB: n.config.DB, Regions: n.regions, GetTimestamp: n.getTimestamp, GetMinCommitTS: n.commands.GetBroadcastMinCommitTS, Interval: interval,
-	}
-	aggregator := &safets.Aggregator{DB: n.config.DB, RefreshTopology: n.regions.RefreshTopology}
+	reporter := &safets.Reporter{Regions: n.regions, GetTimestamp: n.getTimestamp, GetMinCommitTS: n.commands.GetBroadcastMinCommitTS, Interval: interval}
+	aggregator := &safets.Aggregator{DB: n.regions.DB(), RefreshTopology: n.regions.RefreshTopology}
 	n.repeat(ctx, "report the safe timestamp", interval, reporter.Report)
 	n.repeat(ctx, "scan regions with many locks", interval/2, reporter.RunLongScans)
 	n.repeat(ctx, "aggregate the safe timestamps", interval/2, func(ctx context.Context) error {
@@ -174,7 +172,7 @@ func (c *garbageCollector) collect(ctx context.Context) error {
 		return err
 	}
 	if owner, _ := regions.GetOwnerByKey(nil); owner.IsLocal {
-		if err := topology.DeleteRangeChanges(ctx, c.node.config.DB, safePoint); err != nil {
+		if err := topology.DeleteRangeChanges(ctx, regions.DB(), safePoint); err != nil {
 			return err
 		}
 	}

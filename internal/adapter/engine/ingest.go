@@ -90,7 +90,7 @@ func (in *ingestion) publish(files []*upload.File) error {
 		if hasRuns, err := file.HasAllRuns(store.Lifetime, store.DB); err != nil {
 			return store.TranslateReadError(err)
 		} else if !hasRuns {
-			_ = file.Remove(store.Lifetime, store.DB) // After a failure the next attempt repeats it.
+			_ = file.Remove(store.Lifetime, store.GetFencedDB()) // After a failure the next attempt repeats it.
 			return ErrFilesChanged
 		}
 	}

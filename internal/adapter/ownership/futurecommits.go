@@ -12,7 +12,7 @@ import (
 func (m *Manager) RaiseFutureCommitTS(ctx context.Context, minTS uint64) (boundTS uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, m.config.Engine.StoreTimeout)
 	defer cancel()
-	if boundTS, err = topology.RaiseFutureCommitTS(ctx, m.config.DB, minTS); err != nil {
+	if boundTS, err = topology.RaiseFutureCommitTS(ctx, m.DB(), minTS); err != nil {
 		return 0, fmt.Errorf("%w: %s", engine.ErrUnavailable, err.Error())
 	}
 	return boundTS, nil

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
 	"github.com/parvane/kvbridge/internal/adapter/witnessclient"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/topology"
@@ -286,8 +287,16 @@ func (m *Manager) IsReady() bool {
 	return current.lease.IsValid() && current.synced.Load().sequence > 0 && !m.isStopping.Load()
 }
 
-// DB returns Config.DB.
-func (m *Manager) DB() kv.DB { return m.config.DB }
+// DB returns the store. Each commit carries the fence of the incarnation that is the newest at that time.
+func (m *Manager) DB() kv.DB {
+	return fencedstore.FencedDB{DB: m.config.DB, GetFence: func() kv.Pair { return m.current.Load().lease.Fence() }}
+}
+
+// GetIncarnationDB is DB for a write that derives from the state of regions. Its commits
+// succeed only if the incarnation that is the newest now has held its fence ever since.
+func (m *Manager) GetIncarnationDB() kv.DB {
+	return fencedstore.FencedDB{DB: m.config.DB, GetFence: m.current.Load().lease.Fence}
+}
 
 // GetIncarnation identifies the newest incarnation, which may have ended.
 func (m *Manager) GetIncarnation() (storeID, incarnation uint64) {

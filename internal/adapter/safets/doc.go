@@ -5,6 +5,9 @@
 // adapter's Reader serves them. One adapter's Aggregator combines the reports and
 // raises the cluster's value, which placement serves. See journal/safe-timestamp.md.
 //
+// A report is stored under the fence of the incarnation that scanned the locks, and a scan's result is
+// reused only once that fence was found held. An adapter that was deposed during a pause raises nothing.
+//
 // # Lag
 //
 // Nothing commits at or below a region's safe timestamp. GetStoreSafeTS returns the minimum over the

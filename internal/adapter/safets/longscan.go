@@ -78,6 +78,10 @@ func (r *Reporter) RunLongScans(ctx context.Context) (err error) {
 		}
 		startTime := time.Now()
 		result, scanErr := r.scanLocks(ctx, region, last.safeTS, now, math.MaxInt)
+		if scanErr == nil {
+			// A later incarnation can report this result under its own fence.
+			scanErr = region.Range.Engine().ReadFence(ctx)
+		}
 		if err = errors.Join(err, scanErr); scanErr == nil {
 			r.longScans.setResult(epoch, result)
 			scanDuration += time.Since(startTime)

@@ -14,7 +14,6 @@ import (
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/topology"
-	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
 const (
@@ -30,7 +29,6 @@ const (
 
 // Reporter computes and stores the safe timestamp of one adapter's regions.
 type Reporter struct {
-	DB      kv.DB
 	Regions *ownership.Manager
 	// GetTimestamp returns a fresh timestamp from placement.
 	GetTimestamp func(context.Context) (uint64, error)
@@ -40,7 +38,7 @@ type Reporter struct {
 	// Interval is the period at which Report is called.
 	Interval time.Duration
 
-	// previous holds the results of the last complete round.
+	// previous holds the results of the last round whose report was stored.
 	previous  map[regionEpoch]uint64
 	longScans longScanTable
 }
@@ -56,6 +54,8 @@ func getEpoch(record *topology.Region) regionEpoch {
 
 // Report scans the locks of all owned regions and stores the result. Calls must not overlap.
 func (r *Reporter) Report(ctx context.Context) error {
+	// The lease depends on the clock. Only the commit proves that no successor had taken a lock before now.
+	db := r.Regions.GetIncarnationDB()
 	now, err := r.GetTimestamp(ctx)
 	if err != nil {
 		return err
@@ -73,8 +73,10 @@ func (r *Reporter) Report(ctx context.Context) error {
 		for index, record := range owned {
 			spans[index] = topology.HeldSpan{StartKey: record.StartKey, EndKey: record.EndKey, SafeTS: results[getEpoch(record)]}
 		}
-		r.previous = results
-		return topology.WriteSafeTSReport(ctx, r.DB, storeID, topology.NewSafeTSReport(r.DB.Limits(), view.Sequence(), now, spans))
+		if err = topology.WriteSafeTSReport(ctx, db, storeID, topology.NewSafeTSReport(db.Limits(), view.Sequence(), now, spans)); err == nil {
+			r.previous = results
+		}
+		break
 	}
 	return err
 }

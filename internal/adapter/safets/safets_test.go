@@ -33,7 +33,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{Cluster: c, t: t, aggregator: &safets.Aggregator{DB: c.Store, RefreshTopology: c.ListAdapters()[0].RefreshTopology}}
 		for _, adapter := range c.ListAdapters() {
 			f.reporters = append(f.reporters, &safets.Reporter{
-				DB: adapter.DB, Regions: adapter.Manager, GetMinCommitTS: func(uint64) uint64 { return 0 },
+				Regions: adapter.Manager, GetMinCommitTS: func(uint64) uint64 { return 0 },
 				GetTimestamp: func(context.Context) (uint64, error) { return c.NextTimestamp(), nil },
 			})
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/witness/witnesstest"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/fencecheck"
 )
 
 // cluster is the system under test: adapters, a router and an in-memory store.
@@ -97,7 +98,8 @@ func (c *cluster) startAdapter(host *host) {
 		c.applyStoreFaults(p.db)
 		startTime := time.Now()
 		p.Node, err = adapter.Start(ctx, adapter.Config{
-			DB: p.db, Listener: p.listener, Engine: c.settings.engine, MaintenanceInterval: c.settings.maintenanceInterval,
+			DB:       fencecheck.DB{DB: p.db, OnViolation: func(err error) { failRun("violation of an internal invariant: %v", err) }},
+			Listener: p.listener, Engine: c.settings.engine, MaintenanceInterval: c.settings.maintenanceInterval,
 			Placement: partitionedPlacement{c.placement, &p.listener.partition}, Dial: c.dialNode, DialWitness: c.witnesses.DialSocket,
 			WitnessMode: c.settings.witnessMode, MaxStartTSLead: c.settings.maxStartTSLead,
 			ReadClock: func() time.Duration { return time.Since(startTime) + time.Duration(p.clockOffset.Load()) },

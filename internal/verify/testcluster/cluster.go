@@ -15,6 +15,7 @@ import (
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/fencecheck"
 )
 
 const (
@@ -131,6 +132,7 @@ func (c *Cluster) RestartAdapter(index int) {
 	if c.options.ConfigureAdapter != nil {
 		c.options.ConfigureAdapter(index, &config)
 	}
+	config.DB = fencecheck.DB{DB: config.DB, OnViolation: func(err error) { c.t.Error(err) }}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	node, err := adapter.Start(ctx, config)

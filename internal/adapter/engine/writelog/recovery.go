@@ -267,7 +267,7 @@ func (r *RegionLog) waitForAdoptionSpace() error {
 	}
 	ctx, cancel := context.WithTimeout(l.store.Lifetime, writeProbeTimeout)
 	defer cancel()
-	if _, err := kv.Transact(ctx, l.store.DB, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
+	if _, err := kv.Transact(ctx, l.store.GetFencedDB(), kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
 		transaction.Clear(commitlog.HeaderKey(0)) // No incarnation is 0.
 		return nil
 	}); err != nil {

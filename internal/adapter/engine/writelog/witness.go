@@ -154,7 +154,7 @@ func (l *Log) recoverWitnessed(header commitlog.Header, stored *commitlog.Log) e
 	}
 	header.NeedsWitnesses = false
 	mutations := record.Finish([]kv.Mutation{header.Encode()}, header.Incarnation, l.valueBytes)
-	_, err = kv.Transact(ctx, l.store.DB, kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, func(transaction *kv.Transaction) error {
+	_, err = kv.Transact(ctx, l.store.GetFencedDB(), kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, func(transaction *kv.Transaction) error {
 		current, _, err := transaction.Get(ctx, unrecovered.Key)
 		if err == nil && bytes.Equal(current, unrecovered.Value) {
 			for _, mutation := range mutations {
