@@ -33,7 +33,7 @@ None of these was built.
 
 ## Cost
 
-A transaction that commits normally sends no `KvCheckSecondaryLocks`. For an expired one with secondaries in R regions, each of the resolver's R requests makes up to R + 2 calls, remote ones on new connections. That was not timed.
+A transaction that commits normally sends no `KvCheckSecondaryLocks`. For an expired one with secondaries in R regions, each of the resolver's R requests makes up to R + 2 calls, remote ones on new connections. That was not timed, and [blocked all readers](bugs/calls-between-adapters-blocked-commands.md) until one decision served all requests.
 
 client-go still reports a failure in this case, although a resolver can commit all rows. No answer prevents that. Adapters of 955d00c lack the rule, so it holds once all are upgraded.
 

@@ -63,7 +63,7 @@ Nothing new is stored. A fair lock and its prewrite read nothing more; the only 
 
 [The simulation](delayed-request-checks.md) then hung in about one of 700 seeds. T's statement drops key K, T commits its other keys with async commit, and the delayed request locks K. A client that has resolved T keeps T's primary lock in its status cache. For each further lock of T it resolves that lock's keys again, before it looks at the lock's type, so it never removes K's lock and retries without a backoff. A lost `KVPessimisticRollback` leaves the same state.
 
-At the threshold of 4 s the adapter now does for a secondary key what a client without that cache entry does: a status check on the primary key, and a pessimistic rollback. Using the check's own `current_ts` keeps the deferral after an outage, which a decision from the lock's TTL would bypass. The age threshold does not apply, since each attempt on a long transaction's locks would then call another adapter. A waiter behind one live holder costs one such call every 4 s, on a new connection; that was not measured.
+At the threshold of 4 s the adapter now does for a secondary key what a client without that cache entry does: a status check on the primary key, and a pessimistic rollback. Using the check's own `current_ts` keeps the deferral after an outage, which a decision from the lock's TTL would bypass. The age threshold does not apply, since each attempt on a long transaction's locks would then call another adapter. A waiter behind one live holder costs one such call every 4 s, on a new connection; that was not measured, and [the check has since moved to the background](bugs/calls-between-adapters-blocked-commands.md).
 
 The first version skipped the members of shared locks, and a tester's writers then sent 5,000 to 26,000 requests in 60 s without a result. Each pessimistic member now counts as a lock of its own.
 

@@ -1,17 +1,25 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"slices"
+	"sync"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
+
+// regionCheckConcurrency bounds the requests of one decision. client-go's async commit has at most 256 keys.
+const regionCheckConcurrency = 64
 
 // KvCheckSecondaryLocks decides an async commit from its secondary keys. A resolver commits if it finds all
 // locks, but client-go can still roll back the primary key of a pessimistic transaction that has them.
@@ -25,7 +33,7 @@ func (s *Service) KvCheckSecondaryLocks(
 		request.Context.GetRequestSource() == adapterRequestSource || s.config.UsesTiKVAsyncCommit {
 		return response, err
 	}
-	isRolledBack, err := s.decideAsyncCommit(ctx, response.Locks[0].PrimaryLock, request.StartVersion)
+	isRolledBack, err := s.waitForDecision(ctx, response.Locks[0], request.StartVersion)
 	if err != nil {
 		// client-go would take a key error for a rollback.
 		unavailable := regionerror.NewUnavailable(request.Context.GetRegionId(), "cannot decide the async commit: "+err.Error())
@@ -38,11 +46,37 @@ func (s *Service) KvCheckSecondaryLocks(
 	return response, nil
 }
 
+// waitForDecision returns the outcome of the async commit startTS, which has lock on this adapter. The owner of
+// the primary key decides it once, and each other adapter asks that owner once.
+func (s *Service) waitForDecision(ctx context.Context, lock *kvrpcpb.LockInfo, startTS uint64) (isRolledBack bool, _ error) {
+	primaryKey := lock.PrimaryLock
+	owner, isKnown := s.config.Regions.GetOwnerByKey(primaryKey)
+	if !isKnown {
+		return false, engine.ErrNotOwner
+	}
+	id := decisionID{startTS: startTS, primaryKeyHash: sha256.Sum256(primaryKey), isRemote: !owner.IsLocal && !bytes.Equal(lock.Key, primaryKey)}
+	return s.peers.decisions.waitForResult(ctx, &s.peers.tasks, id, func(ctx context.Context) (bool, error) {
+		if id.isRemote {
+			return s.requestDecision(ctx, owner, primaryKey, startTS)
+		}
+		return s.decideAsyncCommit(ctx, primaryKey, startTS)
+	})
+}
+
+// requestDecision checks primaryKey as a client would, so owner answers only after its decision.
+func (s *Service) requestDecision(ctx context.Context, owner ownership.Owner, primaryKey []byte, startTS uint64) (isRolledBack bool, _ error) {
+	request := &kvrpcpb.CheckSecondaryLocksRequest{Context: buildOwnerContext(owner), Keys: [][]byte{primaryKey}, StartVersion: startTS}
+	request.Context.RequestSource = ""
+	response, err := callOwner(ctx, s, owner, s.KvCheckSecondaryLocks, tikvpb.TikvClient.KvCheckSecondaryLocks, request)
+	if err = cmp.Or(err, getResponseError(response)); err != nil {
+		return false, err
+	}
+	return len(response.Locks) == 0 && response.CommitTs == 0, nil
+}
+
 // decideAsyncCommit commits primaryKey if the transaction startTS has all its async-commit locks.
 func (s *Service) decideAsyncCommit(ctx context.Context, primaryKey []byte, startTS uint64) (isRolledBack bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, primaryCheckTimeout)
-	defer cancel()
-	primary, err := s.checkLocksInAllRegions(ctx, [][]byte{primaryKey}, startTS)
+	primary, err := s.checkPrimaryLock(ctx, primaryKey, startTS)
 	switch {
 	case err != nil:
 		return false, err
@@ -51,7 +85,7 @@ func (s *Service) decideAsyncCommit(ctx context.Context, primaryKey []byte, star
 	case !primary.Locks[0].UseAsyncCommit:
 		return false, nil
 	}
-	keys, commitTS := primary.Locks[0].Secondaries, primary.Locks[0].MinCommitTs
+	keys, commitTS := slices.SortedFunc(slices.Values(primary.Locks[0].Secondaries), bytes.Compare), primary.Locks[0].MinCommitTs
 	secondaries, err := s.checkLocksInAllRegions(ctx, keys, startTS)
 	if err != nil {
 		return false, err
@@ -75,24 +109,54 @@ func (s *Service) decideAsyncCommit(ctx context.Context, primaryKey []byte, star
 	return false, cmp.Or(err, getResponseError(response))
 }
 
-// checkLocksInAllRegions is checkSecondaryLocks for keys of any regions. It stops at the first missing lock.
+// checkLocksAtOwner is checkSecondaryLocks for keys of owner's region. It returns a region error or key error as an error.
+func (s *Service) checkLocksAtOwner(ctx context.Context, owner ownership.Owner, keys [][]byte, startTS uint64) (*kvrpcpb.CheckSecondaryLocksResponse, error) {
+	response, err := callOwner(ctx, s, owner, s.checkSecondaryLocks, tikvpb.TikvClient.KvCheckSecondaryLocks,
+		&kvrpcpb.CheckSecondaryLocksRequest{Context: buildOwnerContext(owner), Keys: keys, StartVersion: startTS})
+	return response, cmp.Or(err, getResponseError(response))
+}
+
+// checkPrimaryLock is checkLocksAtOwner for one key of any region.
+func (s *Service) checkPrimaryLock(ctx context.Context, primaryKey []byte, startTS uint64) (*kvrpcpb.CheckSecondaryLocksResponse, error) {
+	owner, isKnown := s.config.Regions.GetOwnerByKey(primaryKey)
+	if !isKnown {
+		return nil, engine.ErrNotOwner
+	}
+	return s.checkLocksAtOwner(ctx, owner, [][]byte{primaryKey}, startTS)
+}
+
+// checkLocksInAllRegions is checkSecondaryLocks for sorted keys of any regions, with one concurrent request for each
+// region. A missing lock decides the transaction, so it hides the errors of other regions.
 func (s *Service) checkLocksInAllRegions(ctx context.Context, keys [][]byte, startTS uint64) (*kvrpcpb.CheckSecondaryLocksResponse, error) {
-	result := &kvrpcpb.CheckSecondaryLocksResponse{}
+	var mutex sync.Mutex
+	result, hasMissingLock := &kvrpcpb.CheckSecondaryLocksResponse{}, false
+	var checks errgroup.Group
+	checks.SetLimit(regionCheckConcurrency)
 	for len(keys) > 0 {
 		owner, isKnown := s.config.Regions.GetOwnerByKey(keys[0])
 		if !isKnown {
-			return nil, engine.ErrNotOwner
+			return nil, cmp.Or(checks.Wait(), engine.ErrNotOwner)
 		}
 		keyCount := 1
 		for keyCount < len(keys) && owner.Region.Contains(topology.EncodeKey(keys[keyCount])) {
 			keyCount++
 		}
-		response, err := callOwner(ctx, s, owner, s.checkSecondaryLocks, tikvpb.TikvClient.KvCheckSecondaryLocks,
-			&kvrpcpb.CheckSecondaryLocksRequest{Context: buildOwnerContext(owner), Keys: keys[:keyCount], StartVersion: startTS})
-		if err = cmp.Or(err, getResponseError(response)); err != nil || len(response.Locks) == 0 {
-			return response, err
-		}
-		result.Locks, keys = append(result.Locks, response.Locks...), keys[keyCount:]
+		regionKeys := keys[:keyCount]
+		keys = keys[keyCount:]
+		checks.Go(func() error {
+			response, err := s.checkLocksAtOwner(ctx, owner, regionKeys, startTS)
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			result.Locks, result.CommitTs = append(result.Locks, response.Locks...), max(result.CommitTs, response.CommitTs)
+			hasMissingLock = hasMissingLock || len(response.Locks) == 0
+			return nil
+		})
+	}
+	if err := checks.Wait(); err != nil && !hasMissingLock {
+		return nil, err
 	}
 	return result, nil
 }

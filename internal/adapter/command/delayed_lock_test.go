@@ -20,6 +20,9 @@ func (f *fixture) sendLockRequest(request *kvrpcpb.PessimisticLockRequest) (lock
 	return response.Errors[0].Locked.LockVersion
 }
 
+// waitForBackgroundCheck outlasts, in virtual time, a check of a stale lock and its store commit.
+func waitForBackgroundCheck() { time.Sleep(10 * time.Millisecond) }
+
 // lockAfterCommit repeats a fair lock request for key after its transaction has committed.
 func (f *fixture) lockAfterCommit(key []byte) (startTS uint64) {
 	request := f.buildLockRequest(key, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeForceLock)
@@ -224,8 +227,9 @@ func TestLockOnKeyOutsideItsTransactionBlocksNoWriter(t *testing.T) {
 
 				writer := f.buildLockRequest(key, fairMode)
 				writer.WaitTimeout = -1
-				for range staleLockCheckWait/minCountedWait - 1 {
+				for range staleLockCheckWait / minCountedWait {
 					require.Equal(t, primary.StartVersion, f.sendLockRequest(writer))
+					waitForBackgroundCheck()
 				}
 				require.Equal(t, test.isRemoved, f.sendLockRequest(writer) == 0)
 			})

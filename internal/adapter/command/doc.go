@@ -13,8 +13,8 @@ package command
 // A former primary key has no record of its transaction, so in the first case the check also removes a lock
 // that expired over 4 s ago. Below the GC safe point the commit record may be gone, so there it removes any
 // such lock that has expired. In the first case the adapter also resolves a pessimistic lock on any other
-// key. It checks the primary key as a client would have 4 s earlier, and removes the lock unless its
-// transaction may be live.
+// key, in the background. It checks the primary key as a client would have 4 s earlier, at most once a second
+// for each transaction, and removes the lock unless its transaction may be live.
 //
 // A delayed fair request can also take a lock above a commit that its transaction has not seen. So a lock
 // that was taken with a conflict counts in a prewrite only if the prewrite has a for_update_ts constraint for
@@ -25,6 +25,15 @@ package command
 // locks that no witness gets, its pessimistic prewrites and its commits do not wait for the commit interval.
 // That adds at most one store commit in each interval. Its other locks, and all grants, do not wait for the
 // next witness batch. An adapter that serves a queue of eight or more waiters does not pace its loops.
+//
+// # Calls to other adapters
+//
+// KvCheckSecondaryLocks reports the locks of a pessimistic async commit only after its primary key is decided.
+// That key's owner checks each region once, and each other adapter asks the owner once, whatever the number
+// of readers. A divided prewrite and the check of a stale lock also call the primary key's owner.
+//
+// Such a call uses shared connections. If it fails or is silent for 250 ms, it is also sent through a third
+// adapter, and then through the placement leader.
 //
 // # Readers of expired locks
 //

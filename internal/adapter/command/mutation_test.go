@@ -124,6 +124,22 @@ func TestAsyncResolutionTestsCatchBugs(t *testing.T) {
 			Original: "return false, cmp.Or(err, getResponseError(response))", Replacement: "_ = response\n\treturn false, err",
 		},
 		{
+			Name: "rollback at the primary key's owner is hidden", File: file, Test: "TestWideAsyncCommitIsDecidedOnce",
+			Original: "len(response.Locks) == 0 && response.CommitTs == 0", Replacement: "false",
+		},
+		{
+			Name: "primary key's owner reports its lock undecided", File: file, Test: "TestWideAsyncCommitIsDecidedOnce",
+			Original: "request.Context.RequestSource = \"\"", Replacement: "",
+		},
+		{
+			Name: "each request decides again", File: "decisions.go", Test: "TestWideAsyncCommitIsDecidedOnce",
+			Original: "t.finished[id] = run", Replacement: "",
+		},
+		{
+			Name: "failed decision is kept", File: "decisions.go", Test: "TestSecondaryCheckReportsNoLockAfterRollbackOvertakesItsCommit",
+			Original: "if run.err == nil {", Replacement: "if true {",
+		},
+		{
 			Name: "check of another adapter recurses", File: "owner_calls.go", Test: "TestSecondaryCheckOfAnotherAdapterStartsNoFurtherCheck",
 			Original: "RequestSource: adapterRequestSource,", Replacement: "",
 		},

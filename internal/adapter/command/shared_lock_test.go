@@ -2,6 +2,7 @@ package command
 
 import (
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/stretchr/testify/require"
@@ -40,17 +41,20 @@ func TestSharedLockOfEndedTransactionBlocksNoWriter(t *testing.T) {
 		writerTS := f.allocateTS()
 		for range staleLockCheckWait / minCountedWait {
 			require.Equal(t, []uint64{live.StartVersion, ended.StartVersion}, f.listSharedLockMembers(key, writerTS))
+			waitForBackgroundCheck()
 		}
 		require.Equal(t, []uint64{live.StartVersion}, f.listSharedLockMembers(key, writerTS))
 
 		f.requirePrewrite(f.buildOnePhaseCommit(live, []byte("value")))
 		writer := f.buildLockRequest(key, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeNormal)
 		writer.WaitTimeout = -1
-		for attempt := range staleLockCheckWait / minCountedWait {
+		time.Sleep(staleLockCheckInterval)
+		for attempt := range staleLockCheckWait/minCountedWait + 1 {
 			response, err := f.KvPessimisticLock(f.ctx, writer)
 			require.NoError(t, err)
 			require.Nil(t, response.RegionError)
-			require.Equal(t, attempt == staleLockCheckWait/minCountedWait-1, len(response.Errors) == 0, "attempt %d", attempt)
+			require.Equal(t, attempt == staleLockCheckWait/minCountedWait, len(response.Errors) == 0, "attempt %d", attempt)
+			waitForBackgroundCheck()
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/oracle"
 )
 
@@ -83,6 +82,7 @@ func listPessimisticLocks(keyErrors []*kvrpcpb.KeyError) (locks []*kvrpcpb.LockI
 // removeStaleLocks removes each pessimistic lock in keyErrors that keeps blocking request although
 // its transaction has ended or its TTL has passed. A delayed request can leave such a lock. client-go sends no
 // status check for a transaction whose outcome it has cached, and no pessimistic rollback for a primary key.
+// It calls no other adapter: a lock whose primary key is another key is checked in the background, and is not in the result.
 func (s *Service) removeStaleLocks(
 	ctx context.Context, routing *kvrpcpb.Context, request blockedRequest, waitTimeout time.Duration, keyErrors []*kvrpcpb.KeyError,
 ) (hasRemovedLock bool) {
@@ -90,7 +90,9 @@ func (s *Service) removeStaleLocks(
 		request.lockTS = lock.LockVersion
 		hasReachedCheckWait := s.blockedRequests.addWait(request, waitTimeout)
 		if !bytes.Equal(lock.Key, lock.PrimaryLock) {
-			hasRemovedLock = hasReachedCheckWait && s.removeStaleSecondaryLock(ctx, routing, lock) || hasRemovedLock
+			if hasReachedCheckWait {
+				s.scheduleStaleLockCheck(lock)
+			}
 		} else if hasReachedCheckWait || hasReachedAge(lock, request.startTS, staleLockCheckAge) {
 			// Without caller_start_ts, the check changes no unexpired lock of an undecided transaction. Later attempts repeat a failed check.
 			status, err := s.KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
@@ -100,27 +102,4 @@ func (s *Service) removeStaleLocks(
 		}
 	}
 	return hasRemovedLock
-}
-
-// removeStaleSecondaryLock resolves lock as client-go does, unless it has resolved an async commit of that transaction. It
-// then only repeats that resolution, which misses a key that a statement's retry dropped. See journal/delayed-lock-requests.md.
-func (s *Service) removeStaleSecondaryLock(ctx context.Context, routing *kvrpcpb.Context, lock *kvrpcpb.LockInfo) (isRemoved bool) {
-	ctx, cancel := context.WithTimeout(ctx, primaryCheckTimeout)
-	defer cancel()
-	owner, isKnown := s.config.Regions.GetOwnerByKey(lock.PrimaryLock)
-	if !isKnown {
-		return false
-	}
-	currentTS := s.getStaleLockCurrentTS(lock, true)
-	status, err := callOwner(ctx, s, owner, s.KvCheckTxnStatus, tikvpb.TikvClient.KvCheckTxnStatus, &kvrpcpb.CheckTxnStatusRequest{
-		Context: buildOwnerContext(owner), PrimaryKey: lock.PrimaryLock, LockTs: lock.LockVersion, CurrentTs: currentTS,
-		// The primary key's lock request may still be running until lock has expired.
-		RollbackIfNotExist: hasReachedAge(lock, currentTS, 0), ResolvingPessimisticLock: true, VerifyIsPrimary: true,
-	})
-	if err != nil || status.RegionError != nil || status.LockInfo != nil || status.Error != nil && status.Error.PrimaryMismatch == nil {
-		return false
-	}
-	rollback, err := s.KVPessimisticRollback(ctx, &kvrpcpb.PessimisticRollbackRequest{
-		Context: routing, StartVersion: lock.LockVersion, ForUpdateTs: lock.LockForUpdateTs, Keys: [][]byte{lock.Key}})
-	return err == nil && rollback.RegionError == nil && len(rollback.Errors) == 0
 }

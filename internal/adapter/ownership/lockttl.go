@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,9 +22,17 @@ const (
 // AdapterCaller runs call on a shared connection to the adapter storeID.
 type AdapterCaller func(ctx context.Context, storeID uint64, call func(context.Context, *grpc.ClientConn) error) error
 
-// SetAdapterCaller lets FindLockTTL ask the other adapters. It must precede the first command.
+// SetAdapterCaller lets FindLockTTL and CallAdapter reach the other adapters. It must precede the first command.
 func (m *Manager) SetAdapterCaller(callAdapter AdapterCaller) {
 	m.callAdapter = callAdapter
+}
+
+// CallAdapter is the AdapterCaller of SetAdapterCaller.
+func (m *Manager) CallAdapter(ctx context.Context, storeID uint64, call func(context.Context, *grpc.ClientConn) error) error {
+	if m.callAdapter == nil {
+		return errors.New("the adapter has no connections to other adapters")
+	}
+	return m.callAdapter(ctx, storeID, call)
 }
 
 // FindLockTTL returns the longest TTL, in milliseconds, of the locks of the transaction startTS in the regions that

@@ -19,7 +19,7 @@ import (
 
 const (
 	// forwardedHostKey names the adapter that a client cannot reach by itself.
-	forwardedHostKey = "tikv-forwarded-host"
+	forwardedHostKey = topology.ForwardedHostKey
 	tikvMethodPrefix = "/tikvpb.Tikv/"
 )
 

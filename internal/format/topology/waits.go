@@ -5,5 +5,8 @@ package topology
 const WaiterFilterKey = "kvbridge-waiter-ts"
 
 // RelayTargetKey is the gRPC metadata that makes the placement leader pass a call of
-// kvproto's Deadlock service to the running adapter with the given address.
+// kvproto's Deadlock service, or a command that resolves a transaction, to the running adapter with the given address.
 const RelayTargetKey = "kvbridge-relay-target"
+
+// ForwardedHostKey is client-go's gRPC metadata that makes an adapter pass a call to the adapter with the given address.
+const ForwardedHostKey = "tikv-forwarded-host"

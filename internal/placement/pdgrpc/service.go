@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/meta_storagepb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	rmpb "github.com/pingcap/kvproto/pkg/resource_manager"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,7 +25,9 @@ var errNotLeader = status.Error(codes.Unavailable, "not leader")
 // Register adds PD's services to server.
 func Register(server *grpc.Server, node *coordinator.Coordinator) {
 	pdpb.RegisterPDServer(server, newPDService(node))
-	deadlockpb.RegisterDeadlockServer(server, &lockWaitService{node: node})
+	waits := &lockWaitService{node: node}
+	deadlockpb.RegisterDeadlockServer(server, waits)
+	tikvpb.RegisterTikvServer(server, &commandRelay{waits: waits})
 	rmpb.RegisterResourceManagerServer(server, &resourceManagerService{node: node})
 	meta_storagepb.RegisterMetaStorageServer(server, &metaStorageService{node: node})
 }

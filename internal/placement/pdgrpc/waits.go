@@ -4,6 +4,7 @@ import (
 	"context"
 
 	deadlockpb "github.com/pingcap/kvproto/pkg/deadlock"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -32,8 +33,8 @@ func (s *lockWaitService) getRouter(ctx context.Context) (*routing.Router, error
 	return router, nil
 }
 
-// getRelayTarget returns the client of the adapter that topology.RelayTargetKey names.
-func (s *lockWaitService) getRelayTarget(ctx context.Context) (deadlockpb.DeadlockClient, error) {
+// getRelayConnection returns the connection to the adapter that topology.RelayTargetKey names.
+func (s *lockWaitService) getRelayConnection(ctx context.Context) (*grpc.ClientConn, error) {
 	addresses := metadata.ValueFromIncomingContext(ctx, topology.RelayTargetKey)
 	if len(addresses) != 1 {
 		return nil, status.Errorf(codes.InvalidArgument, "metadata %s has %d values, expected 1", topology.RelayTargetKey, len(addresses))
@@ -46,15 +47,15 @@ func (s *lockWaitService) getRelayTarget(ctx context.Context) (deadlockpb.Deadlo
 	if connection == nil {
 		return nil, status.Errorf(codes.NotFound, "no running adapter has the address %q", addresses[0])
 	}
-	return deadlockpb.NewDeadlockClient(connection), nil
+	return connection, nil
 }
 
 func (s *lockWaitService) Detect(downstream deadlockpb.Deadlock_DetectServer) error {
-	target, err := s.getRelayTarget(downstream.Context())
+	target, err := s.getRelayConnection(downstream.Context())
 	if err != nil {
 		return err
 	}
-	upstream, err := target.Detect(downstream.Context())
+	upstream, err := deadlockpb.NewDeadlockClient(target).Detect(downstream.Context())
 	if err != nil {
 		return err
 	}
@@ -65,11 +66,11 @@ func (s *lockWaitService) Detect(downstream deadlockpb.Deadlock_DetectServer) er
 func (s *lockWaitService) GetWaitForEntries(ctx context.Context, request *deadlockpb.WaitForEntriesRequest) (*deadlockpb.WaitForEntriesResponse, error) {
 	filter := metadata.ValueFromIncomingContext(ctx, topology.WaiterFilterKey)
 	if len(metadata.ValueFromIncomingContext(ctx, topology.RelayTargetKey)) > 0 {
-		target, err := s.getRelayTarget(ctx)
+		target, err := s.getRelayConnection(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return target.GetWaitForEntries(metadata.NewOutgoingContext(ctx, metadata.MD{topology.WaiterFilterKey: filter}), request)
+		return deadlockpb.NewDeadlockClient(target).GetWaitForEntries(metadata.NewOutgoingContext(ctx, metadata.MD{topology.WaiterFilterKey: filter}), request)
 	}
 	router, err := s.getRouter(ctx)
 	if err != nil {
