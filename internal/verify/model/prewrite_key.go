@@ -195,6 +195,9 @@ func (p *prewriter) buildLock(m mutation, locks lockSet) (l lock, hadPessimistic
 	own, hasOwn := locks.findMember(l.startTS)
 	if hadPessimisticLock = hasOwn && own.isPessimistic(); hadPessimisticLock {
 		l.ttl, l.minCommitTS, l.forUpdateTS = max(l.ttl, own.ttl), max(l.minCommitTS, own.minCommitTS), max(l.forUpdateTS, own.forUpdateTS)
+	} else if hasOwn && own.ttl > l.ttl && l.primary == string(m.Key) {
+		p.result.UnsafeReason = "a flush lowers the TTL of its primary lock"
+		l.ttl = own.ttl
 	}
 	if l.kind == kvrpcpb.Op_Lock {
 		// A prewrite that reads no record keeps the pointer of its previous lock, if any.

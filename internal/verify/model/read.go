@@ -43,9 +43,14 @@ type readOptions struct {
 // readKey returns a key's visible version, or nil.
 func (e *execution) readKey(key string, options readOptions) (*kvrpcpb.KvPair, *failure) {
 	state := e.keys[key]
+	visible := state.records.sliceAt(options.ts)
 	if l, isLocked := state.locks.getExclusive(); isLocked {
 		if err := e.checkReadLock(key, l, options.ts); err != nil {
 			if options.needsCommitTS || !slices.Contains(e.context.CommittedLocks, l.startTS) {
+				return nil, err
+			} else if change, isFound := visible.findChange(); isFound && change.commitTS > max(l.startTS, l.forUpdateTS) {
+				// The request does not say whether the lock's commit precedes that version.
+				e.result.UnsafeReason = "a read through a committed lock hides a version that may be newer"
 				return nil, err
 			} else if l.kind == kvrpcpb.Op_Del {
 				return nil, nil
@@ -53,7 +58,6 @@ func (e *execution) readKey(key string, options readOptions) (*kvrpcpb.KvPair, *
 			return &kvrpcpb.KvPair{Key: []byte(key), Value: []byte(l.value)}, nil
 		}
 	}
-	visible := state.records.sliceAt(options.ts)
 	newer := state.records[:len(state.records)-len(visible)]
 	if e.context.IsolationLevel == kvrpcpb.IsolationLevel_RCCheckTS && len(newer) > 0 &&
 		(!options.isReverse || len(visible) < reverseSeekBound) {

@@ -185,18 +185,25 @@ func (e *execution) updateWaiters(key string) {
 
 // wakeWaiters serves a key's queue after a release. A normal waiter is only
 // told to retry, and after the wake-up delay so are those behind it. The first
-// forced waiter runs again, which ends the pass.
+// forced waiter runs again, which ends the pass if it takes the lock.
 func (e *execution) wakeWaiters(released release) {
+	hasResumed := false
 	for {
 		index := slices.IndexFunc(e.waiters, func(w waiter) bool { return string(w.mutation.Key) == released.key })
 		if index < 0 {
 			return
 		}
+		if hasResumed {
+			e.result.UnsafeReason = "a forced waiter that takes no lock leaves the others waiting for a free key"
+		}
 		w := e.waiters[index]
 		e.waiters = slices.Delete(e.waiters, index, index+1)
 		if isForced(w.request) {
-			e.resumeWaiter(w)
-			return
+			if e.resumeWaiter(w); !e.keys[released.key].locks.isEmpty() {
+				return
+			}
+			hasResumed = true
+			continue
 		}
 		releaser := record{startTS: released.startTS, commitTS: released.commitTS}
 		e.reply(w, w.newFailedResponse(newRetryConflict(w.request, w.mutation, releaser)))
