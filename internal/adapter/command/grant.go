@@ -7,6 +7,9 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/txn"
 )
 
+// maxGrantCount bounds the waiters' requests that one release runs. Each further waiter runs its own, and then wakes the next.
+const maxGrantCount = 64
+
 // takeWaiters adds the waiters that changes concern to e.completion. It runs under the latches.
 func (e *execution) takeWaiters(changes []txn.LockChange) {
 	waits := e.service.waits
@@ -18,12 +21,22 @@ func (e *execution) takeWaiters(changes []txn.LockChange) {
 				completion.acquisitions = append(completion.acquisitions, acquisition)
 			}
 		} else if change.Lock == nil {
-			release := lockwait.Release{StartTS: change.StartTS, CommitTS: change.CommitTS}
-			if wakeUp := waits.BeginWakeUp(change.Key, release); wakeUp != nil {
-				completion := e.getCompletion()
-				completion.wakeUps = append(completion.wakeUps, wakeUp)
-				e.grantLock(wakeUp)
-			}
+			e.wakeWaiters(change.Key, lockwait.Release{StartTS: change.StartTS, CommitTS: change.CommitTS})
+		}
+	}
+}
+
+// wakeWaiters takes the head of the queue of key, and the next one after each fair waiter that ends without the lock.
+func (e *execution) wakeWaiters(key []byte, release lockwait.Release) {
+	for grantCount := 0; ; grantCount++ {
+		wakeUp := e.service.waits.BeginWakeUp(key, release)
+		if wakeUp == nil {
+			return
+		}
+		completion := e.getCompletion()
+		completion.wakeUps = append(completion.wakeUps, wakeUp)
+		if grantCount == maxGrantCount || !e.grantLock(wakeUp) {
+			return
 		}
 	}
 }
@@ -31,14 +44,14 @@ func (e *execution) takeWaiters(changes []txn.LockChange) {
 // grantLock runs the request of a fair waiter after the release and in the same
 // write. No newcomer can overtake it, and the grant costs one store commit.
 // If the request has no definite answer here, the waiter runs it again itself.
-func (e *execution) grantLock(wakeUp *lockwait.WakeUp) {
+func (e *execution) grantLock(wakeUp *lockwait.WakeUp) (hasEndedWithoutLock bool) {
 	waiter := wakeUp.GetFairWaiter()
 	if waiter == nil {
-		return
+		return false
 	}
 	if request := waiter.Request.Context; request.GetRegionId() != e.owned.ID || request.GetRegionEpoch().GetVersion() != e.region.Record.Version {
 		// The region has split or merged during the wait, which the waiter's own run reports.
-		return
+		return false
 	}
 	var batch txn.Batch
 	batch.Reset(e.writer, e.inputs, &e.region, [][]byte{waiter.Mutation.Key})
@@ -47,9 +60,12 @@ func (e *execution) grantLock(wakeUp *lockwait.WakeUp) {
 	switch _, keyError, _ := txn.SplitError(err); {
 	case keyError != nil:
 		wakeUp.SetResult(nil, err)
+		return true
 	case err == nil && blocker == nil:
 		wakeUp.SetResult(result, nil)
 		e.service.reportLockHolders(effects.LockChanges)
 		e.takeWaiters(effects.LockChanges)
+		return len(effects.LockChanges) == 0
 	}
+	return false
 }

@@ -80,7 +80,8 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 	for err = l.attempt(ctx); err == nil && l.waiter != nil; {
 		waiter := l.waiter
 		l.waiter, l.command.newWorkTS = nil, 0
-		switch outcome := l.service.waits.Wait(ctx, waiter); outcome.Kind {
+		outcome := l.service.waits.Wait(ctx, waiter)
+		switch outcome.Kind {
 		case lockwait.Resumed:
 			err = l.attempt(ctx)
 		case lockwait.TimedOut:
@@ -92,6 +93,9 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 		case lockwait.Executed, lockwait.Canceled:
 			l.setKeyResult(outcome.Result)
 			err = outcome.Err
+		}
+		if waiter.IsFair() && (outcome.Kind == lockwait.Resumed || outcome.Kind == lockwait.Canceled) {
+			l.service.waits.ContinueWakeUp(waiter.Mutation.Key)
 		}
 	}
 	return err

@@ -66,6 +66,8 @@ type keyQueue struct {
 	acquiredTime         time.Time
 
 	lastRelease Release
+	// releaseSequence is the latest durable release.
+	releaseSequence uint64
 	// delaySequence is the latest wake-up of a normal-mode waiter.
 	delaySequence uint64
 	delayTimer    *time.Timer
@@ -196,6 +198,19 @@ func (q *keyQueue) getStartTime(waiter *Waiter) uint64 {
 	return max(waiter.startTime, q.holderChangeTime)
 }
 
+// isFree reports whether no lock has been seen since the last release.
+func (q *keyQueue) isFree() bool {
+	return q.releaseSequence > q.holderSeenSequence
+}
+
+// getBlockerTS returns the transaction that the waiters wait for, or 0 if they only wait for their wake-up.
+func (q *keyQueue) getBlockerTS() uint64 {
+	if q.isFree() {
+		return 0
+	}
+	return q.holder.LockVersion
+}
+
 // getHolder returns the latest holder that waiter knows.
 func (q *keyQueue) getHolder(waiter *Waiter) *kvrpcpb.LockInfo {
 	if q.holderChangeSequence > waiter.arrival {
@@ -297,10 +312,10 @@ func (m *Manager) setHolder(queue *keyQueue, lock *kvrpcpb.LockInfo, sequence ui
 	queue.holder, queue.holderChangeSequence = lock, sequence
 }
 
-// ListWaits returns one entry for each queued waiter, in no fixed order.
+// ListWaits returns one entry for each queued waiter, in no fixed order. WaitForTxn is 0 while the key is free.
 func (m *Manager) ListWaits() (entries []*deadlockpb.WaitForEntry) {
-	m.visitWaiters(func(waiter *Waiter, holderTS uint64) {
-		entry := waiter.buildEntry(holderTS)
+	m.visitWaiters(func(waiter *Waiter, queue *keyQueue) {
+		entry := waiter.buildEntry(queue.getBlockerTS())
 		entries = append(entries, &entry)
 	})
 	return entries
@@ -308,57 +323,56 @@ func (m *Manager) ListWaits() (entries []*deadlockpb.WaitForEntry) {
 
 // ListEdges implements deadlock.Waits.
 func (m *Manager) ListEdges() (requests []*deadlockpb.DeadlockRequest) {
-	m.visitWaiters(func(waiter *Waiter, holderTS uint64) {
+	m.visitWaiters(func(waiter *Waiter, queue *keyQueue) {
 		if waiter.hasEdge {
-			requests = append(requests, m.buildResentRequest(waiter, holderTS))
+			requests = append(requests, queue.buildResentRequest(waiter))
 		}
 	})
 	return requests
 }
 
-func (m *Manager) buildResentRequest(waiter *Waiter, holderTS uint64) *deadlockpb.DeadlockRequest {
-	return deadlock.MarkResent(waiter.buildDetectRequest(holderTS, m.queues[string(waiter.Mutation.Key)].getStartTime(waiter)))
+func (q *keyQueue) buildResentRequest(waiter *Waiter) *deadlockpb.DeadlockRequest {
+	return deadlock.MarkResent(waiter.buildDetectRequest(q.holder.LockVersion, q.getStartTime(waiter)))
 }
 
-func (m *Manager) visitWaiters(visit func(waiter *Waiter, holderTS uint64)) {
+func (m *Manager) visitWaiters(visit func(*Waiter, *keyQueue)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, queue := range m.queues {
 		for _, waiter := range queue.waiters {
-			visit(waiter, queue.holder.LockVersion)
+			visit(waiter, queue)
 		}
 	}
 }
 
-// findWaiter returns the request of entry's transaction for its key, or nil, and the key's holder.
+// findWaiter returns the request of entry's transaction for its key, or nil, and the key's queue.
 // Of several requests of one transaction, the latest is the one that is in use.
-func (m *Manager) findWaiter(entry *deadlockpb.WaitForEntry) (latest *Waiter, holderTS uint64) {
-	queue := m.queues[string(entry.Key)]
-	if queue == nil {
-		return nil, 0
+func (m *Manager) findWaiter(entry *deadlockpb.WaitForEntry) (latest *Waiter, queue *keyQueue) {
+	if queue = m.queues[string(entry.Key)]; queue == nil {
+		return nil, nil
 	}
 	for _, waiter := range queue.waiters {
 		if waiter.Request.StartVersion == entry.Txn && (latest == nil || waiter.arrival > latest.arrival) {
 			latest = waiter
 		}
 	}
-	return latest, queue.holder.LockVersion
+	return latest, queue
 }
 
 // HasWait implements deadlock.Waits.
 func (m *Manager) HasWait(entry *deadlockpb.WaitForEntry) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	waiter, holderTS := m.findWaiter(entry)
-	return waiter != nil && holderTS == entry.WaitForTxn
+	waiter, queue := m.findWaiter(entry)
+	return waiter != nil && queue.getBlockerTS() == entry.WaitForTxn
 }
 
 // ResendEdge implements deadlock.Waits.
 func (m *Manager) ResendEdge(entry *deadlockpb.WaitForEntry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if waiter, holderTS := m.findWaiter(entry); waiter != nil && waiter.hasEdge {
-		m.Detector.SendUpdate(m.buildResentRequest(waiter, holderTS))
+	if waiter, queue := m.findWaiter(entry); waiter != nil && waiter.hasEdge {
+		m.Detector.SendUpdate(queue.buildResentRequest(waiter))
 	}
 }
 
@@ -369,8 +383,8 @@ func (m *Manager) OnDeadlock(response *deadlockpb.DeadlockResponse) {
 	victim.WaitTime = 0 // The start time is not for clients.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	latest, holderTS := m.findWaiter(&victim)
-	if latest == nil || holderTS != victim.WaitForTxn {
+	latest, queue := m.findWaiter(&victim)
+	if latest == nil || queue.getBlockerTS() != victim.WaitForTxn {
 		return
 	}
 	deadlockCounter.Inc()

@@ -32,6 +32,20 @@ func (m *Manager) BeginWakeUp(key []byte, release Release) *WakeUp {
 	if queue == nil || len(queue.waiters) == 0 {
 		return nil
 	}
+	return m.takeHead(queue, release)
+}
+
+// ContinueWakeUp follows a woken fair waiter of key that has ended outside the releaser's write. If that
+// has left the key free, it wakes the next waiter with the same release. It needs no latch.
+func (m *Manager) ContinueWakeUp(key []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if queue := m.queues[string(key)]; queue != nil && queue.isFree() && len(queue.waiters) > 0 && queue.wakingCount == 0 {
+		m.takeHead(queue, queue.lastRelease).endWaits()
+	}
+}
+
+func (m *Manager) takeHead(queue *keyQueue, release Release) *WakeUp {
 	waiters := []*Waiter{heap.Pop(&queue.waiters).(*Waiter)}
 	for waiters[0].isShared() && len(queue.waiters) > 0 && queue.waiters[0].isShared() {
 		waiters = append(waiters, heap.Pop(&queue.waiters).(*Waiter))
@@ -66,10 +80,14 @@ func (w *WakeUp) IsGrant() bool {
 
 // Complete wakes the waiters after the release became durable.
 func (w *WakeUp) Complete() {
+	w.manager.mutex.Lock()
+	defer w.manager.mutex.Unlock()
+	w.queue.lastRelease, w.queue.releaseSequence = w.release, max(w.queue.releaseSequence, w.sequence)
+	w.endWaits()
+}
+
+func (w *WakeUp) endWaits() {
 	m, queue := w.manager, w.queue
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	queue.lastRelease = w.release
 	hasNormalWaiter := false
 	for index, waiter := range w.waiters {
 		outcome := Outcome{Kind: Resumed}

@@ -331,6 +331,9 @@ func (k *keyPrewrite) buildLock() *mvcc.Lock {
 		lock.TTL = max(lock.TTL, k.own.TTL)
 		lock.MinCommitTS = max(lock.MinCommitTS, k.own.MinCommitTS)
 		lock.ForUpdateTS = max(lock.ForUpdateTS, k.own.ForUpdateTS)
+	} else if k.own != nil && k.generation > 0 && bytes.Equal(k.key, request.PrimaryLock) {
+		// client-go sends a constant TTL in each flush, which would undo its heartbeats.
+		lock.TTL = max(lock.TTL, k.own.TTL)
 	}
 	return lock
 }

@@ -142,7 +142,14 @@ func (r *Reader) findRow(key []byte, needsCommitTS bool) (Pair, bool, error) {
 		return Pair{}, false, err
 	}
 	if r.noteNewerData(lock, nil); r.isBlockedBy(key, lock) {
-		return r.readLock(key, lock, needsCommitTS, false)
+		if needsCommitTS || !r.committedLocks.contains(lock.StartTS) {
+			return Pair{}, false, r.newBlockedError(key, lock)
+		}
+		version, err := r.snapshot.GetVersion(key, r.ts)
+		if err != nil {
+			return Pair{}, false, err
+		}
+		return r.readLock(key, lock, version, false)
 	}
 	if r.GetStatistics.SeekCount++; level == kvrpcpb.IsolationLevel_RCCheckTS {
 		newest, err := r.snapshot.SeekRecord(key, r.ts, mvcc.MaxTimestamp)
@@ -187,17 +194,22 @@ func (r *Reader) isBlockedBy(key []byte, lock *mvcc.Lock) bool {
 	return r.ts != mvcc.MaxTimestamp || lock.UseAsyncCommit || !bytes.Equal(key, lock.Primary)
 }
 
-// readLock reads through a blocking lock that the client knows to be committed,
-// and reports any other.
-func (r *Reader) readLock(key []byte, lock *mvcc.Lock, needsCommitTS, isKeyOnly bool) (Pair, bool, error) {
-	switch {
-	case !needsCommitTS && r.committedLocks.contains(lock.StartTS):
-		return r.readVersion(key, buildCommitRecord(lock, 0), isKeyOnly)
-	case r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS:
-		return Pair{}, false, NewConflictError(&kvrpcpb.WriteConflict{
+// readLock reads through a blocking lock that the client knows to be committed, and reports any other.
+// version is the key's newest at the read's timestamp. An ingest can write one that the lock's transaction
+// has not seen. The request lacks the lock's commit timestamp, so only its resolution can order the two.
+func (r *Reader) readLock(key []byte, lock *mvcc.Lock, version *mvcc.Record, isKeyOnly bool) (Pair, bool, error) {
+	if !r.committedLocks.contains(lock.StartTS) || version != nil && version.CommitTS > max(lock.StartTS, lock.ForUpdateTS) {
+		return Pair{}, false, r.newBlockedError(key, lock)
+	}
+	return r.readVersion(key, buildCommitRecord(lock, 0), isKeyOnly)
+}
+
+func (r *Reader) newBlockedError(key []byte, lock *mvcc.Lock) error {
+	if r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS {
+		return NewConflictError(&kvrpcpb.WriteConflict{
 			StartTs: r.ts, ConflictTs: lock.StartTS, Key: key, Primary: lock.Primary, Reason: kvrpcpb.WriteConflict_RcCheckTs})
 	}
-	return Pair{}, false, NewLockedError(BuildLockInfo(key, lock))
+	return NewLockedError(BuildLockInfo(key, lock))
 }
 
 func (r *Reader) readVersion(key []byte, version *mvcc.Record, isKeyOnly bool) (Pair, bool, error) {

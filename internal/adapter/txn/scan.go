@@ -90,7 +90,7 @@ func (s *Scanner) Next() (Pair, bool, error) {
 func (s *Scanner) readRow(row *mvcc.Row) (Pair, bool, error) {
 	r := s.reader
 	if r.noteNewerData(row.Lock, row.Newest); r.isBlockedBy(row.Key, row.Lock) {
-		return r.readLock(row.Key, row.Lock, false, s.options.KeyOnly)
+		return r.readLock(row.Key, row.Lock, row.Version, s.options.KeyOnly)
 	}
 	if row.Newest != nil && row.Newest.CommitTS > r.ts && r.context.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS {
 		if err := s.checkNewerRecords(row); err != nil {
