@@ -16,7 +16,7 @@
 ## Fix
 
 - **Routes.** A call uses the server's shared connections. After a failure, or 250 ms of silence, it is also sent through a third adapter, and then through the placement leader. The first response counts. The three commands are ones that clients repeat and delay too, so a duplicate is harmless.
-- **One decision.** The primary key's owner checks all regions, 64 at a time. Each other adapter sends it one ordinary check of the primary key, which release 0.5.0 answers correctly as well. All requests on an adapter share one run and its stored result, and the run outlives the request that began it.
+- **One decision.** The primary key's owner probes all regions without writing, 64 at a time, and then rolls back only the first missing lock, as before. Each other adapter sends it one ordinary check of the primary key, which release 0.5.0 answers correctly as well. All requests on an adapter share one run, and the run outlives the request that began it.
 - **Stale secondary locks** are checked in the background, at most once a second for each transaction. The removal wakes the waiters.
 
 The check of a lock on its own primary key stays inside the command. It concerns the command's own region and calls no adapter.
@@ -25,7 +25,8 @@ The check of a lock on its own primary key stays inside the command. It concerns
 
 | Option | Why not |
 |---|---|
-| Only share the running decision | A rollback or a fallback to two phases leaves the primary lock in place, so each later request would check all regions again. |
+| Keep the results of finished runs | Built first. Two seeds of the comparison with the model failed: a kept rollback hid a later commit of the primary key, which no client sends but the model answers. Without it, a request that arrives after a rollback or a fallback to two phases starts another run, but only one runs at a time. |
+| Send the writing check to all regions at once | Built first. It rolls back every missing lock, where the model stops at the first. |
 | Only a third adapter as the relay | A cluster of two adapters has none. Only placement would fail during a rolling upgrade, since 0.5.0 relays no command there. |
 | Remember the route that worked | Not built. It saves 250 ms for each call until the keepalive fails the connection, and needs a timer to return. |
 | One table entry for a transaction on both sides | After a move of the primary key, two adapters could wait for each other's run until its timeout. |

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
-	"sync"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -15,11 +15,18 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
+	"github.com/parvane/kvbridge/internal/adapter/txn"
 	"github.com/parvane/kvbridge/internal/format/topology"
 )
 
-// regionCheckConcurrency bounds the requests of one decision. client-go's async commit has at most 256 keys.
-const regionCheckConcurrency = 64
+// regionProbeConcurrency bounds the requests of one decision. client-go's async commit has at most 256 keys.
+const regionProbeConcurrency = 64
+
+// probeTag is the resource group tag that selects probeSecondaryLocks in an adapter's request.
+// Release 0.5.0 ignores it, and rolls back a missing lock as any resolver may.
+const probeTag = "probe"
+
+var errLockMissing = errors.New("a key has no lock of the transaction")
 
 // KvCheckSecondaryLocks decides an async commit from its secondary keys. A resolver commits if it finds all
 // locks, but client-go can still roll back the primary key of a pessimistic transaction that has them.
@@ -27,10 +34,13 @@ const regionCheckConcurrency = 64
 func (s *Service) KvCheckSecondaryLocks(
 	ctx context.Context, request *kvrpcpb.CheckSecondaryLocksRequest,
 ) (*kvrpcpb.CheckSecondaryLocksResponse, error) {
+	isFromAdapter := request.Context.GetRequestSource() == adapterRequestSource
+	if isFromAdapter && string(request.Context.ResourceGroupTag) == probeTag {
+		return s.probeSecondaryLocks(ctx, request)
+	}
 	response, err := s.checkSecondaryLocks(ctx, request)
 	isOtherLock := func(lock *kvrpcpb.LockInfo) bool { return !lock.UseAsyncCommit || lock.LockForUpdateTs == 0 }
-	if err != nil || len(response.Locks) == 0 || slices.ContainsFunc(response.Locks, isOtherLock) ||
-		request.Context.GetRequestSource() == adapterRequestSource || s.config.UsesTiKVAsyncCommit {
+	if err != nil || len(response.Locks) == 0 || slices.ContainsFunc(response.Locks, isOtherLock) || isFromAdapter || s.config.UsesTiKVAsyncCommit {
 		return response, err
 	}
 	isRolledBack, err := s.waitForDecision(ctx, response.Locks[0], request.StartVersion)
@@ -47,7 +57,7 @@ func (s *Service) KvCheckSecondaryLocks(
 }
 
 // waitForDecision returns the outcome of the async commit startTS, which has lock on this adapter. The owner of
-// the primary key decides it once, and each other adapter asks that owner once.
+// the primary key decides it in one run for all concurrent requests, and each other adapter asks that owner likewise.
 func (s *Service) waitForDecision(ctx context.Context, lock *kvrpcpb.LockInfo, startTS uint64) (isRolledBack bool, _ error) {
 	primaryKey := lock.PrimaryLock
 	owner, isKnown := s.config.Regions.GetOwnerByKey(primaryKey)
@@ -85,7 +95,7 @@ func (s *Service) decideAsyncCommit(ctx context.Context, primaryKey []byte, star
 	case !primary.Locks[0].UseAsyncCommit:
 		return false, nil
 	}
-	keys, commitTS := slices.SortedFunc(slices.Values(primary.Locks[0].Secondaries), bytes.Compare), primary.Locks[0].MinCommitTs
+	keys, commitTS := primary.Locks[0].Secondaries, primary.Locks[0].MinCommitTs
 	secondaries, err := s.checkLocksInAllRegions(ctx, keys, startTS)
 	if err != nil {
 		return false, err
@@ -125,38 +135,65 @@ func (s *Service) checkPrimaryLock(ctx context.Context, primaryKey []byte, start
 	return s.checkLocksAtOwner(ctx, owner, [][]byte{primaryKey}, startTS)
 }
 
-// checkLocksInAllRegions is checkSecondaryLocks for sorted keys of any regions, with one concurrent request for each
-// region. A missing lock decides the transaction, so it hides the errors of other regions.
+// checkLocksInAllRegions is checkSecondaryLocks for keys of any regions. It first probes all regions
+// concurrently, and then checks those that lack a lock in the order of keys, so it stops at the first missing lock.
 func (s *Service) checkLocksInAllRegions(ctx context.Context, keys [][]byte, startTS uint64) (*kvrpcpb.CheckSecondaryLocksResponse, error) {
-	var mutex sync.Mutex
-	result, hasMissingLock := &kvrpcpb.CheckSecondaryLocksResponse{}, false
-	var checks errgroup.Group
-	checks.SetLimit(regionCheckConcurrency)
+	type regionKeys struct {
+		owner ownership.Owner
+		keys  [][]byte
+		// locks is set if the probe has found all of them.
+		locks []*kvrpcpb.LockInfo
+	}
+	var parts []*regionKeys
 	for len(keys) > 0 {
 		owner, isKnown := s.config.Regions.GetOwnerByKey(keys[0])
 		if !isKnown {
-			return nil, cmp.Or(checks.Wait(), engine.ErrNotOwner)
+			return nil, engine.ErrNotOwner
 		}
 		keyCount := 1
 		for keyCount < len(keys) && owner.Region.Contains(topology.EncodeKey(keys[keyCount])) {
 			keyCount++
 		}
-		regionKeys := keys[:keyCount]
-		keys = keys[keyCount:]
-		checks.Go(func() error {
-			response, err := s.checkLocksAtOwner(ctx, owner, regionKeys, startTS)
-			if err != nil {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			result.Locks, result.CommitTs = append(result.Locks, response.Locks...), max(result.CommitTs, response.CommitTs)
-			hasMissingLock = hasMissingLock || len(response.Locks) == 0
+		parts, keys = append(parts, &regionKeys{owner: owner, keys: keys[:keyCount]}), keys[keyCount:]
+	}
+	var probes errgroup.Group
+	probes.SetLimit(regionProbeConcurrency)
+	for _, part := range parts {
+		probes.Go(func() error {
+			request := &kvrpcpb.CheckSecondaryLocksRequest{Context: buildOwnerContext(part.owner), Keys: part.keys, StartVersion: startTS}
+			request.Context.ResourceGroupTag = []byte(probeTag)
+			response, _ := callOwner(ctx, s, part.owner, s.probeSecondaryLocks, tikvpb.TikvClient.KvCheckSecondaryLocks, request)
+			part.locks = response.GetLocks()
 			return nil
 		})
 	}
-	if err := checks.Wait(); err != nil && !hasMissingLock {
-		return nil, err
+	_ = probes.Wait() // The check that follows a failed probe reports its error.
+	result := &kvrpcpb.CheckSecondaryLocksResponse{}
+	for _, part := range parts {
+		if len(part.locks) == 0 {
+			response, err := s.checkLocksAtOwner(ctx, part.owner, part.keys, startTS)
+			if err != nil || len(response.Locks) == 0 {
+				return response, err
+			}
+			part.locks = response.Locks
+		}
+		result.Locks = append(result.Locks, part.locks...)
 	}
 	return result, nil
+}
+
+// probeSecondaryLocks is checkSecondaryLocks without its writes. A response without locks decides nothing.
+func (s *Service) probeSecondaryLocks(ctx context.Context, request *kvrpcpb.CheckSecondaryLocksRequest) (*kvrpcpb.CheckSecondaryLocksResponse, error) {
+	command := newFinishCommand(request.Context, request.Keys...)
+	command.lockTS = request.StartVersion
+	var response *kvrpcpb.CheckSecondaryLocksResponse
+	if err := s.write(ctx, command, func(batch *txn.Batch) (err error) {
+		if response, err = txn.CheckSecondaryLocks(batch, request); err == nil && len(response.Locks) == 0 {
+			return errLockMissing
+		}
+		return err
+	}); err != nil {
+		response = &kvrpcpb.CheckSecondaryLocksResponse{}
+	}
+	return response, nil
 }

@@ -196,16 +196,18 @@ func TestWriteQueuedPastItsDeadlineIsNotApplied(t *testing.T) {
 	})
 }
 
-// In TiKV a resumed request that fails releases no lock, and so wakes no further waiter.
-func TestFailedGrantWakesNoFurtherWaiter(t *testing.T) {
+// In TiKV a resumed request that fails wakes no further waiter.
+func TestFailedGrantPassesTheLockOnInTheSameCommit(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := []byte("unique")
 		holder := f.prewriteKeys("value", key)
 		first := f.buildLockRequest(key, fairMode)
 		first.Mutations[0].Assertion = kvrpcpb.Assertion_NotExist
 		firstResponse, secondResponse := f.startLockRequest(first), f.startLockRequest(f.buildLockRequest(key, fairMode))
-		f.commitKeys(holder, key)
+		commitCount := f.store.commitCount.Load()
+		commitTS := f.commitKeys(holder, key)
 		require.Nil(t, (<-firstResponse).Errors[0].Locked)
-		require.Equal(t, holder, (<-secondResponse).Errors[0].Locked.GetLockVersion())
+		require.Equal(t, commitTS, (<-secondResponse).Results[0].LockedWithConflictTs)
+		require.Equal(t, commitCount+1, f.store.commitCount.Load())
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 )
 
-// maxDecisionCount bounds the running decisions, and each generation of the finished ones.
+// maxDecisionCount bounds the running decisions.
 const maxDecisionCount = 4096
 
 var errTooManyDecisions = errors.New("too many async commits are being decided")
@@ -30,13 +30,11 @@ type decision struct {
 	err          error
 }
 
-// decisionTable runs each decision once for all the requests that need it. A result never
-// changes, so a request may take one that predates it.
+// decisionTable runs one decision for all concurrent requests that need it. A commit, a rollback
+// and a fallback to two phases are final, so a request may join a run that began before it.
 type decisionTable struct {
 	mutex   sync.Mutex
 	running map[decisionID]*decision
-	// finished holds successful runs, and replaces previous when it has maxDecisionCount entries.
-	finished, previous map[decisionID]*decision
 }
 
 // waitForResult returns the result of decide for id. That runs in tasks, so no caller's timeout ends it.
@@ -59,10 +57,8 @@ func (t *decisionTable) waitForResult(
 func (t *decisionTable) findOrStartRun(tasks *backgroundTasks, id decisionID, decide func(context.Context) (bool, error)) (*decision, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, runs := range []map[decisionID]*decision{t.running, t.finished, t.previous} {
-		if run := runs[id]; run != nil {
-			return run, nil
-		}
+	if run := t.running[id]; run != nil {
+		return run, nil
 	}
 	if len(t.running) >= maxDecisionCount {
 		return nil, errTooManyDecisions
@@ -87,11 +83,5 @@ func (t *decisionTable) finishRun(id decisionID, run *decision) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.running, id)
-	if run.err == nil {
-		if t.finished == nil || len(t.finished) >= maxDecisionCount {
-			t.finished, t.previous = map[decisionID]*decision{}, t.finished
-		}
-		t.finished[id] = run
-	}
 	close(run.done)
 }

@@ -29,8 +29,8 @@ package command
 // # Calls to other adapters
 //
 // KvCheckSecondaryLocks reports the locks of a pessimistic async commit only after its primary key is decided.
-// That key's owner checks each region once, and each other adapter asks the owner once, whatever the number
-// of readers. A divided prewrite and the check of a stale lock also call the primary key's owner.
+// That key's owner checks each region once for all concurrent readers, and each other adapter asks the owner
+// once for all of its own. A divided prewrite and the check of a stale lock also call the primary key's owner.
 //
 // Such a call uses shared connections. If it fails or is silent for 250 ms, it is also sent through a third
 // adapter, and then through the placement leader.

@@ -133,11 +133,15 @@ func TestAsyncResolutionTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "each request decides again", File: "decisions.go", Test: "TestWideAsyncCommitIsDecidedOnce",
-			Original: "t.finished[id] = run", Replacement: "",
+			Original: "run != nil {", Replacement: "run != nil && false {",
 		},
 		{
 			Name: "failed decision is kept", File: "decisions.go", Test: "TestSecondaryCheckReportsNoLockAfterRollbackOvertakesItsCommit",
-			Original: "if run.err == nil {", Replacement: "if true {",
+			Original: "delete(t.running, id)", Replacement: "",
+		},
+		{
+			Name: "probe rolls a missing lock back", File: file, Test: "TestDecisionRollsBackOnlyItsFirstMissingLock",
+			Original: "return errLockMissing", Replacement: "return nil",
 		},
 		{
 			Name: "check of another adapter recurses", File: "owner_calls.go", Test: "TestSecondaryCheckOfAnotherAdapterStartsNoFurtherCheck",

@@ -132,8 +132,6 @@ func TestWideAsyncCommitIsDecidedOnce(t *testing.T) {
 						assert.Empty(t, response.RegionError.GetMessage())
 						assert.Len(t, response.Locks, expectedLockCount)
 					}
-					checkKey(c.keys[1])
-					require.Equal(t, hasAllLocks, c.checkSecondaryLock(t.Context(), c.keys[0], startTS).CommitTs != 0)
 					var readers sync.WaitGroup
 					for range readerCount {
 						for _, key := range c.keys[1:] {
@@ -141,9 +139,10 @@ func TestWideAsyncCommitIsDecidedOnce(t *testing.T) {
 						}
 					}
 					readers.Wait()
-					// The primary key's owner checks the other adapters' regions, and each of them asks it.
-					require.EqualValues(t, regionCount-regionCount/adapterCount+adapterCount-1, c.callCount.Load())
+					// The primary key's owner probes the other adapters' regions and checks a missing lock, and each of them asks it.
+					require.EqualValues(t, regionCount-regionCount/adapterCount+1-expectedLockCount+adapterCount-1, c.callCount.Load())
 					require.Less(t, time.Since(startTime), 10*peerLatency, "the regions were checked one after the other")
+					require.Equal(t, hasAllLocks, c.checkSecondaryLock(t.Context(), c.keys[0], startTS).CommitTs != 0)
 				})
 			})
 		}
@@ -156,8 +155,25 @@ func TestDecisionOutlivesItsFirstRequest(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), peerLatency/2)
 		defer cancel()
 		require.NotNil(t, c.checkSecondaryLock(ctx, c.keys[1], startTS).RegionError)
-		require.Len(t, c.checkSecondaryLock(t.Context(), c.keys[1], startTS).Locks, 1)
+		time.Sleep(time.Second)
+		require.NotZero(t, c.checkSecondaryLock(t.Context(), c.keys[0], startTS).CommitTs)
 		require.EqualValues(t, 2, c.callCount.Load())
+	})
+}
+
+func TestDecisionRollsBackOnlyItsFirstMissingLock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		a := asyncTransaction{fixture: f, keys: buildKeys(4)}
+		for _, key := range a.keys[1:] {
+			f.splitAt(key)
+		}
+		a.startTS = f.allocateTS()
+		a.prewriteKey(0, true)
+		a.prewriteKey(1, true)
+		require.Nil(t, a.rollBackKey(2))
+
+		require.Equal(t, &kvrpcpb.CheckSecondaryLocksResponse{}, a.checkKey(1))
+		require.NotZero(t, a.prewriteKey(3, true))
 	})
 }
 
@@ -165,7 +181,7 @@ func TestDecisionTableIsBounded(t *testing.T) {
 	var table decisionTable
 	var tasks backgroundTasks
 	defer tasks.close()
-	for generation := range uint64(3) {
+	for generation := range uint64(2) {
 		gate := make(chan struct{})
 		decide := func(context.Context) (bool, error) { <-gate; return false, nil }
 		for index := range uint64(maxDecisionCount) {
@@ -176,7 +192,7 @@ func TestDecisionTableIsBounded(t *testing.T) {
 		close(gate)
 		require.ErrorIs(t, err, errTooManyDecisions)
 		tasks.running.Wait()
-		require.LessOrEqual(t, len(table.finished)+len(table.previous), 2*maxDecisionCount)
+		require.Empty(t, table.running)
 	}
 }
 
