@@ -140,8 +140,7 @@ func (p methodProbe) send(ctx context.Context) error {
 			return err
 		}
 		// Rows of a change feed are committed. Only a resolved timestamp claims that no other row exists.
-		if event, isEvent := response.Interface().(*cdcpb.ChangeDataEvent); !isEvent || event.ResolvedTs != nil ||
-			slices.ContainsFunc(event.Events, func(event *cdcpb.Event) bool { return event.GetResolvedTs() != 0 }) {
+		if event, isEvent := response.Interface().(*cdcpb.ChangeDataEvent); !isEvent || strings.Contains(event.String(), "resolved_ts") {
 			return getRefusal(response.Interface())
 		}
 	}
