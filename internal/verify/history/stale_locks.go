@@ -30,10 +30,14 @@ func listStaleLockResolutions(r *round) (resolutions []*command) {
 	add := func(cause *command, request proto.Message) {
 		resolutions = append(resolutions, newInternalCommand(cause, request))
 	}
-	addCheck := func(cause *command, primaryKey []byte, lockTS uint64) {
-		add(cause, &kvrpcpb.CheckTxnStatusRequest{
-			PrimaryKey: primaryKey, LockTs: lockTS, CurrentTs: oracle.GoTimeToTS(lastTime.Add(-staleLockWait)), ResolvingPessimisticLock: true, VerifyIsPrimary: true,
-		})
+	maxCurrentTS := oracle.GoTimeToTS(lastTime.Add(-staleLockWait))
+	addCheck := func(cause *command, primaryKey []byte, lockTS, ttlMillis uint64) {
+		// A check raises max_ts to its current_ts, which the latest one would put above earlier commits of the round.
+		expiryTS := oracle.ComposeTS(oracle.ExtractPhysical(lockTS)+int64(ttlMillis)+1, 0)
+		for _, currentTS := range slices.Compact([]uint64{min(expiryTS, maxCurrentTS), maxCurrentTS}) {
+			add(cause, &kvrpcpb.CheckTxnStatusRequest{
+				PrimaryKey: primaryKey, LockTs: lockTS, CurrentTs: currentTS, ResolvingPessimisticLock: true, VerifyIsPrimary: true})
+		}
 	}
 	waits := map[[3]uint64]time.Duration{}
 	for _, c := range r.commands {
@@ -43,7 +47,7 @@ func listStaleLockResolutions(r *round) (resolutions []*command) {
 				wait = defaultWait
 			}
 			if lastTime.Sub(oracle.GetTimeFromTS(request.StartVersion)) >= staleLockAge {
-				addCheck(c, request.PrimaryLock, request.StartVersion)
+				addCheck(c, request.PrimaryLock, request.StartVersion, request.LockTtl)
 			}
 		}
 		_, startTS, _ := describeRequest(c.request)
@@ -57,7 +61,7 @@ func listStaleLockResolutions(r *round) (resolutions []*command) {
 			if waits[attempts] += wait; waits[attempts] < staleLockWait/2 {
 				continue
 			}
-			if addCheck(c, lock.PrimaryLock, lock.LockVersion); !bytes.Equal(lock.Key, lock.PrimaryLock) {
+			if addCheck(c, lock.PrimaryLock, lock.LockVersion, lock.LockTtl); !bytes.Equal(lock.Key, lock.PrimaryLock) {
 				add(c, &kvrpcpb.PessimisticRollbackRequest{StartVersion: lock.LockVersion, ForUpdateTs: lock.LockForUpdateTs, Keys: [][]byte{lock.Key}})
 			}
 		}

@@ -46,3 +46,25 @@ func TestLockMayVanishOnlyAfterAdaptersOwnCheck(t *testing.T) {
 		require.Equal(t, test.isValid, len(checkLinearizability(r)) == 0, name)
 	}
 }
+
+func TestAdaptersOwnCheckDoesNotRaiseMaxTSToTheEndOfTheRound(t *testing.T) {
+	r, reference := newRound("k"), model.New()
+	r.transactions[oracle.ComposeTS(30_000, 0)] = &transactionRecord{}
+	execute := func(request proto.Message) {
+		callTime := int64(2 * len(r.commands))
+		r.commands = append(r.commands, &command{request: request, response: reference.Execute(request), callTime: callTime, returnTime: callTime + 1})
+	}
+	key, writerTS := []byte("k0"), oracle.ComposeTS(10_000, 0)
+	lockKey := func(startTS uint64) {
+		execute(&kvrpcpb.PessimisticLockRequest{
+			Mutations:   []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_PessimisticLock, Key: key}},
+			PrimaryLock: key, StartVersion: startTS, ForUpdateTs: startTS, LockTtl: 3000, WaitTimeout: -1})
+	}
+	lockKey(10)
+	for range staleLockWait / minCountedWait {
+		lockKey(writerTS)
+	}
+	reference = model.New()
+	execute(&kvrpcpb.PrewriteRequest{Mutations: []*kvrpcpb.Mutation{{Key: key, Value: key}}, PrimaryLock: key, StartVersion: writerTS, TryOnePc: true})
+	require.Empty(t, checkLinearizability(r))
+}
