@@ -33,6 +33,7 @@ package simulation
 //   - A problem in the stored data, which is checked during the faults and after a final crash of all
 //     adapters.
 //   - A panic or a corruption error in a node, even if the client's retry succeeds.
+//   - A store write of an adapter without its fence.
 //   - A hang. Each operation must end within three virtual minutes, and after the faults every region must
 //     move once. The log then has all stacks.
 //
