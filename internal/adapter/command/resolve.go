@@ -63,8 +63,7 @@ func (s *Service) KVPessimisticRollback(
 	ctx context.Context, request *kvrpcpb.PessimisticRollbackRequest,
 ) (*kvrpcpb.PessimisticRollbackResponse, error) {
 	rule := func(batch *txn.Batch, keys [][]byte) (int, error) {
-		txn.PessimisticRollback(batch, request, keys)
-		return len(keys), nil
+		return txn.RollBackPessimisticSteps(batch, request, keys), nil
 	}
 	err := s.runResolverRequest(request.StartVersion, func() error {
 		if len(request.Keys) > 0 {

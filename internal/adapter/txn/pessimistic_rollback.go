@@ -24,6 +24,21 @@ func PessimisticRollback(b *Batch, request *kvrpcpb.PessimisticRollbackRequest, 
 	}
 }
 
+// RollBackPessimisticSteps is PessimisticRollback for a prefix of keys, and returns its length. The entry limit
+// applies to each of TiKV's steps, so the batch takes further steps only while all its writes are small.
+func RollBackPessimisticSteps(b *Batch, request *kvrpcpb.PessimisticRollbackRequest, keys [][]byte) (keyCount int) {
+	keyCount, byteCount := len(keys), 0
+	for index, key := range keys {
+		// A shared set is written again whole.
+		if byteCount += len(key); byteCount >= sweepBatchBytes/2 || isShared(b.getLock(key)) {
+			keyCount = min(len(keys), max(index-index%StepKeyCount, StepKeyCount))
+			break
+		}
+	}
+	PessimisticRollback(b, request, keys[:keyCount])
+	return keyCount
+}
+
 // IsPessimisticRollbackTarget reports whether the request removes lock or one of
 // its members.
 func IsPessimisticRollbackTarget(request *kvrpcpb.PessimisticRollbackRequest, lock *mvcc.Lock) bool {
