@@ -135,7 +135,7 @@ func (m *Migration) checkNoComparisonPending(ctx context.Context) error {
 func (m *Migration) checkRepairAllowed(ctx context.Context, stored state) error {
 	previous, err := m.source.readState(ctx)
 	switch {
-	case err != nil || previous.SourceID != m.target.id || previous.Deferred == nil || stored.IsCutOver && stored.Generation > previous.Generation:
+	case err != nil || previous.SourceID != m.target.id || previous.Deferred == nil || stored.IsCutOver && !stored.IsResumable && stored.Generation > previous.Generation:
 		return err
 	case previous.Deferred.HasFailed:
 		return fmt.Errorf("a repair would discard the rows that only --to-pd has: %w", ErrDeferredComparisonFailed)

@@ -78,6 +78,10 @@ func TestFailedDeferredComparisonKeepsTheWayBack(t *testing.T) {
 		_, err = backward.CutOver(t.Context(), CutOverOptions{DefersCompare: true})
 		require.NoError(t, err)
 		require.Equal(t, expected, source.readAll())
+		// A repetition that compares finds the known difference.
+		_, err = backward.CutOver(t.Context(), CutOverOptions{})
+		require.ErrorIs(t, err, ErrClustersDiffer)
+		_ = requireCopyError(t, backward, true, ErrDeferredComparisonFailed)
 		require.EqualValues(t, 30, requireCopy(t, m, true).KeyCount)
 		require.Equal(t, expected, target.readAll())
 	})
