@@ -29,11 +29,11 @@ func TestFailedStartKeepsTheStoredSettings(t *testing.T) {
 	require.NotContains(t, argv, "--ca-path")
 }
 
-// It is not parallel, because its stored ports are free between two starts.
 func TestFailedStartStoresNoStoreFlags(t *testing.T) {
-	directory := t.TempDir()
+	t.Parallel()
+	directory, basePort := t.TempDir(), launchertest.ReservePorts(t, launcher.ClusterPortCount)
 	failStart := func(config launcher.Config, failingRole string) {
-		config.DataDirectory, config.Binary, config.BasePort = directory, launchertest.Binary, launcher.AnyBasePort
+		config.DataDirectory, config.Binary, config.BasePort = directory, launchertest.Binary, basePort
 		config.ExtraFlags = map[string][]string{failingRole: {"--unknown-flag"}}
 		_, err := launcher.Start(t.Context(), config)
 		require.ErrorContains(t, err, "unknown flag")
@@ -53,12 +53,12 @@ func TestFailedStartStoresNoStoreFlags(t *testing.T) {
 
 func TestInterruptedFirstStartKeepsItsStoreFlags(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
+	directory, basePort := t.TempDir(), launchertest.ReservePorts(t, launcher.ClusterPortCount)
 	interrupted, cancel := context.WithCancel(t.Context())
 	cancel()
 	// The nodes exit before they open a store.
 	getPlacementArgv := func(ctx context.Context, config launcher.Config) (argv string) {
-		config.DataDirectory, config.Binary, config.BasePort = directory, launchertest.Binary, launcher.AnyBasePort
+		config.DataDirectory, config.Binary, config.BasePort = directory, launchertest.Binary, basePort
 		config.EditNode = func(node *launcher.NodeInfo) {
 			if node.Argv = append(node.Argv, "--unknown-flag"); node.Role == launcher.RolePlacement {
 				argv = strings.Join(node.Argv, " ")

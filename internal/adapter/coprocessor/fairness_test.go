@@ -43,9 +43,12 @@ func TestShorterQueryIsNotOvertakenByLaterWideScans(t *testing.T) {
 
 func TestQueryWithFullReadAheadIsNotOvertakenByLaterWideScans(t *testing.T) {
 	// In order of arrival, at most one scan of each client would finish first.
+	// Some orders of goroutines hide the bug, so one trial does not show that it is gone.
 	var violation error
-	if count := countOvertakingScans(t, 8); count > 2*wideClientCount {
-		violation = fmt.Errorf("%d scans of %d clients finished while the query waited", count, wideClientCount)
+	for trial := 0; trial < 50 && violation == nil; trial++ {
+		if count := countOvertakingScans(t, 8); count > 2*wideClientCount {
+			violation = fmt.Errorf("%d scans of %d clients finished while the query waited", count, wideClientCount)
+		}
 	}
 	knownbug.Expect(t, "Scans of wide rows overtake each other", violation)
 }

@@ -37,6 +37,15 @@ func TestShutdownOnADistantStoreHandsOverACheckpointBacklog(t *testing.T) {
 }
 
 func TestShutdownOnADistantStoreHandsOverBesideTopologyChanges(t *testing.T) {
+	// The jitter of a retry can let one hand-over pass.
+	var violation error
+	for trial := 0; trial < 20 && violation == nil; trial++ {
+		violation = shutDownBesideTopologyChanges(t)
+	}
+	knownbug.Expect(t, "a hand-over on a distant store can time out", violation)
+}
+
+func shutDownBesideTopologyChanges(t *testing.T) (err error) {
 	ownershiptest.Run(t, distantStoreOptions, func(t *testing.T, c *ownershiptest.Cluster) {
 		c.Put("a", "1")
 		var changes sync.WaitGroup
@@ -51,6 +60,7 @@ func TestShutdownOnADistantStoreHandsOverBesideTopologyChanges(t *testing.T) {
 				}
 			}
 		})
-		knownbug.Expect(t, "a hand-over on a distant store can time out", c.GetOwner("a").Shutdown(ctx))
+		err = c.GetOwner("a").Shutdown(ctx)
 	})
+	return err
 }

@@ -5,7 +5,9 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"net"
 	"os"
+	"syscall"
 )
 
 // readEphemeralPortRange returns IANA's range on systems other than Linux.
@@ -32,15 +34,36 @@ func listBasePorts(firstEphemeralPort, lastEphemeralPort int) []int {
 	return append(disjoint, overlapping...)
 }
 
-// ReservePorts returns the first of portCount free consecutive ports, which must be fewer than 500. No
-// cluster and no other caller takes them until reservation is closed.
+// heldPort is a listener that accepts nothing.
+type heldPort struct{ *net.TCPListener }
+
+func holdPort(address string) (io.Closer, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return heldPort{listener.(*net.TCPListener)}, nil
+}
+
+// Close frees the port at once, although a child process between fork and exec shares the socket.
+func (p heldPort) Close() error {
+	if socket, err := p.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	}
+	return p.TCPListener.Close()
+}
+
+// ReservePorts returns the first port of a free block, if possible outside the ephemeral ports: an outgoing
+// connection can take one of those while its node is down. It checks the first portCount ports, at most
+// ClusterPortCount. Until reservation is closed, no other caller and no cluster with AnyBasePort takes the block.
 func ReservePorts(portCount int) (basePort int, reservation io.Closer, err error) {
-	offsets := make([]int, portCount)
-	for index := range offsets {
-		offsets[index] = index
+	// A running cluster holds the last port, and a reservation the one before it.
+	offsets := []int{portBlockSize - 1}
+	for offset := range portCount {
+		offsets = append(offsets, offset)
 	}
 	for _, basePort = range listBasePorts(readEphemeralPortRange()) {
-		if reservation, err = (layout{BasePort: basePort}).reserveOffsets(offsets); err == nil {
+		if reservation, err = (layout{BasePort: basePort}).reserveOffsets(portBlockSize-2, offsets); err == nil {
 			break
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,7 +54,7 @@ type Cluster struct {
 
 	layout      layout
 	directory   *datadir.Directory
-	reservation net.Listener
+	reservation io.Closer
 	stopOnce    sync.Once
 }
 
@@ -107,11 +107,13 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("TLS settings in %s: %w", filepath.Join(config.DataDirectory, layoutFileName), err)
 	}
 	if c.layout.BasePort == AnyBasePort {
-		c.reservation, err = c.layout.reserveAnyPorts()
-	} else {
-		c.reservation, err = c.layout.reservePorts()
+		var block io.Closer
+		if c.layout.BasePort, block, err = ReservePorts(ClusterPortCount); err != nil {
+			return err
+		}
+		defer block.Close()
 	}
-	if err != nil {
+	if c.reservation, err = c.layout.reservePorts(); err != nil {
 		return err
 	}
 	previous, err := readLayout(config.DataDirectory)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math"
@@ -33,6 +34,8 @@ const (
 	DefaultBasePort = 2379
 	// AnyBasePort selects a free block of ports.
 	AnyBasePort = -1
+	// ClusterPortCount covers the ports of the largest cluster.
+	ClusterPortCount = 450
 
 	portBlockSize  = 500
 	replicaCount   = 3
@@ -217,21 +220,22 @@ func getNodeName(role string, index int) string { return fmt.Sprintf("%s-%d", ro
 
 // reservePorts checks that every port of the layout is free, and holds the last
 // port of the block so that no other launcher takes the block while nodes are down.
-func (l layout) reservePorts() (net.Listener, error) {
+func (l layout) reservePorts() (io.Closer, error) {
 	offsets := []int{peerPortOffset, peerPortOffset + 1, peerPortOffset + 2}
 	for role, settings := range roleSettings {
 		for i := range l.getNodeCount(role) {
 			offsets = append(offsets, settings.portOffset+i, settings.portOffset+settings.maxCount+i)
 		}
 	}
-	return l.reserveOffsets(offsets)
+	return l.reserveOffsets(portBlockSize-1, offsets)
 }
 
-func (l layout) reserveOffsets(offsets []int) (net.Listener, error) {
-	reservation, err := net.Listen("tcp", l.getAddress(portBlockSize-1))
+// reserveOffsets listens on the port at heldOffset, if those at offsets are free too.
+func (l layout) reserveOffsets(heldOffset int, offsets []int) (io.Closer, error) {
+	reservation, err := holdPort(l.getAddress(heldOffset))
 	for i := 0; err == nil && i < len(offsets); i++ {
-		var probe net.Listener
-		if probe, err = net.Listen("tcp", l.getAddress(offsets[i])); err == nil {
+		var probe io.Closer
+		if probe, err = holdPort(l.getAddress(offsets[i])); err == nil {
 			_ = probe.Close()
 		} else {
 			_ = reservation.Close()
@@ -241,17 +245,6 @@ func (l layout) reserveOffsets(offsets []int) (net.Listener, error) {
 		return nil, fmt.Errorf("the cluster needs ports %d to %d (--base-port): %w", l.BasePort, l.BasePort+portBlockSize-1, err)
 	}
 	return reservation, nil
-}
-
-// reserveAnyPorts sets l.BasePort to a free block, if possible outside the ephemeral ports:
-// an outgoing connection can take one of those while its node is down.
-func (l *layout) reserveAnyPorts() (reservation net.Listener, err error) {
-	for _, l.BasePort = range listBasePorts(readEphemeralPortRange()) {
-		if reservation, err = l.reservePorts(); err == nil {
-			break
-		}
-	}
-	return reservation, err
 }
 
 // getMaxProcs divides the cores among the nodes. A Go process with far more

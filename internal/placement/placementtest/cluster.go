@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/placement"
 	_ "github.com/parvane/kvbridge/internal/placement/etcdmember/etcdtest" // Shrinks etcd's log segments.
 	"github.com/parvane/kvbridge/internal/placement/routing"
@@ -52,7 +53,7 @@ func Start(t testing.TB, db kv.DB, options Options) *Cluster {
 	c := &Cluster{t: t, db: db, options: options, directory: t.TempDir(), nodes: make([]*placement.Node, count)}
 	for index := range count {
 		c.names = append(c.names, fmt.Sprintf("placement-%d", index))
-		c.addresses = append(c.addresses, freeAddress)
+		c.addresses = append(c.addresses, transporttest.ReserveAddress(t))
 	}
 	t.Cleanup(func() {
 		for index := range c.nodes {
@@ -89,7 +90,7 @@ func (c *Cluster) Restart(index int) {
 		DB: c.db, Security: c.options.Security, Routing: c.options.Routing,
 	}
 	var err error
-	// An outgoing connection may briefly hold the port that the member had.
+	// A child process between fork and exec can briefly hold the member's previous listener.
 	require.Eventually(c.t, func() bool {
 		config.Listener, err = config.Security.Listen(c.addresses[index])
 		return err == nil

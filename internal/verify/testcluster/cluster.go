@@ -12,6 +12,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/adapter/engine"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
@@ -110,7 +111,7 @@ func (c *Cluster) FindOwner(key []byte) (ownerIndex int) {
 // AddAdapter starts another adapter and returns its index.
 func (c *Cluster) AddAdapter() int {
 	c.t.Helper()
-	c.addresses, c.adapters = append(c.addresses, "127.0.0.1:0"), append(c.adapters, nil)
+	c.addresses, c.adapters = append(c.addresses, transporttest.ReserveAddress(c.t)), append(c.adapters, nil)
 	c.RestartAdapter(len(c.adapters) - 1)
 	return len(c.adapters) - 1
 }
@@ -124,7 +125,7 @@ func (c *Cluster) RestartAdapter(index int) {
 	}
 	config.Engine.CacheBytes = min(config.Engine.CacheBytes, testCacheBytes)
 	var err error
-	// An outgoing connection may briefly hold the port that the adapter had.
+	// A child process between fork and exec can briefly hold the adapter's previous listener.
 	require.Eventually(c.t, func() bool {
 		config.Listener, err = config.Security.Listen(c.addresses[index])
 		return err == nil

@@ -43,10 +43,14 @@ func Start(t testing.TB, config launcher.Config) *launcher.Cluster {
 	t.Helper()
 	config.Binary = cmp.Or(config.Binary, Binary)
 	require.NotEmpty(t, config.Binary, "TestMain must call clustertest.Main")
-	config.BasePort = cmp.Or(config.BasePort, launcher.AnyBasePort)
 	if config.DataDirectory == "" {
 		config.DataDirectory = t.TempDir()
 	}
+	if entries, _ := os.ReadDir(config.DataDirectory); config.BasePort == 0 && len(entries) == 0 {
+		// The test keeps the ports while the cluster is stopped.
+		config.BasePort = ReservePorts(t, launcher.ClusterPortCount)
+	}
+	config.BasePort = cmp.Or(config.BasePort, launcher.AnyBasePort)
 	c, err := launcher.Start(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
