@@ -139,6 +139,9 @@ func (b *Batch) put(key, value []byte) {
 // addChunks stores data in new chunks of key.
 func (b *Batch) addChunks(keyspace Keyspace, key, data []byte) Value {
 	value := Value{length: len(data), chunks: b.Format.NewChunkID(), chunkBytes: min(maxChunkBytes, b.Format.Limits.ValueBytes)}
+	if b.Format.Version >= FormatVersion4 {
+		value.checksum = extendChecksum(0, data)
+	}
 	prefix := makeChunkPrefix(keyspace, key, value.chunks)
 	index := 0
 	for chunk := range slices.Chunk(data, value.chunkBytes) {

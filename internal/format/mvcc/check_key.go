@@ -16,6 +16,8 @@ type storedKey struct {
 	history   []*Record
 	// chunkLengths holds the lengths of the chunks under each chunk prefix.
 	chunkLengths map[string][]int
+	// chunkChecksums holds the checksum of their content.
+	chunkChecksums map[string]uint32
 }
 
 func (k *storedKey) addPair(store StoreReader, pair kv.Pair, suffix []byte) error {
@@ -54,9 +56,10 @@ func (k *storedKey) addPair(store StoreReader, pair kv.Pair, suffix []byte) erro
 			return fmt.Errorf("%w: chunk %d is missing", ErrCorrupt, len(lengths))
 		}
 		if k.chunkLengths == nil {
-			k.chunkLengths = map[string][]int{}
+			k.chunkLengths, k.chunkChecksums = map[string][]int{}, map[string]uint32{}
 		}
 		k.chunkLengths[string(prefix)] = append(lengths, len(pair.Value))
+		k.chunkChecksums[string(prefix)] = extendChecksum(k.chunkChecksums[string(prefix)], pair.Value)
 		return nil
 	}
 }
@@ -144,6 +147,8 @@ func (c *checker) checkChunks(key *storedKey) {
 		}
 		if !isComplete {
 			c.addProblem(key.state.Key, "value %v of %d bytes is incomplete or has two owners", value.chunks, value.length)
+		} else if value.checksum != 0 && key.chunkChecksums[prefix] != value.checksum {
+			c.addProblem(key.state.Key, "value %v of %d bytes does not match its checksum", value.chunks, value.length)
 		}
 	}
 	for prefix, lengths := range key.chunkLengths {

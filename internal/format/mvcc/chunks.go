@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -9,6 +10,13 @@ import (
 
 // chunkReadBytes bounds the chunk bytes that one store read asks for.
 const chunkReadBytes = 2 << 20
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// extendChecksum returns the checksum of content after chunk is appended to it. That of no content is 0.
+func extendChecksum(checksum uint32, chunk []byte) uint32 {
+	return crc32.Update(checksum, checksumTable, chunk)
+}
 
 // ValueLimiter is implemented by a StoreReader that bounds the memory of values.
 type ValueLimiter interface {
@@ -113,6 +121,9 @@ func (l *chunkLoader) flush() error {
 		return err
 	}
 	for _, pending := range l.pending {
+		if value := pending.value; value.checksum != 0 && extendChecksum(0, pending.data) != value.checksum {
+			return fmt.Errorf("%w: value %v of %d bytes does not match its checksum", ErrCorrupt, value.chunks, value.length)
+		}
 		pending.value.data = pending.data
 	}
 	l.pending = l.pending[:0]

@@ -10,6 +10,9 @@ import (
 // maxValueBytes bounds the length that a decoder accepts for a chunked value.
 const maxValueBytes = 1 << 31
 
+// checksumShift places a value's checksum above its chunk length, in one integer.
+const checksumShift = 32
+
 func appendValue(buffer []byte, value Value) []byte {
 	if !value.isChunked() {
 		return append(binary.AppendUvarint(buffer, uint64(value.length)<<1), value.data...)
@@ -21,7 +24,7 @@ func appendValue(buffer []byte, value Value) []byte {
 		// No value has the chunk length 0.
 		buffer = binaryreader.AppendPrefixed(append(buffer, 0), value.excerpt)
 	}
-	return binary.AppendUvarint(buffer, uint64(value.chunkBytes))
+	return binary.AppendUvarint(buffer, uint64(value.checksum)<<checksumShift|uint64(value.chunkBytes))
 }
 
 func (d *decoder) readValue() Value {
@@ -38,11 +41,12 @@ func (d *decoder) readValue() Value {
 			d.Fail()
 		}
 	}
+	checksum, chunkBytes := uint32(chunkBytes>>checksumShift), chunkBytes&(1<<checksumShift-1)
 	if id.Sequence == 0 || length == 0 || length > maxValueBytes || chunkBytes == 0 || chunkBytes > maxValueBytes {
 		d.Fail()
 		return Value{}
 	}
-	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes), excerpt: excerpt}
+	return Value{length: int(length), chunks: id, chunkBytes: int(chunkBytes), checksum: checksum, excerpt: excerpt}
 }
 
 // appendLastChange appends nothing for an unknown reference.

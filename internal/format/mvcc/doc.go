@@ -62,7 +62,8 @@
 // Integers are unsigned varints unless a size is given.
 //
 //   - Value: Length × 2, then the bytes; or length × 2 + 1, then incarnation, sequence number, optionally a
-//     zero and the length-prefixed excerpt, and chunk length.
+//     zero and the length-prefixed excerpt, and chunk length. From format 4, the CRC-32C of the content × 2^32
+//     is added to that length.
 //   - Record: Flags; commit timestamp (8 bytes); commit minus start timestamp; transaction source and last
 //     change, if flagged; Value, for a Put or if flagged as carrying its key.
 //   - Head: Flags; upper bounds of the history's and the rollbacks' timestamps (8 bytes each, if flagged);

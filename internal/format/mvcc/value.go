@@ -21,6 +21,8 @@ type Value struct {
 	chunks ChunkID
 	// chunkBytes is the length of every chunk but the last.
 	chunkBytes int
+	// checksum is the CRC-32C of chunked content from format 4. The value 0 verifies nothing.
+	checksum uint32
 	// excerpt is stored with the handle of a chunked row from format 3, and can be nil.
 	excerpt rowv2.Excerpt
 }
