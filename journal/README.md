@@ -46,6 +46,7 @@ A new entry needs one line here, under its subject.
 - [Hot account](hot-account-on-foundationdb.md): without witnesses, FoundationDB gave 30 hand-overs a second where 2,000 waiters need 40.
 - [Lock expiry after an outage](lock-expiry-after-outage.md): rollbacks wait after an outage, so that live transactions keep their locks.
 - [The expiry watermark](expiry-watermark.md): one timestamp that stops in an outage and never jumps replaces eight rules for that wait.
+- [Delayed transactions](delayed-transactions.md): each adapter lists the transactions that it delays, whatever they wait for, and only those do not expire.
 
 ## Reads and queries
 
