@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/ops/restore/backupfile/backupfiletest"
 	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 var pendingCopy = kv.Pair{Key: []byte(connect.PendingCopyKey), Value: []byte("\x01{}")}
@@ -70,6 +72,16 @@ func writeLastRange(keys kv.Range) func(*backupDirectory) {
 		d.writeRangeFile(rangeName, keys)
 		d.writeManifest(snapshotName, map[string]kv.Range{firstRangeName: firstKeys, rangeName: keys})
 	}
+}
+
+func TestLogCutAfterItsLastRenewalIsRefused(t *testing.T) {
+	d := newBackupDirectory(t)
+	d.writeLog(middleLog, listCommits(20, 28)...)
+	var violation error
+	if d.recordFiles() == nil {
+		violation = errors.New("the backup was recorded without the commit at version 29")
+	}
+	knownbug.Expect(t, "a mutation log that is cut between two commits before its checksum is recorded", violation)
 }
 
 func TestVersionBeforeAMissingLogIsRestorable(t *testing.T) {
