@@ -14,6 +14,7 @@ A new entry needs one line here, under its subject.
 - [Store identity](store-identity.md): evidence from outside the data detects a copy or a rollback of the store.
 - [Restores need proof](restore-needs-proof.md): `restore` and `promote-standby` tie the data to one completed run, in place of inference from FoundationDB's records.
 - [Point-in-time restore](point-in-time-restore.md): a checksum for each file of a backup, and a flashback from the first version whose safe timestamp has passed the target.
+- [A restore decodes the backup](restore-decodes-the-backup.md): the files' structure and placement's numbered lease renewals show damage that precedes the checksums.
 - [Undetectable restores](restores-that-look-like-a-restart.md): why a rollback of all disks equals a restart.
 - [SST codec](sst-codec.md): our own reader and writer of TiKV's backup and import files, because Pebble's crash TiKV. It drops the `gc_fence` that hides a restored row.
 - [Import](import.md): one peer stages a file as sorted runs, and the owner attaches them behind a gate over their span. With the races and the speed beside TiKV.
