@@ -86,8 +86,8 @@ package engine
 //
 // The first resolution that meets 256 locks of other transactions there starts one scan of all locks, which
 // all resolutions share. It yields an index from each transaction to blocks of about eight adjacent locks, and
-// later writes add their keys to it. A resolution reads only those. The indexes of an adapter take at most an
-// eighth of --lock-table-mib, and about 15 bytes a lock if transactions alternate key by key. Beyond that their
+// later writes add their keys to it. A resolution reads only those, and a repeated one only the keys that are
+// still locked. The indexes of an adapter take an eighth of --lock-table-mib in addition. Beyond that their
 // blocks grow, and resolutions read more locks of others. An index is freed a minute after its last use.
 //
 // # Garbage collection

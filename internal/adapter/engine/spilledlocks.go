@@ -1,10 +1,16 @@
 package engine
 
 import (
+	"bytes"
+	"context"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
+	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -17,6 +23,11 @@ const (
 	maxSkippedLockCount = tables.DefaultPageRows
 	// lockIndexIdleTimeout is the time after its last use at which an index is freed.
 	lockIndexIdleTimeout = time.Minute
+	// An index is built by up to maxLockScanCount concurrent scans, each of at least about minLockScanBytes.
+	maxLockScanCount = 8
+	minLockScanBytes = 1 << 20
+	// maxLockQueryCount bounds the spans that the searches of one range read at a time, since they precede the window of bulk commands.
+	maxLockQueryCount = 256
 )
 
 type lockVisitor = func(key []byte, lock *mvcc.Lock) bool
@@ -28,13 +39,14 @@ func (s *snapshot) scanStoredLocks(span mvcc.Span, transactions []uint64, visit 
 	if canUseIndex && s.region.hasLockIndex(transactions) {
 		indexThreshold = 0
 	}
-	it := s.newLockIterator(span, 0)
+	it, unvisited := s.newLockIterator(span, 0), span
 	for skippedCount := 0; ; {
 		if canUseIndex && skippedCount == indexThreshold {
-			if search, err := s.searchLockIndex(transactions); err != nil {
+			isCovered, err := s.scanIndexedLocks(span, transactions, func(key []byte, lock *mvcc.Lock) bool {
+				return !unvisited.Contains(key) || visit(key, lock)
+			})
+			if isCovered || err != nil {
 				return err
-			} else if search != nil {
-				return s.scanLockSpans(search.ListSpans(span), transactions, visit)
 			}
 			canUseIndex = false
 		}
@@ -47,7 +59,7 @@ func (s *snapshot) scanStoredLocks(span mvcc.Span, transactions []uint64, visit 
 				return nil
 			}
 		} else if skippedCount++; skippedCount == indexThreshold {
-			span.Start = kv.KeyAfter(row.Key)
+			unvisited.Start = kv.KeyAfter(row.Key)
 		}
 	}
 }
@@ -64,25 +76,52 @@ func (r *Range) hasLockIndex(transactions []uint64) bool {
 	return r.locks.Index != nil && r.locks.Index.Covers(transactions)
 }
 
-// searchLockIndex waits for at most one scan. It returns nil if the table is not spilled,
-// or if the transactions have locked too many keys during that scan.
-func (s *snapshot) searchLockIndex(transactions []uint64) (*locktable.Search, error) {
+// scanIndexedLocks is scanStoredLocks with the index, for which it waits. isCovered is false
+// if the table is not spilled, or if the transactions have locked too many keys during that wait.
+func (s *snapshot) scanIndexedLocks(span mvcc.Span, transactions []uint64, visit lockVisitor) (isCovered bool, err error) {
 	r := s.region
 	index, err := r.ensureLockIndex(transactions)
 	if index == nil {
-		return nil, err
+		return false, err
 	}
 	if err := s.store.WaitFor(&index.Built); err != nil {
-		return nil, err
+		return false, err
 	} else if err := index.Built.Err(); err != nil {
-		return nil, err
+		return false, err
 	}
+	search, err := r.makeLockSearch(index, transactions)
+	if search == nil {
+		return false, err
+	}
+	var foundKeys [][]byte
+	isComplete := len(transactions) == 1 && span.Covers(r.bounds.GetSpan(mvcc.Transactional))
+	err = s.scanLockSpans(index, search.ListSpans(span), func(key []byte, lock *mvcc.Lock) bool {
+		if !locktable.BelongsToAny(lock, transactions) {
+			return true
+		}
+		shouldContinue := visit(key, lock)
+		if isComplete = isComplete && shouldContinue && len(foundKeys) < locktable.MaxIndexedKeyCount; isComplete {
+			foundKeys = append(foundKeys, bytes.Clone(key))
+		}
+		return shouldContinue
+	})
+	if isComplete && err == nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		index.SetFoundKeys(transactions[0], foundKeys)
+	}
+	return true, err
+}
+
+// makeLockSearch returns nil if index does not cover the transactions.
+func (r *Range) makeLockSearch(index *locktable.Index, transactions []uint64) (*locktable.Search, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if index.LastUseTime = time.Now(); !index.Covers(transactions) {
-		return nil, nil
+	if err := r.checkOpen(); err != nil || !index.Covers(transactions) {
+		return nil, err
 	}
-	return index.MakeSearch(transactions), r.checkOpen()
+	index.LastUseTime = time.Now()
+	return index.MakeSearch(transactions), nil
 }
 
 // ensureLockIndex starts an index unless one is being built or covers the transactions.
@@ -94,21 +133,57 @@ func (r *Range) ensureLockIndex(transactions []uint64) (*locktable.Index, error)
 	}
 	if index := r.locks.Index; index == nil || index.Built.IsResolved() && !index.Covers(transactions) {
 		r.locks.StartIndex()
+		r.locks.Index.Queries = semaphore.NewWeighted(maxLockQueryCount)
 		go r.buildLockIndex(r.locks.Index)
 	}
 	return r.locks.Index, nil
 }
 
 // buildLockIndex runs apart from the request that has started it, since all searches wait for it. A write reaches
-// the overlay or the tables before publishLocks, so the scan finds each lock that index.AddLock does not get.
+// the overlay or the tables before publishLocks, so the scan finds each lock that index.ChangeLock does not get.
 func (r *Range) buildLockIndex(index *locktable.Index) {
+	spans := r.divideLocks()
+	parts := make([]*locktable.Blocks, len(spans))
+	scans, ctx := errgroup.WithContext(r.engine.store.Lifetime)
+	for position, span := range spans {
+		scans.Go(func() (err error) {
+			parts[position], err = r.scanLockBlocks(ctx, span)
+			return err
+		})
+	}
+	err := scans.Wait()
+	r.mutex.Lock()
+	index.Finish(parts)
+	if index.LastUseTime = time.Now(); err != nil && r.locks.Index == index {
+		r.locks.ReleaseIndex()
+	}
+	r.mutex.Unlock()
+	index.Built.Resolve(err)
+}
+
+// divideLocks returns up to maxLockScanCount spans that cover the range. A single scan would wait for one reply of the store at a time.
+func (r *Range) divideLocks() (spans []mvcc.Span) {
+	store, rest := r.engine.store, r.bounds.GetSpan(mvcc.Transactional)
+	// After an error, one span is as correct.
+	points, _ := store.DB.GetSplitPoints(store.GetReadContext(), mvcc.LockRange(rest), minLockScanBytes)
+	step := len(points)/maxLockScanCount + 1
+	for position := step - 1; position < len(points); position += step {
+		if key := mvcc.UserKey(points[position]); rest.Contains(key) && !bytes.Equal(key, rest.Start) {
+			spans, rest.Start = append(spans, mvcc.Span{Start: rest.Start, End: key}), key
+		}
+	}
+	return append(spans, rest)
+}
+
+// scanLockBlocks returns blocks also with an error.
+func (r *Range) scanLockBlocks(ctx context.Context, span mvcc.Span) (blocks *locktable.Blocks, err error) {
 	budget := &r.engine.lockBudget
-	blocks := locktable.NewBlocks(budget)
-	err := r.Read(r.engine.store.Lifetime, ReadOptions{KeepMaxTS: true}, func(view mvcc.Snapshot) (closeErr error) {
+	blocks = locktable.NewBlocks(budget)
+	err = r.Read(ctx, ReadOptions{KeepMaxTS: true}, func(view mvcc.Snapshot) (closeErr error) {
 		blocks.Release()
 		blocks = locktable.NewBlocks(budget)
 		lockCount := 0
-		if err := view.ScanLocks(mvcc.ScanLocksOptions{}, func(key []byte, lock *mvcc.Lock) bool {
+		if err := view.ScanLocks(mvcc.ScanLocksOptions{Start: span.Start, End: span.End}, func(key []byte, lock *mvcc.Lock) bool {
 			blocks.Add(key, lock)
 			if lockCount++; lockCount%maxPageRows == 0 {
 				closeErr = r.verifyOpen()
@@ -119,13 +194,7 @@ func (r *Range) buildLockIndex(index *locktable.Index) {
 		}
 		return closeErr
 	})
-	r.mutex.Lock()
-	index.Finish(blocks)
-	if index.LastUseTime = time.Now(); err != nil && r.locks.Index == index {
-		r.locks.ReleaseIndex()
-	}
-	r.mutex.Unlock()
-	index.Built.Resolve(err)
+	return blocks, err
 }
 
 // releaseIdleLockIndex requires r.mutex.
@@ -135,17 +204,21 @@ func (r *Range) releaseIdleLockIndex() {
 	}
 }
 
-// scanLockSpans calls visit for the locks of the transactions in the ascending spans.
-func (s *snapshot) scanLockSpans(spans []locktable.LockSpan, transactions []uint64, visit lockVisitor) error {
+// scanLockSpans calls visit for the locks in the ascending spans.
+func (s *snapshot) scanLockSpans(index *locktable.Index, spans []locktable.LockSpan, visit lockVisitor) error {
 	for len(spans) > 0 {
-		iterators, err := s.loadLockSpans(spans)
-		if err != nil {
+		batch := spans[:min(len(spans), maxLockQueryCount)]
+		if err := acquireQueries(s.store.Context(), index, len(batch)); err != nil {
+			return err
+		}
+		iterators, err := s.loadLockSpans(batch)
+		if index.Queries.Release(int64(len(batch))); err != nil {
 			return err
 		}
 		for _, it := range iterators {
 			row, err := it.Next()
 			for ; row != nil; row, err = it.Next() {
-				if locktable.BelongsToAny(row.Lock, transactions) && !visit(row.Key, row.Lock) {
+				if !visit(row.Key, row.Lock) {
 					return nil
 				}
 			}
@@ -158,9 +231,17 @@ func (s *snapshot) scanLockSpans(spans []locktable.LockSpan, transactions []uint
 	return nil
 }
 
+func acquireQueries(ctx context.Context, index *locktable.Index, queryCount int) error {
+	if index.Queries.TryAcquire(int64(queryCount)) {
+		return nil
+	}
+	defer scheduler.BeginWait(ctx, scheduler.WaitStoreRead).End()
+	scheduler.Detach(ctx)
+	return index.Queries.Acquire(ctx, int64(queryCount))
+}
+
 // loadLockSpans returns the iterators of a prefix of spans, whose first pages it has read in one batch.
 func (s *snapshot) loadLockSpans(spans []locktable.LockSpan) (iterators []*iterator, err error) {
-	spans = spans[:min(len(spans), maxBatchScans)]
 	pages, unread := make([]page, len(spans)), make([]*tables.Page, 0, len(spans))
 	for rowCount, isDetached := 0, false; len(iterators) < len(spans) && rowCount < maxBatchRows; {
 		span, p := spans[len(iterators)], &pages[len(iterators)]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,9 +44,10 @@ type spilledRange struct {
 }
 
 func startSpilledRange(t *testing.T) *spilledRange {
-	counter, config := &lockCountingStore{DB: memkv.New()}, newTestConfig()
-	config.LockTableBytes = 0
-	return &spilledRange{owner: startOwner(t, counter, config), counter: counter, keys: map[uint64][][]byte{}}
+	counter := &lockCountingStore{DB: memkv.New()}
+	r := &spilledRange{owner: startOwner(t, counter, newTestConfig()), counter: counter, keys: map[uint64][][]byte{}}
+	r.locks.Spill()
+	return r
 }
 
 // addLocks locks keyCount keys after prefix, which must be above the earlier keys of their transactions.
@@ -113,6 +115,36 @@ func TestSearchOfSpilledLocksCostsTheTransactionsOwn(t *testing.T) {
 	}
 }
 
+// Many readers meet each expired transaction, and each of them sends a resolution.
+func TestRepeatedSearchOfAResolvedTransactionReadsNothing(t *testing.T) {
+	r := startSpilledRange(t)
+	r.addLocks("m", 4000, func(index int) int { return 1 + index%40 })
+	r.countSearchedLocks(1, 2)
+	r.changeKeys(mvcc.Transactional, slices.Concat(r.keys[1], r.keys[2][1:]), mvcc.Writer.DeleteLock)
+	r.keys[1], r.keys[2] = nil, r.keys[2][:1]
+
+	readCount := r.countReads()
+	r.countSearchedLocks(1, 1)
+	require.Zero(t, *readCount)
+	require.Equal(t, 1, r.countSearchedLocks(2, 2))
+	r.addLocks("z", 2, func(index int) int { return 1 + index })
+	require.Equal(t, 3, r.countSearchedLocks(1, 2))
+}
+
+func TestLargeIndexIsBuiltByConcurrentScans(t *testing.T) {
+	r := startSpilledRange(t)
+	keys := makeKeys(3000)
+	r.changeKeys(mvcc.Transactional, keys, func(w mvcc.Writer, key []byte) {
+		startTS := uint64(1 + key[len(key)-1] - '0')
+		r.keys[startTS] = append(r.keys[startTS], key)
+		w.PutLock(key, &mvcc.Lock{StartTS: startTS, Primary: make([]byte, 4000)})
+	})
+	require.NoError(t, r.Checkpoint(t.Context()))
+	spanCount := len(r.divideLocks())
+	require.True(t, spanCount > 1 && spanCount <= maxLockScanCount, "%d spans", spanCount)
+	r.countSearchedLocks(1, 10)
+}
+
 func TestSearchesShareAScanThatOutlastsItsRequestAndMissesNoNewLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const transactionCount, lockCount = 20, 4000
@@ -177,11 +209,11 @@ func TestSpilledLockTestsCatchBugs(t *testing.T) {
 		{
 			Name: "index misses a lock that is written during its scan", File: "writebatch.go",
 			Test:     "TestSearchesShareAScanThatOutlastsItsRequestAndMissesNoNewLock",
-			Original: "index != nil && update.Lock != nil", Replacement: "index != nil && index.Built.IsResolved()",
+			Original: "index != nil {", Replacement: "index != nil && index.Built.IsResolved() {",
 		},
 		{
 			Name: "index is used for a transaction that it lacks", File: "locktable/index.go", Test: "TestSearchOfSpilledLocksCostsTheTransactionsOwn",
-			Original: " || x.later[startTS].isIncomplete", Replacement: "",
+			Original: "return transaction.isIncomplete", Replacement: "return false",
 		},
 		{
 			Name: "each search reads all locks", File: "spilledlocks.go", Test: "TestSearchOfSpilledLocksCostsTheTransactionsOwn",

@@ -190,8 +190,8 @@ func (b *writeBatch) publishLocks() {
 	for _, update := range b.encoded.Updates {
 		if update.HasLockChange {
 			b.region.locks.SetLock(update.Key, update.Lock)
-			if index := b.region.locks.Index; index != nil && update.Lock != nil {
-				index.AddLock(update.Key, b.findState(update.Key).GetStoredLock(), update.Lock)
+			if index := b.region.locks.Index; index != nil {
+				index.ChangeLock(update.Key, b.findState(update.Key).GetStoredLock(), update.Lock)
 			}
 		}
 	}

@@ -16,13 +16,13 @@ func indexLocks(locks []*mvcc.Lock, freeBytes int64) *Table[int] {
 	table := &Table[int]{Budget: &Budget{}, IsSpilled: true}
 	table.Budget.indexBytes.Store(minIndexBudgetBytes - freeBytes)
 	table.StartIndex()
-	blocks := NewBlocks(table.Budget)
+	parts := []*Blocks{NewBlocks(table.Budget), NewBlocks(table.Budget)}
 	for index, lock := range locks {
 		if lock != nil {
-			blocks.Add(makeKey(index), lock)
+			parts[index/max(1000, len(locks)-1000)%2].Add(makeKey(index), lock)
 		}
 	}
-	table.Index.Finish(blocks)
+	table.Index.Finish(parts)
 	return table
 }
 
@@ -49,18 +49,29 @@ func TestIndexMissesNoLockWithinAnyBudget(t *testing.T) {
 			locks = append(locks, slices.Repeat([]*mvcc.Lock{drawLock(random, transactionCount)}, 1+random.IntN(maxRunLength))...)
 		}
 		table := indexLocks(locks, freeBytes)
-		for range random.IntN(500) {
-			index, lock := random.IntN(keyCount), drawLock(random, transactionCount)
-			table.Index.AddLock(makeKey(index), locks[index], lock)
-			locks[index] = lock
+		changeLocks := func() {
+			for range random.IntN(30) {
+				index, lock := random.IntN(keyCount/10), drawLock(random, transactionCount)
+				table.Index.ChangeLock(makeKey(index), locks[index], lock)
+				locks[index] = lock
+			}
 		}
-		require.LessOrEqual(t, table.Budget.GetIndexBytes(), int64(minIndexBudgetBytes+minBlocksBytes))
 		for range 20 {
-			transactions := []uint64{random.Uint64N(uint64(transactionCount)) << 18, random.Uint64N(uint64(transactionCount)) << 18}
+			foundTS, foundKeys := random.Uint64N(uint64(transactionCount))<<18, [][]byte(nil)
+			for index, lock := range locks {
+				if lock != nil && BelongsToAny(lock, []uint64{foundTS}) {
+					foundKeys = append(foundKeys, makeKey(index))
+				}
+			}
+			changeLocks()
+			table.Index.SetFoundKeys(foundTS, foundKeys)
+			changeLocks()
+			require.LessOrEqual(t, table.Budget.GetIndexBytes(), int64(minIndexBudgetBytes+2*minBlocksBytes))
+			transactions := []uint64{foundTS, random.Uint64N(uint64(transactionCount)) << 18}
 			if slices.Sort(transactions); !table.Index.Covers(transactions) {
 				continue
 			}
-			bounds := mvcc.Span{Start: makeKey(random.IntN(keyCount / 2)), End: [][]byte{nil, makeKey(random.IntN(keyCount))}[random.IntN(2)]}
+			bounds := mvcc.Span{Start: makeKey(random.IntN(keyCount / 20)), End: [][]byte{nil, makeKey(random.IntN(keyCount))}[random.IntN(2)]}
 			spans := table.Index.MakeSearch(transactions).ListSpans(bounds)
 			for index, span := range spans {
 				require.True(t, !span.IsEmpty() && bounds.Covers(span.Span) && (index == 0 || bytes.Compare(spans[index-1].End, span.Start) < 0))
@@ -94,9 +105,9 @@ func TestLargeTransactionLeavesTheIndexToTheOthers(t *testing.T) {
 	t.Parallel()
 	table := indexLocks(nil, minIndexBudgetBytes)
 	for index := range 100_000 {
-		table.Index.AddLock(makeKey(index), nil, &mvcc.Lock{StartTS: 5})
+		table.Index.ChangeLock(makeKey(index), nil, &mvcc.Lock{StartTS: 5})
 	}
-	table.Index.AddLock([]byte("other"), nil, &mvcc.Lock{StartTS: 6})
+	table.Index.ChangeLock([]byte("other"), nil, &mvcc.Lock{StartTS: 6})
 	require.False(t, table.Index.Covers([]uint64{5}))
 	require.True(t, table.Index.Covers([]uint64{4, 6}))
 	require.Less(t, table.Budget.GetIndexBytes(), int64(1000))
