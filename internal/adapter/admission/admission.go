@@ -169,6 +169,8 @@ type Permit struct {
 	weight int64
 	// isNewWork means that the command has a slot of the limiter.
 	isNewWork bool
+	// isUnlimited means that the command counts in concurrencyLimiter.unlimitedCount.
+	isUnlimited bool
 }
 
 // Admit reserves a command's budget. A bulk command waits for its window, and new work for the limiter.
@@ -203,7 +205,10 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 		}
 		return Permit{}, refuseCommand(command.Class)
 	}
-	p.isNewWork = isNewWork
+	p.isNewWork, p.isUnlimited = isNewWork, command.Class == Write && !isNewWork && !command.HoldsLocks
+	if p.isUnlimited {
+		c.limiter.unlimitedCount.Add(1)
+	}
 	return p, nil
 }
 
@@ -309,6 +314,8 @@ func (p Permit) Release() {
 	}
 	if c.budgets[p.class].Release(p.share, p.size); p.isNewWork {
 		c.limiter.leave()
+	} else if p.isUnlimited {
+		c.limiter.unlimitedCount.Add(-1)
 	}
 }
 

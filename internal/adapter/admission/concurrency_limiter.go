@@ -39,6 +39,8 @@ type concurrencyLimiter struct {
 	startedCount, endedCount atomic.Int64
 	// otherCount counts the commands that have passed beside new work while there was a limit.
 	otherCount atomic.Int64
+	// unlimitedCount counts the running writes that start work without passing the limiter: optimistic prewrites and raw writes.
+	unlimitedCount atomic.Int64
 
 	mutex sync.Mutex
 	// Lock holders cannot occupy reservedCount of the limit slots.

@@ -287,6 +287,28 @@ func TestOverloadByOtherCommandsLeavesNewWorkAShare(t *testing.T) {
 	})
 }
 
+func TestOptimisticWritersLeaveFirstLocksAShareOfTheCommitQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writerCount = 100
+		c := NewController()
+		go c.RunOverloadControl(t.Context(), func() (commit, read time.Duration) { return time.Second, 0 })
+		time.Sleep(2*overloadDuration + time.Microsecond)
+		var permits []Permit
+		for startTS := range uint64(writerCount) {
+			permit, err := c.Admit(t.Context(), Command{Class: Write})
+			require.NoError(t, err)
+			permits = append(permits, permit)
+			c.AddLockHolder(startTS)
+		}
+		time.Sleep(tickInterval)
+		require.Equal(t, writerCount/maxUnlimitedRatio, fillLimiter(c))
+		for _, permit := range permits {
+			permit.Release()
+		}
+		require.Zero(t, c.limiter.unlimitedCount.Load())
+	})
+}
+
 func TestReadsWaitOnlyWhileTheirOwnQueuesAreLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController()
