@@ -1,5 +1,7 @@
 # The expiry watermark
 
+Unfinished writes no longer stop it: [they protect only their own transactions](delayed-transactions.md).
+
 ## Problem
 
 [Eight rules](lock-expiry-after-outage.md) delayed rollbacks after an outage, each with its own detector: lease lapses, timestamp gaps, own and other

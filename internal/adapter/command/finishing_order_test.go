@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -19,6 +20,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 func TestFullLogStopsNewWorkBeforeLockHoldersAndCommits(t *testing.T) {
@@ -104,5 +106,29 @@ func TestWriteThatWaitsForIngestLeavesItTheWindow(t *testing.T) {
 		f.prewriteKeys("new", keys...)
 		require.NoError(t, <-ingestResult)
 		f.holdPermit(admission.Bulk, 64<<20).Release()
+	})
+}
+
+func TestReadOfLockHolderOnAnotherAdapterPassesTheLimiter(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		overloaded := f.startPeer()
+		for range 40 {
+			overloaded.RecordExecutionDelay(time.Second)
+			time.Sleep(30 * time.Millisecond)
+		}
+		for range 100 {
+			go func() { _, _ = overloaded.admission.Admit(f.ctx, admission.Command{NewWorkTS: 1}) }()
+		}
+		lock := f.buildLockRequest([]byte("key"), fairMode)
+		<-f.startLockRequest(lock)
+		initialCount, _ := overloaded.admission.GetBacklog()
+		require.Positive(t, initialCount)
+		_, err := overloaded.KvGet(f.ctx, &kvrpcpb.GetRequest{Context: f.context, Key: []byte("other"), Version: lock.StartVersion})
+		require.NoError(t, err)
+		var violation error
+		if queuedCount, _ := overloaded.admission.GetBacklog(); queuedCount == 0 {
+			violation = errors.New("the read waited until all new work had been admitted")
+		}
+		knownbug.Expect(t, "a lock holder's read on another adapter waits as new work", violation)
 	})
 }
