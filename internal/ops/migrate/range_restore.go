@@ -98,6 +98,10 @@ func (m *Migration) RestoreRange(ctx context.Context, span mvcc.Span, timestamp 
 	_, err = m.visitDifferences(ctx, "verify", span, timestamp, func(_ context.Context, rows []row) error {
 		return fmt.Errorf("key %s differs: %w", admin.Key(rows[0].key).Describe(), ErrRangeWritten)
 	})
+	if err == nil && timestamp != now {
+		// A range change during the run has changed both snapshots alike.
+		err = m.source.checkNoRangeChange(ctx, span, timestamp)
+	}
 	return result, err
 }
 

@@ -63,3 +63,21 @@ func TestRestoreRangeWithinOneCluster(t *testing.T) {
 	_, err = m.RestoreRange(t.Context(), span, timestamp)
 	require.ErrorIs(t, err, ErrVersionsCollected)
 }
+
+// The deletion removes its row from both snapshots, so no comparison shows it.
+func TestRestoreRangeReportsARangeDeletionDuringItsRun(t *testing.T) {
+	t.Parallel()
+	side := startSide(t)
+	side.loadRows(400, 8)
+	timestamp := side.getTimestamp()
+	side.writeValues(map[string]string{formatKey(50): "later"})
+	m := openMigration(side, side, func(config *Config) { config.HasOneCluster, config.Concurrency = true, 1 })
+	destroyRow := sync.OnceFunc(func() { side.destroyRow(210) })
+	observeRequests(m.target, func(request *tikvrpc.Request) {
+		if request.Type == tikvrpc.CmdPrewrite {
+			destroyRow()
+		}
+	})
+	_, err := m.RestoreRange(t.Context(), mvcc.Span{Start: []byte(formatKey(50)), End: []byte(formatKey(350))}, timestamp)
+	require.ErrorIs(t, err, ErrHistoryChanged)
+}
