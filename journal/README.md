@@ -135,6 +135,7 @@ A new entry needs one line here, under its subject.
 ## Verification
 
 - [Unlanded work](unlanded-work.md): the refused submissions were kept, which needed format 4. With the changes that make CI independent of the machine.
+- [Remaining wrong answers](remaining-wrong-answers.md): each case without a server-side fix, with the entry that shows why.
 - [TiKV as the reference](tikv-reference.md): real TiKV runs behind a PD double. Small thread pools cut its CPU from 3.2 to about 2.3 ms a transaction.
 - [Replay on TiKV](tikv-replay.md): replaying the model on TiKV found the misreadings that model and adapter shared.
 - [Remaining differences](remaining-differences-from-tikv.md): which differences from TiKV were removed, and the reason for each other one.
@@ -164,6 +165,7 @@ A new entry needs one line here, under its subject.
 - [Peak on FoundationDB](peak-on-foundationdb.md): the steps towards 15,000 a second on 300 million rows.
 - [300 million rows after the redesigns](full-size-after-the-redesigns.md): where the time goes on separate machines, and what the full size showed.
 - [300 million rows with more adapter cores](last-run-at-full-size.md): the customer's peak for 30 minutes, machine losses, and an import into an empty database.
+- [The next run at full size](next-run-at-full-size.md): its questions, the smallest cluster that answers them, and its steps.
 - [Separate machines](separate-machines.md): how to divide up to 128 cores on the stand-in.
 - [Figures from separate machines](separate-machines-stand-in.md): 30,000 a second on 64 cores, on the stand-in.
 - [Performance of 4bdd5e7](earlier-performance.md): 20,000 a second on one machine, on the stand-in.
