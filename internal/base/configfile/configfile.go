@@ -27,7 +27,7 @@ const (
 	allowedNamesSetting = "cert-allowed-cn"
 )
 
-var securitySettings = []string{"ca-path", "cert-path", "key-path", allowedNamesSetting, "insecure"}
+var securitySettings = []string{"ca-path", "cert-path", "key-path", allowedNamesSetting, "cert-metrics-cn", "insecure"}
 
 // Apply sets each flag that the file at path names and the command line has not
 // set. The error names every unknown or invalid setting, except that one of
