@@ -51,7 +51,14 @@ func enableHugePages() {
 }
 
 // limitHeapToCgroup gives the Go runtime three quarters of the cgroup's memory
-// limit, unless GOMEMLIMIT is set. The rest is for the C libraries' memory.
+// limit, unless GOMEMLIMIT is set. The rest is for the C libraries and the mapped caches.
 func limitHeapToCgroup() {
 	_, _ = memlimit.Set(memlimit.WithRatio(0.75)) // Outside a cgroup there is no limit to take.
+}
+
+// fitCacheToHeap lowers the default of --cache-mib for a small heap. The record and scan caches are mapped
+// outside the heap, so its limit does not cover them. See journal/bugs/record-cache-exceeds-the-memory-cap.md.
+func fitCacheToHeap(cacheMiB int, heapLimitBytes int64) int {
+	const heapDivisor = 6
+	return int(min(int64(cacheMiB), heapLimitBytes/heapDivisor/mebibyte))
 }

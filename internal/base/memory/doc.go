@@ -30,7 +30,8 @@
 //     ReadIndexNotReady.
 //   - Older records that a write of more than 256 keys keeps. Limit: 64 KiB and 1 KiB a key, and one page for
 //     each of the 512 keys being searched. At the limit: It keeps only the records at which its searches end.
-//   - Record cache. Limit: 1 GiB (--cache-mib), at least 32 MiB, and up to a quarter more for its index. At
+//   - Record cache. Limit: 1 GiB or a sixth of the heap limit, whichever is less, unless --cache-mib is set;
+//     at least 32 MiB, and up to a quarter more for its index. At
 //     the limit: The oldest entries are evicted.
 //   - Scan cache. Limit: 1/8 of the record cache's size. At the limit: The same.
 //   - Chunk cache. Limit: Half the record cache's size. At the limit: The same, but a hit renews a chunk.
