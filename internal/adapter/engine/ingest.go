@@ -20,6 +20,12 @@ import (
 // maxIngestStepBytes bounds the frames that all ingests of an engine apply at a time.
 const maxIngestStepBytes = 8 << 20
 
+// minIngestRowBytes is the least that a row counts towards maxIngestStepBytes, because it can displace a head of several KiB.
+const minIngestRowBytes = 512
+
+// silentAttemptCount is how often a step fails, over a few seconds, before its error is logged.
+const silentAttemptCount = 10
+
 var ingestBackoff = retry.Backoff{InitialDelay: 5 * time.Millisecond, MaxDelay: time.Second}
 
 // ErrFilesChanged means that an ingest was not applied because one of its files was ingested, replaced or removed after it was read.
@@ -100,6 +106,8 @@ func (in *ingestion) publish(files []*upload.File) error {
 	})
 	switch {
 	case errors.Is(err, kv.ErrUnknownResult):
+		// The gate stays closed until a successor has read whether the record exists.
+		store.Lease.OnFenced()
 		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	case errors.Is(err, mvcc.ErrCorrupt):
 		return err
@@ -203,6 +211,9 @@ func (in *ingestion) repeatStep(ctx context.Context, step func() error) error {
 		}
 		// A successor that has finished the ingest also explains missing data.
 		isDamage := errors.Is(err, mvcc.ErrCorrupt) || errors.Is(err, upload.ErrMissing)
+		if !isDamage && attempt == silentAttemptCount {
+			slog.Warn("ingest repeats a step, and its keys are unavailable meanwhile", "region_id", in.record.FileIDs[0].RegionID, "error", err)
+		}
 		if !isDamage || r.engine.store.RefreshVersion(ctx) != nil {
 			continue
 		} else if isAborted, _ := in.record.ReadIsAborted(ctx, r.engine.store.DB); isAborted { // The next attempt repeats a failed read.
@@ -218,7 +229,8 @@ func (in *ingestion) repeatStep(ctx context.Context, step func() error) error {
 func (in *ingestion) applyFrames(file *upload.File) error {
 	e := in.region.engine
 	steps, ctx := errgroup.WithContext(e.store.Lifetime)
-	weight := int64(min(max(file.MaxFrameBytes, 1), maxIngestStepBytes))
+	meanRowCount := file.FrameRowCount / max(file.FrameCount, 1)
+	weight := int64(min(max(file.MaxFrameBytes, meanRowCount*minIngestRowBytes, 1), maxIngestStepBytes))
 	steps.SetLimit(int(maxIngestStepBytes / weight))
 	for frameIndex := range file.FrameCount {
 		steps.Go(func() error {

@@ -156,7 +156,7 @@ func (in *ingestion) writeHeads(ctx context.Context, heads []kv.Mutation) (err e
 		for ; len(heads) > 0 && byteCount < stepBytes && err == nil; heads = heads[1:] {
 			var row upload.Row
 			row, err = upload.DecodeRow(heads[0].Key, heads[0].Value)
-			rows, byteCount = append(rows, row), byteCount+row.GetBytes()
+			rows, byteCount = append(rows, row), byteCount+max(row.GetBytes(), minIngestRowBytes)
 		}
 		weight := int64(min(byteCount, maxIngestStepBytes))
 		if err != nil {

@@ -55,7 +55,7 @@ func (r *Range) abandonLatches(request *latch.Request) {
 
 // releaseLatches ends a request with the outcome err. Readers see that and the effect of
 // publish, which may be nil, as one step. After ErrUnknownOutcome the range's memory
-// may be stale, so it serves nothing more.
+// may be stale, so it serves nothing more, and the incarnation ends.
 func (r *Range) releaseLatches(request *latch.Request, err error, publish func()) {
 	r.mutex.Lock()
 	if publish != nil {
@@ -64,6 +64,9 @@ func (r *Range) releaseLatches(request *latch.Request, err error, publish func()
 	r.hasUnknownOutcome = r.hasUnknownOutcome || errors.Is(err, ErrUnknownOutcome)
 	r.latches.Remove(request)
 	r.mutex.Unlock()
+	if errors.Is(err, ErrUnknownOutcome) {
+		r.engine.store.Lease.OnFenced()
+	}
 	request.Outcome.Resolve(err)
 }
 

@@ -3,6 +3,7 @@ package expiry
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -23,6 +24,8 @@ const (
 	minUpdateInterval = RoundInterval * 3 / 4
 	// roundTimeout is the lifetime of a read version.
 	roundTimeout = 5 * time.Second
+	// silentRoundCount is how many rounds in succession fail before the error is logged.
+	silentRoundCount = 10
 )
 
 var lagGauge = promauto.NewGauge(prometheus.GaugeOpts{
@@ -92,10 +95,16 @@ func (t *Tracker) RecordClientTimestamp(clientTS uint64) {
 
 // Run returns when ctx ends. A failed round needs no handling, because it stops the watermark.
 func (t *Tracker) Run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for failureCount := 0; ctx.Err() == nil; {
 		// After a conflict, another adapter has updated the watermark and this one's report is not stored.
-		if err := t.runRound(ctx); errors.Is(err, kv.ErrConflict) {
-			_ = t.runRound(ctx)
+		err := t.runRound(ctx)
+		if errors.Is(err, kv.ErrConflict) {
+			err = t.runRound(ctx)
+		}
+		if failureCount++; err == nil {
+			failureCount = 0
+		} else if failureCount == silentRoundCount {
+			slog.Warn("cannot update the expiry watermark, so abandoned locks do not expire", "error", err)
 		}
 		lagGauge.Set(max(getElapsedTime(t.GetWatermark(), t.getNow()), 0).Seconds())
 		_ = clock.Sleep(ctx, RoundInterval)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	connectTimeout = 2 * time.Second
 	// responseTimeout ends a session with a member that is frozen or cut off.
 	responseTimeout = time.Second
+	// silentAttemptCount is how often a session fails to open, over several seconds, before its error is logged.
+	silentAttemptCount = 10
 )
 
 var (
@@ -54,6 +57,8 @@ func (c *Client) Run(ctx context.Context) {
 		if s, err := c.openSession(ctx); err == nil {
 			c.receiveReports(s)
 			attempt = 0
+		} else if attempt == silentAttemptCount {
+			slog.Warn("no session with the placement members, so the store confirms each round", "error", err)
 		}
 		if reconnectBackoff.Sleep(ctx, attempt) != nil {
 			return

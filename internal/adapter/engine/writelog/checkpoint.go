@@ -2,6 +2,9 @@ package writelog
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/fencedstore"
@@ -33,6 +36,8 @@ type checkpointState struct {
 	nextFloor uint64
 	startTime time.Time
 	remaining []kv.Mutation
+	// hasLoggedFailure limits a checkpoint to one message, however often its step is repeated.
+	hasLoggedFailure bool
 }
 
 // beginCheckpoint takes a snapshot of the overlay, unless a checkpoint is in progress. It returns false
@@ -74,6 +79,10 @@ func (r *RegionLog) prepareCheckpointStep(maxBytes int, maxMergeBytes int64) (*c
 		step.request, err = r.stageChange(step.change, background)
 	}
 	if err != nil {
+		if !state.hasLoggedFailure && !errors.Is(err, fencedstore.ErrNotOwner) && r.log.store.Lifetime.Err() == nil {
+			state.hasLoggedFailure = true
+			slog.Warn("a checkpoint has failed and is repeated; writes wait once the commit log is full", "error", err)
+		}
 		return nil, err
 	}
 	if step.mutations = state.remaining[:count]; count == len(state.remaining) {
@@ -140,7 +149,7 @@ func (r *RegionLog) Flush() error {
 		}
 		step, err := r.prepareCheckpointStep(l.getFlushStepBytes(), maxFlushMergeBytes)
 		if err != nil {
-			return fencedstore.ErrNotOwner
+			return fmt.Errorf("%w: checkpoint: %s", fencedstore.ErrNotOwner, err.Error())
 		}
 		step.request.SkipsCommitInterval = true
 		version, err := l.queues[background].CommitRequest(step.request)

@@ -162,6 +162,8 @@ func (s *slot) settleCommit(version kv.Version, err error) (kv.Version, error) {
 		case err == nil:
 		case mayBeApplied:
 			// An absent marker proves nothing after a revocation: it may have been collected.
+			// Only a successor can settle the commit, also if the fence is still held.
+			l.store.Lease.OnFenced()
 			return 0, fmt.Errorf("%w: %s", fencedstore.ErrUnknownOutcome, err.Error())
 		case kv.IsInvalid(err):
 			// Each step was validated alone, so a command can succeed in another group.
