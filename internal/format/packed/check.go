@@ -104,17 +104,30 @@ func (c *segmentCheck) checkManifest() (*segment.Manifest, error) {
 func (c *segmentCheck) checkRuns(storeKeys kv.Range, runs []sortedrun.Run) error {
 	values := make([][]kv.Pair, len(runs))
 	var lastPrefix []byte
-	err := c.visitPairs(kv.Query{Begin: storeKeys.Begin, End: storeKeys.End, ByteLimit: maxWindowBytes}, func(pair kv.Pair) {
-		prefix := pair.Key[:max(len(pair.Key)-sortedrun.ValueIndexBytes, 1)]
-		if index := slices.IndexFunc(runs, func(run sortedrun.Run) bool { return bytes.Equal(run.Prefix, prefix) }); index >= 0 {
-			values[index] = append(values[index], pair)
-		} else if !bytes.Equal(prefix, lastPrefix) && !c.isStaged(prefix) {
-			c.addProblem("run %x is in no manifest and is not staged", prefix)
+	for query := (kv.Query{Begin: storeKeys.Begin, End: storeKeys.End, ByteLimit: maxWindowBytes}); bytes.Compare(query.Begin, query.End) < 0; {
+		results, err := c.read([]kv.Query{query})
+		if err != nil {
+			return err
 		}
-		lastPrefix = prefix
-	})
-	if err != nil {
-		return err
+		pairs, isStaged := results[0].Pairs, false
+		for _, pair := range pairs {
+			prefix := pair.Key[:max(len(pair.Key)-sortedrun.ValueIndexBytes, 1)]
+			index := slices.IndexFunc(runs, func(run sortedrun.Run) bool { return bytes.Equal(run.Prefix, prefix) })
+			if isStaged = index < 0 && c.isStaged(prefix); index >= 0 {
+				values[index] = append(values[index], pair)
+			} else if !isStaged && !bytes.Equal(prefix, lastPrefix) {
+				c.addProblem("run %x is in no manifest and is not staged", prefix)
+			}
+			lastPrefix = prefix
+		}
+		if len(pairs) == 0 || !results[0].More && query.Limit == 0 {
+			break
+		} else if isStaged {
+			// The runs of a staged file can exceed what one version lets a check read, so it takes one value of each.
+			query.Begin, query.Limit = kv.PrefixEnd(lastPrefix), 1
+		} else {
+			query.Begin, query.Limit = kv.KeyAfter(pairs[len(pairs)-1].Key), 0
+		}
 	}
 	for index := range runs {
 		if err := runs[index].Check(values[index]); err != nil {
