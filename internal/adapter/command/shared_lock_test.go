@@ -94,3 +94,23 @@ func TestDividedCheckFindsCommitBesideOwnSharedLock(t *testing.T) {
 		require.Equal(t, &kvrpcpb.PrewriteResponse{}, f.requirePrewrite(f.buildDividedCheck(startTS, keys[0], keys[1])))
 	})
 }
+
+// The first check finds a live transaction. The second request's check waits out the interval, and needs no further attempt.
+func TestStaleLockCheckWithinTheIntervalIsOnlyDeferred(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		holder := f.acquireSharedLock([]byte("primary"), key)
+		repeatPrewrite := func() {
+			writerTS := f.allocateTS()
+			for range staleLockCheckWait / minCountedWait {
+				require.Equal(t, []uint64{holder.StartVersion}, f.listSharedLockMembers(key, writerTS))
+			}
+			waitForBackgroundCheck()
+		}
+		repeatPrewrite()
+		f.requirePrewrite(f.buildOnePhaseCommit(holder, []byte("value")))
+		repeatPrewrite()
+		time.Sleep(staleLockCheckInterval)
+		require.Empty(t, f.listSharedLockMembers(key, f.allocateTS()))
+	})
+}
