@@ -10,7 +10,7 @@
 | Where versions are captured | In `publisher.Publish`, after the tables and before the lock table. Without a subscriber that is one atomic load. | A wrapper of the rule's writer, as before. It runs before the commit, so it reports writes that fail. |
 | Scan against live rows | Observe first, then scan page by page, and allow duplicates. | One snapshot. It would keep an undo log for as long as the client takes to read the scan. |
 | Values in chunks | The queue holds their references, and the sender loads them in shared round trips. | A load under the latch adds a store round trip to each wide commit. |
-| Slow clients | One budget with a fair share for each stream. An overflow frees that subscription's queue and ends it. | One undivided budget lets a stalled stream congest the others. Blocking would stall commits. |
+| Slow clients | One budget with a fair share for each connection, [at first for each stream](bugs/feed-stalled-connection.md). An overflow frees that subscription's queue and ends it. | One undivided budget lets a stalled stream congest the others. Blocking would stall commits. |
 | Resolved timestamps | Each round reads the lock table, and stops at the first lock that prevents an advance. Above 16,384 locks the scan moves to the background. | A heap of locks for each subscription, as in TiKV: memory and work on every prewrite. The safe timestamp: a second older, and it passes a pipelined transaction's `start_ts`, which TiKV's feed does not. |
 | Period | 100 ms, growing to 1 s with the streams and subscriptions | A fixed second adds that to each of the rounds that `migrate cut-over` waits for. |
 | A flashback's mark, an abandoned move, a short outage | The subscription continues: a range with unchanged bounds inherits its predecessor's observers. | An error, as for a move. Each costs a scan, and TiKV sends none for a flashback. |
@@ -28,7 +28,7 @@ Only the chosen forms were built, so the rejected ones have no figures.
 | A round confirms the fence unless the lease covers its timestamp. | A deposed owner resolves past its successor's commits. | `TestDeposedAdapterResolvesNoTimestampAfterHiddenPause` |
 | A subscription continues only on a range that shares its observers. | A region that moved away and back has the same epoch and owner, and the commits in between are lost. | `TestRegionChangesEndTheSubscription` |
 | An overflow ends the subscription. | A gap | `TestSlowClientIsCongestedWithoutAGap` |
-| A range deletion first loads the queued values in its span, under its latches and within the stream's share. | The load fails and ends the subscription. The next one's scan lacks all queued rows of the span, and resolves past them. | `TestRangeDeletionLosesNoQueuedValue` |
+| A range deletion first loads the queued values in its span, within the stream's share and [mostly before it takes its latches](bugs/feed-deletion-blocked-writes.md). | The load fails and ends the subscription. The next one's scan lacks all queued rows of the span, and resolves past them. | `TestRangeDeletionLosesNoQueuedValue` |
 | A round discards a batch that such a deletion has replaced in the queue. | The same, or an empty old value | `TestRangeDeletionDuringALoadLosesNoOldValue` |
 | A record that a rollback only flags is not a new version. | A row below the resolved timestamp, which is fatal to TiCDC | `TestObserverReceivesEachCommittedVersionOnce` |
 

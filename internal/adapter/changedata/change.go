@@ -92,23 +92,27 @@ func selectBatch(changes []change) []change {
 	return changes[:count]
 }
 
-var errBatchReplaced = errors.New("a range deletion has replaced a change of the batch in the queue")
+var errBatchReplaced = errors.New("a change of the batch has been replaced in the queue")
 
 // sendBatch loads the values of batch, a result of selectBatch, and adds its rows to the stream's events.
 func (s *subscription) sendBatch(batch []change) error {
 	loadedBytes, err := s.loadBatch(s.ctx, s.region.Load().Range, batch)
-	defer s.stream.memory.Release(&s.stream.share, loadedBytes)
+	defer s.stream.releaseMemory(loadedBytes)
 	if slices.ContainsFunc(batch, func(c change) bool { return c.needsLoad() && c.unloaded.isReplaced.Load() }) {
 		return errBatchReplaced
 	} else if err != nil {
 		return err
 	}
+	s.stream.addRows(s, listRows(batch)...)
+	return nil
+}
+
+func listRows(batch []change) []*cdcpb.Event_Row {
 	rows := make([]*cdcpb.Event_Row, len(batch))
 	for index := range batch {
 		rows[index] = &batch[index].row
 	}
-	s.stream.addRows(s, rows...)
-	return nil
+	return rows
 }
 
 // loadBatch completes the rows of batch. The caller must release loadedBytes from the stream's share, also after an error.
@@ -121,7 +125,7 @@ func (s *subscription) loadBatch(ctx context.Context, region *engine.Range, batc
 	}
 	if len(unloaded) == 0 {
 		return 0, nil
-	} else if !s.stream.memory.TryAcquire(&s.stream.share, loadedBytes) {
+	} else if !s.stream.tryAcquireMemory(loadedBytes) {
 		return 0, errCongested
 	}
 	// A value is missing only after a range deletion, an ingest or a collection above the checkpoint.

@@ -6,12 +6,13 @@
 //
 // # Limits
 //
-//   - Unsent rows, and 1 KiB for each subscription. Limit: 256 MiB, of which one stream gets a share. Past
-//     it: Writes continue. The written subscriptions end with "congested", and new ones get server_is_busy.
+//   - Unsent rows, and 1 KiB for each subscription. Limit: 256 MiB, of which one connection gets a share, and
+//     one stream a share of that. Past it: Writes continue. The written subscriptions end with "congested", and new
+//     ones get server_is_busy. With less than a quarter free, a refusal closes a connection that has not read for 10 s.
 //   - Streams. Limit: 4,096. Past it: RESOURCE_EXHAUSTED.
 //   - Subscriptions of one stream to one region. Limit: 1,024. Past it: server_is_busy.
-//   - Initial scans. Limit: 4 for each stream, as bulk work and no faster than the client reads. Past it:
-//     They wait.
+//   - Initial scans. Limit: 4 for each stream, as bulk work and no faster than the client reads. They leave
+//     an eighth of the buffer free. Past it: They wait.
 //
 // # Tests
 //

@@ -37,8 +37,10 @@ func runFixture(t *testing.T, options ownershiptest.Options, test func(*testing.
 			DB: f.adapter.DB, Regions: f.adapter.Manager, GetTimestamp: func(context.Context) (uint64, error) { return c.NextTimestamp(), nil },
 			RunBulkRead: func(_ context.Context, _ int, read func() error) error { return read() },
 		})
+		f.service.getConnection = func(ctx context.Context) clientConnection { return ctx.Value(connectionKey{}).(*testConnection) }
 		t.Cleanup(func() {
 			synctest.Wait()
+			require.Empty(t, f.service.clients.byConnection)
 			require.Zero(t, f.service.memory.GetUsed())
 			require.Zero(t, f.service.subscriptionCount.Load())
 		})
@@ -94,8 +96,29 @@ type testStream struct {
 	result   chan error
 }
 
+type connectionKey struct{}
+
+// testConnection ends ctx, and so its streams, at an eviction.
+type testConnection struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (c *testConnection) Evict(string) { c.cancel() }
+
+func (f *fixture) openConnection() *testConnection {
+	c := &testConnection{}
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(f.t.Context(), connectionKey{}, c))
+	return c
+}
+
+// openStream opens a connection for the stream.
 func (f *fixture) openStream(features string) *testStream {
-	ctx := metadata.NewIncomingContext(f.t.Context(), metadata.Pairs(cdcproto.FeaturesHeader, features))
+	return f.openStreamOn(f.openConnection(), features)
+}
+
+func (f *fixture) openStreamOn(connection *testConnection, features string) *testStream {
+	ctx := metadata.NewIncomingContext(connection.ctx, metadata.Pairs(cdcproto.FeaturesHeader, features))
 	s := &testStream{f: f, ctx: ctx, requests: make(chan *cdcpb.ChangeDataRequest), messages: make(chan *cdcpb.ChangeDataEvent), result: make(chan error, 1)}
 	go func() { s.result <- f.service.EventFeedV2(s) }()
 	return s

@@ -121,6 +121,10 @@ func (s *subscription) scanLocks(now uint64, maxLockCount int) (isComplete bool,
 	if err != nil || boundTS > previousTS && lockCount == maxLockCount {
 		return false, err
 	}
+	if region.Record.IsInFlashback {
+		// The flashback's only lock can be outside the span, or not yet written.
+		boundTS = min(boundTS, region.Record.FlashbackStartTS)
+	}
 	// With sendsChangedKeys, the next subscription's checkpoint must precede the record of a flashback.
 	if !s.stream.sendsChangedKeys || !region.Record.IsInFlashback {
 		s.queuedTS.Raise(boundTS)

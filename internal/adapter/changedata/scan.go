@@ -2,6 +2,7 @@ package changedata
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,7 +25,10 @@ const (
 var scanBackoff = retry.Backoff{InitialDelay: 5 * time.Millisecond, MaxDelay: time.Second}
 
 // scanOptions wait for the pending writes, and show every commit timestamp: one that derives from max_ts can be ahead of placement.
-var scanOptions = engine.ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMaxTS: true, RequiresOpenRange: true}
+// A step holds a part of the bulk read window, so it leaves the wait for an ingest to repeatStep.
+var scanOptions = engine.ReadOptions{Timestamp: mvcc.MaxTimestamp, KeepMaxTS: true, RequiresOpenRange: true, SkipsIngestWait: true}
+
+var errIngestDuringScan = errors.New("an ingest overlaps the initial scan")
 
 // cursor is a key whose versions at or below maxTS are not returned yet.
 type cursor struct {
@@ -32,7 +36,8 @@ type cursor struct {
 	maxTS uint64
 }
 
-// scanPosition is the rest of an initial scan. The steps need not be one snapshot, because the observer has every later version.
+// scanPosition is the rest of an initial scan. The steps need not be one snapshot, because
+// the observer has every later version but those of an ingest, which ends the subscription.
 type scanPosition struct {
 	cursors []cursor
 	// next is the first key whose head is not examined yet, or nil.
@@ -62,20 +67,53 @@ func (s *subscription) initialize() {
 	}
 	for position := (scanPosition{next: append([]byte{}, s.span.Start...)}); position.next != nil || len(position.cursors) > 0; {
 		var changes []change
+		var byteCount int64
 		start := position
-		if !s.repeatStep(func() error {
-			return s.stream.config.RunBulkRead(s.ctx, batchBytes, func() error {
-				return s.region.Load().Range.Read(s.ctx, scanOptions, func(snapshot mvcc.Snapshot) (err error) {
-					changes, position, err = step(snapshot, start)
-					return err
-				})
+		if !s.repeatStep(func() (err error) {
+			changes, byteCount, err = s.runScanStep(func(snapshot mvcc.Snapshot) (changes []change, err error) {
+				changes, position, err = step(snapshot, start)
+				return changes, err
 			})
-		}) || !s.sendScanned(changes) {
+			return err
+		}) || !s.sendScanned(changes, byteCount) {
 			return
 		}
 	}
 	s.stream.addRows(s, &cdcpb.Event_Row{Type: cdcpb.Event_INITIALIZED})
 	s.isInitialized.Store(true)
+}
+
+// OnIngest implements engine.Observer. With sendsChangedKeys, the rounds report the ingest's span.
+func (s *subscription) OnIngest(span mvcc.Span) {
+	if !s.stream.sendsChangedKeys && !s.span.Intersect(span).IsEmpty() {
+		s.hasIngest.Store(true)
+	}
+}
+
+// runScanStep returns the changes of step, whose byteCount is charged to the stream. Without memory it
+// discards them, so a scan that waits holds none.
+func (s *subscription) runScanStep(step func(mvcc.Snapshot) ([]change, error)) (changes []change, byteCount int64, _ error) {
+	if !s.stream.hasScanMemory() {
+		return nil, 0, errNoScanMemory
+	}
+	err := s.stream.config.RunBulkRead(s.ctx, batchBytes, func() error {
+		return s.region.Load().Range.Read(s.ctx, scanOptions, func(snapshot mvcc.Snapshot) (err error) {
+			changes, err = step(snapshot)
+			return err
+		})
+	})
+	if s.hasIngest.Load() {
+		return nil, 0, errIngestDuringScan
+	} else if err != nil {
+		return nil, 0, err
+	}
+	for index := range changes {
+		byteCount += changes[index].getQueuedBytes()
+	}
+	if byteCount > 0 && !s.stream.tryAcquireScanMemory(byteCount) {
+		return nil, 0, errNoScanMemory
+	}
+	return changes, byteCount, nil
 }
 
 // repeatStep calls step until it succeeds. It returns false once the subscription has ended.
@@ -91,17 +129,10 @@ func (s *subscription) repeatStep(step func() error) bool {
 	return false
 }
 
-// sendScanned waits for the client, so a scan is never faster than that. It returns false once the subscription has ended.
-func (s *subscription) sendScanned(changes []change) bool {
-	var byteCount int64
-	for index := range changes {
-		byteCount += changes[index].getQueuedBytes()
-	}
-	if byteCount > 0 && !s.stream.memory.TryAcquire(&s.stream.share, byteCount) {
-		s.recoverFrom(errCongested)
-		return false
-	}
-	defer s.stream.memory.Release(&s.stream.share, byteCount)
+// sendScanned waits for the client, so a scan is never faster than that. It releases
+// byteCount, and returns false once the subscription has ended.
+func (s *subscription) sendScanned(changes []change, byteCount int64) bool {
+	defer s.stream.releaseMemory(byteCount)
 	for len(changes) > 0 {
 		// The copy keeps the loaded values out of changes.
 		batch := slices.Clone(selectBatch(changes))

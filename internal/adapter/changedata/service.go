@@ -14,6 +14,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
 	"github.com/parvane/kvbridge/internal/base/memory"
+	"github.com/parvane/kvbridge/internal/base/transport"
 	"github.com/parvane/kvbridge/internal/format/cdcproto"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -54,14 +55,18 @@ type Config struct {
 // Service implements cdcpb.ChangeDataServer.
 type Service struct {
 	config Config
-	// memory has one share for each stream.
+	// getConnection takes the context of a stream.
+	getConnection func(context.Context) clientConnection
+	clients       clientTable
+	// memory has one share for each client.
 	memory                         memory.Account
 	streamCount, subscriptionCount atomic.Int64
 }
 
 // NewService returns a service, which runs nothing until a client calls it.
 func NewService(config Config) *Service {
-	s := &Service{config: config}
+	s := &Service{config: config, clients: clientTable{byConnection: map[clientConnection]*client{}}}
+	s.getConnection = func(ctx context.Context) clientConnection { return transport.GetConnection(ctx) }
 	if s.memory.Capacity = config.BufferBytes; config.BufferBytes == 0 {
 		s.memory.Capacity = DefaultBufferBytes
 	}

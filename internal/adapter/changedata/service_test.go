@@ -430,12 +430,52 @@ func TestServiceTestsCatchBugs(t *testing.T) {
 			Original: "region.Range.Continues(previous) && ", Replacement: "",
 		},
 		{
-			Name: "range deletion removes queued values", File: "../engine/deleterange.go", Test: "TestRangeDeletionLosesNoQueuedValue",
-			Original: "err = r.notifyObserversOfDeletion(ctx, span)", Replacement: "",
+			Name: "range deletion removes queued values", File: "../engine/deleterange.go", Test: "TestRangeDeletionLosesNoValueThatIsQueuedAfterThePreload",
+			Original: "err = r.notifyObserversOfDeletion(ctx, span, canPreload)", Replacement: "",
 		},
 		{
 			Name: "round keeps a batch that a range deletion has replaced", File: "deletion.go", Test: "TestRangeDeletionDuringALoadLosesNoOldValue",
 			Original: "queued.unloaded.isReplaced.Store(true)", Replacement: "",
+		},
+		{
+			Name: "resolved timestamp passes a flashback", File: "round.go", Test: "TestFlashbackMarkHoldsTheResolvedTimestamp",
+			Original: "boundTS = min(boundTS, region.Record.FlashbackStartTS)", Replacement: "",
+		},
+		{
+			Name: "scan ignores an ingest", File: "../engine/ingestgate.go", Test: "TestScanSendsAllRowsOfAnIngestOrNone",
+			Original: "r.notifyObserversOfIngest(gate)", Replacement: "",
+		},
+		{
+			Name: "scan waits for an ingest in the bulk read window", File: "scan.go", Test: "TestScanWaitsForAnIngestOutsideTheBulkReadWindow",
+			Original: ", SkipsIngestWait: true", Replacement: "",
+		},
+		{
+			Name: "region error drops the queue", File: "stream.go", Test: "TestRegionChangeAndRangeDeletionLoseNoQueuedRow",
+			Original: "ended.drainQueue()", Replacement: "",
+		},
+		{
+			Name: "close loads no value", File: "../engine/observer.go", Test: "TestRegionChangeAndRangeDeletionLoseNoQueuedRow",
+			Original: "if r.observers.list.Load() != nil {", Replacement: "if false {",
+		},
+		{
+			Name: "range deletion loads only under its latches", File: "../engine/deleterange.go", Test: "TestWritesContinueWhileARangeDeletionLoadsQueuedValues",
+			Original: "err := r.preloadObservedValues(ctx, span)", Replacement: "err := ctx.Err()",
+		},
+		{
+			Name: "range deletion loads many batches under its latches", File: "deletion.go", Test: "TestRangeDeletionLoadsOneBatchUnderItsLatches",
+			Original: "len(selectBatch(changes)) == len(changes)", Replacement: "true",
+		},
+		{
+			Name: "each stream is a client", File: "client.go", Test: "TestStalledStreamsOfOneConnectionLeaveMemoryForOthers",
+			Original: "s.client == nil {", Replacement: "true {",
+		},
+		{
+			Name: "stream takes its client's whole share", File: "client.go", Test: "TestStalledStreamLeavesMemoryForItsConnection",
+			Original: "fairshare.IsAtLimit(s.share.GetUsed(), clientFreeBytes)", Replacement: "clientFreeBytes <= 0",
+		},
+		{
+			Name: "stalled client is never evicted", File: "client.go", Test: "TestStalledConnectionsAreEvictedFromAFullBuffer",
+			Original: "connection != nil {", Replacement: "false {",
 		},
 		{
 			Name: "overflow drops a version", File: "subscription.go", Test: "TestSlowClientIsCongestedWithoutAGap",

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/coreos/go-semver/semver"
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -54,9 +56,13 @@ type stream struct {
 	*Service
 	features
 	connection cdcpb.ChangeData_EventFeedServer
-	share      fairshare.Share
-	goroutines sync.WaitGroup
-	scanSlots  *semaphore.Weighted
+	client     *client
+	// share is a part of the client's.
+	share fairshare.Share
+	// sendStartTime is the start of the call of Send in progress, or nil.
+	sendStartTime atomic.Pointer[time.Time]
+	goroutines    sync.WaitGroup
+	scanSlots     *semaphore.Weighted
 	// flushSignal starts a round early.
 	flushSignal chan struct{}
 
@@ -75,6 +81,7 @@ func newStream(service *Service, connection cdcpb.ChangeData_EventFeedServer, re
 }
 
 func (s *stream) serve() error {
+	defer s.joinClient()()
 	ctx, cancel := context.WithCancel(s.connection.Context())
 	request, err := s.connection.Recv()
 	s.addVersionFeatures(request.GetHeader().GetTicdcVersion())
@@ -89,7 +96,7 @@ func (s *stream) serve() error {
 		s.endSubscription(subscribed, nil)
 	}
 	s.goroutines.Wait()
-	s.memory.Release(&s.share, s.eventBytes)
+	s.releaseMemory(s.eventBytes)
 	if errors.Is(err, io.EOF) {
 		return status.Error(codes.Canceled, "CANCELLED") // TiKV's answer.
 	}
@@ -134,7 +141,8 @@ func (s *stream) addSubscription(ctx context.Context, request *cdcpb.ChangeDataR
 		return &cdcpb.Error{DuplicateRequest: &cdcpb.DuplicateRequest{RegionId: request.RegionId}}
 	}
 	added := newSubscription(s, request)
-	if len(requests) == maxRequestsPerRegion || !s.memory.TryAcquire(&s.share, added.getOwnBytes()) {
+	if len(requests) == maxRequestsPerRegion || !s.tryAcquireMemory(added.getOwnBytes()) {
+		s.evictStalledClient()
 		return &cdcpb.Error{ServerIsBusy: &errorpb.ServerIsBusy{Reason: "too many subscriptions or unsent rows"}}
 	}
 	if requests == nil {
@@ -163,14 +171,17 @@ func (s *stream) isActive(subscribed *subscription) bool {
 	return s.subscriptions[subscribed.regionID][subscribed.requestID] == subscribed
 }
 
-// endSubscription sends failure, unless that is nil, as the subscription's last event. It does nothing the second time.
+// endSubscription sends the queue, and failure as the subscription's last event, unless failure is nil. It does nothing the second time.
 func (s *stream) endSubscription(ended *subscription, failure *cdcpb.Error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isActive(ended) {
-		if s.removeSubscription(ended, failure); failure != nil {
-			s.sendEvents()
-		}
+	if !s.isActive(ended) {
+		return
+	} else if failure != nil {
+		ended.drainQueue()
+	}
+	if s.removeSubscription(ended, failure); failure != nil {
+		s.sendEvents()
 	}
 }
 
@@ -182,7 +193,7 @@ func (s *stream) removeSubscription(ended *subscription, failure *cdcpb.Error) {
 	}
 	ended.cancel()
 	ended.closeQueue()
-	s.memory.Release(&s.share, ended.getOwnBytes())
+	s.releaseMemory(ended.getOwnBytes())
 	s.subscriptionCount.Add(-1)
 	subscriptionGauge.Dec()
 	if failure.GetCongested() != nil {
@@ -203,16 +214,21 @@ func (s *stream) addRows(subscribed *subscription, rows ...*cdcpb.Event_Row) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(rows) > 0 && s.isActive(subscribed) {
-		sentRows.Add(float64(len(rows)))
-		s.addEvent(&cdcpb.Event{RegionId: subscribed.regionID, RequestId: subscribed.requestID,
-			Event: &cdcpb.Event_Entries_{Entries: &cdcpb.Event_Entries{Entries: rows}}})
+		s.appendRows(subscribed, rows)
 	}
+}
+
+// appendRows requires s.mutex.
+func (s *stream) appendRows(subscribed *subscription, rows []*cdcpb.Event_Row) {
+	sentRows.Add(float64(len(rows)))
+	s.addEvent(&cdcpb.Event{RegionId: subscribed.regionID, RequestId: subscribed.requestID,
+		Event: &cdcpb.Event_Entries_{Entries: &cdcpb.Event_Entries{Entries: rows}}})
 }
 
 // addEvent requires s.mutex.
 func (s *stream) addEvent(event *cdcpb.Event) {
 	byteCount := int64(event.Size())
-	s.memory.Add(&s.share, byteCount)
+	s.addMemory(byteCount)
 	if s.events, s.eventBytes = append(s.events, event), s.eventBytes+byteCount; s.eventBytes >= messageBytes {
 		s.sendEvents()
 	}
@@ -222,12 +238,14 @@ func (s *stream) addEvent(event *cdcpb.Event) {
 func (s *stream) sendEvents() {
 	if len(s.events) > 0 {
 		s.sendMessage(&cdcpb.ChangeDataEvent{Events: s.events})
-		s.memory.Release(&s.share, s.eventBytes)
+		s.releaseMemory(s.eventBytes)
 		s.events, s.eventBytes = nil, 0
 	}
 }
 
 // sendMessage requires s.mutex.
 func (s *stream) sendMessage(message *cdcpb.ChangeDataEvent) {
+	s.sendStartTime.Store(new(time.Now()))
+	defer s.sendStartTime.Store(nil)
 	_ = s.connection.Send(message) // After a failure gRPC ends the stream, so no later message arrives.
 }

@@ -45,6 +45,8 @@ type subscription struct {
 	// isInitialized is set once the whole scan is in the stream's events.
 	isInitialized atomic.Bool
 	hasTask       atomic.Bool
+	// hasIngest is set once an ingest of keys in span has begun under the observer.
+	hasIngest atomic.Bool
 	// queuedTS is a timestamp up to which each version was scanned or has entered queue.
 	queuedTS atomicmax.Value[uint64]
 	// resolvedTS was sent last, and rangeChangesTS is the start of the next search for range changes. They belong to the rounds.
@@ -55,6 +57,8 @@ type subscription struct {
 	// queue holds the published versions that are not sent yet. queueBytes are charged to the stream's share.
 	queue      []change
 	queueBytes int64
+	// lastRange has published the last queued version. The earlier ranges with the same observers have stored all their writes.
+	lastRange *engine.Range
 	// isQueueClosed means that versions are dropped, so no further resolved timestamp may be sent.
 	isQueueClosed  bool
 	removeObserver func()
@@ -111,8 +115,9 @@ func (s *subscription) OnVersion(version engine.Version) {
 	defer s.mutex.Unlock()
 	if s.isQueueClosed {
 		return
-	} else if byteCount := added.getQueuedBytes(); stream.memory.TryAcquire(&stream.share, byteCount) {
+	} else if byteCount := added.getQueuedBytes(); stream.tryAcquireMemory(byteCount) {
 		s.queue, s.queueBytes = append(s.queue, added), s.queueBytes+byteCount
+		s.lastRange = version.Range
 	} else {
 		s.discardQueue()
 	}
@@ -135,8 +140,38 @@ func (s *subscription) discardQueue() {
 	if s.removeObserver != nil {
 		s.removeObserver()
 	}
-	s.stream.memory.Release(&s.stream.share, s.queueBytes)
+	s.stream.releaseMemory(s.queueBytes)
 	s.queue, s.queueBytes, s.isQueueClosed, s.removeObserver = nil, 0, true, nil
+}
+
+// takeQueue closes the queue. The caller must release byteCount.
+func (s *subscription) takeQueue() (changes []change, byteCount int64, lastRange *engine.Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	changes, byteCount, s.queueBytes = s.queue, s.queueBytes, 0
+	s.discardQueue()
+	return changes, byteCount, s.lastRange
+}
+
+// drainQueue sends the queued changes that have their values, which a range deletion can remove before the
+// next subscription's scan. The caller holds the stream's mutex, so no resolved timestamp precedes one of them.
+func (s *subscription) drainQueue() {
+	changes, byteCount, lastRange := s.takeQueue()
+	defer s.stream.releaseMemory(byteCount)
+	if changes = slices.DeleteFunc(changes, change.needsLoad); len(changes) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, maxRoundPeriod)
+	defer cancel()
+	if err := lastRange.WaitUntilStored(ctx); err != nil && !errors.Is(err, engine.ErrRangeClosed) {
+		return
+	}
+	for len(changes) > 0 && s.ctx.Err() == nil {
+		// The copy keeps the events from holding all of changes.
+		batch := slices.Clone(selectBatch(changes))
+		s.stream.appendRows(s, listRows(batch))
+		changes = changes[len(batch):]
+	}
 }
 
 // peekQueue returns a copy of the queue's first batch, and the length of the queue.
@@ -161,7 +196,7 @@ func (s *subscription) popQueue(count int) {
 		byteCount += s.queue[index].getQueuedBytes()
 	}
 	clear(s.queue[:count])
-	s.stream.memory.Release(&s.stream.share, byteCount)
+	s.stream.releaseMemory(byteCount)
 	if s.queue, s.queueBytes = s.queue[count:], s.queueBytes-byteCount; len(s.queue) == 0 {
 		s.queue = nil
 	}
@@ -221,7 +256,7 @@ func newRegionNotFound(regionID uint64) *cdcpb.Error {
 func (s *subscription) recoverFrom(cause error) {
 	failure := newRegionNotFound(s.regionID)
 	switch {
-	case s.ctx.Err() != nil:
+	case s.ctx.Err() != nil, errors.Is(cause, errNoScanMemory):
 		return
 	case errors.Is(cause, errCongested):
 		failure = &cdcpb.Error{Congested: &cdcpb.Congested{RegionId: s.regionID}}
@@ -234,7 +269,7 @@ func (s *subscription) recoverFrom(cause error) {
 			s.region.Store(region)
 			return
 		}
-	case !errors.Is(cause, mvcc.ErrValueMissing):
+	case !errors.Is(cause, mvcc.ErrValueMissing) && !errors.Is(cause, errIngestDuringScan):
 		slog.Error("change-data subscription failed", "region_id", s.regionID, "error", cause)
 	}
 	s.stream.endSubscription(s, failure)

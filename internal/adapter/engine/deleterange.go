@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/writelog"
@@ -13,6 +14,14 @@ import (
 // [start, end), clipped to the region. An empty end is the region's end. The
 // store work does not depend on the amount of data.
 func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, end []byte) error {
+	for attempt := 1; ; attempt++ {
+		if err := r.attemptDeletion(ctx, keyspace, start, end, attempt < maxPreloadCount); !errors.Is(err, ErrNeedsPreload) {
+			return err
+		}
+	}
+}
+
+func (r *Range) attemptDeletion(ctx context.Context, keyspace mvcc.Keyspace, start, end []byte, canPreload bool) error {
 	if err := r.Load(ctx); err != nil {
 		return err
 	}
@@ -23,6 +32,11 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 	span := r.bounds.GetSpan(keyspace).Intersect(mvcc.Span{Start: start, End: end})
 	if span = e.format.Load().ShortenSpan(span); span.IsEmpty() {
 		return nil
+	}
+	if keyspace == mvcc.Transactional {
+		if err := r.preloadObservedValues(ctx, span); err != nil {
+			return err
+		}
 	}
 	if err := r.Checkpoint(ctx); err != nil {
 		return err
@@ -46,7 +60,7 @@ func (r *Range) DeleteRange(ctx context.Context, keyspace mvcc.Keyspace, start, 
 		return r.DeleteRange(ctx, keyspace, start, end)
 	}
 	if err = r.waitForLatches(ctx, request); err == nil && keyspace == mvcc.Transactional {
-		err = r.notifyObserversOfDeletion(ctx, span)
+		err = r.notifyObserversOfDeletion(ctx, span, canPreload)
 	}
 	if err != nil {
 		r.abandonLatches(request)

@@ -94,6 +94,8 @@ func (r *Range) closeGate(ctx context.Context, gate *ingestGate) error {
 	err := r.WaitForAdmittedWrites(ctx)
 	if err != nil {
 		r.endIngest(gate, err)
+	} else {
+		r.notifyObserversOfIngest(gate)
 	}
 	return err
 }
@@ -156,7 +158,9 @@ func (s *snapshot) usesRecordsIn(span mvcc.Span) bool {
 func (s *snapshot) checkIngests(gates *gateSet) error {
 	r := s.region
 	if gate := gates.findGate(func(gate *ingestGate) bool { return gate.keyspace == s.keyspace && s.usesRecordsIn(gate.span) }); gate != nil {
-		if err := r.waitForGate(s.store.Context(), gate); err != nil {
+		if s.skipsIngestWait {
+			return errIngestInProgress
+		} else if err := r.waitForGate(s.store.Context(), gate); err != nil {
 			return err
 		}
 		return mvcc.ErrValueMissing

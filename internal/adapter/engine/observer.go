@@ -7,10 +7,26 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
+
+const (
+	// observerConcurrency bounds the observers of a range that load values at a time.
+	observerConcurrency = 8
+	// maxPreloadCount bounds the calls of Observer.PreloadValues for one range deletion.
+	maxPreloadCount = 4
+	// The timeouts of Observer.PreloadValues in PrepareClose, while the range serves, and in Close.
+	prepareClosePreloadTimeout = time.Second
+	closePreloadTimeout        = 100 * time.Millisecond
+)
+
+// ErrNeedsPreload makes a range deletion release its latches, call Observer.PreloadValues again, and repeat.
+var ErrNeedsPreload = errors.New("an observer has too many values to read under the latches")
 
 // Version is a Put or Delete that a transaction has committed.
 type Version struct {
@@ -20,6 +36,8 @@ type Version struct {
 	Previous *mvcc.Record
 	// IsPreviousUnknown means that Previous is unset because the key's head had a later version.
 	IsPreviousUnknown bool
+	// Range has published the version.
+	Range *Range
 }
 
 // Observer receives the versions that a range publishes. Ingests and range deletions publish none.
@@ -27,9 +45,14 @@ type Observer interface {
 	// OnVersion is called under the key's latch, before the write's lock or pending mark is removed. It must not
 	// block, and version is valid only during the call. Range.WaitUntilStored must precede any use outside the process.
 	OnVersion(version Version)
+	// PreloadValues is called without latches, before span is deleted or region is closed. It may
+	// read the values of the observed versions in span. An error cancels a deletion, but no close.
+	PreloadValues(ctx context.Context, region *Range, span mvcc.Span) error
+	// OnIngest is called before any row of an ingest of span is visible. It must not block.
+	OnIngest(span mvcc.Span)
 	// OnRangeDeletion is called under all latches of region, before span is deleted. It is the last chance to read
-	// the values of the observed versions in span. An error cancels the deletion.
-	OnRangeDeletion(ctx context.Context, region *Range, span mvcc.Span) error
+	// the values of the observed versions in span. An error cancels the deletion. With canPreload it may return ErrNeedsPreload.
+	OnRangeDeletion(ctx context.Context, region *Range, span mvcc.Span, canPreload bool) error
 }
 
 // observerSet is shared by the consecutive ranges of one region while no write can fall between them.
@@ -68,8 +91,8 @@ func (r *Range) Continues(earlier *Range) bool {
 	return r.observers == earlier.observers
 }
 
-// WaitUntilStored returns nil once the store has each write that was published before the call. It fails
-// if the range has closed, since a later range may have published to its observers.
+// WaitUntilStored returns nil once the store has each write that was published before the call. If the range
+// has closed, it returns ErrRangeClosed instead of nil, since a later range may have published to its observers.
 func (r *Range) WaitUntilStored(ctx context.Context) error {
 	for _, grant := range r.log.ListLockGrants() {
 		if err := r.engine.store.Wait(ctx, &grant.Outcome); err != nil {
@@ -90,13 +113,38 @@ func (r *Range) WaitForReleasedLocks(ctx context.Context) error {
 	return r.WaitForAdmittedWrites(ctx)
 }
 
-func (r *Range) notifyObserversOfDeletion(ctx context.Context, span mvcc.Span) error {
-	for _, observer := range r.observers.copyList() {
-		if err := observer.OnRangeDeletion(ctx, r, span); err != nil {
-			return err
+func (r *Range) notifyObserversOfDeletion(ctx context.Context, span mvcc.Span, canPreload bool) error {
+	return r.callObservers(func(observer Observer) error { return observer.OnRangeDeletion(ctx, r, span, canPreload) })
+}
+
+func (r *Range) preloadObservedValues(ctx context.Context, span mvcc.Span) error {
+	return r.callObservers(func(observer Observer) error { return observer.PreloadValues(ctx, r, span) })
+}
+
+// preloadBeforeClose lets the observers read their values, which a later range can delete without a call to them.
+func (r *Range) preloadBeforeClose(ctx context.Context, timeout time.Duration) {
+	if r.observers.list.Load() != nil {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		_ = r.preloadObservedValues(ctx, r.bounds.GetSpan(mvcc.Transactional)) // A transition does not depend on an observer.
+	}
+}
+
+func (r *Range) notifyObserversOfIngest(gate *ingestGate) {
+	if gate.keyspace == mvcc.Transactional {
+		for _, observer := range r.observers.copyList() {
+			observer.OnIngest(gate.span)
 		}
 	}
-	return nil
+}
+
+func (r *Range) callObservers(call func(Observer) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(observerConcurrency)
+	for _, observer := range r.observers.copyList() {
+		calls.Go(func() error { return call(observer) })
+	}
+	return calls.Wait()
 }
 
 var errNeedsStoreRead = errors.New("record is not in the key's head")
@@ -123,7 +171,7 @@ func (b *writeBatch) notifyObservers() {
 		}
 		previous, err := state.GetVersion(headOnlyReader{}, commitTS-1)
 		for _, observer := range *observers {
-			observer.OnVersion(Version{Key: state.Key, Record: record, Previous: previous, IsPreviousUnknown: err != nil})
+			observer.OnVersion(Version{Key: state.Key, Record: record, Previous: previous, IsPreviousUnknown: err != nil, Range: b.region})
 		}
 	}
 }

@@ -25,7 +25,11 @@ func (c channelObserver) OnVersion(version Version) {
 	c <- text
 }
 
-func (channelObserver) OnRangeDeletion(context.Context, *Range, mvcc.Span) error { return nil }
+func (channelObserver) OnRangeDeletion(context.Context, *Range, mvcc.Span, bool) error { return nil }
+
+func (channelObserver) PreloadValues(context.Context, *Range, mvcc.Span) error { return nil }
+
+func (channelObserver) OnIngest(mvcc.Span) {}
 
 func (c channelObserver) takeVersions() (versions []string) {
 	for len(c) > 0 {

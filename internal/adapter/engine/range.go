@@ -126,6 +126,7 @@ func (r *Range) PrepareClose(ctx context.Context) time.Duration {
 	if r.runWithoutIngests(ctx, func() {}) != nil {
 		return math.MaxInt64
 	}
+	r.preloadBeforeClose(ctx, prepareClosePreloadTimeout)
 	return r.log.PrepareClose(ctx)
 }
 
@@ -146,6 +147,7 @@ func (r *Range) Close(ctx context.Context) error {
 	if err := r.log.WaitUntilSettled(ctx); err != nil {
 		return err
 	}
+	r.preloadBeforeClose(ctx, closePreloadTimeout)
 	r.captureFinalState()
 	return r.Checkpoint(ctx)
 }

@@ -29,6 +29,8 @@ type ReadOptions struct {
 	RequiresOpenRange bool
 	// NoRetry ends the read with mvcc.ErrValueMissing where it would run again.
 	NoRetry bool
+	// SkipsIngestWait ends a read that overlaps an ingest with ErrUnavailable at once, for a caller that holds a shared resource.
+	SkipsIngestWait bool
 	// CanOutliveRange lets an atomic scan continue after a split or move. It must use only the Lock and the Version of its rows.
 	CanOutliveRange bool
 }
@@ -49,6 +51,7 @@ type snapshot struct {
 	batch        scanBatch
 
 	canOutliveRange bool
+	skipsIngestWait bool
 	// maxCommitTS covers the commits in an atomic read's snapshot.
 	maxCommitTS uint64
 	// final is set once an atomic scan has read a page that a later range may have written.
@@ -84,6 +87,7 @@ func (r *Range) Read(ctx context.Context, options ReadOptions, read func(mvcc.Sn
 		}
 		s.store, s.region, s.keyspace = r.tables.NewReader(ctx, readerOptions), r, options.Keyspace
 		s.timestamp, s.waitTS = options.Timestamp, options.Timestamp
+		s.skipsIngestWait = options.SkipsIngestWait
 		s.canOutliveRange = options.CanOutliveRange && e.config.GetSafePoint != nil
 		if s.waitTS == mvcc.MaxTimestamp {
 			// This covers all present marks, and cannot starve behind later ones.

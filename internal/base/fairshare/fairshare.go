@@ -37,6 +37,9 @@ func (s *Share) Add(amount int64) int64 {
 	return s.used.Add(amount)
 }
 
+// GetLimit returns the amount from which a client may take no more of a budget that has free left.
+func GetLimit(free int64) int64 { return shareFactor * free }
+
 // IsAtLimit reports whether a client that holds own may take no more of a budget that has free left.
 func IsAtLimit(own, free int64) bool { return own >= shareFactor*free }
 
