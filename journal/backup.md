@@ -72,7 +72,7 @@ Every variant lies within the noise of the baseline, so none was kept. The last 
 
 - GCS and Azure, virtual-host addressing, and credentials other than the request's.
 - `replica_read`. A follower could forward to the owner, but that would take no load from it.
-- A raw key above 8,192 bytes, which only an atomic raw write can store, is backed up but refused by the restore.
+- A raw key of 64 KiB or more, which only an atomic raw write can store, fails its backup.
 
 ## Speed beside TiKV
 

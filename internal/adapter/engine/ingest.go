@@ -254,7 +254,10 @@ func (in *ingestion) writeRows(ctx context.Context, rows []upload.Row) error {
 	options := WriteOptions{Keyspace: in.record.Keyspace, Keys: make([][]byte, len(rows)), IsBulk: true, BypassesCache: true, gate: &in.gate}
 	byteCount := 0
 	for index := range rows {
-		options.Keys[index] = rows[index].Key
+		// Only a restored raw row can have a long key.
+		if options.Keys[index] = rows[index].Key; mvcc.IsLongKey(rows[index].Key) {
+			options.Keys[index] = in.region.engine.format.Load().ShortenKey(rows[index].Key)
+		}
 		byteCount += rows[index].GetBytes()
 	}
 	return in.runBulk(ctx, byteCount, func() error {
@@ -262,9 +265,9 @@ func (in *ingestion) writeRows(ctx context.Context, rows []upload.Row) error {
 			records := make([]mvcc.Record, len(rows))
 			for index, row := range rows {
 				if records[index] = row.MakeRecord(); row.IsDelete && options.Keyspace != mvcc.Transactional {
-					writer.DeleteRecord(row.Key, mvcc.RawTimestamp)
+					writer.DeleteRecord(options.Keys[index], mvcc.RawTimestamp)
 				} else {
-					writer.PutRecord(row.Key, &records[index])
+					writer.PutRecord(options.Keys[index], mvcc.AttachKey(row.Key, &records[index]))
 				}
 			}
 			return nil

@@ -34,5 +34,9 @@ func (l RateLimiter) Wait(ctx context.Context, byteCount int) (err error) {
 	for ; byteCount > 0 && err == nil; byteCount -= rateBurstBytes {
 		err = l.limiter.WaitN(ctx, min(byteCount, rateBurstBytes))
 	}
-	return err
+	if err != nil {
+		<-ctx.Done() // WaitN fails at once if the deadline is too near, with an error that would pass for the storage's.
+		return ctx.Err()
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager/types"
@@ -78,12 +79,15 @@ func newS3Storage(httpClient *http.Client, location bucketLocation, region strin
 	})}, nil
 }
 
-// convertS3Error adds the error of package fs that corresponds to the response's status.
+// convertS3Error adds the error of package fs that corresponds to the response's status, or ErrUnavailable.
 func convertS3Error(err error) error {
 	if response, hasResponse := errors.AsType[*awshttp.ResponseError](err); hasResponse {
 		if kind := map[int]error{http.StatusNotFound: fs.ErrNotExist, http.StatusForbidden: fs.ErrPermission}[response.HTTPStatusCode()]; kind != nil {
 			return fmt.Errorf("%w: %w", kind, err)
 		}
+	}
+	if _, isTransient := errors.AsType[*retry.MaxAttemptsError](err); isTransient && !errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return err
 }
@@ -120,15 +124,22 @@ func (f *s3File) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	input := f.input
 	input.Range = new(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1))
-	output, err := f.client.GetObject(f.ctx, &input)
-	if err != nil {
-		return 0, convertS3Error(err)
+	// The SDK's attempts end with the response's header.
+	for attempt := 1; ; attempt++ {
+		output, err := f.client.GetObject(f.ctx, &input)
+		if err != nil {
+			return 0, convertS3Error(err)
+		} else if length := aws.ToInt64(output.ContentLength); length != int64(len(buffer)) {
+			return 0, errors.Join(fmt.Errorf("S3 has answered %s with %d bytes", *input.Range, length), output.Body.Close())
+		}
+		_, err = io.ReadFull(output.Body, buffer)
+		if _ = output.Body.Close(); err == nil {
+			return len(buffer), nil
+		} else if attempt == retry.DefaultMaxAttempts {
+			// It wraps no io.EOF, which would mean a truncated file.
+			return 0, fmt.Errorf("%w: read %s: %s", ErrUnavailable, *input.Range, err.Error())
+		}
 	}
-	defer output.Body.Close()
-	if length := aws.ToInt64(output.ContentLength); length != int64(len(buffer)) {
-		return 0, fmt.Errorf("S3 has answered %s with %d bytes", *input.Range, length)
-	}
-	return io.ReadFull(output.Body, buffer)
 }
 
 // s3Upload feeds the SDK's uploader, which runs on a goroutine.

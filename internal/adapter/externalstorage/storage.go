@@ -13,7 +13,9 @@ import (
 var (
 	// ErrNotAllowed refuses a location. errors.Is also matches fs.ErrPermission.
 	ErrNotAllowed = fmt.Errorf("%w by --external-storage", fs.ErrPermission)
-	errAborted    = errors.New("upload was aborted")
+	// ErrUnavailable marks a failure that a later attempt may not have.
+	ErrUnavailable = errors.New("external storage is unavailable")
+	errAborted     = errors.New("upload was aborted")
 )
 
 // Storage is a directory, or a prefix in a bucket. It holds no resource. A name is a relative path with slashes.

@@ -50,12 +50,6 @@ func (d *download) getKeyspace() mvcc.Keyspace {
 	return mvcc.Transactional
 }
 
-// SetDownloadSpeedLimit limits this adapter's reads of backup files.
-func (s *Service) SetDownloadSpeedLimit(_ context.Context, request *import_sstpb.SetDownloadSpeedLimitRequest) (*import_sstpb.SetDownloadSpeedLimitResponse, error) {
-	s.downloadLimiter.SetLimit(request.SpeedLimit)
-	return &import_sstpb.SetDownloadSpeedLimitResponse{}, nil
-}
-
 // Download checks a backup file, returns the range of its selected keys, and keeps the request for an ingest.
 func (s *Service) Download(ctx context.Context, request *import_sstpb.DownloadRequest) (*import_sstpb.DownloadResponse, error) {
 	if err := s.requireFormat(ctx, mvcc.FormatVersion4); err != nil {
@@ -67,7 +61,9 @@ func (s *Service) Download(ctx context.Context, request *import_sstpb.DownloadRe
 	if err == nil {
 		err = s.inspectFile(ctx, d)
 	}
-	if err != nil {
+	if errors.Is(err, externalstorage.ErrUnavailable) {
+		return nil, convertError(err)
+	} else if err != nil {
 		return &import_sstpb.DownloadResponse{Error: &import_sstpb.Error{Message: externalstorage.FormatError(err)}}, nil
 	} else if d.keys == nil {
 		return &import_sstpb.DownloadResponse{IsEmpty: true}, nil
@@ -149,7 +145,7 @@ func (s *Service) readFile(ctx context.Context, d *download, read func(*blocktab
 	if expected := d.request.Sst.Length; expected != 0 && expected != uint64(file.GetSize()) {
 		return fmt.Errorf("%w: downloaded size %d, expected %d", blocktable.ErrCorrupt, file.GetSize(), expected)
 	}
-	content := &decryptingReader{ctx: ctx, file: file, cipher: d.cipher, limiter: s.downloadLimiter}
+	content := &decryptingReader{ctx: ctx, file: file, cipher: d.cipher, limiter: s.speedLimits}
 	copy(content.iv[:], d.request.Sst.CipherIv)
 	table, err := blocktable.Open(externalstorage.NewReadAhead(content, file.GetSize()), file.GetSize(),
 		blocktable.ReaderOptions{MaxBlockBytes: sst.ComputeMaxBlockBytes(s.config.MaxEntryBytes)})
@@ -165,11 +161,11 @@ type decryptingReader struct {
 	file    externalstorage.File
 	cipher  sst.Cipher
 	iv      [sst.IVBytes]byte
-	limiter externalstorage.RateLimiter
+	limiter *speedLimitTable
 }
 
 func (r *decryptingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := r.limiter.Wait(r.ctx, len(buffer)); err != nil {
+	if err := r.limiter.waitForBytes(r.ctx, len(buffer)); err != nil {
 		return 0, err
 	}
 	byteCount, err := r.file.ReadAt(buffer, offset)

@@ -1,6 +1,7 @@
 package importsst
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -100,6 +101,9 @@ func (s *Service) stageDownload(ctx context.Context, region *ownership.Region, d
 	defer s.readingBytes.Release(nil, 3*openFileBytes)
 	writer := s.newFileWriter(d.name.id, d.getKeyspace(), region.Range.Bounds())
 	writer.file.IsDownloaded = true
+	if d.request.IsRawKv && writer.maxKeyBytes == mvcc.OrderedKeyBytes {
+		writer.maxKeyBytes = blocktable.MaxKeyBytes // An atomic raw write has no limit on keys.
+	}
 	var err error
 	if writer.stager, err = s.claimFile(ctx, &writer.file); err != nil {
 		return err
@@ -114,11 +118,23 @@ func (s *Service) stageDownload(ctx context.Context, region *ownership.Region, d
 	if writer.endRows(); err == nil && (writer.file.RowCount == 0 || !slices.Equal(writer.file.Span.Start, d.keys.Span.Start) || !slices.Equal(writer.file.Span.End, d.keys.Span.End)) {
 		err = fmt.Errorf("file %.256q: %w", d.request.Name, errChangedAfterward)
 	}
+	writer.file.Span = coverStoredKeys(writer.file.Span)
 	// A failure of the store stays a transport error, after which the client repeats the call.
-	if refusal, isRefusal := status.FromError(stagingErr); err != nil && isRefusal {
+	if errors.Is(err, externalstorage.ErrUnavailable) {
+		err = regionerror.NewServerIsBusy(err.Error(), externalstorage.ErrUnavailable.Error())
+	} else if refusal, isRefusal := status.FromError(stagingErr); err != nil && isRefusal {
 		err = regionerror.NewMessage("%s", cmp.Or(refusal.Message(), externalstorage.FormatError(err)))
 	}
 	return writer.stager.finish(err, true)
+}
+
+// coverStoredKeys widens span to the stored forms of its keys, in which a digest can replace the tail. No region ends within a digest.
+func coverStoredKeys(span mvcc.Span) mvcc.Span {
+	span.Start = span.Start[:min(len(span.Start), mvcc.MinDigestOffset)]
+	if len(span.End) > mvcc.MinDigestOffset+1 {
+		span.End = slices.Concat(span.End[:mvcc.MinDigestOffset], bytes.Repeat([]byte{0xff}, mvcc.ShortenedKeyBytes+1-mvcc.MinDigestOffset))
+	}
+	return span
 }
 
 // readRows calls visit for each selected row of d, which can keep the key but not the value.

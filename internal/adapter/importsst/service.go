@@ -64,10 +64,10 @@ type Service struct {
 
 	streams streamTable
 	// stagingBytes bounds the parts on their way to the store, and ingests the ingests whose gates are closed.
-	stagingBytes    *memory.Account
-	ingests         *semaphore.Weighted
-	downloads       downloadTable
-	downloadLimiter externalstorage.RateLimiter
+	stagingBytes *memory.Account
+	ingests      *semaphore.Weighted
+	downloads    downloadTable
+	speedLimits  *speedLimitTable
 	// readingBytes bounds the open backup files.
 	readingBytes *memory.Account
 	// suspensionEnd is nil or the time until which ingests are refused.
@@ -80,7 +80,7 @@ func NewService(server *grpc.Server, config Config) *Service {
 		config.MaxFileBytes = DefaultMaxFileBytes
 	}
 	s := &Service{config: config, stagingBytes: &memory.Account{Capacity: maxStagingBytes}, ingests: semaphore.NewWeighted(maxConcurrentIngests)}
-	s.downloadLimiter, s.readingBytes = externalstorage.NewRateLimiter(0), &memory.Account{Capacity: maxReadingBytes}
+	s.speedLimits, s.readingBytes = newSpeedLimitTable(), &memory.Account{Capacity: maxReadingBytes}
 	s.streams.budget.Capacity, s.streams.shares = maxStreamCount, map[*transport.Connection]*fairshare.Share{}
 	import_sstpb.RegisterImportSSTServer(server, s)
 	return s
