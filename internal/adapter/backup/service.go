@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	brpb "github.com/pingcap/kvproto/pkg/brpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -19,7 +21,9 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/command"
 	"github.com/parvane/kvbridge/internal/adapter/externalstorage"
 	"github.com/parvane/kvbridge/internal/adapter/ownership"
+	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/txn"
+	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/memory"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/format/sst"
@@ -33,6 +37,9 @@ const (
 	// taskBytes is about the most memory that the backup of one region holds: a page, and the parts of two uploads.
 	taskBytes    = 48 << 20
 	maxTaskCount = 4
+	// safePointTimeout lets a finished scan outlast a failover of placement.
+	safePointTimeout    = 30 * time.Second
+	safePointRetryDelay = 100 * time.Millisecond
 )
 
 var (
@@ -110,7 +117,7 @@ func (s *service) Backup(request *brpb.BackupRequest, stream brpb.Backup_BackupS
 			tasks.Go(func() error {
 				responses, err := j.backUpRegion(ctx, region, span)
 				if err != nil {
-					responses = []*brpb.BackupResponse{newErrorResponse(err)}
+					responses = append(responses, newErrorResponse(err))
 				}
 				sendMutex.Lock()
 				defer sendMutex.Unlock()
@@ -163,7 +170,8 @@ func (j *job) listRegions(span mvcc.Span) []*topology.Region {
 }
 
 // backUpRegion returns responses that cover the part of span in region, once their files are durable.
-func (j *job) backUpRegion(ctx context.Context, region *topology.Region, span mvcc.Span) ([]*brpb.BackupResponse, error) {
+// The responses beside an error cover less.
+func (j *job) backUpRegion(ctx context.Context, region *topology.Region, span mvcc.Span) (responses []*brpb.BackupResponse, _ error) {
 	if err := j.memory.Acquire(ctx, taskBytes); err != nil {
 		return nil, err
 	}
@@ -172,32 +180,54 @@ func (j *job) backUpRegion(ctx context.Context, region *topology.Region, span mv
 	if err != nil {
 		return nil, err
 	}
-	request, keyspace := j.request, mvcc.Transactional
-	if request.IsRawKv {
+	keyspace := mvcc.Transactional
+	if j.request.IsRawKv {
 		keyspace = mvcc.Raw
 	}
-	writer := &rangeWriter{job: j, ctx: ctx, region: region, span: span.Intersect(bounds.GetSpan(keyspace))}
+	for rest := span.Intersect(bounds.GetSpan(keyspace)); ; {
+		writer := &rangeWriter{job: j, ctx: ctx, region: region, span: rest}
+		added, err := j.backUpSnapshot(ctx, writer)
+		if err != nil {
+			return responses, err
+		} else if responses = append(responses, added...); bytes.Equal(writer.span.End, rest.End) {
+			return responses, nil
+		}
+		rest.Start = writer.span.End
+	}
+}
+
+// backUpSnapshot returns the responses of one read, and shortens the span of writer to what they cover.
+func (j *job) backUpSnapshot(ctx context.Context, writer *rangeWriter) ([]*brpb.BackupResponse, error) {
+	request, region := j.request, writer.region
 	defer writer.Reset()
-	err = j.config.Commands.ReadBackup(ctx, command.BackupRead{
+	endKey, err := j.config.Commands.ReadBackup(ctx, command.BackupRead{
 		Context: &kvrpcpb.Context{RegionId: region.ID, RegionEpoch: region.Epoch(), Peer: region.Leader(), ResolvedLocks: request.Context.GetResolvedLocks()},
 		Span:    writer.span, IsRaw: request.IsRawKv, StartTS: request.StartVersion, EndTS: request.EndVersion,
 	}, writer)
 	if err == nil && !request.IsRawKv {
-		err = j.verifyNotCollected(ctx)
+		err = j.verifyNotCollected(ctx, region.ID)
 	}
 	if err != nil {
 		return nil, err
 	}
+	writer.span.End = endKey
 	return writer.finishRange()
 }
 
 // verifyNotCollected follows a scan. Below the safe point, a full backup can lack rows, and an incremental one Deletes.
-func (j *job) verifyNotCollected(ctx context.Context) error {
+func (j *job) verifyNotCollected(ctx context.Context, regionID uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, safePointTimeout)
+	defer cancel()
 	safePoint, err := j.config.GetSafePoint(ctx)
-	if oldestTS := min(cmp.Or(j.request.StartVersion, mvcc.MaxTimestamp), j.request.EndVersion); err == nil && oldestTS < safePoint {
+	for err != nil && clock.Sleep(ctx, safePointRetryDelay) == nil {
+		safePoint, err = j.config.GetSafePoint(ctx)
+	}
+	if err != nil {
+		return regionerror.NewUnavailable(regionID, "read the GC safe point: "+err.Error())
+	} else if oldestTS := min(cmp.Or(j.request.StartVersion, mvcc.MaxTimestamp), j.request.EndVersion); oldestTS < safePoint {
 		return fmt.Errorf("GC safe point %d has passed the backup's version %d", safePoint, oldestTS)
 	}
-	return err
+	return nil
 }
 
 func newErrorResponse(err error) *brpb.BackupResponse {

@@ -19,6 +19,9 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
+// maxIndexBytes ends a file of long keys early. A restore keeps the index in memory, and refuses one above its limit on blocks.
+const maxIndexBytes = 2 << 20
+
 // nameGenerator gives TiKV's file names. No two of one process have the same time, so no file replaces another.
 type nameGenerator struct {
 	mutex      sync.Mutex
@@ -80,6 +83,13 @@ func (f *fileSet) listOutputs() []*output {
 	return []*output{&f.values, &f.records}
 }
 
+func (f *fileSet) getIndexBytes() int {
+	if f.rawRows != nil {
+		return f.rawRows.GetIndexBytes()
+	}
+	return f.versions.GetIndexBytes()
+}
+
 // getNextStart returns the first key that no response covers.
 func (w *rangeWriter) getNextStart() []byte {
 	if len(w.responses) == 0 {
@@ -122,7 +132,7 @@ func (w *rangeWriter) AddRecord(key []byte, record *mvcc.Record) error {
 func (w *rangeWriter) Flush(ctx context.Context) error {
 	if w.open == nil {
 		return nil
-	} else if w.open.rowBytes >= w.config.MaxFileBytes {
+	} else if w.open.rowBytes >= w.config.MaxFileBytes || w.open.getIndexBytes() >= maxIndexBytes {
 		return w.finishFiles(ctx, kv.KeyAfter(w.open.lastKey))
 	}
 	return w.uploadBuffers(ctx)

@@ -41,32 +41,43 @@ type BackupSink interface {
 	Flush(ctx context.Context) error
 }
 
-// ReadBackup passes the records of one snapshot to sink, as bulk work. They count only if it returns nil.
+// ReadBackup passes the records of one snapshot to sink, as bulk work. They count only if it returns no error.
 // It is a single engine read, and so includes all or none of an ingest, a range deletion or a raw command.
-func (s *Service) ReadBackup(ctx context.Context, read BackupRead, sink BackupSink) error {
+// endKey is the end of the keys that it has covered. Only a raw backup that excludes writes can end before its span does.
+func (s *Service) ReadBackup(ctx context.Context, read BackupRead, sink BackupSink) (endKey []byte, _ error) {
+	endKey = read.Span.End
 	if !read.IsRaw {
 		if err := s.timestamps.validate(ctx, read.EndTS, maxTimestampDrift); err != nil {
-			return err
+			return nil, err
 		}
-		return s.scanBackup(ctx, read, engine.ReadOptions{Timestamp: read.EndTS, Atomic: read.EndTS == mvcc.MaxTimestamp}, sink)
+		return endKey, s.scanBackup(ctx, read, engine.ReadOptions{Timestamp: read.EndTS, Atomic: read.EndTS == mvcc.MaxTimestamp}, sink)
 	}
-	return s.rawWrites.runRead(ctx, read.Context.RegionId, func(isExclusive bool) error {
+	var queue *backupQueue
+	err := s.rawWrites.runRead(ctx, read.Context.RegionId, func(isExclusive bool) error {
 		options := engine.ReadOptions{Keyspace: mvcc.Raw, Timestamp: mvcc.RawTimestamp, KeepMaxTS: true, Atomic: true, NoRetry: !isExclusive}
 		if !isExclusive {
 			return s.scanBackup(ctx, read, options, sink)
 		}
+		queue = s.startBackupQueue(ctx, sink)
 		limited, cancel := context.WithTimeout(ctx, maxRawExclusion)
 		defer cancel()
-		err := s.scanBackup(limited, read, options, sink)
-		if err != nil && errors.Is(limited.Err(), context.DeadlineExceeded) {
+		err := s.scanBackup(limited, read, options, queue)
+		if err != nil && errors.Is(limited.Err(), context.DeadlineExceeded) || err == nil && queue.isTruncated && queue.endKey == nil {
 			return regionerror.NewUnavailable(read.Context.RegionId, "raw writes keep replacing the long values that the backup needs")
 		}
 		return err
 	})
+	if queue != nil {
+		if err = queue.finish(err); queue.isTruncated {
+			endKey = queue.endKey
+		}
+	}
+	return endKey, err
 }
 
 func (s *Service) scanBackup(ctx context.Context, read BackupRead, options engine.ReadOptions, sink BackupSink) error {
-	return s.runInRegion(ctx, read.Context, ownership.LookupOptions{ReadTS: read.EndTS, IsFlashback: true}, func(region *ownership.Region) error {
+	// A prepared flashback locks only one key, which can be outside the span, and can commit below EndTS. It changes no raw row.
+	return s.runInRegion(ctx, read.Context, ownership.LookupOptions{ReadTS: read.EndTS, IsFlashback: read.IsRaw}, func(region *ownership.Region) error {
 		if err := region.Range.Engine().ConfirmFence(ctx); err != nil {
 			return err
 		}
@@ -83,6 +94,9 @@ func (s *Service) scanBackup(ctx context.Context, read BackupRead, options engin
 				if err == nil {
 					err = sink.Flush(ctx)
 				}
+			}
+			if errors.Is(err, errBackupTruncated) {
+				return nil
 			}
 			return err
 		})

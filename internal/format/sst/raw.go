@@ -37,6 +37,11 @@ func (w *RawWriter) Delete(key []byte) error {
 	return w.family.table.Delete(w.dataKey)
 }
 
+// GetIndexBytes returns the length of the file's index so far.
+func (w *RawWriter) GetIndexBytes() int {
+	return w.family.table.GetIndexBytes()
+}
+
 // Finish completes the file.
 func (w *RawWriter) Finish() (FileSummary, error) {
 	return w.family.finishFile(map[string][]byte{})

@@ -70,6 +70,11 @@ func (w *VersionWriter) writeRecord(key []byte, record *mvcc.Record) error {
 	return nil
 }
 
+// GetIndexBytes returns the length of the larger of both indexes so far.
+func (w *VersionWriter) GetIndexBytes() int {
+	return max(w.records.table.GetIndexBytes(), w.values.table.GetIndexBytes())
+}
+
 // Finish completes both files.
 func (w *VersionWriter) Finish() (writeFile, defaultFile FileSummary, err error) {
 	if w.err != nil {

@@ -72,6 +72,11 @@ func (w *Writer) Delete(key []byte) error {
 	return w.err
 }
 
+// GetIndexBytes returns the uncompressed length of the index so far.
+func (w *Writer) GetIndexBytes() int {
+	return len(w.index.data)
+}
+
 // Finish completes the table, with userProperties beside RocksDB's own, and returns its
 // length. RocksDB refuses a table without entries, so Finish then writes nothing.
 func (w *Writer) Finish(userProperties map[string][]byte) (fileBytes uint64, err error) {
