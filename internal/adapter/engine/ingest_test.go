@@ -441,11 +441,13 @@ func TestIngestIntoAnEmptySpanWritesNoRowAgain(t *testing.T) {
 		rows = append(rows, upload.Row{Key: fmt.Appendf(nil, "k%05d", 2*index), CommitTS: ingestTS, Value: fmt.Appendf(nil, "%x%x", random.Uint64(), random.Uint64())})
 		expected.Write(rows[index].Value)
 	}
-	var writtenBytes atomic.Int64
+	var writtenBytes, sentinelBytes atomic.Int64
 	o.faults.HoldCommit(func(commit *kv.Commit) bool {
 		// A sentinel has a key and no row.
 		isSentinel := func(mutation kv.Mutation) bool { return bytes.HasPrefix(mutation.Key, sentinel.MakeKey(nil)) }
-		writtenBytes.Add(int64(mvcc.Step(slices.DeleteFunc(slices.Clone(commit.Mutations), isSentinel)).Size()))
+		otherBytes := mvcc.Step(slices.DeleteFunc(slices.Clone(commit.Mutations), isSentinel)).Size()
+		writtenBytes.Add(int64(otherBytes))
+		sentinelBytes.Add(int64(mvcc.Step(commit.Mutations).Size() - otherBytes))
 		return false
 	}, faultkv.BeforeStore)
 	file := o.stageFile(rows[:2000])
@@ -453,12 +455,14 @@ func TestIngestIntoAnEmptySpanWritesNoRowAgain(t *testing.T) {
 	require.NoError(t, o.ingest(file))
 	require.Equal(t, 3, o.countCommits(), "the publication, the manifests and the final step")
 	require.Less(t, writtenBytes.Load(), int64(3000))
+	require.Less(t, sentinelBytes.Swap(0), int64(1200), "a few sentinels for each run, and none for a row")
 
 	// Only the run around this row is copied.
 	require.NoError(t, o.put("k06001", 10, ""))
 	writtenBytes.Store(0)
 	require.NoError(t, o.ingest(o.stageFile(rows[2000:])))
 	require.InDelta(t, 40_000, writtenBytes.Load(), 25_000)
+	require.Less(t, sentinelBytes.Load(), int64(1200))
 	require.Equal(t, expected.String(), o.requireValues(ingestTS))
 	require.Equal(t, expected.String(), o.failOver().requireValues(ingestTS))
 	require.Equal(t, upload.CheckReport{}, o.checkUploads())

@@ -1,11 +1,13 @@
 package tables
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -42,21 +44,24 @@ func TestWriteReadsAdjacentLocksAsARange(t *testing.T) {
 			f.tables.store.Versions.Latest.Raise(version)
 			f.tables.store.Versions.Applied.Raise(version)
 
-			queryCount := 0
+			queryCount, lockQueryCount, sentinelQueryCount := 0, 0, 0
 			f.db.FailRead(func(queries []kv.Query) bool {
-				if mvcc.GetTableClass(queries[0].Begin) != mvcc.DirectClass {
-					queryCount += len(queries)
-				}
 				for _, query := range queries {
-					// Each query of locks has one of sentinels in the same round trip.
+					if mvcc.GetTableClass(query.Begin) != mvcc.DirectClass {
+						queryCount++
+					}
 					if mvcc.GetTableClass(query.Begin) == mvcc.LockClass {
-						queryCount--
+						lockQueryCount++
+					} else if bytes.HasPrefix(query.Begin, sentinel.MakeKey(nil)) {
+						sentinelQueryCount++
 					}
 				}
 				return false
 			}, nil)
 			require.NoError(t, f.newReader(ForWrite).LoadRows(states, false, false))
+			require.Positive(t, lockQueryCount, name)
 			require.LessOrEqual(t, queryCount, test.maxQueryCount, name)
+			require.Equal(t, lockQueryCount, sentinelQueryCount, name)
 			for position, state := range states {
 				index, lock := position*test.keyStride, state.GetLock()
 				require.True(t, state.HasLockLoaded)
