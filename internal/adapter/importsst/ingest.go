@@ -147,9 +147,7 @@ func (s *Service) ingestIntoRegion(ctx context.Context, region *ownership.Region
 	if ingest.Keyspace != mvcc.Transactional {
 		err = apply(ctx)
 	} else if err = s.config.Commands.CoverIngest(ctx, region.Range.Engine(), maxCommitTS); err == nil {
-		if err := s.config.Changes.RecordFutureRows(ctx, ingest.Span, timestamp, maxCommitTS); err != nil {
-			return err
-		}
+		ingest.ExtraPairs = s.config.Changes.MakeFutureRowsRecord(ingest.Span, timestamp, maxCommitTS)
 		recordErr := s.config.Changes.RunRangeChange(ctx, ingest.Span, 0, func(ctx context.Context) error {
 			if err = apply(ctx); errors.Is(err, engine.ErrUnknownOutcome) {
 				return err

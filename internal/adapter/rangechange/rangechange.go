@@ -54,18 +54,13 @@ func (r *Recorder) RunRangeChange(ctx context.Context, span mvcc.Span, flashback
 	return nil
 }
 
-// RecordFutureRows precedes an ingest into span whose greatest commit timestamp is maxCommitTS. If that is above
-// the fresh timestamp now, the ingest changes reads until maxCommitTS, and a second record says so.
-func (r *Recorder) RecordFutureRows(ctx context.Context, span mvcc.Span, now, maxCommitTS uint64) error {
+// MakeFutureRowsRecord returns what the publication of an ingest into span must also store. If its greatest commit
+// timestamp maxCommitTS is above the fresh timestamp now, it changes reads until maxCommitTS, and a second record says so.
+func (r *Recorder) MakeFutureRowsRecord(span mvcc.Span, now, maxCommitTS uint64) []kv.Pair {
 	if r == nil || maxCommitTS <= now {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	if err := topology.WriteRangeChange(ctx, r.DB, topology.RangeChange{StartTS: now, EndTS: maxCommitTS, StartKey: span.Start, EndKey: span.End}); err != nil {
-		return fmt.Errorf("%w: record the ingest of future rows: %s", engine.ErrUnavailable, err.Error())
-	}
-	return nil
+	return []kv.Pair{topology.RangeChange{StartTS: now, EndTS: maxCommitTS, StartKey: span.Start, EndKey: span.End}.MakePair(r.DB.Limits())}
 }
 
 func computeDeadlineTS(startTS uint64) uint64 {

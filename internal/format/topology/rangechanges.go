@@ -84,13 +84,19 @@ func decodeRangeChange(data []byte) (RangeChange, error) {
 	return change, nil
 }
 
+// MakePair returns the record as a store with limits holds it.
+func (c RangeChange) MakePair(limits kv.Limits) kv.Pair {
+	return kv.Pair{Key: c.makeKey(), Value: c.encode(min(maxRangeChangeBoundBytes, limits.ValueBytes/4))}
+}
+
 // WriteRangeChange stores change and deletes the replaced records in one transaction.
 func WriteRangeChange(ctx context.Context, db kv.DB, change RangeChange, replaced ...RangeChange) error {
 	_, err := kv.Transact(ctx, db, kv.TransactOptions{RetryUnknown: true}, func(transaction *kv.Transaction) error {
 		for _, previous := range replaced {
 			transaction.Clear(previous.makeKey())
 		}
-		transaction.Set(change.makeKey(), change.encode(min(maxRangeChangeBoundBytes, db.Limits().ValueBytes/4)))
+		pair := change.MakePair(db.Limits())
+		transaction.Set(pair.Key, pair.Value)
 		return nil
 	})
 	return err

@@ -30,6 +30,8 @@ type Ingest struct {
 	IsAborted bool
 	// NeedsSentinel is for Publish, and is not stored. It needs format 4.
 	NeedsSentinel bool
+	// ExtraPairs are stored by the transaction of Publish, and are not part of the record.
+	ExtraPairs []kv.Pair
 	// attempt belongs to the first file.
 	attempt AttemptID
 }
@@ -97,6 +99,9 @@ func (i *Ingest) Publish(ctx context.Context, transaction *kv.Transaction, files
 	for _, file := range stored {
 		file.State = Published
 		transaction.Set(file.ID.makeKey(), file.encode())
+	}
+	for _, pair := range i.ExtraPairs {
+		transaction.Set(pair.Key, pair.Value)
 	}
 	key := i.attempt.makeKey(ingestPrefix)
 	if transaction.Set(key, i.encode()); i.NeedsSentinel {
