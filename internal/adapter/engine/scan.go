@@ -28,6 +28,8 @@ type iterator struct {
 	snapshot  *snapshot
 	options   mvcc.ScanOptions
 	locksOnly bool
+	// skipsCorruptLocks is set in a search for some transactions. A corrupt lock belongs to none.
+	skipsCorruptLocks bool
 
 	// rest is the part of the scan that no page has covered yet.
 	rest       mvcc.Span
@@ -83,7 +85,7 @@ func (s *snapshot) ScanLocks(options mvcc.ScanLocksOptions, visit func(key []byt
 		}
 		return nil
 	}
-	return s.scanStoredLocks(span, transactions, visit)
+	return s.scanStoredLocks(span, transactions, options.SkipsCorruptLocks || len(transactions) > 0, visit)
 }
 
 func (s *snapshot) listIndexedLocks(span mvcc.Span, transactions []uint64) (locks []locktable.KeyLock, isIndexed bool) {
@@ -155,7 +157,7 @@ func (it *iterator) decodeOpenHead() bool {
 
 // newPage returns a page that covers the rest of the scan.
 func (it *iterator) newPage(needsStoredLocks bool) page {
-	return page{Page: tables.Page{Span: it.rest, IsReverse: it.options.Reverse, IsLast: true, RowLimit: it.pageRows,
+	return page{Page: tables.Page{Span: it.rest, IsReverse: it.options.Reverse, IsLast: true, RowLimit: it.pageRows, SkipsCorruptLocks: it.skipsCorruptLocks,
 		NeedsHeads: !it.locksOnly, NeedsLocks: needsStoredLocks && it.snapshot.keyspace == mvcc.Transactional}}
 }
 

@@ -33,13 +33,13 @@ const (
 type lockVisitor = func(key []byte, lock *mvcc.Lock) bool
 
 // scanStoredLocks calls visit for the locks in span that belong to the sorted transactions, or for all if there are none.
-func (s *snapshot) scanStoredLocks(span mvcc.Span, transactions []uint64, visit lockVisitor) error {
+func (s *snapshot) scanStoredLocks(span mvcc.Span, transactions []uint64, skipsCorruptLocks bool, visit lockVisitor) error {
 	canUseIndex := len(transactions) > 0 && !s.store.HasUndoSnapshot()
 	indexThreshold := maxSkippedLockCount
 	if canUseIndex && s.region.hasLockIndex(transactions) {
 		indexThreshold = 0
 	}
-	it, unvisited := s.newLockIterator(span, 0), span
+	it, unvisited := s.newLockIterator(span, 0, skipsCorruptLocks), span
 	for skippedCount := 0; ; {
 		if canUseIndex && skippedCount == indexThreshold {
 			isCovered, err := s.scanIndexedLocks(span, transactions, func(key []byte, lock *mvcc.Lock) bool {
@@ -64,9 +64,9 @@ func (s *snapshot) scanStoredLocks(span mvcc.Span, transactions []uint64, visit 
 	}
 }
 
-func (s *snapshot) newLockIterator(span mvcc.Span, expectedCount int) *iterator {
+func (s *snapshot) newLockIterator(span mvcc.Span, expectedCount int, skipsCorruptLocks bool) *iterator {
 	it := s.newIterator(mvcc.ScanOptions{Start: span.Start, End: span.End, ExpectedRowCount: expectedCount})
-	it.locksOnly = true
+	it.locksOnly, it.skipsCorruptLocks = true, skipsCorruptLocks
 	return it
 }
 
@@ -183,7 +183,7 @@ func (r *Range) scanLockBlocks(ctx context.Context, span mvcc.Span) (blocks *loc
 		blocks.Release()
 		blocks = locktable.NewBlocks(budget)
 		lockCount := 0
-		if err := view.ScanLocks(mvcc.ScanLocksOptions{Start: span.Start, End: span.End}, func(key []byte, lock *mvcc.Lock) bool {
+		if err := view.ScanLocks(mvcc.ScanLocksOptions{Start: span.Start, End: span.End, SkipsCorruptLocks: true}, func(key []byte, lock *mvcc.Lock) bool {
 			blocks.Add(key, lock)
 			if lockCount++; lockCount%maxPageRows == 0 {
 				closeErr = r.verifyOpen()
@@ -246,7 +246,7 @@ func (s *snapshot) loadLockSpans(spans []locktable.LockSpan) (iterators []*itera
 	for rowCount, isDetached := 0, false; len(iterators) < len(spans) && rowCount < maxBatchRows; {
 		span, p := spans[len(iterators)], &pages[len(iterators)]
 		// With room for one more lock, the store reports that the span has ended.
-		it := s.newLockIterator(span.Span, span.LockCount+1)
+		it := s.newLockIterator(span.Span, span.LockCount+1, true)
 		if *p, _, err = it.planPage(isDetached); err != nil {
 			return nil, err
 		}

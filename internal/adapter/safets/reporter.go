@@ -3,6 +3,7 @@ package safets
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -177,6 +178,11 @@ func (r *Reporter) scanLocks(ctx context.Context, region *ownership.Region, prev
 			return true
 		})
 	})
+	if errors.Is(err, mvcc.ErrCorrupt) {
+		// The bound of a lost lock is unknown, so it holds back its region, and no other.
+		slog.Warn("the safe timestamp of a region cannot advance", "region_id", region.ID, "error", err)
+		return scanResult{safeTS: previous}, nil
+	}
 	return result, err
 }
 

@@ -102,6 +102,8 @@ type ScanLocksOptions struct {
 	// and to the shared sets that contain one. The cost is then proportional to
 	// their locks and not to all locks of the region.
 	StartTimestamps []uint64
+	// SkipsCorruptLocks omits lost and damaged locks instead of failing. StartTimestamps implies it.
+	SkipsCorruptLocks bool
 }
 
 // Row is the state of one key in a scan. At least one of Lock and Newest is set.

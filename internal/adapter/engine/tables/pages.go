@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/locktable"
@@ -21,6 +22,8 @@ type Page struct {
 	// NeedsHeads and NeedsLocks select what is read. Without NeedsLocks, the caller supplies Locks.
 	NeedsHeads, NeedsLocks bool
 	RowLimit               int
+	// SkipsCorruptLocks omits a lost or damaged lock. Otherwise the page ends before it, and the page that starts at it fails.
+	SkipsCorruptLocks bool
 
 	// Heads pairs row keys with encoded heads. Heads and Locks are in scan order, and Locks can extend past Span.
 	Heads []kv.Pair
@@ -112,6 +115,13 @@ func (r *Reader) fillPage(p *Page, results []kv.Result, lastKeys [][]byte, versi
 	if p.NeedsLocks {
 		for _, pair := range takePairs() {
 			lock, err := r.decodeLock(pair.Key, pair.Value, version)
+			if errors.Is(err, mvcc.ErrCorrupt) {
+				if p.SkipsCorruptLocks {
+					continue
+				} else if p.EndAt(pair.Key, false); !p.Span.IsEmpty() {
+					break
+				}
+			}
 			if err != nil {
 				return nil, err
 			}
