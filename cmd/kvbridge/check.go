@@ -135,6 +135,13 @@ func checkStore(ctx context.Context, db kv.DB, span mvcc.Span, options checkOpti
 		dataOptions.PageBytes = admin.GetThrottledPageBytes(options.rateMiB*mebibyte, options.concurrency)
 		db = admin.ThrottleReads(db, options.rateMiB*mebibyte)
 	}
+	lostKeys, err := connect.ListLostControlKeys(ctx, db)
+	if err != nil {
+		return fmt.Errorf("read the control records: %w", err)
+	}
+	for _, key := range lostKeys {
+		fmt.Printf("control record %q is lost\n", key)
+	}
 	view, err := topology.Check(ctx, db)
 	if err != nil {
 		return fmt.Errorf("read the regions: %w", err)
@@ -156,7 +163,7 @@ func checkStore(ctx context.Context, db kv.DB, span mvcc.Span, options checkOpti
 	if err != nil {
 		return fmt.Errorf("read the staged import files: %w", err)
 	}
-	problemCount := len(view.Problems) + data.ProblemCount + len(uploads.Problems)
+	problemCount := len(lostKeys) + len(view.Problems) + data.ProblemCount + len(uploads.Problems)
 	fmt.Printf("regions=%d adapters=%d keys=%d records=%d locks=%d chunks=%d staged_chunks=%d intents=%d problems=%d\n",
 		view.RegionCount, view.AdapterCount, data.KeyCount, data.RecordCount, data.LockCount, data.ChunkCount,
 		data.StagedChunkCount, data.IntentCount+uploads.IngestCount, problemCount)

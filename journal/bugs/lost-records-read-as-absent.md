@@ -3,7 +3,7 @@
 - **Found by** a search (a model) for the mistake behind [the lost manifest](lost-manifest-read-as-no-rows.md), with a test that removes each stored key in turn and compares all answers.
 - **How it showed.** A lost log record or header dropped acknowledged commits at the next failover. A lost lock hid a row that its transaction had committed. A lost intent, ingest record or description of a staged run left part of an atomic write. A lost adoption key replayed old values over newer ones. `check` also missed a damaged staged run. On FoundationDB, a scan returned the earlier version of all rows with `problems=0` after table `w` or `g` was cleared.
 - **Cause.** No other record referred to these, so their absence was a valid state.
-- **Fix.** Chains and sentinels, in format 4. A lost or damaged lock spills its region's lock table, so it fails only its own key. `check` reads the staged runs.
+- **Fix.** Chains and sentinels, in format 4. A lost or damaged lock spills its region's lock table, which was meant to fail only its own key, [and did not](lost-lock-fails-other-keys.md). `check` reads the staged runs.
 - **Tests.** `TestLossOfAnyStoredKeyChangesNoAnswer`, `TestLostLockFailsOnlyItsKeyUntilARangeDeletion`, `TestLossOfAnyPartAboveTheFloorIsCorrupt`, `TestReadReturnsLostRecordsWithEmptyValues` and `TestFormat3WritesNoSentinelOrChainAndRemovesSentinels`.
 
 ## Log records: a chain for each commit slot
@@ -42,5 +42,7 @@ None of these was built.
 | 40 s of an overloaded `freight`, 250 transactions a second: store mutations, thousands | 20.7 | 21.5 |
 
 ## Remains
+
+The search missed [the control records](lost-control-records-read-as-initial.md).
 
 The loss of a key together with its proof, such as a manifest with all its runs (`TestLostSegmentIsAnError`), and of a plain row of format 2 before it is packed. Locks and log records of format 3 have no proof until they end. Each further copy of a proof only moves that limit. A list of the segments in each region's record would cover a cleared pair of tables, but would put a topology change into every checkpoint.

@@ -58,7 +58,7 @@ func readMarkerChains(read ReadFunc, incarnation uint64) (sequences []uint64, er
 	return sequences, err
 }
 
-// verifyChains returns ErrCorrupt if the copy lacks a record that the markers or another record name.
+// verifyChains returns ErrCorrupt if the copy lacks a record that header, the markers or another record name.
 func (l *Log) verifyChains(header Header, markerSequences []uint64) error {
 	lostSequence := uint64(0)
 	visitChain := func(sequences []uint64) {
@@ -69,6 +69,7 @@ func (l *Log) verifyChains(header Header, markerSequences []uint64) error {
 		}
 	}
 	visitChain(markerSequences)
+	visitChain([]uint64{header.RecoveredSequence})
 	for _, chain := range l.chains {
 		visitChain(chain)
 	}

@@ -16,7 +16,8 @@
 // directly, in the log record's transaction.
 //
 //   - Header: Format (1); a byte that is 1 if lock witnesses may hold further entries; floor; the sequence
-//     number below which no entry will be added.
+//     number below which no entry will be added. From format 4, a recovery from the witnesses appends the
+//     highest sequence number of the record that it adds.
 //   - Record: Format (1 plain, 2 MinLZ block); length; entries. From format 4, the format has 128 added, and
 //     the chain of the record's commit slot and a CRC-32C (4 bytes) of all earlier bytes follow.
 //   - Chain: The highest sequence numbers of the slot's previous record, and before it of the earlier ones

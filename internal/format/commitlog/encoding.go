@@ -34,6 +34,8 @@ type Header struct {
 	Settled uint64
 	// NeedsWitnesses means that lock witnesses may hold entries that the log lacks.
 	NeedsWitnesses bool
+	// RecoveredSequence, unless 0, names the record with the entries that only witnesses had. It needs format 4.
+	RecoveredSequence uint64
 }
 
 // Encode returns the mutation that stores the header.
@@ -41,6 +43,9 @@ func (h Header) Encode() kv.Mutation {
 	value := binary.AppendUvarint(binary.AppendUvarint([]byte{headerFormat, 0}, h.Floor), h.Settled)
 	if h.NeedsWitnesses {
 		value[1] = 1
+	}
+	if h.RecoveredSequence > 0 {
+		value = binary.AppendUvarint(value, h.RecoveredSequence)
 	}
 	return kv.Mutation{Key: HeaderKey(h.Incarnation), Value: value}
 }
@@ -50,6 +55,9 @@ func DecodeHeader(pair kv.Pair) (Header, error) {
 	key, value := binaryreader.Reader{Rest: pair.Key}, binaryreader.Reader{Rest: pair.Value}
 	table, format, flags := key.ReadUint8(), value.ReadUint8(), value.ReadUint8()
 	header := Header{Incarnation: key.ReadBigEndian(), Floor: value.ReadUvarint(), Settled: value.ReadUvarint(), NeedsWitnesses: flags == 1}
+	if len(value.Rest) > 0 && value.Rest[0] != 0 {
+		header.RecoveredSequence = value.ReadUvarint()
+	}
 	if table != headerTable || format != headerFormat || flags > 1 || key.IsInvalid || value.IsInvalid || len(key.Rest)+len(value.Rest) > 0 {
 		return Header{}, fmt.Errorf("%w: header at key %X is missing or invalid", ErrCorrupt, pair.Key)
 	}

@@ -51,7 +51,7 @@ func AdoptionKey(incarnation, stream uint64) []byte {
 }
 
 // RegistrationKey returns the key that exists while lock witnesses may hold entries of the
-// stream that the log lacks. Its value is the start key of the stream's region.
+// stream that the log lacks. Its value is a non-empty key of the stream's region, in the form of region bounds.
 func RegistrationKey(incarnation, stream uint64) []byte {
 	return appendNumbers([]byte{streamTable}, incarnation, stream)
 }

@@ -47,7 +47,7 @@ func ReadHeaders(read ReadFunc) (headers []Header, err error) {
 	return headers, err
 }
 
-// ReadRegisteredRegions returns, in order, the values of an incarnation's registration keys.
+// ReadRegisteredRegions returns, in order, the values of an incarnation's registration keys. An empty one may be lost.
 func ReadRegisteredRegions(read ReadFunc, incarnation uint64) (startKeys [][]byte, err error) {
 	err = read.scan(makeIncarnationRange(streamTable, incarnation), func(pair kv.Pair) error {
 		startKeys = append(startKeys, pair.Value)

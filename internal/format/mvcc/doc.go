@@ -24,8 +24,8 @@
 //   - "w", stripe (1 byte), incarnation, highest sequence number, part (2 bytes): Part of a commit log
 //     record.
 //   - "x", incarnation, stream: Empty. A successor has adopted the stream.
-//   - "y", incarnation, stream: The start key of the stream's region. Lock witnesses hold entries only of
-//     these streams.
+//   - "y", incarnation, stream: The start key of the stream's region, or a zero byte for the first region. Lock
+//     witnesses hold entries only of these streams. An empty value stands for any region.
 //   - "c", enc(key), chunk id, index (4 bytes): Up to 16 KiB of a value.
 //   - "s", attempt id, chunk or run key without its index: Empty. The value or run is staged and not yet
 //     published. If this key would be too long, it ends in the table and the id, and its value is the chunk
@@ -35,7 +35,7 @@
 //   - "m", incarnation, commit slot (2 bytes): Sequence number of the slot's last commit (8 bytes), and from
 //     format 4 the slot's chain (package commitlog).
 //   - "u": Import files (package upload), from format 3 on.
-//   - "z", store key: Empty. That key exists (package sentinel), from format 4 on.
+//   - "z", store key: Empty. That key exists (package sentinelkv), from format 4 on.
 //   - "1" to "6", as "h" and "c": Heads and chunks of the raw API's three column families.
 //   - "R": Regions, adapters, fences, heartbeats and safe timestamps (package topology).
 //   - "P", name: Placement's records (package record).

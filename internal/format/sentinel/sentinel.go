@@ -1,20 +1,16 @@
 // Package sentinel proves the absence of the records that no other record refers to.
 //
-// From format 4, each commit that stores a lock, an intent, a log header, an adoption, an ingest or a staged run
-// also stores its sentinel: an empty value under "z" and the record's key. A read takes both at one version, and
-// returns a record that only has its sentinel with an empty value. That is all of an adoption, and the decoders
-// of the others refuse it. A record without a sentinel is valid, so older data needs no conversion.
+// From format 4, each commit that stores a lock, an intent, a log header, an adoption, a registration, an ingest
+// or a staged run also stores its sentinel, as package sentinelkv defines it. A lost record reads with an empty
+// value. That is all of an adoption, a registration then applies to every region, and the decoders of the others
+// refuse it. Package connect does the same for the control records.
 // See journal/bugs/lost-records-read-as-absent.md.
 package sentinel
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/sentinelkv"
 )
-
-const table = 'z'
 
 // isGuarded reports whether key, or a range that begins at it, is in a table with sentinels.
 func isGuarded(key []byte) bool {
@@ -22,7 +18,7 @@ func isGuarded(key []byte) bool {
 		return false
 	}
 	switch key[0] {
-	case 'g', 'i', 'l', 'x':
+	case 'g', 'i', 'l', 'x', 'y':
 		return true
 	case 'u':
 		return len(key) > 1 && (key[1] == 'i' || key[1] == 'r')
@@ -32,7 +28,7 @@ func isGuarded(key []byte) bool {
 
 // MakeKey returns the store key of the sentinel of key.
 func MakeKey(key []byte) []byte {
-	return append(append(make([]byte, 0, 1+len(key)), table), key...)
+	return sentinelkv.MakeKey(key)
 }
 
 // MakeRange returns the store keys of the sentinels of keys.
@@ -77,51 +73,5 @@ func CountBytes(mutations ...kv.Mutation) (byteCount int) {
 
 // Read answers queries with one call of read, which must use one version.
 func Read(read func([]kv.Query) ([]kv.Result, error), queries []kv.Query) ([]kv.Result, error) {
-	extended := slices.Clip(queries)
-	for _, query := range queries {
-		if isGuarded(query.Begin) {
-			if query.Begin = MakeKey(query.Begin); query.End != nil {
-				query.End = MakeKey(query.End)
-			}
-			extended = append(extended, query)
-		}
-	}
-	results, err := read(extended)
-	if err != nil || len(extended) == len(queries) {
-		return results, err
-	}
-	results, sentinels := results[:len(queries):len(queries)], results[len(queries):]
-	for index := range queries {
-		if isGuarded(queries[index].Begin) {
-			results[index], sentinels = addLostRecords(&queries[index], results[index], sentinels[0]), sentinels[1:]
-		}
-	}
-	return results, nil
-}
-
-// addLostRecords returns the part of page that sentinels cover, with an empty value for each lost record.
-func addLostRecords(query *kv.Query, page, sentinels kv.Result) kv.Result {
-	order, count := -1, 0
-	if query.Reverse {
-		order = 1
-	}
-	for _, sentinel := range sentinels.Pairs {
-		key := sentinel.Key[1:]
-		for count < len(page.Pairs) && bytes.Compare(page.Pairs[count].Key, key) == order {
-			count++
-		}
-		if count == len(page.Pairs) && page.More {
-			break
-		} else if count == len(page.Pairs) || !bytes.Equal(page.Pairs[count].Key, key) {
-			page.Pairs = slices.Insert(page.Pairs, count, kv.Pair{Key: key, Value: []byte{}})
-		}
-		count++
-	}
-	if sentinels.More {
-		page = kv.Result{Pairs: page.Pairs[:count], More: true}
-	}
-	if query.Limit > 0 && len(page.Pairs) > query.Limit {
-		page = kv.Result{Pairs: page.Pairs[:query.Limit], More: true}
-	}
-	return page
+	return sentinelkv.Read(read, queries, isGuarded)
 }

@@ -107,6 +107,9 @@ func raiseMarkerAndLease(ctx context.Context, transaction *kv.Transaction, forma
 func (m *migration) activateFormat(ctx context.Context) error {
 	return record.Transact(ctx, m.db, func(transaction *kv.Transaction) error {
 		connect.ClearFormat2Records(transaction)
+		if err := connect.AddControlSentinels(ctx, transaction); err != nil {
+			return err
+		}
 		return m.catalog.UpdateInTransaction(ctx, transaction, func(change *topology.Change) error {
 			change.ActivateFormat(topology.SupportedFormat)
 			return nil

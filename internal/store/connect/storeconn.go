@@ -141,7 +141,7 @@ func (c Config) logUntilDone(done <-chan struct{}) {
 
 // Attach returns the instrumented view of store under keyPrefix. It writes the
 // format marker if the prefix is unused, and refuses foreign data and a newer
-// format. Closing the view closes store.
+// format. A lost control record reads with an empty value. Closing the view closes store.
 func Attach(ctx context.Context, store kv.DB, keyPrefix string) (kv.DB, error) {
 	return attach(ctx, store, keyPrefix, false)
 }
@@ -153,5 +153,5 @@ func attach(ctx context.Context, store kv.DB, keyPrefix string, mustExist bool) 
 	if err := ensureFormat(ctx, store, []byte(keyPrefix), mustExist); err != nil {
 		return nil, fmt.Errorf("open --key-prefix %q: %w", keyPrefix, err)
 	}
-	return instrumentedDB{prefixkv.Wrap(store, []byte(keyPrefix))}, nil
+	return &controlGuard{DB: instrumentedDB{prefixkv.Wrap(store, []byte(keyPrefix))}}, nil
 }

@@ -213,6 +213,9 @@ func (revoked *RevokedLog) selectStreams(bounds mvcc.Bounds) []commitlog.Stream 
 
 // CanAffect reports whether the log or its witnesses can have an entry in bounds.
 func (revoked *RevokedLog) CanAffect(bounds mvcc.Bounds) bool {
+	if len(revoked.registeredKeys) > 0 && len(revoked.registeredKeys[0]) == 0 {
+		return true // The region of a lost registration is unknown.
+	}
 	start, end := findRegionKeys(revoked.registeredKeys, bounds)
 	return start < end || len(revoked.selectStreams(bounds)) > 0
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/sentinel"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -18,7 +19,10 @@ func (r *RegionLog) makeRegistrationKey() []byte {
 func (r *RegionLog) addRegistration(request *groupcommit.Request) {
 	if r.log.config.Witnesses != nil && !r.isRegistered.Load() {
 		registration := kv.Mutation{Key: r.makeRegistrationKey(), Value: append([]byte{}, r.bounds.GetSpan(mvcc.Raw).Start...)}
-		request.Step, request.Bytes = append(request.Step, registration), request.Bytes+registration.Size()
+		if len(registration.Value) == 0 {
+			registration.Value = []byte{0} // It precedes every bound, and differs from a lost value.
+		}
+		request.Step, request.Bytes = append(request.Step, registration), request.Bytes+registration.Size()+sentinel.CountBytes(registration)
 	}
 }
 

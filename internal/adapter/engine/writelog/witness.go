@@ -11,6 +11,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/groupcommit"
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
+	"github.com/parvane/kvbridge/internal/format/mvcc"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -153,7 +154,15 @@ func (l *Log) recoverWitnessed(header commitlog.Header, stored *commitlog.Log) e
 		}
 	}
 	header.NeedsWitnesses = false
-	mutations := record.Finish([]kv.Mutation{header.Encode()}, header.Incarnation, l.valueBytes)
+	var mutations []kv.Mutation
+	if len(isAdded) > 0 && l.config.GetFormat().Version >= mvcc.FormatVersion4 {
+		var chain commitlog.Chain
+		mutations, chain = record.FinishChained(nil, header.Incarnation, l.valueBytes, nil)
+		header.RecoveredSequence = chain[0]
+	} else {
+		mutations = record.Finish(nil, header.Incarnation, l.valueBytes)
+	}
+	mutations = append(mutations, header.Encode())
 	_, err = kv.Transact(ctx, l.store.GetFencedDB(), kv.TransactOptions{Priority: kv.PriorityImmediate, RetryUnknown: true}, func(transaction *kv.Transaction) error {
 		current, _, err := transaction.Get(ctx, unrecovered.Key)
 		if err == nil && bytes.Equal(current, unrecovered.Value) {
