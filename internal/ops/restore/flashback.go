@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -36,7 +37,7 @@ const flashbackTimeout = 10 * time.Minute
 // FlashBackStore is BackupTools.FlashBack. It runs this executable as a temporary cluster on loopback, whose
 // certificate keeps the machine's other users from the data, and sets client-go's process-wide TLS settings.
 func FlashBackStore(ctx context.Context, store connect.Config, timestamp uint64) (err error) {
-	directory, err := os.MkdirTemp("", "kvbridge-restore-")
+	directory, err := createRestoreDirectory(store.RestoreTag)
 	if err != nil {
 		return err
 	}
@@ -70,6 +71,19 @@ func FlashBackStore(ctx context.Context, store connect.Config, timestamp uint64)
 	}
 	defer client.Close()
 	return flashBackCluster(ctx, client, timestamp)
+}
+
+// createRestoreDirectory creates a temporary directory, and deletes those of earlier calls with restoreTag,
+// which were killed or have failed. The reset before a flashback has excluded their nodes from the store.
+func createRestoreDirectory(restoreTag string) (string, error) {
+	prefix := "kvbridge-restore-" + restoreTag + "-"
+	entries, _ := os.ReadDir(os.TempDir()) // A failure only leaves disk space in use.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			_ = os.RemoveAll(filepath.Join(os.TempDir(), entry.Name()))
+		}
+	}
+	return os.MkdirTemp("", prefix)
 }
 
 // createCertificate writes a self-signed certificate and its key to directory.
