@@ -29,7 +29,7 @@ No version of the store is the state at a timestamp *T*: a commit timestamp is c
 |---|---|
 | Restore to *T* plus some seconds | A client can stall between its commit timestamp and its commit for as long as its lock lives. |
 | Restore to the end, and flash back | Garbage collection has passed *T* after ten minutes. |
-| Hold a service safe point in `follow` | An abandoned lock holds the safe timestamp, which would hold garbage collection, which alone removes that lock. `follow` resolves expired locks after 10 to 20 s instead. |
+| Hold a service safe point in `follow` | An abandoned lock holds the safe timestamp, which would hold garbage collection, which alone removes that lock. `follow` resolves such a lock [a minute after it expires](bugs/backup-follow-rolls-back-live-transactions.md) instead. |
 | Flash back in the operator's cluster, as a second command | A cluster that is started without it serves the later commits. |
 
 The flashback needs adapters, so `restore` runs a temporary cluster on loopback, with a certificate of its own. The pending copy stays in the store meanwhile, and admits only nodes with its tag. Those nodes refuse data without that tag, so a concurrent run cannot flash back a cluster that already has clients. The identity is reset before and after.

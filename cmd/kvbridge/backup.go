@@ -85,7 +85,7 @@ func newBackupFollowCommand() *cobra.Command {
 					return err
 				}
 				defer client.Close()
-				return client.ResolveLocks(ctx)
+				return client.ResolveAbandonedPrewrites(ctx)
 			}})
 		})
 	addCopyTargetFlags(command, &store)
@@ -112,7 +112,7 @@ func (f *absolutePathFlag) Type() string   { return "string" }
 // addContentFlags registers the flags of each command that decodes a backup's files.
 func addContentFlags(flags *pflag.FlagSet, selection *restore.Selection) {
 	flags.Var((*absolutePathFlag)(&selection.EncryptionKeyFile), "encryption-key-file", "key file of an encrypted backup; a restore's backup agents read the same path")
-	flags.BoolVar(&selection.AllowsEmptyLogs, "allow-empty-logs", false, "state that no node ran during the empty mutation logs that have no recorded checksum")
+	flags.BoolVar(&selection.AllowsEmptyLogs, "allow-empty-logs", false, "state that no node ran during the empty mutation logs whose checksum was not recorded when they were written")
 }
 
 // addStateFlags registers the flags that restore and verify share.

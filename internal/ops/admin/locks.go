@@ -104,12 +104,24 @@ func (c *Client) ListLocks(ctx context.Context, spans []mvcc.Span, limit int, sc
 
 // ResolveLocks completes or rolls back every transaction that is not live.
 func (c *Client) ResolveLocks(ctx context.Context) error {
+	return c.resolveAllLocks(ctx, txnclient.ResolveExpiredLocks)
+}
+
+// ResolveAbandonedPrewrites resolves the locks that hold the safe timestamp, but rolls back no transaction within the grace period.
+func (c *Client) ResolveAbandonedPrewrites(ctx context.Context) error {
+	grace := txnclient.LockGrace{Period: txnclient.DefaultLockGracePeriod}
+	return c.resolveAllLocks(ctx, func(ctx context.Context, store *tikv.KVStore, locks []*txnlock.Lock) error {
+		return grace.ResolvePrewrites(ctx, store, locks, grace.Period)
+	})
+}
+
+func (c *Client) resolveAllLocks(ctx context.Context, resolve func(context.Context, *tikv.KVStore, []*txnlock.Lock) error) error {
 	store, err := txnclient.Connect(ctx, "pd", []string{c.placementAddress})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return visitLocks(ctx, store, AllKeys, func(locks []*txnlock.Lock) error { return txnclient.ResolveExpiredLocks(ctx, store, locks) })
+	return visitLocks(ctx, store, AllKeys, func(locks []*txnlock.Lock) error { return resolve(ctx, store, locks) })
 }
 
 func runConcurrently[Item any](items []Item, task func(Item) error) error {
