@@ -37,6 +37,8 @@ var ErrNoChecksum = errors.New("no checksum was recorded")
 type fileRecord struct {
 	ByteCount int64  `json:"bytes"`
 	SHA256    string `json:"sha256"`
+	// IsLate marks a mutation log that Follow found at its start, so the checksum may be that of an emptied file.
+	IsLate bool `json:"late,omitempty"`
 	// Points holds those in the versions of a mutation log, for the cluster under KeyPrefix.
 	Points    []restorePoint `json:"points,omitempty"`
 	KeyPrefix []byte         `json:"key_prefix,omitempty"`
@@ -99,13 +101,15 @@ func (b Backup) computeChecksum(ctx context.Context, name string, inspect func(i
 }
 
 // readFile passes the plaintext of file to decode, and compares the stored bytes with their record.
-func (v *verifier) readFile(ctx context.Context, file backupFile, decode func(io.Reader) error) (isRecorded bool, _ error) {
+// isOriginal is false if the file has no record or a late one.
+func (v *verifier) readFile(ctx context.Context, file backupFile, decode func(io.Reader) error) (isOriginal bool, _ error) {
 	var expected fileRecord
 	err := v.readRecord(ctx, file.name, &expected)
 	for errors.Is(err, ErrNoChecksum) && !v.AllowsUnrecorded && time.Now().Before(v.recordDeadline) && clock.Sleep(ctx, statusPollInterval) == nil {
 		err = v.readRecord(ctx, file.name, &expected)
 	}
-	if isRecorded = err == nil; !isRecorded && (!v.AllowsUnrecorded || !errors.Is(err, ErrNoChecksum)) {
+	isRecorded := err == nil
+	if !isRecorded && (!v.AllowsUnrecorded || !errors.Is(err, ErrNoChecksum)) {
 		return false, err
 	}
 	actual, decodeErr, err := v.computeChecksum(ctx, file.name, func(stored io.Reader) error { return decode(v.cipher.NewReader(file.name, stored)) })
@@ -123,7 +127,7 @@ func (v *verifier) readFile(ctx context.Context, file backupFile, decode func(io
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.checksums[file.name] = actual
-	return isRecorded, nil
+	return isRecorded && !expected.IsLate, nil
 }
 
 const recordRemedy = "accept the backup's original files with `kvbridge backup record` or --allow-unrecorded, which see missing data but not every changed byte"

@@ -40,7 +40,7 @@ type observation struct {
 type history struct {
 	// observations are in the order of their versions.
 	observations []observation
-	// emptyLogs holds those that have no recorded checksum.
+	// emptyLogs holds those that have no recorded checksum, or a late one.
 	emptyLogs []backupFile
 }
 
@@ -49,7 +49,7 @@ type fileHistory struct {
 	keys                [trackedKeyCount][]byte
 	observations        []observation
 	mutationCount       int
-	isRecorded          bool
+	isOriginal          bool
 	firstObservationErr error
 }
 
@@ -114,7 +114,7 @@ func (v *verifier) readHistory(ctx context.Context, set restoreSet) (result hist
 	if err := visitConcurrently(ctx, "verifying the files", len(files), func(ctx context.Context, index int) (err error) {
 		file, part := files[index], &parts[index]
 		part.keys = keys
-		part.isRecorded, err = v.readFile(ctx, file, func(content io.Reader) error {
+		part.isOriginal, err = v.readFile(ctx, file, func(content io.Reader) error {
 			if file.kind == kindLog {
 				return part.readLog(content, file)
 			}
@@ -134,7 +134,7 @@ func (v *verifier) readHistory(ctx context.Context, set restoreSet) (result hist
 			continue
 		}
 		result.observations = append(result.observations, parts[index].observations...)
-		if file.kind == kindLog && parts[index].mutationCount == 0 && !parts[index].isRecorded {
+		if file.kind == kindLog && parts[index].mutationCount == 0 && !parts[index].isOriginal {
 			result.emptyLogs = append(result.emptyLogs, file)
 		}
 	}
@@ -160,8 +160,7 @@ func (s clusterState) checkWhole(keyPrefix string) error {
 }
 
 // replay returns the state at lastVersion, and the newest whole one from firstVersion on, or the zero value.
-// It fails if a renewal of the lease is missing, because the other commits of that time are then missing too.
-func (h history) replay(firstVersion, lastVersion int64) (state, lastWhole clusterState, _ error) {
+func (h history) replay(firstVersion, lastVersion int64) (state, lastWhole clusterState) {
 	advanceTo := func(version int64) {
 		if state.version = version; version >= firstVersion && state.isSet[markerIndex] && !state.isSet[pendingCopyIndex] {
 			lastWhole = state
@@ -179,19 +178,32 @@ func (h history) replay(firstVersion, lastVersion int64) (state, lastWhole clust
 		case markerIndex:
 			state.markerErr = observed.markerErr
 		case leaseIndex:
-			if state.isSet[leaseIndex] && observed.renewal.Sequence > state.renewal.Sequence+1 {
-				return state, lastWhole, fmt.Errorf("%w: its mutation logs lack commits between %s and %s (before version %d), among them %d renewals of placement's lease",
-					ErrDamagedBackup, state.renewal.FormatTime(), observed.renewal.FormatTime(), observed.version, observed.renewal.Sequence-state.renewal.Sequence-1)
-			}
 			state.renewal = observed.renewal
 		}
 		state.isSet[observed.keyIndex] = observed.isSet
 	}
 	advanceTo(lastVersion)
-	return state, lastWhole, nil
+	return state, lastWhole
 }
 
-// checkEmptyLogs refuses an empty log up to lastVersion unless it lies between two renewals, which replay has compared.
+// checkRenewals fails if renewals of the lease are missing after one that precedes lastVersion,
+// because any commit after that one may be missing too. The next renewal may follow lastVersion.
+func (h history) checkRenewals(lastVersion int64) error {
+	var previous observation
+	for _, observed := range h.observations {
+		if observed.keyIndex != leaseIndex {
+			continue
+		} else if previous.isSet && previous.version < lastVersion && observed.renewal.Sequence > previous.renewal.Sequence+1 {
+			return fmt.Errorf("%w: its mutation logs lack commits between %s (after version %d) and %s (before version %d), among them %d renewals of placement's lease",
+				ErrDamagedBackup, previous.renewal.FormatTime(), previous.version, observed.renewal.FormatTime(), observed.version,
+				observed.renewal.Sequence-previous.renewal.Sequence-1)
+		}
+		previous = observed
+	}
+	return nil
+}
+
+// checkEmptyLogs refuses an empty log up to lastVersion unless it lies between two renewals, which checkRenewals has compared.
 func (h history) checkEmptyLogs(lastVersion int64) error {
 	firstRenewalVersion, lastRenewalVersion := int64(maxVersion), int64(0)
 	for _, observed := range h.observations {
@@ -201,7 +213,7 @@ func (h history) checkEmptyLogs(lastVersion int64) error {
 	}
 	for _, log := range h.emptyLogs {
 		if log.firstVersion <= lastVersion && (log.firstVersion <= firstRenewalVersion || log.lastVersion > lastRenewalVersion) {
-			return fmt.Errorf("%w: %s is empty and has no recorded checksum; if no node ran at that time, pass --allow-empty-logs", ErrDamagedBackup, log.name)
+			return fmt.Errorf("%w: %s is empty, and no checksum was recorded when it was written; if no node ran at that time, pass --allow-empty-logs", ErrDamagedBackup, log.name)
 		}
 	}
 	return nil

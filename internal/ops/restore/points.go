@@ -13,6 +13,7 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/placement/coordinator"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -59,7 +60,7 @@ func ParseTimestamp(text string) (uint64, error) {
 //
 // LastTS is the cluster's safe timestamp, so every commit up to it is applied and no lock can add one.
 // FirstTS is the GC safe point, or the start of a later change that no flashback undoes: a range deletion,
-// an ingest, or an earlier flashback's rollback of prewrites.
+// an ingest, or an earlier flashback's rollback of prewrites. A recorded one is also at least the cluster's creation time.
 type restorePoint struct {
 	Version int64 `json:"version"`
 	Interval
@@ -86,6 +87,20 @@ func readRestorePoint(ctx context.Context, db kv.DB, minFirstTS uint64) (point r
 		if change.FlashbackCommitTS == 0 {
 			point.FirstTS = max(point.FirstTS, change.StartTS)
 		}
+	}
+	return point, err
+}
+
+// readSourcePoint is readRestorePoint without the timestamps that precede the cluster's identity.
+// A restored cluster inherits the GC safe point, but lacks the commits that its predecessor made after the restored state.
+func readSourcePoint(ctx context.Context, db kv.DB, minFirstTS uint64) (restorePoint, error) {
+	point, err := readRestorePoint(ctx, db, minFirstTS)
+	if err != nil {
+		return point, err
+	}
+	creationTime, err := coordinator.ReadCreationTime(ctx, db)
+	if creationTime.UnixMilli() > 0 {
+		point.FirstTS = max(point.FirstTS, oracle.GoTimeToTS(creationTime))
 	}
 	return point, err
 }
@@ -168,7 +183,7 @@ func (b Backup) findVersion(ctx context.Context, keyPrefix string, timestamp uin
 	if damage != nil {
 		return 0, fmt.Errorf("%w %s: its intact records lie within %v, and %w", ErrNotCovered, FormatTimestamp(timestamp), whole, damage)
 	} else if next := slices.IndexFunc(intervals, func(interval Interval) bool { return interval.FirstTS > timestamp }); next > 0 {
-		return 0, fmt.Errorf("%w %s: it covers %v, but a range deletion, an ingest, a flashback or garbage collection has left a gap between %s and %s",
+		return 0, fmt.Errorf("%w %s: it covers %v, but a range deletion, an ingest, a flashback, a restore or garbage collection has left a gap between %s and %s",
 			ErrNotCovered, FormatTimestamp(timestamp), whole, FormatTimestamp(intervals[next-1].LastTS), FormatTimestamp(intervals[next].FirstTS))
 	}
 	return 0, fmt.Errorf("%w %s: it covers %v", ErrNotCovered, FormatTimestamp(timestamp), whole)

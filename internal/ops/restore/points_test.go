@@ -12,9 +12,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/ops/restore"
+	"github.com/parvane/kvbridge/internal/placement"
 	"github.com/parvane/kvbridge/internal/placement/record"
 	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/store/kv"
@@ -102,6 +104,33 @@ func TestFollowRecordsTheCoveredTimestamps(t *testing.T) {
 		}
 		_, err = b.Verify(t.Context(), restore.Selection{KeyPrefix: "other/", Timestamp: 200})
 		require.ErrorIs(t, err, restore.ErrNotCovered)
+	})
+}
+
+func TestARestoredClusterCoversNoTimestampOfItsPredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getTimestamp := func() uint64 { return oracle.GoTimeToTS(time.Now()) }
+		b := startFollow(t, newBackupDirectory(t))
+		firstTS := getTimestamp()
+		b.raiseSafeTS(firstTS)
+		lastTS := getTimestamp()
+		b.raiseSafeTS(lastTS)
+		stopTS := getTimestamp()
+		time.Sleep(5 * time.Second)
+		resetTS := getTimestamp()
+		_, err := placement.ResetIdentity(t.Context(), b.source)
+		require.NoError(t, err)
+		// The restored cluster has the inherited safe timestamp until its adapters run.
+		time.Sleep(3 * time.Second)
+		restoredTS := getTimestamp()
+		b.raiseSafeTS(restoredTS)
+		b.finishLog()
+
+		_, err = b.Verify(t.Context(), restore.Selection{Timestamp: stopTS})
+		require.ErrorIs(t, err, restore.ErrNotCovered)
+		intervals, err := b.ListIntervals(t.Context(), "")
+		require.NoError(t, err)
+		require.Equal(t, []restore.Interval{{FirstTS: firstTS, LastTS: lastTS}, {FirstTS: resetTS, LastTS: restoredTS}}, intervals)
 	})
 }
 

@@ -32,9 +32,9 @@ const (
 type recorder struct {
 	Backup
 	keyPrefix string
-	// isRecorded holds the names of the last listing's files that have a record.
+	// isRecorded holds the names of the last listing's files that have a record. It is nil during the first listing.
 	isRecorded map[string]bool
-	// verifiedChecksums holds those of the files that need not be read again.
+	// verifiedChecksums holds those of the files that need not be read again. It is nil in Follow.
 	verifiedChecksums map[string]fileRecord
 
 	mutex         sync.Mutex
@@ -91,6 +91,7 @@ func (r *recorder) recordFile(ctx context.Context, file backupFile) error {
 		if record, _, err = r.computeChecksum(ctx, file.name, func(io.Reader) error { return nil }); err != nil {
 			return err
 		}
+		record.IsLate = file.kind == kindLog && r.isRecorded == nil && r.verifiedChecksums == nil
 	}
 	r.mutex.Lock()
 	for _, point := range r.pendingPoints {
@@ -155,7 +156,7 @@ func (b Backup) Follow(ctx context.Context, source Source) error {
 func (r *recorder) samplePoints(ctx context.Context, db kv.DB) {
 	failureLog := rate.Sometimes{Interval: maxSilentDuration}
 	for firstTS := uint64(0); ctx.Err() == nil; _ = clock.Sleep(ctx, pointInterval) {
-		point, err := readRestorePoint(ctx, db, firstTS)
+		point, err := readSourcePoint(ctx, db, firstTS)
 		if err == nil {
 			firstTS = point.FirstTS
 			r.mutex.Lock()

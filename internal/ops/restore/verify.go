@@ -27,7 +27,7 @@ type Selection struct {
 	Version   int64
 	// AllowsUnrecorded accepts a file that has no checksum, if its content is consistent.
 	AllowsUnrecorded bool
-	// AllowsEmptyLogs is the operator's statement that no node ran during such a file that is an empty mutation log.
+	// AllowsEmptyLogs is the operator's statement that no node ran during an empty mutation log that has no checksum, or a late one.
 	AllowsEmptyLogs bool
 }
 
@@ -179,10 +179,11 @@ func (v *verifier) findWholeState(ctx context.Context, endVersion int64) (cluste
 		if err != nil {
 			return clusterState{}, err
 		}
-		last, lastWhole, err := history.replay(set.consistentVersion, version)
-		if err != nil {
-			return last, err
-		} else if endErr == nil {
+		if err := history.checkRenewals(version); err != nil {
+			return clusterState{}, err
+		}
+		last, lastWhole := history.replay(set.consistentVersion, version)
+		if endErr == nil {
 			endErr = last.checkWhole(v.KeyPrefix)
 		}
 		if endErr != nil && (v.Timestamp != 0 || v.Version != 0) {

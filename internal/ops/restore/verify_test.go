@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,6 +93,53 @@ func TestVersionBeforeAMissingLogIsRestorable(t *testing.T) {
 	require.EqualValues(t, 19, version)
 	_, err = d.verifyVersion(restore.Selection{Version: 20})
 	require.ErrorIs(t, err, restore.ErrDamagedBackup)
+}
+
+func TestVersionBetweenLostCommitsAndTheNextRenewalIsRefused(t *testing.T) {
+	d := newBackupDirectory(t)
+	d.writeLog(middleLog, listCommits(20, 25)...)
+	d.writeLog(lastLog, listCommits(31, 39)...)
+	_, err := d.verifyVersion(restore.Selection{Version: 31})
+	require.ErrorIs(t, err, restore.ErrDamagedBackup)
+	require.ErrorContains(t, err, "(after version 24)")
+	_, err = d.verifyVersion(restore.Selection{Version: 24})
+	require.NoError(t, err)
+}
+
+func TestLogThatWasEmptiedBeforeFollowStartedIsRefused(t *testing.T) {
+	for name, version := range map[string]int64{firstLog: 39, middleLog: 29, lastLog: 39} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := newBackupDirectory(t)
+				// The lease's range file is the snapshot's last, so no renewal precedes the first log.
+				const leaseRangeName = "kvranges/s/range,20,b,1000"
+				d.writeRangeFile(leaseRangeName, firstKeys, marker, newLease(10))
+				d.writeManifest("snapshots/snapshot,7,20,250", map[string]kv.Range{leaseRangeName: firstKeys, rangeName: lastKeys})
+				d.writeLog(name)
+				b := startFollow(t, d)
+				time.Sleep(time.Second)
+				b.stop()
+				_, err := d.Verify(t.Context(), restore.Selection{Version: version})
+				require.ErrorIs(t, err, restore.ErrDamagedBackup)
+				require.ErrorContains(t, err, name+" is empty")
+				_, err = d.Verify(t.Context(), restore.Selection{Version: version, AllowsEmptyLogs: true})
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func TestEmptyLogThatAppearsDuringFollowIsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := startFollow(t, newBackupDirectory(t))
+		b.writeLog("logs/0/log,40,50,d,1000")
+		b.endVersion.Store(49)
+		time.Sleep(3 * time.Second)
+		b.stop()
+		result, err := b.Verify(t.Context(), restore.Selection{})
+		require.NoError(t, err)
+		require.EqualValues(t, 49, result.Version)
+	})
 }
 
 func TestEmptyLogsOfAnIdleStoreAreAccepted(t *testing.T) {

@@ -59,6 +59,12 @@ func ReadClusterID(ctx context.Context, db kv.DB) (uint64, error) {
 	return identity.ClusterID, err
 }
 
+// ReadCreationTime returns when the cluster in db got its identity, or the zero time if placement has never run on it.
+func ReadCreationTime(ctx context.Context, db kv.DB) (time.Time, error) {
+	identity, err := identityCell.Load(ctx, db)
+	return identity.CreationTime, err
+}
+
 // LoadIdentity returns the cluster's identity, creating it in a new store.
 func LoadIdentity(ctx context.Context, db kv.DB) (Identity, error) {
 	return identityCell.Update(ctx, db, func(identity *Identity) error {
