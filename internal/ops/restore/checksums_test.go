@@ -178,6 +178,10 @@ func TestRestoreRefusesEachDamageAndWritesNothing(t *testing.T) {
 			require.NoError(d.t, d.recordFiles())
 			d.writeFile(newRangeName, "")
 		}, restore.ErrDamagedBackup},
+		"changed range before a restart of follow": {func(d *backupDirectory) {
+			d.writeFile(rangeName, strings.ReplaceAll(d.readFile(rangeName), "x", "y"))
+			startFollow(d.t, d).stop()
+		}, restore.ErrDamagedBackup},
 		"recorded again": {func(d *backupDirectory) {
 			d.writeFile(middleLog, "")
 			require.ErrorIs(d.t, d.recordFiles(), restore.ErrDamagedBackup)
