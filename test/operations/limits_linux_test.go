@@ -206,11 +206,19 @@ func (f *limitsFixture) openExcessStreams() {
 		}
 		stream, err := client.BatchCommands(ctx)
 		require.NoError(f.t, err)
-		go func() {
+		receiveOutcome := func() {
 			if _, err := stream.Recv(); status.Code(err) == codes.ResourceExhausted {
 				refusedCount.Add(1)
 			}
-		}()
+		}
+		if (index+1)%transport.MaxConcurrentStreams != 0 {
+			go receiveOutcome()
+			continue
+		}
+		// The shares depend on the order of the connections, so the next one waits for this one's last stream.
+		_ = stream.Send(&tikvpb.BatchCommandsRequest{RequestIds: []uint64{1}, Requests: []*tikvpb.BatchCommandsRequest_Request{ // Recv reports a failure.
+			{Cmd: &tikvpb.BatchCommandsRequest_Request_Empty{Empty: &tikvpb.BatchCommandsEmptyRequest{}}}}})
+		receiveOutcome()
 	}
 	require.Eventually(f.t, func() bool { return refusedCount.Load() >= excessCount }, timeout, pollInterval)
 	// The last full connection leaves a third of its streams to other clients.
