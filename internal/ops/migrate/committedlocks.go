@@ -7,6 +7,8 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
+
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
 )
 
 // lockRecorder finds the locks of committed transactions that one read has met. client-go returns their
@@ -34,7 +36,7 @@ func (r *lockRecorder) interceptRequests(next interceptor.RPCInterceptorFunc) in
 		for _, startTS := range request.CommittedLocks {
 			r.isCommitted[startTS] = true
 		}
-		for _, lock := range listReplyLocks(response) {
+		for _, lock := range txnclient.ListReplyLocks(response) {
 			if recorded := r.locks[lock.LockVersion]; recorded == nil {
 				r.locks[lock.LockVersion] = map[string]*kvrpcpb.LockInfo{string(lock.Key): lock}
 			} else if len(recorded) < maxPageRowCount {
@@ -51,21 +53,6 @@ func (r *lockRecorder) listCommittedLocks() (locks []*txnlock.Lock) {
 	for startTS := range r.isCommitted {
 		for _, lock := range r.locks[startTS] {
 			locks = append(locks, txnlock.NewLock(lock))
-		}
-	}
-	return locks
-}
-
-// listReplyLocks returns the locks in the key errors of response.
-func listReplyLocks(response *tikvrpc.Response) (locks []*kvrpcpb.LockInfo) {
-	if reply, hasError := response.Resp.(interface{ GetError() *kvrpcpb.KeyError }); hasError && reply.GetError().GetLocked() != nil {
-		locks = append(locks, reply.GetError().Locked)
-	}
-	if reply, hasPairs := response.Resp.(pairsResponse); hasPairs {
-		for _, pair := range reply.GetPairs() {
-			if lock := pair.Error.GetLocked(); lock != nil {
-				locks = append(locks, lock)
-			}
 		}
 	}
 	return locks

@@ -103,7 +103,7 @@ func (m *Migration) endFollow(ctx context.Context, options CutOverOptions) (stat
 	}
 	final, err := m.waitForSyncPoint(ctx, quietTS)
 	if final.IsCutOver {
-		m.source.lockGrace.minStartTS.Store(quietTS)
+		m.source.lockGrace.MinStartTS.Store(quietTS)
 		return final, m.recordVerification(ctx, final, m.verifyCompletedCutOver(ctx, final, options))
 	} else if err != nil {
 		return state{}, err

@@ -5,17 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/oracle"
-	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 
 	"github.com/parvane/kvbridge/internal/base/clock"
@@ -155,20 +151,8 @@ func (c *cluster) resolveSpan(ctx context.Context, span mvcc.Span, maxStartTS ui
 
 // resolveLocks completes the transactions that have ended, and rolls back those whose grace period has passed.
 func (c *cluster) resolveLocks(ctx context.Context, locks []*txnlock.Lock) error {
-	// These hold no resolved timestamp, and each would take a write of its own.
-	locks = slices.DeleteFunc(locks, func(lock *txnlock.Lock) bool {
-		return lock.IsPessimistic() || lock.IsShared() || lock.LockType == kvrpcpb.Op_Lock
-	})
-	grace := &c.lockGrace
-	for _, lock := range locks {
-		lock.TTL = grace.extendTTL(lock.TxnID, lock.TTL)
-	}
-	ctx = interceptor.WithRPCInterceptor(ctx, interceptor.NewRPCInterceptor("lock grace period", grace.interceptRequests))
 	// client-go waits for a missing primary lock, and a cut-over can end the grace period meanwhile.
-	backoffer := tikv.NewBackofferWithVars(ctx, int(stallTimeout.Milliseconds()), nil)
-	// A caller timestamp of 0 pushes no min_commit_ts.
-	_, err := c.store.GetLockResolver().ResolveLocks(backoffer, 0, locks)
-	return err
+	return c.lockGrace.ResolvePrewrites(ctx, c.store, locks, stallTimeout)
 }
 
 // isolateUnreportedSpan gives TiKV's unreportedSpan regions of its own, if writes to it may be stalling other keys.

@@ -57,7 +57,7 @@ func (w *writer) storeHeartbeat(ctx context.Context) error {
 	}
 	return w.updateState(ctx, func(current *state) {
 		current.HeartbeatTS = now
-		w.source.lockGrace.minStartTS.Store(current.CutOverTS)
+		w.source.lockGrace.MinStartTS.Store(current.CutOverTS)
 	})
 }
 

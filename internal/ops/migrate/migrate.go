@@ -21,6 +21,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/base/clock"
 	"github.com/parvane/kvbridge/internal/base/transport"
+	"github.com/parvane/kvbridge/internal/ops/txnclient"
 )
 
 const (
@@ -60,7 +61,7 @@ type Config struct {
 func NewConfig() Config {
 	return Config{
 		Concurrency: 16, FileBytes: 96 * mebibyte, BytesPerSecond: 256 * mebibyte, Retention: 24 * time.Hour, ChangedKeyBytes: 128 * mebibyte,
-		LockGracePeriod: time.Minute, Progress: io.Discard,
+		LockGracePeriod: txnclient.DefaultLockGracePeriod, Progress: io.Discard,
 	}
 }
 
@@ -84,7 +85,7 @@ func Open(ctx context.Context, config Config) (_ *Migration, err error) {
 		m.Close()
 		return nil, fmt.Errorf("--from-pd and --to-pd both serve cluster %d", m.source.id)
 	}
-	m.source.lockGrace.period, m.target.lockGrace.period = config.LockGracePeriod, config.LockGracePeriod
+	m.source.lockGrace.Period, m.target.lockGrace.Period = config.LockGracePeriod, config.LockGracePeriod
 	if config.BytesPerSecond > 0 {
 		m.source.readLimiter = rate.NewLimiter(rate.Limit(config.BytesPerSecond), BatchBytes)
 	}

@@ -65,7 +65,7 @@ func (p *pageReader) readPage(ctx context.Context, read func(*txnsnapshot.KVSnap
 			snapshot.SetNotFillCache(true)
 			snapshot.SetKeyOnly(p.isKeyOnly)
 			snapshot.SetRPCInterceptor(interceptor.NewRPCInterceptor("page", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
-				return translateEmptyValues(p.cluster.lockGrace.interceptRequests(recorder.interceptRequests(limiter.interceptRequests(next))))
+				return translateEmptyValues(p.cluster.lockGrace.InterceptRequests(recorder.interceptRequests(limiter.interceptRequests(next))))
 			}))
 			if rows, err = read(snapshot); err == nil {
 				locks := recorder.listCommittedLocks()

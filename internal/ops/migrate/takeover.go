@@ -67,7 +67,7 @@ func (m *Migration) takeOver(ctx context.Context, mode writeMode) (_ *writer, _ 
 	if err != nil {
 		return nil, state{}, err
 	}
-	m.target.lockGrace.minStartTS.Store(now)
+	m.target.lockGrace.MinStartTS.Store(now)
 	if mode == modeRepair {
 		if err := m.checkRepairAllowed(ctx, stored); err != nil {
 			return nil, state{}, err
