@@ -207,7 +207,7 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 	}
 	p.isNewWork, p.isUnlimited = isNewWork, command.Class == Write && !isNewWork && !command.HoldsLocks
 	if p.isUnlimited {
-		c.limiter.unlimitedCount.Add(1)
+		c.limiter.enterUnlimited()
 	}
 	return p, nil
 }

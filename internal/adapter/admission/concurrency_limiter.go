@@ -40,7 +40,8 @@ type concurrencyLimiter struct {
 	// otherCount counts the commands that have passed beside new work while there was a limit.
 	otherCount atomic.Int64
 	// unlimitedCount counts the running writes that start work without passing the limiter: optimistic prewrites and raw writes.
-	unlimitedCount atomic.Int64
+	// unlimitedPeak is its highest value since the last tick, because such writes start and end in groups.
+	unlimitedCount, unlimitedPeak atomic.Int64
 
 	mutex sync.Mutex
 	// Lock holders cannot occupy reservedCount of the limit slots.
@@ -87,6 +88,18 @@ func (l *concurrencyLimiter) countOther() {
 	if l.isLimited.Load() {
 		l.otherCount.Add(1)
 	}
+}
+
+// enterUnlimited counts a write in unlimitedCount.
+func (l *concurrencyLimiter) enterUnlimited() {
+	// If two loops race, either count will do.
+	if count := l.unlimitedCount.Add(1); count > l.unlimitedPeak.Load() {
+		l.unlimitedPeak.Store(count)
+	}
+}
+
+func (l *concurrencyLimiter) takeUnlimitedPeak() int64 {
+	return l.unlimitedPeak.Swap(l.unlimitedCount.Load())
 }
 
 // tryEnter reports whether new work may start. After true the caller must call leave.

@@ -33,8 +33,6 @@ const (
 	// These keep other work, such as raw writes, from starving new work. The limit is at least minLimit,
 	// and suffices for one command for each maxOtherRatio others. Each tick admits minAdmittedCount beyond it.
 	minLimit, maxOtherRatio, minAdmittedCount = 2, 16, 1
-	// While only commits queue, new work also has one slot for each maxUnlimitedRatio running writes that the limiter cannot delay.
-	maxUnlimitedRatio = 4
 	// releaseShare converts the commands of a tick into the slots that they occupy after their end.
 	releaseShare = float64(releaseDelay) / float64(tickInterval)
 )
@@ -134,10 +132,8 @@ func (o *overloadControl) tick(now time.Time, delay time.Duration) (limit float6
 		o.increment = min(max(o.increment*incrementGrowth, minIncrement), maxStep)
 		o.capacity *= 1 + o.increment
 	}
-	floor := max(float64(o.limiter.otherCount.Swap(0))/maxOtherRatio*releaseShare, minLimit)
-	if o.limiter.exemptsReads.Load() {
-		floor = max(floor, float64(o.limiter.unlimitedCount.Load())/maxUnlimitedRatio)
-	}
+	// New work that can wait has as many slots as the new work that cannot. The latter would take any capacity that a lower limit frees.
+	floor := max(float64(o.limiter.otherCount.Swap(0))/maxOtherRatio*releaseShare, float64(o.limiter.takeUnlimitedPeak()), minLimit)
 	if o.capacity > 0 {
 		o.capacity = max(o.capacity, floor)
 		limit = max(o.capacity/(1+float64(max(delay-targetDelay, 0))/float64(drainDuration)), floor)

@@ -123,7 +123,7 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 					runCommand(adapterIndex, offset, Command{Class: Write, NewWorkTS: startTS})
 					controllers[adapterIndex].AddLockHolder(startTS)
 					lockTime := time.Now()
-					runCommand(adapterIndex, offset, Command{Class: Write})
+					runCommand(adapterIndex, offset, Command{Class: Write, HoldsLocks: true})
 					runCommand(adapterIndex, offset, Command{Class: Finish})
 					controllers[adapterIndex].RemoveLockHolder(startTS)
 					commitCount.Add(1)
@@ -287,26 +287,37 @@ func TestOverloadByOtherCommandsLeavesNewWorkAShare(t *testing.T) {
 	})
 }
 
-func TestOptimisticWritersLeaveFirstLocksAShareOfTheCommitQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const writerCount = 100
-		c := NewController()
-		go c.RunOverloadControl(t.Context(), func() (commit, read time.Duration) { return time.Second, 0 })
-		time.Sleep(2*overloadDuration + time.Microsecond)
-		var permits []Permit
-		for startTS := range uint64(writerCount) {
-			permit, err := c.Admit(t.Context(), Command{Class: Write})
-			require.NoError(t, err)
-			permits = append(permits, permit)
-			c.AddLockHolder(startTS)
-		}
-		time.Sleep(tickInterval)
-		require.Equal(t, writerCount/maxUnlimitedRatio, fillLimiter(c))
-		for _, permit := range permits {
-			permit.Release()
-		}
-		require.Zero(t, c.limiter.unlimitedCount.Load())
-	})
+func TestOptimisticWritersLeaveNewWorkAnEqualShareOfEachQueue(t *testing.T) {
+	for name, delays := range map[string]struct{ execution, commit, read time.Duration }{
+		"execution": {execution: time.Second}, "commit": {commit: time.Second}, "read": {read: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const writerCount = 100
+				c := NewController()
+				go c.RunOverloadControl(t.Context(), func() (commit, read time.Duration) {
+					c.RecordExecutionDelay(delays.execution)
+					return delays.commit, delays.read
+				})
+				time.Sleep(2*overloadDuration + time.Microsecond)
+				var permits []Permit
+				for startTS := range uint64(writerCount) {
+					permit, err := c.Admit(t.Context(), Command{Class: Write})
+					require.NoError(t, err)
+					permits = append(permits, permit)
+					c.AddLockHolder(startTS)
+				}
+				// One group commit ends all of them before the tick.
+				for _, permit := range permits {
+					permit.Release()
+				}
+				time.Sleep(tickInterval)
+				require.Equal(t, writerCount, fillLimiter(c))
+				time.Sleep(tickInterval)
+				require.Zero(t, c.limiter.takeUnlimitedPeak())
+			})
+		})
+	}
 }
 
 func TestReadsWaitOnlyWhileTheirOwnQueuesAreLong(t *testing.T) {
