@@ -100,6 +100,48 @@ func TestShedFirstLockLastsUntilItsFirstHeartbeat(t *testing.T) {
 	}
 }
 
+// The region moves during the last backoff, so the adapter that grants the lock has seen no refusal.
+func TestFirstLockShedByAnotherAdapterLastsUntilItsFirstHeartbeat(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyCount       int
+		isShed, isLive bool
+	}{"one key": {1, true, true}, "two keys": {2, true, true}, "crashed client": {1, true, false}, "no delay": {1, false, false}} {
+		t.Run(name, func(t *testing.T) {
+			runWithClock(t, func(t *testing.T, f *fixture) {
+				previousOwner, key := f.startPeer(), []byte("key")
+				request := f.buildLockRequest(key, kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeNormal)
+				if request.IsFirstLock = test.keyCount == 1; !request.IsFirstLock {
+					request.Mutations = append(request.Mutations, &kvrpcpb.Mutation{Op: kvrpcpb.Op_PessimisticLock, Key: []byte("other")})
+				}
+				for _, backoff := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second, 10 * time.Second} {
+					if test.isShed {
+						previousOwner.expiry.BeginRequest(expiry.GetOwnerID(request.StartVersion))
+						previousOwner.expiry.EndRequest(expiry.GetOwnerID(request.StartVersion), expiry.RefusedAsBusy)
+					}
+					time.Sleep(backoff)
+				}
+				require.Len(t, (<-f.startLockRequest(request)).Values, test.keyCount)
+				if !test.isShed {
+					startTime := time.Now()
+					require.Zero(t, f.checkPrewriteStatus(key, request.StartVersion).LockTtl)
+					require.Less(t, time.Since(startTime), deferralPollInterval)
+					return
+				}
+				grantTime := time.Now()
+				if test.isLive {
+					defer time.AfterFunc(12*time.Second, func() {
+						_, _ = f.KvTxnHeartBeat(f.ctx, &kvrpcpb.TxnHeartBeatRequest{
+							Context: f.context, PrimaryLock: key, StartVersion: request.StartVersion, AdviseLockTtl: 56_000})
+					}).Stop()
+				}
+				require.Equal(t, test.isLive, f.checkPrewriteStatus(key, request.StartVersion).LockTtl > 0)
+				require.Less(t, time.Since(grantTime), expiry.MaxRecovery+time.Second)
+				synctest.Wait()
+			})
+		})
+	}
+}
+
 // No request ends. Only the live client sends another one after each timeout of 30 s.
 func TestDelayOfLiveTransactionHasNoLimit(t *testing.T) {
 	runWithClock(t, func(t *testing.T, f *fixture) {

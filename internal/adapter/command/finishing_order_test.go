@@ -49,6 +49,12 @@ func TestFullLogStopsNewWorkBeforeLockHoldersAndCommits(t *testing.T) {
 		firstLock := f.buildLockRequest([]byte("first"), fairMode)
 		firstLock.IsFirstLock = true
 		require.NotNil(t, (<-f.startLockRequest(firstLock)).RegionError)
+		// client-go does not set IsFirstLock for a statement with several keys.
+		statement := f.buildLockRequest([]byte("primary"), kvrpcpb.PessimisticLockWakeUpMode_WakeUpModeNormal)
+		statement.Mutations = append(statement.Mutations, &kvrpcpb.Mutation{Op: kvrpcpb.Op_PessimisticLock, Key: []byte("secondary")})
+		require.NotNil(t, (<-f.startLockRequest(statement)).RegionError)
+		statement.Mutations = statement.Mutations[1:]
+		require.Len(t, (<-f.startLockRequest(statement)).Values, 1, "a later batch is that of a lock holder")
 		require.Greater(t, countAccepted(f.allocateTS()), 10)
 		f.commitKeys(committingTS, []byte("committing"))
 	})

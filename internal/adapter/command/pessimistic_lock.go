@@ -1,8 +1,10 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -21,6 +23,13 @@ const lateTransactionAge = 100 * time.Millisecond
 // for, on any adapter, so each of its commits delays a whole queue.
 func isLateInTransaction(startTS, ts uint64) bool {
 	return oracle.ExtractPhysical(ts)-oracle.ExtractPhysical(startTS) >= lateTransactionAge.Milliseconds()
+}
+
+// isFirstLockRequest reports whether request starts its transaction's locking. client-go sets IsFirstLock only for a statement
+// with one key. For several keys it sends the batch of the primary key first, and never with fair locking.
+func isFirstLockRequest(request *kvrpcpb.PessimisticLockRequest) bool {
+	return request.IsFirstLock || !txn.IsFair(request) &&
+		slices.ContainsFunc(request.Mutations, func(mutation *kvrpcpb.Mutation) bool { return bytes.Equal(mutation.Key, request.PrimaryLock) })
 }
 
 // lockRequest is the state of a KvPessimisticLock call across its waits.
@@ -72,7 +81,7 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 	}
 	l.command.returnsValues, l.command.startTS = l.request.ReturnValues, l.request.StartVersion
 	l.command.skipsCommitInterval = !l.request.IsFirstLock && isLateInTransaction(l.request.StartVersion, l.request.ForUpdateTs)
-	if l.request.IsFirstLock {
+	if isFirstLockRequest(l.request) {
 		l.command.newWorkTS = l.request.StartVersion
 	}
 	incarnation := l.service.config.Regions.Engine()
@@ -97,6 +106,9 @@ func (l *lockRequest) run(ctx context.Context) (err error) {
 		if waiter.IsFair() && (outcome.Kind == lockwait.Resumed || outcome.Kind == lockwait.Canceled) {
 			l.service.waits.ContinueWakeUp(waiter.Mutation.Key)
 		}
+	}
+	if err == nil && isFirstLockRequest(l.request) {
+		l.service.expiry.RecordFirstLock(l.request.StartVersion, l.request.ForUpdateTs)
 	}
 	return err
 }

@@ -154,6 +154,23 @@ func (t *DelayTable) EndRequest(id RequestID, outcome Outcome) {
 	shard.storeEntry(id, entry)
 }
 
+// RecordFirstLock follows the grant of the first lock of the transaction startTS. Its TTL dates from requestTS, and its heartbeats
+// begin only now. If any adapter has delayed the transaction, the delay therefore counts from requestTS until this grant.
+func (t *Tracker) RecordFirstLock(startTS, requestTS uint64) {
+	id := GetOwnerID(startTS)
+	if !t.IsDelayed(id) {
+		return
+	}
+	shard, series := t.lockShard(id), delayEntry{firstTS: requestTS}
+	defer shard.mutex.Unlock()
+	if nowTS := t.nowTS.Load(); series.getDelay(nowTS) >= MinOutage {
+		series.extendDeadline(nowTS)
+		entry := shard.entries[id]
+		entry.deadlineTS = max(entry.deadlineTS, series.deadlineTS)
+		shard.storeEntry(id, entry)
+	}
+}
+
 // RecordBlockedPrewrite makes the transaction startTS inherit the delays of the transaction blockerTS, for which its client
 // now waits. Only older transactions count, so transactions that wait for each other cannot keep each other alive.
 func (t *DelayTable) RecordBlockedPrewrite(startTS, blockerTS uint64) {

@@ -9,6 +9,7 @@
 //   - A transaction is delayed while its requests have been in progress for 1.2 s, or after one was refused.
 //   - It stays so for 3 s plus twice the delay, at most 16 s, and for 16 s after ServerIsBusy. That covers the
 //     client's backoff, and the first heartbeat after a late first lock. These times are measured by the watermark.
+//   - The grant of a delayed transaction's first lock renews that time, on whichever adapter it happens.
 //   - One request counts for at most 45 s. A client that keeps retrying has no limit.
 //   - An optimistic prewrite that an older transaction blocks inherits that transaction's delays, and those of the
 //     requests that resolve it. Otherwise a blocked prewrite is not delayed: only a TTL ends its deadlocks.

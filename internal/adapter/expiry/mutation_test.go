@@ -62,6 +62,10 @@ func TestExpiryTestsCatchBugs(t *testing.T) {
 			Original: "return expiry.RefusedAsBusy", Replacement: "return expiry.Answered",
 		},
 		{
+			Name: "grant ignores a delay on another adapter", File: delays, Test: "TestFirstLockShedByAnotherAdapterLastsUntilItsFirstHeartbeat",
+			Original: "!t.IsDelayed(id)", Replacement: "true",
+		},
+		{
 			Name: "blocked prewrite inherits no delay", File: delays, Test: "TestBlockedPrewriteInheritsDelays",
 			Original: "slices.ContainsFunc(e.blockers, isBlockerDelayed)", Replacement: "false",
 		},
