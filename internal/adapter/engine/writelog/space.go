@@ -1,6 +1,7 @@
 package writelog
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -34,11 +35,21 @@ const (
 
 	// bulkShareDivisor gives that part, and maxBulkCreditDivisor the most that adds up, as a part of Config.LogBytes.
 	bulkShareDivisor, maxBulkCreditDivisor = 2, 8
+	// From maxStartingOverrun on, one Starting write passes for each maxHolderRatio writes of lock holders. Those
+	// would otherwise refill every truncation, if their transactions start on other adapters.
+	maxHolderRatio = 16
 )
 
-// backPressure has a future for each kind of write. It is set while those writes must wait, and then resolved.
+// backPressure is the state of the writes that wait for space.
 type backPressure struct {
-	truncated, truncatedForHolder, truncatedForStart, truncatedForBulk atomic.Pointer[future.Future]
+	// Each future is set while its kind of write must wait, and then resolved.
+	truncated, truncatedForHolder, truncatedForBulk atomic.Pointer[future.Future]
+	// isFullForStart is set above maxStartingOverrun.
+	isFullForStart atomic.Bool
+	// startQueue has a *future.Future for each Starting write that waits, in order of arrival. Admission bounds it.
+	// holderWriteCount counts the writes that have passed it. Log.mutex guards both.
+	startQueue       list.List
+	holderWriteCount uint64
 	// isOverrun is set above maxBulkOverrun, where checkpoints run at full speed.
 	isOverrun atomic.Bool
 	// bulkCreditBytes is what bulk writes may add while isOverrun is set. Log.mutex guards it.
@@ -55,8 +66,18 @@ func (l *Log) updateBackPressure() {
 	}
 	setFull(&l.truncated, fill > maxLogOverrun)
 	setFull(&l.truncatedForHolder, fill > maxHolderOverrun)
-	setFull(&l.truncatedForStart, fill > maxStartingOverrun)
+	if isFull := fill > maxStartingOverrun; isFull != l.isFullForStart.Load() {
+		l.isFullForStart.Store(isFull)
+		l.releaseStartingWrites(l.startQueue.Len())
+	}
 	setFull(&l.truncatedForBulk, fill > maxLogOverrun || isOverrun && l.bulkCreditBytes <= 0)
+}
+
+// releaseStartingWrites ends the wait of up to maxCount writes in startQueue. It requires Log.mutex.
+func (l *Log) releaseStartingWrites(maxCount int) {
+	for range min(maxCount, l.startQueue.Len()) {
+		l.startQueue.Remove(l.startQueue.Front()).(*future.Future).Resolve(nil)
+	}
 }
 
 func setFull(state *atomic.Pointer[future.Future], isFull bool) {
@@ -96,8 +117,41 @@ func (l *Log) WaitForSpace(ctx context.Context, isBulk bool) error {
 
 // WaitForStageSpace is WaitForSpace for a small write of any stage.
 func (l *Log) WaitForStageSpace(ctx context.Context, stage Stage) error {
-	states := [...]*atomic.Pointer[future.Future]{Finishing: &l.truncated, HoldingLocks: &l.truncatedForHolder, Starting: &l.truncatedForStart}
-	return l.waitForTruncation(ctx, states[stage].Load())
+	switch {
+	case !l.isFullForStart.Load():
+		return nil
+	case stage == Starting:
+		return l.waitInStartQueue(ctx)
+	case stage == Finishing:
+		return l.WaitForSpace(ctx, false)
+	}
+	if err := l.waitForTruncation(ctx, l.truncatedForHolder.Load()); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.holderWriteCount++; l.holderWriteCount%maxHolderRatio == 0 {
+		l.releaseStartingWrites(1)
+	}
+	return nil
+}
+
+func (l *Log) waitInStartQueue(ctx context.Context) error {
+	l.mutex.Lock()
+	if !l.isFullForStart.Load() {
+		l.mutex.Unlock()
+		return nil
+	}
+	released := &future.Future{}
+	element := l.startQueue.PushBack(released)
+	l.mutex.Unlock()
+	err := l.waitForTruncation(ctx, released)
+	if err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.startQueue.Remove(element)
+	}
+	return err
 }
 
 func (l *Log) waitForTruncation(ctx context.Context, truncated *future.Future) error {

@@ -19,11 +19,11 @@ func (l *Log) appendBytes(byteCount int, isBulk bool) {
 
 // fillLog appends writes of 10 bytes until they must wait, and returns their size.
 func (l *Log) fillLog(isBulk bool) (byteCount int) {
-	state := &l.truncatedForStart
+	isFull := l.isFullForStart.Load
 	if isBulk {
-		state = &l.truncatedForBulk
+		isFull = func() bool { return l.truncatedForBulk.Load() != nil }
 	}
-	for ; state.Load() == nil; byteCount += 10 {
+	for ; !isFull(); byteCount += 10 {
 		l.appendBytes(10, isBulk)
 	}
 	return byteCount
