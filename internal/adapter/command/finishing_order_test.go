@@ -60,6 +60,37 @@ func TestFullLogStopsNewWorkBeforeLockHoldersAndCommits(t *testing.T) {
 	})
 }
 
+// The holders stand for transactions that start on other adapters, which this adapter cannot hold back.
+func TestLockHoldersLeaveNewWorkAShareOfFullLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := faultkv.Wrap(memkv.New())
+		f := newFixtureWithOwnership(t, ownership.Config{DB: db, LeaseDuration: time.Hour, Engine: engine.Config{LogBytes: 100_000}})
+		f.putKeys("value", []byte("first"))
+		// The log is never truncated.
+		_, incarnation := f.config.Regions.GetIncarnation()
+		defer db.HoldCommit(faultkv.MatchWrittenKey(commitlog.HeaderKey(incarnation)), faultkv.BeforeStore).Release()
+		keys, value := buildKeys(1000), []byte(strings.Repeat("v", 1000))
+		for isRefused := false; !isRefused; keys = keys[1:] {
+			response, err := f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), value, keys[0]))
+			require.NoError(t, err)
+			isRefused = response.RegionError != nil
+		}
+		var responses []<-chan *kvrpcpb.PessimisticLockResponse
+		for _, key := range keys[:3] {
+			request := f.buildLockRequest(key, fairMode)
+			request.IsFirstLock = true
+			responses = append(responses, f.startLockRequest(request))
+		}
+		const holderWriteCount = 32
+		for _, key := range keys[3:][:holderWriteCount] {
+			require.Len(t, (<-f.startLockRequest(f.buildLockRequest(key, fairMode))).Results, 1)
+		}
+		for index, response := range responses {
+			require.Equal(t, index < 2, (<-response).RegionError == nil, "first lock %d", index)
+		}
+	})
+}
+
 func TestLockHolderPassesFullWriteBudget(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		lock := f.buildLockRequest([]byte("key"), fairMode)
@@ -69,6 +100,46 @@ func TestLockHolderPassesFullWriteBudget(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, refused.RegionError.GetServerIsBusy())
 		require.NotZero(t, f.requirePrewrite(f.buildOnePhaseCommit(lock, []byte("value"))).OnePcCommitTs)
+	})
+}
+
+func TestReadersOvertakeBulkCommitOfPrimaryKeyOnlyOnce(t *testing.T) {
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		const windowWait, readInterval = 250 * time.Millisecond, 20 * time.Millisecond
+		keys := buildKeys(2 * bulkKeyCount)
+		prewrite := f.buildPrewrite(f.allocateTS(), []byte("value"), keys...)
+		startTS := prewrite.StartVersion
+		prewrite.MinCommitTs = startTS + 1
+		f.requirePrewrite(prewrite)
+		// commitBesideReader holds the bulk window for windowWait, and pushes the primary lock until the commit has ended.
+		commitBesideReader := func(keys [][]byte) (_ *kvrpcpb.KeyError, pushCount int) {
+			permit := f.holdPermit(admission.Bulk, 64<<20)
+			time.AfterFunc(windowWait, permit.Release)
+			defer time.Sleep(windowWait)
+			responses := make(chan *kvrpcpb.CommitResponse, 1)
+			request := &kvrpcpb.CommitRequest{Context: f.context, StartVersion: startTS, CommitVersion: f.allocateTS(), Keys: keys}
+			go func() {
+				response, _ := f.KvCommit(f.ctx, request)
+				responses <- response
+			}()
+			for time.Sleep(readInterval); len(responses) == 0; time.Sleep(readInterval) {
+				readTS := f.allocateTS()
+				_, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
+					Context: f.context, PrimaryKey: prewrite.PrimaryLock, LockTs: startTS, CallerStartTs: readTS, CurrentTs: readTS})
+				require.NoError(t, err)
+				pushCount++
+			}
+			response := <-responses
+			require.Nil(t, response.RegionError)
+			return response.Error, pushCount
+		}
+		keyError, _ := commitBesideReader(keys[:bulkKeyCount])
+		require.NotNil(t, keyError.GetCommitTsExpired())
+		keyError, _ = commitBesideReader(keys[:bulkKeyCount])
+		require.Nil(t, keyError)
+		keyError, pushCount := commitBesideReader(keys[bulkKeyCount:])
+		require.Nil(t, keyError)
+		require.EqualValues(t, windowWait/readInterval, pushCount, "secondary keys wait for the window")
 	})
 }
 
