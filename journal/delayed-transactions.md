@@ -36,4 +36,4 @@ The first version deferred every rollback of a listed transaction. `TestMalforme
 
 ## Changed tests
 
-Eleven tests stalled one transaction and checked that another survives, or how long its rollback waits. They now run in format 3, with their faults and limits unchanged. `expiry_delay_test.go` has their counterparts for format 4, where the other transaction must expire at once.
+Eleven tests stalled one transaction and checked that another survives, or how long its rollback waits. They now run in format 3, with their faults and limits unchanged. Their cases that do not depend on another transaction's stall run in both formats. `expiry_delay_test.go` has their counterparts for format 4, where the other transaction must expire at once.

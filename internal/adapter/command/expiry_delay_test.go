@@ -174,6 +174,21 @@ func TestDelayOutlastsItsAdapter(t *testing.T) {
 	})
 }
 
+func TestDelayedTransactionSurvivesRegionTransfer(t *testing.T) {
+	runWithClock(t, func(_ *testing.T, f *fixture) {
+		liveKey, crashedKey, successor := []byte("a"), []byte("z"), f.startSecondAdapter()
+		crashedTS := f.prewriteKeys("value", crashedKey)
+		time.Sleep(4 * time.Second)
+		liveTS := f.prewriteKeys("value", liveKey)
+		// The store has no outage, so only the list protects the transaction.
+		prewriteDelays["bulk window"](f, f.buildPrewrite(liveTS, []byte("value"), buildKeys(bulkKeyCount)...), 8*time.Second)
+		f.shutDownAndTransferRegion(successor)
+		time.Sleep(time.Second)
+		f.requirePromptRollback(crashedKey, crashedTS)
+		f.requireLateCommit(liveKey, liveTS, 10*time.Second)
+	})
+}
+
 func TestBlockedPrewriteInheritsDelays(t *testing.T) {
 	for name, getID := range map[string]func(uint64) expiry.RequestID{"owner": expiry.GetOwnerID, "resolver": expiry.GetResolverID, "none": nil} {
 		t.Run(name, func(t *testing.T) {

@@ -64,7 +64,7 @@ var repeatedFaults = map[string]func(*fixture) (stop func()){
 func TestRepeatedFaultsDelaySerialChecksOnlyOnce(t *testing.T) {
 	for name, startFaults := range repeatedFaults {
 		t.Run(name, func(t *testing.T) {
-			runInFormat3(t, func(t *testing.T, f *fixture) {
+			runInBothFormats(t, func(t *testing.T, f *fixture) {
 				defer startFaults(f)()
 				startTimestamps := make([]uint64, 20)
 				for index := range startTimestamps {
@@ -84,7 +84,7 @@ func TestRepeatedFaultsDelaySerialChecksOnlyOnce(t *testing.T) {
 func TestLiveTransactionSurvivesRepeatedFaultsAfterAnEarlierRollback(t *testing.T) {
 	for name, startFaults := range repeatedFaults {
 		t.Run(name, func(t *testing.T) {
-			runInFormat3(t, func(t *testing.T, f *fixture) {
+			selectFormats(name)(t, func(t *testing.T, f *fixture) {
 				defer startFaults(f)()
 				key := []byte("key")
 				startTS := f.prewriteKeys("value", key)
@@ -131,7 +131,7 @@ func TestLiveTransactionSurvivesLastingPeerStall(t *testing.T) {
 }
 
 func TestPeerStallDelaysNoRollbackOfOldOrMissingLock(t *testing.T) {
-	runInFormat3(t, func(t *testing.T, f *fixture) {
+	runInBothFormats(t, func(t *testing.T, f *fixture) {
 		key := []byte("key")
 		oldTS := f.prewriteKeys("value", key)
 		time.Sleep(3 * time.Second)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -67,6 +68,20 @@ func runInFormat3(t *testing.T, test func(*testing.T, *fixture)) {
 		require.False(t, f.config.Regions.Topology().HasFormat4())
 		test(t, f.startClock())
 	})
+}
+
+// runInBothFormats calls runWithClock and runInFormat3.
+func runInBothFormats(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithClock(t, test)
+	runInFormat3(t, test)
+}
+
+// selectFormats returns runInBothFormats, unless the fault is another transaction's stall. That defers a rollback only in format 3.
+func selectFormats(faultName string) func(*testing.T, func(*testing.T, *fixture)) {
+	if strings.Contains(faultName, "stall") {
+		return runInFormat3
+	}
+	return runInBothFormats
 }
 
 // ignoreTimestampJumps stores a watermark that is never updated again, and above the end of any delay.
@@ -186,8 +201,7 @@ func TestLiveTransactionSurvivesWriteStall(t *testing.T) {
 			f.advanceTime(checkDelay)
 			f.requireLateCommit(key, startTS, stall+10*time.Second-checkDelay)
 		}
-		runWithClock(t, test)
-		runInFormat3(t, test)
+		runInBothFormats(t, test)
 	}
 }
 
@@ -293,7 +307,7 @@ func TestLiveTransactionSurvivesRegionTransferAfterOutage(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInFormat3(t, func(_ *testing.T, f *fixture) {
+			selectFormats(name)(t, func(_ *testing.T, f *fixture) {
 				key, successor := []byte("key"), f.startSecondAdapter()
 				startTS := f.prewriteKeys("value", key)
 				runOutage(f)
