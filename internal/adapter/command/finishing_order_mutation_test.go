@@ -14,7 +14,15 @@ func TestFinishingOrderTestsCatchBugs(t *testing.T) {
 		},
 		{
 			Name: "lock holders fill the log", File: "../engine/writelog/space.go", Test: "TestFullLogStopsNewWorkBeforeLockHoldersAndCommits",
-			Original: "HoldingLocks: &l.truncatedForHolder", Replacement: "HoldingLocks: &l.truncated",
+			Original: "l.truncatedForHolder.Load()", Replacement: "l.truncated.Load()",
+		},
+		{
+			Name: "lock holders starve new work", File: "../engine/writelog/space.go", Test: "TestLockHoldersLeaveNewWorkAShareOfFullLog",
+			Original: "l.releaseStartingWrites(1)",
+		},
+		{
+			Name: "pushed commit waits for the window again", File: "write.go", Test: "TestReadersOvertakeBulkCommitOfPrimaryKeyOnlyOnce",
+			Original: "s.pushedCommits.add(request.StartVersion)",
 		},
 		{
 			Name: "new work fills the budget of lock holders", File: "../admission/admission.go", Test: "TestLockHolderPassesFullWriteBudget",
