@@ -7,3 +7,5 @@
 **Fix.** It uses `Reader.callStore`, as all other reads do.
 
 **Test.** `TestReadOfAChangingChunkedLockDoesNotBlockTheLoop` runs another command on the loop during every store read.
+
+The tester's script no longer reached this read on the code before the fix, in one run, so only the test shows the change.

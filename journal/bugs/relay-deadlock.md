@@ -10,4 +10,6 @@
 
 **Cost.** One more copy of relayed replies, and up to 1 MiB more for each connection with a slow reader. Not timed.
 
+**Scripts** on FoundationDB, one run each on a loaded machine: the longest gap between successes fell from 20.0 to 0.12 s on an adapter and from 12.9 to 0.28 s between adapters, and the slowest timestamp from 10.4 to 0.22 s.
+
 **Tests.** `TestCallsArriveWhileRepliesWaitForTheConnectionWindow` and `TestRandomWindowsCancellationsAndSlowReadersMatchGRPCGo` hung before the fix; the second runs the same calls on gRPC-Go's own server. `TestServersWholeWindowFitsBesideAnEmptyClientWindow` checks the rule without goroutines.
