@@ -62,6 +62,10 @@ func runWithHotKey(t *testing.T, test func(*testing.T, *fixture)) {
 func TestLatchContentionDefersNoRollback(t *testing.T) {
 	runWithHotKey(t, func(t *testing.T, f *fixture) {
 		startTS := f.prewriteKeys("value", []byte("key"))
+		// Unlike the writers of the hot key, this prewrite counts as delayed while it waits for the latch.
+		var prewrites sync.WaitGroup
+		defer prewrites.Wait()
+		prewrites.Go(func() { _, _ = f.KvPrewrite(f.ctx, f.buildPrewrite(f.allocateTS(), nil, []byte("hot"))) })
 		time.Sleep(4 * time.Second)
 		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 		defer cancel()

@@ -143,6 +143,15 @@ func fillRandomly(random *rand.Rand, value reflect.Value, timestamps []uint64) {
 func TestMalformedRequestsGetAnswers(t *testing.T) {
 	f := newFixture(t)
 	f.ignoreTimestampJumps() // The fixture's timestamps stand still, so a deferred rollback would never end.
+	sendMalformedRequests(t, f)
+}
+
+// With a running clock, the requests also reach the deferral of rollbacks.
+func TestMalformedRequestsGetAnswersWhileLocksExpire(t *testing.T) {
+	runWithClock(t, sendMalformedRequests)
+}
+
+func sendMalformedRequests(t *testing.T, f *fixture) {
 	random, service := rand.New(rand.NewPCG(1, 2)), reflect.ValueOf(f.Service)
 	timestamps := []uint64{0, 0, 1, 2, f.allocateTS(), f.allocateTS(), f.allocateTS(), mvcc.MaxTimestamp - 1, mvcc.MaxTimestamp}
 	for range 300 {
