@@ -48,7 +48,7 @@ func (e *execution) readKey(key string, options readOptions) (*kvrpcpb.KvPair, *
 		if err := e.checkReadLock(key, l, options.ts); err != nil {
 			if options.needsCommitTS || !slices.Contains(e.context.CommittedLocks, l.startTS) {
 				return nil, err
-			} else if change, isFound := visible.findChange(); isFound && change.commitTS > max(l.startTS, l.forUpdateTS) {
+			} else if change, isFound := visible.findChange(); isFound && change.startTS != l.startTS && change.commitTS > max(l.startTS, l.forUpdateTS) {
 				// The request does not say whether the lock's commit precedes that version.
 				e.result.UnsafeReason = "a read through a committed lock hides a version that may be newer"
 				return nil, err
