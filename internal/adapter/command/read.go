@@ -121,6 +121,8 @@ func (s *Service) readAt(
 	// Without locks or a fixed timestamp, only one store snapshot keeps several
 	// keys consistent with each other.
 	ignoresLocks := request.GetIsolationLevel() == kvrpcpb.IsolationLevel_RC || ts == mvcc.MaxTimestamp
+	// A read through a committed lock compares the lock with the key's version, so those two must be consistent too.
+	isAtomic := ignoresLocks && (len(keys) != 1 || len(request.GetCommittedLocks()) > 0)
 	// A read does not say whether its transaction holds locks. Admission knows those with locks on this adapter.
 	newWorkTS := ts
 	if ts == mvcc.MaxTimestamp {
@@ -128,7 +130,7 @@ func (s *Service) readAt(
 	}
 	return s.read(ctx, readCommand{
 		context: request, keys: keys, newWorkTS: newWorkTS, lookup: lookup, skipsFenceCheck: isCovered,
-		options: engine.ReadOptions{Timestamp: ts, Atomic: ignoresLocks && len(keys) != 1, CanOutliveRange: true},
+		options: engine.ReadOptions{Timestamp: ts, Atomic: isAtomic, CanOutliveRange: true},
 	}, rule)
 }
 

@@ -197,8 +197,10 @@ func (r *Reader) isBlockedBy(key []byte, lock *mvcc.Lock) bool {
 // readLock reads through a blocking lock that the client knows to be committed, and reports any other.
 // version is the key's newest at the read's timestamp. An ingest can write one that the lock's transaction
 // has not seen. The request lacks the lock's commit timestamp, so only its resolution can order the two.
+// The lock is read before the version, so the version can also be the lock's own commit record.
 func (r *Reader) readLock(key []byte, lock *mvcc.Lock, version *mvcc.Record, isKeyOnly bool) (Pair, bool, error) {
-	if !r.committedLocks.contains(lock.StartTS) || version != nil && version.CommitTS > max(lock.StartTS, lock.ForUpdateTS) {
+	mayHideVersion := version != nil && version.StartTS != lock.StartTS && version.CommitTS > max(lock.StartTS, lock.ForUpdateTS)
+	if !r.committedLocks.contains(lock.StartTS) || mayHideVersion {
 		return Pair{}, false, r.newBlockedError(key, lock)
 	}
 	return r.readVersion(key, buildCommitRecord(lock, 0), isKeyOnly)
