@@ -17,7 +17,7 @@
 
 ## Cost
 
-Counted from the code, not timed. Other requests pay a comparison of each key's first byte. A read of a control record, such as a region's load, has one more query in the same round trip, and a write has one more key. Before format 4, such a write first reads the format marker. A cluster that has lost its lease or another of these records now needs a restore, also where a new record would have done no harm.
+Counted from the code, not timed. Other requests pay a comparison of each key's first byte. A read of a control record, such as a region's load, has one more query in the same round trip, and a write has one more key. Before format 4, such a read includes the format marker, and a write without a read [first reads it](control-records-on-a-distant-store.md). A cluster that has lost its lease or another of these records now needs a restore, also where a new record would have done no harm.
 
 ## Remains
 

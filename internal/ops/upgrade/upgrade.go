@@ -19,6 +19,11 @@ import (
 // ErrOutdatedNode means that a node last started with a release that lacks the format.
 var ErrOutdatedNode = errors.New("restart that node with this release, then repeat the command")
 
+// ErrStoreTooDistant means that the round trips of one transaction do not fit between two renewals of the placement lease.
+var ErrStoreTooDistant = errors.New("repeat the command on a machine within 10 ms of FoundationDB")
+
+const maxExclusionAttempts = 100
+
 // DialFunc connects to the adapter at address.
 type DialFunc func(address string) (*grpc.ClientConn, error)
 
@@ -68,7 +73,11 @@ func (m *migration) excludeOlderReleases(ctx context.Context) error {
 	} else if !isAdopted {
 		return errors.New("no node of this release has started on the data; restart the nodes with it, then repeat the command")
 	}
+	attemptCount := 0
 	return record.Transact(ctx, m.db, func(transaction *kv.Transaction) error {
+		if attemptCount++; attemptCount > maxExclusionAttempts {
+			return fmt.Errorf("%d attempts failed, usually in conflict with a lease renewal: %w", maxExclusionAttempts, ErrStoreTooDistant)
+		}
 		if err := m.catalog.UpdateInTransaction(ctx, transaction, requireSupportedFormat); err != nil {
 			return err
 		}
@@ -107,7 +116,7 @@ func raiseMarkerAndLease(ctx context.Context, transaction *kv.Transaction, forma
 func (m *migration) activateFormat(ctx context.Context) error {
 	return record.Transact(ctx, m.db, func(transaction *kv.Transaction) error {
 		connect.ClearFormat2Records(transaction)
-		if err := connect.AddControlSentinels(ctx, transaction); err != nil {
+		if err := connect.AddControlSentinels(ctx, m.db, transaction); err != nil {
 			return err
 		}
 		return m.catalog.UpdateInTransaction(ctx, transaction, func(change *topology.Change) error {

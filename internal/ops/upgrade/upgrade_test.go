@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -193,4 +194,40 @@ func TestEmptyTopologyGetsTheFormatOfItsCreator(t *testing.T) {
 	require.NoError(t, upgrade.AdoptStore(t.Context(), db, transport.Security{}))
 	updateAdapter(t, db, (*topology.Change).ReleaseFence)
 	require.Equal(t, storedFormats{3, 3, 3}, readFormats(t, db))
+}
+
+// renewingDB rewrites the lease before each commit that writes triggerKey, as a leader does beside a distant command.
+type renewingDB struct {
+	kv.DB
+	t          *testing.T
+	triggerKey string
+}
+
+func (db renewingDB) Commit(ctx context.Context, commit *kv.Commit) (kv.Version, error) {
+	if slices.ContainsFunc(commit.Mutations, func(mutation kv.Mutation) bool { return string(mutation.Key) == db.triggerKey }) {
+		transact(db.t, db.DB, func(transaction *kv.Transaction, getValue func(string) []byte) {
+			transaction.Set([]byte("Please"), getValue("Please"))
+		})
+	}
+	return db.DB.Commit(ctx, commit)
+}
+
+func TestUpgradeThatAlwaysConflictsWithTheLeaseFailsUnchanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := newFormat2Store(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		require.ErrorIs(t, upgrade.RaiseFormat(ctx, renewingDB{db, t, "F"}, nil), upgrade.ErrStoreTooDistant)
+		require.Equal(t, storedFormats{2, 2, 2}, readFormats(t, db))
+	})
+}
+
+func TestActivationDoesNotConflictWithTheLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := newFormat2Store(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, upgrade.RaiseFormat(ctx, renewingDB{db, t, "zPlease"}, nil))
+		transact(t, db, func(_ *kv.Transaction, getValue func(string) []byte) { require.Empty(t, getValue("zPlease")) })
+	})
 }

@@ -1,11 +1,11 @@
 package connect
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync/atomic"
 
+	"github.com/parvane/kvbridge/internal/base/atomicmax"
 	"github.com/parvane/kvbridge/internal/base/eventqueue"
 	"github.com/parvane/kvbridge/internal/store/kv"
 	"github.com/parvane/kvbridge/internal/store/kv/sentinelkv"
@@ -33,6 +33,10 @@ func isControlKey(key []byte) bool {
 	return len(key) > 1 && (key[0] == 'P' || key[0] == 'R') && slices.ContainsFunc(controlRanges, func(keys kv.Range) bool { return keys.Contains(key) })
 }
 
+func readsControlRecord(query kv.Query) bool {
+	return isControlKey(query.Begin)
+}
+
 func changesControlRecord(mutation kv.Mutation) bool {
 	if mutation.Type != kv.ClearRange {
 		return isControlKey(mutation.Key)
@@ -45,6 +49,8 @@ type controlGuard struct {
 	kv.DB
 	// hasSentinelFormat is set once the format marker, which never decreases, has reached firstSentinelFormat.
 	hasSentinelFormat atomic.Bool
+	// markerReadVersion is the latest version at which the marker was read.
+	markerReadVersion atomicmax.Value[kv.Version]
 }
 
 var _ kv.AsyncDB = (*controlGuard)(nil)
@@ -59,11 +65,31 @@ func (db *controlGuard) StartGetReadVersion(ctx context.Context, events *eventqu
 }
 
 func (db *controlGuard) Read(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
-	return sentinelkv.Read(func(queries []kv.Query) ([]kv.Result, error) { return db.DB.Read(ctx, version, queries) }, queries, isControlKey)
+	return sentinelkv.Read(func(queries []kv.Query) ([]kv.Result, error) {
+		if !db.hasSentinelFormat.Load() && slices.ContainsFunc(queries, readsControlRecord) {
+			return db.readWithMarker(ctx, version, queries)
+		}
+		return db.DB.Read(ctx, version, queries)
+	}, queries, isControlKey)
+}
+
+// readWithMarker also reads the format marker, which saves a commit at version that round trip.
+func (db *controlGuard) readWithMarker(ctx context.Context, version kv.Version, queries []kv.Query) ([]kv.Result, error) {
+	results, err := db.DB.Read(ctx, version, append(slices.Clip(queries), kv.Query{Begin: []byte(formatKey)}))
+	if err != nil {
+		return nil, err
+	}
+	for _, marker := range results[len(queries)].Pairs {
+		if format, _ := decodeMarker(marker.Value); format >= firstSentinelFormat {
+			db.hasSentinelFormat.Store(true)
+		}
+	}
+	db.markerReadVersion.Raise(version)
+	return results[:len(queries)], nil
 }
 
 func (db *controlGuard) StartRead(ctx context.Context, events *eventqueue.Queue, version kv.Version, queries []kv.Query, onDone func([]kv.Result, error)) {
-	if slices.ContainsFunc(queries, func(query kv.Query) bool { return isControlKey(query.Begin) }) {
+	if slices.ContainsFunc(queries, readsControlRecord) {
 		kv.StartBlockingCall(events, func() ([]kv.Result, error) { return db.Read(ctx, version, queries) }, onDone)
 	} else {
 		kv.StartRead(ctx, db.DB, events, version, queries, onDone)
@@ -74,12 +100,9 @@ func (db *controlGuard) Commit(ctx context.Context, commit *kv.Commit) (kv.Versi
 	if !slices.ContainsFunc(commit.Mutations, changesControlRecord) {
 		return db.DB.Commit(ctx, commit)
 	}
-	if !db.hasSentinelFormat.Load() {
-		marker, _, err := kv.ReadKey(ctx, db.DB, commit.ReadVersion, []byte(formatKey))
-		if err != nil {
+	if db.markerReadVersion.Load() < commit.ReadVersion && !db.hasSentinelFormat.Load() {
+		if _, err := db.readWithMarker(ctx, commit.ReadVersion, nil); err != nil {
 			return 0, err
-		} else if version, _ := decodeMarker(marker); version >= firstSentinelFormat {
-			db.hasSentinelFormat.Store(true)
 		}
 	}
 	extended := *commit
@@ -113,14 +136,32 @@ func appendControlSentinels(mutations []kv.Mutation, canSet bool) []kv.Mutation 
 
 // AddControlSentinels guards the control records of an earlier format. The format marker must have been raised.
 // It omits the range changes, whose count has no bound, and which expire with the safe point.
-func AddControlSentinels(ctx context.Context, transaction *kv.Transaction) error {
-	results, err := transaction.GetRanges(ctx, slices.DeleteFunc(slices.Clone(controlRanges), func(keys kv.Range) bool {
-		return bytes.Equal(keys.Begin, []byte(rangeChangePrefix))
-	}))
-	for _, pair := range slices.Concat(results...) {
-		transaction.Set(sentinelkv.MakeKey(pair.Key), []byte{})
+func AddControlSentinels(ctx context.Context, db kv.DB, transaction *kv.Transaction) error {
+	// Running nodes rewrite some records several times a second and never remove them, so those are read without a conflict.
+	snapshot, err := kv.Begin(ctx, db, kv.PriorityImmediate)
+	if err != nil {
+		return err
 	}
-	return err
+	rangesByReader := map[*kv.Transaction][]kv.Range{}
+	for _, keys := range controlRanges {
+		switch string(keys.Begin) {
+		case rangeChangePrefix:
+		case "Please", "Pwatermark/", "Rt":
+			rangesByReader[snapshot] = append(rangesByReader[snapshot], keys)
+		default:
+			rangesByReader[transaction] = append(rangesByReader[transaction], keys)
+		}
+	}
+	for reader, ranges := range rangesByReader {
+		results, err := reader.GetRanges(ctx, ranges)
+		if err != nil {
+			return err
+		}
+		for _, pair := range slices.Concat(results...) {
+			transaction.Set(sentinelkv.MakeKey(pair.Key), []byte{})
+		}
+	}
+	return nil
 }
 
 // ListLostControlKeys returns the keys of the control records that only have their sentinel. db must be a view that this package opened.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/store/connect"
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
@@ -56,4 +57,22 @@ func TestControlSentinelsFollowTheirRecordsFromFormat4(t *testing.T) {
 	lostKeys, err := connect.ListLostControlKeys(t.Context(), db)
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{[]byte("Rd3")}, lostKeys)
+}
+
+func TestUpdateOfAControlRecordNeedsOneReadBeforeFormat4(t *testing.T) {
+	store := faultkv.Wrap(memkv.New())
+	runTransaction(t, store, func(transaction *kv.Transaction) { transaction.Set([]byte("F"), []byte("kvbridge format 3")) })
+	db, err := connect.Attach(t.Context(), store, "")
+	require.NoError(t, err)
+	readCount := 0
+	store.FailRead(func([]kv.Query) bool {
+		readCount++
+		return false
+	}, nil)
+	runTransaction(t, db, func(transaction *kv.Transaction) {
+		_, _, err := transaction.Get(t.Context(), []byte("Please"))
+		require.NoError(t, err)
+		transaction.Set([]byte("Please"), []byte("value"))
+	})
+	require.Equal(t, 1, readCount)
 }

@@ -47,7 +47,7 @@ func TestWriteReadsAdjacentLocksAsARange(t *testing.T) {
 			queryCount, lockQueryCount, sentinelQueryCount := 0, 0, 0
 			f.db.FailRead(func(queries []kv.Query) bool {
 				for _, query := range queries {
-					if mvcc.GetTableClass(query.Begin) != mvcc.DirectClass {
+					if !bytes.HasPrefix(query.Begin, sentinel.MakeKey(nil)) {
 						queryCount++
 					}
 					if mvcc.GetTableClass(query.Begin) == mvcc.LockClass {
