@@ -8,3 +8,16 @@
 - **Wrong guess.** On FoundationDB, `verify` accepts an emptied first log in about half of the backups, also after the fix. In those that were inspected, the snapshot had copied only system keys in that log's period, so the restore does not need it.
 - **Cost.** If neither nodes nor `follow` ran during a restore's first or last log, it needs `--allow-empty-logs`.
 - **Tests.** `TestVersionBetweenLostCommitsAndTheNextRenewalIsRefused`, `TestLogThatWasEmptiedBeforeFollowStartedIsRefused`, `TestEmptyLogThatAppearsDuringFollowIsAccepted`.
+
+## Two more ways past the check
+
+Another independent tester (a model) found both in the fixed code. In each, `restore --replace` deleted the present data for an incomplete backup.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The logs of a restore in place were emptied while `follow` was down. | The lease's sequence then falls, and only a skip counted as a loss. | A fall without a deletion of the lease is damage. |
+| A log before the newest snapshot was emptied, and `backup record` ran. | `record` verified the newest state, but gave every file a trusted checksum. | A log that it has not verified gets a late checksum, as in `follow`. |
+
+The tests are `TestDamageBeforeTheRecordingIsRefused` and `TestRecordDoesNotProveAnEmptyLogBeforeTheNewestSnapshot`.
+
+The same tester killed a backup agent that had finished a later log before an earlier one. The healthy backup was refused until another agent had repeated the task, about a minute later. A longer wait would delay every refusal of a damaged backup, so the message names this cause instead.

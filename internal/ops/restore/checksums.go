@@ -37,7 +37,7 @@ var ErrNoChecksum = errors.New("no checksum was recorded")
 type fileRecord struct {
 	ByteCount int64  `json:"bytes"`
 	SHA256    string `json:"sha256"`
-	// IsLate marks a mutation log that Follow found at its start, so the checksum may be that of an emptied file.
+	// IsLate marks a mutation log that Follow found at its start or that Record did not verify, so the checksum may be that of an emptied file.
 	IsLate bool `json:"late,omitempty"`
 	// Points holds those in the versions of a mutation log, for the cluster under KeyPrefix.
 	Points    []restorePoint `json:"points,omitempty"`

@@ -186,7 +186,7 @@ func (h history) replay(firstVersion, lastVersion int64) (state, lastWhole clust
 	return state, lastWhole
 }
 
-// checkRenewals fails if renewals of the lease are missing after one that precedes lastVersion,
+// checkRenewals fails if renewals or a deletion of the lease are missing after a renewal that precedes lastVersion,
 // because any commit after that one may be missing too. The next renewal may follow lastVersion.
 func (h history) checkRenewals(lastVersion int64) error {
 	var previous observation
@@ -197,6 +197,9 @@ func (h history) checkRenewals(lastVersion int64) error {
 			return fmt.Errorf("%w: its mutation logs lack commits between %s (after version %d) and %s (before version %d), among them %d renewals of placement's lease",
 				ErrDamagedBackup, previous.renewal.FormatTime(), previous.version, observed.renewal.FormatTime(), observed.version,
 				observed.renewal.Sequence-previous.renewal.Sequence-1)
+		} else if previous.isSet && previous.version < lastVersion && observed.isSet && observed.renewal.Sequence < previous.renewal.Sequence {
+			return fmt.Errorf("%w: its mutation logs lack a restore in place between versions %d and %d, where the sequence of placement's lease falls from %d to %d",
+				ErrDamagedBackup, previous.version, observed.version, previous.renewal.Sequence, observed.renewal.Sequence)
 		}
 		previous = observed
 	}

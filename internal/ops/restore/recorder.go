@@ -91,7 +91,7 @@ func (r *recorder) recordFile(ctx context.Context, file backupFile) error {
 		if record, _, err = r.computeChecksum(ctx, file.name, func(io.Reader) error { return nil }); err != nil {
 			return err
 		}
-		record.IsLate = file.kind == kindLog && r.isRecorded == nil && r.verifiedChecksums == nil
+		record.IsLate = file.kind == kindLog && r.isRecorded == nil
 	}
 	r.mutex.Lock()
 	for _, point := range r.pendingPoints {

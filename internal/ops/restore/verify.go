@@ -129,7 +129,8 @@ func (v *verifier) findEndVersion(ctx context.Context) (int64, error) {
 		case !v.description.Restorable:
 			return 0, errNotRestorable
 		case hasGap && time.Now().After(deadline):
-			return 0, fmt.Errorf("%w: the mutation log of version %d is missing, and later ones exist; `kvbridge restore --version %d` gives up the later commits",
+			return 0, fmt.Errorf("%w: the mutation log of version %d is missing, and later ones exist; if a backup agent has just failed, "+
+				"repeat the command in 2 minutes; `kvbridge restore --version %d` gives up the later commits",
 				ErrDamagedBackup, missingVersion, missingVersion-1)
 		case hasGap:
 		case !errors.Is(recordErr, ErrNoChecksum):

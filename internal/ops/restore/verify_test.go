@@ -44,6 +44,7 @@ func TestDamageBeforeTheRecordingIsRefused(t *testing.T) {
 		"log cut at a block":           {truncateFile(lastLog, backupfiletest.BlockBytes), "after the padding"},
 		"log cut in a record":          {truncateFile(lastLog, 30), "exceeds its block"},
 		"log cut between commits":      {func(d *backupDirectory) { d.writeLog(middleLog, listCommits(20, 27)...) }, "1 renewals"},
+		"empty log of a restore":       {func(d *backupDirectory) { d.writeLog(middleLog); d.writeLog(lastLog, newSet(30, newLease(5))) }, "from 9 to 5"},
 		"short duplicate of a log":     {func(d *backupDirectory) { d.writeLog("logs/0/log,20,30,z,1000", listCommits(20, 28)...) }, "has 9 mutations"},
 		"log with another's commits":   {func(d *backupDirectory) { d.writeFile(lastLog, d.readFile(middleLog)) }, "outside its range"},
 		"empty range file":             {truncateFile(rangeName, 0), "without its end key"},
@@ -127,6 +128,15 @@ func TestLogThatWasEmptiedBeforeFollowStartedIsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecordDoesNotProveAnEmptyLogBeforeTheNewestSnapshot(t *testing.T) {
+	d := newBackupDirectory(t)
+	d.writeManifest("snapshots/snapshot,39,39,984", map[string]kv.Range{newRangeName: allKeys})
+	d.writeLog(middleLog)
+	require.NoError(t, d.recordFiles())
+	_, err := d.Verify(t.Context(), restore.Selection{Version: 29})
+	require.ErrorContains(t, err, middleLog+" is empty")
 }
 
 func TestEmptyLogThatAppearsDuringFollowIsAccepted(t *testing.T) {
