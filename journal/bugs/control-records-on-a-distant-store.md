@@ -13,3 +13,5 @@ The tests are `TestUpdateOfAControlRecordNeedsOneReadBeforeFormat4`, `TestActiva
 ## Remains
 
 The command must run near the store. Raising the lease in a second, short transaction would double the usable distance, but would let an older leader remove records while newer nodes set sentinels.
+
+With a round trip of 20 ms it took 3, 4 and 6 s. In one more run, the cluster did not start within 90 s, because a placement member refused connections. The wait suggests the first start, which used release 0.5.0. That member's log was not kept, and four repeats did not show it again.
