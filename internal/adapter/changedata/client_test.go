@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
@@ -37,6 +38,21 @@ func (f *fixture) startStalledScan(connection *testConnection) *testStream {
 	return s
 }
 
+// startBufferedRead reads s until its end, and returns a stream of the messages.
+func (s *testStream) startBufferedRead() *testStream {
+	buffered := &testStream{f: s.f, ctx: s.ctx, messages: make(chan *cdcpb.ChangeDataEvent, scannedRowCount)}
+	go func() {
+		for s.ctx.Err() == nil {
+			select {
+			case message := <-s.messages:
+				_ = buffered.Send(message) // It fails only if s.ctx has ended.
+			case <-s.ctx.Done():
+			}
+		}
+	}()
+	return buffered
+}
+
 func TestStalledStreamsOfOneConnectionLeaveMemoryForOthers(t *testing.T) {
 	runWithSmallBuffer(t, func(t *testing.T, f *fixture, healthy *testStream) {
 		connection := f.openConnection()
@@ -50,8 +66,11 @@ func TestStalledStreamsOfOneConnectionLeaveMemoryForOthers(t *testing.T) {
 		require.Equal(t, []string{"z=1<"}, healthy.receiveAll())
 		require.Len(t, f.subscribe(0).receiveAll(), scannedRowCount)
 
-		// The scans without memory have waited for it.
+		// The scans without memory have waited for it. They get it in any order, so all streams must be read at once.
 		require.NoError(t, connection.ctx.Err())
+		for index, s := range stalled {
+			stalled[index] = s.startBufferedRead()
+		}
 		for _, s := range stalled {
 			require.Len(t, s.receiveAll(), scannedRowCount)
 		}
