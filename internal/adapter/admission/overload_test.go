@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,12 +18,16 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/regionerror"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/base/queuedelay"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // loadModel is sessions that lock, prewrite and commit through several adapters, on
 // one store that runs storeConcurrency commands at a time in order of arrival.
 // An adapter measures the waits of its commands for those slots.
 type loadModel struct {
+	// isOptimistic makes the prewrite one that the limiter cannot delay.
+	isOptimistic bool
+
 	sessionCount, storeConcurrency int
 	storeLatency                   time.Duration
 	// seed selects the order of simultaneous events. Equal models give equal results.
@@ -123,7 +128,7 @@ func (m loadModel) measure(t *testing.T) (efficiency float64, holdTime time.Dura
 					runCommand(adapterIndex, offset, Command{Class: Write, NewWorkTS: startTS})
 					controllers[adapterIndex].AddLockHolder(startTS)
 					lockTime := time.Now()
-					runCommand(adapterIndex, offset, Command{Class: Write, HoldsLocks: true})
+					runCommand(adapterIndex, offset, Command{Class: Write, HoldsLocks: !m.isOptimistic})
 					runCommand(adapterIndex, offset, Command{Class: Finish})
 					controllers[adapterIndex].RemoveLockHolder(startTS)
 					commitCount.Add(1)
@@ -155,6 +160,15 @@ func TestOverloadKeepsLocksBriefAndThroughputHigh(t *testing.T) {
 	efficiency, holdTime := model.measure(t)
 	require.Greater(t, efficiency, 0.9)
 	require.Less(t, holdTime, 200*time.Millisecond)
+}
+
+func TestOverloadByOptimisticTransactionsKeepsLocksBrief(t *testing.T) {
+	_, holdTime := loadModel{isOptimistic: true, sessionCount: 5000, storeConcurrency: 100, storeLatency: 20 * time.Millisecond}.measure(t)
+	var violation error
+	if holdTime >= 200*time.Millisecond {
+		violation = fmt.Errorf("locks are held for %v, expected less than 200ms", holdTime)
+	}
+	knownbug.Expect(t, "optimistic transactions that read first lift the overload limit", violation)
 }
 
 func TestSlowStoreWithSpareCapacityIsNotThrottled(t *testing.T) {
