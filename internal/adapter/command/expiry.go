@@ -42,7 +42,10 @@ func (s *Service) runExpiryTracker(ctx context.Context) {
 
 // getOutcome classifies the result of a request for expiry.DelayTable.
 func getOutcome(err error) expiry.Outcome {
-	if err == nil || isKeyError(err) || errors.Is(err, errRollbackDeferred) || errors.Is(err, errTTLUnknown) {
+	if keyError, isFound := errors.AsType[*txn.KeyError](err); isFound && keyError.Wire.CommitTsExpired != nil {
+		// The client repeats the commit, and a reader can overtake each attempt, so their waits add up.
+		return expiry.Refused
+	} else if err == nil || isKeyError(err) || errors.Is(err, errRollbackDeferred) || errors.Is(err, errTTLUnknown) {
 		return expiry.Answered
 	} else if refusal, isRegionError := errors.AsType[*txn.RegionError](err); isRegionError && refusal.Wire.GetServerIsBusy() != nil {
 		return expiry.RefusedAsBusy

@@ -232,3 +232,33 @@ func TestCheckWithOldTimestampKeepsOutageProtection(t *testing.T) {
 		f.requireLateCommit(key, startTS, 5*time.Second)
 	})
 }
+
+// Each attempt is too short to be a delay, and a reader overtakes it.
+func TestCommitThatReadersKeepPushingDoesNotExpire(t *testing.T) {
+	for _, isLive := range []bool{true, false} {
+		runWithClock(t, func(t *testing.T, f *fixture) {
+			key := []byte("key")
+			prewrite := f.buildPrewrite(f.allocateTS(), []byte("value"), key)
+			startTS := prewrite.StartVersion
+			prewrite.MinCommitTs = startTS + 1
+			f.requirePrewrite(prewrite)
+			for range 5 {
+				request := &kvrpcpb.CommitRequest{Context: f.context, StartVersion: startTS, CommitVersion: f.allocateTS(), Keys: [][]byte{key}}
+				readTS := f.allocateTS()
+				_, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
+					Context: f.context, PrimaryKey: key, LockTs: startTS, CallerStartTs: readTS, CurrentTs: readTS})
+				require.NoError(t, err)
+				time.Sleep(500 * time.Millisecond)
+				response, err := f.KvCommit(f.ctx, request)
+				require.NoError(t, err)
+				require.NotNil(t, response.Error.GetCommitTsExpired())
+			}
+			time.Sleep(time.Second)
+			if isLive {
+				f.requireLateCommit(key, startTS, time.Second)
+			} else {
+				require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
+			}
+		})
+	}
+}
