@@ -18,6 +18,8 @@ Another independent tester (a model) found both in the fixed code. In each, `res
 | The logs of a restore in place were emptied while `follow` was down. | The lease's sequence then falls, and only a skip counted as a loss. | A fall without a deletion of the lease is damage. |
 | A log before the newest snapshot was emptied, and `backup record` ran. | `record` verified the newest state, but gave every file a trusted checksum. | A log that it has not verified gets a late checksum, as in `follow`. |
 
-The tests are `TestDamageBeforeTheRecordingIsRefused` and `TestRecordDoesNotProveAnEmptyLogBeforeTheNewestSnapshot`.
+A review of those fixes found that a log in the middle of a restore in place could be emptied too, because no renewal counts its commits. An empty log without a timely checksum is now refused while a restore is pending.
+
+The tests are `TestEmptyLogDuringARestoreInPlaceIsRefused`, `TestDamageBeforeTheRecordingIsRefused` and `TestRecordDoesNotProveAnEmptyLogBeforeTheNewestSnapshot`.
 
 The same tester killed a backup agent that had finished a later log before an earlier one. The healthy backup was refused until another agent had repeated the task, about a minute later. A longer wait would delay every refusal of a damaged backup, so the message names this cause instead.

@@ -206,7 +206,8 @@ func (h history) checkRenewals(lastVersion int64) error {
 	return nil
 }
 
-// checkEmptyLogs refuses an empty log up to lastVersion unless it lies between two renewals, which checkRenewals has compared.
+// checkEmptyLogs refuses an empty log up to lastVersion unless it lies between two renewals, which checkRenewals has compared,
+// and outside a restore in place, whose writes no renewal counts.
 func (h history) checkEmptyLogs(lastVersion int64) error {
 	firstRenewalVersion, lastRenewalVersion := int64(maxVersion), int64(0)
 	for _, observed := range h.observations {
@@ -214,8 +215,17 @@ func (h history) checkEmptyLogs(lastVersion int64) error {
 			firstRenewalVersion, lastRenewalVersion = min(firstRenewalVersion, observed.version), observed.version
 		}
 	}
+	remaining, isCopyPending := h.observations, false
 	for _, log := range h.emptyLogs {
-		if log.firstVersion <= lastVersion && (log.firstVersion <= firstRenewalVersion || log.lastVersion > lastRenewalVersion) {
+		for ; len(remaining) > 0 && remaining[0].version < log.firstVersion; remaining = remaining[1:] {
+			if remaining[0].keyIndex == pendingCopyIndex {
+				isCopyPending = remaining[0].isSet
+			}
+		}
+		if log.firstVersion <= lastVersion && isCopyPending {
+			return fmt.Errorf("%w: %s is empty during a restore in place, and no checksum was recorded when it was written; "+
+				"if that restore wrote nothing at that time, pass --allow-empty-logs", ErrDamagedBackup, log.name)
+		} else if log.firstVersion <= lastVersion && (log.firstVersion <= firstRenewalVersion || log.lastVersion > lastRenewalVersion) {
 			return fmt.Errorf("%w: %s is empty, and no checksum was recorded when it was written; if no node ran at that time, pass --allow-empty-logs", ErrDamagedBackup, log.name)
 		}
 	}

@@ -139,6 +139,14 @@ func TestRecordDoesNotProveAnEmptyLogBeforeTheNewestSnapshot(t *testing.T) {
 	require.ErrorContains(t, err, middleLog+" is empty")
 }
 
+func TestEmptyLogDuringARestoreInPlaceIsRefused(t *testing.T) {
+	d := newBackupDirectory(t)
+	d.writeLog(firstLog, append(listCommits(0, 16), newDeletion(17, allKeys), newSet(17, pendingCopy), newSet(18, marker), newSet(18, newLease(3)))...)
+	d.writeLog(middleLog)
+	d.writeLog(lastLog, newDeletion(30, kv.KeyRange(pendingCopy.Key)), newSet(31, newLease(4)))
+	require.ErrorContains(t, d.recordFiles(), middleLog+" is empty during a restore")
+}
+
 func TestEmptyLogThatAppearsDuringFollowIsAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := startFollow(t, newBackupDirectory(t))
