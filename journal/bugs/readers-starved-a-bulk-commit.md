@@ -10,7 +10,6 @@
 ## The same through a full log
 
 - **Found by** another independent tester (a model), with `--commit-log-mib 1` and 20 ms of store latency. Commits wait for log space before their latches, so status checks overtook each attempt, and 12 to 38 of about 700 transactions were rolled back. 0.5.0 has it too.
-- **Fix.** `commit_ts_expired` now counts as a refusal, so the attempts add up to a delay, whichever queue they wait in. The hang that was expected above did not occur here: in two runs every transaction committed, within 4.1 s, while the previous commit lost transactions beside them.
-- **Cost.** A client that crashes after that error keeps its locks longer, as after any refusal. A commit that is overtaken again and again holds the expiry watermark back, within its usual bound.
-- **Remains.** Writes that wait for log space are released together and in no order, so the log reached six times its size.
-- **Test.** `TestCommitThatReadersKeepPushingDoesNotExpire`.
+- **Failed attempt.** Counting `commit_ts_expired` as a refusal made every transaction commit within 4.1 s, in two runs. But one such answer then protects a transaction until the watermark has advanced, and beside store faults status checks of `TestGeneratedTraces` passed their 30 s timeout in 5 of 5 runs, against 0 of 5. It was reverted.
+- **Not tried.** Keeping the series of attempts without protecting it before it has lasted 1.2 s. Releasing the writes that wait for log space in order and by size: they are released together, and the log reached six times its size.
+- **Test.** `TestCommitThatReadersKeepPushingDoesNotExpire` is an expected failure. One run with the default log size did not fill it.

@@ -42,10 +42,7 @@ func (s *Service) runExpiryTracker(ctx context.Context) {
 
 // getOutcome classifies the result of a request for expiry.DelayTable.
 func getOutcome(err error) expiry.Outcome {
-	if keyError, isFound := errors.AsType[*txn.KeyError](err); isFound && keyError.Wire.CommitTsExpired != nil {
-		// The client repeats the commit, and a reader can overtake each attempt, so their waits add up.
-		return expiry.Refused
-	} else if err == nil || isKeyError(err) || errors.Is(err, errRollbackDeferred) || errors.Is(err, errTTLUnknown) {
+	if err == nil || isKeyError(err) || errors.Is(err, errRollbackDeferred) || errors.Is(err, errTTLUnknown) {
 		return expiry.Answered
 	} else if refusal, isRegionError := errors.AsType[*txn.RegionError](err); isRegionError && refusal.Wire.GetServerIsBusy() != nil {
 		return expiry.RefusedAsBusy

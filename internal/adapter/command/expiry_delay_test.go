@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/admission"
 	"github.com/parvane/kvbridge/internal/adapter/expiry"
 	"github.com/parvane/kvbridge/internal/format/topology"
+	"github.com/parvane/kvbridge/internal/verify/knownbug"
 )
 
 // requirePromptRollback checks that nothing defers the rollback of the expired transaction startTS.
@@ -235,30 +237,30 @@ func TestCheckWithOldTimestampKeepsOutageProtection(t *testing.T) {
 
 // Each attempt is too short to be a delay, and a reader overtakes it.
 func TestCommitThatReadersKeepPushingDoesNotExpire(t *testing.T) {
-	for _, isLive := range []bool{true, false} {
-		runWithClock(t, func(t *testing.T, f *fixture) {
-			key := []byte("key")
-			prewrite := f.buildPrewrite(f.allocateTS(), []byte("value"), key)
-			startTS := prewrite.StartVersion
-			prewrite.MinCommitTs = startTS + 1
-			f.requirePrewrite(prewrite)
-			for range 5 {
-				request := &kvrpcpb.CommitRequest{Context: f.context, StartVersion: startTS, CommitVersion: f.allocateTS(), Keys: [][]byte{key}}
-				readTS := f.allocateTS()
-				_, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
-					Context: f.context, PrimaryKey: key, LockTs: startTS, CallerStartTs: readTS, CurrentTs: readTS})
-				require.NoError(t, err)
-				time.Sleep(500 * time.Millisecond)
-				response, err := f.KvCommit(f.ctx, request)
-				require.NoError(t, err)
-				require.NotNil(t, response.Error.GetCommitTsExpired())
-			}
-			time.Sleep(time.Second)
-			if isLive {
-				f.requireLateCommit(key, startTS, time.Second)
-			} else {
-				require.Equal(t, kvrpcpb.Action_TTLExpireRollback, f.checkPrewriteStatus(key, startTS).Action)
-			}
-		})
-	}
+	runWithClock(t, func(t *testing.T, f *fixture) {
+		key := []byte("key")
+		prewrite := f.buildPrewrite(f.allocateTS(), []byte("value"), key)
+		startTS := prewrite.StartVersion
+		prewrite.MinCommitTs = startTS + 1
+		f.requirePrewrite(prewrite)
+		for range 5 {
+			request := &kvrpcpb.CommitRequest{Context: f.context, StartVersion: startTS, CommitVersion: f.allocateTS(), Keys: [][]byte{key}}
+			readTS := f.allocateTS()
+			_, err := f.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{
+				Context: f.context, PrimaryKey: key, LockTs: startTS, CallerStartTs: readTS, CurrentTs: readTS})
+			require.NoError(t, err)
+			time.Sleep(500 * time.Millisecond)
+			response, err := f.KvCommit(f.ctx, request)
+			require.NoError(t, err)
+			require.NotNil(t, response.Error.GetCommitTsExpired())
+		}
+		time.Sleep(time.Second)
+		defer time.AfterFunc(time.Second, func() { f.commitKeys(startTS, key) }).Stop()
+		var violation error
+		if f.checkPrewriteStatus(key, startTS).CommitVersion == 0 {
+			violation = errors.New("a reader has rolled the transaction back between two attempts to commit")
+		}
+		synctest.Wait()
+		knownbug.Expect(t, "readers roll back a commit whose attempts they keep overtaking", violation)
+	})
 }
