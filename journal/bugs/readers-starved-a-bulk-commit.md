@@ -10,6 +10,6 @@
 ## The same through a full log
 
 - **Found by** another independent tester (a model), with `--commit-log-mib 1` and 20 ms of store latency. Commits wait for log space before their latches, so status checks overtook each attempt, and 12 to 38 of about 700 transactions were rolled back. 0.5.0 has it too.
-- **Failed attempt.** Counting `commit_ts_expired` as a refusal made every transaction commit within 4.1 s, in two runs. But one such answer then protects a transaction until the watermark has advanced, and beside store faults status checks of `TestGeneratedTraces` passed their 30 s timeout in 5 of 5 runs, against 0 of 5. It was reverted.
+- **Failed attempt.** Counting `commit_ts_expired` as a refusal made every transaction commit within 4.1 s, in two runs. But one such answer then protects a transaction until the watermark has advanced, and beside store faults status checks of `TestGeneratedTraces` passed their 30 s timeout in 5 of 5 runs, against 0 of 5. It was reverted, and those variants then passed 96 of 96 runs. The protection should have ended after at most 17 s, so the rest of that wait is unexplained.
 - **Not tried.** Keeping the series of attempts without protecting it before it has lasted 1.2 s. Releasing the writes that wait for log space in order and by size: they are released together, and the log reached six times its size.
 - **Test.** `TestCommitThatReadersKeepPushingDoesNotExpire` is an expected failure. One run with the default log size did not fill it.
