@@ -233,6 +233,22 @@ func TestOneConnectionCannotTakeAllStreams(t *testing.T) {
 	f.writeFile(makePairs("t", 1, 1, ""), 0)
 }
 
+func TestWritersWithAnUnreachablePeerLeaveNoStreamOpen(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, nil)
+	unreachable, meta := f.dialAdapter(1), f.newMeta("t")
+	require.NoError(t, unreachable.Close())
+	// This exceeds a connection's share of the streams.
+	for range 400 {
+		_, err := importclient.OpenWriter(t.Context(), []*grpc.ClientConn{f.connections[0], unreachable}, meta, false).Close()
+		require.Error(t, err)
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := f.openFile(meta, 0).Close()
+		assert.NoError(t, err)
+	}, testTimeout, pollInterval)
+}
+
 func TestImportIsRefusedBeforeFormat3(t *testing.T) {
 	t.Parallel()
 	db := memkv.New()

@@ -20,6 +20,8 @@ func NewMeta(region *metapb.Region) *import_sstpb.SSTMeta {
 
 // Writer feeds one Write or RawWrite stream of each peer, in turn.
 type Writer struct {
+	// cancel ends the streams that are still open after an error.
+	cancel  context.CancelFunc
 	streams []grpc.ClientStream
 	isRaw   bool
 	// err is the first failure of the client itself.
@@ -30,7 +32,8 @@ type Writer struct {
 
 // OpenWriter opens the streams and sends meta.
 func OpenWriter(ctx context.Context, peers []*grpc.ClientConn, meta *import_sstpb.SSTMeta, isRaw bool) *Writer {
-	w := &Writer{isRaw: isRaw}
+	ctx, cancel := context.WithCancel(ctx)
+	w := &Writer{isRaw: isRaw, cancel: cancel}
 	for index := 0; index < len(peers) && w.err == nil; index++ {
 		var stream grpc.ClientStream
 		if client := import_sstpb.NewImportSSTClient(peers[index]); isRaw {
@@ -76,6 +79,7 @@ func (w *Writer) SendPairs(commitTS uint64, pairs ...*import_sstpb.Pair) *Writer
 
 // Close ends the streams, and returns the peers' common answer or the first error.
 func (w *Writer) Close() (metas []*import_sstpb.SSTMeta, err error) {
+	defer w.cancel()
 	if w.err != nil {
 		return nil, w.err
 	}
