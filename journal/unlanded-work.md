@@ -13,4 +13,4 @@
 
 **CI.** `.ci/run` now unsets the variables that select a binary, a store or a case, uses no cached test result, and reserves its ports. The tests of TiKV had their own port blocks, which overlapped one of the launcher's, so all tests now use the launcher's reservation.
 
-**Tests that failed by chance.** Whole runs of the suite beside other load found port races, two expected failures that sometimes passed, and two tests that assumed an order of streams. The last of them failed [only with the race detector](bugs/stalled-streams-read-in-order.md), so repeat a new concurrent test with `-race` too.
+**Tests that failed by chance.** Whole runs of the suite beside other load found port races, two expected failures that sometimes passed, and two tests that assumed an order of streams. The last of them failed [only with the race detector](bugs/stalled-streams-read-in-order.md), and so did a test that read the table of downloads without its mutex. Repeat a new concurrent test with `-race` too. One race run of `importsst` also failed in a pause of its whole process for 30 s, at a load average above 200.
