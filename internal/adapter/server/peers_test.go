@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/parvane/kvbridge/internal/base/transport"
 )
@@ -40,4 +41,20 @@ func TestForwardedResponseIsNotOverwrittenByLaterOnes(t *testing.T) {
 	for index, response := range responses {
 		require.True(t, bytes.Equal(buildPattern(uint64(index)), response.Data), "response %d has changed", index)
 	}
+}
+
+// Commands outlive Server.Close, and can still call other adapters.
+func TestClosedPeerConnectionsOpenNoConnection(t *testing.T) {
+	var dialedAddresses []string
+	peers := peerConnections{dial: func(address string) (*grpc.ClientConn, error) {
+		dialedAddresses = append(dialedAddresses, address)
+		return transport.Security{}.DialGRPC(address)
+	}}
+	connection, err := peers.getConnection("127.0.0.1:1")
+	require.NoError(t, err)
+	peers.close()
+	require.Equal(t, connectivity.Shutdown, connection.GetState())
+	_, err = peers.getConnection("127.0.0.1:2")
+	require.Equal(t, []string{"127.0.0.1:1"}, dialedAddresses)
+	require.ErrorIs(t, err, errShuttingDown)
 }
