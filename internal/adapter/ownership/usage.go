@@ -21,7 +21,7 @@ const (
 
 // usage counts the requests of one region in the current report period.
 type usage struct {
-	requestCount, readBytes, writtenBytes            atomic.Int64
+	readRequestCount, readBytes, writtenBytes        atomic.Int64
 	writeRequestCount, readKeyCount, writtenKeyCount atomic.Int64
 
 	// samplesMutex guards a ring of recently requested keys.
@@ -32,12 +32,14 @@ type usage struct {
 
 // recordRequest never blocks, and allocates only until the ring is full.
 func (u *usage) recordRequest(key []byte, writtenBytes, writtenKeyCount int) {
-	count := u.requestCount.Add(1)
 	if writtenBytes > 0 {
 		u.writtenBytes.Add(int64(writtenBytes))
 		u.writeRequestCount.Add(1)
 		u.writtenKeyCount.Add(int64(writtenKeyCount))
+	} else {
+		u.readRequestCount.Add(1)
 	}
+	count := u.readRequestCount.Load() + u.writeRequestCount.Load()
 	if count > quietRequestCount && len(key) > 0 && rand.Uint32()%samplingPeriod == 0 && u.samplesMutex.TryLock() {
 		if u.nextIndex == len(u.samples) {
 			u.samples = append(u.samples, nil)
@@ -50,11 +52,10 @@ func (u *usage) recordRequest(key []byte, writtenBytes, writtenKeyCount int) {
 
 // endPeriod returns the amounts of the period and starts the next.
 func (u *usage) endPeriod() topology.Load {
-	// A concurrent write can be counted as a request in this period, and as a write in the next.
-	writeCount, requestCount := float64(u.writeRequestCount.Swap(0)), float64(u.requestCount.Swap(0))
+	readCount, writeCount := float64(u.readRequestCount.Swap(0)), float64(u.writeRequestCount.Swap(0))
 	return topology.Load{
-		Requests: requestCount, ReadBytes: float64(u.readBytes.Swap(0)), WrittenBytes: float64(u.writtenBytes.Swap(0)),
-		ReadRequests: max(requestCount-writeCount, 0), WriteRequests: writeCount,
+		Requests: readCount + writeCount, ReadBytes: float64(u.readBytes.Swap(0)), WrittenBytes: float64(u.writtenBytes.Swap(0)),
+		ReadRequests: readCount, WriteRequests: writeCount,
 		ReadKeys: float64(u.readKeyCount.Swap(0)), WrittenKeys: float64(u.writtenKeyCount.Swap(0)),
 	}
 }
