@@ -17,6 +17,7 @@ import (
 
 	"github.com/parvane/kvbridge/internal/adapter"
 	"github.com/parvane/kvbridge/internal/base/clock"
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 	"github.com/parvane/kvbridge/internal/placement/placementtest"
 	"github.com/parvane/kvbridge/internal/verify/knownbug"
 	"github.com/parvane/kvbridge/internal/verify/testcluster"
@@ -78,11 +79,9 @@ func (r partitionedRoutes) GetStore(ctx context.Context, storeID uint64) (*metap
 }
 
 func newPartitionedClient(t *testing.T, cluster *testcluster.Cluster, blockedAddress string) *tikv.KVStore {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, errors.Join(err, listener.Close()))
 	placement, err := pd.NewClient(cluster.PlacementAddresses(), pd.SecurityOption{})
 	require.NoError(t, err)
-	routes := tikv.NewCodecPDClient(tikv.ModeTxn, partitionedRoutes{placement, blockedAddress, listener.Addr().String()})
+	routes := tikv.NewCodecPDClient(tikv.ModeTxn, partitionedRoutes{placement, blockedAddress, transporttest.ReserveAddress(t)})
 	client, err := tikv.NewKVStore("partitioned", routes, tikv.NewMockSafePointKV(), tikv.NewRPCClient(tikv.WithCodec(routes.GetCodec())))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, client.Close()) })

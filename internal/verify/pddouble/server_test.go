@@ -3,7 +3,6 @@ package pddouble
 import (
 	"fmt"
 	"math"
-	"net"
 	"testing"
 	"time"
 
@@ -14,13 +13,12 @@ import (
 	pd "github.com/tikv/pd/client"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+
+	"github.com/parvane/kvbridge/internal/base/transport/transporttest"
 )
 
 func TestStateSurvivesRestart(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	config, ctx := Config{DataDirectory: t.TempDir(), Address: listener.Addr().String()}, t.Context()
-	require.NoError(t, listener.Close())
+	config, ctx := Config{DataDirectory: t.TempDir(), Address: transporttest.ReserveAddress(t)}, t.Context()
 	var lastID, clusterID uint64
 	var lastPhysical int64
 	for run := range 2 {
