@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 	"github.com/parvane/kvbridge/internal/store/kv/memkv"
 )
 
@@ -48,3 +50,34 @@ func TestLongLogIsCheckpointedInFewRoundTrips(t *testing.T) {
 		time.Sleep(commitLatency)
 	})
 }
+
+func TestSlowCheckpointStepDelaysNoOtherRegion(t *testing.T) {
+	for name, holdStep := range map[string]func(*faultkv.DB) *faultkv.Hold{
+		"read of a merge": func(db *faultkv.DB) *faultkv.Hold { return db.HoldRead(isRunRead, faultkv.BeforeStore) },
+		"commit": func(db *faultkv.DB) *faultkv.Hold {
+			return db.HoldCommit(matchTableWrite(segment.ManifestTable), faultkv.BeforeStore)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config := newTestConfig()
+				config.CacheBytes, config.CheckpointDelay = 0, time.Second
+				o := startOwner(t, memkv.New(), config)
+				slow, other := o.openRange("", "m", nil), o.openRange("m", "", nil)
+				require.NoError(t, slow.put("a", 10, "value"))
+				require.NoError(t, slow.Checkpoint(t.Context()))
+				require.NoError(t, slow.put("b", 10, "value"))
+				hold := holdStep(o.faults)
+				<-hold.Reached()
+				require.NoError(t, other.put("z", 10, "value"))
+				time.Sleep(2 * config.CheckpointDelay)
+				require.Equal(t, []string{"ha", "hz"}, o.listTableHeads())
+				hold.Release()
+				time.Sleep(config.CheckpointDelay)
+				require.Equal(t, []string{"ha", "hb", "hz"}, o.listTableHeads())
+			})
+		})
+	}
+}
+
+func isRunRead(queries []kv.Query) bool { return queries[0].Begin[0] == segment.RunTable }
