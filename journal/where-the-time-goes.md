@@ -4,7 +4,7 @@ Separate machines are in [300 million rows after the redesigns](full-size-after-
 
 ## One machine
 
-`freight` on FoundationDB with three copies: 5 million rows, two front ends, garbage collection, and one virtual machine with 32 Xeon cores that ran nothing else. [A patch](../experiments/transaction-trace.patch) records the critical path of every eighth transaction, with the adapter's waits in each response. Each column is one run of 6 s on cce4d223, with 0.3 to 5% of steal time. The code after [the other changes](write-latency.md) was not traced.
+`freight` on FoundationDB with three copies: 5 million rows, two front ends, garbage collection, and one virtual machine with 32 Xeon cores that ran nothing else. An earlier version of [a patch](../experiments/transaction-trace.patch) records the critical path of every eighth transaction, with the adapter's waits in each response. Each column is one run of 6 s on cce4d223, with 0.3 to 5% of steal time. The code after [the other changes](write-latency.md) was not traced.
 
 ### The limit
 
