@@ -38,8 +38,11 @@ func (s controlService) Notify(ctx context.Context, notification *topology.Notif
 
 func (s controlService) Execute(ctx context.Context, operation *topology.Operation) (*topology.OperationResult, error) {
 	m := s.manager
-	if _, err := m.catalog.Refresh(ctx); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+	// A transfer's commit conflicts with any change that this adapter lacks.
+	if transfer := operation.Transfer; transfer == nil || transfer.Sequence == 0 || transfer.Sequence > m.Topology().Sequence() {
+		if _, err := m.catalog.Refresh(ctx); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
 	}
 	result := &topology.OperationResult{}
 	var err error

@@ -127,6 +127,8 @@ type Operation struct {
 type TransferOperation struct {
 	// Destinations maps a region id to a store id.
 	Destinations map[uint64]uint64
+	// Sequence is that of the topology on which the transfer was planned. With 0 the adapter reads the latest.
+	Sequence uint64 `json:",omitempty"`
 }
 
 // SplitOperation splits a region at Keys; without keys, into LoadPartCount parts

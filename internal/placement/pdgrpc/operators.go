@@ -35,11 +35,13 @@ func (s *pdService) ScatterRegion(ctx context.Context, request *pdpb.ScatterRegi
 
 // scatterRegions fails, in PD's words, only if none of the regions exists.
 func scatterRegions(ctx context.Context, router *termRouter, regionIDs []uint64) (percentage uint64, failedIDs []uint64, err error) {
-	if err := router.Refresh(ctx); err != nil {
-		return 0, nil, convertError(err)
+	distinctIDs := slices.Compact(slices.Sorted(slices.Values(regionIDs)))
+	if slices.ContainsFunc(distinctIDs, func(id uint64) bool { return router.Topology().GetRegion(id) == nil }) {
+		if err := router.Refresh(ctx); err != nil {
+			return 0, nil, convertError(err)
+		}
 	}
 	var knownIDs []uint64
-	distinctIDs := slices.Compact(slices.Sorted(slices.Values(regionIDs)))
 	for _, id := range distinctIDs {
 		if _, exists := router.GetRegionByID(id); exists {
 			knownIDs = append(knownIDs, id)

@@ -102,7 +102,7 @@ func (r *Router) transferRegions(ctx context.Context, reason string, destination
 }
 
 func (r *Router) transferBatch(ctx context.Context, owner uint64, ids []uint64, destinations map[uint64]uint64) error {
-	transfer := &topology.TransferOperation{Destinations: make(map[uint64]uint64, len(ids))}
+	transfer := &topology.TransferOperation{Destinations: make(map[uint64]uint64, len(ids)), Sequence: r.Topology().Sequence()}
 	for _, id := range ids {
 		transfer.Destinations[id] = destinations[id]
 	}
@@ -178,21 +178,36 @@ func (r *Router) mergeRegions(ctx context.Context, source, target *topology.Regi
 // ScatterRegions assigns the regions to the adapters in turn. The rotation
 // continues across calls, because client-go scatters one region at a time.
 func (r *Router) ScatterRegions(ctx context.Context, regionIDs []uint64) error {
-	return r.runOperation(ctx, func(view *topology.Topology) error {
-		candidates := r.listCandidates(view)
-		if len(candidates) == 0 {
-			return fmt.Errorf("%w: no store accepts regions", ErrInvalidOperation)
+	if err := r.operationLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.operationLock.Release(1)
+	// Any owner is a valid result, so only a refusal needs a fresh topology.
+	err := r.scatterRegions(ctx, r.Topology(), regionIDs)
+	if !errors.Is(err, ErrRegionNotFound) && !errors.Is(err, ErrInvalidOperation) {
+		return err
+	}
+	view, err := r.catalog.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	return r.scatterRegions(ctx, view, regionIDs)
+}
+
+func (r *Router) scatterRegions(ctx context.Context, view *topology.Topology, regionIDs []uint64) error {
+	candidates := r.listCandidates(view)
+	if len(candidates) == 0 {
+		return fmt.Errorf("%w: no store accepts regions", ErrInvalidOperation)
+	}
+	destinations := make(map[uint64]uint64, len(regionIDs))
+	for index, id := range regionIDs {
+		if _, err := findRegion(view, id); err != nil {
+			return err
 		}
-		destinations := make(map[uint64]uint64, len(regionIDs))
-		for _, id := range regionIDs {
-			if _, err := findRegion(view, id); err != nil {
-				return err
-			}
-			r.scatterIndex = (r.scatterIndex + 1) % len(candidates)
-			destinations[id] = candidates[r.scatterIndex].StoreID
-		}
-		return r.transferRegions(ctx, "scatter", destinations)
-	})
+		destinations[id] = candidates[(r.scatterIndex+index+1)%len(candidates)].StoreID
+	}
+	r.scatterIndex = (r.scatterIndex + len(regionIDs)) % len(candidates)
+	return r.transferRegions(ctx, "scatter", destinations)
 }
 
 // DrainStore moves all regions off the adapter, which receives none until

@@ -1,7 +1,10 @@
 package routing_test
 
 import (
+	"bytes"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +12,8 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/ownership/ownershiptest"
 	"github.com/parvane/kvbridge/internal/format/topology"
 	"github.com/parvane/kvbridge/internal/placement/routing"
+	"github.com/parvane/kvbridge/internal/store/kv"
+	"github.com/parvane/kvbridge/internal/store/kv/faultkv"
 )
 
 func encodeKey(key string) []byte { return topology.EncodeKey([]byte(key)) }
@@ -101,6 +106,52 @@ func TestScatterRotatesAcrossCalls(t *testing.T) {
 		}
 		for _, adapter := range c.ListAdapters() {
 			require.Equal(t, 3, countOwned(c, adapter))
+		}
+	})
+}
+
+// countTopologyReads returns the running count of the reads of the topology's change log through db.
+func countTopologyReads(db *faultkv.DB) *atomic.Int64 {
+	var readCount atomic.Int64
+	db.FailRead(func(queries []kv.Query) bool {
+		if bytes.HasPrefix(queries[0].Begin, []byte("Rc")) {
+			readCount.Add(1)
+		}
+		return false
+	}, nil)
+	return &readCount
+}
+
+func TestScatterReadsTheTopologyOnlyAfterEachMove(t *testing.T) {
+	const regionCount, moveCount = 30, 20
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		c.SplitEvenly(regionCount)
+		ownerReadCount, routerReadCount := countTopologyReads(c.GetOwner("").DB), countTopologyReads(c.RouterDB)
+		for _, route := range c.Router().ScanRegions(nil, nil, 0) {
+			require.NoError(t, c.Router().ScatterRegions(t.Context(), []uint64{route.Region.Id}))
+			synctest.Wait()
+		}
+		require.Zero(t, ownerReadCount.Load())
+		// The owner's answer and its answer to a poll can each start a read.
+		require.LessOrEqual(t, routerReadCount.Load(), int64(2*moveCount))
+		for _, adapter := range c.ListAdapters() {
+			require.Equal(t, regionCount/3, countOwned(c, adapter))
+		}
+	})
+}
+
+func TestScatterFindsARegionThatTheRouterHasNotSeen(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 3}, func(t *testing.T, c *cluster) {
+		var parts []*topology.Region
+		// No adapter reports this change to the router.
+		_, err := topology.NewCatalog(c.Store, nil).Update(t.Context(), func(change *topology.Change) (err error) {
+			parts, err = change.Split(c.GetRoute("").Region.Id, [][]byte{encodeKey("b"), encodeKey("c")})
+			return err
+		})
+		require.NoError(t, err)
+		require.NoError(t, c.Router().ScatterRegions(t.Context(), []uint64{parts[0].ID, parts[1].ID, parts[2].ID}))
+		for _, adapter := range c.ListAdapters() {
+			require.Equal(t, 1, countOwned(c, adapter))
 		}
 	})
 }
