@@ -116,6 +116,8 @@ type Controller struct {
 	// queues has nil for the foreground's classes.
 	queues  [classCount]*bulkQueue
 	limiter *concurrencyLimiter
+	// batchBytes is the sum of Permit.batchBytes.
+	batchBytes atomic.Int64
 	// executionDelay is the highest report since the last tick, and lastExecutionDelay that of the last tick.
 	executionDelay, lastExecutionDelay atomic.Int64
 }
@@ -138,8 +140,9 @@ func (c *Controller) GetUsedBytes(class Class) int64 {
 	return c.budgets[class].GetUsed()
 }
 
+// getForegroundBytes returns the load of the commands that the bulk windows protect.
 func (c *Controller) getForegroundBytes() int64 {
-	return c.GetUsedBytes(Read) + c.GetUsedBytes(Write) + c.GetUsedBytes(Finish)
+	return c.GetUsedBytes(Read) + c.GetUsedBytes(Write) + c.GetUsedBytes(Finish) - c.batchBytes.Load()
 }
 
 // Command describes a command to Admit.
@@ -157,6 +160,8 @@ type Command struct {
 	// StartTS identifies the transaction of a bulk command. Transactions enter a window
 	// in round-robin order. All commands with 0 count as one transaction.
 	StartTS uint64
+	// IsBatch marks a command of a foreground class whose transaction is bulk work. It does not make the foreground busy.
+	IsBatch bool
 }
 
 // Permit is what an admitted command holds until it ends.
@@ -167,6 +172,8 @@ type Permit struct {
 	size       int64
 	// weight is a bulk command's part of its window.
 	weight int64
+	// batchBytes is the part of size that does not count as the foreground's load.
+	batchBytes int64
 	// isNewWork means that the command has a slot of the limiter.
 	isNewWork bool
 	// isUnlimited means that the command counts in concurrencyLimiter.unlimitedCount.
@@ -195,12 +202,15 @@ func (c *Controller) Admit(ctx context.Context, command Command) (Permit, error)
 		}
 	}
 	size += int64(keyOverheadBytes * len(command.Keys))
+	// This precedes the reservation, so that no sample in between finds the foreground busy.
+	batchBytes := computeBatchBytes(&command, size)
+	c.addBatchBytes(batchBytes)
 	p, isReserved := c.tryReserveBudget(ctx, command.Class, size)
 	if !isReserved && command.HoldsLocks && c.GetUsedBytes(Finish)+size <= classes[Finish].budgetBytes/2 {
 		p, isReserved = c.tryReserveBudget(ctx, Finish, size)
 	}
-	if !isReserved {
-		if isNewWork {
+	if p.batchBytes = batchBytes; !isReserved {
+		if c.addBatchBytes(-batchBytes); isNewWork {
 			c.limiter.leave()
 		}
 		return Permit{}, refuseCommand(command.Class)
@@ -317,6 +327,7 @@ func (p Permit) Release() {
 	} else if p.isUnlimited {
 		c.limiter.unlimitedCount.Add(-1)
 	}
+	c.addBatchBytes(-p.batchBytes)
 }
 
 // ComputeRequestBytes returns the size of a command's keys and values.

@@ -29,6 +29,8 @@ const (
 	// busyForegroundBytes in progress, which is about four small commands.
 	busyForegroundBytes = 4 * commandOverheadBytes
 	busyPeriod          = 250 * time.Millisecond
+	// From minBatchKeyCount keys a command counts as one small command, because it can be the last batch of a bulk commit.
+	minBatchKeyCount = 32
 )
 
 var bulkWaitSeconds = promauto.NewCounter(prometheus.CounterOpts{
@@ -119,6 +121,25 @@ func computeCost(keys [][]byte, valueBytes int) int64 {
 		return int64(storedKeyCost*len(keys) + ComputeRequestBytes(keys, 0))
 	}
 	return int64(keyCost*len(keys) + ComputeRequestBytes(keys, valueBytes))
+}
+
+// computeBatchBytes returns the part of a foreground command's size that getForegroundBytes omits.
+// Otherwise the smaller commands of a bulk load would shrink the window of its larger ones.
+func computeBatchBytes(command *Command, size int64) int64 {
+	switch {
+	case command.IsBatch:
+		return size
+	case command.Class == Finish && len(command.Keys) >= minBatchKeyCount:
+		return size - commandOverheadBytes
+	}
+	return 0
+}
+
+// addBatchBytes spares a small command the shared write.
+func (c *Controller) addBatchBytes(byteCount int64) {
+	if byteCount != 0 {
+		c.batchBytes.Add(byteCount)
+	}
 }
 
 // getBaseLatency returns the store's base latency, clamped to the interval in which the window follows it.

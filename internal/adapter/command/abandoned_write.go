@@ -36,7 +36,7 @@ func getExecutionLimit(request *kvrpcpb.Context) time.Duration {
 func (c *writeCommand) describe() admission.Command {
 	return admission.Command{
 		Class: c.class, Keys: c.keys, ValueBytes: c.valueBytes, HoldsLocks: c.getStage() == writelog.HoldingLocks,
-		NewWorkTS: c.newWorkTS, Priority: getPriority(c.context), StartTS: c.startTS}
+		NewWorkTS: c.newWorkTS, Priority: getPriority(c.context), StartTS: c.startTS, IsBatch: c.isBatch}
 }
 
 // admitWrite returns the command's permit. A bulk command waits for its turn until its execution limit.

@@ -68,6 +68,57 @@ func TestBulkWritesBeyondTheWindowWaitWithoutLatches(t *testing.T) {
 	}
 }
 
+func TestBulkLoadDoesNotShrinkItsOwnWindow(t *testing.T) {
+	const keyCount = bulkKeyCount - 1
+	keys := buildKeys(keyCount)
+	describePrewrite := func(txnSize uint64) admission.Command {
+		request := &kvrpcpb.PrewriteRequest{Context: &kvrpcpb.Context{}, TxnSize: txnSize}
+		for _, key := range keys {
+			request.Mutations = append(request.Mutations, &kvrpcpb.Mutation{Key: key, Value: []byte("value")})
+		}
+		command, err := newPrewriteCommand(request)
+		require.NoError(t, err)
+		return command.describe()
+	}
+	commit := newFinishCommand(nil, keys...)
+	for name, test := range map[string]struct {
+		command      admission.Command
+		commandCount int
+		isBusy       bool
+	}{
+		"prewrites of bulk transactions":  {describePrewrite(bulkKeyCount), 50, false},
+		"prewrite of a small transaction": {describePrewrite(keyCount), 1, true},
+		"prewrite after a region error":   {describePrewrite(math.MaxUint64), 1, true},
+		"three last batches of commits":   {commit.describe(), 3, false},
+		"four commits":                    {commit.describe(), 4, true},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			isWindowSmall := func() bool {
+				defer f.holdPermit(admission.Bulk, 1<<20).Release()
+				ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+				defer cancel()
+				permit, err := f.admission.Admit(ctx, admission.Command{Class: admission.Bulk, ValueBytes: 1 << 20})
+				if err == nil {
+					permit.Release()
+				}
+				return err != nil
+			}
+			var permits []admission.Permit
+			for range test.commandCount {
+				permit, err := f.admission.Admit(f.ctx, test.command)
+				require.NoError(t, err)
+				permits = append(permits, permit)
+			}
+			require.Equal(t, test.isBusy, isWindowSmall(), name)
+			for _, permit := range permits {
+				permit.Release()
+			}
+			defer f.holdPermit(admission.Read, 32<<10).Release()
+			require.True(t, isWindowSmall(), "%s: the released permits hide a later load", name)
+		})
+	}
+}
+
 func isClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:

@@ -41,6 +41,8 @@ type writeCommand struct {
 	lockTS uint64
 	// isOptimistic marks a prewrite of a transaction without pessimistic locks.
 	isOptimistic bool
+	// isBatch is admission.Command.IsBatch.
+	isBatch bool
 	// isFlashback requires the region's flashback mark and wakes no waiters.
 	isFlashback bool
 	// returnsValues means that the reply can contain stored values.
