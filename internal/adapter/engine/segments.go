@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math"
 
 	"github.com/parvane/kvbridge/internal/adapter/engine/latch"
 	"github.com/parvane/kvbridge/internal/adapter/engine/packer"
@@ -16,6 +17,11 @@ func (r *Range) runWithoutLatches(ctx context.Context, work func() error) error 
 	}
 	go func() { r.releaseLatches(request, work(), nil) }()
 	return r.engine.store.WaitForResult(ctx, &request.Outcome)
+}
+
+// IsEmpty reports whether the range is loaded and has neither segments nor logged writes, so that a split has nothing to write.
+func (r *Range) IsEmpty() bool {
+	return r.IsLoaded() && len(r.tables.GetDirectory().GetManifests()) == 0 && !r.log.GetOverlay().HasChangedSince(math.MaxInt64)
 }
 
 // PrepareSplit does most of the work of CutForSplit while the loaded range serves.

@@ -37,6 +37,7 @@ type incarnation struct {
 
 	// transitionLock admits one transition at a time.
 	transitionLock *semaphore.Weighted
+	splits         splitQueue
 	// mutex guards transition and the writes to openRegions.
 	mutex      sync.Mutex
 	transition *transition

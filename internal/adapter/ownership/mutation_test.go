@@ -10,8 +10,18 @@ func TestRaceTestsCatchBugs(t *testing.T) {
 	mutation.Suite{}.Run(t, []mutation.Bug{
 		{
 			Name: "split relies on the cut before its drain", File: "split.go", Test: "TestSplitCutsTheSegmentOfItsLastCheckpoint",
-			Original:    "found.Range.CutForSplit(splitKeys)",
-			Replacement: "found.Range.CutForSplit(nil)",
+			Original:    "request.region.Range.CutForSplit(request.splitKeys)",
+			Replacement: "request.region.Range.CutForSplit(nil)",
+		},
+		{
+			Name: "shared split hides its unknown outcome", File: "split.go", Test: "TestSharedSplitWithAnUnknownOutcomeFailsEveryCall",
+			Original:    "request.unknownErr = err",
+			Replacement: "_ = request",
+		},
+		{
+			Name: "shared change splits a region twice", File: "splitqueue.go", Test: "TestConcurrentSplitsOfEmptyRegionsShareOneChange",
+			Original:    "other.id == request.id",
+			Replacement: "other == request",
 		},
 		{
 			Name: "lease runs from the heartbeat's reply", File: "lease.go", Test: "TestLeaseRunsFromBeforeItsHeartbeatWasSent",

@@ -117,10 +117,7 @@ func (m *Manager) lockRegion(ctx context.Context, id uint64, check func(*topolog
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	found, refusal := m.waitForRegion(ctx, id, check)
-	if refusal == nil && m.current.Load() != current {
-		refusal = newNotLeaderError(id, nil)
-	}
+	found, refusal := current.waitForLockedRegion(ctx, id, check)
 	if refusal != nil {
 		unlock()
 		return nil, nil, nil, refusal
@@ -128,57 +125,108 @@ func (m *Manager) lockRegion(ctx context.Context, id uint64, check func(*topolog
 	return current, found, unlock, nil
 }
 
+// waitForLockedRegion is Manager.waitForRegion for the holder of the transition lock.
+func (i *incarnation) waitForLockedRegion(ctx context.Context, id uint64, check func(*topology.Topology) *regionError) (*Region, *regionError) {
+	found, refusal := i.manager.waitForRegion(ctx, id, check)
+	if refusal == nil && i.manager.current.Load() != i {
+		return nil, newNotLeaderError(id, nil)
+	}
+	return found, refusal
+}
+
 // splitRegion splits the owned region id at the ascending raw keys, if check
 // passes. Duplicates and the region's start key are dropped.
 func (m *Manager) splitRegion(ctx context.Context, id uint64, keys [][]byte, check func(*topology.Region) *regionError) ([]*topology.Region, error) {
-	current, found, unlock, err := m.lockRegion(ctx, id, func(view *topology.Topology) *regionError {
-		if err := checkOwner(view, id, m.StoreID()); err != nil {
-			return err
-		}
-		return check(view.GetRegion(id))
-	})
-	if err != nil {
+	current, request := m.current.Load(), &splitRequest{id: id, keys: keys, check: check}
+	current.offerSplit(ctx, request)
+	unlock, err := current.lockTransitions(ctx)
+	if err == nil {
+		defer unlock()
+	}
+	if current.splits.withdraw(request); request.parts != nil || request.unknownErr != nil {
+		return request.parts, request.unknownErr
+	} else if err != nil {
 		return nil, err
 	}
-	defer unlock()
-	if found.Record.IsInFlashback {
-		return nil, newFlashbackInProgressError(found.Record)
+	found, refusal := current.waitForLockedRegion(ctx, id, func(view *topology.Topology) *regionError {
+		return request.checkTopology(view, m.StoreID())
+	})
+	if refusal != nil {
+		return nil, refusal
 	}
-	var splitKeys, encodedKeys [][]byte
-	for index, key := range keys {
-		if !found.Contains(key) {
-			return nil, newKeyNotInRegionError(found.Record, key)
-		}
-		if !bytes.Equal(key, found.Start) && (index == 0 || !bytes.Equal(key, keys[index-1])) {
-			splitKeys, encodedKeys = append(splitKeys, key), append(encodedKeys, topology.EncodeKey(key))
-		}
-	}
-	if len(encodedKeys) == 0 {
-		return nil, newRefusal(regionerror.NewUselessSplit())
-	}
-	if err := topology.CheckSplitSize(m.config.DB.Limits(), encodedKeys); err != nil {
+	if err := request.selectKeys(found, m.config.DB.Limits()); err != nil {
 		return nil, err
 	}
 	// An interrupted command can span a split key, so it is finished first.
 	if err := found.Range.Load(ctx); err != nil {
 		return nil, err
 	}
-	if err := found.Range.PrepareSplit(ctx, splitKeys); err != nil {
+	if err := found.Range.PrepareSplit(ctx, request.splitKeys); err != nil {
 		return nil, err
 	}
-	t := newTransition(id)
-	t.splitting = found.Record
-	var parts []*topology.Region
-	err = current.runTransition("split", t, func() error {
-		if err := found.Range.CutForSplit(splitKeys); err != nil {
-			return err
+	batch := []*splitRequest{request}
+	if found.Range.IsEmpty() && request.isSmall(m.config.DB.Limits()) {
+		queued := current.splits.takeAll()
+		for _, other := range queued {
+			defer close(other.released)
 		}
-		return current.commitChange(func(change *topology.Change) (err error) {
-			parts, err = change.Split(id, encodedKeys)
+		batch = current.appendValidSplits(batch, queued)
+	}
+	err = current.runSplits(batch)
+	return request.parts, err
+}
+
+// selectKeys sets the request's region, and its keys without duplicates and the region's start key.
+func (r *splitRequest) selectKeys(found *Region, limits kv.Limits) error {
+	if found.Record.IsInFlashback {
+		return newFlashbackInProgressError(found.Record)
+	}
+	r.region, r.splitKeys, r.encodedKeys = found, nil, nil
+	for index, key := range r.keys {
+		if !found.Contains(key) {
+			return newKeyNotInRegionError(found.Record, key)
+		}
+		if !bytes.Equal(key, found.Start) && (index == 0 || !bytes.Equal(key, r.keys[index-1])) {
+			r.splitKeys, r.encodedKeys = append(r.splitKeys, key), append(r.encodedKeys, topology.EncodeKey(key))
+		}
+	}
+	if len(r.encodedKeys) == 0 {
+		return newRefusal(regionerror.NewUselessSplit())
+	}
+	return topology.CheckSplitSize(limits, r.encodedKeys)
+}
+
+// runSplits applies the first of batch, and those others that fit in its change. The caller holds the transition lock.
+func (i *incarnation) runSplits(batch []*splitRequest) error {
+	t := newTransition()
+	for _, request := range batch {
+		t.regionIDs[request.id], t.splitting = true, append(t.splitting, request.region.Record)
+	}
+	parts := make([][]*topology.Region, len(batch))
+	err := i.runTransition("split", t, func() error {
+		for _, request := range batch {
+			if err := request.region.Range.CutForSplit(request.splitKeys); err != nil {
+				return err
+			}
+		}
+		return i.commitChange(func(change *topology.Change) (err error) {
+			clear(parts)
+			parts[0], err = change.Split(batch[0].id, batch[0].encodedKeys)
+			for index := 1; index < len(batch) && err == nil && !change.IsFull(); index++ {
+				// A refused split changes no region. Its own call repeats it, and reports the error.
+				parts[index], _ = change.Split(batch[index].id, batch[index].encodedKeys)
+			}
 			return err
 		})
 	})
-	return parts, err
+	for index, request := range batch {
+		if err == nil {
+			request.parts = parts[index]
+		} else if errors.Is(err, kv.ErrUnknownResult) {
+			request.unknownErr = err
+		}
+	}
+	return err
 }
 
 // executeSplit chooses the keys that operation asks for and splits there.

@@ -34,9 +34,9 @@ var errDrainTimeout = fmt.Errorf("writes of the region did not settle within %v"
 // end no range of those regions accepts a command.
 type transition struct {
 	regionIDs map[uint64]bool
-	// splitting is the region being split, if any. Its parts are in the
+	// splitting has the regions being split. Their parts are in the
 	// topology before their ids are known here.
-	splitting *topology.Region
+	splitting []*topology.Region
 	// skipsUnloaded makes beginTransition drop the open regions that are not loaded from regionIDs.
 	skipsUnloaded bool
 	done          chan struct{}
@@ -44,7 +44,8 @@ type transition struct {
 
 // blocks reports whether record must not be opened. A nil transition blocks nothing.
 func (t *transition) blocks(record *topology.Region) bool {
-	return t != nil && (t.regionIDs[record.ID] || t.splitting != nil && t.splitting.Contains(record.StartKey))
+	return t != nil && (t.regionIDs[record.ID] ||
+		slices.ContainsFunc(t.splitting, func(whole *topology.Region) bool { return whole.Contains(record.StartKey) }))
 }
 
 func newTransition(regionIDs ...uint64) *transition {
