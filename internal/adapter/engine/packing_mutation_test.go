@@ -19,21 +19,6 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 			Replacement: "r.checkpointMutex.Release(1)\n\treturn r.commitChange(queue, build)",
 		},
 		{
-			Name: "range clear covers a remaining lock", File: "packer/lockclears.go", Test: "TestCheckpointClearsAdjacentLocksAsARange",
-			Original:    "c.addAdjacentClears(clears[start:end])\n\t\t\tstart = end",
-			Replacement: "",
-		},
-		{
-			Name: "range clear covers unread locks", File: "packer/lockclears.go", Test: "TestCheckpointClearsAdjacentLocksAsARange",
-			Original:    "if !stored.More {",
-			Replacement: "if true {",
-		},
-		{
-			Name: "checkpoint omits a held lock", File: "overlay/overlay.go", Test: "TestCheckpointOmitsLocksThatAreReleasedMeanwhile",
-			Original:    "isFound && latest.Type == kv.Clear",
-			Replacement: "isFound",
-		},
-		{
 			Name: "segment covers plain heads", File: "packer/checkpoint.go", Test: "TestPlainHeadsAreServedAndPackedOverTime",
 			Original:    "len(results[0].Pairs) > 0, err",
 			Replacement: "len(results[0].Pairs) < 0, err",

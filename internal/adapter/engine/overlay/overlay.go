@@ -113,20 +113,6 @@ func (o *Overlay) putLock(next item) {
 	}
 }
 
-// IsLockObsolete reports whether the checkpoint of the last ListFrom may omit the Set of a lock: the
-// tables lacked the key before it, and the store has a later entry that clears it. That Clear stays in the overlay.
-func (o *Overlay) IsLockObsolete(storeKey []byte) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	// A pending record has not yet inherited absentEpoch.
-	items := o.applyPending(mvcc.LockClass)
-	if items == nil {
-		return false
-	}
-	latest, isFound := items.Get(makeProbe(storeKey))
-	return isFound && latest.Type == kv.Clear && latest.position > 0 && latest.absentEpoch == o.epoch
-}
-
 // HasAnyKey reports whether a checkpoint or a replay may still write a key of mutations.
 // It omits the locks that came and went between two checkpoints, which a replay still clears.
 func (o *Overlay) HasAnyKey(mutations []kv.Mutation) bool {

@@ -52,8 +52,6 @@ type Region struct {
 	// Store reads the plain keys, with every earlier Change applied and without the overlay.
 	Store    mvcc.StoreReader
 	ScanRuns ScanFunc
-	// IsLockObsolete, unless nil, selects the store keys of the locks that a checkpoint need not write.
-	IsLockObsolete func(storeKey []byte) bool
 }
 
 // Change is one atomic change of a region's tables. It may change each segment only once.
@@ -72,8 +70,6 @@ type Change struct {
 	publication mvcc.Step
 	// byteCount is the size of both, and valueBytes that of values.
 	byteCount, valueBytes int
-	// hasFailedLockRead spares the rest of a checkpoint's step another timeout.
-	hasFailedLockRead bool
 }
 
 // NewChange returns a change without effect.

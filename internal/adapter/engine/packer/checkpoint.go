@@ -12,7 +12,7 @@ import (
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
-// Budget bounds one step of a checkpoint. A step has at least one mutation, and does not end within a segment's or a run of lock clears.
+// Budget bounds one step of a checkpoint. A step has at least one mutation, and does not end within a segment's.
 type Budget struct {
 	// MutationBytes bounds the checkpoint's mutations that the step takes, and CommitBytes what it writes.
 	MutationBytes, CommitBytes int
@@ -25,8 +25,6 @@ func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count in
 	// plainKeys is the last gap that was found to have plain keys.
 	var plainKeys kv.Range
 	var changedKeys []kv.Range
-	// The mutations before singleEnd include too few adjacent clears of locks for addLockClears.
-	singleEnd := 0
 	for count < len(mutations) {
 		next := mutations[count]
 		if size := next.Size(); count > 0 && (size > budget.MutationBytes || c.byteCount+size > budget.CommitBytes) {
@@ -60,24 +58,10 @@ func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count in
 			}
 			continue
 		}
-		if count >= singleEnd && !c.hasFailedLockRead {
-			clears := takeLockClears(mutations[count:], budget.CommitBytes-c.byteCount)
-			if singleEnd = count + len(clears); len(clears) >= minLockClearCount {
-				c.addLockClears(clears)
-				count, budget.MutationBytes = singleEnd, budget.MutationBytes-mvcc.Step(clears).Size()
-				continue
-			}
-		}
-		if !c.isObsoleteLock(next) {
-			c.AddMutations(next)
-		}
+		c.AddMutations(next)
 		count, budget.MutationBytes = count+1, budget.MutationBytes-next.Size()
 	}
 	return count, nil
-}
-
-func (c *Change) isObsoleteLock(mutation kv.Mutation) bool {
-	return mutation.Type == kv.Set && mvcc.GetTableClass(mutation.Key) == mvcc.LockClass && c.region.IsLockObsolete != nil && c.region.IsLockObsolete(mutation.Key)
 }
 
 // isPlain takes a result of findSegment. A gap stays plain while it has plain keys; PackPlainKeys converts those.

@@ -25,6 +25,3 @@ package packer
 // A merge that meets a damaged block logs an error and leaves that run as it is, so writes continue. Locks,
 // chunks and the garbage queue are not packed. journal/packed-rows-writes.md has the measurements and the
 // races.
-//
-// A checkpoint omits a lock that has been released since it began. It reads the span of 64 or more consecutive
-// released locks, and removes those with no other lock between them by a range clear. See journal/stored-locks.md.

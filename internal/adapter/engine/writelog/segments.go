@@ -31,8 +31,7 @@ func (read storeReader) ReadStore(queries []kv.Query) ([]kv.Result, error) { ret
 func (r *RegionLog) newChange() *packer.Change {
 	config := &r.log.config
 	layout := packed.Layout{Ranges: r.directory.GetRanges(), Manifests: r.directory.GetManifests(), IsPacked: r.directory.IsPacked()}
-	region := packer.Region{Layout: layout, Span: r.bounds.GetSpan(mvcc.Transactional), Store: storeReader(config.ReadStore), ScanRuns: r.scanRuns,
-		IsLockObsolete: r.overlay.IsLockObsolete}
+	region := packer.Region{Layout: layout, Span: r.bounds.GetSpan(mvcc.Transactional), Store: storeReader(config.ReadStore), ScanRuns: r.scanRuns}
 	return packer.NewChange(config.Packing, config.GetFormat(), region)
 }
 
