@@ -117,11 +117,17 @@ func forEachRemainingPart(ctx context.Context, parts []*destroyedPart, run func(
 
 // destroyOwnedParts takes ascending parts of span. It skips those that meet a region error.
 func (d *rangeDestroyer) destroyOwnedParts(ctx context.Context, span mvcc.Span, parts []*destroyedPart) error {
-	defer d.service.destructions.add(span)()
+	releaseWaiters := sync.OnceFunc(d.service.destructions.add(span))
+	defer releaseWaiters()
 	for batch := range slices.Chunk(parts, destroyBatchSize) {
 		occupied, err := d.findOccupiedParts(ctx, batch)
 		if err == nil {
-			err = d.deleteOpenParts(ctx, occupied)
+			err = d.deleteOpenParts(ctx, occupied, func() {
+				// The other adapters' calls then overlap the completion of the last record.
+				if batch[len(batch)-1] == parts[len(parts)-1] {
+					releaseWaiters()
+				}
+			})
 		}
 		if err != nil {
 			return err
@@ -162,13 +168,20 @@ func (d *rangeDestroyer) findOccupiedParts(ctx context.Context, parts []*destroy
 	return occupied, nil
 }
 
-// deleteOpenParts reports one range change that encloses the ascending parts.
-func (d *rangeDestroyer) deleteOpenParts(ctx context.Context, parts []*destroyedPart) error {
+// deleteOpenParts reports one range change that encloses the ascending parts. It calls onDeleted before it completes that record.
+func (d *rangeDestroyer) deleteOpenParts(ctx context.Context, parts []*destroyedPart, onDeleted func()) error {
 	if len(parts) == 0 {
 		return nil
 	}
 	span := mvcc.Span{Start: parts[0].span.Start, End: parts[len(parts)-1].span.End}
+	// A checkpoint changes no row, so it can overlap the first record. The deletion repeats one that fails.
+	var checkpoints sync.WaitGroup
+	defer checkpoints.Wait()
+	for _, part := range parts[:min(len(parts), destroyConcurrency)] {
+		checkpoints.Go(func() { _ = part.region.Range.Checkpoint(ctx) })
+	}
 	err := d.service.config.Changes.RunRangeChange(ctx, span, 0, func(ctx context.Context) error {
+		defer onDeleted()
 		return forEachRemainingPart(ctx, parts, func(part *destroyedPart) error {
 			err := deleteRange(ctx, part.region, part.span)
 			part.isDestroyed = err == nil
