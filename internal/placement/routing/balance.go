@@ -37,13 +37,22 @@ const (
 	// minMeasuredUtilization is the utilization below which fixed costs hide
 	// an adapter's capacity.
 	minMeasuredUtilization = 0.3
-	// maxCapacityRatio bounds an adapter's capacity relative to the mean.
-	maxCapacityRatio = 2
+	// Adapters that serve the mean cost below sufficientUtilization count as equal. Their measured
+	// capacities follow the noise of their hosts, and each move empties a cache.
+	sufficientUtilization = 0.4
+	// These bound an adapter's capacity relative to the mean. See journal/bugs/starved-adapter-keeps-half-its-load.md.
+	minCapacityRatio, maxCapacityRatio = 1.0 / 8, 2
+	// An adapter below slowCapacityRatio gets no idle regions, and no limit on steps delays the relief of its queue.
+	slowCapacityRatio = 0.5
+	// capacityDoublingTime is how fast the capacity of a relieved adapter recovers while it is too idle to be measured.
+	capacityDoublingTime = 30 * time.Second
 	// maxQueueDelay halves an adapter's capacity. Saturated adapters all serve what they can, so only
 	// their queues show which of them is offered the most. See journal/failover-load.md.
 	maxQueueDelay = 200 * time.Millisecond
 	// minQueueWeight is the part of that effect that remains at full utilization.
 	minQueueWeight = 0.1
+	// minUrgentQueueShare is the queue, as a share of maxQueueDelay, from which the relief of a slow adapter is urgent.
+	minUrgentQueueShare = 0.25
 )
 
 // loadBalancer is the state of balancing between rounds. Router.operationLock guards it.
@@ -55,6 +64,8 @@ type loadBalancer struct {
 	stepCount int
 	// lastUnstableTime is when an integral was last at the threshold.
 	lastUnstableTime time.Time
+	// capacityRatios holds the last adapterLoad.capacityRatio, by store id.
+	capacityRatios map[uint64]float64
 }
 
 // adapterLoad is the load of an adapter in units of region.Load.Cost.
@@ -66,6 +77,9 @@ type adapterLoad struct {
 	maxCost float64
 	// weight is the capacity, and about 1 on average.
 	weight, utilization, queueShare float64
+	// capacityRatio is the capacity relative to the mean, without the queue. Before
+	// setTargets, it bounds that of an adapter that is too idle to be measured, unless it is 0.
+	capacityRatio float64
 }
 
 func newAdapterLoad(storeID uint64, measured storeLoads) *adapterLoad {
@@ -104,8 +118,8 @@ func setTargets(loads []*adapterLoad) {
 		totalCost, totalCapacity = totalCost+load.cost, totalCapacity+capacities[index]
 	}
 	for index, load := range loads {
-		load.weight = min(max(capacities[index]*float64(len(loads))/totalCapacity, 1.0/maxCapacityRatio), maxCapacityRatio)
-		totalWeight += load.weight
+		load.capacityRatio = min(max(capacities[index]*float64(len(loads))/totalCapacity, minCapacityRatio), maxCapacityRatio)
+		load.weight, totalWeight = load.capacityRatio, totalWeight+load.capacityRatio
 	}
 	for _, load := range loads {
 		load.target = load.weight * totalCost / totalWeight
@@ -133,25 +147,53 @@ func relieveQueues(loads []*adapterLoad, totalCost float64) {
 	}
 }
 
+func (l *adapterLoad) isMeasured() bool { return l.utilization >= minMeasuredUtilization && l.cost > 0 }
+
 // estimateCapacities returns positive capacities in the order of loads. An adapter that is too idle to be measured has
 // the mean of the others, or more if it already serves more than that allows. A saturated adapter keeps all others idle.
 func estimateCapacities(loads []*adapterLoad) []float64 {
-	capacities := make([]float64, len(loads))
-	var measuredCount, measuredCapacity float64
-	for index, load := range loads {
-		if load.utilization >= minMeasuredUtilization && load.cost > 0 {
-			capacities[index] = load.cost / load.utilization
-			measuredCount, measuredCapacity = measuredCount+1, measuredCapacity+capacities[index]
+	var measuredCount, measuredCapacity, totalCost, totalCapacity float64
+	for _, load := range loads {
+		if totalCost += load.cost; load.isMeasured() {
+			measuredCount, measuredCapacity = measuredCount+1, measuredCapacity+load.cost/load.utilization
 		}
 	}
+	count := float64(len(loads))
+	capacities, sufficientCapacity := make([]float64, len(loads)), cmp.Or(totalCost/count/sufficientUtilization, 1)
 	for index, load := range loads {
-		if measuredCount == 0 {
-			capacities[index] = 1
-		} else if capacities[index] == 0 {
-			capacities[index] = max(measuredCapacity/measuredCount, load.cost/minMeasuredUtilization)
+		if capacities[index] = sufficientCapacity; load.isMeasured() {
+			capacities[index] = min(load.cost/load.utilization, sufficientCapacity)
+		} else if measuredCount > 0 {
+			capacities[index] = min(max(measuredCapacity/measuredCount, load.cost/minMeasuredUtilization), sufficientCapacity)
+		}
+		totalCapacity += capacities[index]
+	}
+	// A slow adapter is idle because it was relieved. With the mean capacity it would be saturated again at once.
+	for index, load := range loads {
+		if !load.isMeasured() && load.capacityRatio > 0 && load.capacityRatio < 1 && load.utilization > 0 {
+			limit := load.capacityRatio * (totalCapacity - capacities[index]) / (count - load.capacityRatio)
+			capacities[index] = min(capacities[index], max(limit, load.cost/load.utilization))
 		}
 	}
 	return capacities
+}
+
+// updateTargets is setTargets with the capacities of the previous round.
+func (b *loadBalancer) updateTargets(loads []*adapterLoad, now time.Time) {
+	growth := math.Exp2(min(now.Sub(b.lastRoundTime).Seconds()/capacityDoublingTime.Seconds(), 1/minCapacityRatio))
+	for _, load := range loads {
+		load.capacityRatio = b.capacityRatios[load.storeID] * growth
+	}
+	setTargets(loads)
+	b.capacityRatios = make(map[uint64]float64, len(loads))
+	for _, load := range loads {
+		b.capacityRatios[load.storeID] = load.capacityRatio
+	}
+}
+
+func (b *loadBalancer) isSlow(storeID uint64) bool {
+	ratio, isKnown := b.capacityRatios[storeID]
+	return isKnown && ratio < slowCapacityRatio
 }
 
 // isStepDue integrates the deviations up to now, and reports whether one has
@@ -160,6 +202,7 @@ func (b *loadBalancer) isStepDue(loads []*adapterLoad, now time.Time, maxElapsed
 	seconds := min(now.Sub(b.lastRoundTime), maxElapsed).Seconds()
 	integrals := make(map[uint64]float64, len(loads))
 	var lowest, highest float64
+	isUrgent := false
 	for _, load := range loads {
 		previous, isKnown := b.integrals[load.storeID]
 		if !isKnown || len(loads) != len(b.integrals) || now.Sub(b.lastUnstableTime) > stablePeriod {
@@ -173,13 +216,14 @@ func (b *loadBalancer) isStepDue(loads []*adapterLoad, now time.Time, maxElapsed
 		}
 		integrals[load.storeID] = previous + deviation*seconds
 		lowest, highest = min(lowest, integrals[load.storeID]), max(highest, integrals[load.storeID])
+		isUrgent = isUrgent || integrals[load.storeID] >= stepThreshold && b.isSlow(load.storeID) && load.queueShare >= minUrgentQueueShare
 	}
 	b.integrals, b.lastRoundTime = integrals, now
 	if max(highest, -lowest) < stepThreshold {
 		return false
 	}
 	// A scan leaves each adapter below its target for longer than above it.
-	if b.lastUnstableTime = now; b.stepCount >= stepBurst && max(highest, -lowest/3) < throttledFactor*stepThreshold {
+	if b.lastUnstableTime = now; !isUrgent && b.stepCount >= stepBurst && max(highest, -lowest/3) < throttledFactor*stepThreshold {
 		return false
 	}
 	for storeID := range integrals {
@@ -202,6 +246,7 @@ func (r *Router) listBalancedAdapters(view *topology.Topology) []*topology.Adapt
 // those below, in one step.
 func (r *Router) balanceLoads(ctx context.Context) error {
 	if r.restrictions.IsStopped(rules.LeaderScheduleLimit) || r.restrictions.IsStopped(rules.HotRegionScheduleLimit) {
+		r.balancer.capacityRatios = nil
 		return nil
 	}
 	var loads []*adapterLoad
@@ -212,7 +257,7 @@ func (r *Router) balanceLoads(ctx context.Context) error {
 		}
 		loads = append(loads, newAdapterLoad(adapter.StoreID, measured))
 	}
-	setTargets(loads)
+	r.balancer.updateTargets(loads, time.Now())
 	if !r.balancer.isStepDue(loads, time.Now(), r.config.ScheduleInterval) {
 		return nil
 	}

@@ -3,6 +3,7 @@ package routing_test
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,6 +144,38 @@ func TestOnlySaturatedAdapterGetsLessLoadThanIdleOnes(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		status, _ := c.Router().GetStore(slow.StoreID())
 		require.InDelta(t, 900, status.RequestsPerSecond, 250)
+	})
+}
+
+// startCostedLoad sends uniform requests, each of which keeps its owner busy for getCost.
+func startCostedLoad(t *testing.T, c *cluster, requestRate int, getCost func(owner *ownershiptest.Adapter) time.Duration) {
+	startLoad(t, c, requestRate, func(random *rand.Rand) int {
+		index := random.IntN(1_000_000)
+		owner := c.GetOwner(ownershiptest.FormatKey(index))
+		owner.BusyTime.Add(int64(getCost(owner)))
+		return index
+	})
+}
+
+func TestStarvedAdapterIsRelievedUntilItRecovers(t *testing.T) {
+	ownershiptest.Run(t, ownershiptest.Options{AdapterCount: 4, IsSchedulingEnabled: true}, func(t *testing.T, c *cluster) {
+		const requestRate, starvedCapacity = 8000, 700
+		starved := c.ListAdapters()[0]
+		var hasRecovered atomic.Bool
+		startCostedLoad(t, c, requestRate, func(owner *ownershiptest.Adapter) time.Duration {
+			if owner == starved && !hasRecovered.Load() {
+				return time.Second / starvedCapacity
+			}
+			return 100 * time.Microsecond
+		})
+		time.Sleep(20 * time.Second)
+		for range 40 {
+			time.Sleep(time.Second)
+			status, _ := c.Router().GetStore(starved.StoreID())
+			require.Less(t, status.RequestsPerSecond, float64(starvedCapacity))
+		}
+		hasRecovered.Store(true)
+		c.WaitUntil(20*time.Second, "the load is balanced", func() bool { return isBalanced(c, requestRate) })
 	})
 }
 

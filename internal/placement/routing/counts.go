@@ -56,7 +56,8 @@ func (r *Router) computeMoveLimit(loads map[uint64]storeLoads, counts map[uint64
 // that it never undoes balanceLoads.
 func (r *Router) balanceCounts(ctx context.Context) error {
 	view := r.Topology()
-	candidates := r.listBalancedAdapters(view)
+	// Many idle regions together can saturate a slow adapter.
+	candidates := slices.DeleteFunc(r.listBalancedAdapters(view), func(adapter *topology.Adapter) bool { return r.balancer.isSlow(adapter.StoreID) })
 	counts, totalCount := map[uint64]int{}, 0
 	for _, adapter := range candidates {
 		counts[adapter.StoreID] = view.GetCounts(adapter.StoreID).Owned
