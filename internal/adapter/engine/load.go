@@ -13,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/commitlog"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/format/upload"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
@@ -97,6 +98,7 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 		err = e.log.WaitUntilStarted()
 	}
 	errs := slices.Repeat([]error{err}, len(loads))
+	var hasPackedLocks []bool
 	if err == nil {
 		manifestPages, probePages := firstPages[len(loads):len(firstPages)-len(probes)], firstPages[len(firstPages)-len(probes):]
 		hasPlainKey := slices.ContainsFunc(probePages, func(result kv.Result) bool { return len(result.Pairs) > 0 })
@@ -106,13 +108,13 @@ func (e *Engine) runLoads(loads []rangeLoad) {
 				load.region.hasNoPlainKeys.Store(len(probes) > 0 && !hasPlainKey)
 			}
 		}
-		errs = e.tables.LoadManifests(listTables(loads), manifestPages)
+		errs, hasPackedLocks = e.tables.LoadManifests(listTables(loads), manifestPages), tables.FindPackedLocks(listTables(loads), manifestPages)
 	}
 	for index, load := range loads {
 		switch err := errs[index]; {
 		case err != nil:
 			load.installLocks(func(*lockTable) error { return err })
-		case hasIntents || firstPages[index].More || load.region.log.GetOverlay().HasChangedSince(version) ||
+		case hasIntents || firstPages[index].More || hasPackedLocks[index] || load.region.log.GetOverlay().HasChangedSince(version) ||
 			slices.ContainsFunc(logs, func(log *writelog.RevokedLog) bool { return log.CanAffect(load.region.bounds) }):
 			go load.installLocks(func(table *lockTable) error { return load.region.replayAndScanLocks(logs, table) })
 		default:
@@ -129,7 +131,7 @@ func listTables(loads []rangeLoad) []*tables.Region {
 	return regions
 }
 
-// makePlainKeyProbes returns one query for each packable table, over all the ranges together. If those find
+// makePlainKeyProbes returns one query for each packable table but the locks, over all the ranges together. If those find
 // nothing, no range needs a search of its own. It returns none in format 2, which still writes plain keys.
 func (e *Engine) makePlainKeyProbes(loads []rangeLoad) (probes []kv.Query) {
 	if e.format.Load().Version < mvcc.FormatVersion3 {
@@ -145,7 +147,7 @@ func (e *Engine) makePlainKeyProbes(loads []rangeLoad) (probes []kv.Query) {
 			probe.End = slices.MaxFunc([][]byte{probe.End, keys.End}, bytes.Compare)
 		}
 	}
-	return probes
+	return slices.DeleteFunc(probes, func(probe kv.Query) bool { return probe.Begin[0] == segment.LockTable })
 }
 
 // readFirstPages reports whether any command is incomplete, and returns the revoked logs
@@ -265,7 +267,7 @@ func (r *Range) replayAndScanLocks(logs []*writelog.RevokedLog, table *lockTable
 		return err
 	}
 	sizes := map[uint64]struct{ lockCount, byteCount int }{}
-	return mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(pair kv.Pair) (bool, error) {
+	err = mvcc.ScanStore(store, mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional)), func(pair kv.Pair) (bool, error) {
 		lock, err := e.addStoredLock(table, pair)
 		if lock == nil {
 			return false, err
@@ -278,4 +280,10 @@ func (r *Range) replayAndScanLocks(logs []*writelog.RevokedLog, table *lockTable
 		}
 		return !table.IsSpilled, nil
 	})
+	if errors.Is(err, mvcc.ErrCorrupt) {
+		slog.Error("a block of locks is damaged or lost, and its keys are unavailable; `kvbridge check` names it", "error", err)
+		table.Spill()
+		return nil
+	}
+	return err
 }

@@ -91,7 +91,9 @@ func TestRangeThatIsLoadedInFormat2CanGetPlainHeads(t *testing.T) {
 func TestSharedLoadReadsLocksPastTheFirstPage(t *testing.T) {
 	const lockCount, primaryBytes = 200, 4000
 	require.Greater(t, lockCount*primaryBytes, mvcc.ScanPageBytes/2)
-	o := startOwner(t, memkv.New(), newTestConfig())
+	config := newTestConfig()
+	config.Packing.TailBytes = 2 * lockCount * primaryBytes // The locks stay plain.
+	o := startOwner(t, memkv.New(), config)
 	o.lockKeys("a", lockCount, primaryBytes)
 	o.lockKeys("b", 1, 1)
 	require.NoError(t, o.Close(t.Context()))

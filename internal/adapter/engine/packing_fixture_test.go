@@ -31,11 +31,13 @@ type packedCluster struct {
 	// snapshots has the rows at each commit timestamp since the last garbage collection.
 	snapshots map[uint64]map[string]string
 	latestTS  uint64
+	// locks has the start timestamp of each locked key.
+	locks map[string]uint64
 }
 
 func newPackedCluster(t *testing.T, store kv.DB, config Config, seed uint64) *packedCluster {
 	return &packedCluster{t: t, store: store, config: config, random: rand.New(rand.NewPCG(seed, 2)), bounds: []string{"", ""},
-		regions: []*owner{startOwner(t, store, config)}, snapshots: map[uint64]map[string]string{0: {}}}
+		regions: []*owner{startOwner(t, store, config)}, snapshots: map[uint64]map[string]string{0: {}}, locks: map[string]uint64{}}
 }
 
 func formatRowKey(index int) string { return fmt.Sprintf("key%04d", index) }
@@ -136,11 +138,11 @@ func (c *packedCluster) deleteRange(start, end string) {
 
 // forgetRange applies a range deletion to the model.
 func (c *packedCluster) forgetRange(start, end string) {
+	span := mvcc.Span{Start: []byte(start), End: []byte(end)}
 	for _, rows := range c.snapshots {
-		maps.DeleteFunc(rows, func(key, _ string) bool {
-			return mvcc.Span{Start: []byte(start), End: []byte(end)}.Contains([]byte(key))
-		})
+		maps.DeleteFunc(rows, func(key, _ string) bool { return span.Contains([]byte(key)) })
 	}
+	maps.DeleteFunc(c.locks, func(key string, _ uint64) bool { return span.Contains([]byte(key)) })
 }
 
 // split takes the steps of ownership.Manager, for ascending keys of one region.
@@ -210,9 +212,10 @@ func (c *packedCluster) scanRows(ts uint64, isReverse bool) map[string]string {
 	return rows
 }
 
-// verifyRows compares the newest rows and those of one older snapshot with the model.
+// verifyRows compares the locks, the newest rows and those of one older snapshot with the model.
 func (c *packedCluster) verifyRows() {
 	c.t.Helper()
+	c.verifyLocks()
 	timestamps := slices.Sorted(maps.Keys(c.snapshots))
 	for _, ts := range []uint64{c.latestTS, timestamps[c.random.IntN(len(timestamps))]} {
 		require.Equal(c.t, c.snapshots[ts], c.scanRows(ts, c.random.IntN(2) == 0), "at %d", ts/testTSStep)

@@ -29,6 +29,31 @@ func TestPackingTestsCatchBugs(t *testing.T) {
 			Replacement: "",
 		},
 		{
+			Name: "format 3 gets a segment of locks", File: "packer/locks.go", Test: "TestLocksStayPlainInFormat3AndBesideManyPlainLocks",
+			Original:    "c.format.Version < mvcc.FormatVersion4",
+			Replacement: "c.format.Version < mvcc.FormatVersion3",
+		},
+		{
+			Name: "conversion clears locks that it has not read", File: "packer/locks.go", Test: "TestLocksStayPlainInFormat3AndBesideManyPlainLocks",
+			Original:    "results[0].More || slices",
+			Replacement: "slices",
+		},
+		{
+			Name: "lost lock becomes a tombstone", File: "packer/locks.go", Test: "TestLostPlainLockIsNotPackedAsAbsent",
+			Original:    "|| slices.ContainsFunc(results[0].Pairs, isTombstone)",
+			Replacement: "",
+		},
+		{
+			Name: "join covers plain locks", File: "packer/join.go", Test: "TestPlainLocksBetweenSegmentsOfLocksSurviveJoins",
+			Original:    "if isLock(manifests[0].Keys.Begin) {",
+			Replacement: "if false {",
+		},
+		{
+			Name: "load reads only the plain locks", File: "load.go", Test: "TestPackingOperationsHaveTheirEffect",
+			Original:    "|| hasPackedLocks[index] ||",
+			Replacement: "|| hasPackedLocks[index] && false ||",
+		},
+		{
 			Name: "format 2 gets a segment", File: "packer/checkpoint.go", Test: "TestPlainHeadsAreServedAndPackedOverTime",
 			Original:    "c.format.Version < mvcc.FormatVersion3",
 			Replacement: "false",

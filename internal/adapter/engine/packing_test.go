@@ -158,13 +158,20 @@ var packingOperations = map[string]packingOperation{
 		c.deleteRows(listRowKeys(20, 21, 1))
 		c.checkpoint()
 		require.Equal(c.t, []int{2, 1, 1}, c.countRuns())
-	}, func(o *owner) (err error) {
-		_, err = o.PackPlainHeads(o.t.Context())
-		for hasJoined := err == nil; hasJoined; {
-			hasJoined, err = o.JoinSegments(o.t.Context())
-		}
-		return err
-	}, []int{1}},
+	}, joinAllSegments, []int{1}},
+	"conversion of plain locks": {func(c *packedCluster) {
+		c.putLocks(listRowKeys(1, 100, 20))
+		c.checkpoint()
+		c.releaseLocks(listRowKeys(21, 22, 1))
+		c.putLocks(listRowKeys(0, 100, 2))
+	}, runCheckpoint, nil},
+	"release of most packed locks": {func(c *packedCluster) {
+		c.writeLockSegment()
+		c.releaseLocks(listRowKeys(4, 100, 2))
+	}, runCheckpoint, nil},
+	"cut of locks": {(*packedCluster).writeLockSegment, func(o *owner) error {
+		return o.PrepareSplit(o.t.Context(), [][]byte{[]byte("key0003"), []byte("key0075")})
+	}, nil},
 	"conversion of format 2": {func(c *packedCluster) {
 		c.regions[0].setFormat2()
 		c.putRows(listRowKeys(0, 100, 2))

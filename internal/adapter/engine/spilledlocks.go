@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"github.com/parvane/kvbridge/internal/adapter/engine/tables"
 	"github.com/parvane/kvbridge/internal/adapter/scheduler"
 	"github.com/parvane/kvbridge/internal/format/mvcc"
+	"github.com/parvane/kvbridge/internal/format/segment"
 	"github.com/parvane/kvbridge/internal/store/kv"
 )
 
@@ -166,6 +168,10 @@ func (r *Range) divideLocks() (spans []mvcc.Span) {
 	store, rest := r.engine.store, r.bounds.GetSpan(mvcc.Transactional)
 	// After an error, one span is as correct.
 	points, _ := store.DB.GetSplitPoints(store.GetReadContext(), mvcc.LockRange(rest), minLockScanBytes)
+	for _, manifest := range segment.Select(r.tables.GetDirectory().GetManifests(), mvcc.LockRange(rest)) {
+		points = append(points, manifest.Keys.Begin)
+	}
+	slices.SortFunc(points, bytes.Compare)
 	step := len(points)/maxLockScanCount + 1
 	for position := step - 1; position < len(points); position += step {
 		if key := mvcc.UserKey(points[position]); rest.Contains(key) && !bytes.Equal(key, rest.Start) {

@@ -43,9 +43,16 @@ type spilledRange struct {
 	keys map[uint64][][]byte
 }
 
+// startSpilledRange keeps the locks plain, so that the store can count those that are read.
 func startSpilledRange(t *testing.T) *spilledRange {
+	config := newTestConfig()
+	config.Packing.TailBytes = 1 << 30
+	return startSpilledRangeWith(t, config)
+}
+
+func startSpilledRangeWith(t *testing.T, config Config) *spilledRange {
 	counter := &lockCountingStore{DB: memkv.New()}
-	r := &spilledRange{owner: startOwner(t, counter, newTestConfig()), counter: counter, keys: map[uint64][][]byte{}}
+	r := &spilledRange{owner: startOwner(t, counter, config), counter: counter, keys: map[uint64][][]byte{}}
 	r.locks.Spill()
 	return r
 }
@@ -143,6 +150,21 @@ func TestLargeIndexIsBuiltByConcurrentScans(t *testing.T) {
 	spanCount := len(r.divideLocks())
 	require.True(t, spanCount > 1 && spanCount <= maxLockScanCount, "%d spans", spanCount)
 	r.countSearchedLocks(1, 10)
+}
+
+func TestSearchOfPackedLocksReadsItsOwnBlocks(t *testing.T) {
+	const transactionCount, lockCount = 200, 40_000
+	config := newTestConfig()
+	config.CacheBytes, config.Packing.SegmentBytes = 0, 128<<10
+	r := startSpilledRangeWith(t, config)
+	r.addLocks("m", lockCount, func(index int) int { return 1 + index*transactionCount/lockCount })
+	require.Empty(t, r.listStoredKeys('l'))
+	spanCount := len(r.divideLocks())
+	require.True(t, spanCount > 1 && spanCount <= maxLockScanCount, "%d spans", spanCount)
+	r.countSearchedLocks(transactionCount, transactionCount)
+	readCount := r.countReads()
+	r.countSearchedLocks(1, transactionCount)
+	require.Less(t, *readCount, 3*transactionCount)
 }
 
 func TestSearchesShareAScanThatOutlastsItsRequestAndMissesNoNewLock(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 // PackableRanges returns, in order, those of the DataRanges that can have segments.
 func PackableRanges(keyspace Keyspace, span Span) []kv.Range {
 	if keyspace == Transactional {
-		return []kv.Range{HeadRange(keyspace, span), makeEncodedRange(historyTable, span)}
+		return []kv.Range{HeadRange(keyspace, span), LockRange(span), makeEncodedRange(historyTable, span)}
 	}
 	return []kv.Range{HeadRange(keyspace, span)}
 }

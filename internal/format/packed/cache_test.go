@@ -57,7 +57,7 @@ func TestIndexOutlastsBlocksAndIsEvictedAfterLongDisuse(t *testing.T) {
 	f.requireRead(layout, cache, kv.Query{Begin: formatKey(0)})
 	// Each call passes about six times the capacity through the protected queue.
 	readAllTwice := func() {
-		f.commit(kv.Mutation{Key: []byte("l")}) // The previous version could expire.
+		f.commit(kv.Mutation{Key: []byte("i")}) // The previous version could expire.
 		for index := 50; index < 4000; index += 5 {
 			for range 2 {
 				_, err := Source{Layout: layout, Cache: cache}.Read(f.read, []kv.Query{{Begin: formatKey(index)}})

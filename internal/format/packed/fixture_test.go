@@ -38,7 +38,7 @@ type fixture struct {
 
 func newFixture(t require.TestingT) *fixture {
 	f := &fixture{t: t, db: memkv.New(), expected: rowMap{}, options: sortedrun.Options{KeepsBlocks: true, Limits: kv.DefaultLimits()}}
-	f.commit(kv.Mutation{Key: []byte("l"), Value: []byte("lock")})
+	f.commit(kv.Mutation{Key: []byte("i"), Value: []byte("intent")})
 	return f
 }
 

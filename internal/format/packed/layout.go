@@ -20,9 +20,12 @@ type Layout struct {
 	// Ranges has at most one element for each table.
 	Ranges    []kv.Range
 	Manifests []*segment.Manifest
-	// IsPacked means that Ranges have no key outside the segments, so that a read between them needs no query.
+	// IsPacked means that Ranges have no key but locks outside the segments, so that a read between them needs no query.
 	IsPacked bool
 }
+
+// HasEmptyGaps reports whether the table of key has no key between the segments.
+func (l *Layout) HasEmptyGaps(key []byte) bool { return l.IsPacked && key[0] != segment.LockTable }
 
 // FindRange returns the element of Ranges in the table of key, or an empty range. The layout may be nil.
 func (l *Layout) FindRange(key []byte) kv.Range {
@@ -114,7 +117,7 @@ func (l *Layout) isPlain(query *kv.Query) bool {
 	switch {
 	case !covered.Contains(query.Begin):
 		return !segment.IsPackable(query.Begin)
-	case l.IsPacked:
+	case l.HasEmptyGaps(query.Begin):
 		return false
 	case query.End == nil:
 		manifest, _ := segment.Find(l.Manifests, query.Begin)

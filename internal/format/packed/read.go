@@ -154,7 +154,7 @@ func (r *reader) locatePart(read ReadFunc, t *task, tasks []task) error {
 		}
 		r.layout = layout
 	}
-	if t.manifest == nil && r.layout.IsPacked {
+	if t.manifest == nil && r.layout.HasEmptyGaps(t.query.Begin) {
 		t.manifest = emptySegment
 	}
 	return nil

@@ -38,15 +38,15 @@ func TestColdPointReadFetchesOneBlock(t *testing.T) {
 
 func TestQueriesOfOneReadShareTheirBlocksAndTheirRound(t *testing.T) {
 	f, layout, cache := newTable(t)
-	queries := []kv.Query{{Begin: []byte("l")}}
+	queries := []kv.Query{{Begin: []byte("i")}}
 	for index := range 100 {
 		queries = append(queries, kv.Query{Begin: formatKey(index)})
 	}
 	results, err := Source{layout, cache, f}.Read(f.read, queries)
 	require.NoError(t, err)
-	require.Equal(t, "lock", string(results[0].Pairs[0].Value))
+	require.Equal(t, "intent", string(results[0].Pairs[0].Value))
 	counts := f.takeCounts()
-	require.Equal(t, []int{1, 5}, counts[:2], "the lock, and one range of each run")
+	require.Equal(t, []int{1, 5}, counts[:2], "the intent, and one range of each run")
 	require.Less(t, counts[2], 12)
 }
 

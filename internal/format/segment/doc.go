@@ -10,7 +10,8 @@
 // From format 3, the tables "h", "1", "3", "5" and "v" are packed, all as described here for heads. A segment
 // is a range of the store keys of one table, within one region. A head inside a segment is stored only in the
 // segment's runs, and the newest run that has its key decides. A head outside all segments is stored under
-// its own key, as in format 2.
+// its own key, as in format 2. From format 4, the table "l" can have segments too. Its keys outside them
+// remain usual, and only those have sentinels.
 //
 //   - Manifest: Format (1); a MinLZ block of the segment's end key, the run count and the runs, newest first;
 //     CRC-32C (4 bytes) of the store key without its part, and of the other fields. It continues in further

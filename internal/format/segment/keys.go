@@ -29,8 +29,10 @@ const (
 )
 
 const (
-	// packableTables are the heads of all keyspaces and the history table of package mvcc.
-	packableTables = "135hv"
+	// packableTables are the heads of all keyspaces, the locks and the history table of package mvcc.
+	packableTables = "135hlv"
+	// LockTable has segments only where locks are many, so its gaps can always have plain keys.
+	LockTable = 'l'
 	// HistoryTable is followed by a memcomparable key, and a suffix of up to historySuffixBytes.
 	HistoryTable       = 'v'
 	historySuffixBytes = 8

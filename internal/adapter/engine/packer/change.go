@@ -142,9 +142,11 @@ func (c *Change) encodeRun(begin []byte, rows []kv.Pair, options sortedrun.Optio
 	return written, nil
 }
 
-// writeSegments packs rows into new segments that cover keys. It modifies rows. Without a live row it leaves a gap.
+// writeSegments packs rows into new segments that cover keys. It modifies rows. Without a live row, or with few locks, it leaves a gap.
 func (c *Change) writeSegments(keys kv.Range, rows []kv.Pair) error {
-	if rows = slices.DeleteFunc(rows, isTombstone); len(rows) > 0 && !segment.CanBeginAt(c.format.Limits, keys.Begin) {
+	if rows = slices.DeleteFunc(rows, isTombstone); c.addFewLocks(keys, rows) {
+		return nil
+	} else if len(rows) > 0 && !segment.CanBeginAt(c.format.Limits, keys.Begin) {
 		keys.Begin = rows[0].Key
 	}
 	for restBytes := countBytes(rows); len(rows) > 0; {

@@ -43,7 +43,13 @@ func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count in
 			if next.Key[0] == segment.HistoryTable && slices.ContainsFunc(changedKeys, keys.Overlaps) {
 				break
 			}
-			isPlain, err := c.isPlain(m, keys)
+			var plainLocks []kv.Pair
+			var isPlain bool
+			if m == nil && isLock(next.Key) {
+				plainLocks, isPlain, err = c.readLockGap(keys, mutations[count:])
+			} else {
+				isPlain, err = c.isPlain(m, keys)
+			}
 			if err != nil {
 				return 0, err
 			} else if isPlain {
@@ -53,6 +59,10 @@ func (c *Change) AddCheckpoint(mutations []kv.Mutation, budget Budget) (count in
 			rows, isComplete := c.takeRows(mutations[count:], keys)
 			budget.MutationBytes -= mvcc.Step(mutations[count : count+len(rows)]).Size()
 			count, changedKeys = count+len(rows), append(changedKeys, keys)
+			if len(plainLocks) > 0 {
+				c.clearRange(keys)
+				rows = overrideRows(plainLocks, rows)
+			}
 			if err := c.addRows(m, keys, rows, budget.MergeBytes); err != nil || !isComplete {
 				return count, err
 			}
@@ -99,16 +109,16 @@ func isDescending(mutation kv.Mutation) bool {
 	return mutation.Key[0] == segment.HistoryTable && mutation.Type == kv.Clear
 }
 
-var errHistoryNeedsSteps = errors.New("the history of an append changes a segment twice")
+var errAppendNeedsSteps = errors.New("the history or the locks of an append change a segment twice")
 
 // AddAppend adds all of step if its heads are a tail: many rows, which follow all rows of one segment or lie in one empty gap.
 // Otherwise it changes nothing, since checkpoints combine other writes into fewer runs. After an error the change is unusable.
 func (c *Change) AddAppend(step mvcc.Step) error {
 	var rows []kv.Pair
-	var history, others mvcc.Step
+	var historyAndLocks, others mvcc.Step
 	for _, mutation := range step {
-		if c.canPack(mutation.Key) && mutation.Key[0] == segment.HistoryTable {
-			history = append(history, mutation)
+		if c.canPack(mutation.Key) && mvcc.GetTableClass(mutation.Key) != mvcc.HeadClass {
+			historyAndLocks = append(historyAndLocks, mutation)
 		} else if c.canPack(mutation.Key) {
 			rows = append(rows, makeRow(mutation))
 		} else {
@@ -126,9 +136,9 @@ func (c *Change) AddAppend(step mvcc.Step) error {
 	if isPlain, err := c.isPlain(m, keys); isPlain || err != nil {
 		return err
 	}
-	mvcc.SortForCheckpoint(history)
-	if count, err := c.AddCheckpoint(history, Budget{MutationBytes: math.MaxInt, CommitBytes: math.MaxInt}); err != nil || count < len(history) {
-		return cmp.Or(err, errHistoryNeedsSteps)
+	mvcc.SortForCheckpoint(historyAndLocks)
+	if count, err := c.AddCheckpoint(historyAndLocks, Budget{MutationBytes: math.MaxInt, CommitBytes: math.MaxInt}); err != nil || count < len(historyAndLocks) {
+		return cmp.Or(err, errAppendNeedsSteps)
 	}
 	c.AddMutations(others...)
 	return c.addRows(m, keys, rows, 0)

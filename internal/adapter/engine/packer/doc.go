@@ -22,6 +22,9 @@ package packer
 //   - Conversion: After upgrade-format, each adapter packs its plain heads and history, 4 MiB at a time and
 //     for a quarter of the time. Until then a checkpoint writes plain heads beside them.
 //
-// A merge that meets a damaged block logs an error and leaves that run as it is, so writes continue. Locks,
-// chunks and the garbage queue are not packed. journal/packed-rows-writes.md has the measurements and the
-// races.
+// A merge that meets a damaged block logs an error and leaves that run as it is, so writes continue. Chunks
+// and the garbage queue are not packed. journal/packed-rows-writes.md has the measurements and the races.
+//
+// From format 4, a checkpoint that sets 64 KiB of locks in one gap packs them, with the plain locks that are
+// there. A merge of all runs that leaves at most a block of locks stores them as plain keys again. If that
+// merge was postponed, it follows in the background. See journal/packed-locks.md.

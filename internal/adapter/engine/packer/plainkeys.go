@@ -12,7 +12,9 @@ import (
 // PackPlainKeys converts the region's first plain keys, as format 2 has written them, into a segment. It changes nothing if there are none.
 func (c *Change) PackPlainKeys() (err error) {
 	for index := 0; err == nil && c.IsEmpty() && index < len(c.region.Ranges); index++ {
-		err = c.packFirstPlainKeys(c.region.Ranges[index])
+		if keys := c.region.Ranges[index]; !isLock(keys.Begin) {
+			err = c.packFirstPlainKeys(keys)
+		}
 	}
 	return err
 }

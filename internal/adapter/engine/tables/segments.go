@@ -58,6 +58,21 @@ func (t *Tables) LoadManifests(regions []*Region, firstPages []kv.Result) []erro
 	return errs
 }
 
+// FindPackedLocks reports for each region whether it had a segment of locks at the version of firstPages, which are those of
+// LoadManifests. A loaded directory cannot tell, because a merge may have turned the segment into plain keys since.
+func FindPackedLocks(regions []*Region, firstPages []kv.Result) []bool {
+	hasPackedLocks := make([]bool, len(regions))
+	for index, r := range regions {
+		for _, keys := range r.directory.GetRanges() {
+			if keys.Begin[0] == segment.LockTable {
+				hasPackedLocks[index] = len(firstPages[0].Pairs) > 0 || firstPages[0].More
+			}
+			firstPages = firstPages[1:]
+		}
+	}
+	return hasPackedLocks
+}
+
 func (r *Region) readManifests(firstPages []kv.Result) ([]*segment.Manifest, error) {
 	layout := packed.Layout{Ranges: r.directory.GetRanges()}
 	manifests, err := packed.ReadRegionManifests(r.tables.ReadStore, layout.Ranges, firstPages)

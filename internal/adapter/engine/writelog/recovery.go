@@ -233,8 +233,13 @@ func (r *RegionLog) Adopt(revoked *RevokedLog, reader mvcc.StoreReader) error {
 	for _, stream := range revoked.selectStreams(r.bounds) {
 		adoptionKey := commitlog.AdoptionKey(revoked.incarnation, stream.ID)
 		locks := mvcc.LockRange(r.bounds.GetSpan(mvcc.Transactional))
-		results, err := reader.ReadStore([]kv.Query{
-			{Begin: commitlog.HeaderKey(revoked.incarnation)}, {Begin: adoptionKey}, {Begin: locks.Begin, End: locks.End}})
+		queries := []kv.Query{{Begin: commitlog.HeaderKey(revoked.incarnation)}, {Begin: adoptionKey}, {Begin: locks.Begin, End: locks.End}}
+		results, err := reader.ReadStore(queries)
+		if errors.Is(err, mvcc.ErrCorrupt) {
+			// A damaged block of locks proves none absent, and must not fail the region's other keys.
+			results, err = reader.ReadStore(queries[:2])
+			results = append(results, kv.Result{More: true})
+		}
 		if err != nil {
 			return err
 		} else if len(results[0].Pairs) == 0 || len(results[1].Pairs) > 0 {
