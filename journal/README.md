@@ -83,7 +83,10 @@ A new entry needs one line here, under its subject.
 - [Overload on a slower store](overload-slow-store.md): the latency target rises when less load does not help. The dip fell from up to 11 s to 4 s.
 - [Bulk work](bulk-work.md): a window on the cost of running bulk commands replaced a limit of 32 MiB/s.
 - [The bulk window on a distant store](bulk-window-and-latency.md): it grows with the fastest recent commit.
+- [A bulk load shrank its own window](bulk-load-window.md): its row batches counted as a busy foreground.
+- [Dropping tables](dropping-tables.md): three serial commits of four remain.
 - [Locks that reach the store](stored-locks.md): a lock storm stalled the foreground through the checkpointer's share of the store's throttle.
+- [Range clears of locks](lock-range-clears.md): with sentinels, a large transaction starts the store's throttle.
 - [Memory limits](memory-limits.md): a request's announced length is reserved below gRPC, and a reply is charged until it is sent.
 - [Shared budgets](shared-budgets.md): a client may hold twice what is free, so n greedy connections leave 1/(2n+1).
 
@@ -100,6 +103,7 @@ A new entry needs one line here, under its subject.
 - [An unreachable adapter](unreachable-adapter.md): followers relay repeated retries, and a watchdog kills a frozen adapter.
 - [Region balancing](region-balancing.md): split only to divide load. One region spreads over 3 adapters in about 3 s.
 - [100,000 regions](many-regions.md): moves are paced by redirects, since the 12.4 s dip came from an adapter's return.
+- [Splitting and scattering many regions](many-splits.md): fewer reads of the topology, and shared changes.
 - [etcd disks](placement-etcd-disks.md): a member never resumes its Raft identity, so an old disk cannot vote.
 
 ## FoundationDB
