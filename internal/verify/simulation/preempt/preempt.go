@@ -6,6 +6,7 @@ package preempt
 import (
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,9 +58,22 @@ func pauseAtRandom() {
 			maxPause = schedule.MaxPause
 		}
 	}
-	if maxPause > 0 {
+	if maxPause > 0 && !isReleasingGRPCBuffer() {
 		pauseCount.Add(1)
 		time.Sleep(rand.N(maxPause))
+	}
+}
+
+// isReleasingGRPCBuffer reports whether gRPC has called the caller to release a buffer. gRPC can
+// hold a sync.Mutex then, and a goroutine that waits for it would stop virtual time.
+func isReleasingGRPCBuffer() bool {
+	var callers [32]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	for {
+		frame, hasMore := frames.Next()
+		if isRelease := strings.HasPrefix(frame.Function, "google.golang.org/grpc/mem."); isRelease || !hasMore {
+			return isRelease
+		}
 	}
 }
 
