@@ -261,6 +261,13 @@ func (r *Router) balanceLoads(ctx context.Context) error {
 	if !r.balancer.isStepDue(loads, time.Now(), r.config.ScheduleInterval) {
 		return nil
 	}
+	// The average lags behind a queue that has just formed. A step of its size would leave a
+	// remainder close to the tolerance, which takes seconds to become due.
+	for _, load := range loads {
+		lastShares := r.stats.getLoads(load.storeID).lastQueueShares
+		load.queueShare = max(load.queueShare, min(lastShares[0], lastShares[1]))
+	}
+	setTargets(loads)
 	slices.SortStableFunc(loads, func(a, b *adapterLoad) int { return cmp.Compare(b.getExcess(), a.getExcess()) })
 	highestPercent := math.Round(100 * loads[0].cost / loads[0].target)
 	plan := &loadPlan{loads: loads, destinations: map[uint64]uint64{}}
@@ -311,7 +318,7 @@ func (r *Router) planRelief(ctx context.Context, plan *loadPlan, source *adapter
 	var err error
 	if plan.needsMove(source) {
 		var partCosts map[uint64]float64
-		partCosts, err = r.splitByLoad(ctx, costs, plan.getMovableCost(source), source.getExcess())
+		partCosts, err = r.splitByLoad(ctx, costs, plan.getPartCost(source), source.getExcess())
 		plan.moveFittingRegions(source, partCosts)
 		maps.Copy(costs, partCosts)
 	}

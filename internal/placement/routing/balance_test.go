@@ -143,7 +143,8 @@ func TestOnlySaturatedAdapterGetsLessLoadThanIdleOnes(t *testing.T) {
 		})
 		time.Sleep(30 * time.Second)
 		status, _ := c.Router().GetStore(slow.StoreID())
-		require.InDelta(t, 900, status.RequestsPerSecond, 250)
+		// Its capacity is 2,000, and that of each other counts as the mean load at sufficientUtilization, or 5,000.
+		require.InDelta(t, 1000, status.RequestsPerSecond, 250)
 	})
 }
 

@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -43,6 +44,13 @@ func (p *loadPlan) getMovableCost(source *adapterLoad) float64 {
 	return max(min(source.getExcess(), -p.getReceiver().getExcess()), planSlack*source.target)
 }
 
+// getPartCost divides the excess of source into equal parts of at most about getMovableCost. Parts of
+// that whole cost would fit only the first receiver, and leave the rest of the excess to a later step.
+func (p *loadPlan) getPartCost(source *adapterLoad) float64 {
+	slack, excess := planSlack*source.target, source.getExcess()
+	return max(excess/max(math.Ceil((excess-slack)/p.getMovableCost(source)), 1), slack)
+}
+
 // moveRegion plans the move of region id to the receiver and removes it from costs.
 func (p *loadPlan) moveRegion(source *adapterLoad, id uint64, costs map[uint64]float64) {
 	receiver := p.getReceiver()
@@ -61,7 +69,7 @@ func (p *loadPlan) moveFittingRegions(source *adapterLoad, costs map[uint64]floa
 		if gap <= slack || source.getExcess() <= 0 || movedCount == maxLoadMovesPerPass {
 			return
 		}
-		if costs[id] <= min(source.getExcess(), -receiver.getExcess())+slack && costs[id] < gap {
+		if costs[id] <= min(source.getExcess()+slack, planSlack*receiver.target-receiver.getExcess()) && costs[id] < gap {
 			p.moveRegion(source, id, costs)
 			movedCount++
 		}

@@ -54,9 +54,11 @@ type storeLoads struct {
 	utilization float64
 	// queueShare is Report.QueueDelay as a share of maxQueueDelay, at most 1.
 	queueShare float64
-	regions    map[uint64]topology.Load
-	hotDegrees hotDegrees
-	reportTime time.Time
+	// lastQueueShares holds its last two samples.
+	lastQueueShares [2]float64
+	regions         map[uint64]topology.Load
+	hotDegrees      hotDegrees
+	reportTime      time.Time
 	// lastReported and lastRedirectRate come from the last report alone.
 	lastReported     map[uint64]topology.Load
 	lastRedirectRate float64
@@ -172,7 +174,9 @@ func (s *statistics) addReport(storeID uint64, report *topology.Report) {
 	}
 	loads.total, loads.regions = loads.total.Scale(1-weight).Add(report.TotalLoad.Scale(weight)), averaged
 	loads.utilization, loads.lastReported = loads.utilization*(1-weight)+report.Utilization*weight, report.RegionLoads
-	loads.queueShare = loads.queueShare*(1-weight) + min(report.QueueDelay.Seconds()/maxQueueDelay.Seconds(), 1)*weight
+	queueShare := min(report.QueueDelay.Seconds()/maxQueueDelay.Seconds(), 1)
+	loads.queueShare = loads.queueShare*(1-weight) + queueShare*weight
+	loads.lastQueueShares = [2]float64{loads.lastQueueShares[1], queueShare}
 	loads.lastRedirectRate, loads.hotDegrees, loads.reportTime = report.RedirectRate, loads.hotDegrees.advance(averaged), time.Now()
 }
 

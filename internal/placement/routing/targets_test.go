@@ -79,3 +79,17 @@ func TestLimitOnStepsSparesOnlyASlowAdapterWithAQueue(t *testing.T) {
 		require.Equal(t, test.isExpectedDue, b.isStepDue(loads, now.Add(time.Second), time.Second), "%+v", test)
 	}
 }
+
+func TestOneStepRelievesTheSourceAlthoughTheReceiversDiffer(t *testing.T) {
+	for _, receiverCosts := range [][2]float64{{2000, 2000}, {2220, 2018}, {2099, 1954}, {2150, 1900}} {
+		source := &adapterLoad{storeID: 1, cost: 6000 - receiverCosts[0] - receiverCosts[1], target: 1200}
+		plan := &loadPlan{destinations: map[uint64]uint64{}, loads: []*adapterLoad{source,
+			{storeID: 2, cost: receiverCosts[0], target: 2400}, {storeID: 3, cost: receiverCosts[1], target: 2400}}}
+		partCost := plan.getPartCost(source)
+		costs := map[uint64]float64{1: partCost, 2: partCost, 3: source.cost - 2*partCost}
+		if plan.moveFittingRegions(source, costs); plan.needsMove(source) {
+			plan.moveOversizedRegion(source, costs)
+		}
+		require.Zero(t, source.getDeviation(), "receivers at %v leave the source at %v", receiverCosts, source.cost)
+	}
+}
