@@ -236,7 +236,7 @@ func TestLostBlockOfLocksFailsOnlyItsKeys(t *testing.T) {
 			report, err := mvcc.Check(c.t.Context(), c.store)
 			require.NoError(c.t, err)
 			require.NotEmpty(c.t, report.Problems, name)
-			c.deleteRange("", "")
+			c.deleteRange("key", "key0100")
 			c.verifyNowAndAfterCheckpoint()
 		})
 	}

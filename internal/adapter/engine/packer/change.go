@@ -146,7 +146,8 @@ func (c *Change) encodeRun(begin []byte, rows []kv.Pair, options sortedrun.Optio
 func (c *Change) writeSegments(keys kv.Range, rows []kv.Pair) error {
 	if rows = slices.DeleteFunc(rows, isTombstone); c.addFewLocks(keys, rows) {
 		return nil
-	} else if len(rows) > 0 && !segment.CanBeginAt(c.format.Limits, keys.Begin) {
+	} else if len(rows) > 0 && (isLock(keys.Begin) || !segment.CanBeginAt(c.format.Limits, keys.Begin)) {
+		// Locks rarely fill their gap. A split or range deletion below the first of them then needs no cut, which would read the runs.
 		keys.Begin = rows[0].Key
 	}
 	for restBytes := countBytes(rows); len(rows) > 0; {
