@@ -26,6 +26,7 @@ A new entry needs one line here, under its subject.
 
 ## Write path
 
+- [Serial waits](serial-waits.md): what a `bill` waits for on one machine, eight changes that were not kept, and what stands in the way.
 - [Group commit](group-commit.md): commands share a store commit, and a marker for each slot settles an unknown result. A transaction took 5.4 commits before.
 - [Commit log](commit-log.md): one log record for each group, an overlay and sorted checkpoints, in place of over 100 KB of page writes a transaction.
 - [Engine split](engine-split.md): latches, the log and table reads are packages, and a write's caller drives its stages. Speed and allocations did not change.
@@ -86,6 +87,7 @@ A new entry needs one line here, under its subject.
 - [A bulk load shrank its own window](bulk-load-window.md): its row batches counted as a busy foreground.
 - [Dropping tables](dropping-tables.md): three serial commits of four remain.
 - [Locks that reach the store](stored-locks.md): a lock storm stalled the foreground through the checkpointer's share of the store's throttle.
+- [Locks in runs](packed-locks.md): a million expired locks take 7 to 16 s in place of 22 to 30, and no longer stall other transactions.
 - [Range clears of locks](lock-range-clears.md): with sentinels, a large transaction starts the store's throttle.
 - [Memory limits](memory-limits.md): a request's announced length is reserved below gRPC, and a reply is charged until it is sent.
 - [Shared budgets](shared-budgets.md): a client may hold twice what is free, so n greedy connections leave 1/(2n+1).

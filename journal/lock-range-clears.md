@@ -2,7 +2,7 @@
 
 **Problem.** Beside `freight`, the secondary keys of a 200 MB transaction took 8 s, and raised `freight`'s p99 to 2 s. With [its sentinel](bugs/lost-records-read-as-absent.md), each lock that meets a checkpoint costs four mutations. They fill FoundationDB's storage queues until [the throttle](stored-locks.md) delays the foreground. The slower the commit is, the more of its locks meet a checkpoint.
 
-Two changes were built and tested. They are `experiments/lock-range-clears.patch`, and gave way to the work on locks in runs, which also covers a lock storm's scattered locks.
+Two changes were built and tested. They are `experiments/lock-range-clears.patch`, and gave way to [locks in runs](packed-locks.md), which also covers a lock storm's scattered locks.
 
 - **Omit.** A checkpoint skips a lock of its snapshot if the tables lack the key and the store has a later log entry that clears it. That clear stays in the overlay, because a repeated step must not write the lock without it.
 - **Range clears.** For 64 or more consecutive clears, a step reads their span, 2,048 in one round trip, and clears those with no other stored lock between them as a range. [The earlier version](stored-locks.md) read 1 MiB at a time, and saved little because the paced steps were too short. This one lets a run of clears exceed the step's pace.

@@ -26,7 +26,7 @@ Each gets a second, empty key in the same commit. One function adds those to a c
 | No sentinels in checkpoints with many locks | It leaves the largest transactions unprotected. |
 | Locks in runs | The manifests would prove them, with fewer keys than before. It needs spilled reads, cuts and the order of a checkpoint to change, and is the way to remove the cost below. |
 
-None of these was built.
+Only the last was built, [later](../packed-locks.md), and only for many locks.
 
 ## Cost
 
