@@ -195,6 +195,35 @@ func TestSearchesShareAScanThatOutlastsItsRequestAndMissesNoNewLock(t *testing.T
 	})
 }
 
+func TestScanOfPackedLocksMissesNoLockThatIsPackedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transactionCount, lockCount = 20, 4000
+		config := newTestConfig()
+		config.CacheBytes = 0
+		r := startSpilledRangeWith(t, config)
+		r.addLocks("m", lockCount, func(index int) int { return 1 + index%transactionCount })
+		require.Empty(t, r.listStoredKeys('l'))
+		hold := r.faults.HoldRead(func(queries []kv.Query) bool { return queries[0].Begin[0] == 'r' }, faultkv.AfterStore)
+		index, err := r.ensureLockIndex([]uint64{1})
+		require.NoError(t, err)
+		receive(t, hold.Reached())
+
+		// These keys lie before the segment and in it.
+		r.addLocks("a", lockCount, func(index int) int { return 101 + index%transactionCount })
+		r.addLocks("m001000-", lockCount, func(index int) int { return 201 + index%transactionCount })
+		r.changeKeys(mvcc.Transactional, r.keys[1], mvcc.Writer.DeleteLock)
+		r.keys[1] = nil
+		require.NoError(t, r.Checkpoint(t.Context()))
+		require.Empty(t, r.listStoredKeys('l'))
+		require.False(t, index.Built.IsResolved())
+		hold.Release()
+		for startTS := range r.keys {
+			r.countSearchedLocks(startTS, startTS)
+		}
+		require.Same(t, index, r.locks.Index)
+	})
+}
+
 func TestLockIndexIsFreedAfterFailureIdlenessAndRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := startSpilledRange(t)
@@ -231,6 +260,11 @@ func TestSpilledLockTestsCatchBugs(t *testing.T) {
 		{
 			Name: "index misses a lock that is written during its scan", File: "writebatch.go",
 			Test:     "TestSearchesShareAScanThatOutlastsItsRequestAndMissesNoNewLock",
+			Original: "index != nil {", Replacement: "index != nil && index.Built.IsResolved() {",
+		},
+		{
+			Name: "index misses a lock that is packed during its scan", File: "writebatch.go",
+			Test:     "TestScanOfPackedLocksMissesNoLockThatIsPackedMeanwhile",
 			Original: "index != nil {", Replacement: "index != nil && index.Built.IsResolved() {",
 		},
 		{
