@@ -9,6 +9,8 @@
 
 A region with rows splits alone, because its checkpoint and cuts would keep the others closed. A shared change with an unknown outcome fails the transport of every call. After any other failure each call proceeds by itself. An adapter of release 0.5.0 ignores the sequence number and reads the topology, and so does a new one that gets none.
 
+The cost: the empty regions of a shared change stay closed until the slowest has drained, for at most the drain timeout of 10 s. An independent tester (a model) named a slow ingest as such a case. It has not been run.
+
 ## Gain
 
 A quiet 32-core machine, FoundationDB with three copies, alternating runs on new clusters, in seconds. The second row also has [the change to the bulk window](bulk-load-window.md), which this case does not use.
