@@ -171,7 +171,7 @@ A new entry needs one line here, under its subject.
 - [Peak on FoundationDB](peak-on-foundationdb.md): the steps towards 15,000 a second on 300 million rows.
 - [300 million rows after the redesigns](full-size-after-the-redesigns.md): where the time goes on separate machines, and what the full size showed.
 - [300 million rows with more adapter cores](last-run-at-full-size.md): the customer's peak for 30 minutes, machine losses, and an import into an empty database.
-- [The next run at full size](next-run-at-full-size.md): its questions, the smallest cluster that answers them, and its steps.
+- [Where the time goes at full size](next-run-at-full-size.md): the parts of a transaction on 300 million rows, starved machines, and power losses.
 - [Separate machines](separate-machines.md): how to divide up to 128 cores on the stand-in.
 - [Figures from separate machines](separate-machines-stand-in.md): 30,000 a second on 64 cores, on the stand-in.
 - [Performance of 4bdd5e7](earlier-performance.md): 20,000 a second on one machine, on the stand-in.
