@@ -158,6 +158,7 @@ A new entry needs one line here, under its subject.
 ## Measurements
 
 - [The figures of release 0.5.0](final-figures.md): 1.4 times TiKV's rate on 0.48 times its CPU, with every run and every miss.
+- [Format 4 on a shared host](figures-on-a-shared-host.md): TiKV's rate on three quarters of its CPU, and 5 to 12% below release 0.5.0.
 - [After the redesigns](after-the-redesigns.md): 1.2 times TiKV's rate on 0.6 times its CPU. The latency of a durable step is the next limit.
 - [Where the time goes](where-the-time-goes.md): a `bill` could take 4.4 ms and took 26 to 46, of which 39 to 49% were its locks.
 - [Write latency](write-latency.md): witnesses for every lock shorten it. Near the limit, no other setting pays for its CPU time.
